@@ -51,7 +51,7 @@ func gradeEdited(t *testing.T, edit func(*record.Review) []record.Entry) *Report
 
 func TestCleanRunBreaksNothing(t *testing.T) {
 	r := gradeEdited(t, func(*record.Review) []record.Entry { return nil })
-	if r.PromisesBroken != 0 || r.EpochsFinalized != 1 || r.VerdictWaitMax != 2 {
+	if r.PromisesBroken != 0 || r.EpochsFinalized != 1 || r.VerdictWaitMax != 2 || r.Epochs[0].WaitMedian != 2 {
 		t.Fatalf("%+v", r)
 	}
 }

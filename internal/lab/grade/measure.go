@@ -29,7 +29,8 @@ func (h *history) measure(e *Epoch) {
 		e.Served += entry.Count
 	}
 
-	e.Wait = h.wait(e.Epoch, cutoff)
+	waits := h.waits(e.Epoch, cutoff)
+	e.WaitMedian, e.Wait = record.Percentile(waits, 50), record.Percentile(waits, 99)
 	e.WaitAfterEnd, e.WaitAfterFault = e.Wait+h.Schedule.Grace().Seconds(), e.Wait
 	for _, act := range h.ActsOf(scenario.Kill, scenario.Pause, scenario.Partition, scenario.FullDisk) {
 		if since := e.Wait - act.Until.Time(h.Schedule).Sub(cutoff).Seconds(); act.Until.Set() && since > 0 {
@@ -39,9 +40,9 @@ func (h *history) measure(e *Epoch) {
 	h.costs(e)
 }
 
-// wait returns the seconds from cutoff until 99% of clients had verified this
+// waits returns the seconds from cutoff until each client had verified this
 // epoch or a later one, and a row under it. One that never did waited to the end.
-func (h *history) wait(epoch mesh.Epoch, cutoff time.Time) float64 {
+func (h *history) waits(epoch mesh.Epoch, cutoff time.Time) []float64 {
 	waits := make([]float64, h.Clients.Count)
 	for i := range waits {
 		waits[i] = h.Deadline().Sub(cutoff).Seconds()
@@ -51,7 +52,7 @@ func (h *history) wait(epoch mesh.Epoch, cutoff time.Time) float64 {
 			waits[e.Who] = min(waits[e.Who], e.Time.Sub(cutoff).Seconds())
 		}
 	}
-	return record.Percentile(waits, 99)
+	return waits
 }
 
 // costs takes differences of the totals that auditors log at each verdict.
