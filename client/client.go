@@ -70,9 +70,14 @@ type Client struct {
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
 
-	mu      sync.Mutex
-	newest  *Verdict
-	checked time.Time // when Latest last asked the servers
+	// refreshing has room for one search on behalf of reads and jobs.
+	refreshing chan struct{}
+
+	mu           sync.Mutex
+	newest       *Verdict
+	checked      time.Time // when the servers were last heard
+	waiting      int       // calls of Next
+	waitingSince time.Time // without a break
 }
 
 // New returns a client of the mesh that genesis founds. It makes no request.
@@ -83,13 +88,14 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	if err := o.complete(genesis); err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: genesis, options: o, fetcher: fetch.New(fetch.Config{Allow: o.Allow}), state: &state{dir: o.StateDir}}
+	c := &Client{genesis: genesis, options: o, fetcher: fetch.New(fetch.Config{Allow: o.Allow}), refreshing: make(chan struct{}, 1)}
 	c.guarded = c.fetcher.HTTPClient()
 	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: http.DefaultClient, RosterHTTP: c.guarded, Now: o.Now}
 	if o.HTTPClient != nil {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient
 	}
 	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
+	c.state = &state{dir: o.StateDir, founding: genesis.Charter, origin: c.pool.Origin()}
 	return c, nil
 }
 
@@ -120,54 +126,6 @@ func (o *Options) complete(g *Genesis) (err error) {
 // Close releases idle connections. The client remains usable.
 func (c *Client) Close() { c.guarded.CloseIdleConnections() }
 
-// Latest returns the newest verdict that it can find. If no server has one as
-// new as the client's own record, it returns that record, with Unconfirmed set.
-// Check Age or Late to tell whether the result is fresh enough.
-func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
-	known, err := c.record(nil)
-	if err != nil {
-		return nil, err
-	}
-	found, cause := c.pool.Latest(ctx, c.trusted(known))
-	c.mu.Lock()
-	c.checked = time.Now()
-	c.mu.Unlock()
-	// Even with nothing found, another process may have moved on meanwhile.
-	v, err := c.record(found)
-	switch due := c.genesis.Schedule.Cutoff(c.genesis.Schedule.First); {
-	case err != nil:
-		return nil, err
-	case found != nil || errors.Is(cause, remote.ErrNothingNewer) && v != nil:
-		return v, nil
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case v == nil && time.Now().Before(due):
-		return nil, fmt.Errorf("%w: the first is due at %s: %w", ErrNoVerdict, due.UTC().Format(time.RFC3339), cause)
-	case v == nil:
-		return nil, fmt.Errorf("%w: %w", ErrNoVerdict, cause)
-	}
-	unconfirmed := *v
-	unconfirmed.Unconfirmed = cause
-	return &unconfirmed, nil
-}
-
-// Next returns a verdict newer than the given epoch, waiting for one until ctx
-// ends. Servers hold its request and answer the moment that they publish.
-func (c *Client) Next(ctx context.Context, after Epoch) (*Verdict, error) {
-	v, err := c.record(nil)
-	for err == nil && (v == nil || v.Epoch <= after) {
-		var found *remote.Found
-		if found, err = c.pool.Next(ctx, c.trusted(v)); err != nil {
-			return nil, err
-		}
-		// A liar could feed a client that is behind one old verdict at a time.
-		if v, err = c.record(found); err == nil && v.Epoch < c.pool.Due() {
-			v, err = c.Latest(ctx)
-		}
-	}
-	return v, err
-}
-
 // At returns the verdict of a given epoch, for as long as servers keep it. It
 // is for looking into history: it never changes what Latest, Get or Run use,
 // except to move them forwards.
@@ -197,26 +155,6 @@ func (c *Client) At(ctx context.Context, epoch Epoch) (*Verdict, error) {
 		return nil, err
 	}
 	return c.newVerdict(found.Head, found.Charter()), nil
-}
-
-// recent is Latest for callers that may come many times a second. It asks the
-// servers once a slot, or once a second while a newer verdict is due.
-func (c *Client) recent(ctx context.Context) (*Verdict, error) {
-	v, err := c.record(nil)
-	if err != nil {
-		return nil, err
-	}
-	interval := c.genesis.Schedule.SlotLength()
-	if v != nil && v.Epoch < c.pool.Due() {
-		interval = min(interval, time.Second)
-	}
-	c.mu.Lock()
-	fresh := time.Since(c.checked) < interval
-	c.mu.Unlock()
-	if v != nil && fresh {
-		return v, nil
-	}
-	return c.Latest(ctx)
 }
 
 func (c *Client) trusted(known *Verdict) *verdict.Header {

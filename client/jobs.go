@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -110,16 +109,17 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, c.epochIn(leadSlots)); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
-	candidates := make(chan mesh.Auditor, len(roster))
+	candidates := make(chan int, len(roster))
 	for _, seat := range rand.Perm(len(roster)) {
-		candidates <- roster[seat]
+		candidates <- seat
 	}
 	close(candidates)
 	var taken atomic.Int32
 	var ranks errgroup.Group
 	for rank := range witnesses {
 		ranks.Go(func() (err error) {
-			for a := range candidates {
+			for seat := range candidates {
+				a := &roster[seat]
 				if err = c.deposit(ctx, a, rank, run.Record, module); err == nil {
 					taken.Add(1)
 					break
@@ -137,15 +137,11 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 }
 
 // deposit gives one auditor the record, and the module if it lacks it.
-func (c *Client) deposit(ctx context.Context, a mesh.Auditor, rank int, record JobRecord, module []byte) error {
+func (c *Client) deposit(ctx context.Context, a *mesh.Auditor, rank int, record JobRecord, module []byte) error {
 	s := remote.Server{URL: strings.TrimRight(a.URL, "/"), HTTP: c.auditors}
-	if err := s.Send(ctx, http.MethodPost, fmt.Sprint("v1/jobs?rank=", rank), record.Encode()); err != nil {
-		return err
-	}
-	name := "v1/modules/" + record.Module.String()
-	err := s.Send(ctx, http.MethodHead, name, nil)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = s.Send(ctx, http.MethodPut, name, module)
+	status, err := s.Send(ctx, http.MethodPost, fmt.Sprint("v1/jobs?rank=", rank), record.Encode())
+	if status == http.StatusAccepted {
+		_, err = s.Send(ctx, http.MethodPut, "v1/modules/"+record.Module.String(), module)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -18,7 +19,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/job"
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // corrupting damages the middle of each answer.
@@ -128,12 +131,12 @@ type intake struct {
 func (in *intake) before(published http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", published)
-	mux.HandleFunc("POST /v1/jobs", func(_ http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("POST /v1/jobs", func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusAccepted)
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.ranks, in.records = append(in.ranks, r.URL.Query().Get("rank")), append(in.records, must(job.DecodeRecord(must(io.ReadAll(r.Body)))))
 	})
-	mux.Handle("HEAD /v1/modules/{hash}", http.NotFoundHandler())
 	mux.HandleFunc("PUT /v1/modules/{hash}", func(_ http.ResponseWriter, r *http.Request) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
@@ -182,4 +185,48 @@ func TestAJobRunsOnAPassingHolderAndACheatsResultsCanBeListed(t *testing.T) {
 		t.Errorf("got %+v", results)
 	}
 	wantError(t, second(c.Run(t.Context(), w.Archive, order)), client.ErrNoHolder)
+}
+
+func TestReadsJustAfterACutoffDoNotEachSearchForTheVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	var searches atomic.Int32
+	held := make(chan struct{}, 1)
+	for _, s := range w.auditors {
+		s.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("after") {
+				wait.Signal(held)
+			} else if r.URL.Path == "/"+layout.Latest {
+				searches.Add(1)
+			}
+			w.Handler().ServeHTTP(out, r)
+		}))
+	}
+	options := client.Options{StateDir: t.TempDir()}
+	must(w.open(options).Latest(t.Context()))
+	w.skew.Store(int64(w.Genesis.Schedule.EpochLength()))
+	readAtOnce := func(c *client.Client) int32 {
+		searches.Store(0)
+		var reads sync.WaitGroup
+		for range 40 {
+			reads.Go(func() { must(c.Get(t.Context(), catalog.EmptyItem, io.Discard)) })
+		}
+		reads.Wait()
+		return searches.Load()
+	}
+	if n := readAtOnce(w.open(options)); n == 0 || n >= 40 {
+		t.Errorf("40 reads made %d requests for the latest verdict", n)
+	}
+
+	following, next := w.open(options), make(chan *client.Verdict)
+	go func() { next <- must(following.Next(t.Context(), 1)) }()
+	<-held
+	if n := readAtOnce(following); n != 0 {
+		t.Errorf("with Next waiting, they made %d", n)
+	}
+	w.skew.Store(0)
+	w.pass(1)
+	if v, transfer := <-next, w.get(following, 0); v.Epoch != 2 || transfer.Epoch != 2 {
+		t.Errorf("Next gave epoch %d, and a read then used %d", v.Epoch, transfer.Epoch)
+	}
 }

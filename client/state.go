@@ -71,8 +71,10 @@ func decodeMark(data []byte) (*verdict.Head, error) {
 
 // state is the folder that clients share. The caller serializes advance.
 type state struct {
-	dir  string
-	mark *mark // the highest that this client has found durable
+	dir      string
+	origin   *verdict.Header
+	founding *mesh.Charter
+	mark     *mark // the highest that this client has found durable
 }
 
 // lock excludes other users of the named lock, in any process, until unlock.
@@ -90,12 +92,17 @@ func lock(dir, name string) (unlock func(), err error) {
 // advance raises the mark to found, if that is not nil and is higher, and
 // returns the mark. When it returns, no crash can lower the mark.
 func (s *state) advance(found *remote.Found) (*mark, error) {
+	path := filepath.Join(s.dir, "highest")
+	if s.mark != nil && (found == nil || !above(found.Head, s.mark)) {
+		if data, _ := os.ReadFile(path); bytes.Equal(data, s.mark.encoded) {
+			return s.mark, nil // the usual case needs no lock
+		}
+	}
 	unlock, err := lock(s.dir, "lock")
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	path := filepath.Join(s.dir, "highest")
 	stored, err := s.read(path)
 	if err != nil {
 		return nil, err
@@ -145,7 +152,16 @@ func (s *state) charterPath(head *verdict.Head) string {
 	return filepath.Join(s.dir, "charter-"+head.Terms.Charter.String())
 }
 
+// filed reports whether a head's charter is read from the folder. The founding
+// one is in the genesis, and that of another mesh is never used.
+func (s *state) filed(head *verdict.Head) bool {
+	return head.Mesh == s.origin.Mesh && head.Terms.Charter != s.origin.Terms.Charter
+}
+
 func (s *state) readCharter(head *verdict.Head) (*mesh.Charter, error) {
+	if !s.filed(head) {
+		return s.founding, nil
+	}
 	data, err := os.ReadFile(s.charterPath(head))
 	if err != nil {
 		return nil, err
@@ -160,14 +176,16 @@ func (s *state) readCharter(head *verdict.Head) (*mesh.Charter, error) {
 // write replaces the stored mark, if any. A new charter is durable first, so a
 // crash at any point leaves a mark with its charter.
 func (s *state) write(path string, m, stored *mark) error {
-	if stored != nil && stored.head.Terms.Charter == m.head.Terms.Charter {
+	if stored != nil && stored.head.Mesh == m.head.Mesh && stored.head.Terms.Charter == m.head.Terms.Charter {
 		return durable.WriteFile(path, m.encoded)
 	}
-	if err := durable.WriteFile(s.charterPath(m.head), m.charter.Encode()); err != nil {
+	if s.filed(m.head) {
+		if err := durable.WriteFile(s.charterPath(m.head), m.charter.Encode()); err != nil {
+			return err
+		}
+	}
+	if err := durable.WriteFile(path, m.encoded); err != nil || stored == nil || stored.head.Terms.Charter == m.head.Terms.Charter {
 		return err
 	}
-	if err := durable.WriteFile(path, m.encoded); err != nil || stored == nil {
-		return err
-	}
-	return os.Remove(s.charterPath(stored.head))
+	return os.RemoveAll(s.charterPath(stored.head))
 }

@@ -53,8 +53,7 @@ func (v *Verdict) Age() time.Duration { return v.client.options.Now().Sub(v.Cuto
 // seconds if that is longer. The mesh may lack a quorum, or the client may be
 // cut off from it.
 func (v *Verdict) Late() bool {
-	s := v.client.genesis.Schedule
-	return v.Age() > s.EpochLength()+max(s.SlotLength(), 10*time.Second)
+	return v.overdue() > max(v.client.genesis.Schedule.SlotLength(), closingTime)
 }
 
 // Ask returns the proved answer to any question.

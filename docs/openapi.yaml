@@ -153,7 +153,8 @@ paths:
           schema: {type: integer, minimum: 0, maximum: 15, default: 0}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
-        "204": {description: The record is accepted.}
+        "202": {description: "The record is accepted, and the auditor lacks its module, which the client should now upload."}
+        "204": {description: "The record is accepted, and the auditor has its module."}
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Refused"}

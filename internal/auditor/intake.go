@@ -93,9 +93,11 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch err := n.runner.Carry(record, int(rank)); {
-	case err == nil:
-		n.modules.invite(record.Module)
+	case err == nil && n.modules.touch(record.Module):
 		w.WriteHeader(http.StatusNoContent)
+	case err == nil: // the client is to send the module
+		n.modules.invite(record.Module)
+		w.WriteHeader(http.StatusAccepted)
 	case errors.Is(err, audit.ErrBusy):
 		busy(w, err.Error())
 	default:

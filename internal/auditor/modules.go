@@ -40,9 +40,6 @@ func (m *modules) path(hash mesh.Hash) string { return filepath.Join(m.dir, hash
 // invite notes that an authorized client's record names a module. From then on
 // anyone may upload it, since the hash leaves them no choice of bytes.
 func (m *modules) invite(hash mesh.Hash) {
-	if m.touch(hash) {
-		return
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.invited == nil || len(m.invited) >= maxInvited {

@@ -87,9 +87,10 @@ func TestOnlyAuthorizedClientsGetRecordsAndModulesIn(t *testing.T) {
 	c.expect(http.StatusBadRequest, http.MethodGet, 0, "v1/modules/..%2flock", nil)
 
 	record := c.jobRecord(c.Archive, c.current()+2)
-	c.expect(http.StatusNoContent, http.MethodPost, 0, jobs, record.Encode())
+	c.expect(http.StatusAccepted, http.MethodPost, 0, jobs, record.Encode())
 	c.expect(http.StatusUnprocessableEntity, http.MethodPut, 0, module, []byte("another module"))
 	c.expect(http.StatusNoContent, http.MethodPut, 0, module, job.WordCount)
+	c.expect(http.StatusNoContent, http.MethodPost, 0, jobs+"?rank=15", record.Encode())
 	if !bytes.Equal(c.served(0, module), job.WordCount) {
 		t.Error("the module came back changed")
 	}

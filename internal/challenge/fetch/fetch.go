@@ -169,7 +169,7 @@ func (f *Fetcher) HTTPClient() *http.Client {
 			TLSHandshakeTimeout:    f.config.Timeout,
 			ExpectContinueTimeout:  f.config.Timeout,
 			IdleConnTimeout:        30 * time.Second,
-			MaxIdleConns:           8, // job records go to auditors at random, and each holds what we do
+			MaxIdleConns:           8,
 			MaxIdleConnsPerHost:    8,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			DisableCompression:     true,

@@ -10,18 +10,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-const (
-	// secondOpinion is how long Latest goes on looking, once it has an answer
-	// that is valid but older than the clock calls for.
-	secondOpinion = 2 * time.Second
-	// longPoll is the time allowed for a held request, which servers end sooner.
-	longPoll = 35 * time.Second
-	// pollPause separates rounds of Next. Static mirrors do not hold requests.
-	pollPause = 500 * time.Millisecond
-)
+// secondOpinion is how long Latest goes on looking, once it has an answer
+// that is valid but older than the clock calls for.
+const secondOpinion = 2 * time.Second
 
 var (
 	// ErrNothingNewer means that the servers confirm the trusted verdict as their latest.
@@ -51,10 +44,16 @@ func (p *Pool) Due() mesh.Epoch {
 // holding a newer one back, so Latest hears more than f servers, if they
 // answer in time, and takes the newest.
 func (p *Pool) Latest(ctx context.Context, trusted *verdict.Header) (*Found, error) {
+	return p.Survey(ctx, trusted, mesh.MaxAuditors)
+}
+
+// Survey is Latest, but hears no more than so many auditors. It is for the times
+// when honest ones may well lack the verdict that is due, and every client asks.
+func (p *Pool) Survey(ctx context.Context, trusted *verdict.Header, auditors int) (*Found, error) {
 	search, stop := context.WithCancel(ctx)
 	defer stop()
 	p.mu.Lock()
-	poll := &opinions{wanted: p.faulty + 1 + len(p.options.Servers), stop: stop}
+	poll := &opinions{wanted: min(p.faulty+1, auditors) + len(p.options.Servers), stop: stop}
 	p.mu.Unlock()
 	due := p.Due()
 	_, err := Race(search, p, Pace{Hedge: Small.Hedge / 2, Width: Small.Width}, func(ctx context.Context, s Server) (struct{}, error) {
@@ -107,58 +106,6 @@ func (o *opinions) result() (best *Found, heard bool) {
 	return o.best, o.heard > 0
 }
 
-// usualWait is about how long after cutoff a healthy mesh publishes. Asking more
-// servers before then would only load them while they agree.
-const usualWait = 700 * time.Millisecond
-
-// Next waits, until ctx ends, for a verdict after trusted. It holds a request
-// open at one server, and once it is overdue at a few more, in case that one is
-// dead or holding back. The result is newer than trusted, but if the caller has
-// fallen behind it need not be the newest.
-func (p *Pool) Next(ctx context.Context, trusted *verdict.Header) (*Found, error) {
-	name := fmt.Sprintf("%s?after=%d", layout.Latest, trusted.Epoch)
-	until := func(afterCutoff time.Duration) time.Duration { // capped, to bound the harm of a clock that is behind
-		return min(max(p.schedule.Cutoff(trusted.Epoch+1).Add(afterCutoff).Sub(p.options.Now()), 0), longPoll)
-	}
-	if until(0) > 0 {
-		p.Prepare(trusted)
-	}
-	for {
-		begun, pace := time.Now(), Pace{Hedge: Small.Hedge, Width: 8, Hold: until(usualWait)}
-		found, err := Race(ctx, p, pace, func(ctx context.Context, s Server) (*Found, error) {
-			found, err := p.poll(ctx, s, name, trusted)
-			if errors.Is(err, ErrNothingNewer) && time.Since(begun) > longPoll/2 && until(usualWait) > 0 {
-				return nil, nil // a full wait with nothing due: start over, with this server alone
-			}
-			return found, err
-		})
-		if found != nil {
-			return found, nil
-		}
-		if err != nil && !wait.For(ctx, max(until(0), pollPause)) {
-			return nil, fmt.Errorf("waiting for the verdict after %d: %w", trusted.Epoch, errors.Join(ctx.Err(), unserved(err)))
-		}
-	}
-}
-
-// poll makes one held request. A server that says at once that it has nothing
-// newer still takes up its turn for a while, so clients never spin.
-func (p *Pool) poll(ctx context.Context, s Server, name string, trusted *verdict.Header) (*Found, error) {
-	found, err := p.ask(ctx, s, name, trusted, longPoll)
-	if errors.Is(err, ErrNothingNewer) {
-		wait.For(ctx, pollPause/5) // the race notices the end of ctx
-	}
-	return found, err
-}
-
-// unserved returns err if it tells why servers failed, and else nil.
-func unserved(err error) error {
-	if _, ok := errors.AsType[*Unserved](err); ok {
-		return err
-	}
-	return nil
-}
-
 // Head returns the verdict of one epoch after trusted.
 func (p *Pool) Head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch) (*Found, error) {
 	found, err := Race(ctx, p, Small, func(ctx context.Context, s Server) (*Found, error) {
@@ -189,11 +136,48 @@ func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.
 	case head.Mesh == trusted.Mesh && head.Epoch < trusted.Epoch:
 		return nil, fmt.Errorf("%w: it offers verdict %d, and %d has been seen", ErrStale, head.Epoch, trusted.Epoch)
 	}
-	path, err := p.Follow(trusted, head, source{ctx, s})
+	return p.check(trusted, head, source{ctx, s})
+}
+
+// check follows a head. Several servers often send the same one at once, each
+// with its own certificate, so checks take turns and the last is remembered.
+func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src source) (*Found, error) {
+	c, from := &p.checked, trusted.Root()
+	c.Lock()
+	defer c.Unlock()
+	if c.found != nil && c.from == from && c.found.Head.Certificate.Root == head.Certificate.Root {
+		return c.found, nil
+	}
+	path, err := p.Follow(trusted, head, yielding{src, c})
 	if err != nil {
 		return nil, err
 	}
-	return &Found{head, path}, nil
+	c.from, c.found = from, &Found{head, path}
+	return c.found, nil
+}
+
+type lastCheck struct {
+	sync.Mutex
+	from  mesh.Hash // the trusted root
+	found *Found
+}
+
+// yielding is a source that gives up its turn while it waits for the server.
+type yielding struct {
+	source
+	turn sync.Locker
+}
+
+func (y yielding) Head(e mesh.Epoch) ([]byte, error) {
+	y.turn.Unlock()
+	defer y.turn.Lock()
+	return y.source.Head(e)
+}
+
+func (y yielding) Charter(hash mesh.Hash) ([]byte, error) {
+	y.turn.Unlock()
+	defer y.turn.Lock()
+	return y.source.Charter(hash)
 }
 
 // PathTo returns how a head is reached from the genesis.

@@ -38,6 +38,7 @@ type Pool struct {
 	schedule mesh.Schedule
 	options  Options
 	mirror   atomic.Pointer[mirror] // the last that gave a proof
+	checked  lastCheck
 
 	mu      sync.Mutex
 	servers []Server // best first
@@ -58,9 +59,10 @@ func New(g *mesh.Genesis, o Options) *Pool {
 // rank. New ones come in random order, which spreads clients over the mesh.
 func (p *Pool) SetRoster(roster mesh.Roster) {
 	var servers []Server
+	listed := map[string]bool{}
 	add := func(url string, client *http.Client) {
-		if url = strings.TrimRight(url, "/"); indexOf(servers, url) < 0 {
-			servers = append(servers, Server{url, client})
+		if url = strings.TrimRight(url, "/"); !listed[url] {
+			servers, listed[url] = append(servers, Server{url, client}), true
 		}
 	}
 	for _, url := range p.options.Servers {
@@ -92,8 +94,8 @@ func (p *Pool) Servers() []Server {
 func (p *Pool) rank(s Server, good bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	i := indexOf(p.servers, s.URL)
-	if i < 0 {
+	i := slices.IndexFunc(p.servers, func(other Server) bool { return other.URL == s.URL })
+	if i < 0 || good && i == 0 {
 		return
 	}
 	to := len(p.servers) - 1
@@ -101,8 +103,4 @@ func (p *Pool) rank(s Server, good bool) {
 		to = 0
 	}
 	p.servers = slices.Insert(slices.Delete(p.servers, i, i+1), to, s)
-}
-
-func indexOf(servers []Server, url string) int {
-	return slices.IndexFunc(servers, func(s Server) bool { return s.URL == url })
 }

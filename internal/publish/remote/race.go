@@ -43,7 +43,7 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 		cutOff bool
 	}
 	waiting := p.Servers()
-	results := make(chan result, len(waiting))
+	results := make(chan result, pace.Width)
 	hedge := time.NewTimer(pace.Hold + pace.Hedge)
 	defer hedge.Stop()
 	failures := new(Unserved)

@@ -56,13 +56,14 @@ func (s Server) Stream(ctx context.Context, name string) (io.ReadCloser, error) 
 	return body, nil
 }
 
-// Send uploads data, and reports any answer but success.
-func (s Server) Send(ctx context.Context, method, name string, data []byte) error {
-	body, err := s.do(ctx, method, name, nil, data, patience*time.Duration(1+len(data)/(16*minBytes)))
+// Send uploads data on a connection that is not kept, since uploads go to a
+// different server each time. It returns the status, which is one of success.
+func (s Server) Send(ctx context.Context, method, name string, data []byte) (status int, err error) {
+	body, err := s.do(ctx, method, name, http.Header{"Connection": {"close"}}, data, patience*time.Duration(1+len(data)/(16*minBytes)))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return body.Close()
+	return body.StatusCode, body.Close()
 }
 
 // response is the body of a successful answer, under watch for stalls.

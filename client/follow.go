@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/remote"
+)
+
+// How many auditors a search hears, while none has the verdict that is due.
+// Just after a cutoff none has, and all clients ask at the same time.
+const (
+	allOpinions     = mesh.MaxAuditors // more than may lie
+	catchUpOpinions = 8                // after a verdict that came when a later one was due
+	closingOpinions = 2                // for reads and jobs, within closingTime of the cutoff
+	closingTime     = 10 * time.Second
+	// settled is how long Next needs to find a verdict that is already there.
+	settled = 2 * time.Second
+)
+
+// Latest returns the newest verdict that it can find. If no server has one as
+// new as the client's own record, it returns that record, with Unconfirmed set.
+// Check Age or Late to tell whether the result is fresh enough.
+func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
+	return c.survey(ctx, allOpinions)
+}
+
+func (c *Client) survey(ctx context.Context, auditors int) (*Verdict, error) {
+	known, err := c.record(nil)
+	if err != nil {
+		return nil, err
+	}
+	found, cause := c.pool.Survey(ctx, c.trusted(known), auditors)
+	if ctx.Err() == nil {
+		c.heard()
+	}
+	// Even with nothing found, another process may have moved on meanwhile.
+	v, err := c.record(found)
+	switch due := c.genesis.Schedule.Cutoff(c.genesis.Schedule.First); {
+	case err != nil:
+		return nil, err
+	case found != nil || errors.Is(cause, remote.ErrNothingNewer) && v != nil:
+		return v, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case v == nil && time.Now().Before(due):
+		return nil, fmt.Errorf("%w: the first is due at %s: %w", ErrNoVerdict, due.UTC().Format(time.RFC3339), cause)
+	case v == nil:
+		return nil, fmt.Errorf("%w: %w", ErrNoVerdict, cause)
+	}
+	unconfirmed := *v
+	unconfirmed.Unconfirmed = cause
+	return &unconfirmed, nil
+}
+
+// Next returns a verdict newer than the given epoch, waiting for one until ctx
+// ends. Servers hold its request and answer the moment that they publish.
+// While it waits, Get and Run need not look for a newer verdict themselves.
+func (c *Client) Next(ctx context.Context, after Epoch) (*Verdict, error) {
+	c.countWaiting(1)
+	defer c.countWaiting(-1)
+	v, err := c.record(nil)
+	for err == nil && (v == nil || v.Epoch <= after) {
+		var found *remote.Found
+		if found, err = c.pool.Next(ctx, c.trusted(v)); err != nil {
+			return nil, err
+		}
+		// A liar could feed a client that is behind one old verdict at a time.
+		if v, err = c.record(found); err == nil && v.Epoch < c.pool.Due() {
+			v, err = c.survey(ctx, catchUpOpinions)
+		}
+		c.heard()
+	}
+	return v, err
+}
+
+func (c *Client) countWaiting(change int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == 0 {
+		c.waitingSince = time.Now()
+	}
+	c.waiting += change
+}
+
+func (c *Client) heard() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.checked = time.Now()
+}
+
+// recent is Latest for callers that may come many times a second. They share
+// one search, and make none if the recorded verdict is fresh.
+func (c *Client) recent(ctx context.Context) (*Verdict, error) {
+	v, err := c.record(nil)
+	if err != nil || c.fresh(v) {
+		return v, err
+	}
+	select {
+	case c.refreshing <- struct{}{}:
+		defer func() { <-c.refreshing }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if v, err = c.record(nil); err != nil || c.fresh(v) {
+		return v, err
+	}
+	if v != nil && v.overdue() < closingTime {
+		return c.survey(ctx, closingOpinions)
+	}
+	return c.Latest(ctx)
+}
+
+// fresh reports whether Next is watching for the verdict after v, or the servers
+// were heard lately: within a slot, or much less if that verdict has just fallen due.
+func (c *Client) fresh(v *Verdict) bool {
+	if v == nil {
+		return false
+	}
+	overdue, interval := v.overdue(), c.genesis.Schedule.SlotLength()
+	if overdue >= 0 {
+		interval = min(interval, max(overdue/10, time.Second))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	watched := c.waiting > 0 && (overdue < closingTime || time.Since(c.waitingSince) > settled)
+	return watched || time.Since(c.checked) < interval
+}
+
+// overdue returns the time since the next verdict's cutoff, which may be negative.
+func (v *Verdict) overdue() time.Duration { return v.Age() - v.client.genesis.Schedule.EpochLength() }
