@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
@@ -15,68 +13,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-const (
-	// jobWait is how long a job may wait for its turn.
-	jobWait = 10 * time.Second
-	// clockSlack is how far a job's epoch may lie from the provider's clock.
-	clockSlack = 5 * time.Minute
-	// maxRemembered bounds the jobs that are remembered against replay.
-	maxRemembered = 1 << 18
-)
-
-// jobs gives jobs their turns, and each request only one.
-type jobs struct {
-	sandbox *sandbox.Sandbox // nil if jobs are off
-	turns   chan struct{}
-
-	mu    sync.Mutex
-	taken map[mesh.Hash]int64 // until when, in Unix seconds
-	swept int64
-}
-
-func newJobs(n int) *jobs {
-	j := &jobs{turns: make(chan struct{}, max(n, 0)), taken: make(map[mesh.Hash]int64)}
-	if n > 0 {
-		j.sandbox = sandbox.New()
-	}
-	return j
-}
-
-// close waits for running jobs, whose code it would otherwise unmap.
-func (j *jobs) close() error {
-	if j.sandbox == nil {
-		return nil
-	}
-	for range cap(j.turns) {
-		j.turns <- struct{}{}
-	}
-	return j.sandbox.Close()
-}
-
-// claim refuses a job that is stale or was taken before. Requests travel in
-// the clear, and an eavesdropper could otherwise keep the provider busy.
-func (j *jobs) claim(asked job.Job, schedule mesh.Schedule, now time.Time) error {
-	first, _, _ := schedule.At(now.Add(-clockSlack))
-	last, _, _ := schedule.At(now.Add(clockSlack))
-	if asked.Epoch < first || asked.Epoch > max(last, schedule.First) {
-		return refuse(http.StatusForbidden, "the job is of epoch %d, and here it is epoch %d; check both clocks", asked.Epoch, last)
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if second := now.Unix(); second-j.swept > 60 {
-		maps.DeleteFunc(j.taken, func(_ mesh.Hash, until int64) bool { return until < second })
-		j.swept = second
-	}
-	id := asked.ID()
-	if _, replayed := j.taken[id]; replayed {
-		return refuse(http.StatusConflict, "this request was taken before; sign one with a new nonce")
-	}
-	if len(j.taken) >= maxRemembered {
-		return refuse(http.StatusServiceUnavailable, "too many jobs this epoch")
-	}
-	j.taken[id] = schedule.Start(asked.Epoch + 1).Add(clockSlack).Unix()
-	return nil
-}
+// clockSlack is how far a job's epoch may lie from the provider's clock.
+const clockSlack = 5 * time.Minute
 
 // runJob runs a job for an authorized client, and signs the result.
 func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
@@ -84,14 +22,11 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case s.jobs.turns <- struct{}{}:
-		defer func() { <-s.jobs.turns }()
-	case <-time.After(jobWait):
-		return refuse(http.StatusServiceUnavailable, "busy with other jobs")
-	case <-r.Context().Done():
-		return r.Context().Err()
+	stale := s.config.Authority.genesis.Schedule.Start(asked.Epoch + 1).Add(clockSlack)
+	if err := s.turns.take(r.Context(), asked, stale); err != nil {
+		return err
 	}
+	defer s.turns.end()
 	module, err := io.ReadAll(io.LimitReader(r.Body, int64(params.JobModuleBytes)+1))
 	if err == nil {
 		err = asked.CheckModule(module, params)
@@ -110,7 +45,7 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 
 func (s *Server) admitJob(header string) (asked job.Job, params mesh.Params, err error) {
 	authority := s.config.Authority
-	if s.jobs.sandbox == nil || authority == nil || authority.genesis == nil {
+	if s.config.Jobs <= 0 || authority == nil || authority.genesis == nil {
 		return asked, params, refuse(http.StatusForbidden, "this provider runs no jobs")
 	}
 	req, err := job.DecodeRequest(header)
@@ -127,7 +62,16 @@ func (s *Server) admitJob(header string) (asked job.Job, params mesh.Params, err
 	if err := req.Check(charter.Params); err != nil {
 		return asked, params, refusal{http.StatusBadRequest, err}
 	}
-	return req.Job, charter.Params, s.jobs.claim(req.Job, authority.genesis.Schedule, time.Now())
+	return req.Job, charter.Params, checkEpoch(req.Epoch, authority.genesis.Schedule, time.Now())
+}
+
+func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {
+	first, _, _ := schedule.At(now.Add(-clockSlack))
+	last, _, _ := schedule.At(now.Add(clockSlack))
+	if epoch < first || epoch > max(last, schedule.First) {
+		return refuse(http.StatusForbidden, "the job is of epoch %d, and here it is epoch %d; check both clocks", epoch, last)
+	}
+	return nil
 }
 
 // run verifies the input as the module reads it. A provider that signed a
@@ -148,8 +92,9 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 		defer release()
 		feed.CloseWithError(item.Copy(feed, asked.Input, whole))
 	}()
-	result, err := s.jobs.sandbox.Run(ctx, params, asked, module, input)
-	if errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack) {
+	result, err := s.sandbox.Run(ctx, params, asked, module, input)
+	if errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack) ||
+		errors.Is(err, sandbox.ErrMemory) {
 		err = refusal{http.StatusUnprocessableEntity, err}
 	}
 	return result, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
 	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
@@ -54,7 +55,8 @@ type Server struct {
 	metrics *metrics
 	logRate *rate.Limiter
 	uploads uploads
-	jobs    *jobs
+	turns   *turns
+	sandbox sandbox.Pool
 }
 
 // NewServer returns a Server, which must be closed.
@@ -66,7 +68,7 @@ func NewServer(config Config) *Server {
 		routes:  http.NewServeMux(),
 		metrics: newMetrics(config.Store),
 		logRate: rate.NewLimiter(1, 20),
-		jobs:    newJobs(config.Jobs),
+		turns:   newTurns(config.Jobs),
 	}
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
@@ -75,8 +77,8 @@ func NewServer(config Config) *Server {
 	return s
 }
 
-// Close frees the job sandbox. No request may be in flight.
-func (s *Server) Close() error { return s.jobs.close() }
+// Close ends the processes that were kept for further jobs.
+func (s *Server) Close() { s.sandbox.Close() }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.ServeHTTP(w, r) }
 

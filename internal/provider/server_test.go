@@ -79,7 +79,7 @@ func start(t *testing.T, change func(*Config)) *daemon {
 	done := make(chan error, 1)
 	go func() { done <- d.Serve(ctx, listener, nil) }()
 	d.stop = stop
-	t.Cleanup(func() { stop(); check(t, errors.Join(<-done, d.Close())) })
+	t.Cleanup(func() { stop(); check(t, <-done); d.Close() })
 	return d
 }
 

@@ -28,6 +28,8 @@ var (
 	// ErrStack means that a job's calls went too deep. Frames differ in size
 	// between processors, so unlike other traps this is not a result.
 	ErrStack = errors.New("job overflowed its call stack")
+	// ErrMemory means that a job's process outgrew its limit, most likely in compiling.
+	ErrMemory = errors.New("job is too large")
 )
 
 // Sandbox runs jobs, and keeps the last few modules compiled. It is safe for
