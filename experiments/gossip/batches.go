@@ -22,7 +22,7 @@ func startBatches(place rig.Place) rig.Auditor {
 
 func (a *batcher) Prepare(t rig.Trial) func() rig.Outcome {
 	g, secret, results := a.keyed.Genesis, a.keyed.Auditors[a.Seat], observe(t, a.Seat)
-	g.Charter.Params.MaxBatchBytes = batch.MaxBytes
+	g.Charter.Params.BatchProviders = batch.MaxRuns
 	scope := exchange.Scope{Scope: batch.Scope{Mesh: g.ID(), Slots: 1, Charter: g.Charter}, Epoch: mesh.Epoch(t.Number)}
 	pool := exchange.New(exchange.Config{Scope: scope, Seat: a.Seat, Secret: secret})
 	pool.Start(0)

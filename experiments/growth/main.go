@@ -50,7 +50,7 @@ func study(name string, n, times int) {
 	defer os.RemoveAll(dir)
 	keyed := meshtest.New(n)
 	params := &keyed.Genesis.Charter.Params
-	params.PlacementsPerRun, params.MaxBatchBytes = placementsPerRun, batch.MaxBytes
+	params.PlacementsPerRun = placementsPerRun
 	if times > 1 { // a provider has 1.45 runs on average
 		params.MinRuns = uint64(n * ((145*times + 50) / 100))
 	}

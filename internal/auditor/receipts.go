@@ -23,6 +23,7 @@ func (n *node) receiptPath(e mesh.Epoch, slot mesh.Slot) string {
 // keep queues a receipt for the disk, and never waits.
 func (n *node) keep(receipt *exchange.Receipt) {
 	n.metrics.receipts.Inc()
+	n.runner.Acknowledged(receipt.Batch.Header)
 	if b := &receipt.Batch; n.seams.Observe != nil {
 		n.observe(Event{Step: ReceiptObtained, Epoch: b.Epoch, Slot: b.Slot, Hash: b.ID(n.mesh), Receipt: receipt.Encode()})
 	}

@@ -171,16 +171,16 @@ func TestAnyoneCanExpandAPosition(t *testing.T) {
 	header := batch.Header{Epoch: 2, Slot: 9, Author: 1, Catalog: m.Version.Ref().Seq}
 	b := batch.Sign(m.Auditors[1], m.Genesis.ID(), header, batch.Body{Results: batch.Compress(results)})
 	for attempt, want := range []mesh.Outcome{mesh.Pass, mesh.Pass, mesh.BadData, mesh.NotAsked} {
-		o, err := p.Expand(m.Genesis.Schedule, b, 5, attempt)
+		o, err := p.Expand(m.Genesis.Schedule, []*batch.Batch{b}, 5, attempt)
 		_, slot, _ := m.Genesis.Schedule.At(o.Moment)
 		if err != nil || o.Outcome != want || o.Auditor != 1 || slot != 9 || o.Target != slowDraw(items, b.Seed(), 5, attempt) {
 			t.Errorf("attempt %d is %+v, %v", attempt, o, err)
 		}
 	}
-	if _, err := p.Expand(m.Genesis.Schedule, b, p.Runs(), 0); !errors.Is(err, challenge.ErrNoSuchPosition) {
+	if _, err := p.Expand(m.Genesis.Schedule, []*batch.Batch{b}, p.Runs(), 0); !errors.Is(err, challenge.ErrNoSuchPosition) {
 		t.Errorf("a run past the plan gave %v", err)
 	}
-	if _, err := plan(t, m, 3).Expand(m.Genesis.Schedule, b, 0, 0); err == nil {
+	if _, err := plan(t, m, 3).Expand(m.Genesis.Schedule, []*batch.Batch{b}, 0, 0); err == nil {
 		t.Error("a batch was expanded under another epoch's plan")
 	}
 }

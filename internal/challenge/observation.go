@@ -24,9 +24,11 @@ type Observation struct {
 	Outcome mesh.Outcome `json:"outcome"`
 }
 
-// Expand returns the observation at a position of b. The plan must be that of
-// the batch's epoch and catalog version.
-func (p *Plan) Expand(s mesh.Schedule, b *batch.Batch, run, attempt int) (Observation, error) {
+// Expand returns the observation at a position of the last of batches, which
+// are one author's from the epoch's first on. The plan must be that of its epoch
+// and catalog version.
+func (p *Plan) Expand(s mesh.Schedule, batches []*batch.Batch, run, attempt int) (Observation, error) {
+	b := batches[len(batches)-1]
 	if seq := p.Catalog.Ref().Seq; b.Epoch != p.Epoch || b.Catalog != seq {
 		return Observation{}, fmt.Errorf("the batch is of epoch %d and catalog %d, and the plan of epoch %d and catalog %d",
 			b.Epoch, b.Catalog, p.Epoch, seq)
@@ -44,6 +46,6 @@ func (p *Plan) Expand(s mesh.Schedule, b *batch.Batch, run, attempt int) (Observ
 		Auditor: b.Author, Epoch: b.Epoch, Slot: b.Slot, Run: run, Attempt: attempt,
 		Target:  target,
 		Moment:  NewWindow(s, b.Epoch, b.Slot).Moment(lot.Phase()).UTC(),
-		Outcome: b.Results.At(run).Outcome(attempt),
+		Outcome: batch.ReadLast(batches, run, 1)[0].Outcome(attempt),
 	}, nil
 }

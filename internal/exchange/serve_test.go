@@ -12,7 +12,7 @@ import (
 
 // largeBatch returns a batch of seat 0 within a tenth of the default limit.
 func (tb *table) largeBatch() *batch.Batch {
-	r, limit := rand.New(rand.NewPCG(1, 1)), int(mesh.DefaultParams().MaxBatchBytes)
+	r, limit := rand.New(rand.NewPCG(1, 1)), batch.Limit(tb.scope.Charter)
 	var results []batch.Result
 	for {
 		for range 4000 {

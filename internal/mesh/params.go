@@ -18,7 +18,7 @@ type Params struct {
 	MinRuns          uint64 `json:"min_runs"`           // runs a provider gets from the whole mesh, at least
 	PlacementsPerRun uint64 `json:"placements_per_run"` // a larger provider gets a run from each auditor per this many
 	ContestExtra     uint64 `json:"contest_extra"`      // challenges a clean run may add
-	MaxBatchBytes    uint64 `json:"max_batch_bytes"`
+	BatchProviders   uint64 `json:"batch_providers"`    // providers for whose results a batch has room
 
 	CopyEpochs uint64 `json:"copy_epochs"` // time to copy a new placement
 
@@ -47,7 +47,7 @@ func (p *Params) table() []param {
 		{"min_runs", &p.MinRuns, 300, 1, 10_000},
 		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},
 		{"contest_extra", &p.ContestExtra, 20, 0, 100},
-		{"max_batch_bytes", &p.MaxBatchBytes, 64 << 10, 16 << 10, 1 << 20},
+		{"batch_providers", &p.BatchProviders, 40_000, 1000, 1 << 22},
 		{"copy_epochs", &p.CopyEpochs, 24, 0, 1 << 20},
 		{"rerun_percent", &p.RerunPercent, 10, 1, 100},
 		{"job_reward_percent", &p.JobRewardPercent, 20, 0, 100},

@@ -65,7 +65,7 @@ func (c *chain) generate(deadIn100, slanderers int) (batches []*batch.Batch) {
 		luck[p] = r.IntN(100)
 	}
 	for seat := range c.Auditors {
-		results := make([]batch.Result, plan.Runs())
+		results, series := make([]batch.Result, plan.Runs()), new(batch.Series)
 		for slot := range slots {
 			for run, before := range results {
 				switch luck := luck[plan.Provider(run)]; {
@@ -77,7 +77,7 @@ func (c *chain) generate(deadIn100, slanderers int) (batches []*batch.Batch) {
 					results[run] = batch.Passed
 				}
 			}
-			batches = append(batches, c.sign(seat, slot, 1, results))
+			batches = append(batches, c.sign(seat, slot, 1, shorten(series, 1, results)))
 		}
 	}
 	return batches

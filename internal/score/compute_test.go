@@ -45,8 +45,8 @@ func (c *chain) plan(seq uint64) *challenge.Plan {
 
 // sign returns a batch for the next epoch, with as many tickets as a working
 // auditor would have.
-func (c *chain) sign(seat, slot int, seq uint64, results []batch.Result) *batch.Batch {
-	body := batch.Body{Results: batch.Compress(results)}
+func (c *chain) sign(seat, slot int, seq uint64, results batch.Results) *batch.Batch {
+	body := batch.Body{Results: results}
 	passed := body.Results.PassedRuns()
 	tickets := make([]int, passed/challenge.Odds(passed))
 	for i := range tickets {
@@ -57,12 +57,19 @@ func (c *chain) sign(seat, slot int, seq uint64, results []batch.Result) *batch.
 	return batch.Sign(c.Auditors[seat], c.last.Mesh, h, body)
 }
 
+// shorten packs the next results of an auditor that has a receipt for all before.
+func shorten(s *batch.Series, seq uint64, results []batch.Result) batch.Results {
+	packed := s.Shorten(seq, batch.Compress(results))
+	s.Next(seq, &packed)
+	return packed
+}
+
 // audit returns the given seats' batches under a catalog version, from providers
 // that serve what served says.
 func (c *chain) audit(seq uint64, served func(challenge.Target) bool, seats ...int) (batches []*batch.Batch) {
 	plan := c.plan(seq)
 	for _, seat := range seats {
-		ended := make([]bool, plan.Runs())
+		ended, series := make([]bool, plan.Runs()), new(batch.Series)
 		for slot := range slots {
 			seed, results := batch.Seed(c.Auditors[seat], c.last.Mesh, plan.Epoch, mesh.Slot(slot)), make([]batch.Result, plan.Runs())
 			for run := range results {
@@ -74,7 +81,7 @@ func (c *chain) audit(seq uint64, served func(challenge.Target) bool, seats ...i
 					ended[run], results[run].End = true, mesh.BadData
 				}
 			}
-			batches = append(batches, c.sign(seat, slot, seq, results))
+			batches = append(batches, c.sign(seat, slot, seq, shorten(series, seq, results)))
 		}
 	}
 	return batches
@@ -221,7 +228,7 @@ func TestBatchesAreReadUnderTheVersionTheyName(t *testing.T) {
 	c.finish(c.audit(1, always, everyone...))
 
 	notThird := func(target challenge.Target) bool { return target.Provider != 2 }
-	unreadable := c.sign(6, 0, 99, slices.Repeat([]batch.Result{{End: mesh.NoAnswer}}, 200))
+	unreadable := c.sign(6, 0, 99, batch.Compress(slices.Repeat([]batch.Result{{End: mesh.NoAnswer}}, 200)))
 	rows := c.finish(slices.Concat(c.audit(2, notThird, 0, 1, 2, 3), c.audit(1, notThird, 4, 5), []*batch.Batch{unreadable}))
 	if c.last.Plan != 2 || !rows[0].Unverified || rows[0].PassingBytes != 0 {
 		t.Errorf("the plan is %d, and the provider without runs has the row %+v", c.last.Plan, rows[0])

@@ -121,7 +121,9 @@ func (e *epoch) record(slots int, examine map[mesh.ProviderID]bool) *Sheet {
 	reports := make([][]Report, len(e.charter.Roster))
 	for _, b := range e.batches {
 		if seat, ok := e.charter.Roster.Seat(b.Author); ok {
-			reports[seat] = append(reports[seat], Report{Slot: b.Slot, Results: &b.Results, Layout: others[b.Catalog], Excused: e.excuses(b, examine)})
+			reports[seat] = append(reports[seat], Report{
+				Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog], Excused: e.excuses(b, examine),
+			})
 		}
 	}
 	for seat := range reports {

@@ -53,13 +53,15 @@ type Breakdown struct {
 func Explain(set *inputs.Set, h *verdict.Header, row *verdict.ProviderRow, auditors []verdict.AuditorRow, slots int) Breakdown {
 	out := Breakdown{Witnesses: make([]Witness, len(auditors)), Slots: make([]Seen, slots)}
 	order := make([]*Witness, len(auditors))
+	var series batch.Series
 	for seat, a := range auditors {
 		w := &out.Witnesses[seat]
 		*w, order[seat] = Witness{Auditor: a.ID, Name: a.Name, Slots: make([]Seen, slots)}, w
 		ended := make([]bool, min(row.Runs, batch.MaxRuns))
+		series.Reset()
 		for slot := range w.Slots {
 			if b := set.Batch(a.ID, mesh.Slot(slot)); b != nil && b.Catalog == h.Plan {
-				w.Slots[slot] = seenIn(b.Results.Range(int(row.FirstRun), len(ended)), ended)
+				w.Slots[slot] = seenIn(series.Read(b, int(row.FirstRun), len(ended)), ended)
 			}
 			w.add(w.Slots[slot])
 			out.Slots[slot].add(w.Slots[slot])

@@ -28,9 +28,10 @@ func freshRows(auditors, providers int) *Rows {
 }
 
 func reportsOf(s said) (reports []Report) {
+	var series batch.Series
 	for slot, results := range s {
 		if results != nil {
-			packed := batch.Compress(results)
+			packed := shorten(&series, 0, results)
 			reports = append(reports, Report{Slot: mesh.Slot(slot), Results: &packed})
 		}
 	}

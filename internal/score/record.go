@@ -1,8 +1,6 @@
 package score
 
 import (
-	"slices"
-
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -11,10 +9,12 @@ import (
 // an unusual result: the usual one is a single addition for all the others.
 type recorder struct {
 	*Sheet
-	bulk      int        // passes of a run that has always had the usual result
-	runs      []runState // zero except for those in visited
-	visited   []int32
-	positions []int32 // scratch
+	bulk    int        // passes of a run that has always had the usual result
+	runs    []runState // zero except for those in visited
+	visited []int32
+
+	series       batch.Series
+	translations map[uint64]*translation // by catalog version
 }
 
 type runState struct {
@@ -32,79 +32,46 @@ const (
 )
 
 func (c *recorder) add(r *Report) {
-	usual := r.Results.Usual
-	if r.Layout != nil || r.Results.Runs != len(c.runs) {
-		c.addEach(r)
-		return
-	}
-	inBulk := int(usual.Passes)
-	if usual.End.Failed() {
-		inBulk = 0
-		c.end(r, c.unlisted(r.Results), 0, usual)
-	}
-	for _, g := range r.Results.Groups {
-		if c.positions = g.Runs.AppendTo(c.positions[:0]); g.Result.End.Failed() {
-			c.end(r, c.positions, 0, g.Result)
+	usual, groups := c.series.Next(r.Catalog, r.Results)
+	inBulk, t := int(usual.Passes), c.translation(r)
+	for _, g := range groups {
+		if runs := t.onSheet(g.Runs); g.Result.End.Failed() {
+			c.end(r, t, runs, g.Result)
 		} else {
-			c.pass(c.positions, int(g.Result.Passes)-inBulk)
+			c.pass(runs, int(g.Result.Passes)-inBulk)
 		}
+	}
+	if inBulk > 0 { // Runs that the report lacks have no part in the bulk.
+		c.pass(t.onSheet([]batch.Stretch{{First: int32(r.Results.Runs), End: batch.MaxRuns}}), -inBulk)
+		c.pass(t.lacking, -inBulk)
 	}
 	c.bulk += inBulk
 }
 
-// unlisted returns the runs that have the usual result.
-func (c *recorder) unlisted(results *batch.Results) []int32 {
-	keep := slices.Repeat([]uint8{1}, len(c.runs))
-	for _, g := range results.Groups {
-		c.positions = g.Runs.AppendTo(c.positions[:0])
-		for _, run := range c.positions {
-			keep[run] = 0
-		}
+func (c *recorder) translation(r *Report) *translation {
+	if c.translations[r.Catalog] == nil {
+		c.translations[r.Catalog] = newTranslation(r.Layout, c.layout)
 	}
-	c.positions = slices.Grow(c.positions[:0], len(keep))[:len(keep)]
-	n := 0
-	for run, k := range keep { // without a branch, which would be taken at random
-		c.positions[n] = int32(run)
-		n += int(k)
-	}
-	return c.positions[:n]
-}
-
-// addEach matches each provider's runs in r with its runs on the sheet.
-func (c *recorder) addEach(r *Report) {
-	layout := r.Layout
-	if layout == nil {
-		layout = c.layout
-	}
-	results := r.Results.Range(0, layout.Total())
-	for p := range mesh.ProviderID(min(layout.Providers(), c.layout.Providers())) {
-		from, theirs := layout.Span(p)
-		first, ours := c.layout.Span(p)
-		for k, res := range results[from : from+min(theirs, ours)] {
-			if run := []int32{int32(first + k)}; res.End.Failed() {
-				c.end(r, run, from-first, res)
-			} else {
-				c.pass(run, int(res.Passes))
-			}
-		}
-	}
+	return c.translations[r.Catalog]
 }
 
 // pass gives those of runs that are not closed some passes beyond bulk.
-func (c *recorder) pass(runs []int32, passes int) {
+func (c *recorder) pass(runs []batch.Stretch, passes int) {
 	states := c.runs
-	for _, run := range runs {
-		if state := &states[run]; state.phase != closed {
-			if state.phase == unvisited {
-				state.phase, c.visited = open, append(c.visited, run)
+	for _, s := range runs {
+		for run := s.First; run < s.End; run++ {
+			if state := &states[run]; state.phase != closed {
+				if state.phase == unvisited {
+					state.phase, c.visited = open, append(c.visited, run)
+				}
+				state.offset += int16(passes)
 			}
-			state.offset += int16(passes)
 		}
 	}
 }
 
-// end closes runs at a failure, which r reports shift positions further on.
-func (c *recorder) end(r *Report, runs []int32, shift int, res batch.Result) {
+// end closes runs at a failure.
+func (c *recorder) end(r *Report, t *translation, runs []batch.Stretch, res batch.Result) {
 	states, columns, failure := c.runs, c.columns, silence
 	if res.End == mesh.BadData {
 		failure = badData
@@ -112,18 +79,20 @@ func (c *recorder) end(r *Report, runs []int32, shift int, res batch.Result) {
 	if int(r.Slot) == c.slots-1 && res.Passes > 0 {
 		failure |= inContest
 	}
-	for _, run := range runs {
-		state := &states[run]
-		if state.phase == closed {
-			continue
-		}
-		if state.phase == unvisited {
-			c.visited = append(c.visited, run)
-		}
-		state.phase, state.final = closed, c.passes(int(state.offset)+int(res.Passes))
-		if r.Excused == nil || !r.Excused(int(run)+shift, int(res.Passes)) {
-			state.final |= cellFailed
-			columns[run] += failure
+	for _, s := range runs {
+		for run := s.First; run < s.End; run++ {
+			state := &states[run]
+			if state.phase == closed {
+				continue
+			}
+			if state.phase == unvisited {
+				c.visited = append(c.visited, run)
+			}
+			state.phase, state.final = closed, c.passes(int(state.offset)+int(res.Passes))
+			if r.Excused == nil || !r.Excused(t.inReport(run), int(res.Passes)) {
+				state.final |= cellFailed
+				columns[run] += failure
+			}
 		}
 	}
 }
@@ -151,5 +120,6 @@ func (c *recorder) flush(seat int) {
 		work += uint64(min(state.final, slots))
 		*state = runState{}
 	}
+	c.series.Reset()
 	c.work[seat], c.bulk, c.visited = work, 0, c.visited[:0]
 }

@@ -35,8 +35,10 @@ func (l Layout) Span(p mesh.ProviderID) (first, count int) {
 // Report is one slot's results from one auditor.
 type Report struct {
 	Slot    mesh.Slot
+	Catalog uint64 // the version that its batch names
 	Results *batch.Results
-	// Layout is the plan that Results follows, or nil for the sheet's own.
+	// Layout is the plan that Results follows, or nil for the sheet's own. It is the
+	// same for all reports with the same Catalog.
 	Layout Layout
 	// Excused, if not nil, reports whether a failure is not to be held against
 	// the provider. Its run is a position in Results.
@@ -102,7 +104,7 @@ func NewSheet(layout Layout, seats, slots, extra int) *Sheet {
 		reported: make([]int, seats), work: make([]uint64, seats),
 		scratch: make([]mark, seats),
 	}
-	s.recorder = recorder{Sheet: s, runs: make([]runState, runs)}
+	s.recorder = recorder{Sheet: s, runs: make([]runState, runs), translations: map[uint64]*translation{}}
 	return s
 }
 

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// reservedBytes is kept free of results for the header, claims, tickets
-	// and idle auditors, whose sizes are bounded.
-	reservedBytes = 5 << 10
+	// countBytes covers the counts and padding of votes, shut-outs and jobs.
+	countBytes = 32
 	// votesBytes is the most that votes on one filing take.
 	votesBytes = 40
 	// ruinedPercent is the share of failed runs above which a provider's lost
@@ -37,9 +36,7 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	} else {
 		d.silence.learn(s, results, link)
 	}
-	room := int(s.Charter.Params.MaxBatchBytes) - reservedBytes
-	body := batch.Body{Results: d.fit(results, room)}
-	room -= len(body.Encode())
+	body := batch.Body{Results: d.fit(results, batch.Limit(s.Charter)-batch.Reserved(s.Charter))}
 	for run, result := range results {
 		d.stats.count(result, s.marks[run].allotted > 0 && !s.runs.ended[run])
 		s.runs.report(run, s.marks[run].allotted, result)
@@ -56,20 +53,21 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	d.stats.Claims += uint64(len(body.Claims))
 
 	before := len(body.Encode())
+	room := max(0, batch.Limit(s.Charter)-batch.HeaderBytes-before-countBytes)
 	body.Votes = d.agenda.Votes(s.Epoch, s.seed, room*3/4/votesBytes)
 	body.ShutOut = d.shutOutReports(s.term, room/4/3) // a position takes at most 3 bytes
 	body.Jobs = d.recordsFor(s, room-(len(body.Encode())-before))
 	return body
 }
 
-// fit compresses results. If they exceed room, as 600,000 runs do when a fifth
-// fail, a random stretch of them becomes "not asked" until they fit.
+// fit compresses results. If they exceed room, which takes a catalog that has
+// outgrown its charter, a random stretch becomes "not asked" until they fit.
 func (d *Desk) fit(results []batch.Result, room int) batch.Results {
 	for keep, from := len(results), d.rand.IntN(len(results)+1); ; {
-		body := batch.Body{Results: batch.Compress(results)}
-		size := len(body.Encode())
+		packed := batch.Compress(results)
+		size := packed.Size()
 		if size <= room {
-			return body.Results
+			return packed
 		}
 		d.note(errTooLarge)
 		keep = min(keep*room/size, keep*15/16) // in proportion, so that little room is left unused

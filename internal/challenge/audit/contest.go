@@ -103,7 +103,7 @@ func (t *tally) hear(seat int, b *batch.Batch) {
 
 // blemishes yields at least every run that did more or less than pass.
 func blemishes(rs *batch.Results) iter.Seq2[int, batch.Result] {
-	if rs.Usual.Passes > 0 && !rs.Usual.End.Failed() {
+	if rs.Usual.Passes > 0 {
 		return rs.Unusual()
 	}
 	return slices.All(rs.Range(0, rs.Runs))

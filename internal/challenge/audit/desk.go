@@ -84,6 +84,7 @@ type Desk struct {
 	readable    []mesh.CatalogRef
 	signed      map[batch.Origin]*batch.Batch // own, of epochs that are not final
 	unheard     map[batch.Origin]bool         // of those, signed here and not yet stored
+	receipted   map[batch.Origin]mesh.Hash    // own batches that a quorum acknowledged, by their IDs
 	early       []*batch.Batch                // of epochs that have not been opened
 
 	agenda   *docket.Agenda
@@ -100,7 +101,7 @@ func NewDesk(setup Setup) *Desk {
 	setup.ExtraPerSecond = cmp.Or(setup.ExtraPerSecond, DefaultExtraPerSecond)
 	return &Desk{
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
-		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{},
+		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
 		silence:  silence{quiet: map[mesh.ProviderID]bool{}},
 		shutOut:  map[mesh.ProviderID]*refusal{}, idle: map[mesh.AuditorID]bool{},
@@ -116,6 +117,7 @@ func (d *Desk) Learn(h *verdict.Header, state *docket.State) {
 	d.agenda.Learn(h.Epoch, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.unheard, func(o batch.Origin, _ bool) bool { return o.Epoch <= h.Epoch })
+	maps.DeleteFunc(d.receipted, func(o batch.Origin, _ mesh.Hash) bool { return o.Epoch <= h.Epoch })
 	d.early = slices.DeleteFunc(d.early, func(b *batch.Batch) bool { return b.Epoch <= h.Epoch })
 }
 
@@ -279,12 +281,29 @@ func (d *Desk) planOf(t *term, b *batch.Batch) *challenge.Plan {
 	return plan
 }
 
+// Acknowledged takes the header of an own batch for which there is a receipt.
+func (d *Desk) Acknowledged(h *batch.Header) { d.receipted[h.Origin()] = h.ID(d.mesh) }
+
+// shorten leaves out the runs that ended in batches with a receipt. Only those
+// are sure to be in the input set.
+func (d *Desk) shorten(s *Sheet, results batch.Results) batch.Results {
+	var series batch.Series
+	for slot := range s.Slot {
+		origin := batch.Origin{Epoch: s.Epoch, Slot: slot, Author: s.Author}
+		if b := d.signed[origin]; b != nil && b.ID() == d.receipted[origin] {
+			series.Next(b.Catalog, &b.Results)
+		}
+	}
+	return series.Shorten(s.Catalog.Ref().Seq, results)
+}
+
 // Sign signs the body that Close returned. It refuses if
 // a batch for the slot has come to light since the slot was opened.
 func (d *Desk) Sign(s *Sheet, body batch.Body) (*batch.Batch, error) {
 	if d.signed[s.Origin] != nil || s.Epoch <= d.final {
 		return nil, fmt.Errorf("epoch %d, slot %d: %w", s.Epoch, s.Slot, ErrSigned)
 	}
+	body.Results = d.shorten(s, body.Results)
 	b := batch.Sign(s.secret, d.mesh, batch.Header{Epoch: s.Epoch, Slot: s.Slot, Author: s.Author, Catalog: s.Catalog.Ref().Seq}, body)
 	d.signed[s.Origin], d.unheard[s.Origin] = b, true
 	d.stats.Batches++

@@ -154,6 +154,9 @@ func (r *rig) publish(b *batch.Batch) error {
 			runner.Hear(b)
 		}
 	}
+	if !r.cut.Load() {
+		r.runners[b.Author].Acknowledged(b.Header)
+	}
 	return nil
 }
 
@@ -212,8 +215,9 @@ func (r *rig) expectFailed(failed ...mesh.ProviderID) {
 
 // reported sums what a seat's batches of an epoch say of a run.
 func (r *rig) reported(seat int, epoch mesh.Epoch, run int) (passes, failures int) {
+	var series batch.Series
 	for _, b := range r.batches(func(b *batch.Batch) bool { return b.Epoch == epoch && int(b.Author) == seat }) {
-		result := b.Results.At(run)
+		result := series.Read(b, run, 1)[0]
 		passes, failures = passes+int(result.Passes), failures+result.Challenges()-int(result.Passes)
 	}
 	return passes, failures

@@ -101,6 +101,14 @@ func (r *Runner) Hear(b *batch.Batch) {
 	r.inbox = append(r.inbox, func(d *Desk) { d.Hear(b) })
 }
 
+// Acknowledged takes the header of an own batch for which there is a receipt.
+// Later batches can then be shorter.
+func (r *Runner) Acknowledged(h batch.Header) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inbox = append(r.inbox, func(d *Desk) { d.Acknowledged(&h) })
+}
+
 // Learn takes a final verdict.
 func (r *Runner) Learn(t *verdict.Table) {
 	r.mu.Lock()

@@ -35,7 +35,7 @@ func TestEveryChallengeIsWhatTheRevealedSeedSays(t *testing.T) {
 		batches := r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })
 		for _, b := range batches {
 			for run := range plan.Runs() {
-				o, err := plan.Expand(r.schedule, b, run, 0)
+				o, err := plan.Expand(r.schedule, []*batch.Batch{b}, run, 0)
 				if _, asked := seen.Load(o); err != nil || !asked || b.Results.At(run) != batch.Passed {
 					r.t.Fatalf("%+v was not asked once and passed (%v)", o, err)
 				}
@@ -339,7 +339,7 @@ func TestNoSlotIsRunWhileTheHostRefuses(t *testing.T) {
 
 func TestOversizedResultsAreCutToFit(t *testing.T) {
 	withRig(t, 90, 1, 1400, func(r *rig) {
-		r.Genesis.Charter.Params.MaxBatchBytes = 16 << 10
+		r.Genesis.Charter.Params.BatchProviders = 21 // 11 kB
 		r.adjust = func(_ int, c *Config) {
 			c.Generate = func(_ mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
 				return outcomeIf(at.UnixMicro()%2 == 0, mesh.NoAnswer), true

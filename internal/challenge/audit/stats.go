@@ -7,7 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-var errTooLarge = errors.New("a slot's results are over max_batch_bytes, so some are reported as not asked")
+var errTooLarge = errors.New("a slot's results do not fit in a batch, so some are reported as not asked; raise the parameter batch_providers")
 
 // Stats counts an auditor's work since it started.
 type Stats struct {

@@ -15,9 +15,6 @@ import (
 
 const version = 1
 
-// MaxBytes bounds a batch under any charter.
-const MaxBytes = 1 << 20
-
 // ErrInvalid is wrapped by errors for a well-formed batch that does not verify.
 var ErrInvalid = errors.New("invalid batch")
 
@@ -155,7 +152,7 @@ func seedInput(meshID mesh.Hash, epoch mesh.Epoch, slot mesh.Slot) mesh.Hash {
 }
 
 // Sign returns the batch for body, filling in h.SeedProof and h.BodyHash. It
-// reveals the slot's seed. The caller keeps the size under the charter's limit.
+// reveals the slot's seed. The caller keeps the size under Limit.
 func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
 	b := &Batch{Body: body}
 	encoded := body.Encode()
@@ -171,7 +168,7 @@ func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
 
 // Open decodes and verifies a batch, which keeps raw. It costs about 0.2 ms.
 func (sc Scope) Open(raw []byte) (*Batch, error) {
-	if limit := sc.Charter.Params.MaxBatchBytes; uint64(len(raw)) > limit {
+	if limit := Limit(sc.Charter); len(raw) > limit {
 		return nil, fmt.Errorf("%w: %d bytes are over the limit of %d", ErrInvalid, len(raw), limit)
 	}
 	b, err := decode(raw)

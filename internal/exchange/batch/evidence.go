@@ -112,18 +112,3 @@ func readEvidence(r *wire.Reader) (e Evidence) {
 	}
 	return e
 }
-
-// PassedRuns returns how many runs passed at least one challenge.
-func (rs *Results) PassedRuns() int {
-	passed, usual := 0, rs.Runs
-	for _, g := range rs.Groups {
-		usual -= g.Runs.Len()
-		if g.Result.Passes > 0 {
-			passed += g.Runs.Len()
-		}
-	}
-	if rs.Usual.Passes > 0 {
-		passed += usual
-	}
-	return passed
-}

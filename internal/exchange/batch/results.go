@@ -63,47 +63,63 @@ func readResult(r *wire.Reader) Result {
 }
 
 // Results holds a result for every run, compressed: the usual result once, and
-// for each other result the set of runs that had it.
+// for each other result the runs that had it. Read them through a Series.
 type Results struct {
-	Runs   int
-	Usual  Result
+	Runs  int
+	Usual Result // never a failure
+	// Ended counts the runs that no group lists, and that were nonetheless not
+	// asked, because they had failed in the author's earlier batches.
+	Ended  int
 	Groups []Group // by rising code; no run is in two
 }
 
 // Group is the runs that share an unusual result.
 type Group struct {
 	Result Result
-	Runs   Set
+	Runs   Stretches
 }
 
-// Compress packs one result for each run.
-func Compress(all []Result) Results {
+// Compress packs one result for each run, relying on no other batch.
+func Compress(all []Result) Results { return compress(all, nil) }
+
+// compress leaves out the runs in ended, if given, that were not asked.
+func compress(all []Result, ended bitmap) Results {
+	res := Results{Runs: len(all)}
+	listable := func(yield func(run, code int) bool) {
+		for run, r := range all {
+			if code := r.code(); (code != 0 || ended == nil || !ended.has(run)) && !yield(run, code) {
+				return
+			}
+		}
+	}
 	var counts [codes]int
-	for _, r := range all {
-		counts[r.code()]++
+	res.Ended = len(all)
+	for _, code := range listable {
+		counts[code]++
+		res.Ended--
 	}
 	usual := 0
-	for code, n := range counts {
-		if n > counts[usual] {
+	for code := 0; code < codes; code += 4 {
+		if counts[code] > counts[usual] {
 			usual = code
 		}
 	}
+	res.Usual = resultOf(usual)
 	var members [codes][]int
-	for run, r := range all {
-		if code := r.code(); code != usual {
+	for run, code := range listable {
+		if code != usual {
 			members[code] = append(members[code], run)
 		}
 	}
-	res := Results{Runs: len(all), Usual: resultOf(usual)}
 	for code, runs := range members {
 		if len(runs) > 0 {
-			res.Groups = append(res.Groups, Group{resultOf(code), NewSet(runs)})
+			res.Groups = append(res.Groups, Group{resultOf(code), NewStretches(runs)})
 		}
 	}
 	return res
 }
 
-// Unusual yields every run whose result is not Usual, group by group.
+// Unusual yields every run that a group lists, group by group.
 func (rs *Results) Unusual() iter.Seq2[int, Result] {
 	return func(yield func(int, Result) bool) {
 		for _, g := range rs.Groups {
@@ -116,53 +132,82 @@ func (rs *Results) Unusual() iter.Seq2[int, Result] {
 	}
 }
 
-// Range returns the results of count runs from first on. Runs past the end are
-// "not asked". It costs a step for each unusual run before first+count.
+// Range returns the results of count runs from first on, as far as the batch
+// alone tells. Its failures are exact, but the Ended runs show as Usual. Runs
+// past the end are "not asked".
 func (rs *Results) Range(first, count int) []Result {
 	out := make([]Result, count)
 	for i := range min(count, rs.Runs-first) {
 		out[i] = rs.Usual
 	}
+	var u unpacker
 	for _, g := range rs.Groups {
-		for run := range g.Runs.All() {
-			if run >= first+count {
-				break
-			}
-			if run >= first {
-				out[run-first] = g.Result
-			}
-		}
+		fill(out, first, Listed{g.Result, u.unpack(g.Runs)})
 	}
 	return out
 }
 
-// At returns the result of one run, at the cost of Range.
+// At is Range for one run.
 func (rs *Results) At(run int) Result { return rs.Range(run, 1)[0] }
+
+// usualRuns returns how many runs had the usual result.
+func (rs *Results) usualRuns() int {
+	n := rs.Runs - rs.Ended
+	for _, g := range rs.Groups {
+		n -= g.Runs.Len()
+	}
+	return n
+}
+
+func (rs *Results) sum(of func(Result) int) int {
+	total := rs.usualRuns() * of(rs.Usual)
+	for _, g := range rs.Groups {
+		total += g.Runs.Len() * of(g.Result)
+	}
+	return total
+}
+
+// PassedRuns returns how many runs passed at least one challenge.
+func (rs *Results) PassedRuns() int {
+	return rs.sum(func(r Result) int { return min(int(r.Passes), 1) })
+}
+
+// Challenges returns how many challenges were made.
+func (rs *Results) Challenges() int { return rs.sum(Result.Challenges) }
+
+// Size returns the length of the encoding.
+func (rs *Results) Size() int {
+	var w wire.Writer
+	rs.write(&w)
+	return len(w.Buf)
+}
 
 func (rs *Results) write(w *wire.Writer) {
 	w.Count(rs.Runs)
 	w.Count(rs.Usual.code())
+	w.Count(rs.Ended)
 	w.Count(len(rs.Groups))
 	for _, g := range rs.Groups {
 		w.Count(g.Result.code())
-		g.Runs.Write(w)
+		g.Runs.write(w)
 	}
 }
 
 func readResults(r *wire.Reader) Results {
-	rs := Results{Runs: int(r.UintUpTo(MaxRuns)), Usual: readResult(r)}
-	groups := r.Count(codes)
-	if groups == 0 {
-		return rs
-	}
-	taken := make([]uint64, (rs.Runs+63)/64)
-	for last := -1; groups > 0 && r.Err() == nil; groups-- {
+	rs := Results{Runs: int(r.UintUpTo(MaxRuns)), Usual: readResult(r), Ended: int(r.UintUpTo(MaxRuns))}
+	var taken bitmap
+	for groups, last := r.Count(codes), -1; groups > 0 && r.Err() == nil; groups-- {
 		res := readResult(r)
 		if res.code() <= last || res == rs.Usual {
 			r.Failf("results are repeated or out of order")
 		}
-		last = res.code()
-		rs.Groups = append(rs.Groups, Group{res, readSet(r, rs.Runs, taken)})
+		if last = res.code(); taken == nil {
+			taken = make(bitmap, (rs.Runs+63)/64)
+		}
+		rs.Groups = append(rs.Groups, Group{res, readStretches(r, rs.Runs, taken)})
+	}
+	if rs.Usual.End.Failed() || rs.usualRuns() < 0 {
+		r.Failf("the usual result is a failure, or more runs have ended than are unlisted")
 	}
 	return rs
 }

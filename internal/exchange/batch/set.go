@@ -98,20 +98,13 @@ func (s Set) Write(w *wire.Writer) {
 }
 
 // ReadSet is the inverse of Set.Write. All positions must be below limit.
-func ReadSet(r *wire.Reader, limit int) Set { return readSet(r, limit, nil) }
-
-// readSet also refuses positions marked in taken, if given, and marks its own.
-func readSet(r *wire.Reader, limit int, taken []uint64) Set {
+func ReadSet(r *wire.Reader, limit int) Set {
 	s := Set{count: int(r.UintUpTo(uint64(limit))), shift: uint(r.UintUpTo(maxShift)), data: r.Bytes(MaxBytes)}
 	used := s.walk(func(p int) bool {
-		if p >= limit || taken != nil && taken[p/64]>>(p%64)&1 != 0 {
-			r.Failf("position %d is out of range or listed twice", p)
-			return false
+		if p >= limit {
+			r.Failf("position %d is out of range", p)
 		}
-		if taken != nil {
-			taken[p/64] |= 1 << (p % 64)
-		}
-		return true
+		return p < limit
 	})
 	if int(used+7)/8 != len(s.data) || s.peek(used) != 0 {
 		r.Failf("a set of %d positions does not fill its %d bytes", s.count, len(s.data))

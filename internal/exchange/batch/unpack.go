@@ -5,10 +5,9 @@ import (
 	"slices"
 )
 
-// AppendTo appends the positions to dst. It is several times as fast as All,
-// because it takes as many gaps as it can from each word that it loads. Scoring
-// unpacks 35 million positions when a fifth of the providers are dead.
-func (s Set) AppendTo(dst []int32) []int32 {
+// appendTo appends the positions to dst. It is several times as fast as All,
+// because it takes as many gaps as it can from each word that it loads.
+func (s Set) appendTo(dst []int32) []int32 {
 	dst = slices.Grow(dst, s.count)
 	out := dst[len(dst) : len(dst)+s.count]
 	shift, low := s.shift&63, uint64(1)<<s.shift-1

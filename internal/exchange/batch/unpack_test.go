@@ -17,7 +17,7 @@ func TestAppendToMatchesThePositionsPacked(t *testing.T) {
 				p += r.IntN(300 * usual)
 			}
 		}
-		if got := NewSet(positions).AppendTo([]int32{-7}); !slices.Equal(got, want) {
+		if got := NewSet(positions).appendTo([]int32{-7}); !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	}

@@ -31,7 +31,7 @@ var ErrWrongSet = errors.New("the input set is not the one that the verdict name
 // MaxBytes returns a bound on the file of any input set under scope.
 func MaxBytes(scope batch.Scope) int64 {
 	n := int64(len(scope.Charter.Roster))
-	return 1024 + n*int64(scope.Slots)*(max(int64(scope.Charter.Params.MaxBatchBytes), 33*n)+1024)
+	return 1024 + n*int64(scope.Slots)*(max(int64(batch.Limit(scope.Charter)), 33*n)+1024)
 }
 
 // Encode returns the set's file.

@@ -90,12 +90,7 @@ func (s *Set) Includes(author mesh.AuditorID, slot mesh.Slot, id mesh.Hash) bool
 // Observations returns how many challenges the batches report.
 func (s *Set) Observations() (total uint64) {
 	for _, b := range s.Batches {
-		usual := b.Results.Runs
-		for _, g := range b.Results.Groups {
-			usual -= g.Runs.Len()
-			total += uint64(g.Runs.Len() * g.Result.Challenges())
-		}
-		total += uint64(usual * b.Results.Usual.Challenges())
+		total += uint64(b.Results.Challenges())
 	}
 	return total
 }

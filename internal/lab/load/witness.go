@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
@@ -114,6 +115,7 @@ func (t *witness) count(r *record.Review, set *inputs.Set) error {
 
 func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.AuditorID, plans map[uint64]*challenge.Plan, tallies []record.Accusation) (slots int, err error) {
 	var ended []bool
+	var series batch.Series
 	honest := t.Honest(a)
 	for slot := range mesh.Slot(t.Slots) {
 		b := set.Batch(a, slot)
@@ -133,7 +135,7 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 		if slots++; len(ended) != plan.Runs() {
 			ended = make([]bool, plan.Runs())
 		}
-		results := b.Results.Range(0, plan.Runs())
+		results := series.Read(b, 0, plan.Runs())
 		for p := range mesh.ProviderID(plan.Providers()) {
 			for run := plan.First(p); run < plan.First(p)+plan.RunsOf(p); run++ {
 				if ended[run] {

@@ -32,6 +32,7 @@ func (t *traitor) edit(origin batch.Origin, plan *challenge.Plan, body *batch.Bo
 		case scenario.Copy:
 			if model := t.model.Load(); model != nil {
 				body.Results, body.Tickets = model.Results, model.Tickets
+				body.Results.Ended = 0 // The count is of the model's earlier batches.
 			}
 		case scenario.SlanderItems:
 			body.Claims = t.falseLosses(act, plan)

@@ -50,11 +50,15 @@ func (c *Copy) Search(e Epoch, catalogAt func(seq uint64) (challenge.Catalog, er
 		if err != nil {
 			return err
 		}
-		for _, b := range e.Inputs.Batches {
+		var series batch.Series
+		for i, b := range e.Inputs.Batches {
+			if i > 0 && b.Author != e.Inputs.Batches[i-1].Author {
+				series.Reset()
+			}
 			if b.Catalog != ref.Seq {
 				continue
 			}
-			if err := c.searchBatch(e.Schedule, plan, asks, b); err != nil {
+			if err := c.searchBatch(e.Schedule, plan, asks, &series, b); err != nil {
 				return err
 			}
 		}
@@ -64,9 +68,9 @@ func (c *Copy) Search(e Epoch, catalogAt func(seq uint64) (challenge.Catalog, er
 	return nil
 }
 
-func (c *Copy) searchBatch(s mesh.Schedule, plan *challenge.Plan, asks func(challenge.Lot) bool, b *batch.Batch) error {
+func (c *Copy) searchBatch(s mesh.Schedule, plan *challenge.Plan, asks func(challenge.Lot) bool, series *batch.Series, b *batch.Batch) error {
 	p := c.Holder.Provider.ID
-	for i, result := range b.Results.Range(plan.First(p), plan.RunsOf(p)) {
+	for i, result := range series.Read(b, plan.First(p), plan.RunsOf(p)) {
 		run := plan.First(p) + i
 		for attempt := range result.Challenges() {
 			lot := challenge.Cast(b.Seed(), run, attempt)

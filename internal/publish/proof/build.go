@@ -2,6 +2,7 @@ package proof
 
 import (
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -11,8 +12,8 @@ import (
 
 const version = 1
 
-// MaxBytes bounds a proof.
-const MaxBytes = 2 * merkle.MaxProofBytes
+// MaxBytes bounds a proof, which at its largest has a full batch for every slot.
+const MaxBytes = merkle.MaxProofBytes + mesh.MaxSlots*batch.MaxBytes
 
 // Files are what the proofs of one verdict are built from. The functions are
 // called only for questions that need them.
@@ -25,7 +26,7 @@ type Files struct {
 }
 
 // Build returns the proof that answers q: an excerpt of the table, then for an
-// item its proof in the catalog, or for an observation its batch.
+// item its proof in the catalog, or for an observation its author's batches.
 func (f Files) Build(q Question) ([]byte, error) {
 	queries, attached, err := f.gather(q)
 	if err != nil {
@@ -110,5 +111,13 @@ func (f Files) batch(q Question) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return set.Prove(q.Auditor, q.Slot)
+	var w wire.Writer
+	for slot := range q.Slot + 1 { // The earlier batches say which runs had ended.
+		entry, err := set.Prove(q.Auditor, slot)
+		if err != nil {
+			return nil, err
+		}
+		w.Bytes(entry)
+	}
+	return w.Buf, nil
 }

@@ -133,9 +133,29 @@ func findPlacements(table verdict.Reader, id mesh.ItemID) (map[mesh.ProviderID]*
 	return findings, nil
 }
 
+// entries returns the input set's entry for q's slot, and the auditor's batches up to it.
+func (v Verifier) entries(q Question, proof []byte) (entry inputs.Entry, series []*batch.Batch, err error) {
+	r, parts := wire.NewReader("batch proofs", proof), make([][]byte, q.Slot+1)
+	for slot := range parts {
+		parts[slot] = r.Bytes(MaxBytes)
+	}
+	if err := r.Close(); err != nil {
+		return entry, nil, err
+	}
+	for slot, part := range parts {
+		if entry, err = inputs.VerifyEntry(v.Scope, v.Header.Inputs, q.Auditor, mesh.Slot(slot), part); err != nil {
+			return entry, nil, err
+		}
+		if entry.Batch != nil {
+			series = append(series, entry.Batch)
+		}
+	}
+	return entry, series, nil
+}
+
 // report returns nil if the input set has nothing from the auditor for the slot.
 func (v Verifier) report(q Question, row *verdict.ProviderRow, proof []byte) (*Report, error) {
-	entry, err := inputs.VerifyEntry(v.Scope, v.Header.Inputs, q.Auditor, q.Slot, proof)
+	entry, series, err := v.entries(q, proof)
 	if err != nil || entry == (inputs.Entry{}) {
 		return nil, err
 	}
@@ -151,7 +171,7 @@ func (v Verifier) report(q Question, row *verdict.ProviderRow, proof []byte) (*R
 	} else if row != nil && !r.OtherPlan {
 		first, count = row.FirstRun, min(row.Runs, batch.MaxRuns)
 	}
-	for i, result := range b.Results.Range(int(first), int(count)) {
+	for i, result := range batch.ReadLast(series, int(first), int(count)) {
 		r.Runs = append(r.Runs, RunResult{first + uint32(i), result.Passes, result.End})
 	}
 	return r, nil

@@ -134,17 +134,17 @@ func (m *Mesh) audit(e Epoch) *inputs.Set {
 	a.plan, err = challenge.NewPlan(version, version.Charter(), m.Last.Epoch+1)
 	m.check(err)
 	for _, auditor := range version.Charter().Roster {
-		ended := make([]bool, a.plan.Runs())
+		ended, series := make([]bool, a.plan.Runs()), new(batch.Series)
 		for slot := range mesh.Slot(m.Genesis.Schedule.Slots) {
 			if !slices.Contains(e.Silent, auditor.ID) {
-				a.report(batch.Header{Epoch: a.plan.Epoch, Slot: slot, Author: auditor.ID, Catalog: version.Ref().Seq}, ended)
+				a.report(batch.Header{Epoch: a.plan.Epoch, Slot: slot, Author: auditor.ID, Catalog: version.Ref().Seq}, ended, series)
 			}
 		}
 	}
 	return inputs.New(a.plan.Epoch, m.Version.Ref(), a.batches, a.forks)
 }
 
-func (a *auditing) report(h batch.Header, ended []bool) {
+func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	key, meshID := secret(h.Author), a.Last.Mesh
 	seed := batch.Seed(key, meshID, h.Epoch, h.Slot)
 	body := batch.Body{Results: batch.Compress(a.results(h, seed, ended))}
@@ -163,6 +163,8 @@ func (a *auditing) report(h batch.Header, ended []bool) {
 	if a.Edit != nil {
 		a.Edit(&h, &body)
 	}
+	body.Results = series.Shorten(h.Catalog, body.Results)
+	series.Next(h.Catalog, &body.Results)
 	b := batch.Sign(key, meshID, h, body)
 	a.batches = append(a.batches, b)
 	if h.Slot == 0 && slices.Contains(a.Forkers, h.Author) {

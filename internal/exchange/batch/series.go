@@ -1,0 +1,109 @@
+package batch
+
+import "slices"
+
+// A Series reads one author's batches of an epoch, in order of slot. Results
+// mean what a Series says, since a batch need not list the runs that ended in
+// an earlier one. The zero value has read nothing.
+type Series struct {
+	plans []endedRuns
+	unpacker
+	groups []Listed
+}
+
+// endedRuns is the runs that have failed in the batches that share a plan.
+type endedRuns struct {
+	catalog uint64
+	runs    int
+	bitmap
+	total int
+}
+
+// Listed is a Group, unpacked.
+type Listed struct {
+	Result Result
+	Runs   []Stretch
+}
+
+// Reset readies s for another author, and keeps its memory.
+func (s *Series) Reset() { s.plans = s.plans[:0] }
+
+func (s *Series) ended(catalog uint64, runs int) *endedRuns {
+	i := slices.IndexFunc(s.plans, func(e endedRuns) bool { return e.catalog == catalog && e.runs == runs })
+	if i < 0 {
+		i = len(s.plans)
+		s.plans = slices.Grow(s.plans, 1)[:i+1]
+		s.plans[i] = endedRuns{catalog: catalog, runs: runs, bitmap: append(s.plans[i].bitmap[:0], make(bitmap, (runs+63)/64)...)}
+	}
+	return &s.plans[i]
+}
+
+// Next takes the results of the next batch, which names a catalog version. It
+// returns their groups, which are valid until the next call, and the result of
+// the unlisted runs that have not ended. That is "not asked" if a batch that
+// these results rely on is missing, since any of those runs may have ended in it.
+func (s *Series) Next(catalog uint64, rs *Results) (usual Result, groups []Listed) {
+	ended, listed := s.ended(catalog, rs.Runs), 0
+	s.stretches, s.groups = s.stretches[:0], s.groups[:0]
+	for _, g := range rs.Groups {
+		runs := s.unpack(g.Runs)
+		if s.groups = append(s.groups, Listed{g.Result, runs}); g.Result.End.Failed() {
+			ended.total += ended.add(runs)
+			listed += g.Runs.Len()
+		} else if rs.Ended > 0 {
+			listed += ended.count(runs)
+		}
+	}
+	if ended.total-listed < rs.Ended {
+		return Result{}, s.groups
+	}
+	return rs.Usual, s.groups
+}
+
+// Read takes the next batch, and returns the results of count runs from first on.
+func (s *Series) Read(b *Batch, first, count int) []Result {
+	usual, groups := s.Next(b.Catalog, &b.Results)
+	out, ended := make([]Result, count), s.ended(b.Catalog, b.Results.Runs)
+	for i := range min(count, b.Results.Runs-first) {
+		if b.Results.Ended == 0 || !ended.has(first+i) {
+			out[i] = usual
+		}
+	}
+	for _, g := range groups {
+		fill(out, first, g)
+	}
+	return out
+}
+
+// ReadLast returns what a Series of batches reads in the last of them.
+func ReadLast(batches []*Batch, first, count int) []Result {
+	var s Series
+	last := len(batches) - 1
+	for _, b := range batches[:last] {
+		s.Next(b.Catalog, &b.Results)
+	}
+	return s.Read(batches[last], first, count)
+}
+
+// fill enters a group's result in out, which holds the runs from first on.
+func fill(out []Result, first int, g Listed) {
+	for _, s := range g.Runs {
+		for run := max(int(s.First), first); run < min(int(s.End), first+len(out)); run++ {
+			out[run-first] = g.Result
+		}
+	}
+}
+
+// Shorten returns rs without the runs that ended in the batches read so far, if
+// that is shorter. Those batches must be sure to reach the input set, or the
+// passes in rs are lost. rs must not have been shortened before.
+func (s *Series) Shorten(catalog uint64, rs Results) Results {
+	ended := s.ended(catalog, rs.Runs)
+	if ended.total == 0 {
+		return rs
+	}
+	if short := compress(rs.Range(0, rs.Runs), ended.bitmap); short.Size() < rs.Size() {
+		return short
+	}
+	return rs
+}
