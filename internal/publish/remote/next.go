@@ -38,6 +38,7 @@ type vigil struct {
 	*Pool
 	trusted *verdict.Header
 	beats   int // since the cutoff, or since the wait began if that was later
+	width   *fan
 	tries   *rate.Limiter
 	answers chan answer
 
@@ -62,7 +63,7 @@ func (p *Pool) Next(ctx context.Context, trusted *verdict.Header) (*Found, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := &vigil{
-		Pool: p, trusted: trusted, tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
+		Pool: p, trusted: trusted, width: newFan(maxWatched), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
 		held: map[string]time.Time{}, asked: map[string]bool{}, causes: map[string]error{},
 	}
 	if v.untilCutoff() > 0 {
@@ -77,8 +78,12 @@ func (p *Pool) Next(ctx context.Context, trusted *verdict.Header) (*Found, error
 			if v.hear(a); a.err == nil {
 				return a.found, nil
 			}
-		case <-timer.C:
-			timer.Reset(v.nextBeat())
+		case due := <-timer.C:
+			if timer.Reset(v.nextBeat()); v.beats > quietBeats {
+				v.width.double(due)
+			} else if v.beats <= 1 {
+				v.width.since = due // nothing was expected until now
+			}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("waiting for the verdict after %d: %w", trusted.Epoch, errors.Join(ctx.Err(), v.unserved()))
 		}
@@ -104,7 +109,7 @@ func (v *vigil) nextBeat() time.Duration {
 // that outlasts its hold has begun to answer. It goes on, but frees its place,
 // so that liars cannot take all places by dripping.
 func (v *vigil) fill(ctx context.Context) {
-	free, now := min(1<<min(max(v.beats-quietBeats, 0), maxWatched), maxWatched), time.Now()
+	free, now := v.width.now, time.Now()
 	for _, until := range v.held {
 		if until.After(now) {
 			free--

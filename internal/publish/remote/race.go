@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ type Pace struct {
 
 // Paces for small answers, and for downloads that are costly to duplicate.
 var (
-	Small = Pace{Hedge: 400 * time.Millisecond, Width: 32}
+	Small = Pace{Hedge: 400 * time.Millisecond, Width: 16}
 	Large = Pace{Hedge: 3 * time.Second, Width: 3, Turn: 30 * time.Second}
 )
 
@@ -47,8 +48,9 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 	hedge := time.NewTimer(pace.Hold + pace.Hedge)
 	defer hedge.Stop()
 	failures := new(Unserved)
-	for width, flying, cutOff := 1, 0, 0; ; {
-		for ; flying < width && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
+	width := newFan(pace.Width)
+	for flying, cutOff := 0, 0; ; {
+		for ; flying < width.now && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
 			s := waiting[0]
 			turn, end := pace.turn(ctx, cutOff, len(waiting)-1)
 			go func() {
@@ -76,12 +78,33 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 			} else {
 				failures.Causes = append(failures.Causes, fmt.Errorf("%s: %w", r.server.URL, r.err))
 			}
-		case <-hedge.C:
-			width = min(2*width, pace.Width)
+		case due := <-hedge.C:
+			width.double(due)
 			hedge.Reset(pace.Hedge)
 		case <-ctx.Done():
 			return winner, context.Cause(ctx)
 		}
+	}
+}
+
+// A fan is how many servers are asked at once.
+type fan struct {
+	now, most int
+	since     time.Time
+}
+
+func newFan(most int) *fan { return &fan{1, most, time.Now()} }
+
+// hops is about how often one request waits for a processor, from its dial to its answer.
+const hops = 20
+
+// double widens the fan when a timer that was due has fired, unless the silence
+// may be this process's own doing. If it is short of processor time, more
+// requests would only make all of them slower, and so call for yet more.
+func (f *fan) double(due time.Time) {
+	runtime.Gosched() // timers jump the queue, and answers do not
+	if time.Since(f.since) > hops*time.Since(due) {
+		f.now, f.since = min(2*f.now, f.most), time.Now()
 	}
 }
 
