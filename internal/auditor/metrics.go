@@ -78,7 +78,7 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	gauge("problems", "Problems that the status command would list.", float64(len(s.Problems)))
 
 	count("batches_total", "Own batches signed.", s.Audit.Batches, nil)
-	count("discarded_slots_total", "Slots whose passes and silences were dropped as own trouble.", s.Audit.DiscardedSlots, nil)
+	count("discarded_slots_total", "Slots whose challenges were dropped as own trouble.", s.Audit.DiscardedSlots, nil)
 	count("reruns_total", "Jobs run again.", s.Audit.Reruns, nil)
 	count("refused_handshakes_total", "Connections to the peer port that were not from a member.", n.network.Stats().Refused, nil)
 	for outcome, total := range map[string]uint64{

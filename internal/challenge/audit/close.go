@@ -27,9 +27,9 @@ func (d *Desk) CutOff(s *Sheet, link Link) bool { return d.silence.cutOff(s, s.r
 // does not fit waits for the next slot.
 func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	results := s.results()
-	if deaf(s, results) || d.silence.cutOff(s, results, link) {
+	if d.troubled(s, results, link) {
 		d.pursueDiscarded(s, results)
-		discard(results)
+		clear(results)
 		d.doubtShutOuts(s)
 		clear(s.peers) // their tickets were not unreadable by any fault of theirs
 		d.stats.DiscardedSlots++
@@ -78,8 +78,8 @@ func (d *Desk) fit(results []batch.Result, room int) batch.Results {
 }
 
 // pursue follows up the failure that ended a run. Bad data implicates the item
-// at once. Either kind may be the start of shutting the auditor out, if it is
-// one that the auditor reports.
+// at once. Either kind may be the start of shutting the auditor out, but silence
+// shows that only after a failure that the auditor reports.
 func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome, reported bool) {
 	target, err := s.Target(a)
 	if err != nil {
@@ -92,22 +92,21 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome, reported bool) {
 	d.followUp(s.term, target, outcome, reported, a.Moment.Add(d.Genesis.Schedule.SlotLength()))
 }
 
-// pursueDiscarded follows up the silences of a slot that is about to be
+// pursueDiscarded follows up the failures of a slot that is about to be
 // discarded, since any of them may be a lost copy. No outage makes that finding:
-// it takes a control item served. If over a fifth of the runs met silence, the
-// follow-ups would only time out.
+// it takes bad data, or a control item served. If over a fifth of the runs met
+// silence, following those up would only time out.
 func (d *Desk) pursueDiscarded(s *Sheet, results []batch.Result) {
-	var silent []Ask
-	for run, result := range results {
+	silent := 0
+	for _, result := range results {
 		if result.End == mesh.NoAnswer {
-			silent = append(silent, s.failure(run, result))
+			silent++
 		}
 	}
-	if 5*len(silent) > len(results) {
-		return
-	}
-	for _, a := range silent {
-		d.pursue(s, a, mesh.NoAnswer, false)
+	for run, result := range results {
+		if result.End == mesh.BadData || result.End == mesh.NoAnswer && 5*silent <= len(results) {
+			d.pursue(s, s.failure(run, result), result.End, false)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/job"
@@ -103,16 +104,18 @@ func NewDesk(setup Setup) *Desk {
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		silence:  silence{quiet: map[mesh.ProviderID]bool{}},
+		silence:  silence{quiet: map[mesh.ProviderID]bool{}, blank: map[mesh.AuditorID]time.Time{}},
 		shutOut:  map[mesh.ProviderID]*refusal{}, idle: map[mesh.AuditorID]bool{},
 	}
 }
 
 // Learn takes a verdict and the state that docket.Load found in it.
-func (d *Desk) Learn(h *verdict.Header, state *docket.State) {
+func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
+	h := &t.Header
 	if h.Epoch <= d.final {
 		return
 	}
+	d.note(d.silence.learnVerdict(t))
 	d.final, d.readable, d.freshDue = h.Epoch, h.Readable, true
 	d.agenda.Learn(h.Epoch, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
@@ -233,6 +236,7 @@ func (d *Desk) take(t *term, b *batch.Batch) {
 	}
 	if seat, ok := t.Charter.Roster.Seat(b.Author); ok {
 		t.tally.hear(seat, b)
+		d.silence.hear(b, d.Genesis.Schedule.SlotStart(b.Epoch, b.Slot))
 		d.sampleJobs(t, b)
 		d.spotCheck(t, b)
 	}

@@ -36,7 +36,8 @@ type finding int
 const (
 	nothing finding = iota
 	itemWithheld
-	shutOut
+	shutOut // of every control item, and some met silence
+	refused // the same with bad data alone, which no outage explains
 )
 
 func (e *examiner) in(w World) *examiner {
@@ -61,26 +62,32 @@ func (e *examiner) followUp(t challenge.Target, first mesh.Outcome) finding {
 		return nothing
 	}
 	switch control := e.control(t); {
-	case control.Failed():
+	case control == mesh.NoAnswer:
 		return shutOut
+	case control == mesh.BadData:
+		return refused
 	case control == mesh.Pass && first == mesh.NoAnswer && e.ask(t).Failed():
 		return itemWithheld // asked once more, in case an outage had just ended
 	}
 	return nothing
 }
 
-// control asks for other items than t's until one does not fail.
-func (e *examiner) control(t challenge.Target) (outcome mesh.Outcome) {
+// control asks for other items than t's until one does not fail. It gives bad
+// data only if all of them did.
+func (e *examiner) control(t challenge.Target) mesh.Outcome {
+	all := mesh.BadData
 	for range controlTries {
 		other, ok := e.otherThan(t)
 		if !ok {
 			return mesh.NotAsked
 		}
-		if outcome = e.ask(other); !outcome.Failed() {
-			break
+		if outcome := e.ask(other); !outcome.Failed() {
+			return outcome
+		} else if outcome == mesh.NoAnswer {
+			all = outcome
 		}
 	}
-	return outcome
+	return all
 }
 
 // otherThan draws a range of another item that is not known to be lost. Of a

@@ -153,9 +153,9 @@ func (d *Desk) followUp(t *term, target challenge.Target, first mesh.Outcome, re
 			switch found {
 			case itemWithheld:
 				d.agenda.Suspect(docket.ClaimOn(batch.Lost, target), d.now.plan.Epoch)
-			case shutOut:
-				if reported {
-					d.shutOut[target.Provider] = &refusal{t.plan.Epoch, target, first}
+			case shutOut, refused:
+				if reported || found == refused {
+					d.shutOut[target.Provider] = &refusal{t.plan.Epoch, target, first, found == refused}
 				}
 			}
 		}
@@ -168,19 +168,23 @@ type refusal struct {
 	epoch   mesh.Epoch
 	target  challenge.Target
 	outcome mesh.Outcome
+	certain bool // the provider answered, so the auditor's link played no part
 }
 
-// doubtShutOuts takes back the shut-outs that are not yet reported, because the
+// doubtShutOuts takes back the shut-outs that are not yet reported, if the
 // auditor's own link may have made them. It follows each up again in the next
 // slot, since the run has ended and nothing else would.
 func (d *Desk) doubtShutOuts(s *Sheet) {
 	schedule := d.Genesis.Schedule
 	for _, p := range slices.Sorted(maps.Keys(d.shutOut)) {
-		if r := d.shutOut[p]; d.termOf(r.epoch) != nil {
+		r := d.shutOut[p]
+		if r.certain {
+			continue
+		}
+		if delete(d.shutOut, p); d.termOf(r.epoch) != nil {
 			d.followUp(d.termOf(r.epoch), r.target, r.outcome, true, d.within(schedule.SlotStart(s.Epoch, s.Slot+1), schedule.SlotLength()/2))
 		}
 	}
-	clear(d.shutOut)
 }
 
 func (d *Desk) scheduleRechecks(now time.Time) {

@@ -202,7 +202,7 @@ func (l *loop) close(s *openSlot, heard time.Time) {
 	discarded := l.desk.stats.DiscardedSlots
 	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed})
 	if l.desk.stats.DiscardedSlots > discarded {
-		l.Log.Warn("this auditor seems to be cut off; the slot's passes and silences count as not asked", "epoch", s.Epoch, "slot", s.Slot)
+		l.Log.Warn("this auditor seems to be cut off; the slot's challenges count as not asked", "epoch", s.Epoch, "slot", s.Slot)
 	}
 	if l.Edit != nil {
 		l.Edit(s.Origin, s.plan, &body)

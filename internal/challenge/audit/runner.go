@@ -168,7 +168,7 @@ func (r *Runner) exchange(d *Desk) {
 	if table != nil {
 		state, err := docket.Load(table)
 		if d.note(err); err == nil {
-			d.Learn(&table.Header, state)
+			d.Learn(table, state)
 		}
 	}
 	for _, deliver := range inbox {

@@ -12,7 +12,7 @@ var errTooLarge = errors.New("a slot's results do not fit in a batch, so some ar
 // Stats counts an auditor's work since it started.
 type Stats struct {
 	Batches        uint64 `json:"batches"`
-	DiscardedSlots uint64 `json:"discarded_slots"` // whose passes and silences were dropped as own trouble
+	DiscardedSlots uint64 `json:"discarded_slots"` // whose challenges were dropped as own trouble
 
 	// Challenges as reported.
 	Passed   uint64 `json:"passed"`

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // Link is what is known of the auditor's connection to its peers.
@@ -21,14 +22,57 @@ const usualSlots = 9
 // silence tells the providers' silence from the auditor's own deafness.
 type silence struct {
 	quiet  map[mesh.ProviderID]bool // answered nothing when last reported on
+	failed []bool                   // by provider, in the latest verdict
 	recent []int                    // surprising silences, in slots with a quorum
+	// blank holds the start of each auditor's last heard slot, if nothing passed in it.
+	blank map[mesh.AuditorID]time.Time
+}
+
+// expected reports whether silence from p says nothing of the auditor's link.
+// If a flaky provider's could void a slot, it would be judged on its good ones.
+func (q *silence) expected(p mesh.ProviderID) bool {
+	return q.quiet[p] || int(p) < len(q.failed) && q.failed[p]
+}
+
+// learnVerdict notes which providers a verdict fails.
+func (q *silence) learnVerdict(t *verdict.Table) error {
+	q.failed = q.failed[:0]
+	for _, value := range t.Section(verdict.Providers).All() {
+		row, err := verdict.DecodeProviderRow(value)
+		if err != nil {
+			return err
+		}
+		q.failed = append(q.failed, row.Standing.Failed())
+	}
+	return nil
+}
+
+// hear takes any auditor's batch, of the slot that began at start.
+func (q *silence) hear(b *batch.Batch, start time.Time) {
+	if b.Results.PassedRuns() > 0 {
+		delete(q.blank, b.Author)
+	} else if start.After(q.blank[b.Author]) {
+		q.blank[b.Author] = start
+	}
+}
+
+// shared reports whether a quorum has been served by no provider, in slots that
+// began at or after since. Then it is the providers that are gone.
+func (q *silence) shared(roster mesh.Roster, since time.Time) bool {
+	auditors := 0
+	for _, a := range roster {
+		if !q.blank[a.ID].Before(since) {
+			auditors++
+		}
+	}
+	return auditors >= roster.Quorum()
 }
 
 // surprises counts the runs that met silence at or after since, and all that
-// were asked, leaving out providers that were silent already.
+// were asked, leaving out providers whose silence is expected.
 func (q *silence) surprises(s *Sheet, results []batch.Result, since time.Time) (silent, asked int) {
 	for run, result := range results {
-		if result.Challenges() == 0 || q.quiet[s.plan.Provider(run)] {
+		if result.Challenges() == 0 || q.expected(s.plan.Provider(run)) {
 			continue
 		}
 		if asked++; result.End == mesh.NoAnswer && !s.failure(run, result).Moment.Before(since) {
@@ -92,12 +136,11 @@ func (q *silence) learn(s *Sheet, results []batch.Result, link Link) {
 	}
 }
 
-// discard turns passes and silences into "not asked". Passes go too, or the
-// slot would flatter whoever was reached. Bad data stays: no outage makes that.
-func discard(results []batch.Result) {
-	for run, result := range results {
-		if result.End != mesh.BadData {
-			results[run] = batch.Result{}
-		}
-	}
+// troubled reports whether a slot's results may be the auditor's own doing. All
+// of them are then "not asked": whichever were kept would skew the failure rate.
+func (d *Desk) troubled(s *Sheet, results []batch.Result, link Link) bool {
+	schedule := d.Genesis.Schedule
+	lately := schedule.SlotStart(s.Epoch, s.Slot).Add(-2 * schedule.SlotLength())
+	return d.silence.cutOff(s, results, link) ||
+		deaf(s, results) && (link.Lapsed || !d.silence.shared(s.Charter.Roster, lately))
 }

@@ -155,7 +155,7 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 		sheet.Record(ask, outcome, challenge.NewTicket(sheet.Lot(ask), nil))
 	}
 	a.inquire(start)
-	d.Learn(&m.table.Header, m.state)
+	d.Learn(m.table, m.state)
 	a.inquire(start)
 	a.inquire(end)
 	return d.Sign(sheet, d.Close(sheet, audit.Link{Heard: end}))

@@ -1,0 +1,110 @@
+package audit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// across reports whether a split is on, with the provider on its far side.
+func (r *rig) across(seat int, p mesh.ProviderID) bool { return r.cut.Load() && seat%2 != int(p%2) }
+
+func TestInASplitALostCopyFailsAndItsProviderDoesNot(t *testing.T) {
+	withRig(t, 4, 60, 43, func(r *rig) {
+		lost := r.items[0]
+		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			if r.across(seat, t.Provider) {
+				return mesh.NoAnswer
+			}
+			return outcomeIf(r.cut.Load() && t.Item == lost.ID, mesh.BadData)
+		}
+		r.startAll()
+		r.until(1, 9.99)
+		r.cut.Store(true)
+		for range 3 {
+			r.verdict()
+			r.expectFailed()
+		}
+		if len(r.state.Placements) != 1 || r.state.Loss(0, lost.ID) == nil {
+			r.t.Fatalf("the verdict has %+v", r.state.Placements)
+		}
+	})
+}
+
+func TestInASplitAProviderThatLosesEverythingFails(t *testing.T) {
+	withRig(t, 4, 60, 5, func(r *rig) {
+		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			if r.across(seat, t.Provider) {
+				return mesh.NoAnswer
+			}
+			return outcomeIf(r.now().After(r.at(2, 0)) && t.Provider == 0, mesh.BadData)
+		}
+		r.startAll()
+		r.until(1, 9)
+		r.cut.Store(true)
+		r.verdict()
+		for range 2 {
+			r.verdict()
+			r.expectFailed(0)
+		}
+	})
+}
+
+// With few runs, a single silence is unusual. If that of a flaky provider could
+// void a slot, only the slots in which it did well would be left.
+func TestWithoutAQuorumAFlakyProviderStaysFailedAndARepairedOnePasses(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			drops := mesh.Sum("drop", t.Item[:], fmt.Append(nil, seat, r.now().UnixMilli()))[0] < 38 // 15%
+			return outcomeIf(t.Provider == 0 && drops || t.Provider == 1 && r.now().Before(r.at(2, 0)), mesh.NoAnswer)
+		}
+		r.startAll()
+		r.verdict()
+		r.expectFailed(0, 1)
+		r.cut.Store(true)
+		for range 4 {
+			r.verdict()
+			r.expectFailed(0)
+		}
+	})
+}
+
+func TestWhenEveryProviderIsSilentAllFail(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.adjust = func(seat int, c *Config) {
+			if seat > 4 { // two auditors cover for them
+				c.Generate = func(mesh.ProviderID, time.Time) (mesh.Outcome, bool) { return mesh.Pass, true }
+			}
+		}
+		r.answer = func(int, challenge.Target) mesh.Outcome {
+			return outcomeIf(r.now().After(r.at(1, 6)) && r.now().Before(r.at(3, 0)), mesh.NoAnswer)
+		}
+		r.startAll()
+		for range 2 {
+			r.verdict()
+			r.expectFailed(0, 1, 2, 3)
+		}
+		r.verdict()
+		r.expectFailed()
+	})
+}
+
+func TestAuditorsShortOfAQuorumThatReachNoProviderFailNobody(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.answer = func(seat int, _ challenge.Target) mesh.Outcome {
+				return outcomeIf(r.now().After(r.at(2, 0)) && (seat < 4 || cut), mesh.NoAnswer)
+			}
+			r.startAll()
+			r.until(2, 0)
+			r.cut.Store(cut)
+			for range 3 {
+				r.verdict()
+				r.expectFailed()
+			}
+		})
+	}
+}
