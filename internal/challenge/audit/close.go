@@ -12,8 +12,6 @@ import (
 const (
 	// countBytes covers the counts and padding of votes, shut-outs and jobs.
 	countBytes = 32
-	// votesBytes is the most that votes on one filing take.
-	votesBytes = 40
 	// ruinedPercent is the share of failed runs above which a provider's lost
 	// copies are not worth listing one by one: they all fail with it.
 	ruinedPercent = 60
@@ -49,12 +47,12 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	}
 	body.Tickets = s.tickets(results, body.Results.PassedRuns())
 	body.Idle = d.idleSeats(s.term)
-	body.Claims = d.agenda.Raise(s.plan, s.self, d.rank)
+	body.Claims = d.agenda.Raise(s.plan, len(s.Charter.Roster), d.Genesis.Schedule.Slots, s.Origin, d.rank)
 	d.stats.Claims += uint64(len(body.Claims))
 
 	before := len(body.Encode())
 	room := max(0, batch.Limit(s.Charter)-batch.HeaderBytes-before-countBytes)
-	body.Votes = d.agenda.Votes(s.Epoch, s.seed, room*3/4/votesBytes)
+	body.Votes = d.agenda.Votes(s.Epoch, s.seed, room*3/4)
 	body.ShutOut = d.shutOutReports(s.term, room/4/3) // a position takes at most 3 bytes
 	body.Jobs = d.recordsFor(s, room-(len(body.Encode())-before))
 	return body
@@ -140,11 +138,12 @@ func (d *Desk) shutOutReports(t *term, limit int) batch.Set {
 	return batch.NewSet(providers)
 }
 
+// idleSeats returns those found idle that the epoch's batches do not name yet.
 func (d *Desk) idleSeats(t *term) batch.Set {
 	var seats []int
 	for _, id := range slices.Sorted(maps.Keys(d.idle)) {
-		if seat, ok := t.Charter.Roster.Seat(id); ok {
-			seats = append(seats, seat)
+		if seat, ok := t.Charter.Roster.Seat(id); ok && !t.idle[id] {
+			seats, t.idle[id] = append(seats, seat), true
 		}
 	}
 	clear(d.idle)

@@ -70,6 +70,7 @@ type term struct {
 	forgers map[mesh.AuditorID]bool  // carried a forged record
 	shutOut map[mesh.ProviderID]bool // those reported; false once one has answered again
 	peers   map[mesh.AuditorID]*spotChecks
+	idle    map[mesh.AuditorID]bool // those reported
 }
 
 // Desk is an auditor's decisions. It is not safe for concurrent use.
@@ -166,7 +167,7 @@ func (d *Desk) begin(epoch mesh.Epoch, view View) error {
 	t := &term{
 		View: view, others: map[uint64]*challenge.Plan{}, clients: job.ClientsOf(view.Charter),
 		jobs: map[mesh.Hash]bool{}, jobsBy: map[mesh.ProviderID]int{}, forgers: map[mesh.AuditorID]bool{},
-		shutOut: map[mesh.ProviderID]bool{}, peers: map[mesh.AuditorID]*spotChecks{},
+		shutOut: map[mesh.ProviderID]bool{}, peers: map[mesh.AuditorID]*spotChecks{}, idle: map[mesh.AuditorID]bool{},
 	}
 	for _, secret := range d.Secrets {
 		public := secret.Public()
@@ -229,7 +230,8 @@ func (d *Desk) Hear(b *batch.Batch) {
 
 // take acts on a batch. Its term is nil if this desk did not plan its epoch.
 func (d *Desk) take(t *term, b *batch.Batch) {
-	d.agenda.Hear(cmp.Or(t, d.now).plan, b)
+	under := cmp.Or(t, d.now)
+	d.agenda.Hear(under.plan, len(under.Charter.Roster), b)
 	d.freshDue = d.freshDue || len(b.Claims) > 0
 	if t == nil {
 		return

@@ -87,7 +87,7 @@ func (d *Desk) schedule(q *Inquiry) bool {
 
 // NextInquiry returns an inquiry to start now, or nil.
 func (d *Desk) NextInquiry(now time.Time) *Inquiry {
-	if d.freshDue && d.now != nil {
+	if d.freshDue && d.now != nil && d.lanes[recheckLane].Len() <= laneLimits[recheckLane].waiting/2 {
 		d.scheduleRechecks(now)
 	}
 	// What is set for much later was set before the clock went back.
@@ -189,9 +189,10 @@ func (d *Desk) doubtShutOuts(s *Sheet) {
 
 func (d *Desk) scheduleRechecks(now time.Time) {
 	t, schedule := d.now, d.Genesis.Schedule
-	d.freshDue = false
 	room := laneLimits[recheckLane].waiting - d.lanes[recheckLane].Len()
-	for _, c := range d.agenda.Due(t.plan, len(t.Charter.Roster), schedule.Slots, room, d.unreachable) {
+	due := d.agenda.Due(t.plan, len(t.Charter.Roster), schedule.Slots, room, d.unreachable)
+	d.freshDue = len(due) == room // the rest follow as the lane empties
+	for _, c := range due {
 		q := &Inquiry{at: d.within(now, schedule.SlotLength()/3), lane: recheckLane}
 		if c.Kind == batch.WrongJob {
 			d.recheckJob(q, c)

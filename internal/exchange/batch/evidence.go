@@ -8,8 +8,8 @@ import (
 
 // Limits on a batch's evidence.
 const (
-	// MaxClaims is the cap per accuser: all that 300 auditors may claim in a
-	// slot can be rechecked in the next, so no flood crowds a true claim out.
+	// MaxClaims is the cap per accuser: all that the mesh may claim in a slot
+	// can be rechecked in the next, so no flood crowds a true claim out.
 	MaxClaims  = 32
 	MaxJobs    = 256
 	MaxTickets = 128

@@ -76,6 +76,9 @@ func NewVoteList(votes []Votes) VoteList {
 	return VoteList{w.Buf}
 }
 
+// Size returns the length of the encoded votes.
+func (l VoteList) Size() int { return len(l.data) }
+
 // All yields the votes in order.
 func (l VoteList) All() iter.Seq[Votes] {
 	return func(yield func(Votes) bool) { walkVotes(wire.NewReader("votes", l.data), yield) }

@@ -54,6 +54,8 @@ type caseAuditor struct {
 	seat int
 	desk *audit.Desk
 	rand *rand.Rand
+
+	reads, reruns int // made by its inquiries
 }
 
 // newCaseMesh founds a mesh, with its catalog in dir.
@@ -170,12 +172,16 @@ func (a *caseAuditor) inquire(now time.Time) {
 
 // Read implements audit.World. Items have no bytes here.
 func (a *caseAuditor) Read(_ audit.View, t challenge.Target) ([]byte, mesh.Outcome) {
+	a.reads++
 	outcome, _ := a.m.providers[t.Provider].answer(a, t)
 	return nil, outcome
 }
 
 // Rerun implements audit.World.
-func (a *caseAuditor) Rerun(audit.View, *job.Record) (job.Digest, error) { return caseRightResult, nil }
+func (a *caseAuditor) Rerun(audit.View, *job.Record) (job.Digest, error) {
+	a.reruns++
+	return caseRightResult, nil
+}
 
 // Every job has the same right result, and the cartel agrees on one wrong one.
 var caseRightResult, caseWrongResult = job.Digest{1}, job.Digest{2}

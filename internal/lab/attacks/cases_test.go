@@ -1,6 +1,12 @@
 package attacks
 
-import "testing"
+import (
+	"cmp"
+	"fmt"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
 
 func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	rows, err := Cases(CaseOptions{Auditors: 31, Liars: 10, Epochs: 12, LostAtOnce: 1000, Seed: 1})
@@ -12,6 +18,73 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 		// The 99% is for 300 auditors: a tenth of them visit a copy a tenth as often.
 		if !row.Met && row.Target != "99%" {
 			t.Errorf("missed: %s", row.Name)
+		}
+	}
+}
+
+// BenchmarkGrowth plays two epochs after a loss of copies, with 2,000 jobs in
+// each. It reports the first epoch's costs for one honest auditor. With liars,
+// a third of the roster floods claims and does no work.
+func BenchmarkGrowth(b *testing.B) {
+	for _, load := range []struct{ lost, thirdsLying int }{{3000, 0}, {30_000, 1}} {
+		for _, auditors := range []int{30, 100, 300, 1000} {
+			o := CaseOptions{Auditors: auditors, Liars: load.thirdsLying * mesh.Faulty(auditors), LostAtOnce: load.lost, Seed: 1}
+			b.Run(fmt.Sprintf("lost=%d/auditors=%d/liars=%d", o.LostAtOnce, o.Auditors, o.Liars), func(b *testing.B) {
+				for b.Loop() {
+					playGrowth(b, o)
+				}
+			})
+		}
+	}
+}
+
+func playGrowth(b *testing.B, o CaseOptions) {
+	providers := caseProviders(3000, caseProvider{placements: 200, runsJobs: true})
+	m, err := newCaseMesh("growth", o, b.TempDir(), providers)
+	if err != nil {
+		b.Fatal(err)
+	}
+	m.liars.victims = providers
+	var losses []*caseLoss
+	for _, p := range providers {
+		losses = append(losses, m.lose(p, o.LostAtOnce/len(providers), 1)...)
+	}
+	votes, idle := 0, 0
+	count := func() {
+		for _, heard := range m.heard {
+			votes, idle = votes+heard.Votes.Size(), idle+heard.Idle.Len()
+		}
+	}
+	for epoch := 1; epoch <= 2; epoch++ {
+		var jobErr error
+		err := m.play(func(mesh.Slot) {
+			count()
+			for range 200 {
+				_, err := m.runJob(providers[m.rand.IntN(100)], caseRightResult)
+				jobErr = cmp.Or(jobErr, err)
+			}
+		})
+		if err = cmp.Or(err, jobErr); err != nil {
+			b.Fatal(err)
+		}
+		late := 0
+		for _, loss := range losses {
+			if hit := loss.hit.Load(); hit > 0 && hit <= int64(m.Genesis.Schedule.Slots) && !m.failed(loss) {
+				late++
+			}
+		}
+		b.ReportMetric(float64(late), fmt.Sprint("hit-yet-passing-", epoch))
+		if epoch == 1 {
+			count()
+			reads, reruns := 0, 0
+			for _, a := range m.honest {
+				reads, reruns = reads+a.reads, reruns+a.reruns
+			}
+			b.ReportMetric(float64(m.bytes)/1e6, "batches-MB")
+			b.ReportMetric(float64(votes)/1e6, "votes-MB")
+			b.ReportMetric(float64(idle), "idle-reports")
+			b.ReportMetric(float64(reads)/float64(len(m.honest)), "reads")
+			b.ReportMetric(float64(reruns)/float64(len(m.honest)), "reruns")
 		}
 	}
 }

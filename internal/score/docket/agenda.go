@@ -2,6 +2,7 @@ package docket
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
@@ -76,9 +77,12 @@ func NewAgenda() *Agenda {
 func (a *Agenda) State() *State { return a.state }
 
 // Hear takes the claims of a batch, the auditor's own included.
-func (a *Agenda) Hear(plan *challenge.Plan, b *batch.Batch) {
-	if len(b.Claims) > 0 && b.Epoch > a.settled && a.filed[b.Origin()] == nil {
-		a.insert(&entry{Filing: file(plan, b, a.filings(b.Epoch, b.Author))})
+func (a *Agenda) Hear(plan *challenge.Plan, auditors int, b *batch.Batch) {
+	if len(b.Claims) == 0 || b.Epoch <= a.settled || a.filed[b.Origin()] != nil {
+		return
+	}
+	if earlier := a.filings(b.Epoch, b.Author); len(earlier) < turns(auditors) {
+		a.insert(&entry{Filing: file(plan, b, earlier)})
 	}
 }
 
@@ -220,19 +224,23 @@ func (a *Agenda) Conclude(c Case, vote Vote) {
 	e.unsaid |= c.bit
 }
 
-// Votes returns the votes not yet cast, on up to limit filings, for a batch of
-// the given epoch and seed.
-func (a *Agenda) Votes(epoch mesh.Epoch, seed challenge.Seed, limit int) batch.VoteList {
+// Votes returns the votes not yet cast, oldest first and within room bytes, for
+// a batch of the given epoch and seed.
+func (a *Agenda) Votes(epoch mesh.Epoch, seed challenge.Seed, room int) batch.VoteList {
 	var votes []batch.Votes
 	for _, e := range a.entries {
-		if e.unsaid == 0 || e.Epoch > epoch || len(votes) >= min(limit, batch.MaxVotes) {
+		if e.unsaid == 0 || e.Epoch > epoch || len(votes) == batch.MaxVotes {
 			continue
 		}
 		v := batch.Votes{Origin: e.Origin, Confirmed: e.confirmed & e.unsaid, Refuted: e.refuted & e.unsaid}
 		if v.Confirmed != 0 {
 			v.Tag = batch.NewTag(seed, e.Batch)
 		}
-		votes, e.unsaid = append(votes, v), 0
+		votes = append(votes, v)
+	}
+	votes = votes[:sort.Search(len(votes), func(last int) bool { return batch.NewVoteList(votes[:last+1]).Size() > room })]
+	for _, v := range votes {
+		a.filed[v.Origin].unsaid = 0
 	}
 	return batch.NewVoteList(votes)
 }

@@ -15,13 +15,13 @@ func (c *court) due(a *Agenda) []Case {
 }
 
 func (c *court) raise(a *Agenda) []batch.Claim {
-	return a.Raise(c.plan(), 0, func(mesh.ProviderID) int { return 0 })
+	return a.Raise(c.plan(), testAuditors, 10, batch.Origin{Epoch: c.epoch}, func(mesh.ProviderID) int { return 0 })
 }
 
 func TestRechecksGoOldestFirstWithinAProvidersBudget(t *testing.T) {
 	c, a := newCourt(t), NewAgenda()
 	for _, slot := range []int{2, 0, 1} {
-		a.Hear(c.plan(), c.accuse(slot+1, mesh.Slot(slot), c.claim(batch.Lost, slot*testProviders)))
+		a.Hear(c.plan(), testAuditors, c.accuse(slot+1, mesh.Slot(slot), c.claim(batch.Lost, slot*testProviders)))
 	}
 	for slot := range 3 {
 		due := c.due(a)
@@ -38,15 +38,15 @@ func TestRechecksGoOldestFirstWithinAProvidersBudget(t *testing.T) {
 func TestAFloodFromRefutedAccusersDelaysNoTrueClaim(t *testing.T) {
 	c, a := newCourt(t), NewAgenda()
 	for liar := 7; liar < 10; liar++ {
-		a.Hear(c.plan(), c.accuse(liar, 0, c.claim(batch.Lost, liar)))
+		a.Hear(c.plan(), testAuditors, c.accuse(liar, 0, c.claim(batch.Lost, liar)))
 	}
 	for _, slander := range c.due(a) {
 		a.Conclude(slander, Refute)
 	}
 	for liar := 7; liar < 10; liar++ {
-		a.Hear(c.plan(), c.accuse(liar, 1, c.claim(batch.Lost, liar*testProviders+2)))
+		a.Hear(c.plan(), testAuditors, c.accuse(liar, 1, c.claim(batch.Lost, liar*testProviders+2)))
 	}
-	a.Hear(c.plan(), c.accuse(1, 2, c.claim(batch.Lost, 2)))
+	a.Hear(c.plan(), testAuditors, c.accuse(1, 2, c.claim(batch.Lost, 2)))
 	if due := c.due(a); len(due) != 2 || due[1].Accuser != 1 {
 		t.Fatalf("due are %+v, want one liar's and the true one", due)
 	}
@@ -54,11 +54,11 @@ func TestAFloodFromRefutedAccusersDelaysNoTrueClaim(t *testing.T) {
 
 func TestVotesAreCastAgainWhileAClaimStaysOpen(t *testing.T) {
 	c, a := newCourt(t), NewAgenda()
-	a.Hear(c.plan(), c.accuse(9, 8, c.claim(batch.Lost, 0), c.claim(batch.Lost, 1)))
+	a.Hear(c.plan(), testAuditors, c.accuse(9, 8, c.claim(batch.Lost, 0), c.claim(batch.Lost, 1)))
 	due := c.due(a)
 	a.Conclude(due[0], Confirm)
 	a.Conclude(due[1], Undecided)
-	cast := func() []batch.Votes { return slices.Collect(a.Votes(c.epoch, [32]byte{}, 10).All()) }
+	cast := func() []batch.Votes { return slices.Collect(a.Votes(c.epoch, [32]byte{}, 100).All()) }
 	first := cast()
 	if len(first) != 1 || first[0].Confirmed != 1 || first[0].Refuted != 0 || len(cast()) != 0 {
 		t.Fatalf("cast %+v, want one confirmation, once", first)
@@ -77,7 +77,7 @@ func TestVotesAreCastAgainWhileAClaimStaysOpen(t *testing.T) {
 func TestAnothersClaimHoldsASuspicionBackOnlyUntilItComesToNothing(t *testing.T) {
 	c, a := newCourt(t), NewAgenda()
 	a.Suspect(c.claim(batch.Lost, 0), 1)
-	a.Hear(c.plan(), c.accuse(9, 0, c.claim(batch.Lost, 0)))
+	a.Hear(c.plan(), testAuditors, c.accuse(9, 0, c.claim(batch.Lost, 0)))
 	a.Conclude(c.due(a)[0], Confirm)
 	for range 3 {
 		if claims := c.raise(a); len(claims) != 0 {
@@ -95,7 +95,7 @@ func TestAnothersClaimHoldsASuspicionBackOnlyUntilItComesToNothing(t *testing.T)
 func TestUncheckedClaimsCannotHoldASuspicionBackForEver(t *testing.T) {
 	c, a := newCourt(t), NewAgenda()
 	a.Suspect(c.claim(batch.Lost, 0), 1)
-	a.Hear(c.plan(), c.accuse(9, 0, c.claim(batch.Lost, 0)))
+	a.Hear(c.plan(), testAuditors, c.accuse(9, 0, c.claim(batch.Lost, 0)))
 	if first, second := c.raise(a), c.raise(a); len(first) != 0 || len(second) != 1 {
 		t.Fatalf("raised %+v and then %+v, want it after one slot", first, second)
 	}
@@ -109,16 +109,55 @@ func TestRaisingKeepsToTheCapsAndServesSoundProvidersFirst(t *testing.T) {
 	}
 	raised := make([]int, testProviders)
 	for slot := range mesh.Slot(4) {
-		claims := a.Raise(c.plan(), 0, func(p mesh.ProviderID) int { return 6 - int(p) })
+		claims := a.Raise(c.plan(), testAuditors, 10, batch.Origin{Epoch: 1, Slot: slot}, func(p mesh.ProviderID) int { return 6 - int(p) })
 		if len(claims) > batch.MaxClaims || slot == 0 && (claims[0].Provider != 6 || claims[31].Provider != 3) {
 			t.Fatalf("slot %d: raised %+v", slot, claims)
 		}
 		for _, claim := range claims {
 			raised[claim.Provider]++
 		}
-		a.Hear(c.plan(), c.accuse(0, slot, claims...))
+		a.Hear(c.plan(), testAuditors, c.accuse(0, slot, claims...))
 	}
 	if want := []int{10, 10, 10, 10, 10, 10, 10, 0}; !slices.Equal(raised, want) {
 		t.Fatalf("raised %v by provider, want %v", raised, want)
+	}
+}
+
+func TestTheLastTurnIsKeptForTheLastSlotThatCanBeVotedOn(t *testing.T) {
+	for auditors, want := range map[int][]mesh.Slot{300: {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 1000: {0, 1, 8}, mesh.MaxAuditors: {8}} {
+		c, a := newCourt(t), NewAgenda()
+		c.Genesis.Charter.Params.MinRuns = 9 * testAuditors
+		var filed []mesh.Slot
+		raised := 0
+		for slot := range mesh.Slot(10) {
+			a.Suspect(c.claim(batch.Lost, int(slot)), 1)
+			claims := a.Raise(c.plan(), auditors, 10, batch.Origin{Epoch: 1, Slot: slot}, func(mesh.ProviderID) int { return 0 })
+			if raised += len(claims); len(claims) > 0 {
+				filed = append(filed, slot)
+			}
+			if slot == 8 && raised != 9 {
+				t.Errorf("%d auditors: %d of 9 suspicions were raised in time for the verdict", auditors, raised)
+			}
+			a.Hear(c.plan(), auditors, c.accuse(0, slot, claims...))
+		}
+		if !slices.Equal(filed, want) {
+			t.Errorf("%d auditors: filed in slots %v, want %v", auditors, filed, want)
+		}
+	}
+}
+
+func TestVotesThatDoNotFitWaitForTheNextBatch(t *testing.T) {
+	c, a := newCourt(t), NewAgenda()
+	for author := range testProviders {
+		a.Hear(c.plan(), testAuditors, c.accuse(author, 0, c.claim(batch.Lost, author)))
+	}
+	for _, claim := range c.due(a) {
+		a.Conclude(claim, Confirm)
+	}
+	const room = 2 + 3*13 // a slot's name, and three confirmations
+	for _, want := range []int{3, 3, 2, 0} {
+		if votes := a.Votes(1, [32]byte{}, room); votes.Size() > room || len(slices.Collect(votes.All())) != want {
+			t.Fatalf("cast %+v in %d bytes, want %d votes", slices.Collect(votes.All()), votes.Size(), want)
+		}
 	}
 }

@@ -14,7 +14,9 @@ import (
 // change of roster needs no care.
 type ballot struct {
 	Filing
-	votes []struct{ confirmed, refuted uint32 } // by seat; nil until the first
+	confirmers, refuters [batch.MaxClaims]int // by claim; those that did both only confirm
+	// The votes of the auditor being read, which may be spread over its batches.
+	confirmed, refuted uint32
 }
 
 // hold returns the filings that are open in the epoch, oldest first, with their votes.
@@ -26,7 +28,7 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 	for _, batches := range authors {
 		var earlier []*Filing
 		for _, b := range batches {
-			if len(b.Claims) > 0 {
+			if len(b.Claims) > 0 && len(earlier) < turns(len(authors)) {
 				filed := &ballot{Filing: file(in.Plan, b, earlier)}
 				ballots, earlier = append(ballots, filed), append(earlier, &filed.Filing)
 			}
@@ -37,13 +39,16 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 	for _, b := range ballots {
 		byOrigin[b.Origin] = b
 	}
-	for seat, batches := range authors {
+	for _, batches := range authors {
 		for _, b := range batches {
 			for v := range b.Votes.All() {
 				if on := byOrigin[v.Origin]; on != nil {
-					on.cast(seat, len(authors), b, v)
+					on.cast(b, v)
 				}
 			}
+		}
+		for _, b := range ballots {
+			b.count()
 		}
 	}
 	return ballots
@@ -51,27 +56,22 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 
 // cast records votes from the batch by. Refutations carry no tag: one meant for
 // another version can only cost an accuser that signed two its own claim.
-func (b *ballot) cast(seat, seats int, by *batch.Batch, v batch.Votes) {
-	if b.votes == nil {
-		b.votes = make([]struct{ confirmed, refuted uint32 }, seats)
-	}
-	b.votes[seat].refuted |= v.Refuted
+func (b *ballot) cast(by *batch.Batch, v batch.Votes) {
+	b.refuted |= v.Refuted
 	if v.Confirmed != 0 && v.Tag == batch.NewTag(by.Seed(), b.Batch) {
-		b.votes[seat].confirmed |= v.Confirmed
+		b.confirmed |= v.Confirmed
 	}
 }
 
-// count returns, by claim, how many auditors confirmed it and how many only refuted it.
-func (b *ballot) count() (confirmers, refuters [batch.MaxClaims]int) {
-	for _, v := range b.votes {
-		for i := range members(v.confirmed) {
-			confirmers[i]++
-		}
-		for i := range members(v.refuted &^ v.confirmed) {
-			refuters[i]++
-		}
+// count adds up one auditor's votes, and makes way for the next one's.
+func (b *ballot) count() {
+	for i := range members(b.confirmed) {
+		b.confirmers[i]++
 	}
-	return confirmers, refuters
+	for i := range members(b.refuted &^ b.confirmed) {
+		b.refuters[i]++
+	}
+	b.confirmed, b.refuted = 0, 0
 }
 
 // countReporters returns, for each position below size, how many auditors

@@ -24,6 +24,10 @@ const (
 	// NewcomerJobs is how many jobs a provider must have on record before its
 	// results are re-run at the ordinary rate.
 	NewcomerJobs = 10
+	// MaxFilings is how many batches of the whole mesh may make claims in an
+	// epoch. Every auditor rechecks and votes on each, so without it the votes
+	// would grow with the square of the roster.
+	MaxFilings = 3000
 )
 
 // Filing is the claims of one batch.
@@ -54,6 +58,10 @@ func quotaOf(c *batch.Claim) quota { return quota{c.Kind, c.Provider} }
 // provider in an epoch. A run ends at its first failure, so an honest auditor
 // needs one for each run, and one for a failure late in the epoch before.
 func allowance(plan *challenge.Plan, p mesh.ProviderID) int { return plan.RunsOf(p) + 1 }
+
+// turns returns each auditor's share of MaxFilings. Shares are equal and cannot
+// be passed on, so liars can use up only their own.
+func turns(auditors int) int { return MaxFilings / auditors }
 
 // file returns the claims of b, opening only those within the allowance that
 // its author's earlier filings of the epoch have left.

@@ -45,23 +45,24 @@ func (a *Agenda) Suspects(p mesh.ProviderID) bool {
 	return a.suspicions[subject{quota: quota{batch.WrongJob, p}}] != nil
 }
 
-// Raise returns the claims for auditor self's next batch, within the caps.
+// Raise returns the claims for the auditor's batch at, within the caps.
 //
 // Lower ranks go first, so that the caller can keep providers that have lost
 // everything from crowding out the rest; a negative rank holds a provider's
 // lost copies back. What another has claimed is held back too, since hundreds
 // may hit one loss, but only until a verdict shows that it came to nothing.
-func (a *Agenda) Raise(plan *challenge.Plan, self mesh.AuditorID, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
-	queue := a.queue(plan.Epoch, self, rank)
+func (a *Agenda) Raise(plan *challenge.Plan, auditors, slots int, at batch.Origin, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
+	queue, earlier := a.queue(at.Epoch, at.Author, rank), a.filings(at.Epoch, at.Author)
+	mayFile := hasTurn(turns(auditors)-len(earlier), slots-1-int(at.Slot))
 	used := make(map[quota]int, len(queue))
 	for _, s := range queue {
 		used[quotaOf(&s.claim)] = 0
 	}
-	countUsed(used, a.filings(plan.Epoch, self))
+	countUsed(used, earlier)
 	jobClaimed := false
 	for i, s := range queue {
 		q, isJob := quotaOf(&s.claim), s.claim.Kind == batch.WrongJob
-		waits := s.rank < 0 || s.echoes == 1 && !s.waited || s.echoes == 2 && s.found+1 > a.settled
+		waits := !mayFile || s.rank < 0 || s.echoes == 1 && !s.waited || s.echoes == 2 && s.found+1 > a.settled
 		s.waited = s.waited || s.echoes > 0
 		if !waits && len(claims) < batch.MaxClaims && used[q] < allowance(plan, q.provider) && (!isJob || !jobClaimed) {
 			claims, jobClaimed = append(claims, s.claim), jobClaimed || isJob
@@ -73,6 +74,11 @@ func (a *Agenda) Raise(plan *challenge.Plan, self mesh.AuditorID, rank func(mesh
 	}
 	return claims
 }
+
+// hasTurn reports whether to file with so many turns and later slots left. The
+// last turn is kept for the last slot that can be voted on in the epoch, so a
+// claim that has to wait is still in time for the same verdict.
+func hasTurn(turns, slots int) bool { return turns > 1 || turns == 1 && slots <= 1 }
 
 // queue drops the suspicions that are moot or stale, and orders the others.
 func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.ProviderID) int) []*suspicion {

@@ -131,7 +131,7 @@ func firstOfEach[T any](rows []T, compare func(a, b *T) int) []T {
 func (d *decider) decideFiling(b *ballot) error {
 	f, carried := d.Charter.Roster.Faulty(), b.Filing
 	carried.Open = 0
-	confirmers, refuters := b.count()
+	confirmers, refuters := &b.confirmers, &b.refuters
 	for i := range members(b.Open) {
 		stands := confirmers[i] >= d.needed(&b.Claims[i]) && confirmers[i] > refuters[i]
 		if !stands && (refuters[i] > f || d.Plan.Epoch+1 >= b.Epoch+Lifetime) {
