@@ -48,7 +48,7 @@ func NewPlan(cat Catalog, charter *mesh.Charter, epoch mesh.Epoch) (*Plan, error
 		if err != nil {
 			return nil, fmt.Errorf("planning epoch %d: %w", epoch, err)
 		}
-		p.held[id], runs[id] = held, runsFor(held.Placements, charter)
+		p.held[id], runs[id] = held, RunsFor(held.Placements, charter)
 		total += runs[id]
 	}
 	ceiling := total
@@ -67,9 +67,9 @@ func NewPlan(cat Catalog, charter *mesh.Charter, epoch mesh.Epoch) (*Plan, error
 	return p, nil
 }
 
-// runsFor returns each auditor's runs to a provider with that many placements
+// RunsFor returns each auditor's runs to a provider with that many placements
 // due: enough to visit its items often, and enough for the mesh to judge it.
-func runsFor(placements uint64, c *mesh.Charter) uint64 {
+func RunsFor(placements uint64, c *mesh.Charter) uint64 {
 	if placements == 0 {
 		return 0
 	}

@@ -102,11 +102,17 @@ func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, limit time.
 // zero would need one that no socket on the machine uses, to any target.
 // Dialer.DialTCP binds even with no source, so it is not used.
 func connect(ctx context.Context, source, target netip.AddrPort) (net.Conn, error) {
-	system := net.Dialer{KeepAlive: -1}
+	system := net.Dialer{KeepAlive: -1, Control: tune(source.IsValid())}
 	if source.IsValid() {
-		system.LocalAddr, system.Control = net.TCPAddrFromAddrPort(source), bindAddressOnly
+		system.LocalAddr = net.TCPAddrFromAddrPort(source)
 	}
 	return system.DialContext(ctx, "tcp", target.String())
+}
+
+// Connect opens a socket as a Fetcher does, but with no guard. It is for a
+// Config.Dial that only changes the address.
+func Connect(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
+	return connect(ctx, netip.AddrPort{}, target)
 }
 
 // routed tells a missing local route from a forged ICMP message, which gives

@@ -3,32 +3,21 @@
 package farm
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
-	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// lingerTime is how long a caller has for another request. One that leaves sends
-// a single reset, and if that is lost its connection would stay open.
-const lingerTime = time.Second
 
 type farm struct {
 	*world.World
@@ -46,104 +35,52 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	for _, item := range w.Numbers() {
 		f.numbers[binary.LittleEndian.Uint64(item.ID[:])] = item.N
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for door := range world.Door(w.Doors()) {
-		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", w.Farm(index).Plus(int(door)).Listen())
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(ctx, func() { listener.Close() })
-		group.Go(func() error { return f.accept(ctx, listener, door) })
-	}
-	f.ledger.keep(ctx)
-	return group.Wait()
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	keeping.Go(func() { f.ledger.keep(ctx) })
+	return f.serve(ctx, w.Farm(index))
 }
 
-// accept hands connections to workers, and starts one whenever all are busy.
-// Workers keep their stacks and buffers, which a goroutine for each would not.
-func (f *farm) accept(ctx context.Context, listener net.Listener, door world.Door) error {
-	idle := make(chan net.Conn)
-	defer close(idle)
-	for {
-		conn, err := listener.Accept()
-		if ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("a farm cannot take connections, so the run would blame good providers: %w", err)
-		}
-		select {
-		case idle <- conn:
-		default:
-			go func() {
-				in := bufio.NewReaderSize(nil, 1024)
-				for ok := true; ok; conn, ok = <-idle {
-					in.Reset(conn)
-					f.serve(ctx, conn, in, door)
-				}
-			}()
-		}
-	}
+// patience is longer than any caller waits.
+func (f *farm) patience() time.Duration { return f.params.AnswerTime() + time.Second }
+
+// provider splits a request's target into whom it is for, and the rest.
+func (f *farm) provider(target string) (p mesh.ProviderID, rest string, ok bool) {
+	target = strings.TrimPrefix(target, "/")
+	name, _, _ := strings.Cut(target, "/")
+	number, err := strconv.Atoi(name)
+	return mesh.ProviderID(number), target[len(name):], err == nil && number >= 0 && number < f.Providers
 }
 
-// serve answers requests until the caller leaves or is refused.
-func (f *farm) serve(ctx context.Context, conn net.Conn, in *bufio.Reader, door world.Door) {
-	defer conn.Close()
-	patience := f.params.AnswerTime() + lingerTime
-	for wait := patience; ; wait = lingerTime {
-		_ = conn.SetReadDeadline(time.Now().Add(wait))
-		req, err := http.ReadRequest(in)
-		if err != nil {
-			return
-		}
-		_ = conn.SetReadDeadline(time.Now().Add(patience))
-		name, path, _ := strings.Cut(strings.TrimPrefix(req.URL.Path, "/"), "/")
-		number, err := strconv.Atoi(name)
-		if err != nil || number < 0 || number >= f.Providers {
-			return
-		}
-		p := mesh.ProviderID(number)
-		if "/"+path == job.Path {
-			_ = f.runJob(ctx, conn, p, req)
-			return
-		}
-		if f.read(conn, world.Request{Provider: p, Door: door}, "/"+path, req.URL.RawQuery) != nil {
-			return
-		}
+// read appends to b the answer to a GET of target, and says when to send it and
+// hang up. The answer may be empty.
+func (f *farm) read(b []byte, target string, door world.Door) (answer []byte, delay time.Duration) {
+	p, rest, ok := f.provider(target)
+	path, query, _ := strings.Cut(rest, "?")
+	item, r, err := content.ParseRead(path, query)
+	if !ok || err != nil {
+		return appendHead(b, http.StatusBadRequest, 0), 0
 	}
-}
-
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func (f *farm) read(conn net.Conn, req world.Request, path, query string) (err error) {
-	if req.Item, req.Range, err = content.ParseRead(path, query); err != nil {
-		return err
-	}
-	number, known := f.number(req.Item)
-	req.Size, req.Time = f.Content.Size(number), time.Now()
-	if !known || req.Range.Length == 0 || !req.Range.Within(req.Size) {
-		return reply(conn, http.StatusNotFound, nil)
+	number, known := f.number(item)
+	req := world.Request{Provider: p, Door: door, Item: item, Size: f.Content.Size(number), Range: r, Time: time.Now()}
+	if !known || r.Length == 0 || !r.Within(req.Size) {
+		return appendHead(b, http.StatusNotFound, 0), 0
 	}
 	reaction := f.React(req)
 	f.ledger.note(req, reaction, reaction.Outcome(f.params.AnswerTime()))
-	time.Sleep(reaction.Delay)
 	switch reaction.Refusal {
 	case scenario.Silence:
-		_, _ = io.Copy(io.Discard, conn)
-		return io.EOF
+		return b, f.patience()
 	case scenario.Reset:
-		return io.EOF
+		return b, reaction.Delay
 	case scenario.Missing:
-		return reply(conn, http.StatusNotFound, nil)
+		return appendHead(b, http.StatusNotFound, 0), reaction.Delay
 	case scenario.Wrong:
-		// A true answer, but to a question about another item of the same shape.
-		return reply(conn, http.StatusOK, f.Content.AppendSlice(nil, f.Content.Twin(number), req.Range))
+		number = f.Content.Twin(number) // a true answer, but about another item of the same shape
 	}
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	*buf = appendHead((*buf)[:0], http.StatusOK, content.SliceSize(req.Size, req.Range), "")
-	*buf = f.Content.AppendSlice(*buf, number, req.Range)
-	_, err = conn.Write(*buf)
-	return err
+	return f.Content.AppendSlice(appendHead(b, http.StatusOK, content.SliceSize(req.Size, r)), number, r), reaction.Delay
 }
 
 func (f *farm) number(id mesh.ItemID) (int, bool) {
@@ -151,11 +88,14 @@ func (f *farm) number(id mesh.ItemID) (int, bool) {
 	return int(n), ok
 }
 
-func appendHead(b []byte, status int, length uint64, extra string) []byte {
-	return fmt.Appendf(b, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n%s\r\n", status, http.StatusText(status), length, extra)
+// appendHead ends every connection after one answer: no item needs a second request.
+func appendHead(b []byte, status int, length uint64) []byte {
+	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
+	b = append(append(b, ' '), http.StatusText(status)...)
+	b = strconv.AppendUint(append(b, "\r\nContent-Length: "...), length, 10)
+	return append(b, "\r\nConnection: close\r\n\r\n"...)
 }
 
-func reply(conn net.Conn, status int, body []byte) error {
-	_, err := conn.Write(append(appendHead(nil, status, uint64(len(body)), "Connection: close\r\n"), body...))
-	return err
+func reply(status int, body []byte) []byte {
+	return append(appendHead(nil, status, uint64(len(body))), body...)
 }

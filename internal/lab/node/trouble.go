@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -50,7 +51,7 @@ func (n *node) generate(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
 	return reaction.Outcome(n.genesis.Charter.Params.AnswerTime()), !n.Does(p, scenario.Lose)
 }
 
-func (n *node) dialProvider(ctx context.Context, network, address string) (net.Conn, error) {
+func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, error) {
 	if act := n.doing(scenario.Lossy); act != nil && rand.Float64() < act.Share() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -60,7 +61,7 @@ func (n *node) dialProvider(ctx context.Context, network, address string) (net.C
 		return nil, err
 	}
 	door := netip.AddrPortFrom(farm.Addr(), farm.Port()+uint16(n.DoorOf(n.id)))
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, door.String())
+	conn, err := fetch.Connect(ctx, door)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (w *World) CatalogKey() string {
 		}
 	}
 	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.Copies,
-		w.Params, w.Farms, w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners})
+		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners})
 	if err != nil {
 		panic(err) // every field is plain data
 	}

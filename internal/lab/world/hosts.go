@@ -1,11 +1,14 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -49,7 +52,30 @@ func (a Address) Plus(ports int) Address { return Address{a.Host, a.Port + ports
 func (w *World) FarmCount() int { return w.Farms * len(w.Hosts.Providers) }
 
 // FarmOf returns the farm that hosts p.
-func (w *World) FarmOf(p mesh.ProviderID) int { return int(p) % w.FarmCount() }
+func (w *World) FarmOf(p mesh.ProviderID) int { return w.farms()[p] }
+
+// spread gives each provider, the busiest first, to the farm with the fewest
+// runs so far. At full scale one large provider draws as many as 200 others.
+func (w *World) spread() (farms []int) {
+	params, err := w.MeshParams()
+	if err != nil {
+		panic(err) // the scenario was checked
+	}
+	runs, order := make([]uint64, w.Providers), make([]int, w.Providers)
+	perWeight, below := float64(w.Items*w.Copies)/w.share[w.Providers-1], 0.0
+	charter := &mesh.Charter{Params: params, Roster: make([]mesh.Auditor, w.Auditors)}
+	for p, upTo := range w.share {
+		runs[p], order[p] = challenge.RunsFor(uint64((upTo-below)*perWeight)+1, charter), p
+		below = upTo
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(runs[b], runs[a]) })
+	farms, load := make([]int, w.Providers), make([]uint64, w.FarmCount())
+	for _, p := range order {
+		farms[p] = slices.Index(load, slices.Min(load))
+		load[farms[p]] += runs[p]
+	}
+	return farms
+}
 
 // Farm returns the first of a farm's ports. The one that a request comes to
 // tells its providers who is asking; see Door.

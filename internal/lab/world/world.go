@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
@@ -41,6 +42,8 @@ type World struct {
 	auditorGroup, providerGroup []string
 	// share[p] is the total weight of providers up to and including p.
 	share []float64
+	// farms returns the farm of each provider.
+	farms func() []int
 	// conduct lists what the providers of each group do.
 	conduct map[string][]*scenario.Act
 	// known lists the groups of auditors that providers can tell apart.
@@ -71,6 +74,7 @@ func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 		total += weight
 		w.share = append(w.share, total)
 	}
+	w.farms = sync.OnceValue(w.spread)
 	w.indexConduct()
 	return w
 }
