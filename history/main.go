@@ -25,6 +25,7 @@ const usage = `usage: history COMMAND [flags]
 
   local     play a scenario on this machine, and check it
   lab       record a meshlab scenario, which has liars, and check it
+  watch     record a meshlab scenario that runs on other machines
   found     make the setup for separate machines
   machine   play one machine's part, until it is stopped
   wait      return at a moment of the run, to time a fault from outside
@@ -34,7 +35,7 @@ const usage = `usage: history COMMAND [flags]
 
 func main() {
 	commands := map[string]func(context.Context) error{
-		"local": local, "lab": lab, "found": found, "machine": machine, "wait": wait, "check": checkOnly,
+		"local": local, "lab": lab, "watch": watch, "found": found, "machine": machine, "wait": wait, "check": checkOnly,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
@@ -120,6 +121,22 @@ func lab(ctx context.Context) error {
 	return judge(*out)
 }
 
+func watch(ctx context.Context) error {
+	file, genesis := path("scenario", "", "meshlab's scenario `file`"), flags.String("genesis", "genesis.json", "the mesh's genesis: a `file`, or an auditor's URL for it")
+	data, out := path("data", "", "`folder` for the clients' state"), path("out", "", "`folder` for the record")
+	product := program("auditmesh")
+	catalog := flags.String("catalog", "", "a `folder` that has the catalog (default: download it from the auditors)")
+	allow := flags.String("allow", "10.0.0.0/8", "the private `network` that the mesh is in")
+	liars := flags.Int("liars", 0, "how many auditors lie or attack in the scenario")
+	parse()
+	outsider, err := rig.NewOutsider(*file, *product, *data, *out, *liars)
+	if err != nil {
+		return err
+	}
+	outsider.Allow, outsider.Catalog = *allow, *catalog
+	return outsider.WatchFromAfar(ctx, *genesis)
+}
+
 func found(context.Context) error {
 	file, dir, product := path("scenario", "", "scenario `file`"), path("setup", "", "new `folder`, to copy to every machine"), program("auditmesh")
 	hosts := flags.String("hosts", "", "the auditors' machines and then two for providers, with commas between")
@@ -163,7 +180,7 @@ func wait(ctx context.Context) error {
 }
 
 func checkOnly(context.Context) error {
-	dir := path("record", "", "`folder` with the records of all machines")
+	dir := path("record", "", "`folder` with the records of all machines, and the logs of meshlab's farms if there are any")
 	parse()
 	return judge(*dir)
 }
@@ -171,6 +188,9 @@ func checkOnly(context.Context) error {
 func judge(dir string) error {
 	events, err := record.Load(dir)
 	if err != nil {
+		return err
+	}
+	if events, err = record.AddFarms(events, dir); err != nil {
 		return err
 	}
 	history, err := check.Decode(events)

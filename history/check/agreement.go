@@ -73,7 +73,7 @@ func acknowledgedIncluded(h *History, r *Result) {
 	}
 	for _, b := range h.receipts {
 		if b.Epoch <= h.run.Epochs && h.verdicts[b.Epoch] != nil {
-			r.expect(included[b.ID] == b.Epoch, "epoch %d lacks slot %d of auditor %d, which %v acknowledged", b.Epoch, b.Slot, b.Seat, b.Seats)
+			r.expect(included[b.ID] == b.Epoch, "epoch %d lacks slot %d of auditor %d, which %d acknowledged", b.Epoch, b.Slot, b.Seat, b.Signers)
 		}
 	}
 }

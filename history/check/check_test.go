@@ -154,6 +154,14 @@ var doctorings = []struct {
 		c := h.lastCall("verdict")
 		c.Only, c.Exit, c.Output, c.Began, c.ended = false, 1, nil, h.g.Cutoff(5), h.g.Cutoff(5)
 	}},
+	{"slander-fails-nobody", "failed on clean reports", func(h *History) { h.verdicts[6].table.Providers[0].Standing = "failed-rate" }},
+	{"auditors-never-back", "an older latest, seen from outside", func(h *History) {
+		s := *h.lastLatest()
+		s.got = s.got.Add(time.Second)
+		older := s
+		older.Head = h.verdicts[1].Head
+		h.heads, h.pulses = append(h.heads, s, older), nil
+	}},
 	{"good-providers-pass", "failed by a split", func(h *History) {
 		p := &h.verdicts[2].table.Providers[0]
 		p.Standing, p.Unverified = "failed-rate", false
@@ -236,7 +244,7 @@ func TestReceiptOneSignatureShort(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	list := len(files[1]) - acknowledgement*len(receipt.Seats)
+	list := len(files[1]) - acknowledgement*receipt.Signers
 	short := files[1][:list+acknowledgement*(quorum-1)]
 	if short[list-1] = quorum - 1; open[1](short) == nil {
 		t.Error("two of four acknowledgements passed for a receipt")

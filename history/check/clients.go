@@ -35,7 +35,7 @@ func clientsNeverBack(h *History, r *Result) {
 func clientsRight(h *History, r *Result) {
 	for _, c := range h.calls {
 		if c.Op == "get" && (c.Written != "" || c.Exit == 0) {
-			r.expect(c.Written == h.run.Items[c.Args[0]].SHA256, "%s wrote wrong bytes", h.describe(c))
+			r.expect(c.Written == c.Args[0], "%s wrote wrong bytes", h.describe(c))
 		}
 		if c.Op == "job run" && c.Exit == 0 {
 			r.expect(c.Written == h.run.Items[c.Args[0]].Job, "%s gave a wrong result", h.describe(c))
@@ -53,6 +53,9 @@ func (h *History) matches(c call, v *verdict) bool {
 	number := func(i int) int {
 		n, _ := strconv.Atoi(c.Args[i]) // the recorder wrote it
 		return n
+	}
+	if (c.Op == "show item" || c.Op == "get") && v.After != h.g.Catalog.Seq {
+		return true // the record has only the first holders
 	}
 	switch c.Op {
 	case "verdict":
@@ -106,8 +109,9 @@ func observed(a answer, v *verdict, seat, slot int) bool {
 		return len(a.Report.Runs) == 0
 	}
 	b := v.inputs.Batches[i]
+	results := b.Results()
 	for _, run := range a.Report.Runs {
-		if b.Result(run.Run).Passes != run.Passes {
+		if results.At(run.Run).Passes != run.Passes {
 			return false
 		}
 	}

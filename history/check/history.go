@@ -26,6 +26,7 @@ type History struct {
 	pulses   map[int][]record.Event // by machine
 	files    int                    // how many were served
 	invalid  []string               // why some did not verify
+	conduct  bool                   // whether it says what providers did
 }
 
 // verdict is an epoch's first certified head, with the files that match it.
@@ -34,6 +35,8 @@ type verdict struct {
 	seen   time.Time
 	table  *format.Table
 	inputs *format.Inputs
+
+	readings []reading // by provider, once they are needed
 }
 
 // sighting is a certified head that an auditor served.
@@ -86,6 +89,8 @@ func Decode(events []record.Event) (*History, error) {
 		case e.Served != nil && e.Served.Data != nil:
 			e.Served.Digest = record.Digest(e.Served.Data)
 			blobs[e.Served.Digest] = e.Served.Data
+		case e.Conduct != nil:
+			h.conduct = true
 		case e.Pulse != nil:
 			h.pulses[e.Machine] = append(h.pulses[e.Machine], e)
 		case e.Command != nil:
@@ -113,12 +118,14 @@ func (h *History) openFiles(blobs map[string][]byte) {
 	for _, wantHeads := range []bool{true, false} {
 		for _, e := range h.events {
 			s := e.Served
-			if s == nil || s.Status != http.StatusOK || wantHeads != (s.File == record.Latest || s.File == record.Head) {
+			if s == nil || s.Status != http.StatusOK || s.File == record.Offer || wantHeads != (s.File == record.Latest || s.File == record.Head) {
 				continue
 			}
 			var err error
 			if key := fmt.Sprint(s.File, s.Epoch, s.Digest); wantHeads {
 				err = h.openHead(e, blobs[s.Digest], heads)
+			} else if s.Verified {
+				err = h.restore(s)
 			} else if !opened[key] {
 				err = h.openFile(s, blobs[s.Digest])
 				opened[key] = err == nil
@@ -172,6 +179,22 @@ func (h *History) openFile(s *record.Served, data []byte) error {
 	inputs, err := h.g.OpenInputs(v.Head, data)
 	if err == nil {
 		v.inputs = inputs
+	}
+	return err
+}
+
+// restore takes the recorder's word for a file that it verified.
+func (h *History) restore(s *record.Served) (err error) {
+	switch v := h.verdicts[s.Epoch]; {
+	case s.Receipt != nil:
+		h.receipts = append(h.receipts, s.Receipt)
+	case s.Abstract == nil:
+	case v == nil:
+		err = errors.New("no certified head of that epoch was ever served")
+	case s.File == record.Table:
+		err = record.Restore(s.Abstract, &v.table)
+	default:
+		err = record.Restore(s.Abstract, &v.inputs)
 	}
 	return err
 }

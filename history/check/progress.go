@@ -57,7 +57,7 @@ func neverPartial(h *History, r *Result) {
 			"epoch %d has %d auditors, %d providers and shares of %d", v.Epoch, len(v.table.Auditors), len(v.table.Providers), shares)
 	}
 	for _, e := range h.events {
-		if s := e.Served; s != nil && s.File == record.Table {
+		if s := e.Served; s != nil && (s.File == record.Table || s.File == record.Offer) {
 			r.expect(s.Status == http.StatusOK || h.launched(e.Machine, s.Asked.Add(-gap), e.Time),
 				"auditor %d served the head of epoch %d without its table at %s", e.Machine, s.Epoch, h.when(e.Time))
 		}
@@ -85,7 +85,7 @@ func finalWithQuorum(h *History, r *Result) {
 // auditorsRejoin relies on scenarios ending with a calm epoch.
 func auditorsRejoin(h *History, r *Result) {
 	last := h.verdicts[h.run.Epochs]
-	if len(h.pulses) == 0 || last == nil || last.inputs == nil {
+	if len(h.pulses) == 0 && !h.run.Afar || last == nil || last.inputs == nil {
 		return
 	}
 	reported := map[int]bool{}
@@ -93,7 +93,8 @@ func auditorsRejoin(h *History, r *Result) {
 		reported[b.Seat] = true
 	}
 	for seat := range h.g.N() {
-		r.expect(reported[seat], "the last epoch has no batch of auditor %d", seat)
+		_, forked := last.inputs.Forks[seat]
+		r.expect(reported[seat] || forked, "the last epoch has no batch of auditor %d", seat)
 		r.expect(slices.ContainsFunc(h.heads, func(s sighting) bool { return s.seat == seat && s.Epoch >= last.Epoch }),
 			"auditor %d never served the last epoch", seat)
 	}
@@ -107,8 +108,12 @@ func auditorsRejoin(h *History, r *Result) {
 // auditorsNeverBack holds an auditor to what it has served since it last lost
 // its disk, and after any start to what every quorum knew by then.
 func auditorsNeverBack(h *History, r *Result) {
+	if len(h.pulses) == 0 {
+		neverBackFromOutside(h, r)
+		return
+	}
 	for _, s := range h.heads {
-		if !s.latest || len(h.pulses) == 0 {
+		if !s.latest {
 			continue
 		}
 		var started, lostDisk time.Time
@@ -130,5 +135,29 @@ func auditorsNeverBack(h *History, r *Result) {
 		slices.Sort(others)
 		floor := max(own, others[h.g.Quorum()-1])
 		r.expect(s.Epoch >= floor, "auditor %d served epoch %d as the latest at %s, and should have known %d", s.seat, s.Epoch, h.when(s.got), floor)
+	}
+}
+
+// neverBackFromOutside sees no restarts. But an auditor that served an epoch after
+// a quorum had done so would learn of it again at any later start, whatever its disk.
+func neverBackFromOutside(h *History, r *Result) {
+	servedBy, common := map[int]map[int]bool{}, map[int]time.Time{}
+	floors := make([]int, h.g.N())
+	for _, s := range h.heads {
+		if !s.latest {
+			continue
+		}
+		if floors[s.seat] > 0 {
+			r.expect(s.Epoch >= floors[s.seat], "auditor %d served epoch %d as the latest at %s, after %d", s.seat, s.Epoch, h.when(s.got), floors[s.seat])
+		}
+		if since, is := common[s.Epoch]; is && since.Before(s.got.Add(-slack)) {
+			floors[s.seat] = max(floors[s.seat], s.Epoch)
+		}
+		if servedBy[s.Epoch] == nil {
+			servedBy[s.Epoch] = map[int]bool{}
+		}
+		if servedBy[s.Epoch][s.seat] = true; len(servedBy[s.Epoch]) == h.g.Quorum() && common[s.Epoch].IsZero() {
+			common[s.Epoch] = s.got
+		}
 	}
 }

@@ -66,9 +66,9 @@ func passesWereServed(h *History, r *Result) {
 		return
 	}
 	for _, v := range h.readable() {
-		of := h.conductsIn(v.Epoch)
+		of, tallies := h.conductsIn(v.Epoch), h.tallies(v)
 		for _, p := range v.table.Providers {
-			for seat, t := range h.tallies(v, p) {
+			for seat, t := range tallies[p.ID] {
 				c := of(p.ID)
 				r.expect(t.passes <= c.servedTo[seat] && t.badData <= len(c.missing) || h.ever(seat, h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+2), skewed),
 					"in epoch %d auditor %d reports %+v of provider %d, which served it %d times", v.Epoch, seat, t, p.ID, c.servedTo[seat])
@@ -85,7 +85,7 @@ func badProvidersFail(h *History, r *Result) {
 		middle, of := start.Add(end.Sub(start)/2), h.conducts(start.Add(slack), end.Add(-slack))
 		audited := max(h.sound(start, middle), h.sound(middle, end)) >= h.g.Quorum()
 		for _, p := range v.table.Providers {
-			if c := of(p.ID); tenPercent(h.tallies(v, p), h.g.F()) || audited && c.served == 0 && c.refused > 0 {
+			if c := of(p.ID); h.read(v)[p.ID].row.Standing == "failed-rate" && !h.read(v)[p.ID].row.Unverified || audited && c.served == 0 && c.refused > 0 {
 				r.expect(p.Failed(), "epoch %d does not fail provider %d, which refused %d of %d", v.Epoch, p.ID, c.refused, c.refused+c.served)
 			}
 		}
@@ -145,10 +145,22 @@ func chanceOfAtMost(k, n int, hit float64) (chance float64) {
 	return chance
 }
 
+// slanderFailsNobody is promise 6 for every choice of faulty auditors. If all
+// but f made every challenge and saw no failure, the provider may be perfect.
+func slanderFailsNobody(h *History, r *Result) {
+	for _, v := range h.readable() {
+		for _, p := range v.table.Providers {
+			if doubters := h.read(v)[p.ID].doubters; doubters <= h.g.F() && p.Runs > 0 && p.ShutOutBy <= h.g.F() {
+				r.expect(p.Standing == "passing", "epoch %d has provider %d %s on the word of %d auditors", v.Epoch, p.ID, p.Standing, doubters)
+			}
+		}
+	}
+}
+
 // goodProvidersPass makes no allowance for faults in a run without liars.
 func goodProvidersPass(h *History, r *Result) {
 	for _, v := range h.whole() {
-		if h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > h.g.F() {
+		if !h.conduct || h.run.Generated || h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > h.g.F() {
 			continue
 		}
 		of := h.conductsIn(v.Epoch)
@@ -177,6 +189,9 @@ func (h *History) incomplete(v *verdict) (count int) {
 
 // intactItemsPass lets a copy be lost only if its provider refused that item, or left requests unanswered.
 func intactItemsPass(h *History, r *Result) {
+	if !h.conduct || h.run.Generated {
+		return
+	}
 	for _, v := range h.whole() {
 		of := h.conducts(h.g.Start(h.g.Schedule.FirstEpoch), h.g.Cutoff(v.Epoch))
 		for held, lost := range v.table.Lost {
@@ -188,6 +203,9 @@ func intactItemsPass(h *History, r *Result) {
 }
 
 func rightJobsPass(h *History, r *Result) {
+	if !h.conduct {
+		return
+	}
 	for _, v := range h.whole() {
 		of := h.conducts(h.g.Start(h.g.Schedule.FirstEpoch), h.g.Start(v.Epoch+1))
 		accused := func(p format.Provider) bool { return p.BarredUntil > 0 || slices.Contains(v.table.Cheats, p.ID) }

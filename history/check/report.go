@@ -32,6 +32,7 @@ var rules = []struct {
 	{"clients-never-back", clientsNeverBack},
 	{"clients-right", clientsRight},
 	{"clients-get-past", clientsGetPast},
+	{"slander-fails-nobody", slanderFailsNobody},
 	{"good-providers-pass", goodProvidersPass},
 	{"intact-items-pass", intactItemsPass},
 	{"right-jobs-pass", rightJobsPass},
@@ -89,7 +90,7 @@ func (r Report) Print(w io.Writer) {
 func (h *History) PrintEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tforks\tlost\tfailed providers\ttrouble")
+	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tforks\tlost\tfailed\twhich\ttrouble")
 	for _, v := range h.whole() {
 		var failed []int
 		for _, p := range v.table.Providers {
@@ -103,7 +104,7 @@ func (h *History) PrintEpochs(w io.Writer) {
 				lost++
 			}
 		}
-		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
-			len(v.inputs.Batches), len(v.inputs.Forks), lost, fmt.Sprint(failed), h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
+		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
+			len(v.inputs.Batches), len(v.inputs.Forks), lost, len(failed), fmt.Sprint(failed), h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
 	}
 }

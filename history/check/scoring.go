@@ -15,31 +15,73 @@ type tally struct {
 func (t tally) failures() int   { return t.silences + t.badData }
 func (t tally) challenges() int { return t.passes + t.failures() }
 
-// tallies reads a provider's runs as docs/scoring.md says, by seat.
-func (h *History) tallies(v *verdict, p format.Provider) []tally {
-	tallies := make([]tally, h.g.N())
+// tallies reads each provider's runs as docs/scoring.md says. It is indexed by provider and seat.
+func (h *History) tallies(v *verdict) [][]tally {
+	tallies := make([][]tally, len(v.table.Providers))
+	for i := range tallies {
+		tallies[i] = make([]tally, h.g.N())
+	}
+	bySeat := map[int][]*format.Batch{}
+	for _, b := range v.inputs.Batches {
+		bySeat[b.Seat] = append(bySeat[b.Seat], b)
+	}
 	slots := h.g.Schedule.Slots
-	for run := p.FirstRun; run < p.FirstRun+p.Runs; run++ {
-		over, passes := map[int]bool{}, map[int]int{}
-		for _, b := range v.inputs.Batches {
-			if over[b.Seat] {
-				continue
-			}
-			t, result := &tallies[b.Seat], b.Result(run)
-			counted := min(result.Passes, slots+h.g.Charter.Params["contest_extra"]-passes[b.Seat])
-			t.passes, passes[b.Seat], over[b.Seat] = t.passes+counted, passes[b.Seat]+counted, result.End != 0
-			switch result.End {
-			case format.NoAnswer:
-				t.silences++
-			case format.BadData:
-				t.badData++
-			}
-			if result.End != 0 && (b.Slot < slots-1 || result.Passes == 0) {
-				t.ended++
+	most := slots + h.g.Charter.Params["contest_extra"]
+	for seat, batches := range bySeat {
+		results := make([]format.Results, len(batches))
+		for i, b := range batches {
+			results[i] = b.Results()
+		}
+		for id, p := range v.table.Providers {
+			t := &tallies[id][seat]
+			for run := p.FirstRun; run < p.FirstRun+p.Runs; run++ {
+				var result format.Result
+				passes, i := 0, 0
+				for ; i < len(batches) && result.End == 0; i++ {
+					result = results[i].At(run)
+					passes += result.Passes
+				}
+				t.count(min(passes, most), result.End, batches[i-1].Slot == slots-1 && result.Passes > 0)
 			}
 		}
 	}
 	return tallies
+}
+
+// count adds a run.
+func (t *tally) count(passes, end int, inContest bool) {
+	t.passes += passes
+	switch end {
+	case format.NoAnswer:
+		t.silences++
+	case format.BadData:
+		t.badData++
+	}
+	if end != 0 && !inContest {
+		t.ended++
+	}
+}
+
+// reading is what an epoch's reports say of one provider.
+type reading struct {
+	row format.Provider
+	// doubters counts the auditors that accuse it, or made fewer challenges than planned.
+	doubters int
+}
+
+func (h *History) read(v *verdict) []reading {
+	if v.readings == nil {
+		for id, tallies := range h.tallies(v) {
+			r := reading{row: h.derive(v, v.table.Providers[id], tallies)}
+			for _, t := range tallies {
+				if t.failures() > 0 || t.passes < h.g.Schedule.Slots*r.row.Runs {
+					r.doubters++
+				}
+			}
+			v.readings = append(v.readings, r)
+		}
+	}
+	return v.readings
 }
 
 // readable returns the verdicts whose batches all number their runs as the table does.
@@ -53,13 +95,11 @@ func (h *History) readable() []*verdict {
 // disbelieve, the others saw a tenth of their challenges fail.
 func tenPercent(tallies []tally, f int) bool {
 	excess := func(t tally) int { return 10*t.failures() - t.challenges() }
-	tallies = slices.SortedFunc(slices.Values(tallies), func(a, b tally) int { return excess(a) - excess(b) })
-	for disbelieved := range f + 1 {
-		sum, failures := 0, 0
-		for _, t := range tallies[disbelieved:] {
-			sum, failures = sum+excess(t), failures+t.failures()
-		}
-		if sum >= 0 && failures > 0 {
+	tallies = slices.Clone(tallies)
+	slices.SortFunc(tallies, func(a, b tally) int { return excess(a) - excess(b) })
+	sum, failures := 0, 0
+	for disbelieved, t := range slices.Backward(tallies) {
+		if sum, failures = sum+excess(t), failures+t.failures(); disbelieved <= f && sum >= 0 && failures > 0 {
 			return true
 		}
 	}
@@ -70,14 +110,14 @@ func tenPercent(tallies []tally, f int) bool {
 func rowsFollowInputs(h *History, r *Result) {
 	for _, v := range h.readable() {
 		for _, row := range v.table.Providers {
-			want := h.derive(v, row)
+			want := h.read(v)[row.ID].row
 			r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
 		}
 	}
 }
 
-func (h *History) derive(v *verdict, p format.Provider) format.Provider {
-	tallies, ended := h.tallies(v, p), 0
+func (h *History) derive(v *verdict, p format.Provider, tallies []tally) format.Provider {
+	ended := 0
 	p.Challenges, p.Silences, p.BadData, p.Reporters, p.Accusers, p.Unverified = 0, 0, 0, 0, 0, false
 	for _, t := range tallies {
 		p.Challenges, p.Silences, p.BadData = p.Challenges+t.challenges(), p.Silences+t.silences, p.BadData+t.badData

@@ -27,23 +27,27 @@ type Result struct{ Passes, End int }
 type Batch struct {
 	Signed
 
-	runs, usual int
-	codes       map[int]int
+	Encoded []byte // its results, without the evidence
 }
 
-// Result returns the result at a run's position.
-func (b *Batch) Result(run int) Result {
-	code, listed := b.codes[run]
-	if !listed && run < b.runs {
-		code = b.usual
+// Results are those of a batch, by run.
+type Results []uint16
+
+// Results decodes the batch's results.
+func (b *Batch) Results() Results { return (&reader{data: b.Encoded}).results() }
+
+// At returns the result at a run's position.
+func (r Results) At(run int) Result {
+	if run >= len(r) {
+		return Result{}
 	}
-	return Result{code / 4, code % 4}
+	return Result{int(r[run] / 4), int(r[run] % 4)}
 }
 
 // Receipt is a batch header that a quorum has acknowledged.
 type Receipt struct {
 	Signed
-	Seats []int
+	Signers int
 }
 
 // OpenReceipt verifies a receipt against the roster's keys.
@@ -53,15 +57,16 @@ func (g *Genesis) OpenReceipt(file []byte) (*Receipt, error) {
 	receipt := &Receipt{Signed: g.signed(r)}
 	message := Sum("1/ack", receipt.ID[:])
 	last := -1
-	for range r.upTo(g.N()) {
+	receipt.Signers = r.upTo(g.N())
+	for range receipt.Signers {
 		seat := r.upTo(g.N() - 1)
 		if seat <= last || !ed25519.Verify([]byte(g.Charter.Roster[seat].Keys.Sign), message[:], r.take(64)) {
 			r.refuse("the acknowledgement of seat %d is false or out of order", seat)
 		}
-		receipt.Seats, last = append(receipt.Seats, seat), seat
+		last = seat
 	}
-	if len(receipt.Seats) < g.Quorum() {
-		r.refuse("%d acknowledgements are no quorum", len(receipt.Seats))
+	if receipt.Signers < g.Quorum() {
+		r.refuse("%d acknowledgements are no quorum", receipt.Signers)
 	}
 	return receipt, r.end()
 }
@@ -85,18 +90,26 @@ func (g *Genesis) signed(r *reader) (s Signed) {
 
 func (g *Genesis) openBatch(file []byte) (*Batch, error) {
 	r := &reader{data: file}
-	b := &Batch{Signed: g.signed(r), codes: map[int]int{}}
+	b := &Batch{Signed: g.signed(r)}
 	if Sum("batch body", file[r.at:]) != b.body {
 		r.refuse("a batch has another body than its header names")
 	}
-	b.runs, b.usual = r.upTo(1<<22), r.upTo(511)
+	start := r.at
+	r.results()
+	b.Encoded = file[start:r.at]
+	return b, r.err
+}
+
+func (r *reader) results() Results {
+	runs, usual := r.upTo(1<<22), r.upTo(511)
+	codes := slices.Repeat(Results{uint16(usual)}, runs)
 	for range r.upTo(511) {
 		code := r.upTo(511)
-		for _, run := range r.set(b.runs) {
-			b.codes[run] = code
+		for _, run := range r.set(runs) {
+			codes[run] = uint16(code)
 		}
 	}
-	return b, r.err
+	return codes
 }
 
 // set reads rising positions below limit from their Rice-coded gaps.
@@ -120,6 +133,7 @@ func (r *reader) set(limit int) (positions []int) {
 		}
 		if next >= limit {
 			r.refuse("a set passes its limit")
+			return nil
 		}
 		positions = append(positions, next)
 	}

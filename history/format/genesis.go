@@ -4,8 +4,11 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	bls "github.com/cloudflare/circl/ecc/bls12381"
 )
 
 // Hex is a byte string that JSON holds in hex.
@@ -51,6 +54,7 @@ type Genesis struct {
 	}
 
 	mesh, charter Hash
+	keys          []bls.G2
 }
 
 var paramOrder = []string{
@@ -69,6 +73,12 @@ func ParseGenesis(file []byte) (*Genesis, error) {
 	badKey := func(a Auditor) bool { return len(a.Keys.Sign) != 32 }
 	if g.Version != 1 || s.EpochMS <= 0 || s.Slots <= 0 || slices.ContainsFunc(g.Charter.Roster, badKey) {
 		return nil, errors.New("not a genesis of version 1")
+	}
+	g.keys = make([]bls.G2, g.N())
+	for seat, a := range g.Charter.Roster {
+		if err := g.keys[seat].SetBytes(a.Keys.BLS); err != nil {
+			return nil, fmt.Errorf("key of seat %d: %w", seat, err)
+		}
 	}
 	test := 0
 	if g.Test {

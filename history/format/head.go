@@ -12,6 +12,7 @@ type Head struct {
 	Epoch              int
 	Root, Prev, Inputs Hash
 	Plan               int // the catalog version that numbers the runs
+	After              int // the catalog version under which items are proved
 	Unallocated        int
 	Signers            []int
 
@@ -24,20 +25,24 @@ type section struct {
 	commitment
 }
 
-func (r *reader) catalogRef() { r.uint(); r.hash() }
+func (r *reader) catalogRef() (seq int) {
+	seq = r.int()
+	r.hash()
+	return seq
+}
 
-func (r *reader) terms() (charter Hash) {
-	r.catalogRef()
-	charter = r.hash()
+func (r *reader) terms() (catalog int, charter Hash) {
+	catalog, charter = r.catalogRef(), r.hash()
 	r.uint()
-	return charter
+	return catalog, charter
 }
 
 func (r *reader) header() *Head {
 	r.version()
-	h := &Head{mesh: r.hash(), Epoch: r.int(), Prev: r.hash(), Inputs: r.hash(), charter: r.terms()}
+	h := &Head{mesh: r.hash(), Epoch: r.int(), Prev: r.hash(), Inputs: r.hash()}
+	_, h.charter = r.terms()
 	r.terms()
-	r.terms()
+	h.After, _ = r.terms()
 	for range r.upTo(3) {
 		r.catalogRef()
 	}
@@ -77,13 +82,10 @@ func (g *Genesis) OpenHead(file []byte) (*Head, error) {
 }
 
 func (g *Genesis) verifyAggregate(seats []int, message Hash, signature []byte) error {
-	var sum, key bls.G2
+	var sum bls.G2
 	sum.SetIdentity()
 	for _, seat := range seats {
-		if err := key.SetBytes(g.Charter.Roster[seat].Keys.BLS); err != nil {
-			return fmt.Errorf("key of seat %d: %w", seat, err)
-		}
-		sum.Add(&sum, &key)
+		sum.Add(&sum, &g.keys[seat])
 	}
 	var signed, point bls.G1
 	point.Hash(message[:], []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))

@@ -19,6 +19,18 @@ type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
+// MarshalText writes hex.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads hex.
+func (h *Hash) UnmarshalText(s []byte) error {
+	if len(s) != 2*len(h) {
+		return errors.New("a hash has 64 digits")
+	}
+	_, err := hex.Decode(h[:], s)
+	return err
+}
+
 // Sum is the protocol's hash with a domain.
 func Sum(domain string, parts ...[]byte) Hash {
 	h := sha256.New()

@@ -5,6 +5,8 @@ package record
 import (
 	"encoding/json"
 	"time"
+
+	"github.com/auditmesh/auditmesh/history/format"
 )
 
 // Version is the version of the record's format.
@@ -36,12 +38,15 @@ type Run struct {
 	Epochs  int             `json:"epochs"` // the last epoch that must become final
 	Liars   int             `json:"liars"`  // how many auditors lie; the record does not say which
 	Items   map[string]Item `json:"items,omitempty"`
+	// Afar is set if one machine watched a mesh that ran on others, and outlived it.
+	Afar bool `json:"afar,omitempty"`
+	// Generated is set if auditors made up outcomes instead of challenging, so that providers saw none.
+	Generated bool `json:"generated,omitempty"`
 }
 
 // Item is the truth about a stored item.
 type Item struct {
-	SHA256  string `json:"sha256"`
-	Job     string `json:"job"` // SHA-256 of the right result of the job
+	Job     string `json:"job,omitempty"` // SHA-256 of the right result of the job
 	Holders []int  `json:"holders"`
 }
 
@@ -52,6 +57,7 @@ const (
 	Table   = "table"
 	Inputs  = "inputs"
 	Receipt = "receipt"
+	Offer   = "offer" // whether it has a table, which was not fetched
 )
 
 // Served is a file that the machine's auditor gave over HTTP.
@@ -62,6 +68,12 @@ type Served struct {
 	Status int       `json:"status"`
 	Digest string    `json:"digest,omitempty"`
 	Data   []byte    `json:"data,omitempty"` // left out if this recorder has written it before
+
+	// A large mesh's files are too big to keep. The recorder verifies them, and
+	// keeps the data only of those that fail.
+	Verified bool            `json:"verified,omitempty"`
+	Receipt  *format.Receipt `json:"receipt,omitempty"`
+	Abstract []byte          `json:"abstract,omitempty"` // of an epoch's first table, and its first input set
 }
 
 // Command is one run of a client command, from a state folder that others share.
@@ -73,7 +85,7 @@ type Command struct {
 	Only    bool            `json:"only,omitempty"` // it could ask no other
 	Exit    int             `json:"exit"`           // -1 if the recorder killed it
 	Output  json.RawMessage `json:"output,omitempty"`
-	Written string          `json:"written,omitempty"` // SHA-256 of the bytes that it delivered
+	Written string          `json:"written,omitempty"` // of the bytes that it delivered: an item's ID, or a result's SHA-256
 	Error   string          `json:"error,omitempty"`
 }
 

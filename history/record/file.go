@@ -14,23 +14,33 @@ import (
 )
 
 // Load reads every record (*.history, or *.history.gz) under a folder, in order of time.
-func Load(dir string) (events []Event, err error) {
+func Load(dir string) ([]Event, error) {
+	events, err := loadAll[Event](dir, "*.history")
+	return inOrder(events), err
+}
+
+func inOrder(events []Event) []Event {
+	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	return events
+}
+
+// loadAll reads the lines of every file under a folder whose name, less any ".gz", fits a pattern.
+func loadAll[T any](dir, pattern string) (events []T, err error) {
 	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(strings.TrimSuffix(path, ".gz"), ".history") {
+		if fits, _ := filepath.Match(pattern, strings.TrimSuffix(filepath.Base(path), ".gz")); err != nil || !fits {
 			return err
 		}
-		more, err := loadFile(path)
+		more, err := loadFile[T](path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		events = append(events, more...)
 		return nil
 	})
-	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	return events, err
 }
 
-func loadFile(path string) (events []Event, err error) {
+func loadFile[T any](path string) (events []T, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -43,7 +53,7 @@ func loadFile(path string) (events []Event, err error) {
 		}
 	}
 	for decoder := json.NewDecoder(lines); ; {
-		var e Event
+		var e T
 		// A recorder that was killed may leave half a line. Its successor starts a new file.
 		if err := decoder.Decode(&e); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return events, nil

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/blake3"
+
+	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
@@ -56,7 +60,10 @@ func (m *Machine) pickCommand(items []string) *record.Command {
 	}
 	if len(items) > 0 {
 		item := []string{items[hot(len(items))]}
-		choices = append(choices, []*record.Command{{Op: "show item", Args: item}, {Op: "get", Args: item}, {Op: "job run", Args: item}}...)
+		choices = append(choices, &record.Command{Op: "show item", Args: item}, &record.Command{Op: "get", Args: item})
+		if m.Run.Items[item[0]].Job != "" {
+			choices = append(choices, &record.Command{Op: "job run", Args: item})
+		}
 	}
 	return choices[rand.N(len(choices))]
 }
@@ -78,7 +85,7 @@ func (m *Machine) call(ctx context.Context, c *record.Command, limit time.Durati
 		c.Error = fmt.Sprintf("%.400s", stderr.String())
 	}
 	if data, err := os.ReadFile(download); err == nil {
-		c.Written = record.Digest(data)
+		c.Written = format.Hash(blake3.Sum256(data)).String()
 	}
 	if c.Op == "job run" && c.Exit == 0 {
 		c.Written = record.Digest(stdout.Bytes())
@@ -97,7 +104,7 @@ func (m *Machine) arguments(c *record.Command, download string) []string {
 	case "get":
 		args = append(args, "--json", "--output", download)
 	case "verify":
-		args = append(args, "--json", "--epoch")
+		args = append(args, "--json", "--catalog", cmp.Or(m.Catalog, filepath.Join(m.Data, "catalog")), "--epoch")
 	default:
 		args = append(args, "--json")
 	}
@@ -112,7 +119,7 @@ func (m *Machine) arguments(c *record.Command, download string) []string {
 func (m *Machine) recompute(ctx context.Context) error {
 	for epoch := 1; epoch <= m.Run.Epochs && m.reach(ctx, Moment{Cutoff: true, Epoch: epoch}) && sleep(ctx, 2*record.Tick); {
 		c := &record.Command{Op: "verify", Args: []string{strconv.Itoa(epoch)}}
-		if err := m.call(ctx, c, time.Minute); err != nil {
+		if err := m.call(ctx, c, 5*time.Minute); err != nil {
 			return err
 		}
 		if c.Output != nil {

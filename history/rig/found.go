@@ -155,7 +155,7 @@ func (s *Setup) place(bySize map[string][]byte) error {
 	s.Run.Items = map[string]record.Item{}
 	for i, row := range rows[1:] {
 		id, data := row[0], bySize[row[1]]
-		item := record.Item{SHA256: record.Digest(data), Job: record.Digest(data[:jobBytes])}
+		item := record.Item{Job: record.Digest(data[:jobBytes])}
 		for k := range 3 {
 			holder := (i + k) % s.Scenario.Providers
 			item.Holders = append(item.Holders, holder)

@@ -2,27 +2,47 @@ package rig
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
-// Lab runs a meshlab scenario, in which some auditors lie, and records it from
-// outside. Of meshlab's own logs it reads only the providers' confessions.
-func Lab(ctx context.Context, meshlab, scenario, product, out string, liars int) error {
-	var plan struct{ Auditors, Providers, Epochs int }
+// Outsider is a machine that has no part in a meshlab run, and uses its mesh as any client could.
+type Outsider struct{ Machine }
+
+// NewOutsider prepares to record a meshlab scenario.
+func NewOutsider(scenario, product, data, out string, liars int) (*Outsider, error) {
+	var plan struct {
+		Auditors, Providers, Epochs int
+		Generated                   bool `yaml:"outcomes_generated"`
+	}
 	file, err := os.ReadFile(scenario)
 	if err = errors.Join(err, yaml.Unmarshal(file, &plan)); err != nil {
+		return nil, err
+	}
+	setup := &Setup{
+		Scenario: &Scenario{Auditors: plan.Auditors, Providers: plan.Providers, Clients: 3, Think: 100 * time.Millisecond},
+		Run:      record.Run{Version: record.Version, Epochs: plan.Epochs, Liars: liars, Generated: plan.Generated},
+		Allow:    "127.0.0.0/8", dir: data,
+	}
+	return &Outsider{Machine{Setup: setup, Index: plan.Auditors, Product: product, Data: data, Out: out}}, nil
+}
+
+// Lab runs a meshlab scenario on this machine, and records all that its auditors serve.
+func Lab(ctx context.Context, meshlab, scenario, product, out string, liars int) error {
+	o, err := NewOutsider(scenario, product, filepath.Join(out, "data"), filepath.Join(out, "outsider"), liars)
+	if err != nil {
 		return err
 	}
 	dir := filepath.Join(out, "meshlab")
@@ -32,92 +52,73 @@ func Lab(ctx context.Context, meshlab, scenario, product, out string, liars int)
 		return err
 	}
 	running, stop := context.WithCancel(ctx)
-	ended := make(chan error, 1)
-	go func() { ended <- lab.Wait(); stop() }()
-
-	setup := &Setup{
-		Scenario: &Scenario{Auditors: plan.Auditors, Providers: plan.Providers, Think: 100 * time.Millisecond},
-		Allow:    "127.0.0.0/8", Run: record.Run{Version: record.Version, Epochs: plan.Epochs, Liars: liars}, dir: filepath.Join(out, "setup"),
-	}
-	m := &Machine{Setup: setup, Index: plan.Auditors, Product: product, Data: filepath.Join(out, "data"), Out: filepath.Join(out, "outsider")}
-	if err := m.watchLab(running, dir); err != nil {
+	defer stop()
+	go func() {
+		if err := lab.Wait(); err != nil {
+			fmt.Fprintln(os.Stderr, "meshlab:", err) // its opinion is no part of the record
+		}
+		stop()
+	}()
+	if err := o.begin(running, filepath.Join(dir, "genesis.json")); err != nil {
 		return err
 	}
-	if err := <-ended; err != nil {
-		fmt.Fprintln(os.Stderr, "meshlab:", err) // its opinion is no part of the record
+	for _, w := range o.watchers() {
+		go func() { _ = w.run(running, o.Run.Epochs, func() error { return nil }) }() // fails only if done does
 	}
-	return m.readFarms(dir)
+	var tasks errgroup.Group
+	tasks.Go(func() error { return o.recompute(running) })
+	for range o.Scenario.Clients {
+		tasks.Go(func() error { return o.useMesh(running) })
+	}
+	return tasks.Wait()
 }
 
-func (m *Machine) watchLab(ctx context.Context, dir string) (err error) {
-	for m.genesis == nil {
+// begin waits for the genesis, which is a file or a URL, and for an auditor that names some items, and starts the record.
+func (o *Outsider) begin(ctx context.Context, genesis string) (err error) {
+	for o.genesis == nil {
 		if !sleep(ctx, record.Tick) {
-			return errors.New("meshlab wrote no genesis")
+			return fmt.Errorf("%s never became a genesis", genesis)
 		}
-		m.Run.Genesis, _ = os.ReadFile(filepath.Join(dir, "genesis.json"))
-		m.genesis, _ = format.ParseGenesis(m.Run.Genesis) // nil until it is whole
+		if strings.HasPrefix(genesis, "http://") {
+			_, o.Run.Genesis = get(ctx, genesis)
+		} else {
+			o.Run.Genesis, _ = os.ReadFile(genesis)
+		}
+		o.genesis, _ = format.ParseGenesis(o.Run.Genesis) // nil until it is whole
 	}
-	if err := errors.Join(os.MkdirAll(m.path("archive"), 0o755), os.WriteFile(m.path("archive/genesis.json"), m.Run.Genesis, 0o644)); err != nil {
+	if err := errors.Join(os.MkdirAll(o.path("archive"), 0o755), os.WriteFile(o.path("archive/genesis.json"), o.Run.Genesis, 0o644)); err != nil {
 		return err
 	}
-	if m.log, err = record.Create(m.Out); err != nil {
-		return err
+	for len(o.Run.Items) == 0 {
+		if !sleep(ctx, record.Tick) {
+			return errors.New("no auditor served the catalog")
+		}
+		o.Run.Items = o.sampleItems(ctx)
 	}
-	m.write(record.Event{Run: &m.Run})
-	for seat, a := range m.genesis.Charter.Roster {
-		w := &watcher{log: m.log, genesis: m.genesis, seat: seat, url: a.URL}
-		go func() { _ = w.run(ctx, m.Run.Epochs, func() error { return nil }) }() // fails only if done does
-	}
-	clients := []func(context.Context) error{m.recompute, m.useMesh, m.useMesh, m.useMesh}
-	results := make(chan error)
-	for _, client := range clients {
-		go func() { results <- client(ctx) }()
-	}
-	for range clients {
-		err = errors.Join(err, <-results)
+	if o.log, err = record.Create(o.Out); err == nil {
+		o.write(record.Event{Run: &o.Run})
 	}
 	return err
 }
 
-// readFarms records each misdeed that a farm logged, as lasting for its whole epoch.
-func (m *Machine) readFarms(dir string) error {
-	paths, _ := filepath.Glob(filepath.Join(dir, "logs", "farm-*.jsonl"))
-	if len(paths) == 0 {
-		return errors.New("meshlab left no logs of its farms")
+// sampleItems reads the first few hundred items of the catalog. IDs are hashes, so that is a fair sample.
+func (o *Outsider) sampleItems(ctx context.Context) map[string]record.Item {
+	url := o.genesis.Charter.Roster[rand.N(o.genesis.N())].URL + "/v1/changes/1"
+	_, header := getRange(ctx, url, 0, format.ChangeHeaderSize)
+	if len(header) != format.ChangeHeaderSize {
+		return nil
 	}
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		err = m.readFarm(json.NewDecoder(file))
-		if file.Close(); !errors.Is(err, io.EOF) {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+	_, records := getRange(ctx, url, format.ItemsAt(header), 32<<10)
+	items := map[string]record.Item{}
+	for id, holders := range format.Holders(records) {
+		items[id] = record.Item{Holders: holders}
 	}
-	return nil
+	return items
 }
 
-func (m *Machine) readFarm(lines *json.Decoder) error {
-	for {
-		var line struct {
-			Time            time.Time
-			Kind            string
-			Epoch, Provider int
-		}
-		if err := lines.Decode(&line); err != nil {
-			return err
-		}
-		answers := record.Answers{Provider: line.Provider, From: -1}
-		switch line.Kind {
-		case "served":
-			continue
-		case "wrong_job": // these lines name no epoch
-			answers.WrongJobs, line.Epoch = 1, m.genesis.EpochAt(line.Time)
-		default:
-			answers.Refused = 1
-		}
-		conduct := &record.Conduct{Since: m.genesis.Start(line.Epoch), Answers: []record.Answers{answers}}
-		m.write(record.Event{Time: m.genesis.Start(line.Epoch + 1), Conduct: conduct})
+func (o *Outsider) watchers() (watchers []*watcher) {
+	for seat, a := range o.genesis.Charter.Roster {
+		watchers = append(watchers, &watcher{log: o.log, genesis: o.genesis, seat: seat, url: a.URL})
 	}
+	return watchers
 }

@@ -28,6 +28,7 @@ type Machine struct {
 	Product string // the auditmesh program
 	Data    string // the product's state, which a power cut may damage
 	Out     string // the record, which it must not
+	Catalog string // a copy of the catalog, if there is one, to save downloading it
 
 	log *record.Writer
 }

@@ -26,7 +26,9 @@ type watcher struct {
 
 // run calls done once the auditor has served the last epoch, and its receipts are in.
 func (w *watcher) run(ctx context.Context, last int, done func() error) error {
-	go w.follow(ctx)
+	go w.follow(ctx, 20*time.Millisecond, func(epoch int, _ []byte) {
+		w.fetch(ctx, record.Table, epoch, fmt.Sprintf("epochs/%d/table", epoch))
+	})
 	var have map[string]bool
 	for life, round := int64(-1), 0; sleep(ctx, record.Tick); round++ {
 		if now := w.restarts.Load(); now != life {
@@ -43,20 +45,19 @@ func (w *watcher) run(ctx context.Context, last int, done func() error) error {
 	return nil
 }
 
-// follow records each new head, and at once asks for the table that it promises.
-func (w *watcher) follow(ctx context.Context) {
+// follow records each head that the auditor calls its latest, and passes it on at once.
+func (w *watcher) follow(ctx context.Context, retry time.Duration, got func(epoch int, head []byte)) {
 	const epochAt = 33 // after the version and the mesh ID
-	for path := "latest"; ctx.Err() == nil; {
-		head := w.fetch(ctx, record.Latest, 0, path)
+	for after := uint64(0); ctx.Err() == nil; {
+		head := w.fetch(ctx, record.Latest, 0, fmt.Sprint("latest?after=", after))
 		if len(head) <= epochAt {
-			path = "latest"
-			sleep(ctx, 20*time.Millisecond)
+			after = 0
+			sleep(ctx, retry)
 			continue
 		}
-		epoch, _ := binary.Uvarint(head[epochAt:])
-		w.fetch(ctx, record.Table, int(epoch), fmt.Sprintf("epochs/%d/table", epoch))
-		w.latest.Store(int64(epoch))
-		path = fmt.Sprint("latest?after=", epoch)
+		after, _ = binary.Uvarint(head[epochAt:])
+		got(int(after), head)
+		w.latest.Store(int64(after))
 	}
 }
 
@@ -100,10 +101,23 @@ func (w *watcher) fetch(ctx context.Context, file string, epoch int, path string
 
 // get returns the status 0 if no whole answer came.
 func get(ctx context.Context, url string) (status int, body []byte) {
+	return ask(ctx, url, http.Header{})
+}
+
+// getRange returns nil unless it got that part of a file.
+func getRange(ctx context.Context, url string, from, size int) (status int, body []byte) {
+	if status, body = ask(ctx, url, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", from, from+size-1)}}); status != http.StatusPartialContent {
+		return status, nil
+	}
+	return http.StatusOK, body
+}
+
+func ask(ctx context.Context, url string, header http.Header) (status int, body []byte) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, nil
 	}
+	request.Header = header
 	response, err := direct.Do(request)
 	if err != nil {
 		return 0, nil

@@ -1,0 +1,42 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/history/format"
+)
+
+// farmLine is a line of the log that one of meshlab's farms keeps of its providers.
+type farmLine struct {
+	Time            time.Time
+	Kind            string
+	Epoch, Provider int
+}
+
+// AddFarms adds each misdeed that a farm confessed in a log under dir, as lasting
+// for its whole epoch. Nothing else that meshlab writes is used.
+func AddFarms(events []Event, dir string) ([]Event, error) {
+	lines, err := loadAll[farmLine](dir, "farm-*.jsonl")
+	run := slices.IndexFunc(events, func(e Event) bool { return e.Run != nil })
+	if err != nil || run < 0 {
+		return events, err
+	}
+	g, err := format.ParseGenesis(events[run].Run.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	for _, line := range lines {
+		answers := []Answers{{Provider: line.Provider, From: -1}}
+		switch line.Kind {
+		case "served":
+			answers = nil
+		case "wrong_job": // these lines name no epoch
+			answers[0].WrongJobs, line.Epoch = 1, g.EpochAt(line.Time)
+		default:
+			answers[0].Refused = 1
+		}
+		events = append(events, Event{Time: g.Start(line.Epoch + 1), Conduct: &Conduct{Since: g.Start(line.Epoch), Answers: answers}})
+	}
+	return inOrder(events), nil
+}
