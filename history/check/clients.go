@@ -104,14 +104,14 @@ func (h *History) holders(v *verdict, item string) (holders []holder) {
 }
 
 func observed(a answer, v *verdict, seat, slot int) bool {
-	i := slices.IndexFunc(v.inputs.Batches, func(b *format.Batch) bool { return b.Seat == seat && b.Slot == slot })
+	batches, results := v.inputs.Series(seat)
+	i := slices.IndexFunc(batches, func(b *format.Batch) bool { return b.Slot == slot })
 	if i < 0 {
 		return len(a.Report.Runs) == 0
 	}
-	b := v.inputs.Batches[i]
-	results := b.Results()
+	b := batches[i]
 	for _, run := range a.Report.Runs {
-		if results.At(run.Run).Passes != run.Passes {
+		if b.Encoded != nil && results[i].At(run.Run).Passes != run.Passes {
 			return false
 		}
 	}

@@ -35,8 +35,6 @@ type verdict struct {
 	seen   time.Time
 	table  *format.Table
 	inputs *format.Inputs
-
-	readings []reading // by provider, once they are needed
 }
 
 // sighting is a certified head that an auditor served.

@@ -66,11 +66,11 @@ func passesWereServed(h *History, r *Result) {
 		return
 	}
 	for _, v := range h.readable() {
-		of, tallies := h.conductsIn(v.Epoch), h.tallies(v)
+		of, tallies := h.conductsIn(v.Epoch), h.g.Tallies(v.table, v.inputs)
 		for _, p := range v.table.Providers {
 			for seat, t := range tallies[p.ID] {
 				c := of(p.ID)
-				r.expect(t.passes <= c.servedTo[seat] && t.badData <= len(c.missing) || h.ever(seat, h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+2), skewed),
+				r.expect(t.Passes <= c.servedTo[seat] && t.BadData <= len(c.missing) || h.ever(seat, h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+2), skewed),
 					"in epoch %d auditor %d reports %+v of provider %d, which served it %d times", v.Epoch, seat, t, p.ID, c.servedTo[seat])
 			}
 		}
@@ -85,7 +85,7 @@ func badProvidersFail(h *History, r *Result) {
 		middle, of := start.Add(end.Sub(start)/2), h.conducts(start.Add(slack), end.Add(-slack))
 		audited := max(h.sound(start, middle), h.sound(middle, end)) >= h.g.Quorum()
 		for _, p := range v.table.Providers {
-			if c := of(p.ID); h.read(v)[p.ID].row.Standing == "failed-rate" && !h.read(v)[p.ID].row.Unverified || audited && c.served == 0 && c.refused > 0 {
+			if c := of(p.ID); v.inputs.Readings[p.ID].TenPercent || audited && c.served == 0 && c.refused > 0 {
 				r.expect(p.Failed(), "epoch %d does not fail provider %d, which refused %d of %d", v.Epoch, p.ID, c.refused, c.refused+c.served)
 			}
 		}
@@ -150,7 +150,7 @@ func chanceOfAtMost(k, n int, hit float64) (chance float64) {
 func slanderFailsNobody(h *History, r *Result) {
 	for _, v := range h.readable() {
 		for _, p := range v.table.Providers {
-			if doubters := h.read(v)[p.ID].doubters; doubters <= h.g.F() && p.Runs > 0 && p.ShutOutBy <= h.g.F() {
+			if doubters := v.inputs.Readings[p.ID].Doubters; doubters <= h.g.F() && p.Runs > 0 && p.ShutOutBy <= h.g.F() {
 				r.expect(p.Standing == "passing", "epoch %d has provider %d %s on the word of %d auditors", v.Epoch, p.ID, p.Standing, doubters)
 			}
 		}

@@ -14,34 +14,11 @@ type Signed struct {
 	body Hash
 }
 
-// The ways in which a run can end.
-const (
-	NoAnswer = 2
-	BadData  = 3
-)
-
-// Result is what one run met in one slot. End is 0 if it did not fail.
-type Result struct{ Passes, End int }
-
 // Batch is one auditor's report for one slot.
 type Batch struct {
 	Signed
 
-	Encoded []byte // its results, without the evidence
-}
-
-// Results are those of a batch, by run.
-type Results []uint16
-
-// Results decodes the batch's results.
-func (b *Batch) Results() Results { return (&reader{data: b.Encoded}).results() }
-
-// At returns the result at a run's position.
-func (r Results) At(run int) Result {
-	if run >= len(r) {
-		return Result{}
-	}
-	return Result{int(r[run] / 4), int(r[run] % 4)}
+	Encoded []byte // its results, without the evidence; nil in most batches of an abstract
 }
 
 // Receipt is a batch header that a quorum has acknowledged.
@@ -98,44 +75,4 @@ func (g *Genesis) openBatch(file []byte) (*Batch, error) {
 	r.results()
 	b.Encoded = file[start:r.at]
 	return b, r.err
-}
-
-func (r *reader) results() Results {
-	runs, usual := r.upTo(1<<22), r.upTo(511)
-	codes := slices.Repeat(Results{uint16(usual)}, runs)
-	for range r.upTo(511) {
-		code := r.upTo(511)
-		for _, run := range r.set(runs) {
-			codes[run] = uint16(code)
-		}
-	}
-	return codes
-}
-
-// set reads rising positions below limit from their Rice-coded gaps.
-func (r *reader) set(limit int) (positions []int) {
-	count, shift, data := r.upTo(limit), r.upTo(22), r.bytes()
-	at := 0
-	bit := func() int {
-		if at >= 8*len(data) {
-			r.refuse("a set runs out of data")
-			return 1
-		}
-		at++
-		return int(data[(at-1)/8] >> ((at - 1) % 8) & 1)
-	}
-	for next := 0; len(positions) < count && r.err == nil; next++ {
-		for bit() == 0 {
-			next += 1 << shift
-		}
-		for i := range shift {
-			next += bit() << i
-		}
-		if next >= limit {
-			r.refuse("a set passes its limit")
-			return nil
-		}
-		positions = append(positions, next)
-	}
-	return positions
 }

@@ -7,8 +7,9 @@ import (
 
 // Inputs is an epoch's input set.
 type Inputs struct {
-	Batches []*Batch       // by author, then slot
-	Forks   map[int][]Hash // the sealed batches of each seat that signed two versions
+	Batches  []*Batch       // by author, then slot
+	Forks    map[int][]Hash // the sealed batches of each seat that signed two versions
+	Readings []Reading      // by provider; see Read
 }
 
 // OpenInputs returns the input set of a head, with every signature verified.

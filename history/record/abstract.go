@@ -5,11 +5,27 @@ import (
 	"compress/flate"
 	"encoding/gob"
 	"errors"
+
+	"github.com/auditmesh/auditmesh/history/format"
 )
 
-// Abstract packs an opened table or input set. That leaves out the file's keys,
-// signatures, hashes and evidence, which are most of it.
-func Abstract(opened any) ([]byte, error) {
+// Abstracts packs what the rules use of an epoch's files. To keep it small
+// whatever the batches hold, the input set has each provider's reading, and the
+// single results of only two seats in 32.
+func Abstracts(g *format.Genesis, table *format.Table, inputs *format.Inputs) (ofTable, ofInputs []byte, err error) {
+	g.Read(table, inputs)
+	for _, b := range inputs.Batches {
+		if b.Seat%32 >= 2 {
+			b.Encoded = nil
+		}
+	}
+	if ofTable, err = pack(table); err == nil {
+		ofInputs, err = pack(inputs)
+	}
+	return ofTable, ofInputs, err
+}
+
+func pack(opened any) ([]byte, error) {
 	var packed bytes.Buffer
 	w, err := flate.NewWriter(&packed, flate.DefaultCompression)
 	if err == nil {

@@ -115,46 +115,45 @@ func (a *afar) receipt(ctx context.Context, w *watcher, epoch, slot int) (status
 
 // collectEpoch fetches an epoch's files from a few auditors, once clients have had their turn.
 func (a *afar) collectEpoch(ctx context.Context, epoch int) error {
-	have := map[string]int{}
-	for (have[record.Table] < sources || have[record.Inputs] < sources) && sleep(ctx, time.Second) {
+	for got := 0; got < sources && sleep(ctx, time.Second); {
 		w := a.watchers[rand.N(len(a.watchers))]
 		if int(w.latest.Load()) < epoch || !sleep(ctx, min(4*time.Second, a.genesis.AnswerTime())) {
 			continue
 		}
 		a.learn(epoch, w.fetch(ctx, record.Head, epoch, fmt.Sprintf("epochs/%d/head", epoch)))
-		head, known := a.heads.Load(epoch)
-		for _, file := range []string{record.Table, record.Inputs} {
-			if !known || have[file] >= sources {
-				continue
-			}
-			verified, err := a.collectFile(ctx, w, head.(*format.Head), file, have[file] == 0)
+		if head, known := a.heads.Load(epoch); known {
+			verified, err := a.collectFiles(ctx, w, head.(*format.Head), got == 0)
 			if err != nil {
 				return err
 			} else if verified {
-				have[file]++
+				got++
 			}
 		}
 	}
 	return nil
 }
 
-func (a *afar) collectFile(ctx context.Context, w *watcher, head *format.Head, file string, first bool) (verified bool, err error) {
-	served := &record.Served{Asked: a.log.Now(), File: file, Epoch: head.Epoch}
-	if served.Status, served.Data = get(ctx, fmt.Sprintf("%s/v1/epochs/%d/%s", w.url, head.Epoch, file)); served.Status != http.StatusOK {
-		return false, nil
+// collectFiles reports whether an auditor gave a true table and input set. It records any that is false whole.
+func (a *afar) collectFiles(ctx context.Context, w *watcher, head *format.Head, first bool) (verified bool, err error) {
+	fetch := func(file string) *record.Served {
+		served := &record.Served{Asked: a.log.Now(), File: file, Epoch: head.Epoch}
+		served.Status, served.Data = get(ctx, fmt.Sprintf("%s/v1/epochs/%d/%s", w.url, head.Epoch, file))
+		return served
 	}
-	var opened any
-	var invalid error
-	if file == record.Table {
-		opened, invalid = format.OpenTable(head, served.Data)
-	} else {
-		opened, invalid = a.genesis.OpenInputs(head, served.Data)
+	tableFile, inputsFile := fetch(record.Table), fetch(record.Inputs)
+	table, badTable := format.OpenTable(head, tableFile.Data)
+	inputs, badInputs := a.genesis.OpenInputs(head, inputsFile.Data)
+	tableFile.Verified, inputsFile.Verified = badTable == nil, badInputs == nil
+	if verified = tableFile.Verified && inputsFile.Verified; verified && first {
+		tableFile.Abstract, inputsFile.Abstract, err = record.Abstracts(a.genesis, table, inputs)
 	}
-	if served.Verified = invalid == nil; served.Verified {
-		if served.Data = nil; first {
-			served.Abstract, err = record.Abstract(opened)
+	for _, served := range []*record.Served{tableFile, inputsFile} {
+		if served.Verified {
+			served.Data = nil
+		}
+		if served.Status == http.StatusOK {
+			a.log.Write(record.Event{Machine: w.seat, Served: served})
 		}
 	}
-	a.log.Write(record.Event{Machine: w.seat, Served: served})
-	return served.Verified, err
+	return verified, err
 }

@@ -7,7 +7,7 @@ import { checkRising, concat, decode, encode, fromHex, type Hex, type Reader, VE
 
 // prettier-ignore
 const PARAMS = [
-  "rules", "answer_ms", "min_runs", "placements_per_run", "contest_extra", "max_batch_bytes", "copy_epochs",
+  "rules", "answer_ms", "min_runs", "placements_per_run", "contest_extra", "batch_providers", "copy_epochs",
   "rerun_percent", "job_reward_percent", "cheat_epochs", "job_ms", "job_memory_bytes", "job_input_bytes",
   "job_output_bytes", "job_module_bytes",
 ] as const;

@@ -1,7 +1,8 @@
 // One provider's outcomes, by auditor and slot (protocol.md, "One provider, by auditor and slot").
 
-import { type Batch, results } from "./batch.js";
+import type { Batch } from "./batch.js";
 import type { Fork, Scope } from "./inputs.js";
+import { type RunResult, Series } from "./results.js";
 import type { ProviderRow } from "./rows.js";
 
 export interface Tally {
@@ -21,20 +22,26 @@ export function grid(
   provider: ProviderRow,
 ): Cell[][] {
   const seats = new Map(
-    charter.roster.map(({ id }) => [id, { cells: Array<Cell>(slots).fill("no report"), ended: new Set<number>() }]),
+    charter.roster.map(({ id }) => [
+      id,
+      { cells: Array<Cell>(slots).fill("no report"), series: new Series(), ended: new Set<number>() },
+    ]),
   );
   for (const [{ author }] of set.forks) seats.get(author)?.cells.fill("forked");
   for (const batch of set.batches) {
     const seat = seats.get(batch.author);
-    if (seat)
-      seat.cells[batch.slot] = batch.catalog === header.plan ? tally(batch, provider, seat.ended) : "other plan";
+    if (!seat) continue;
+    seat.cells[batch.slot] =
+      batch.catalog === header.plan
+        ? tally(seat.series.read(batch, provider.firstRun, provider.runs), seat.ended)
+        : "other plan";
   }
   return [...seats.values()].map((seat) => seat.cells);
 }
 
-function tally(batch: Batch, { firstRun, runs }: ProviderRow, ended: Set<number>): Tally {
+function tally(results: RunResult[], ended: Set<number>): Tally {
   const total = { passes: 0, silences: 0, badData: 0 };
-  for (const { run, passes, end } of results(batch, firstRun, runs)) {
+  for (const { run, passes, end } of results) {
     if (ended.has(run)) continue;
     total.passes += passes;
     if (end === "no answer") total.silences++;

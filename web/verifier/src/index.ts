@@ -1,4 +1,4 @@
-export type { Batch, RunResult, SignedHeader } from "./batch.js";
+export type { Batch, SignedHeader } from "./batch.js";
 export { type Auditor, type Charter, quorum } from "./charter.js";
 export { isMissing, Refused, Unavailable } from "./errors.js";
 export { cutoff, type Genesis, isLate, parseGenesis, type Schedule } from "./genesis.js";
@@ -8,6 +8,7 @@ export type { Fork, Scope } from "./inputs.js";
 export { type Memory, type Remembered, volatileMemory } from "./memory.js";
 export { verifyEvidence, verifyInputs, verifyProof, verifyTable } from "./proof.js";
 export { type Answer, type CopyStatus, type Item, parseQuestion, type Question, type Report } from "./question.js";
+export type { RunResult } from "./results.js";
 export {
   type AuditorRow,
   type Finding,

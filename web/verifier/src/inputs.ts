@@ -60,13 +60,12 @@ function openFork(body: Uint8Array, row: Row, { header, charter }: Scope): Fork 
 }
 
 /** What an auditor reported for a slot: a batch, a fork, or provably neither. */
-export async function lookUp(
-  inputs: Inputs,
-  scope: Scope,
-  author: number,
-  slot: number,
-): Promise<{ batch?: Batch; fork?: Fork }> {
-  check(Number.isInteger(slot) && slot >= 0 && slot < 256, `${slot} is not a slot`);
+export interface Reported {
+  batch?: Batch;
+  fork?: Fork;
+}
+
+export async function lookUp(inputs: Inputs, scope: Scope, author: number, slot: number): Promise<Reported> {
   const [[batchRow], [forkRow]] = await Promise.all([
     inputs.batches.query({ key: batchKey(author, slot) }),
     inputs.forks.query({ key: encode.be32(author) }),

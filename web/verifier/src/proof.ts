@@ -36,11 +36,15 @@ export async function verifyProof(proof: Uint8Array, scope: Scope, question: Que
   const facts: Facts = {
     query: async (section, query) => (await sections.get(section)?.query(query)) ?? [],
     listing: (id) => Promise.resolve(verifyItem(attached, header.after.catalog.root, id)),
-    async report(auditor, slot) {
-      const inputs = openBatchProof(attached, header);
-      const found = await lookUp(inputs, scope, auditor, slot);
-      check(found.batch ?? found.fork ?? !inputs.hasBody, "the proof has a batch that is not called for");
-      return found;
+    reports(auditor, last) {
+      const proofs = decode(attached, (r) => Array.from({ length: last + 1 }, () => openBatchProof(r.bytes(), header)));
+      return Promise.all(
+        proofs.map(async (inputs, slot) => {
+          const found = await lookUp(inputs, scope, auditor, slot);
+          check(found.batch ?? found.fork ?? !inputs.hasBody, "the proof has a batch that is not called for");
+          return found;
+        }),
+      );
     },
   };
   return answerFrom(facts, header, question);

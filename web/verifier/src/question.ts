@@ -1,11 +1,11 @@
 // What can be asked of a verdict, and how proved rows answer it (protocol.md, "Proofs").
 
-import { results, type RunResult } from "./batch.js";
 import type { Listing } from "./catalog.js";
 import { check, Refused } from "./errors.js";
 import type { Header } from "./head.js";
-import type { Fork, lookUp } from "./inputs.js";
+import type { Fork, Reported } from "./inputs.js";
 import type { Query, Row } from "./merkle.js";
+import { type RunResult, Series } from "./results.js";
 import * as rows from "./rows.js";
 import type { SectionName } from "./table.js";
 import { encode, fromHex, type Hex, utf8 } from "./wire.js";
@@ -52,7 +52,8 @@ export type Question =
 export interface Facts {
   query(section: SectionName, query: Query): Promise<Row[]>;
   listing(id: Hex): Promise<Listing | undefined>;
-  report(auditor: number, slot: number): ReturnType<typeof lookUp>;
+  /** What an auditor reported for each slot up to `last`. */
+  reports(auditor: number, last: number): Promise<Reported[]>;
 }
 
 /** The question as it is written in a URL and in evidence files. */
@@ -163,8 +164,12 @@ async function report(
   { auditor, slot }: { auditor: number; slot: number },
   wanted: { firstRun: number; runs: number; plan?: number },
 ): Promise<Report | undefined> {
-  const { batch, fork } = await facts.report(auditor, slot);
+  check(Number.isInteger(slot) && slot >= 0 && slot < 256, `${slot} is not a slot`);
+  const earlier = await facts.reports(auditor, slot);
+  const { batch, fork } = earlier.pop() ?? {};
   if (!batch) return fork && { auditor, slot, fork, catalog: 0, otherPlan: false, runs: [] };
+  const series = new Series();
+  for (const reported of earlier) if (reported.batch) series.read(reported.batch);
   const otherPlan = wanted.plan !== undefined && wanted.plan !== batch.catalog;
   return {
     auditor,
@@ -172,6 +177,6 @@ async function report(
     batch: batch.id,
     catalog: batch.catalog,
     otherPlan,
-    runs: results(batch, wanted.firstRun, otherPlan ? 0 : wanted.runs),
+    runs: series.read(batch, wanted.firstRun, otherPlan ? 0 : wanted.runs),
   };
 }

@@ -117,7 +117,10 @@ export class Verdict implements Scope {
     return {
       query: async (section, query) => (await Table.open(this.table, this.header)).section(section).query(query),
       listing: async (id) => verifyItem(await proveItem(tree, catalog, id), catalog.root, id),
-      report: async (auditor, slot) => lookUp(await InputFile.open(this.inputs, this), this, auditor, slot),
+      reports: async (auditor, last) => {
+        const inputs = await InputFile.open(this.inputs, this);
+        return Promise.all(Array.from({ length: last + 1 }, (_, slot) => lookUp(inputs, this, auditor, slot)));
+      },
     };
   }
 }

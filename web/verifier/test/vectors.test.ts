@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { readSet } from "../src/batch.js";
 import { KeyRing, sum, verifyEd25519 } from "../src/crypto.js";
 import { Follower } from "../src/follow.js";
 import { decodeHead, origin } from "../src/head.js";
@@ -17,6 +16,7 @@ import {
   verifyTable,
 } from "../src/index.js";
 import { inMemory, Part } from "../src/pack.js";
+import { readSet } from "../src/results.js";
 import { StoredMap } from "../src/stored.js";
 import { decode, encode, toHex } from "../src/wire.js";
 import { bytes, flip, genesis, load, mirror, siteFile, spelled, verifierOf } from "./vectors.js";
