@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ const (
 	defaultStall = 2 * time.Minute
 	// itemsPerChange bounds the work that a crash can waste.
 	itemsPerChange = 20_000
+	// maxPaths is how many local files are tried for one item. Past half of
+	// these, only files that look unchanged are.
+	maxPaths = 8
 )
 
 // itemsPerRound bounds the tasks and paths in memory. Each round reads the manifest.
@@ -41,6 +45,8 @@ type Copying struct {
 	MaxBytes uint64
 	// DryRun chooses providers, but sends and signs nothing.
 	DryRun bool
+	// Made, unless nil, hears of each copy, from one goroutine at a time.
+	Made func(Copy)
 	// Parallel is how many items are copied at once.
 	Parallel int
 	// Stall is how long an upload may make no progress before the provider is
@@ -50,11 +56,11 @@ type Copying struct {
 
 // Copied says what was copied, or in a dry run what would be.
 type Copied struct {
-	Copies   []Copy    `json:"copies"`
-	Bytes    uint64    `json:"bytes"`
-	Released uint64    `json:"released"` // old placements that new copies replaced
-	Deferred uint64    `json:"deferred"` // items left for later by MaxBytes
-	Failed   []Problem `json:"failed"`   // items that are still short of copies
+	Copies   Listing[Copy]    `json:"copies"`
+	Bytes    uint64           `json:"bytes"`
+	Released uint64           `json:"released"` // old placements that new copies replaced
+	Deferred uint64           `json:"deferred"` // items left for later by MaxBytes
+	Failed   Listing[Problem] `json:"failed"`   // items that are still short of copies
 }
 
 // Copy is one upload.
@@ -155,11 +161,18 @@ func (c *copier) findFiles(tasks []task) error {
 	for _, t := range tasks {
 		c.files[t.item.ID] = nil
 	}
-	return c.archive.scanManifest(func(f File) {
-		if paths, wanted := c.files[f.ID]; wanted {
+	wanted := func(id mesh.ItemID) bool { paths, asked := c.files[id]; return asked && len(paths) < maxPaths }
+	return c.archive.filesOf(wanted, func(f File) error {
+		if paths := c.files[f.ID]; len(paths) < maxPaths/2 || looksUnchanged(f) {
 			c.files[f.ID] = append(paths, f.Path)
 		}
+		return nil
 	})
+}
+
+func looksUnchanged(f File) bool {
+	info, err := os.Stat(f.Path)
+	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().UnixNano() == f.Modified
 }
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
@@ -180,7 +193,7 @@ func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 func (c *copier) withinCap(tasks []task) (kept []task) {
 	for _, t := range tasks {
 		if len(t.sources)+len(c.files[t.item.ID]) == 0 && t.item.Size > 0 {
-			c.report.Failed = append(c.report.Failed, Problem{t.item.ID.String(), "no local file or holder is left to read it from"})
+			c.report.Failed.add(Problem{t.item.ID.String(), "no local file or holder is left to read it from"})
 			continue
 		}
 		if c.MaxBytes > 0 && t.item.Size > 0 {
@@ -218,14 +231,17 @@ func (c *copier) run(ctx context.Context, t task) {
 		c.changed = append(c.changed, it)
 	}
 	for _, id := range made {
-		c.report.Copies = append(c.report.Copies, Copy{it.ID, it.Size, c.known[id].Name})
+		upload := Copy{it.ID, it.Size, c.known[id].Name}
+		if c.report.Copies.add(upload); c.Made != nil {
+			c.Made(upload)
+		}
 		c.report.Bytes += it.Size
 	}
 	c.report.Released += uint64(len(released))
 	if len(made) < t.need && ctx.Err() == nil {
-		c.report.Failed = append(c.report.Failed, Problem{it.ID.String(), err.Error()})
+		c.report.Failed.add(Problem{it.ID.String(), err.Error()})
 	}
-	c.archive.Progress(uint64(len(c.report.Copies)), c.report.Bytes)
+	c.archive.Progress(uint64(c.report.Copies.Count), c.report.Bytes)
 }
 
 // addCopies uploads to new providers, moving on from any that fails, and adds

@@ -1,24 +1,27 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
+	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// importAhead is how many files an import may get past one that is still being hashed.
+const importAhead = 1 << 14
 
 // Imported says what ImportFolder found.
 type Imported struct {
@@ -27,125 +30,165 @@ type Imported struct {
 	NewItems uint64 `json:"new_items"` // the other files repeat an item, or were imported before
 	// Skipped are links, devices and the archive's own files. Unreadable are
 	// files and folders that should have been imported.
-	Skipped    []Problem `json:"skipped"`
-	Unreadable []Problem `json:"unreadable"`
-}
-
-// Problem is one thing that was left out, and why.
-type Problem struct {
-	What string `json:"what"`
-	Why  string `json:"why"`
+	Skipped    Listing[Problem] `json:"skipped"`
+	Unreadable Listing[Problem] `json:"unreadable"`
 }
 
 // ImportFolder hashes every regular file under root into the manifest, and
 // adds the items that are new to the catalog, with no holders yet. A file whose
 // size and time are unchanged is not read again, so an interrupted import resumes.
-// Memory grows with the files under root, not with those imported before.
+//
+// The folder and the old manifest are merged as two streams, and the new items
+// are sorted on disk, so memory does not grow with the number of files.
 func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, error) {
 	if err := a.begin(); err != nil {
 		return nil, err
 	}
+	im := &importer{archive: a, items: inventory.NewSorter(a.dir)}
+	defer im.items.Close()
+	files, err := im.walk(root)
+	if err != nil {
+		return nil, err
+	}
+	err = a.replaceManifest(func(write func(File) error) error { return im.merge(ctx, files, write) })
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	err = a.commitStream(catalog.Draft{}, func(add func(catalog.Item) error) error {
+		return im.items.Items(func(it catalog.Item, _ int) error {
+			if _, listed, err := a.Version.Item(it.ID); listed || err != nil {
+				return err
+			}
+			im.report.NewItems++
+			return cmp.Or(ctx.Err(), add(catalog.Item{ID: it.ID, Size: it.Size}))
+		})
+	})
+	if errors.Is(err, ErrNoChange) {
+		err = nil
+	}
+	return &im.report, err
+}
+
+type importer struct {
+	archive *Archive
+	items   *inventory.Sorter
+
+	mu     sync.Mutex
+	report Imported
+}
+
+// walk lists the files under root, which may itself be a link.
+func (im *importer) walk(root string) (iter.Seq[File], error) {
 	root, err := filepath.Abs(root)
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := a.manifestUnder(root)
+	info, err := os.Stat(root)
 	if err != nil {
 		return nil, err
 	}
-	w := &walk{archive: a, known: manifest}
-	err = w.run(ctx, root)
-	if err := errors.Join(err, a.addToManifest(w.files)); err != nil {
-		return nil, err
+	w := walk{
+		skipped:    func(path, why string) { im.leaveOut(&im.report.Skipped, path, why) },
+		unreadable: func(path, why string) { im.leaveOut(&im.report.Unreadable, path, why) },
 	}
-	items, err := a.unlisted(w.files)
-	if w.report.NewItems = uint64(len(items)); err == nil && len(items) > 0 {
-		err = a.commit(catalog.Draft{Items: slices.Values(items)})
-	}
-	return &w.report, err
-}
-
-// unlisted returns, by rising ID, the files' items that the catalog lacks.
-func (a *Archive) unlisted(files []File) (items []catalog.Item, err error) {
-	slices.SortFunc(files, func(x, y File) int { return catalog.CompareIDs(x.ID, y.ID) })
-	for _, f := range slices.CompactFunc(files, func(x, y File) bool { return x.ID == y.ID }) {
-		if _, listed, err := a.Version.Item(f.ID); err != nil {
-			return nil, err
-		} else if !listed {
-			items = append(items, catalog.Item{ID: f.ID, Size: f.Size})
-		}
-	}
-	return items, nil
-}
-
-// A walk hashes a folder's files in parallel.
-type walk struct {
-	archive *Archive
-	known   Manifest
-	private []fs.FileInfo // the archive's folder and key, which must not be published
-
-	mu     sync.Mutex
-	files  []File
-	report Imported
-}
-
-func (w *walk) run(ctx context.Context, root string) error {
-	if info, err := os.Stat(root); err != nil {
-		return err
-	} else if info.IsDir() {
-		root += string(filepath.Separator) // follow the root if it is a link
-	}
-	for _, path := range []string{w.archive.dir, w.archive.keyPath} {
+	for _, path := range []string{im.archive.dir, im.archive.keyPath} {
 		if info, err := os.Stat(path); err == nil {
 			w.private = append(w.private, info)
 		}
 	}
-	var hashers errgroup.Group
-	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		if err == nil {
-			info, err = entry.Info()
-		}
-		switch {
-		case err != nil:
-			w.leaveOut(&w.report.Unreadable, path, err.Error())
-		case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
-			w.leaveOut(&w.report.Skipped, path, "it belongs to the archive itself")
-			if info.IsDir() {
-				return fs.SkipDir
-			}
-		case info.Mode().IsRegular():
-			hashers.Go(func() error { w.add(ctx, path, info); return nil })
-		case !info.IsDir():
-			w.leaveOut(&w.report.Skipped, path, "it is a link or special file")
-		}
-		return ctx.Err()
-	})
-	return errors.Join(hashers.Wait(), err, ctx.Err())
+	return func(yield func(File) bool) { w.files(root, info, yield) }, nil
 }
 
-func (w *walk) add(ctx context.Context, path string, info fs.FileInfo) {
-	f := File{Path: path, Size: uint64(info.Size()), Modified: info.ModTime().UnixNano()}
-	if f.ID = w.known[path].ID; f != w.known[path] {
-		var err error
-		if f.ID, err = hashFile(ctx, path, f.Size); err != nil {
-			w.leaveOut(&w.report.Unreadable, path, err.Error())
-			return
+// An entry is one path's line of the new manifest.
+type entry struct {
+	old, found *File // by the old manifest and by this import; either may be nil
+	hashing    sync.WaitGroup
+}
+
+// merge writes the old manifest with files in their places. When ctx ends it
+// takes no more files, but still writes the rest.
+func (im *importer) merge(ctx context.Context, files iter.Seq[File], write func(File) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	entries := make(chan *entry, importAhead)
+	var readErr, writeErr error
+	go func() {
+		defer close(entries)
+		readErr = im.pair(ctx, files, entries)
+	}()
+	for e := range entries {
+		if e.hashing.Wait(); e.found != nil && writeErr == nil {
+			writeErr = im.items.Add(inventory.Row{ID: e.found.ID, Size: e.found.Size}, 0)
+		}
+		if f := cmp.Or(e.found, e.old); f != nil && writeErr == nil {
+			writeErr = write(*f)
+		}
+		if writeErr != nil {
+			cancel()
 		}
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.files = append(w.files, f)
-	w.report.Files++
-	w.report.Bytes += f.Size
-	w.archive.Progress(w.report.Files, w.report.Bytes)
+	return cmp.Or(writeErr, readErr)
 }
 
-func (w *walk) leaveOut(list *[]Problem, path, why string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	*list = append(*list, Problem{strings.TrimSuffix(path, string(filepath.Separator)), why})
+// pair sends an entry for each path in order, and has new and changed files hashed.
+func (im *importer) pair(ctx context.Context, files iter.Seq[File], entries chan<- *entry) error {
+	var hashers errgroup.Group
+	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	take := func(f File, old *File) {
+		e := &entry{old: old}
+		if old != nil && old.Size == f.Size && old.Modified == f.Modified {
+			e.found = im.count(old)
+		} else {
+			e.hashing.Add(1)
+			hashers.Go(func() error { defer e.hashing.Done(); e.found = im.hash(ctx, f); return nil })
+		}
+		entries <- e
+	}
+	next, stop := iter.Pull(files)
+	defer stop()
+	f, more := next()
+	err := im.archive.Files(func(old File) error {
+		for ; more && f.Path < old.Path && ctx.Err() == nil; f, more = next() {
+			take(f, nil)
+		}
+		if more && f.Path == old.Path {
+			take(f, &old)
+			f, more = next()
+		} else {
+			entries <- &entry{old: &old}
+		}
+		more = more && ctx.Err() == nil
+		return nil
+	})
+	for ; more && err == nil && ctx.Err() == nil; f, more = next() {
+		take(f, nil)
+	}
+	return err
+}
+
+// hash returns f with its ID, or nil if it cannot be read.
+func (im *importer) hash(ctx context.Context, f File) *File {
+	var err error
+	if f.ID, err = hashFile(ctx, f.Path, f.Size); err != nil {
+		im.leaveOut(&im.report.Unreadable, f.Path, err.Error())
+		return nil
+	}
+	return im.count(&f)
+}
+
+func (im *importer) count(f *File) *File {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.report.Files++
+	im.report.Bytes += f.Size
+	im.archive.Progress(im.report.Files, im.report.Bytes)
+	return f
+}
+
+func (im *importer) leaveOut(list *Listing[Problem], path, why string) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	list.add(Problem{path, why})
 }
 
 // hashFile returns the ID of a file, which must keep the given size throughout.

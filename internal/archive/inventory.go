@@ -55,29 +55,22 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 			return listed, err
 		}
 	}
-	merge := func(yield func(catalog.Item) bool) error {
-		err := sorter.Items(func(it catalog.Item, line int) error {
+	merge := func(add func(catalog.Item) error) error {
+		return sorter.Items(func(it catalog.Item, line int) error {
 			it, changed, err := a.mergeListed(it, listed)
 			if err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
 			}
-			if changed && !yield(it) {
-				return errors.New("the change was abandoned")
+			if changed {
+				err = add(it)
 			}
-			return ctx.Err()
+			return cmp.Or(err, ctx.Err())
 		})
-		if err == nil && listed.NewPlacements == 0 {
-			return ErrNoChange
-		}
-		return err
 	}
 	if how.DryRun {
-		return listed, merge(func(catalog.Item) bool { return true })
+		return listed, merge(func(catalog.Item) error { return nil })
 	}
-	var err error
-	d.Items = func(yield func(catalog.Item) bool) { err = merge(yield) }
-	d.Err = func() error { return err }
-	return listed, a.commit(d)
+	return listed, a.commitStream(d, merge)
 }
 
 func (a *Archive) readInventory(ctx context.Context, r io.Reader, from string, sorter *inventory.Sorter, listed *Listed) error {

@@ -30,7 +30,7 @@ func TestImportTakesEmptyLargeDuplicateAndOddlyNamedFiles(t *testing.T) {
 	check(t, os.Symlink("..", filepath.Join(f.data, "loop")))
 	check(t, os.Link(f.Path(KeyFile), filepath.Join(f.data, "stray key")))
 	got := must(f.ImportFolder(t.Context(), f.data))
-	if got.Files != 9 || got.NewItems != 8 || len(got.Skipped) != 2 || len(got.Unreadable) != 0 {
+	if got.Files != 9 || got.NewItems != 8 || got.Skipped.Count != 2 || got.Unreadable.Count != 0 {
 		t.Errorf("%+v", got)
 	}
 	must(f.Place(t.Context(), 2, f.how))
@@ -53,17 +53,17 @@ func TestImportTakesEmptyLargeDuplicateAndOddlyNamedFiles(t *testing.T) {
 func TestFoldersImportedApartShareOneManifest(t *testing.T) {
 	f := newFixture(t, 1)
 	want := map[string]mesh.ItemID{}
-	for i, name := range []string{"b/1", "a/1", "c/1", "b/0", "b/1", "bb/1", "b/2"} {
+	for i, name := range []string{"b/1", "a/1", "c/1", "b/0", "b/1", "bb/1", "b/2", "b.txt", "b-/1", "b/c/1", "b/c.1", "b0"} {
 		path := filepath.Join(f.data, name)
 		want[path] = f.write(name, make([]byte, 1+i))
 		must(f.ImportFolder(t.Context(), filepath.Dir(path)))
 	}
 	var paths []string
-	check(t, f.scanManifest(func(file File) {
+	for _, file := range must(f.allFiles()) {
 		if paths = append(paths, file.Path); file.ID != want[file.Path] {
 			t.Errorf("%s is item %s", file.Path, file.ID)
 		}
-	}))
+	}
 	if !slices.Equal(paths, slices.Sorted(maps.Keys(want))) {
 		t.Errorf("the manifest lists %q", paths)
 	}
@@ -76,11 +76,11 @@ func TestPlaceInRoundsMeetsEachItemOnceWithinOneCap(t *testing.T) {
 	ids := f.importFiles(9)
 	capped := f.how
 	capped.MaxBytes = 10 * f.item(ids[0]).Size
-	if got := must(f.Place(t.Context(), 2, capped)); len(got.Copies) != 10 || got.Deferred != 4 {
-		t.Errorf("%d copies, and %d items left for later", len(got.Copies), got.Deferred)
+	if got := must(f.Place(t.Context(), 2, capped)); got.Copies.Count != 10 || got.Deferred != 4 {
+		t.Errorf("%d copies, and %d items left for later", got.Copies.Count, got.Deferred)
 	}
-	if got := must(f.Place(t.Context(), 3, f.how)); len(got.Copies) != 8 || len(got.Failed) != 9 {
-		t.Errorf("%d copies, and %d items short of a third", len(got.Copies), len(got.Failed))
+	if got := must(f.Place(t.Context(), 3, f.how)); got.Copies.Count != 8 || got.Failed.Count != 9 {
+		t.Errorf("%d copies, and %d items short of a third", got.Copies.Count, got.Failed.Count)
 	}
 	f.wantCopies(2, ids...)
 }
@@ -98,11 +98,11 @@ func TestPlaceListsOnlyConfirmedCopiesAndMovesOnFromADeadProvider(t *testing.T) 
 	f := newFixture(t, 4)
 	ids := f.importFiles(12)
 	f.hosts[0].down.Store(true)
-	if got := must(f.Place(t.Context(), 2, f.how)); len(got.Copies) != 24 || len(got.Failed) != 0 || f.held(0) != 0 {
-		t.Errorf("%d copies, %d of them on the dead provider; %v", len(got.Copies), f.held(0), got.Failed)
+	if got := must(f.Place(t.Context(), 2, f.how)); got.Copies.Count != 24 || got.Failed.Count != 0 || f.held(0) != 0 {
+		t.Errorf("%d copies, %d of them on the dead provider; %v", got.Copies.Count, f.held(0), got.Failed)
 	}
 	f.wantCopies(2, ids...)
-	if got := must(f.Place(t.Context(), 4, f.how)); len(got.Failed) != 12 {
+	if got := must(f.Place(t.Context(), 4, f.how)); got.Failed.Count != 12 {
 		t.Errorf("a fourth copy on three providers: %v", got.Failed)
 	}
 	f.wantCopies(3, ids...)
@@ -115,7 +115,7 @@ func TestAProviderThatNeverAnswersCannotHangAnUpload(t *testing.T) {
 	check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.URL = "http://" + silent.Addr().String() }))
 	f.importFiles(1)
 	f.how.Stall = 50 * time.Millisecond
-	if got := must(f.Place(t.Context(), 1, f.how)); len(got.Failed) != 1 || !strings.Contains(got.Failed[0].Why, "stalled") {
+	if got := must(f.Place(t.Context(), 1, f.how)); got.Failed.Count != 1 || !strings.Contains(got.Failed.First[0].Why, "stalled") {
 		t.Errorf("%+v", got)
 	}
 }
@@ -146,7 +146,7 @@ func TestAFileThatChangedAfterImportIsNotPlaced(t *testing.T) {
 		f.write(fmt.Sprint(i), bytes.Repeat([]byte("x"), 40_000))
 	}
 	got := must(f.Place(t.Context(), 2, f.how))
-	if len(got.Failed) != 5 || !strings.Contains(got.Failed[0].Why, "changed since") {
+	if got.Failed.Count != 5 || !strings.Contains(got.Failed.First[0].Why, "changed since") {
 		t.Errorf("%v", got.Failed)
 	}
 	f.wantCopies(0, ids[:5]...)
@@ -161,8 +161,8 @@ func TestAnInterruptedPlaceKeepsWhatItDidAndResumes(t *testing.T) {
 	if _, err := f.Place(ctx, 2, f.how); !errors.Is(err, context.Canceled) || f.Version.Totals().Placements != 2 {
 		t.Fatalf("%v, with %+v", err, f.Version.Totals())
 	}
-	if got := must(f.Place(t.Context(), 2, f.how)); len(got.Copies) != 10 {
-		t.Errorf("resumed with %d copies, want 10", len(got.Copies))
+	if got := must(f.Place(t.Context(), 2, f.how)); got.Copies.Count != 10 {
+		t.Errorf("resumed with %d copies, want 10", got.Copies.Count)
 	}
 	f.wantCopies(2, ids...)
 }
@@ -247,19 +247,70 @@ func TestAnInventoryMaySpellAnAccentEitherWay(t *testing.T) {
 	}
 }
 
+func (a *Archive) allFiles() (files []File, err error) {
+	err = a.Files(func(f File) error { files = append(files, f); return nil })
+	return files, err
+}
+
+func TestAnInterruptedImportKeepsTheOldManifestAndWhatItHashed(t *testing.T) {
+	f := newFixture(t, 1)
+	name := func(i int) string { return fmt.Sprintf("%03d", i) }
+	for i := 0; i < 200; i += 2 {
+		f.write(name(i), []byte(name(i)))
+	}
+	must(f.ImportFolder(t.Context(), f.data))
+	old := must(f.allFiles())
+	for i := 1; i < 200; i += 2 {
+		f.write(name(i), []byte(name(i)))
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	f.Progress = func(files, _ uint64) {
+		if files == 100 {
+			interrupt()
+		}
+	}
+	if _, err := f.ImportFolder(ctx, f.data); !errors.Is(err, context.Canceled) {
+		t.Fatalf("got %v", err)
+	}
+	kept := must(f.allFiles())
+	if lost := slices.DeleteFunc(old, func(file File) bool { return slices.Contains(kept, file) }); len(lost) > 0 || len(kept) <= 100 {
+		t.Errorf("the manifest has %d files, and lost %v", len(kept), lost)
+	}
+	if got := must(f.ImportFolder(t.Context(), f.data)); got.Files != 200 || got.NewItems != 100 || len(must(f.allFiles())) != 200 {
+		t.Errorf("the next import gave %+v", got)
+	}
+}
+
+func TestPlaceFindsTheOneIntactFileAmongManyDuplicates(t *testing.T) {
+	f := newFixture(t, 1)
+	var id mesh.ItemID
+	for i := range 3 * maxPaths {
+		id = f.write(fmt.Sprintf("%02d", i), []byte("same"))
+	}
+	must(f.ImportFolder(t.Context(), f.data))
+	for i := range 3*maxPaths - 1 {
+		f.write(fmt.Sprintf("%02d", i), []byte("edited"))
+	}
+	must(f.Place(t.Context(), 1, f.how))
+	f.wantCopies(1, id)
+}
+
 func FuzzManifest(f *testing.F) {
 	f.Add(`{"manifest_version":1}` + "\n" + `{"path":"/a","size":1,"path_bytes":"/w=="}`)
+	f.Add(`{"manifest_version":1}` + "\r\n\r\n" + `{"path":"/,\"id\":\"` + strings.Repeat("1", 64) + `"}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		a := &Archive{dir: t.TempDir()}
 		check(t, os.WriteFile(a.Path(ManifestFile), []byte(text), 0o600))
-		m, err := a.Manifest()
-		for path, file := range m {
-			if file.Path != path {
-				t.Errorf("%q is filed under %q", file.Path, path)
-			}
-		}
-		if (a.addToManifest(nil) == nil) != (err == nil) || err == nil && !maps.Equal(must(a.Manifest()), m) {
+		files, err := a.allFiles()
+		if (a.replaceManifest(a.Files) == nil) != (err == nil) || err == nil && !slices.Equal(must(a.allFiles()), files) {
 			t.Errorf("rewriting changed the manifest; reading it gave %v", err)
+		}
+		for i := 0; i < len(files) && err == nil; i++ {
+			found := false
+			check(t, a.filesOf(func(id mesh.ItemID) bool { return id == files[i].ID }, func(f File) error { found = found || f == files[i]; return nil }))
+			if !found {
+				t.Errorf("%+v is not found by its ID", files[i])
+			}
 		}
 	})
 }

@@ -2,16 +2,15 @@ package archive
 
 import (
 	"bufio"
-	"cmp"
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -19,7 +18,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-const manifestVersion = 1
+// The manifest says which item each path held when it was last imported. It is
+// private to the archive: the catalog has no names. It has a line of JSON for
+// each file, by rising path, and is never held in memory.
+const (
+	manifestVersion = 1
+	maxManifestLine = 1 << 20
+)
 
 // File is a local file that was imported as an item.
 type File struct {
@@ -29,10 +34,6 @@ type File struct {
 	// Modified, in nanoseconds since 1970, spares hashing the file again.
 	Modified int64 `json:"modified"`
 }
-
-// Manifest maps paths to the items that they held when last imported. It is
-// private to the archive: the catalog has no names.
-type Manifest map[string]File
 
 // manifestLine is a File as stored. JSON cannot carry a name that is not UTF-8,
 // so the exact bytes of such a path are kept beside it.
@@ -45,30 +46,12 @@ type manifestHead struct {
 	Version int `json:"manifest_version"`
 }
 
-// Files returns the manifest's entries by path.
-func (m Manifest) Files() []File {
-	files := make([]File, 0, len(m))
-	for _, path := range slices.Sorted(maps.Keys(m)) {
-		files = append(files, m[path])
-	}
-	return files
-}
+// Files calls visit for each imported file by rising path, until it returns an error.
+func (a *Archive) Files(visit func(File) error) error { return a.filesOf(nil, visit) }
 
-// Manifest reads the manifest, which is empty before the first import.
-func (a *Archive) Manifest() (Manifest, error) { return a.manifestUnder("") }
-
-// manifestUnder returns the entries whose paths start with prefix.
-func (a *Archive) manifestUnder(prefix string) (Manifest, error) {
-	m := Manifest{}
-	return m, a.scanManifest(func(f File) {
-		if strings.HasPrefix(f.Path, prefix) {
-			m[f.Path] = f
-		}
-	})
-}
-
-// scanManifest visits the entries by path, without holding them all.
-func (a *Archive) scanManifest(visit func(File)) error {
+// filesOf is Files for the items that wanted admits, or all if it is nil. It
+// passes over the others many times faster than it could decode them.
+func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error) error {
 	f, err := os.Open(a.Path(ManifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -76,85 +59,114 @@ func (a *Archive) scanManifest(visit func(File)) error {
 		return err
 	}
 	defer f.Close()
-	if err := readManifest(f, visit); err != nil {
+	lines := bufio.NewScanner(f)
+	lines.Buffer(make([]byte, maxManifestLine), maxManifestLine)
+	lines.Scan()
+	if err := errors.Join(lines.Err(), checkManifestHead(lines.Bytes())); err != nil {
+		return fmt.Errorf("%s: line 1: %w", f.Name(), err)
+	}
+	for number := 2; lines.Scan(); number++ {
+		text := bytes.TrimSpace(lines.Bytes())
+		if id, found := glimpseID(text); len(text) == 0 || found && wanted != nil && !wanted(id) {
+			continue
+		}
+		var line manifestLine
+		if err := json.Unmarshal(text, &line); err != nil {
+			return fmt.Errorf("%s: line %d: %w", f.Name(), number, err)
+		}
+		if line.Exact != nil {
+			line.Path = string(line.Exact)
+		}
+		if wanted == nil || wanted(line.ID) {
+			if err := visit(line.File); err != nil {
+				return err
+			}
+		}
+	}
+	if err := lines.Err(); err != nil {
 		return fmt.Errorf("%s: %w", f.Name(), err)
 	}
 	return nil
 }
 
-func readManifest(r io.Reader, visit func(File)) error {
-	dec := json.NewDecoder(r)
+func checkManifestHead(line []byte) error {
 	var head manifestHead
-	if err := dec.Decode(&head); err != nil {
-		return fmt.Errorf("line 1: %w", err)
+	err := json.Unmarshal(line, &head)
+	if err == nil && head.Version != manifestVersion {
+		err = fmt.Errorf("format version is %d, and this build reads version %d", head.Version, manifestVersion)
 	}
-	if head.Version != manifestVersion {
-		return fmt.Errorf("format version is %d, and this build reads version %d", head.Version, manifestVersion)
-	}
-	for number := 2; ; number++ {
-		var line manifestLine
-		if err := dec.Decode(&line); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("line %d: %w", number, err)
-		}
-		if line.Exact != nil {
-			line.Path = string(line.Exact)
-		}
-		visit(line.File)
-	}
+	return err
 }
 
-// addToManifest merges in files, which it sorts. Each replaces the entry with its path.
-func (a *Archive) addToManifest(files []File) error {
-	return durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return a.mergeManifest(f, files) })
+// glimpseID finds the ID in a line as we write it. A path cannot imitate its
+// key, since JSON escapes the quotes.
+func glimpseID(line []byte) (id mesh.ItemID, found bool) {
+	_, rest, _ := bytes.Cut(line, []byte(`,"id":"`))
+	n, _ := hex.Decode(id[:], rest[:min(len(rest), 2*len(id))])
+	return id, n == len(id)
 }
 
-func (a *Archive) mergeManifest(out io.Writer, files []File) error {
-	w := bufio.NewWriter(out)
+// replaceManifest stores the files that fill writes, which must be by rising
+// path. If it fails, the old manifest stays. The caller holds the lock.
+func (a *Archive) replaceManifest(fill func(write func(File) error) error) error {
+	entries, _ := os.ReadDir(a.dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "."+ManifestFile) { // left by an import that was killed
+			_ = os.Remove(a.Path(entry.Name()))
+		}
+	}
+	return durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return writeManifest(f, fill) })
+}
+
+func writeManifest(out io.Writer, fill func(write func(File) error) error) error {
+	w := bufio.NewWriterSize(out, 256<<10)
 	enc := json.NewEncoder(w)
 	enc.SetEscapeHTML(false)
-	err := enc.Encode(manifestHead{manifestVersion})
-	write := func(file File) {
+	if err := enc.Encode(manifestHead{manifestVersion}); err != nil {
+		return err
+	}
+	err := fill(func(file File) error {
 		line := manifestLine{File: file}
 		if !utf8.ValidString(file.Path) {
 			line.Exact = []byte(file.Path)
 		}
-		err = cmp.Or(err, enc.Encode(line))
-	}
-	slices.SortFunc(files, func(x, y File) int { return strings.Compare(x.Path, y.Path) })
-	scanErr := a.scanManifest(func(old File) {
-		for ; len(files) > 0 && files[0].Path < old.Path; files = files[1:] {
-			write(files[0])
-		}
-		if len(files) == 0 || files[0].Path != old.Path {
-			write(old)
-		}
+		return enc.Encode(line)
 	})
-	for _, file := range files {
-		write(file)
+	if err != nil {
+		return err
 	}
-	return errors.Join(scanErr, err, w.Flush())
+	return w.Flush()
 }
 
 // Resolve turns item IDs, and paths of imported files, into distinct IDs.
 func (a *Archive) Resolve(names ...string) (ids []mesh.ItemID, err error) {
-	var manifest Manifest
+	paths, found := make([]string, len(names)), map[string]*mesh.ItemID{}
+	for i, name := range names {
+		if _, notID := mesh.ParseItemID(name); notID != nil {
+			if paths[i], err = filepath.Abs(name); err != nil {
+				return nil, err
+			}
+			found[paths[i]] = nil
+		}
+	}
+	if len(found) > 0 {
+		err = a.Files(func(f File) error {
+			if _, named := found[f.Path]; named {
+				found[f.Path] = new(f.ID)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
 	seen := map[mesh.ItemID]bool{}
-	for _, name := range names {
+	for i, name := range names {
 		id, notID := mesh.ParseItemID(name)
-		if notID != nil {
-			if manifest == nil {
-				if manifest, err = a.Manifest(); err != nil {
-					return nil, err
-				}
-			}
-			path, err := filepath.Abs(name)
-			file, known := manifest[path]
-			if err != nil || !known {
-				return nil, fmt.Errorf("%q is neither an item ID nor the path of an imported file", name)
-			}
-			id = file.ID
+		if known := found[paths[i]]; known != nil {
+			id = *known
+		} else if notID != nil {
+			return nil, fmt.Errorf("%q is neither an item ID nor the path of an imported file", name)
 		}
 		if !seen[id] {
 			ids, seen[id] = append(ids, id), true

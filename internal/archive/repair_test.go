@@ -70,8 +70,8 @@ func TestRepairRestoresCopiesFromHoldersWithinTheCap(t *testing.T) {
 
 	dry := f.how
 	dry.DryRun = true
-	if got := must(f.Repair(t.Context(), h, Policy{}, dry)); uint64(len(got.Copies)) != gone || f.Store.Head() != before {
-		t.Fatalf("a dry run planned %d of %d copies, and left change %d", len(got.Copies), gone, f.Store.Head().Seq)
+	if got := must(f.Repair(t.Context(), h, Policy{}, dry)); uint64(got.Copies.Count) != gone || f.Store.Head() != before {
+		t.Fatalf("a dry run planned %d of %d copies, and left change %d", got.Copies.Count, gone, f.Store.Head().Seq)
 	}
 	capped := f.how
 	capped.MaxBytes = 79_999
@@ -96,7 +96,7 @@ func TestRepairOverwritesALostCopyWhenNobodyElseHasRoom(t *testing.T) {
 	}
 	h := health(0, 0, 0)
 	h.Lost[Placed{ids[0], 2}] = true
-	if got := must(f.Repair(t.Context(), h, Policy{}, f.how)); len(got.Failed) != 0 || got.Released != 0 {
+	if got := must(f.Repair(t.Context(), h, Policy{}, f.how)); got.Failed.Count != 0 || got.Released != 0 {
 		t.Errorf("%+v", got)
 	}
 	if !slices.Equal(must(os.ReadFile(f.copyPath(2, ids[0]))), must(os.ReadFile(f.copyPath(1, ids[0])))) {
@@ -110,7 +110,7 @@ func TestRepairKeepsListingACopyThatItCannotReplace(t *testing.T) {
 	must(f.Place(t.Context(), 1, f.how))
 	check(t, os.RemoveAll(f.data))
 	f.hosts[0].down.Store(true)
-	if got := must(f.Repair(t.Context(), health(9, 0), Policy{}, f.how)); len(got.Failed) != 1 || got.Released != 0 {
+	if got := must(f.Repair(t.Context(), health(9, 0), Policy{}, f.how)); got.Failed.Count != 1 || got.Released != 0 {
 		t.Errorf("%+v", got)
 	}
 	f.wantCopies(1, ids...)

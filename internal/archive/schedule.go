@@ -64,6 +64,24 @@ func (a *Archive) commit(d catalog.Draft) error {
 	return a.commitBefore(o.Scheduled, o, d, a.secret)
 }
 
+// commitStream is commit for the items that list adds, by rising ID. If it adds
+// none or fails, nothing is signed.
+func (a *Archive) commitStream(d catalog.Draft, list func(add func(catalog.Item) error) error) error {
+	var err error
+	d.Err = func() error { return err }
+	d.Items = func(yield func(catalog.Item) bool) {
+		ifNone := ErrNoChange
+		err = list(func(it catalog.Item) error {
+			if ifNone = nil; !yield(it) {
+				return errors.New("the change was abandoned")
+			}
+			return nil
+		})
+		err = cmp.Or(err, ifNone)
+	}
+	return a.commit(d)
+}
+
 // commitBefore signs d, after which next is the archive's key, and then the
 // parameters in later, if any.
 func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {

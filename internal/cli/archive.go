@@ -14,7 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// problemsShown is how many problems are printed as text; --json has all.
+// problemsShown is how many problems are printed as text; --json has more.
 const problemsShown = 10
 
 func newArchiveCommand() *cobra.Command {
@@ -157,18 +157,18 @@ func printDelivery(w io.Writer, a *archive.Archive, d *archive.Delivery) {
 	if d == nil {
 		return
 	}
-	printProblems(w, "not delivered to", d.Failed)
+	printProblems(w, "not delivered to", archive.Listing[archive.Problem]{Count: len(d.Failed), First: d.Failed})
 	fmt.Fprintf(w, "%d auditors hold change %d.\n", d.Accepted, d.Change)
 	if d.Enough && d.Change > a.Genesis.Catalog.Seq {
 		fmt.Fprintf(w, "A change delivered now takes force in epoch %d at the earliest.\n", a.Earliest())
 	}
 }
 
-func printProblems(w io.Writer, verb string, problems []archive.Problem) {
-	for _, p := range problems[:min(len(problems), problemsShown)] {
+func printProblems(w io.Writer, verb string, problems archive.Listing[archive.Problem]) {
+	for _, p := range problems.First[:min(problems.Count, problemsShown)] {
 		fmt.Fprintf(w, "%s %q: %s\n", verb, p.What, printable(p.Why))
 	}
-	if more := len(problems) - problemsShown; more > 0 {
-		fmt.Fprintf(w, "and %d more; --json lists them all\n", more)
+	if more := problems.Count - problemsShown; more > 0 {
+		fmt.Fprintf(w, "and %d more; --json lists up to %d\n", more, archive.MaxListed)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -80,13 +81,19 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 			allow = append(allow, fetch.Loopback...)
 		}
 		f.Fetcher = fetch.New(fetch.Config{Allow: allow})
+		plan := bufio.NewWriter(cmd.OutOrStdout())
+		if asJSON, _ := cmd.Flags().GetBool("json"); f.DryRun && !asJSON {
+			f.Made = func(c archive.Copy) {
+				fmt.Fprintf(plan, "%s  %8s  to %s\n", c.Item, humanize.IBytes(c.Size), c.Provider)
+			}
+		}
 		got, err := run(cmd, a, args)
-		if err != nil {
+		if err := cmp.Or(err, plan.Flush()); err != nil {
 			return outcome{}, err
 		}
 		out := outcome{details: got, text: func(w io.Writer) { f.print(w, got) }}
-		if len(got.Failed) > 0 {
-			out.shortfall = fmt.Errorf("%d items are still short of copies", len(got.Failed))
+		if got.Failed.Count > 0 {
+			out.shortfall = fmt.Errorf("%d items are still short of copies", got.Failed.Count)
 		}
 		return out, nil
 	})
@@ -96,12 +103,9 @@ func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
 	made, released := "Made", "released"
 	if f.DryRun {
 		made, released = "Would make", "release"
-		for _, c := range got.Copies {
-			fmt.Fprintf(w, "%s\t%s\tto %s\n", c.Item, humanize.IBytes(c.Size), c.Provider)
-		}
 	}
 	printProblems(w, "short of copies:", got.Failed)
-	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, len(got.Copies), humanize.IBytes(got.Bytes), released, got.Released)
+	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)
 	if got.Deferred > 0 {
 		fmt.Fprintf(w, "--max-bytes leaves %d items for later.\n", got.Deferred)
 	}

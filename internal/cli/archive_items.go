@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -35,8 +38,8 @@ and changed files. 'archive place' then uploads them.`,
 				printProblems(w, "could not read", got.Unreadable)
 				fmt.Fprintf(w, "%d files (%s) gave %d new items.\n", got.Files, humanize.IBytes(got.Bytes), got.NewItems)
 			}}
-			if len(got.Unreadable) > 0 {
-				out.shortfall = fmt.Errorf("%d files or folders could not be read", len(got.Unreadable))
+			if got.Unreadable.Count > 0 {
+				out.shortfall = fmt.Errorf("%d files or folders could not be read", got.Unreadable.Count)
 			}
 			return out, nil
 		}),
@@ -54,21 +57,41 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			manifest, err := a.Manifest()
-			if err != nil {
-				return err
+			w, list := bufio.NewWriter(cmd.OutOrStdout()), listFiles
+			if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+				list = listFilesAsJSON
 			}
-			files := manifest.Files()
-			return show(cmd, files, func(w io.Writer) {
-				for _, file := range files {
-					if printable(file.Path) != file.Path {
-						file.Path = strconv.Quote(file.Path)
-					}
-					fmt.Fprintf(w, "%s  %12d  %s\n", file.ID, file.Size, file.Path)
-				}
-			})
+			return cmp.Or(list(w, a), w.Flush())
 		},
 	}
+}
+
+func listFiles(w io.Writer, a *archive.Archive) error {
+	return a.Files(func(file archive.File) error {
+		if printable(file.Path) != file.Path {
+			file.Path = strconv.Quote(file.Path)
+		}
+		_, err := fmt.Fprintf(w, "%s  %12d  %s\n", file.ID, file.Size, file.Path)
+		return err
+	})
+}
+
+// listFilesAsJSON writes an array that would not fit in memory.
+func listFilesAsJSON(w io.Writer, a *archive.Archive) error {
+	fmt.Fprint(w, "[")
+	separator := ""
+	err := a.Files(func(file archive.File) error {
+		line, err := json.Marshal(file)
+		if err == nil {
+			_, err = fmt.Fprintf(w, "%s\n  %s", separator, line)
+		}
+		separator = ","
+		return err
+	})
+	if err == nil {
+		fmt.Fprintln(w, "\n]")
+	}
+	return err
 }
 
 func (f *archiveFlags) inventoryCommand() *cobra.Command {
