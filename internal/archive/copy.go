@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
@@ -20,8 +21,11 @@ import (
 )
 
 const (
-	// DefaultParallel is how many items are copied at once, unless Copying says.
-	DefaultParallel = 8
+	// How many items are copied at once, unless Copying says. One of up to
+	// smallItem bytes spends its time waiting for round trips and syncs.
+	largeAtOnce = 8
+	smallAtOnce = 64
+	smallItem   = 1 << 20
 	// defaultStall leaves a provider time to sync a large item before it answers.
 	defaultStall = 2 * time.Minute
 	// itemsPerChange bounds the work that a crash can waste.
@@ -47,7 +51,7 @@ type Copying struct {
 	DryRun bool
 	// Made, unless nil, hears of each copy, from one goroutine at a time.
 	Made func(Copy)
-	// Parallel is how many items are copied at once.
+	// Parallel is how many items are copied at once. The default goes by their size.
 	Parallel int
 	// Stall is how long an upload may make no progress before the provider is
 	// given up on. The default is two minutes.
@@ -138,15 +142,8 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 		return err
 	}
 	for batch := range slices.Chunk(c.withinCap(tasks), itemsPerChange) {
-		var workers errgroup.Group
-		workers.SetLimit(c.Parallel)
-		for _, t := range batch {
-			if ctx.Err() == nil {
-				workers.Go(func() error { c.run(ctx, t); return nil })
-			}
-		}
-		err := workers.Wait()
-		if len(c.changed) > 0 && !c.DryRun {
+		var err error
+		if c.runAll(ctx, batch); len(c.changed) > 0 && !c.DryRun {
 			err = c.archive.commit(catalog.Draft{Items: catalog.Sorted(c.changed...)})
 		}
 		if c.changed = nil; err != nil || ctx.Err() != nil {
@@ -154,6 +151,29 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 		}
 	}
 	return nil
+}
+
+func (how Copying) atOnce() int { return cmp.Or(max(how.Parallel, 0), smallAtOnce) }
+
+func (c *copier) runAll(ctx context.Context, tasks []task) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	room := semaphore.NewWeighted(int64(c.atOnce()))
+	for _, t := range tasks {
+		weight := int64(1)
+		if c.Parallel <= 0 && t.item.Size > smallItem {
+			weight = smallAtOnce / largeAtOnce
+		}
+		switch {
+		case room.Acquire(ctx, weight) != nil:
+			return
+		case c.DryRun: // in order, so that the plan is repeatable
+			c.run(ctx, t)
+			room.Release(weight)
+		default:
+			workers.Go(func() { c.run(ctx, t); room.Release(weight) })
+		}
+	}
 }
 
 func (c *copier) findFiles(tasks []task) error {
@@ -178,11 +198,8 @@ func looksUnchanged(f File) bool {
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes}
 	c.uploader = provider.Uploader{HTTP: how.Fetcher.HTTPClient(), Secret: a.secret}
-	if c.Parallel <= 0 {
-		c.Parallel = DefaultParallel
-	}
-	if c.DryRun {
-		c.Parallel = 1 // so that the plan is repeatable
+	if t, ok := c.uploader.HTTP.Transport.(*http.Transport); ok {
+		t.MaxIdleConns = c.atOnce()
 	}
 	c.pool, err = newPool(a.Version, how.Targets)
 	return c, err
@@ -265,7 +282,6 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 		if source.err != nil || ctx.Err() != nil {
 			return added, why
 		}
-		c.pool.judge(target.ID, err == nil)
 	}
 	return added, nil
 }
@@ -279,6 +295,11 @@ func (c *copier) upload(ctx context.Context, source *source, to *catalog.Provide
 	if err != nil {
 		return err
 	}
+	end, err := c.pool.takeTurn(ctx, to.ID)
+	if err != nil {
+		return fmt.Errorf("provider %q: %w", to.Name, err)
+	}
+	defer func() { end(err == nil) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := cmp.Or(c.Stall, defaultStall)

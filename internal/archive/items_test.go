@@ -108,6 +108,16 @@ func TestPlaceListsOnlyConfirmedCopiesAndMovesOnFromADeadProvider(t *testing.T) 
 	f.wantCopies(3, ids...)
 }
 
+func TestPlaceNeverSendsAProviderMoreThanItTakes(t *testing.T) {
+	f := newFixture(t, 2)
+	ids := f.importFiles(200)
+	f.how.Parallel = 200
+	if got := must(f.Place(t.Context(), 2, f.how)); got.Failed.Count != 0 {
+		t.Fatalf("%d items failed, such as %v", got.Failed.Count, got.Failed.First[0])
+	}
+	f.wantCopies(2, ids...)
+}
+
 func TestAProviderThatNeverAnswersCannotHangAnUpload(t *testing.T) {
 	f := newFixture(t, 1)
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))

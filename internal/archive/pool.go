@@ -3,12 +3,15 @@ package archive
 import (
 	"cmp"
 	"container/heap"
+	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	lookForOtherPayee = 64
 	// maxStrikes is how many uploads in a row may fail before a provider is left alone.
 	maxStrikes = 3
+	// uploadsEach is how many uploads one provider gets at once. It refuses more
+	// than its limit, which others may be using too.
+	uploadsEach = provider.MaxUploads / 2
 )
 
 // A pool chooses providers for new copies: the one that holds least among
@@ -28,6 +34,7 @@ type pool struct {
 	// comes, or every choice would first step over all the small, full providers.
 	open, full queue
 	seats      map[mesh.ProviderID]*seat
+	uploading  map[mesh.ProviderID]chan struct{}
 }
 
 type seat struct {
@@ -47,20 +54,20 @@ func (s *seat) room() uint64 {
 
 // newPool takes the providers that can accept uploads and that allow admits.
 func newPool(v *catalog.Version, allow func(mesh.ProviderID) bool) (*pool, error) {
-	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}}
+	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}, uploading: map[mesh.ProviderID]chan struct{}{}}
 	p.open.less = func(a, b *seat) bool { return cmp.Or(cmp.Compare(a.used, b.used), cmp.Compare(a.ID, b.ID)) < 0 }
 	p.full.less = func(a, b *seat) bool { return a.room() > b.room() }
 	for i := range p.providers {
-		provider := &p.providers[i]
-		if provider.Retired || provider.Kind != catalog.Daemon || (allow != nil && !allow(provider.ID)) {
+		host := &p.providers[i]
+		if host.Retired || host.Kind != catalog.Daemon || (allow != nil && !allow(host.ID)) {
 			continue
 		}
-		held, err := v.Holdings(provider.ID, catalog.Eventually)
+		held, err := v.Holdings(host.ID, catalog.Eventually)
 		if err != nil {
 			return nil, err
 		}
-		p.seats[provider.ID] = &seat{Provider: provider, used: held.Bytes}
-		heap.Push(&p.open, p.seats[provider.ID])
+		p.seats[host.ID] = &seat{Provider: host, used: held.Bytes}
+		heap.Push(&p.open, p.seats[host.ID])
 	}
 	return p, nil
 }
@@ -114,11 +121,42 @@ func (p *pool) cancel(id mesh.ProviderID, size uint64) {
 	}
 }
 
-// judge records whether a provider stored an upload.
+// takeTurn waits until a provider may be sent another upload. The caller must
+// then say to end whether it was stored.
+func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(stored bool), err error) {
+	p.mu.Lock()
+	if p.uploading[id] == nil {
+		p.uploading[id] = make(chan struct{}, uploadsEach)
+	}
+	turns := p.uploading[id]
+	p.mu.Unlock()
+	select {
+	case turns <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if p.struckOut(id) {
+		<-turns
+		return nil, errors.New("its last uploads failed")
+	}
+	return func(stored bool) { p.judge(id, stored); <-turns }, nil
+}
+
+func (p *pool) struckOut(id mesh.ProviderID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.seats[id] != nil && p.seats[id].strikes >= maxStrikes
+}
+
+// judge records whether a provider stored an upload. One that only has a lost
+// copy overwritten may have no seat.
 func (p *pool) judge(id mesh.ProviderID, stored bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.seats[id]
+	if s == nil {
+		return
+	}
 	if s.strikes++; stored {
 		s.strikes = 0
 	}

@@ -75,8 +75,8 @@ func (u *uploads) begin(dir string, need, minFree uint64) error {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.running == maxUploads {
-		return refuse(http.StatusServiceUnavailable, "%d uploads are already running", maxUploads)
+	if u.running == MaxUploads {
+		return refuse(http.StatusServiceUnavailable, "%d uploads are already running", MaxUploads)
 	}
 	if free < minFree || free-minFree < u.promised+need {
 		return refuse(http.StatusInsufficientStorage, "no room for %d more bytes", need)

@@ -23,8 +23,9 @@ import (
 const (
 	DefaultConnections = 2048
 	DefaultMinFree     = 1 << 30
+	// MaxUploads is how many uploads a provider takes at once.
+	MaxUploads = 16
 
-	maxUploads    = 16               // at once
 	maxHeader     = 8 << 10          // bytes in a request's header
 	stallLimit    = 30 * time.Second // for a request or answer that makes no progress
 	headerLimit   = 5 * time.Second  // for a request's header, or an idle connection
