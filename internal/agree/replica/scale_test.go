@@ -2,6 +2,8 @@ package replica
 
 import (
 	"flag"
+	"maps"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -13,9 +15,14 @@ import (
 
 var auditors = flag.Int("auditors", 100, "size of the roster in BenchmarkClose")
 
+func init() {
+	flag.DurationVar(&epochLength, "epoch", epochLength, "length of an epoch in BenchmarkClose")
+}
+
 // BenchmarkClose closes one epoch at 200 ms round trips and reports what it cost
 // the worst honest auditor. Each machine's real processor time is charged to its
-// own virtual core. Links have no limit on bandwidth, and sockets cost nothing.
+// own virtual core, with fixed amounts for sockets and scoring. Links have no
+// limit on bandwidth. With -v it also gives the bytes of each kind of message.
 func BenchmarkClose(b *testing.B) {
 	for _, scenario := range []struct {
 		name   string
@@ -30,6 +37,13 @@ func BenchmarkClose(b *testing.B) {
 		{"shares", spoilShares},
 		{"bloated", bloat},
 		{"bloated+forks", func(w *world, liars, honest []*node) { bloat(w, liars, honest); forkAtCutoff(w, liars, honest) }},
+		{"fork+withhold+flood", forkWithholdAndFlood},
+		{"fork+withhold+flood+abstain", abstaining(forkWithholdAndFlood)},
+		{"stall+phantom+late", stallSealPhantomsAndReportLate},
+		{"stall+phantom+late+abstain", abstaining(stallSealPhantomsAndReportLate)},
+		{"hoarded", hoard},
+		{"bloated+hoarded", func(w *world, liars, honest []*node) { bloat(w, liars, honest); hoard(w, liars, honest) }},
+		{"forks-of-all", forkEverySlot},
 		{"healed", splitUntilAfterCutoff},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {
@@ -48,10 +62,10 @@ func crashAtCutoff(w *world, liars, _ []*node) {
 	})
 }
 
-// bloat brings the liars' batches within 3% of the default limit on size.
+// bloat brings the liars' batches to 32 kB, the limit on size at 300 auditors.
 func bloat(_ *world, liars, _ []*node) {
 	for _, n := range liars {
-		n.extraRuns = 2_050_000
+		n.extraRuns = 960_000
 	}
 }
 
@@ -63,8 +77,10 @@ func splitUntilAfterCutoff(w *world, _, _ []*node) {
 }
 
 func closeOneEpoch(b *testing.B, a attack) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	w := newWorld(b, *auditors, mesh.StandardSlots)
-	w.runs, w.timed, w.opened = 40_000, true, map[*byte]openedBatch{}
+	w.runs, w.timed, w.opened = 40_000, true, map[string]openedBatch{}
 	honest := w.startAll().nodes
 	if a != nil {
 		honest = w.mount(a)
@@ -81,14 +97,17 @@ func closeOneEpoch(b *testing.B, a attack) {
 	}
 	w.expectFinal(1, w.now+3*oneWay)
 
-	worst := map[string]float64{}
+	worst, byKind := map[string]float64{}, map[exchange.Kind]int{}
 	for i, n := range honest {
 		total := 0
-		for _, size := range n.received {
-			total += size
+		for kind, size := range n.received {
+			total, byKind[kind] = total+size, max(byKind[kind], size)
 		}
 		for unit, v := range map[string]float64{
 			"wait-s":       (n.finalAt[1] - w.cutoff(1)).Seconds(),
+			"offer-s":      (n.stepAt[Offered] - w.cutoff(1)).Seconds(),
+			"decision-s":   (n.stepAt[Decided] - w.cutoff(1)).Seconds(),
+			"sent-MB":      float64(n.sent) / 1e6,
 			"epoch-cpu-s":  n.cpu.Seconds(),
 			"close-cpu-s":  (n.cpu - before[i]).Seconds(),
 			"batches-MB":   float64(n.received[exchange.KindBatch]) / 1e6,
@@ -102,6 +121,10 @@ func closeOneEpoch(b *testing.B, a attack) {
 	for unit, v := range worst {
 		b.ReportMetric(v, unit)
 	}
+	if testing.Verbose() {
+		maps.DeleteFunc(byKind, func(_ exchange.Kind, size int) bool { return size < 10_000 })
+		b.Log("bytes by kind:", byKind)
+	}
 }
 
 // openedBatch is a batch and the time that opening it took.
@@ -110,23 +133,31 @@ type openedBatch struct {
 	took time.Duration
 }
 
-// openOnce spares a large world from verifying each pushed batch n times. Every
-// receiver is charged what it cost the first.
+// openOnce spares a large world from verifying each batch n times. Every
+// receiver that lacks it is charged what it cost the first.
 func (w *world) openOnce(to *node, data []byte) openedBatch {
 	if w.opened == nil || to.m == nil || exchange.Kind(data[1]) != exchange.KindBatch {
 		return openedBatch{}
 	}
-	opened, ok := w.opened[&data[0]]
-	if !ok {
-		began := time.Now()
-		p, _ := Decode(data)
-		if e := to.m.epoch(p.Epoch); e != nil {
-			opened.Batch, _ = e.Open(p.Message.(*exchange.Batch).Raw)
-		}
-		opened.took = time.Since(began)
-		w.opened[&data[0]] = opened
+	p, err := Decode(data)
+	e := to.m.epoch(p.Epoch)
+	if err != nil || !e.seated() {
+		return openedBatch{}
 	}
-	to.cpu, to.busyUntil = to.cpu+opened.took, max(w.now, to.busyUntil)+opened.took
+	raw := p.Message.(*exchange.Batch).Raw
+	opened, ok := w.opened[string(raw)]
+	if !ok {
+		began := w.processorTime()
+		if opened.Batch, _ = e.Open(raw); opened.Batch == nil {
+			return openedBatch{}
+		}
+		opened.took = w.processorTime() - began
+		w.opened[string(raw)] = opened
+	}
+	if e.pool.Batch(int(opened.Author), opened.Slot) != nil {
+		return openedBatch{}
+	}
+	w.spend(to, opened.took)
 	return opened
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
@@ -15,11 +17,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
+var epochLength = 20 * time.Second
+
 const (
-	epochLength = 20 * time.Second
 	oneWay      = 100 * time.Millisecond
 	syncTime    = 5 * time.Millisecond
 	computeTime = 300 * time.Millisecond
+	// A timed world charges these for sockets and TLS, at each end.
+	messageTime = 40 * time.Microsecond
+	byteTime    = 4 * time.Nanosecond
+	// timeSlice is how long a computation holds the core before messages get a turn.
+	timeSlice = 10 * time.Millisecond
 )
 
 // A world hosts machines in virtual time, for scripted scenarios. Random faults
@@ -43,7 +51,7 @@ type world struct {
 	roots    map[mesh.Epoch]mesh.Hash
 	sets     map[mesh.Epoch]*inputs.Set
 	receipts []*exchange.Receipt
-	opened   map[*byte]openedBatch
+	opened   map[string]openedBatch
 }
 
 type node struct {
@@ -68,7 +76,28 @@ type node struct {
 	finalAt              map[mesh.Epoch]time.Duration
 	received             map[exchange.Kind]int // bytes
 	computes, catchUps   int
+	sent                 int // bytes
+	lastBatch            []byte
+	stepAt               map[EventKind]time.Duration
 }
+
+// spend occupies the core of a node in a timed world.
+func (w *world) spend(n *node, d time.Duration) {
+	if w.timed {
+		n.cpu, n.busyUntil = n.cpu+d, max(w.now, n.busyUntil)+d
+	}
+}
+
+// processorTime reads the thread's own clock, which other work on the machine does not advance.
+func (w *world) processorTime() time.Duration {
+	var t unix.Timespec
+	if w.timed {
+		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+	}
+	return time.Duration(t.Nano())
+}
+
+func socketTime(data []byte) time.Duration { return messageTime + byteTime*time.Duration(len(data)) }
 
 func newWorld(t testing.TB, n, slots int) *world {
 	keyed := meshtest.New(n)
@@ -86,7 +115,7 @@ func newWorld(t testing.TB, n, slots int) *world {
 func (w *world) add(secret *keys.Secret) *node {
 	n := &node{
 		id: mesh.AuditorID(len(w.nodes)), secrets: []*keys.Secret{secret}, base: Origin(w.genesis),
-		finalAt: map[mesh.Epoch]time.Duration{}, received: map[exchange.Kind]int{},
+		finalAt: map[mesh.Epoch]time.Duration{}, received: map[exchange.Kind]int{}, stepAt: map[EventKind]time.Duration{},
 	}
 	w.nodes = append(w.nodes, n)
 	return n
@@ -201,12 +230,11 @@ func (w *world) call(n *node, event func(*Machine, Now) Effects) {
 	if m == nil {
 		return
 	}
-	now, began := w.clock(n), time.Now()
+	now, began := w.clock(n), w.processorTime()
 	effects := event(m, now)
 	if w.timed {
-		took := time.Since(began)
-		now.Mono += took
-		n.cpu, n.busyUntil = n.cpu+took, now.Mono
+		w.spend(n, w.processorTime()-began)
+		now.Mono = n.busyUntil
 	} else {
 		n.log = append(n.log, effects.Save...)
 	}
@@ -216,7 +244,14 @@ func (w *world) call(n *node, event func(*Machine, Now) Effects) {
 	n.events, w.receipts = append(n.events, effects.Events...), append(w.receipts, effects.Receipts...)
 	for _, envelope := range effects.Send {
 		for _, to := range envelope.To {
-			w.post(n, w.nodes[to], envelope.Data, now.Mono+syncTime)
+			w.spend(n, socketTime(envelope.Data))
+			n.sent += len(envelope.Data)
+			w.post(n, w.nodes[to], envelope.Data, max(now.Mono, n.busyUntil)+syncTime)
+		}
+	}
+	for _, e := range effects.Events {
+		if _, ok := n.stepAt[e.Kind]; !ok {
+			n.stepAt[e.Kind] = now.Mono
 		}
 	}
 	later := func(at time.Duration, f func()) {
@@ -228,7 +263,16 @@ func (w *world) call(n *node, event func(*Machine, Now) Effects) {
 	}
 	if set := effects.Compute; set != nil {
 		n.computes++
-		later(now.Mono+computeTime, func() { w.compute(n, set) })
+		var work func(left time.Duration)
+		work = func(left time.Duration) {
+			if left <= 0 {
+				w.compute(n, set)
+				return
+			}
+			w.spend(n, timeSlice)
+			later(max(w.now+timeSlice, n.busyUntil), func() { work(left - timeSlice) })
+		}
+		later(now.Mono, func() { work(computeTime) })
 	}
 	if servers := effects.CatchUp; servers != nil {
 		later(now.Mono+4*oneWay, func() { w.catchUp(n, servers) })
@@ -247,7 +291,7 @@ func (w *world) post(from, to *node, data []byte, at time.Duration) {
 	if !w.linked(from, to) {
 		return
 	}
-	if w.tamper != nil {
+	if w.tamper != nil && (from.faulty || to.faulty || !w.timed) {
 		p, _ := Decode(data)
 		if p.Message = w.tamper(from, to, p); p.Message == nil {
 			return
@@ -271,6 +315,9 @@ func (w *world) inject(from, to *node, e mesh.Epoch, msg exchange.Message) {
 
 func (w *world) deliver(from, to *node, data []byte) {
 	to.received[exchange.Kind(data[1])] += len(data)
+	if w.spend(to, socketTime(data)); exchange.Kind(data[1]) == exchange.KindBatch {
+		to.lastBatch = data
+	}
 	opened := w.openOnce(to, data)
 	w.call(to, func(m *Machine, now Now) (effects Effects) {
 		var err error
@@ -279,7 +326,7 @@ func (w *world) deliver(from, to *node, data []byte) {
 		} else {
 			effects, err = m.Receive(now, from.id, data)
 		}
-		if err != nil && !from.faulty {
+		if err != nil && !from.faulty && !to.faulty {
 			w.t.Errorf("at %v auditor %d refused an honest message: %v", w.now, to.id, err)
 		}
 		return effects

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// These are the attacks that scenarios/full-faults.yaml combines, as package
+// lab/node mounts them. Three liars in five are colluders, and the rest accomplices.
+
+func splitLiars(liars []*node) (colluders, accomplices []*node) {
+	return liars[:len(liars)*20/33], liars[len(liars)*20/33:]
+}
+
+func forkWithholdAndFlood(w *world, liars, _ []*node) {
+	colluders, accomplices := splitLiars(liars)
+	w.equivocate(colluders)
+	w.edit(accomplices, func(from, to *node, p Packet) exchange.Message {
+		switch p.Message.(type) {
+		case *exchange.Batch, *exchange.Spare, *exchange.Listing, *exchange.Headers:
+			if w.now > epochLength/6 && (to.id+from.id)%10 != 0 {
+				return nil
+			}
+		}
+		return p.Message
+	})
+	w.flood(liars)
+}
+
+func stallSealPhantomsAndReportLate(w *world, liars, _ []*node) {
+	colluders, accomplices := splitLiars(liars)
+	release := w.cutoff(1) - w.genesis.Schedule.Grace()/4
+	type delivery struct {
+		from, to *node
+		data     []byte
+	}
+	var held []delivery // every push, and every answer to an honest auditor
+	encoded := map[batch.Header][]byte{}
+	for _, n := range colluders {
+		n.extraRuns = 2 * w.runs // slander makes a batch larger
+	}
+	w.edit(colluders, func(from, to *node, p Packet) exchange.Message {
+		header, ok := ownBatch(from, p)
+		if !ok || w.now >= release {
+			return p.Message
+		}
+		if encoded[header.Header] == nil {
+			encoded[header.Header] = p.Encode()
+		}
+		if !to.faulty || w.now < w.genesis.Schedule.SlotLength()*time.Duration(header.Slot+1)+oneWay {
+			held = append(held, delivery{from, to, encoded[header.Header]})
+		}
+		return nil
+	})
+	w.at(release+oneWay, func() {
+		for _, d := range held {
+			w.deliver(d.from, d.to, d.data)
+		}
+	})
+	w.edit(accomplices, func(from, _ *node, p Packet) exchange.Message {
+		if m, ok := p.Message.(*exchange.Sealed); ok {
+			m.Seal.Digest = mesh.Sum("phantom", m.Seal.Signature[:])
+			m.Seal.Signature = from.secrets[0].Sign(w.scope(from, p.Epoch).SealDigest(&m.Seal))
+		}
+		return p.Message
+	})
+	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
+		switch m := p.Message.(type) {
+		case *exchange.Proposal:
+			return nil
+		case *Share:
+			m.Signature = from.secrets[0].Public().Possession
+		case *Vote, *exchange.Sealed:
+			if to.id%2 == 1 {
+				return nil
+			}
+		}
+		return p.Message
+	})
+}
+
+// abstaining adds to an attack that the liars never help: every honest auditor is then needed at every step.
+func abstaining(a attack) attack {
+	return func(w *world, liars, honest []*node) {
+		a(w, liars, honest)
+		w.edit(liars, func(_, _ *node, p Packet) exchange.Message {
+			if kind := p.Message.Kind(); kind == KindVote || kind == exchange.KindEcho {
+				return nil
+			}
+			if m, ok := p.Message.(*Share); ok {
+				m.Signature = liars[0].secrets[0].Public().Possession
+			}
+			return p.Message
+		})
+	}
+}
+
+// edit passes what some auditors send through one more function.
+func (w *world) edit(senders []*node, change func(from, to *node, p Packet) exchange.Message) {
+	earlier := w.tamper
+	w.tamper = func(from, to *node, p Packet) exchange.Message {
+		if earlier != nil {
+			p.Message = earlier(from, to, p)
+		}
+		if p.Message == nil || !slices.Contains(senders, from) {
+			return p.Message
+		}
+		return change(from, to, p)
+	}
+}
+
+func ownBatch(from *node, p Packet) (batch.Signed, bool) {
+	m, ok := p.Message.(*exchange.Batch)
+	if !ok {
+		return batch.Signed{}, false
+	}
+	header, err := batch.Peek(m.Raw)
+	return header, err == nil && header.Author == from.id
+}
+
+// equivocate shows eight versions of every slot but the first.
+func (w *world) equivocate(liars []*node) {
+	twins := map[[3]int][]byte{}
+	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
+		if m, ok := p.Message.(*Share); ok && to.id%2 == 1 {
+			m.Root[0]++
+		}
+		header, ok := ownBatch(from, p)
+		if !ok || header.Slot == 0 {
+			return p.Message
+		}
+		key := [3]int{int(from.id), int(header.Slot), int(to.id % 8)}
+		if twins[key] == nil {
+			twins[key] = w.sign(from, p.Epoch, header.Slot, uint64(key[2])).Bytes()
+		}
+		return &exchange.Batch{Raw: twins[key]}
+	})
+}
+
+// flood has each liar send 1,000 messages a second, from 10 s before cutoff:
+// true and damaged batches, questions, bad shares and requests for 100 batches.
+func (w *world) flood(liars []*node) {
+	const perTick, tick = 20, 20 * time.Millisecond
+	rng := rand.New(rand.NewPCG(1, 2))
+	junk := func(liar *node) []byte {
+		p := Packet{Epoch: 1}
+		switch kind := rng.IntN(5); {
+		case kind == 0 && liar.lastBatch != nil:
+			return liar.lastBatch
+		case kind == 1 && liar.lastBatch != nil:
+			forged := slices.Clone(liar.lastBatch)
+			forged[rng.IntN(len(forged))] ^= 1
+			return forged
+		case kind == 2:
+			p.Message = &Question{Nonce: [16]byte{byte(rng.Uint32())}}
+		case kind == 3:
+			p.Message = &Share{Root: mesh.Hash{byte(rng.Uint32())}}
+		default:
+			want := &exchange.Want{Batches: make([]uint, 100)}
+			for i := range want.Batches {
+				want.Batches[i] = rng.UintN(uint(len(w.nodes) * w.genesis.Schedule.Slots))
+			}
+			p.Message = want
+		}
+		return p.Encode()
+	}
+	for at := w.cutoff(1) - 10*time.Second; at < w.cutoff(1)+10*time.Second; at += tick {
+		for _, liar := range liars {
+			w.at(at+time.Duration(rng.Int64N(int64(tick))), func() {
+				for range perTick {
+					if to := w.nodes[rng.IntN(len(w.nodes))]; !to.faulty {
+						w.deliver(liar, to, junk(liar))
+					}
+				}
+			})
+		}
+	}
+}
+
+// hoard is springOnOne with all the liars' batches of the epoch.
+func hoard(w *world, liars, honest []*node) {
+	mute(liars)
+	w.silence(exchange.KindSealed, KindVote, KindShare, exchange.KindBatch, KindReport)
+	w.at(w.cutoff(1)-oneWay-time.Millisecond, func() {
+		for _, liar := range liars {
+			for slot := range w.lastSlot() + 1 {
+				w.inject(liar, honest[0], 1, &exchange.Batch{Raw: w.sign(liar, 1, slot, 0).Bytes()})
+			}
+		}
+	})
+}
+
+// forkEverySlot gives every honest auditor its own version of every slot, and
+// so makes the largest input set that liars can.
+func forkEverySlot(w *world, liars, honest []*node) {
+	mute(liars)
+	w.silence(exchange.KindSealed, KindVote, KindShare, exchange.KindHeaders, exchange.KindBatch, KindReport)
+	w.at(epochLength, func() {
+		for _, liar := range liars {
+			liar.extraRuns = 8 - w.runs
+			for _, n := range honest {
+				for slot := range w.lastSlot() + 1 {
+					w.inject(liar, n, 1, &exchange.Batch{Raw: w.sign(liar, 1, slot, uint64(n.id)).Bytes()})
+				}
+			}
+		}
+	})
+}
