@@ -9,6 +9,10 @@ import "time"
 // maxFanOut caps how many seats are asked for one thing at a time.
 const maxFanOut = 64
 
+// repeatGap slows the repeating of statuses for each auditor. In a large roster
+// the repeats would otherwise take the processor that a slow vote is waiting for.
+const repeatGap = 8 * time.Millisecond
+
 // A chase asks for something that several seats claim to have. Each attempt
 // asks more of them, so liars that claim and never deliver cost little time,
 // and honest ones few duplicates.
@@ -136,6 +140,15 @@ func (in *Instance) status() status {
 	return s
 }
 
+// Greet sends our status to a seat that has just connected, and may have missed it.
+func (in *Instance) Greet(seat int) Effects {
+	if !in.running {
+		return Effects{}
+	}
+	s := in.status()
+	return Effects{Send: []Envelope{{seat, encodeMessage(&s)}}}
+}
+
 // transmit sends our status when it has changed, and again after a silence.
 // The interval does not grow, so voting resumes promptly after any outage.
 func (in *Instance) transmit() {
@@ -145,7 +158,7 @@ func (in *Instance) transmit() {
 	}
 	s := in.status()
 	in.send(Everyone, &s)
-	in.announce, in.resendAt = false, in.now+in.cfg.Timing.Resend
+	in.announce, in.resendAt = false, in.now+max(in.cfg.Timing.Resend, time.Duration(len(in.peers))*repeatGap)
 	in.due(in.resendAt)
 	if !repeat || in.cur.proposed == nil || in.decision != nil {
 		return

@@ -183,6 +183,9 @@ func (s *session) hear(e peer.Event) {
 			return
 		}
 		effects, err := s.machine.Receive(s.now(), e.Peer, e.Data)
+		if effects.Rest > 0 {
+			s.network.Rest(e.Peer, effects.Rest)
+		}
 		if s.apply(effects); err != nil {
 			s.metrics.badMessages.Inc()
 			s.complaints.Do(func() { s.log.Warn("refused a message", "error", err) })

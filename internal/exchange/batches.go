@@ -93,6 +93,10 @@ func (p *Pool) store(pos uint, b *batch.Batch) {
 
 func (p *Pool) hold(pos uint, b *batch.Batch) {
 	p.batches[pos] = b
+	p.heldBytes += len(b.Bytes())
+	if p.sealed != nil {
+		p.unsealed++
+	}
 	p.held.Set(pos)
 	p.settle(pos)
 }

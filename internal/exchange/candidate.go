@@ -155,15 +155,19 @@ func (p *Pool) pace(c *candidate, needed []mesh.Hash) (picked []int) {
 		return nil
 	}
 	overdue := p.due(c.askedAt + Patience)
-	if !overdue && slices.ContainsFunc(c.pending, func(h mesh.Hash) bool { return slices.Contains(needed, h) }) {
-		return nil
+	limit := window
+	if slices.ContainsFunc(c.pending, func(h mesh.Hash) bool { return slices.Contains(needed, h) }) {
+		if !overdue {
+			return nil
+		}
+		limit = 1 // the source may only be busy
 	}
 	c.pending = nil
 	for i, h := range needed {
 		if at, asked := p.askedAt[h]; overdue || !asked || p.now >= at+Patience {
 			picked, c.pending, p.askedAt[h] = append(picked, i), append(c.pending, h), p.now
 		}
-		if len(picked) == window {
+		if len(picked) == limit {
 			break
 		}
 	}

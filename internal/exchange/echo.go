@@ -23,7 +23,7 @@ const (
 	echoWait = 5 * Patience
 )
 
-// Echo names the listings of the sender's usable seals.
+// Echo names listings of the sender's usable seals, besides those that it has named before.
 type Echo struct {
 	Tags []uint64 // the first 8 bytes of each digest, rising
 }
@@ -60,24 +60,38 @@ type echoes struct {
 	echoing  bool // we or a peer have asked for echoes
 	echoed   []uint64
 	echoedAt time.Duration
-	echoers  map[uint64]int // by tag, counting each peer's latest echo
+	echoers  map[uint64]int // by tag
 }
 
 func (p *Pool) hearEcho(from int, m *Echo) error {
 	if len(m.Tags) > p.Seats() {
 		return invalidf("echo: %d listings from %d seats", len(m.Tags), p.Seats())
 	}
-	for _, tag := range p.peers[from].echo {
-		if p.echoers[tag]--; p.echoers[tag] == 0 {
-			delete(p.echoers, tag)
+	pr := &p.peers[from]
+	// An auditor that restarts may be given other seals.
+	if fresh := without(m.Tags, pr.echo); len(pr.echo)+len(fresh) <= 2*p.Seats() {
+		for _, tag := range fresh {
+			p.echoers[tag]++
 		}
+		pr.echo = merged(pr.echo, fresh)
 	}
-	for _, tag := range m.Tags {
-		p.echoers[tag]++
-	}
-	p.peers[from].echo, p.echoing = m.Tags, true
+	p.echoing = true
 	p.stir()
 	return nil
+}
+
+// without returns the tags that are not among the rising old ones.
+func without(tags, old []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(tags), func(tag uint64) bool {
+		_, found := slices.BinarySearch(old, tag)
+		return found
+	})
+}
+
+func merged(a, b []uint64) []uint64 {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return all
 }
 
 // echo tells everyone which listings we can use, if that has changed.
@@ -88,8 +102,8 @@ func (p *Pool) echo(usable []Seal) {
 	}
 	slices.Sort(tags)
 	if tags = slices.Compact(tags); len(tags) > len(p.echoed) && (p.echoed == nil || p.due(p.echoedAt+echoGap)) {
+		p.send(Everyone, &Echo{without(tags, p.echoed)})
 		p.echoed, p.echoedAt = tags, p.now
-		p.send(Everyone, &Echo{tags})
 	}
 }
 

@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// pushTime is left for an author's own push before a batch that a third
-	// party has is fetched, so that it does not arrive twice.
-	pushTime = Patience / 2
+	// pushGap is allowed for each author's push to be handled, since all push at once.
+	pushGap = 4 * time.Millisecond
+	// maxStrikes caps the doubling of a failed peer's rest.
+	maxStrikes = 6
 	// window is how many batches one peer is asked for at a time.
 	window = 32
 	// maxStall bounds the extra time given to a peer that is still delivering.
@@ -47,7 +48,14 @@ type supplier struct {
 	load        int // requests outstanding
 	failed      bool
 	deliveredAt time.Duration
+	// strikes counts the times running that it has let requests lapse, the last at struckAt.
+	strikes  int
+	struckAt time.Duration
 }
+
+// pushTime is left for an author's own push before a batch that a third party
+// has is fetched, so that it does not arrive twice.
+func (p *Pool) pushTime() time.Duration { return max(Patience/2, time.Duration(p.Seats())*pushGap) }
 
 // Syncing reports whether batches are on their way from peers that have not
 // failed to deliver. It is as of the last Tick.
@@ -91,7 +99,8 @@ func (p *Pool) settle(pos uint) {
 // delivered credits a peer for a batch that we were looking for.
 func (p *Pool) delivered(seat int, pos uint) {
 	if p.missing.Test(pos) {
-		p.peers[seat].failed, p.peers[seat].deliveredAt = false, p.now
+		pr := &p.peers[seat]
+		pr.failed, pr.strikes, pr.deliveredAt = false, 0, p.now
 	}
 }
 
@@ -128,7 +137,8 @@ func (p *Pool) requestMissing() {
 	wants := make([][]uint, p.Seats())
 	// Auditors start at different places, so that when one peer alone has many
 	// batches, they can soon serve each other.
-	start := len(ready) * p.cfg.Seat / p.Seats()
+	// Steps of the golden ratio spread any run of seats evenly.
+	start := len(ready) * (p.cfg.Seat * 633 % 1024) / 1024
 	available := p.claimedBy(free)
 	for _, pos := range slices.Concat(ready[start:], ready[:start]) {
 		if !available.Test(pos) {
@@ -165,9 +175,13 @@ func (p *Pool) lapse(r *request) bool {
 		return false
 	}
 	for _, seat := range r.asked {
-		if !p.peers[seat].failed {
-			p.peers[seat].failed = true
+		pr := &p.peers[seat]
+		if !pr.failed {
+			pr.failed = true
 			r.letdowns++
+		}
+		if pr.strikes == 0 || pr.struckAt <= r.askedAt {
+			pr.strikes, pr.struckAt = min(pr.strikes+1, maxStrikes), p.now
 		}
 	}
 	r.lapses++
@@ -183,11 +197,17 @@ func (p *Pool) freeSuppliers() (free []int) {
 			continue
 		}
 		p.syncing = p.syncing || !pr.failed
-		if pr.load < window {
+		if pr.load < window && p.rested(pr) {
 			free = append(free, seat)
 		}
 	}
 	return free
+}
+
+// rested reports whether a peer may be asked again. Until we seal nothing is
+// urgent, and a liar could save up every request and answer them all at cutoff.
+func (p *Pool) rested(pr *peer) bool {
+	return pr.strikes < 2 || p.sealed != nil || p.due(pr.struckAt+Patience<<pr.strikes)
 }
 
 func (p *Pool) claimedBy(seats []int) *bitset.BitSet {

@@ -74,17 +74,24 @@ func (p *Pool) isFirst(v Version) bool {
 	return b != nil && b.ID() == v.ID
 }
 
-// prints returns a short hash of each seat's entries in ids.
+// prints returns a short hash of each seat's entries in ids, and then of each slot's.
 func (p *Pool) prints(salt mesh.Hash, ids []mesh.Hash) []byte {
-	prints := make([]byte, 0, p.Seats()*printSize)
-	var row []byte
-	for seat := range p.Seats() {
-		row = row[:0]
-		for slot := range mesh.Slot(p.Slots) {
-			row = append(row, ids[p.Position(seat, slot)][:]...)
+	seats := p.Seats()
+	prints := make([]byte, 0, (seats+p.Slots)*printSize)
+	var line []byte
+	add := func(first, step, count int) {
+		line = line[:0]
+		for i := range count {
+			line = append(line, ids[first+i*step][:]...)
 		}
-		sum := mesh.Sum("1/print", salt[:], row)
+		sum := mesh.Sum("1/print", salt[:], line)
 		prints = append(prints, sum[:printSize]...)
+	}
+	for seat := range seats {
+		add(seat, seats, p.Slots)
+	}
+	for slot := range p.Slots {
+		add(slot*seats, 1, seats)
 	}
 	return prints
 }
@@ -96,8 +103,8 @@ func (p *Pool) heldPrints(salt mesh.Hash) []byte {
 func (p *Pool) query(seat int, digest mesh.Hash) { p.send(seat, &Query{digest, p.heldPrints(digest)}) }
 
 // difference returns the entries of l that a peer with the given prints may
-// lack. It has them if it holds for that author just what l names, or just what
-// we hold and the entry is among that.
+// lack. It has one if it holds, for that author or that slot, just what l names,
+// or just what we hold and the entry is among that.
 func (p *Pool) difference(l *listing, theirs []byte) (explicit []Version) {
 	if l.prints == nil {
 		l.prints = p.prints(l.digest, p.spell(l))
@@ -105,9 +112,11 @@ func (p *Pool) difference(l *listing, theirs []byte) (explicit []Version) {
 	if count := p.held.Count(); l.heldPrints == nil || count != l.heldCount {
 		l.heldPrints, l.heldCount = p.heldPrints(l.digest), count
 	}
+	match := func(ours []byte, line int) bool {
+		return [printSize]byte(ours[line*printSize:]) == [printSize]byte(theirs[line*printSize:])
+	}
 	same := func(ours []byte, pos uint) bool {
-		at := p.seatAt(pos) * printSize
-		return [printSize]byte(ours[at:]) == [printSize]byte(theirs[at:])
+		return match(ours, p.seatAt(pos)) || match(ours, p.Seats()+int(pos)/p.Seats())
 	}
 	others := l.others
 	for pos := range l.positions.EachSet() {

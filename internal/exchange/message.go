@@ -49,7 +49,7 @@ func Read(kind Kind, r *wire.Reader) Message {
 	case KindSealed:
 		return &Sealed{ReadSeal(r), ReadInventory(r)}
 	case KindQuery:
-		return &Query{readHash(r), r.Bytes(mesh.MaxAuditors * printSize)}
+		return &Query{readHash(r), r.Bytes((mesh.MaxAuditors + mesh.MaxSlots) * printSize)}
 	case KindListing:
 		return readListing(r)
 	case KindProposal:
@@ -175,7 +175,7 @@ func (m *Sealed) Write(w *wire.Writer) {
 // Query asks for the listing behind a digest that the sender cannot rebuild.
 type Query struct {
 	Digest mesh.Hash
-	// Prints has a short hash of what the sender holds from each seat.
+	// Prints has a short hash of what the sender holds from each seat, and then for each slot.
 	Prints []byte
 }
 

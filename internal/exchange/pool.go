@@ -60,6 +60,9 @@ type Pool struct {
 	held      *bitset.BitSet
 	forks     []*Fork // by seat
 	forkCount int
+	proofs    []ration // by seat: requests for the proof that it forked
+	heldBytes int
+	unsealed  int
 	settled   *bitset.BitSet // held, or of an author proved to have forked
 
 	started bool
@@ -67,7 +70,8 @@ type Pool struct {
 	owed    *bitset.BitSet // to acknowledge at Start
 	own     []collection   // by slot
 
-	peers []peer
+	peers  []peer
+	ledger *Ledger
 	fetcher
 	sealing
 	echoes
@@ -82,7 +86,7 @@ type Pool struct {
 // peer is what a Pool remembers of a seat.
 type peer struct {
 	up   bool
-	echo []uint64
+	echo []uint64 // rising
 	supplier
 	allowance
 }
@@ -98,12 +102,14 @@ func New(cfg Config) *Pool {
 		batches:   make([]*batch.Batch, size),
 		held:      bitset.New(size),
 		forks:     make([]*Fork, cfg.Seats()),
+		proofs:    make([]ration, cfg.Seats()),
 		settled:   bitset.New(size),
 		owed:      bitset.New(size),
 		own:       make([]collection, cfg.Slots),
 		peers:     make([]peer, cfg.Seats()),
+		ledger:    &Ledger{cfg.Scope, make([]debts, cfg.Seats())},
 		fetcher:   fetcher{missing: bitset.New(size), requests: make([]request, size)},
-		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, quorumAt: Never, readyAt: Never},
+		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never},
 		proposals: proposals{valid: map[mesh.Hash]*Proposal{}, spares: map[mesh.Hash]*spare{}, askedAt: map[mesh.Hash]time.Duration{}},
 		echoes:    echoes{echoers: map[uint64]int{}},
 		workedAt:  -workGap,
@@ -147,7 +153,7 @@ func (p *Pool) Close() { p.closed = true }
 // SetConnected says whether a seat can be reached.
 func (p *Pool) SetConnected(seat int, up bool) {
 	pr := &p.peers[seat]
-	pr.up, pr.failed = up, false
+	pr.up, pr.failed, pr.strikes = up, false, 0
 	if !up && p.missing.Any() {
 		p.cancelRequests(seat)
 	}
@@ -200,23 +206,26 @@ func (p *Pool) Progress() Progress {
 func (p *Pool) HearProgress(now time.Duration, from int, pr *Progress) {
 	p.now = now
 	held, seals := pr.Held.Expand(p.Seats(), p.Slots), pr.Seals.Expand(p.Seats(), 1)
-	p.offer(from, held, pushTime)
+	p.offer(from, held, p.pushTime())
 	var want Want
 	if !seals.Test(uint(from)) {
 		want.Acks = p.lostAcks(from, held)
 	}
 	for seat := range pr.Forked.Expand(p.Seats(), 1).EachSet() {
-		if p.forks[seat] == nil && len(want.Headers) < maxWanted {
+		if p.forks[seat] == nil {
 			want.Headers = append(want.Headers, p.Position(int(seat), 0))
 		}
 	}
-	if len(want.Acks)+len(want.Headers) > 0 {
+	if want.Headers = p.rationProofs(want.Headers); len(want.Acks)+len(want.Headers) > 0 {
 		p.send(from, &want)
 	}
 	if !seals.Test(uint(p.cfg.Seat)) {
 		p.repeatSeal(from)
 	}
 }
+
+// Unsealed returns how many batches have been stored since our seal.
+func (p *Pool) Unsealed() int { return p.unsealed }
 
 // Tick does whatever has become due. Call it after each event, and at Wake.
 func (p *Pool) Tick(now time.Duration) {
@@ -270,6 +279,9 @@ func (p *Pool) due(t time.Duration) bool {
 	return p.now >= t
 }
 
-func (p *Pool) send(to int, m Message) { p.out.Send = append(p.out.Send, Send{to, m}) }
+func (p *Pool) send(to int, m Message) {
+	p.ledger.note(to, m)
+	p.out.Send = append(p.out.Send, Send{to, m})
+}
 
 func (p *Pool) save(m Message) { p.out.Save = append(p.out.Save, m) }

@@ -61,6 +61,7 @@ func ReadSeal(r *wire.Reader) Seal {
 type sealing struct {
 	seals    []*heardSeal // by seat, ours too
 	listings map[mesh.Hash]*listing
+	queries  map[mesh.Hash]*ration // by the digest of a seal
 	usable   int
 	quorumAt time.Duration // when a quorum was first usable
 	readyAt  time.Duration // and when first fit to propose
@@ -149,7 +150,9 @@ func (p *Pool) hearSealed(from int, m *Sealed) error {
 		return invalidf("seal: it is not signed by its sender")
 	}
 	s.positions = m.Positions.Expand(p.Seats(), p.Slots)
-	p.seals[from] = s
+	if p.seals[from] = s; p.queries[s.Digest] == nil {
+		p.queries[s.Digest] = &ration{}
+	}
 	p.offer(from, s.positions, 0)
 	p.stir()
 	return nil
@@ -197,8 +200,10 @@ func (p *Pool) examine(seat int, s *heardSeal) bool {
 	}
 	if l == nil {
 		// While batches are on their way, the digest may yet match.
-		if p.settled.IsSuperSet(s.positions) && p.mayAsk(s) {
+		if r := p.queries[s.Digest]; p.settled.IsSuperSet(s.positions) && p.mayAsk(s) && p.allows(r) {
+			r.asked++
 			p.query(seat, s.Digest)
+			p.backOff(s)
 		}
 		return false
 	}
@@ -209,8 +214,12 @@ func (p *Pool) examine(seat int, s *heardSeal) bool {
 	if len(p.conflicts(l, 1)) == 0 {
 		return p.settled.IsSuperSet(l.positions)
 	}
-	if p.mayAsk(s) {
-		p.send(seat, &Want{Headers: p.conflicts(l, maxWanted)})
+	if !p.mayAsk(s) {
+		return false
+	}
+	if positions := p.rationProofs(p.conflicts(l, p.Seats())); positions != nil {
+		p.send(seat, &Want{Headers: positions})
+		p.backOff(s)
 	}
 	return false
 }
@@ -232,12 +241,11 @@ func (p *Pool) conflicts(l *listing, limit int) (positions []uint) {
 	return positions
 }
 
-func (p *Pool) mayAsk(s *heardSeal) bool {
-	if !p.peers[s.Seat].up || !p.due(s.askAt) {
-		return false
-	}
+func (p *Pool) mayAsk(s *heardSeal) bool { return p.peers[s.Seat].up && p.due(s.askAt) }
+
+// backOff notes that the signer has been asked about its seal.
+func (p *Pool) backOff(s *heardSeal) {
 	s.asks++
 	s.askAt = p.now + time.Duration(min(s.asks, maxBackoff))*Patience
 	p.due(s.askAt)
-	return true
 }

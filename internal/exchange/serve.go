@@ -13,11 +13,14 @@ import (
 //
 // The allowances are shares of a total, because f liars can spend theirs at the
 // same moment. Batches have the smaller one: everyone can supply those, while
-// a listing or a proposal may have only one source.
+// a listing or a proposal may have only one source. But liars can hand all their
+// batches to one auditor, so it may at first serve what it holds a few times over.
 const (
 	serveBurst = 2 << 20  // bytes; the most for one peer, however small the roster
 	batchBurst = 16 << 20 // bytes for all peers together
 	otherBurst = 96 << 20
+	// heldCopies is how often, by bytes, all peers together can have what we hold.
+	heldCopies = 3
 	// refillTime is how long a spent allowance takes to come back.
 	refillTime = 6 * time.Second
 	// itemCost is added to each thing served, for the signing and framing.
@@ -29,16 +32,18 @@ type allowance struct{ batchesFullAt, otherFullAt time.Duration }
 
 // afford charges a peer for an answer of size bytes, unless it is already in debt.
 func (p *Pool) afford(seat, size int) bool {
-	return p.charge(&p.peers[seat].otherFullAt, otherBurst, size)
+	return p.charge(&p.peers[seat].otherFullAt, refillTime, otherBurst, size)
 }
 
 // affordBatch is afford for the answer to a request for a batch.
 func (p *Pool) affordBatch(seat, size int) bool {
-	return p.charge(&p.peers[seat].batchesFullAt, batchBurst, size)
+	depth := refillTime * time.Duration(max(heldCopies*p.heldBytes, batchBurst)>>10) / (batchBurst >> 10)
+	return p.charge(&p.peers[seat].batchesFullAt, depth, batchBurst, size)
 }
 
-func (p *Pool) charge(fullAt *time.Duration, total, size int) bool {
-	if *fullAt-p.now > refillTime {
+// charge draws on a bucket that takes depth to fill, at a share of total in each refillTime.
+func (p *Pool) charge(fullAt *time.Duration, depth time.Duration, total, size int) bool {
+	if *fullAt-p.now > depth {
 		return false
 	}
 	burst := min(total/p.Seats(), serveBurst)
@@ -110,9 +115,16 @@ func (p *Pool) serveHeaders(to int, positions []uint) {
 	}
 }
 
+// Invited reports whether a message is a seat's first query about a listing of a
+// proposal that we hold. A voter may have to ask about hundreds.
+func (p *Pool) Invited(from int, msg Message) bool {
+	q, ok := msg.(*Query)
+	return ok && p.listings[q.Digest] != nil && p.listings[q.Digest].saved && !p.listings[q.Digest].served.Test(uint(from))
+}
+
 // hearQuery sends a listing as a difference from what the peer holds.
 func (p *Pool) hearQuery(from int, m *Query) error {
-	if len(m.Prints) != p.Seats()*printSize {
+	if len(m.Prints) != (p.Seats()+p.Slots)*printSize {
 		return invalidf("query: %d bytes of prints for %d seats", len(m.Prints), p.Seats())
 	}
 	l := p.listings[m.Digest]

@@ -68,3 +68,19 @@ func TestFloodersTogetherGetNoMoreThanTheTotal(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatNeverDeliversIsAskedEverMoreRarelyUntilTheSeal(t *testing.T) {
+	tb := newTable(t, 4, 1)
+	tb.give(1, tb.sign(1, 0, 0))
+	tb.drop = func(_, _ int, m Message) bool { return m.Kind() == KindBatch }
+	progress := tb.pools[1].Progress()
+	tb.pools[0].HearProgress(0, 1, &progress)
+	if tb.run(time.Minute); tb.sent[KindWant] > 8 {
+		t.Fatalf("%d requests in a minute", tb.sent[KindWant])
+	}
+	tb.drop = nil
+	tb.pools[0].Seal(tb.now, mesh.CatalogRef{})
+	if tb.run(Patience); tb.pools[0].Batch(1, 0) == nil {
+		t.Fatal("it was not asked again at the seal")
+	}
+}

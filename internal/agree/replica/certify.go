@@ -13,12 +13,13 @@ import (
 )
 
 // A basis is a reason to compute a verdict. Each is better than the last, and
-// is acted on once, so an epoch costs at most four computations and usually one.
+// is acted on once, so an epoch costs at most three computations and usually one.
+// Our seal is no basis: the offer follows it by one trip, and would have to wait
+// for the computation whenever seals differ.
 type basis int
 
 const (
 	lastSlotIn basis = iota + 1
-	ourSeal
 	ourOffer
 	decision
 )
@@ -45,8 +46,6 @@ func (m *Machine) steerCompute(e *epoch) {
 		}
 	case offered && e.basis < ourOffer:
 		m.computeValue(e, ourOffer, ours)
-	case e.sealed() && e.basis < ourSeal:
-		m.compute(e, ourSeal, e.pool.Guess(e.pool.SealOf(e.seat).Adopt))
 	case e.basis < lastSlotIn && m.inGrace(e) && e.pool.Complete():
 		m.compute(e, lastSlotIn, e.pool.Guess(m.adoptable(e)))
 	}

@@ -80,6 +80,9 @@ type Effects struct {
 	// when busy and need not report failure.
 	CatchUp []mesh.Auditor
 
+	// Rest is how long the host should leave unread whatever else comes from the
+	// sender of this event's message. It takes effect at once.
+	Rest time.Duration
 	// Wake is the Mono time for the next Tick. It replaces the earlier one.
 	Wake time.Duration
 }

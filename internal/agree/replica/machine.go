@@ -54,8 +54,10 @@ type Machine struct {
 	// parked has our batches that await their epoch's terms or our recovery.
 	parked map[mesh.Epoch][]*batch.Batch
 
-	peers map[mesh.AuditorID]*peer // those connected
-	up    []mesh.AuditorID         // their IDs, sorted; replaced and never edited
+	peers   map[mesh.AuditorID]*peer // those connected
+	up      []mesh.AuditorID         // their IDs, sorted; replaced and never edited
+	budgets budgets
+	ledgers []*exchange.Ledger // of the last final epochs
 
 	recovery
 	heartbeat
@@ -75,6 +77,7 @@ type peer struct {
 	clock     peerClock
 	toldAt    time.Duration // when we last replied to a report of its
 	answersAt time.Duration // its next question is answered from then
+	questions int           // ours that it has not answered
 }
 
 // New returns a machine that resumes after base, the last verdict that the
@@ -89,6 +92,7 @@ func New(cfg Config, base Verdict, log []Record, damaged bool) *Machine {
 		shelved:  map[mesh.Epoch][]exchange.Message{},
 		parked:   map[mesh.Epoch][]*batch.Batch{},
 		peers:    map[mesh.AuditorID]*peer{},
+		budgets:  budgets{},
 		recovery: recovery{answered: map[mesh.AuditorID]bool{}},
 	}
 	for _, rec := range log {
@@ -136,7 +140,10 @@ func (m *Machine) PeerUp(now Now, id mesh.AuditorID) Effects {
 	report.Probe = m.probe()
 	m.send([]mesh.AuditorID{id}, m.final.Epoch, report)
 	if !m.recovered && !m.answered[id] {
-		m.send([]mesh.AuditorID{id}, m.final.Epoch, &Question{m.cfg.Nonce})
+		m.ask([]mesh.AuditorID{id})
+	}
+	if seat, ok := m.open[0].peerSeat(id); ok {
+		m.applyAgreement(m.open[0], m.open[0].agreement.Greet(seat))
 	}
 	return m.proceed()
 }
@@ -170,8 +177,13 @@ func (m *Machine) setConnected(id mesh.AuditorID, up bool) {
 func (m *Machine) Receive(now Now, from mesh.AuditorID, raw []byte) (Effects, error) {
 	m.now = now
 	p, err := Decode(raw)
+	awaited := false
 	if err == nil && m.peers[from] != nil {
+		awaited = m.awaited(from, p)
 		err = m.dispatch(from, p)
+	}
+	if !awaited || err != nil {
+		m.charge(from, len(raw), err != nil && finable(p.Message))
 	}
 	return m.proceed(), blame(from, err)
 }
@@ -271,6 +283,7 @@ func (m *Machine) proceed() Effects {
 // advanceTo makes v the last final verdict.
 func (m *Machine) advanceTo(v Verdict) {
 	m.final = v
+	m.keepLedgers()
 	maps.DeleteFunc(m.shelved, func(e mesh.Epoch, _ []exchange.Message) bool { return e <= v.Epoch })
 	maps.DeleteFunc(m.parked, func(e mesh.Epoch, _ []*batch.Batch) bool { return e <= v.Epoch })
 	m.openEpochs()

@@ -73,9 +73,15 @@ func (m *Machine) recover() {
 	if m.due(m.askAt) {
 		m.askAt = m.now.Mono + m.hurried()
 		m.due(m.askAt)
-		silent := slices.DeleteFunc(slices.Clone(m.up), func(id mesh.AuditorID) bool { return m.answered[id] })
-		m.send(silent, m.final.Epoch, &Question{m.cfg.Nonce})
+		m.ask(slices.DeleteFunc(slices.Clone(m.up), func(id mesh.AuditorID) bool { return m.answered[id] }))
 	}
+}
+
+func (m *Machine) ask(ids []mesh.AuditorID) {
+	for _, id := range ids {
+		m.peers[id].questions++
+	}
+	m.send(ids, m.final.Epoch, &Question{m.cfg.Nonce})
 }
 
 func (m *Machine) finishRecovery() {

@@ -10,15 +10,17 @@ import (
 const (
 	// reportsPerEpoch sets the pace of reports while no verdict is due.
 	reportsPerEpoch = 20
-	// hurriedGap and calmGap slow the two paces for each auditor, so that one
-	// receives at most 250 and 50 reports a second, whatever the roster's size.
+	// These slow the three paces for each auditor, so that one receives at most
+	// 250, 83 and 50 reports a second, whatever the roster's size.
 	hurriedGap = 4 * time.Millisecond
+	overdueGap = 12 * time.Millisecond
 	calmGap    = 20 * time.Millisecond
 )
 
 // heartbeat paces reports, and watches the wall clock.
 type heartbeat struct {
 	reportedAt time.Duration
+	reported   int  // what unsealed returned then
 	announce   bool // there is news that should not wait
 	// recount says that this event changed what peers claim, or what we would make of it.
 	recount bool
@@ -31,6 +33,23 @@ func (m *Machine) hurried() time.Duration {
 	return max(exchange.Patience, time.Duration(m.open[0].Seats())*hurriedGap)
 }
 
+// overdue is the pace of reports after cutoff. It is hurried only by batches that
+// peers may want. Otherwise a mesh that is merely slow would be made slower.
+func (m *Machine) overdue() time.Duration {
+	if m.unsealed() != m.reported {
+		return m.hurried()
+	}
+	return max(exchange.Patience, time.Duration(m.open[0].Seats())*overdueGap)
+}
+
+// unsealed counts the batches of the first open epoch that came after our seal.
+func (m *Machine) unsealed() int {
+	if e := m.open[0]; e.seated() {
+		return e.pool.Unsealed()
+	}
+	return 0
+}
+
 func (m *Machine) calm() time.Duration {
 	return max(m.schedule.EpochLength()/reportsPerEpoch, exchange.Patience, time.Duration(m.open[0].Seats())*calmGap)
 }
@@ -39,7 +58,7 @@ func (m *Machine) calm() time.Duration {
 // first hurried report.
 func (m *Machine) beat() {
 	cutoff := m.mono(m.schedule.Cutoff(m.open[0].Epoch))
-	next := min(m.reportedAt+m.calm(), max(m.reportedAt, cutoff)+m.hurried())
+	next := min(m.reportedAt+m.calm(), max(m.reportedAt, cutoff)+m.overdue())
 	if !m.announce && !m.due(next) {
 		return
 	}
@@ -48,7 +67,7 @@ func (m *Machine) beat() {
 		report.Probe = m.probe()
 	}
 	m.send(m.up, m.final.Epoch, report)
-	m.announce, m.reportedAt = false, m.now.Mono
+	m.announce, m.reportedAt, m.reported = false, m.now.Mono, m.unsealed()
 	m.beat()
 }
 

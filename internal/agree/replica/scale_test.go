@@ -41,6 +41,7 @@ func BenchmarkClose(b *testing.B) {
 		{"fork+withhold+flood+abstain", abstaining(forkWithholdAndFlood)},
 		{"stall+phantom+late", stallSealPhantomsAndReportLate},
 		{"stall+phantom+late+abstain", abstaining(stallSealPhantomsAndReportLate)},
+		{"blast", blast},
 		{"hoarded", hoard},
 		{"bloated+hoarded", func(w *world, liars, honest []*node) { bloat(w, liars, honest); hoard(w, liars, honest) }},
 		{"forks-of-all", forkEverySlot},
@@ -62,10 +63,10 @@ func crashAtCutoff(w *world, liars, _ []*node) {
 	})
 }
 
-// bloat brings the liars' batches to 32 kB, the limit on size at 300 auditors.
-func bloat(_ *world, liars, _ []*node) {
+// bloat brings the liars' batches within 3% of the limit on size.
+func bloat(w *world, liars, _ []*node) {
 	for _, n := range liars {
-		n.extraRuns = 960_000
+		n.extraRuns = min(batch.Limit(w.genesis.Charter)*63/2, batch.MaxRuns) - w.runs
 	}
 }
 
@@ -167,6 +168,9 @@ func (m *Machine) receiveOpened(now Now, from mesh.AuditorID, b *batch.Batch) (E
 	var err error
 	e := m.epoch(b.Epoch)
 	if seat, ok := e.peerSeat(from); ok {
+		if !e.pool.Ledger().Awaited(seat, &exchange.Batch{Raw: b.Bytes()}) {
+			m.charge(from, len(b.Bytes()), false)
+		}
 		err = e.pool.Accept(now.Mono, seat, b)
 	}
 	return m.proceed(), err

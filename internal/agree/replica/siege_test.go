@@ -3,6 +3,7 @@ package replica
 import (
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
@@ -210,4 +211,92 @@ func forkEverySlot(w *world, liars, honest []*node) {
 			}
 		}
 	})
+}
+
+// blast has each liar send valid repeats to every honest auditor from 10 s
+// before cutoff, as fast as the transport's limit on reading lets them through.
+func blast(w *world, liars, honest []*node) {
+	const tick, perTick = 100 * time.Millisecond, 4
+	for at := w.cutoff(1) - 10*time.Second; at < w.cutoff(1)+10*time.Second; at += tick {
+		for i, liar := range liars {
+			w.at(at+tick*time.Duration(i)/time.Duration(len(liars)), func() {
+				for _, n := range honest {
+					for range perTick {
+						w.deliver(liar, n, liar.lastBatch)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestCombinedAttacksDelayLittle(t *testing.T) {
+	for name, a := range map[string]attack{
+		"fork, withhold and flood": forkWithholdAndFlood,
+		"stall, phantom and late":  stallSealPhantomsAndReportLate,
+		"hoard":                    hoard,
+		"fork every slot":          forkEverySlot,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 13, 3).startAll()
+			w.mount(abstaining(a))
+			w.expectFinal(1, w.cutoff(1)+3*time.Second)
+		})
+	}
+}
+
+func TestEachProofIsFetchedFromAFewSigners(t *testing.T) {
+	w := newWorld(t, 31, 10).startAll()
+	honest := w.mount(forkAtCutoff)
+	w.expectFinal(1, w.cutoff(1)+2*time.Second)
+	const forkers, proofBytes, entryBytes = 10, 400, 34
+	for _, n := range honest {
+		if got := n.received[exchange.KindHeaders]; got > 4*forkers*proofBytes {
+			t.Fatalf("auditor %d received %d bytes of proofs", n.id, got)
+		}
+		// Only the last slot differs, so only it is spelled out.
+		if got := n.received[exchange.KindListing]; got > len(honest)*(100+forkers*entryBytes) {
+			t.Fatalf("auditor %d received %d bytes of listings", n.id, got)
+		}
+	}
+}
+
+func TestAFlooderIsLeftUnread(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.runUntil(time.Second)
+	victim, flooder := w.nodes[0], w.nodes[1].id
+	forged := w.sign(w.nodes[2], 1, 0, 0).Bytes()
+	forged[len(forged)-1]++
+	read := func(start time.Duration, msg exchange.Message) (count, bytes int) {
+		data, now := Packet{1, msg}.Encode(), w.clock(victim)
+		for now.Mono = start; now.Mono < start+time.Minute && count < 1e6; count++ {
+			effects, _ := victim.m.Receive(now, flooder, data)
+			now.Mono += effects.Rest
+		}
+		return count, count * len(data)
+	}
+	// In a minute it gets its share, what it has saved up, and one message more.
+	junk := &exchange.Batch{Raw: forged}
+	if count, _ := read(time.Hour, junk); count > 5 {
+		t.Errorf("%d invalid messages were read in a minute", count)
+	}
+	repeat := &exchange.Listing{Explicit: make([]exchange.Version, 1000)}
+	if _, bytes := read(2*time.Hour, repeat); bytes > chatterRate/4*106 || bytes < chatterRate/4*100 {
+		t.Errorf("%d bytes that nobody asked for were read in a minute", bytes)
+	}
+}
+
+func TestLateAnswersCostAnHonestPeerNothing(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	asker, server, sought := w.nodes[0], w.nodes[1].id, mesh.Hash{1}
+	w.runUntil(time.Second)
+	asker.m.open[0].pool.Seek(w.now, sought, int(server))
+	w.expectFinal(1, w.cutoff(1)+time.Second)
+	answer := Packet{1, &exchange.Proposal{Value: sought}}.Encode()
+	for _, free := range []bool{true, false} {
+		before := asker.m.budgets[server]
+		if _, err := asker.m.Receive(w.clock(asker), server, answer); err != nil || (asker.m.budgets[server] == before) != free {
+			t.Fatalf("error %v; want free to be %v", err, free)
+		}
+	}
 }

@@ -28,6 +28,8 @@ const (
 	byteTime    = 4 * time.Nanosecond
 	// timeSlice is how long a computation holds the core before messages get a turn.
 	timeSlice = 10 * time.Millisecond
+	// maxUnread is how many messages a sender queues for a peer that is not reading.
+	maxUnread = 64
 )
 
 // A world hosts machines in virtual time, for scripted scenarios. Random faults
@@ -77,6 +79,8 @@ type node struct {
 	received             map[exchange.Kind]int // bytes
 	computes, catchUps   int
 	sent                 int // bytes
+	restUntil            map[mesh.AuditorID]time.Duration
+	unread               map[mesh.AuditorID][][]byte
 	lastBatch            []byte
 	stepAt               map[EventKind]time.Duration
 }
@@ -116,6 +120,7 @@ func (w *world) add(secret *keys.Secret) *node {
 	n := &node{
 		id: mesh.AuditorID(len(w.nodes)), secrets: []*keys.Secret{secret}, base: Origin(w.genesis),
 		finalAt: map[mesh.Epoch]time.Duration{}, received: map[exchange.Kind]int{}, stepAt: map[EventKind]time.Duration{},
+		restUntil: map[mesh.AuditorID]time.Duration{}, unread: map[mesh.AuditorID][][]byte{},
 	}
 	w.nodes = append(w.nodes, n)
 	return n
@@ -314,6 +319,12 @@ func (w *world) inject(from, to *node, e mesh.Epoch, msg exchange.Message) {
 }
 
 func (w *world) deliver(from, to *node, data []byte) {
+	if w.now < to.restUntil[from.id] {
+		if len(to.unread[from.id]) < maxUnread {
+			to.unread[from.id] = append(to.unread[from.id], data)
+		}
+		return
+	}
 	to.received[exchange.Kind(data[1])] += len(data)
 	if w.spend(to, socketTime(data)); exchange.Kind(data[1]) == exchange.KindBatch {
 		to.lastBatch = data
@@ -329,7 +340,25 @@ func (w *world) deliver(from, to *node, data []byte) {
 		if err != nil && !from.faulty && !to.faulty {
 			w.t.Errorf("at %v auditor %d refused an honest message: %v", w.now, to.id, err)
 		}
+		if effects.Rest > 0 && !to.faulty {
+			w.rest(from, to, effects.Rest)
+		}
 		return effects
+	})
+}
+
+// rest leaves a sender unread for a time, which no honest one may need.
+func (w *world) rest(from, to *node, d time.Duration) {
+	if !from.faulty {
+		w.t.Errorf("at %v auditor %d stopped reading from the honest auditor %d", w.now, to.id, from.id)
+	}
+	to.restUntil[from.id] = w.now + d
+	w.at(w.now+d, func() {
+		for len(to.unread[from.id]) > 0 && w.now >= to.restUntil[from.id] {
+			data := to.unread[from.id][0]
+			to.unread[from.id] = to.unread[from.id][1:]
+			w.deliver(from, to, data)
+		}
 	})
 }
 

@@ -49,6 +49,7 @@ type mailbox struct {
 	size               int
 	room               chan struct{}
 	cost               time.Duration
+	rest               time.Duration // to be taken after the event in progress
 	scheduled          bool
 }
 
@@ -120,11 +121,31 @@ func (in *inbox) next(handle func(Event)) {
 
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	box.cost, box.scheduled = box.cost+time.Since(began)+1, false
-	in.schedule(box)
+	if box.cost += time.Since(began) + 1; box.rest > 0 {
+		time.AfterFunc(box.rest, func() {
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			in.resume(box)
+		})
+	} else {
+		in.resume(box)
+	}
 	if len(in.waiting) > 0 {
 		wait.Signal(in.ready)
 	}
+}
+
+func (in *inbox) resume(box *mailbox) {
+	box.rest, box.scheduled = 0, false
+	in.schedule(box)
+}
+
+// Rest holds back a peer's further events for a time. Call it while handling
+// one of them. Once its quota is full, nothing more is read from the peer.
+func (n *Network) Rest(peer mesh.AuditorID, d time.Duration) {
+	n.inbox.mu.Lock()
+	defer n.inbox.mu.Unlock()
+	n.inbox.boxes[peer].rest = d
 }
 
 // take returns the peer's next event, or the zero Event if it has none.

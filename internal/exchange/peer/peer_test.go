@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
 const testMaxMessage = 1 << 20
@@ -325,6 +326,27 @@ func TestAFloodDoesNotStarveAnHonestPeer(t *testing.T) {
 	if first != honest {
 		t.Error("the honest peer waited behind the flood")
 	}
+}
+
+func TestARestingPeerWaitsAndOthersDoNot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := &Network{inbox: newInbox()}
+		const flooder, honest = 1, 2
+		n.inbox.connected(flooder, &link{})
+		if err := n.inbox.deliver(t.Context(), flooder, Urgent, nil); err != nil {
+			t.Fatal(err)
+		}
+		n.Next(func(e Event) { n.Rest(e.Peer, time.Minute) })
+		n.inbox.connected(honest, &link{})
+		began, waited := time.Now(), map[mesh.AuditorID]time.Duration{}
+		for len(waited) < 2 {
+			<-n.Ready()
+			n.Next(func(e Event) { waited[e.Peer] = time.Since(began) })
+		}
+		if waited[honest] != 0 || waited[flooder] != time.Minute {
+			t.Fatalf("the peers waited %v", waited)
+		}
+	})
 }
 
 func TestAFullMailboxPushesBack(t *testing.T) {

@@ -116,5 +116,9 @@ func (p *process) receive(from *process, data []byte) {
 	if err != nil {
 		w.monitor.refused(p, from, err)
 	}
+	// Liars are read all the same, which only helps them.
+	if fx.Rest > 0 && p.intact() && from.intact() {
+		w.failf("%v stopped reading from the honest %v", p, from)
+	}
 	p.handle(fx)
 }

@@ -1,0 +1,109 @@
+package exchange
+
+import (
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// maxOwed bounds the hashes and the proofs remembered for one peer. It exceeds
+// what an honest one can have been asked for and not yet sent.
+const maxOwed = 4 * maxWanted
+
+// A Ledger knows which large messages each peer may send in an epoch: its own
+// batches, and what it has been asked for. An answer may come late, or after
+// another peer's copy, through no fault of its sender. All else that an honest
+// peer sends is small and slow, so the caller can hold it to a low rate.
+//
+// A Ledger is small, and can be kept after its Pool for the answers still on their way.
+type Ledger struct {
+	Scope
+	peers []debts
+}
+
+type debts struct {
+	pushed  bitset.BitSet      // by slot
+	batches bitset.BitSet      // by position
+	hashes  map[mesh.Hash]bool // of listings, spares and proposals
+	proofs  int
+}
+
+// Ledger returns the pool's ledger.
+func (p *Pool) Ledger() *Ledger { return p.ledger }
+
+// note records what an outgoing message asks a seat for.
+func (l *Ledger) note(to int, msg Message) {
+	switch m := msg.(type) {
+	case *Query:
+		l.peers[to].add(m.Digest)
+	case *Want:
+		d := &l.peers[to]
+		// A request for a forker's batch is answered with the proof.
+		d.proofs = min(d.proofs+len(m.Headers)+len(m.Batches), maxOwed)
+		for _, pos := range m.Batches {
+			d.batches.Set(pos)
+		}
+		for _, v := range m.Spares {
+			d.add(v.ID)
+		}
+		for _, value := range m.Proposals {
+			d.add(value)
+		}
+	}
+}
+
+// Awaited reports whether a seat was due to send this message, and strikes it off.
+func (l *Ledger) Awaited(from int, msg Message) bool {
+	d := &l.peers[from]
+	switch m := msg.(type) {
+	case *Batch:
+		header, pos, ok := l.peek(m.Raw)
+		return ok && (l.seatAt(pos) == from && d.push(header.Slot) || d.payBatch(pos))
+	case *Spare:
+		header, _, ok := l.peek(m.Raw)
+		return ok && d.pay(header.ID(l.Mesh))
+	case *Listing:
+		return len(m.Explicit) <= l.Positions() && d.pay(m.Digest)
+	case *Proposal:
+		return len(m.Seals) <= l.Seats() && len(m.Forks) <= l.Seats() && d.pay(m.Value)
+	case *Headers:
+		owed := 2*d.proofs >= len(m.Signed) && len(m.Signed) > 0
+		d.proofs = max(d.proofs-(len(m.Signed)+1)/2, 0)
+		return owed
+	}
+	return false
+}
+
+func (l *Ledger) peek(raw []byte) (header batch.Signed, pos uint, ok bool) {
+	header, err := batch.Peek(raw)
+	if err == nil {
+		pos, err = l.locate(&header.Header)
+	}
+	return header, pos, err == nil && len(raw) <= batch.Limit(l.Charter)
+}
+
+func (d *debts) push(slot mesh.Slot) bool {
+	first := !d.pushed.Test(uint(slot))
+	d.pushed.Set(uint(slot))
+	return first
+}
+
+func (d *debts) payBatch(pos uint) bool {
+	owed := d.batches.Test(pos)
+	d.batches.Clear(pos)
+	return owed
+}
+
+func (d *debts) add(h mesh.Hash) {
+	if d.hashes == nil || len(d.hashes) == maxOwed {
+		d.hashes = map[mesh.Hash]bool{}
+	}
+	d.hashes[h] = true
+}
+
+func (d *debts) pay(h mesh.Hash) bool {
+	owed := d.hashes[h]
+	delete(d.hashes, h)
+	return owed
+}
