@@ -4,7 +4,6 @@
 package fetch
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -83,7 +82,7 @@ func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, si
 	if !ok {
 		return nil, mesh.NotAsked, ErrBusy
 	}
-	var data bytes.Buffer
+	data := collector{size: length}
 	began := time.Now()
 	err := f.read(ctx, &data, from, id, size, content.Range{Offset: offset, Length: length}, false)
 	paused, took := f.pauses.end()-before, time.Since(began)
@@ -98,7 +97,7 @@ func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, si
 	if outcome != mesh.Pass {
 		return nil, outcome, err
 	}
-	return data.Bytes(), mesh.Pass, nil
+	return data.bytes, mesh.Pass, nil
 }
 
 // Read streams a range of any length to w, each byte only after it has been
@@ -175,6 +174,20 @@ func (f *Fetcher) HTTPClient() *http.Client {
 			DisableCompression:     true,
 		},
 	}
+}
+
+// collector keeps the bytes of a challenge. It takes no memory while that waits.
+type collector struct {
+	size  uint64
+	bytes []byte
+}
+
+func (c *collector) Write(p []byte) (int, error) {
+	if c.bytes == nil {
+		c.bytes = make([]byte, 0, min(c.size, content.GroupSize))
+	}
+	c.bytes = append(c.bytes, p...)
+	return len(p), nil
 }
 
 // countingWriter counts bytes, and marks the writer's errors as our own.

@@ -16,7 +16,8 @@ import (
 const portsPerFarm = 16
 
 // Hosts names the machines of a run. Each role's processes are dealt out over
-// its hosts in turn, and one host may have several roles.
+// its hosts in turn, and one host may have several roles. A provider host that
+// is listed twice gets twice the farms, and so twice the load.
 type Hosts struct {
 	Auditors  []string `json:"auditors"`
 	Providers []string `json:"providers"`
@@ -81,7 +82,17 @@ func (w *World) spread() (farms []int) {
 // tells its providers who is asking; see Door.
 func (w *World) Farm(farm int) Address {
 	hosts := w.Hosts.Providers
-	return Address{hosts[farm%len(hosts)], w.Hosts.Port + farm/len(hosts)*portsPerFarm}
+	round, at := farm/len(hosts), farm%len(hosts)
+	return Address{hosts[at], w.Hosts.Port + (count(hosts[:at], hosts[at])*w.Farms+round)*portsPerFarm}
+}
+
+func count(hosts []string, host string) (n int) {
+	for _, h := range hosts {
+		if h == host {
+			n++
+		}
+	}
+	return n
 }
 
 // ProviderURL returns p's address in the catalog.
@@ -92,7 +103,9 @@ func (w *World) ProviderURL(p mesh.ProviderID) string {
 // Peer returns where auditor a meets its peers.
 func (w *World) Peer(a mesh.AuditorID) Address {
 	hosts := w.Hosts.Auditors
-	return Address{hosts[int(a)%len(hosts)], w.Hosts.Port + w.Farms*portsPerFarm + int(a)/len(hosts)*3}
+	host := hosts[int(a)%len(hosts)]
+	farms := w.Farms * max(count(w.Hosts.Providers, host), 1)
+	return Address{host, w.Hosts.Port + farms*portsPerFarm + int(a)/len(hosts)*3}
 }
 
 // HTTP returns where auditor a serves clients.

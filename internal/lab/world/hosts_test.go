@@ -29,3 +29,22 @@ func TestFarmsShareTheRunsEvenly(t *testing.T) {
 		t.Errorf("farms have %d to %d runs", least, most)
 	}
 }
+
+func TestAHostListedTwiceHasPortsForAllItsProcesses(t *testing.T) {
+	s, err := scenario.Parse([]byte("{auditors: 4, providers: 9, items: 9, epoch: 5m, farms: 2}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, used := New(s, Hosts{Providers: []string{"a", "b", "a"}, Auditors: []string{"a", "c"}}, time.Time{}), map[Address]bool{}
+	for farm := range w.FarmCount() {
+		for door := range portsPerFarm {
+			used[w.Farm(farm).Plus(door)] = true
+		}
+	}
+	for a := range mesh.AuditorID(w.Auditors) {
+		used[w.Peer(a)], used[w.HTTP(a)], used[w.Admin(a)] = true, true, true
+	}
+	if want := 6*portsPerFarm + 4*3; len(used) != want {
+		t.Errorf("%d addresses, want %d", len(used), want)
+	}
+}
