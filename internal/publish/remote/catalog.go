@@ -13,11 +13,13 @@ import (
 )
 
 // A catalog comes from one server at a time, since it can be a gigabyte. While
-// others wait, that server must send turnBytes in each turn. Turns double each
-// time that one runs out, so a slow link still completes a download.
+// others wait, that server has turnTime, and must earn more by sending at a least
+// rate. The rate halves each time that two servers have missed it, so a slow
+// link still completes a download, and a drip passes only after many others.
 const (
-	firstTurn = 5 * time.Second
-	turnBytes = 16 << 20
+	turnTime  = 5 * time.Second
+	firstRate = 4 << 20 // bytes a second
+	stallRate = minBytes / int(patience/time.Second)
 )
 
 var errTurnOver = errors.New("it was too slow")
@@ -26,8 +28,9 @@ var errTurnOver = errors.New("it was too slow")
 // If progress is not nil, every byte read is also written to it.
 func (p *Pool) Catalog(ctx context.Context, store *catalog.Store, want mesh.CatalogRef, progress io.Writer) error {
 	failures := new(Unserved)
-	for waiting, length := p.Servers(), firstTurn; len(waiting) > 0; {
-		t := &turn{server: waiting[0], length: length, left: length, alone: len(waiting) == 1, progress: progress}
+	for waiting, cutOff := p.Servers(), 0; len(waiting) > 0; {
+		t := &turn{server: waiting[0], rate: firstRate >> (cutOff / 2), left: turnTime, progress: progress}
+		t.endless = len(waiting) == 1 || t.rate <= stallRate
 		err := t.fetch(ctx, store, want)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("catalog version %d: %w", want.Seq, context.Cause(ctx))
@@ -36,11 +39,11 @@ func (p *Pool) Catalog(ctx context.Context, store *catalog.Store, want mesh.Cata
 			return nil
 		}
 		waiting = waiting[1:]
-		if length == firstTurn && (errors.Is(err, errTurnOver) || errors.Is(err, errStalled)) {
+		if cutOff == 0 && (errors.Is(err, errTurnOver) || errors.Is(err, errStalled)) {
 			shuffle(waiting) // as in Race
 		}
 		if errors.Is(err, errTurnOver) {
-			waiting, length = append(waiting, t.server), 2*length
+			waiting, cutOff = append(waiting, t.server), cutOff+1
 		} else {
 			failures.Causes = append(failures.Causes, fmt.Errorf("%s: %w", t.server.URL, err))
 		}
@@ -51,14 +54,14 @@ func (p *Pool) Catalog(ctx context.Context, store *catalog.Store, want mesh.Cata
 // turn reads changes from one server. Only time spent waiting for that server
 // counts against it: building a catalog can take minutes.
 type turn struct {
-	server       Server
-	length, left time.Duration
-	alone        bool
-	progress     io.Writer
+	server   Server
+	rate     int
+	left     time.Duration
+	endless  bool
+	progress io.Writer
 
-	bytes int // since the turn was last renewed
-	body  io.ReadCloser
-	end   context.CancelCauseFunc
+	body io.ReadCloser
+	end  context.CancelCauseFunc
 }
 
 func (t *turn) fetch(ctx context.Context, store *catalog.Store, want mesh.CatalogRef) error {
@@ -77,22 +80,20 @@ func (t *turn) fetch(ctx context.Context, store *catalog.Store, want mesh.Catalo
 
 // waiting runs the turn's clock until the function that it returns is called.
 func (t *turn) waiting() (done func()) {
-	if t.alone {
+	if t.endless {
 		return func() {}
 	}
 	began, timer := time.Now(), time.AfterFunc(t.left, func() { t.end(errTurnOver) })
 	return func() {
 		timer.Stop()
-		if t.left -= time.Since(began); t.bytes >= turnBytes {
-			t.left, t.bytes = t.length, 0
-		}
+		t.left -= time.Since(began)
 	}
 }
 
 func (t *turn) Read(buf []byte) (int, error) {
 	defer t.waiting()()
 	n, err := t.body.Read(buf)
-	if t.bytes += n; t.progress != nil {
+	if t.left += time.Duration(n) * time.Second / time.Duration(t.rate); t.progress != nil {
 		_, _ = t.progress.Write(buf[:n]) // it only reports
 	}
 	return n, err

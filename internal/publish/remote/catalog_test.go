@@ -2,6 +2,8 @@ package remote
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -59,13 +61,16 @@ func TestServersThatDripCannotHoldUpTheCatalog(t *testing.T) {
 	const crawl = minBytes / 5 // just too fast to count as stalled
 	m := catalogtest.New(t, 4, catalogtest.Providers(3), catalogtest.Items(150_000, 3, 3))
 	// A liar can earn first place by serving small files well.
-	// The order after that is random, and one order in 750 is as bad as a drip.
 	rate := func(server int) int { return map[bool]int{true: crawl, false: 10 << 20}[server < 99] }
 	took, dripped := catalogTime(t, m, 300, rate)
-	again, _ := catalogTime(t, m, 300, rate)
-	took = min(took, again)
 	if t.Log("past 99 servers that drip:", took, "of", dripped); took >= dripped {
 		t.Errorf("it took %v, no better than the %v of a drip", took, dripped)
+	}
+	// The order after that is random, and once in 500,000 times it is this bad.
+	asked := 0
+	took, _ = catalogTime(t, m, 300, func(int) int { asked++; return map[bool]int{true: crawl, false: 10 << 20}[asked <= 13] })
+	if t.Log("past 13 in a row:", took); took > dripped/4 {
+		t.Errorf("it took %v, where a drip takes %v", took, dripped)
 	}
 	for _, servers := range []int{1, 2, 300} {
 		t.Run(fmt.Sprint("a slow link to ", servers), func(t *testing.T) {
@@ -74,4 +79,21 @@ func TestServersThatDripCannotHoldUpTheCatalog(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACatalogThatNoServerSendsIsGivenUp(t *testing.T) {
+	m := catalogtest.New(t, 4, catalogtest.Providers(3), nil)
+	bubble.Test(t, func(t *testing.T) {
+		p := poolOf(3, func(r *http.Request) (*http.Response, error) {
+			<-r.Context().Done()
+			return nil, context.Cause(r.Context())
+		})
+		store, err := catalog.Open(t.TempDir())
+		if err == nil {
+			err = p.Catalog(t.Context(), store, m.Genesis.Catalog, nil)
+		}
+		if !errors.Is(err, errStalled) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
