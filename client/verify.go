@@ -27,7 +27,12 @@ type Verification struct {
 	Observations uint64 `json:"observations"`
 	// Differences names the sections that differ, or "header".
 	Differences []string `json:"differences,omitempty"`
+	// Inputs is what the verdict was recomputed from. It takes many megabytes.
+	Inputs *InputSet `json:"-"`
 }
+
+// InputSet is the auditors' signed reports for one epoch.
+type InputSet = inputs.Set
 
 // Verify recomputes the verdict as an outsider: from the input set, every
 // signature in which it checks, the catalog and the verdict before. It
@@ -50,7 +55,7 @@ func (v *Verdict) Verify(ctx context.Context) (*Verification, error) {
 	if err != nil {
 		return nil, fmt.Errorf("recomputing verdict %d: %w", v.Epoch, err)
 	}
-	result := &Verification{Summary: v.Summary, Recomputed: table.Root(), Batches: len(set.Batches), Forks: len(set.Forks), Observations: set.Observations()}
+	result := &Verification{Summary: v.Summary, Inputs: set, Recomputed: table.Root(), Batches: len(set.Batches), Forks: len(set.Forks), Observations: set.Observations()}
 	if result.Match = result.Recomputed == v.head.Certificate.Root; !result.Match {
 		result.Differences = differences(&v.head.Header, &table.Header)
 		return result, fmt.Errorf("epoch %d: %w", v.Epoch, ErrMismatch)

@@ -77,11 +77,7 @@ func (t *witness) review(ctx context.Context, epoch mesh.Epoch) (entry record.En
 	if err != nil {
 		return entry, err
 	}
-	set, err := t.pool.Inputs(ctx, &table.Header, t.charter)
-	if err != nil {
-		return entry, err
-	}
-	return entry, errors.Join(t.count(r, set), summarize(r, table))
+	return entry, errors.Join(t.count(r, checked.Inputs), summarize(r, table))
 }
 
 // count tallies the input set one result at a time, sharing nothing with scoring.
