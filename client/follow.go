@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/proof"
 	"github.com/auditmesh/auditmesh/internal/publish/remote"
 )
 
@@ -60,21 +61,42 @@ func (c *Client) survey(ctx context.Context, auditors int) (*Verdict, error) {
 // ends. Servers hold its request and answer the moment that they publish.
 // While it waits, Get and Run need not look for a newer verdict themselves.
 func (c *Client) Next(ctx context.Context, after Epoch) (*Verdict, error) {
+	v, _, err := c.next(ctx, after)
+	return v, err
+}
+
+// NextAnswer is Next and then Ask, for a caller that knows beforehand what it
+// wants of the next verdict. A small answer, such as a provider's row, comes
+// with the verdict, which saves a round trip.
+func (c *Client) NextAnswer(ctx context.Context, after Epoch, q Question) (*Verdict, *Answer, error) {
+	v, attached, err := c.next(ctx, after, q)
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, err := proof.Verifier{Header: &v.head.Header, Scope: c.pool.Scope(v.charter)}.Verify(q, attached)
+	if err != nil {
+		answer, err = v.Ask(ctx, q)
+	}
+	return v, answer, err
+}
+
+func (c *Client) next(ctx context.Context, after Epoch, question ...Question) (v *Verdict, attached []byte, err error) {
 	c.countWaiting(1)
 	defer c.countWaiting(-1)
-	v, err := c.record(nil)
+	v, err = c.record(nil)
 	for err == nil && (v == nil || v.Epoch <= after) {
 		var found *remote.Found
-		if found, err = c.pool.Next(ctx, c.trusted(v)); err != nil {
-			return nil, err
+		if found, err = c.pool.Next(ctx, c.trusted(v), question...); err != nil {
+			return nil, nil, err
 		}
+		attached = found.Attached
 		// A liar could feed a client that is behind one old verdict at a time.
 		if v, err = c.record(found); err == nil && v.Epoch < c.pool.Due() {
 			v, err = c.survey(ctx, catchUpOpinions)
 		}
 		c.heard()
 	}
-	return v, err
+	return v, attached, err
 }
 
 func (c *Client) countWaiting(change int) {

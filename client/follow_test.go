@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
@@ -212,5 +214,33 @@ func TestARealMeshCannotSteerAClientToLoopback(t *testing.T) {
 	_, err := must(client.New(g, client.Options{StateDir: t.TempDir()})).Latest(t.Context())
 	if !strings.Contains(fmt.Sprint(err), "not allowed") || server.requests.Load() != 0 {
 		t.Fatalf("%d requests got through: %v", server.requests.Load(), err)
+	}
+}
+
+func TestAnAnswerComesWithTheVerdictAndIsCheckedLikeAnyOther(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.Close(failing(1))
+	attaching := func(path string) *host {
+		return newHost(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			_, wrong := w.honest(path)
+			out.Header().Set(layout.ProofHeader, base64.StdEncoding.EncodeToString(wrong))
+			_, body := w.honest(strings.Split(r.URL.RequestURI()[1:], "&")[0])
+			_, _ = out.Write(body)
+		}))
+	}
+	for name, c := range map[string]struct {
+		server   *host
+		requests int32
+	}{
+		"honest":        {newHost(t, w.Handler()), 1},
+		"none attached": {w.editing(func(_ *http.Request, honest []byte) []byte { return honest }), 2},
+		"an old row":    {attaching(layout.Proof(1) + "?provider=1"), 2},
+		"another row":   {attaching(layout.Proof(2) + "?provider=3"), 2},
+	} {
+		v, answer, err := w.open(client.Options{OnlyServers: true}, c.server).NextAnswer(t.Context(), 1, client.Question{Kind: client.AskProvider, Provider: 1})
+		if err != nil || v.Epoch != 2 || answer.Provider.ID != 1 || !answer.Provider.Standing.Failed() || c.server.requests.Load() != c.requests {
+			t.Errorf("%s: got %+v, %v after %d requests", name, answer, err, c.server.requests.Load())
+		}
 	}
 }

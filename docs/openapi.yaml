@@ -35,11 +35,16 @@ paths:
           in: query
           description: Wait up to 25 s for a head newer than this epoch, then send the newest. Mirrors answer at once.
           schema: {$ref: "#/components/schemas/Number"}
+        - name: ask
+          in: query
+          description: A question, written as the query of a request for a proof. Its proof may come with the head.
+          schema: {type: string, example: provider=7}
         - {name: If-None-Match, in: header, schema: {type: string}}
       responses:
         "200":
           description: A head of at most 4,608 bytes.
           headers:
+            Auditmesh-Proof: {description: "The proof for `ask` under this head, in base64, if it has at most 2,560 bytes.", schema: {type: string}}
             Cache-Control: {$ref: "#/components/headers/Revalidate"}
             ETag: {description: The verdict's root in quotes., schema: {type: string}}
           content: {application/octet-stream: {}}

@@ -27,7 +27,7 @@ const (
 func (d *Dir) Routes(mux *http.ServeMux, store *catalog.Store) {
 	for pattern, handler := range map[string]http.HandlerFunc{
 		layout.Genesis:                    d.serveGenesis,
-		layout.Latest:                     d.serveLatest,
+		layout.Latest:                     func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
 		layout.Charters + "/{hash}":       d.serveCharter,
 		layout.Epochs + "/{epoch}/{file}": func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
 		layout.Changes + "/{seq}":         serveCatalog(store.ChangeFile),
@@ -48,7 +48,7 @@ func servePreflight(w http.ResponseWriter, _ *http.Request) {
 // public lets any web page read the answer. All of it is public, and checked
 // by the reader.
 func public(next http.HandlerFunc) http.HandlerFunc {
-	origin, exposed, nosniff := []string{"*"}, []string{"Content-Range, ETag"}, []string{"nosniff"}
+	origin, exposed, nosniff := []string{"*"}, []string{"Content-Range, ETag, " + layout.ProofHeader}, []string{"nosniff"}
 	return func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h["Access-Control-Allow-Origin"], h["Access-Control-Expose-Headers"], h["X-Content-Type-Options"] = origin, exposed, nosniff
@@ -57,10 +57,10 @@ func public(next http.HandlerFunc) http.HandlerFunc {
 }
 
 // serveLatest answers with the newest head. With ?after=N it first waits, up
-// to MaxWait, for one newer than epoch N.
-func (d *Dir) serveLatest(w http.ResponseWriter, r *http.Request) {
-	latest := d.latest.Load()
-	if query := r.URL.Query(); query.Has("after") {
+// to MaxWait, for one newer than epoch N. With ask=QUESTION it may add a proof.
+func (d *Dir) serveLatest(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
+	latest, query := d.latest.Load(), r.URL.Query()
+	if query.Has("after") {
 		after, err := strconv.ParseUint(query.Get("after"), 10, 64)
 		if err != nil {
 			refuse(w, http.StatusBadRequest, "after must be an epoch's number")
@@ -78,6 +78,9 @@ func (d *Dir) serveLatest(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-cache")
 		w.WriteHeader(http.StatusNotModified)
 		return
+	}
+	if query.Has("ask") {
+		d.attachProof(w.Header(), latest.head.Epoch, query.Get("ask"), store)
 	}
 	send(w, "no-cache", latest.encoded)
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"encoding/base64"
 	"errors"
 	"hash/maphash"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/proof"
 )
 
@@ -51,17 +53,7 @@ func (d *Dir) serveProof(w http.ResponseWriter, r *http.Request, e mesh.Epoch, s
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	files, err := d.open(e)
-	if err != nil {
-		refuseFor(w, err)
-		return
-	}
-	data, err := d.recent.get(asked{files.serial, question}, proof.Files{
-		Table:   files.table,
-		Inputs:  files.inputs,
-		Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return store.At(ref.Seq) },
-	}.Build)
-	switch {
+	switch data, err := d.prove(e, question, store); {
 	case errors.Is(err, merkle.ErrTooLarge):
 		refuse(w, http.StatusUnprocessableEntity, "the answer is too large for a proof; read the whole table")
 	case err != nil:
@@ -69,4 +61,31 @@ func (d *Dir) serveProof(w http.ResponseWriter, r *http.Request, e mesh.Epoch, s
 	default:
 		send(w, immutable, data)
 	}
+}
+
+// maxAttached keeps an answer's headers within the 4 KiB that proxies allow.
+const maxAttached = 2560
+
+// attachProof adds a small proof to the headers of a head. If it cannot, the
+// client asks for the proof in the usual way, and hears why.
+func (d *Dir) attachProof(h http.Header, e mesh.Epoch, text string, store *catalog.Store) {
+	question, err := proof.ParseQuestion(text)
+	if err != nil {
+		return
+	}
+	if data, err := d.prove(e, question, store); err == nil && len(data) <= maxAttached {
+		h.Set(layout.ProofHeader, base64.StdEncoding.EncodeToString(data))
+	}
+}
+
+func (d *Dir) prove(e mesh.Epoch, question proof.Question, store *catalog.Store) ([]byte, error) {
+	files, err := d.open(e)
+	if err != nil {
+		return nil, err
+	}
+	return d.recent.get(asked{files.serial, question}, proof.Files{
+		Table:   files.table,
+		Inputs:  files.inputs,
+		Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return store.At(ref.Seq) },
+	}.Build)
 }

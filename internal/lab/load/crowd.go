@@ -66,18 +66,17 @@ func Crowd(ctx context.Context, w *world.World, g *mesh.Genesis, index int, data
 	return nil
 }
 
-// follow waits for each verdict, and proves a row under it as soon as it comes.
+// follow waits for each verdict, and for the proof of a row under it.
 func (c *crowd) follow(ctx context.Context, u *user) {
 	wait.Until(ctx, c.Schedule.Start(c.Schedule.First))
 	for seen := mesh.Epoch(0); seen < c.LastEpoch() && ctx.Err() == nil; {
-		v, err := u.Next(ctx, seen)
-		if err == nil {
-			err = c.lookUpProvider(ctx, u, v)
-		}
+		p := mesh.ProviderID(hot(c.Founders))
+		v, answer, err := u.NextAnswer(ctx, seen, client.Question{Kind: client.AskProvider, Provider: p})
 		if err != nil {
 			wait.For(ctx, retryTime)
 			continue
 		}
+		c.checkRow(u, v, p, answer.Provider)
 		c.log.Add(record.Entry{Kind: record.Followed, Who: u.number, Epoch: v.Epoch, Hash: v.Root})
 		u.verdict.Store(v)
 		seen = v.Epoch

@@ -42,10 +42,16 @@ func (c *crowd) misled(u *user, format string, args ...any) {
 func (c *crowd) lookUpProvider(ctx context.Context, u *user, v *client.Verdict) error {
 	p := mesh.ProviderID(hot(c.Founders))
 	row, err := v.Provider(ctx, p)
-	if errors.Is(err, client.ErrNotFound) || err == nil && (row.Name != world.ProviderName(p) || row.URL != c.ProviderURL(p)) {
-		c.misled(u, "epoch %d: provider %d is absent or has another's row", v.Epoch, p)
+	if err == nil || errors.Is(err, client.ErrNotFound) {
+		c.checkRow(u, v, p, row)
 	}
 	return err
+}
+
+func (c *crowd) checkRow(u *user, v *client.Verdict, p mesh.ProviderID, row *client.Provider) {
+	if row == nil || row.Name != world.ProviderName(p) || row.URL != c.ProviderURL(p) {
+		c.misled(u, "epoch %d: provider %d is absent or has another's row", v.Epoch, p)
+	}
 }
 
 func (c *crowd) lookUpItem(ctx context.Context, u *user, v *client.Verdict) error {

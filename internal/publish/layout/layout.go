@@ -18,6 +18,9 @@ const (
 	Trees    = "v1/catalog"
 )
 
+// ProofHeader holds, in base64, the proof that a request for Latest asked for.
+const ProofHeader = "Auditmesh-Proof"
+
 // Epoch returns the folder of an epoch.
 func Epoch(e mesh.Epoch) string { return Epochs + "/" + strconv.FormatUint(uint64(e), 10) }
 

@@ -2,8 +2,10 @@ package remote
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -27,6 +29,8 @@ var (
 type Found struct {
 	Head *verdict.Head
 	*verdict.Path
+	// Attached is a proof that came with the head, if any. It is not verified.
+	Attached []byte
 }
 
 // Due returns the newest epoch whose cutoff has passed.
@@ -123,7 +127,12 @@ func (p *Pool) Head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch) 
 
 // ask fetches a head from one server, and follows it from trusted.
 func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.Header, wait time.Duration) (*Found, error) {
-	data, err := s.get(ctx, name, verdict.MaxHeadBytes, wait)
+	body, err := s.do(ctx, http.MethodGet, name, nil, nil, wait)
+	if err != nil {
+		return nil, err
+	}
+	data, err := body.readAll(verdict.MaxHeadBytes)
+	_ = body.Close() // all that matters has been read
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +145,12 @@ func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.
 	case head.Mesh == trusted.Mesh && head.Epoch < trusted.Epoch:
 		return nil, fmt.Errorf("%w: it offers verdict %d, and %d has been seen", ErrStale, head.Epoch, trusted.Epoch)
 	}
-	return p.check(trusted, head, source{ctx, s})
+	found, err := p.check(trusted, head, source{ctx, s})
+	if err != nil {
+		return nil, err
+	}
+	attached, _ := base64.StdEncoding.DecodeString(body.Header.Get(layout.ProofHeader)) // junk will not verify
+	return &Found{found.Head, found.Path, attached}, nil
 }
 
 // check follows a head. Several servers often send the same one at once, each
@@ -152,7 +166,7 @@ func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src source) (*
 	if err != nil {
 		return nil, err
 	}
-	c.from, c.found = from, &Found{head, path}
+	c.from, c.found = from, &Found{Head: head, Path: path}
 	return c.found, nil
 }
 

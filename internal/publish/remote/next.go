@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
+	"github.com/auditmesh/auditmesh/internal/publish/proof"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
@@ -37,7 +39,8 @@ const (
 type vigil struct {
 	*Pool
 	trusted *verdict.Header
-	beats   int // since the cutoff, or since the wait began if that was later
+	name    string // what is asked for
+	beats   int    // since the cutoff, or since the wait began if that was later
 	width   *fan
 	tries   *rate.Limiter
 	answers chan answer
@@ -59,11 +62,17 @@ type answer struct {
 // open at one server, and once the verdict is overdue at a few more, which keep
 // changing, in case they are dead or holding back. The result is newer than
 // trusted, but if the caller has fallen behind it need not be the newest.
-func (p *Pool) Next(ctx context.Context, trusted *verdict.Header) (*Found, error) {
+//
+// If there is a question, servers are asked to attach its proof.
+func (p *Pool) Next(ctx context.Context, trusted *verdict.Header, question ...proof.Question) (*Found, error) {
+	name := fmt.Sprintf("%s?after=%d", layout.Latest, trusted.Epoch)
+	if len(question) > 0 {
+		name += "&ask=" + url.QueryEscape(question[0].String())
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := &vigil{
-		Pool: p, trusted: trusted, width: newFan(maxWatched), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
+		Pool: p, trusted: trusted, name: name, width: newFan(maxWatched), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
 		held: map[string]time.Time{}, asked: map[string]bool{}, causes: map[string]error{},
 	}
 	if v.untilCutoff() > 0 {
@@ -118,7 +127,6 @@ func (v *vigil) fill(ctx context.Context) {
 	if free <= 0 {
 		return
 	}
-	name := fmt.Sprintf("%s?after=%d", layout.Latest, v.trusted.Epoch)
 	for _, s := range v.Servers() {
 		if _, busy := v.held[s.URL]; busy || v.asked[s.URL] {
 			continue
@@ -130,7 +138,7 @@ func (v *vigil) fill(ctx context.Context) {
 		hold := min(v.untilCutoff()+leastHold+rand.N(patience-leastHold)+time.Duration(v.beats)*beat/30, longPoll)
 		v.held[s.URL], v.asked[s.URL] = now.Add(hold), true
 		go func() {
-			found, err := v.ask(ctx, s, name, v.trusted, hold)
+			found, err := v.ask(ctx, s, v.name, v.trusted, hold)
 			if ctx.Err() != nil {
 				return
 			}
@@ -143,18 +151,18 @@ func (v *vigil) fill(ctx context.Context) {
 }
 
 func (v *vigil) hear(a answer) {
-	url := a.server.URL
-	delete(v.held, url)
-	delete(v.causes, url)
+	at := a.server.URL
+	delete(v.held, at)
+	delete(v.causes, at)
 	nothing := errors.Is(a.err, ErrNothingNewer) || errors.Is(a.err, fs.ErrNotExist)
 	switch {
 	case a.err == nil:
 		v.rank(a.server, a.found.Head.Epoch >= v.Due())
 	case nothing && a.took > longPoll/2 && v.beats <= quietBeats: // a full wait, with nothing overdue
-		delete(v.asked, url)
+		delete(v.asked, at)
 	default:
 		v.rank(a.server, false)
-		v.causes[url] = fmt.Errorf("%s: %w", url, a.err)
+		v.causes[at] = fmt.Errorf("%s: %w", at, a.err)
 	}
 }
 

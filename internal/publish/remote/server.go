@@ -35,11 +35,7 @@ type Server struct {
 // Get returns a published file of at most limit bytes. If the server lacks it,
 // the error is fs.ErrNotExist.
 func (s Server) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
-	return s.get(ctx, name, limit, patience)
-}
-
-func (s Server) get(ctx context.Context, name string, limit int64, wait time.Duration) ([]byte, error) {
-	body, err := s.do(ctx, http.MethodGet, name, nil, nil, wait)
+	body, err := s.do(ctx, http.MethodGet, name, nil, nil, patience)
 	if err != nil {
 		return nil, err
 	}
