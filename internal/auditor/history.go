@@ -102,7 +102,7 @@ func (n *node) scrubHistory(ctx context.Context) {
 		switch head, err := n.shelf.Head(e); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil || n.shelf.Uncertified(head):
-			n.drop(layout.Head(e))
+			n.drop(e, layout.Head(e))
 		default:
 			n.dropDamaged(head)
 		}
@@ -115,17 +115,14 @@ func (n *node) scrubHistory(ctx context.Context) {
 // dropDamaged deletes an epoch's damaged files.
 func (n *node) dropDamaged(head *verdict.Head) {
 	for _, name := range n.damagedFiles(head) {
-		if name == layout.Table(head.Epoch) {
-			_ = os.Remove(n.publicPath(layout.Head(head.Epoch))) // a head is never served without its table
-		}
-		n.drop(name)
+		n.drop(head.Epoch, name)
 	}
 }
 
 // drop deletes a damaged file, and has it fetched again.
-func (n *node) drop(name string) {
+func (n *node) drop(e mesh.Epoch, name string) {
 	n.log.Error("a published file is damaged, and will be fetched again", "file", n.publicPath(name))
-	if err := os.Remove(n.publicPath(name)); err != nil {
+	if err := n.shelf.Withdraw(e, name); err != nil {
 		n.log.Warn("cannot delete it", "error", err)
 	}
 	n.metrics.diskFailures.Inc()

@@ -244,3 +244,17 @@ func TestAWeakOrListedETagStillMatches(t *testing.T) {
 		t.Errorf("got %d", w.Code)
 	}
 }
+
+func TestPromise5AHeadIsWithdrawnWithItsTable(t *testing.T) {
+	m := newMesh(t, 2)
+	status := func(path string) int { return request(m.Handler(), http.MethodGet, path).Code }
+	for _, c := range []struct {
+		damaged string
+		want    int
+	}{{layout.Inputs(1), http.StatusOK}, {layout.Table(1), http.StatusNotFound}} {
+		must(0, m.Published.Withdraw(1, c.damaged))
+		if head, row := status(layout.Head(1)), status(layout.Proof(1)+"?provider=0"); status(c.damaged) != http.StatusNotFound || head != c.want || row != c.want {
+			t.Errorf("without %s, the head gives %d and a proof %d", c.damaged, head, row)
+		}
+	}
+}

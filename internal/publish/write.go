@@ -75,6 +75,20 @@ func (d *Dir) moveStaged(e mesh.Epoch) error {
 	return os.Rename(d.path(stagedDir+"/table"), d.path(layout.Table(e)))
 }
 
+// Withdraw deletes a damaged file of an epoch, named as in package layout. A
+// table's head goes first, and durably, since it promises that the table is there.
+func (d *Dir) Withdraw(e mesh.Epoch, name string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer d.mapped.forget(e)
+	if name == layout.Table(e) {
+		if err := errors.Join(os.RemoveAll(d.path(layout.Head(e))), durable.SyncDir(d.path(layout.Epoch(e)))); err != nil {
+			return err
+		}
+	}
+	return os.Remove(d.path(name))
+}
+
 // AddCharter publishes a charter. It is kept for good.
 func (d *Dir) AddCharter(c *mesh.Charter) error {
 	return d.ensure(layout.Charter(c.Hash()), c.Encode())
