@@ -87,10 +87,11 @@ func (c *Config) complete() error {
 		c.MaxClients = DefaultMaxClients
 	}
 	if c.Heartbeat == 0 {
-		// Faster beats find partitions sooner, but with 299 peers and hourly
-		// epochs one a second would be more traffic than the batches. Auditing
-		// needs two in a provider's time to answer, to tell whose silence it is.
-		c.Heartbeat = min(max(c.Genesis.Schedule.EpochLength()/120, time.Second), c.Genesis.Charter.Params.AnswerTime()/2)
+		// Faster beats find partitions sooner, but under overload every peer gets
+		// each one. Auditing needs two in a provider's time to answer, to tell
+		// whose silence it is.
+		charter := c.Genesis.Charter
+		c.Heartbeat = min(max(c.Genesis.Schedule.EpochLength()/120, time.Second, mesh.BroadcastGap(len(charter.Roster))), charter.Params.AnswerTime()/2)
 	}
 	if c.Log == nil {
 		c.Log = slog.Default()

@@ -5,6 +5,7 @@ package mesh
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -30,6 +31,12 @@ func Quorum(n int) int { return 2*n/3 + 1 }
 
 // Faulty returns how many of n auditors may lie or fail.
 func Faulty(n int) int { return (n - 1) / 3 }
+
+// BroadcastGap returns the least time between an auditor's repeats to all n. With
+// a fixed time, a large mesh that is late would bury itself in them.
+func BroadcastGap(n int) time.Duration {
+	return min(time.Duration(n)*8*time.Millisecond, 2500*time.Millisecond)
+}
 
 // Sum returns SHA-256("auditmesh/" + domain + 0x00 + parts...). Each purpose
 // has its own domain, and only the last part may vary in length.

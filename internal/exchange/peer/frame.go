@@ -18,13 +18,23 @@ const (
 )
 
 // A frame is a kind, a big-endian 16-bit length and that many bytes. The kind
-// is a lane, with more set unless the frame ends its message. A ping has two
-// bytes for a lagMeter in place of a length, and nothing after them.
+// is a lane, with more set unless the frame ends its message. A ping has its
+// beats in the kind, its stamp and echo in place of a length, and nothing more.
 const (
 	headerSize = 3
-	kindPing   = 0x7f
 	more       = 0x80
+	kindPing   = 0x40
+	pingAsks   = 0x20
+	maxBeats   = 0x1f
 )
+
+func appendPing(dst []byte, p ping) []byte {
+	kind := kindPing | byte(p.beats)
+	if p.asks {
+		kind |= pingAsks
+	}
+	return append(dst, kind, p.stamp, p.echo)
+}
 
 // appendFrame appends as much of msg as one frame holds, and returns the rest.
 func appendFrame(dst []byte, lane Lane, msg []byte) (out, rest []byte) {
@@ -41,7 +51,7 @@ func appendFrame(dst []byte, lane Lane, msg []byte) (out, rest []byte) {
 type frameReader struct {
 	r          io.Reader
 	maxMessage int
-	pinged     func(stamp, echo byte)
+	pinged     func(ping)
 	header     [headerSize]byte
 	partial    [lanes][]byte
 }
@@ -52,8 +62,8 @@ func (f *frameReader) next() (lane Lane, msg []byte, err error) {
 		return 0, nil, err
 	}
 	kind, size := f.header[0], int(binary.BigEndian.Uint16(f.header[1:]))
-	if kind == kindPing {
-		f.pinged(f.header[1], f.header[2])
+	if kind&(more|kindPing) == kindPing {
+		f.pinged(ping{stamp: f.header[1], echo: f.header[2], beats: int(kind & maxBeats), asks: kind&pingAsks != 0})
 		return 0, nil, nil
 	}
 	lane = Lane(kind &^ more)

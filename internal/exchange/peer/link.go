@@ -74,14 +74,29 @@ func (l *link) backlog() int {
 	return l.queued
 }
 
-// beat is called once a heartbeat, and allows patience silent ones in a row.
-func (l *link) beat(patience int) {
+// beat is called once a heartbeat, and allows patience silent ones in a row
+// once a ping is overdue.
+func (l *link) beat(round, patience int) {
+	send, overdue := l.remote.pulse.beat(round)
 	if l.sock.heard.Swap(false) || l.stalled.Load() {
 		l.silence = 0
-	} else if l.silence++; l.silence >= patience {
-		l.close(errSilent)
-		return
+	} else if overdue {
+		l.silence++
 	}
+	if l.silence >= patience {
+		l.close(errSilent)
+	} else if send {
+		l.sendPing()
+	}
+}
+
+func (l *link) hearPing(p ping) {
+	if l.remote.pulse.hear(p) {
+		l.sendPing()
+	}
+}
+
+func (l *link) sendPing() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pingDue = true
@@ -123,7 +138,7 @@ func (l *link) takeFrames(dst []byte) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pingDue {
-		dst, l.pingDue = append(dst, l.remote.lag.ping()...), false
+		dst, l.pingDue = appendPing(dst, l.remote.pulse.next()), false
 	}
 	for lane := range lanes {
 		queue := l.queues[lane]
@@ -143,7 +158,7 @@ func (l *link) takeFrames(dst []byte) []byte {
 
 func (l *link) readLoop() error {
 	network := l.remote.network
-	frames := frameReader{r: l.conn, maxMessage: network.cfg.MaxMessage, pinged: l.remote.lag.hear}
+	frames := frameReader{r: l.conn, maxMessage: network.cfg.MaxMessage, pinged: l.hearPing}
 	for {
 		lane, msg, err := frames.next()
 		if err != nil {

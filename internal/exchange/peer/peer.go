@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,7 +51,8 @@ type Config struct {
 	Dial DialFunc
 	// MaxMessage is the largest message, in bytes, that is sent or accepted.
 	MaxMessage int
-	// Heartbeat is how often each peer is sent a sign of life.
+	// Heartbeat is how often each peer is sent a sign of life. In a large roster
+	// peers take turns, until a few are late. All members must have the same.
 	Heartbeat time.Duration
 	// MaxLag is the longest round trip that Lagged takes for healthy, and at
 	// least a second. All members must have the same.
@@ -74,6 +74,8 @@ type Network struct {
 	sent    atomic.Uint64
 	got     atomic.Uint64
 	refused atomic.Uint64
+	survey  survey
+	asking  atomic.Bool // all peers are asked for a ping at every heartbeat
 
 	mu      sync.RWMutex
 	cert    *tls.Certificate // nil while this auditor is not a member
@@ -203,8 +205,11 @@ func (n *Network) heartbeat() {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
+			s := n.surveyed()
+			round := n.roundOf(len(s.heard))
+			s.mu.Unlock()
 			for _, l := range n.links() {
-				l.beat(patience)
+				l.beat(round, patience)
 			}
 		}
 	}
@@ -218,22 +223,6 @@ func (n *Network) Ready() <-chan struct{} { return n.inbox.ready }
 // first, so a flood delays an honest message by at most one message a flooder.
 // Call it from one goroutine only.
 func (n *Network) Next(handle func(Event)) { n.inbox.next(handle) }
-
-// Silence returns the shortest time, up to now, in which count different peers
-// have been heard from. If fewer ever were, it is the time since Start.
-func (n *Network) Silence(count int) time.Duration {
-	n.mu.RLock()
-	heard := make([]int64, 0, len(n.remotes))
-	for _, r := range n.remotes {
-		heard = append(heard, r.heard.Load())
-	}
-	n.mu.RUnlock()
-	if count > len(heard) {
-		return time.Since(n.began)
-	}
-	slices.Sort(heard)
-	return time.Since(n.began) - time.Duration(heard[len(heard)-count])
-}
 
 // Stats are totals since Start. Bytes include TLS overhead.
 type Stats struct {

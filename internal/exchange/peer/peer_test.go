@@ -366,7 +366,7 @@ func FuzzFrames(f *testing.F) {
 	frame, _ := appendFrame(nil, Bulk, []byte("hello"))
 	f.Add(append(frame, kindPing, 0, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(_, _ byte) {}}
+		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(ping) {}}
 		for {
 			lane, msg, err := frames.next()
 			if err != nil {

@@ -26,14 +26,14 @@ type remote struct {
 	budget  *rate.Limiter
 	link    atomic.Pointer[link]
 	heard   atomic.Int64 // time from the network's start to the last frame
-	lag     lagMeter
+	pulse   pulse
 	trouble atomic.Pointer[string]
 	swap    sync.Mutex // orders changes of link with their reports to the inbox
 }
 
 func (n *Network) startRemote(self mesh.AuditorID, m Member, peers int) *remote {
 	share := max(totalRate/peers, minPeerRate)
-	r := &remote{Member: m, self: self, network: n, lag: lagMeter{network: n}, budget: rate.NewLimiter(rate.Limit(share), peerBurst)}
+	r := &remote{Member: m, self: self, network: n, pulse: pulse{network: n}, budget: rate.NewLimiter(rate.Limit(share), peerBurst)}
 	ctx, cancel := context.WithCancel(n.ctx)
 	r.ctx = ctx
 	r.stop = func() {
@@ -90,7 +90,7 @@ func (r *remote) attach(l *link) bool {
 	if old := r.link.Swap(l); old != nil {
 		old.close(errors.New("peer connected again"))
 	}
-	r.lag.setLinked(true)
+	r.pulse.setLinked(true)
 	r.network.inbox.connected(r.ID, l)
 	return true
 }
@@ -107,7 +107,7 @@ func (r *remote) detach(l *link, why error) {
 	l.close(why)
 	if r.link.CompareAndSwap(l, nil) {
 		r.note(context.Cause(l.ctx))
-		r.lag.setLinked(false)
+		r.pulse.setLinked(false)
 		r.network.inbox.connected(r.ID, nil)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyLagToMoreThanTheFaultyIsOurOwn(t *testing.T) {
-	const beat, lost = 2500 * time.Millisecond, time.Hour
+	const beat = 2500 * time.Millisecond
 	for _, c := range []struct {
 		up, down     time.Duration // to the slow peers
 		slow, linked int           // of 9 peers, of whom 3 may be faulty
@@ -29,28 +29,28 @@ func TestOnlyLagToMoreThanTheFaultyIsOurOwn(t *testing.T) {
 			n, far := &Network{cfg: cfg, began: time.Now(), remotes: map[mesh.AuditorID]*remote{}}, &Network{cfg: cfg, began: time.Now().Add(-77 * time.Second)}
 			var sending sync.WaitGroup
 			defer sending.Wait()
-			send := func(from, to *lagMeter, after, delay time.Duration) {
+			send := func(from, to *pulse, after, delay time.Duration) {
 				sending.Go(func() {
 					time.Sleep(after)
-					frame := from.ping()
+					frame := from.next()
 					time.Sleep(delay)
-					to.hear(frame[1], frame[2])
+					to.hear(frame)
 				})
 			}
-			theirs := make([]*lagMeter, c.linked)
+			theirs := make([]*pulse, c.linked)
 			for id := range mesh.AuditorID(9) {
-				n.remotes[id] = &remote{lag: lagMeter{network: n}}
+				n.remotes[id] = &remote{pulse: pulse{network: n}}
 			}
 			for i := range theirs {
-				theirs[i] = &lagMeter{network: far}
+				theirs[i] = &pulse{network: far}
 				theirs[i].setLinked(true)
-				n.remotes[mesh.AuditorID(i)].lag.setLinked(true)
+				n.remotes[mesh.AuditorID(i)].pulse.setLinked(true)
 			}
 			run := func(beats, slow int) (since time.Time) {
 				for range beats {
 					since = time.Now()
 					for i, peer := range theirs {
-						ours, up, down := &n.remotes[mesh.AuditorID(i)].lag, c.up, c.down
+						ours, up, down := &n.remotes[mesh.AuditorID(i)].pulse, c.up, c.down
 						if i >= slow {
 							up, down = 0, 0
 						}

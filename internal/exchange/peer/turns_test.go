@@ -1,0 +1,196 @@
+package peer
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+)
+
+const (
+	starPeers  = 299
+	starOthers = 200 // a quorum, without the centre
+	starBeat   = 2500 * time.Millisecond
+	lost       = time.Hour
+)
+
+// star is one auditor of 300 with real links that carry only pings. Its peers
+// are in no trouble of their own, so they take turns until it asks.
+type star struct {
+	*Network
+	delays   [starPeers][2]atomic.Int64 // from the centre, and to it
+	received atomic.Int64
+}
+
+// wire carries one direction of a link.
+type wire struct {
+	to    *link
+	delay *atomic.Int64
+	count *atomic.Int64
+}
+
+func (wire) Read([]byte) (int, error) { panic("frames are handed over by Write") }
+
+func (w wire) Write(frame []byte) (int, error) {
+	p := ping{stamp: frame[1], echo: frame[2], beats: int(frame[0] & maxBeats), asks: frame[0]&pingAsks != 0}
+	if delay := time.Duration(w.delay.Load()); delay != lost {
+		time.AfterFunc(delay+40*time.Millisecond, func() {
+			if w.to.ctx.Err() == nil {
+				w.count.Add(1)
+				w.to.sock.heard.Store(true)
+				w.to.remote.heard.Store(int64(time.Since(w.to.remote.network.began)))
+				w.to.hearPing(p)
+			}
+		})
+	}
+	return len(frame), nil
+}
+
+func withStar(t *testing.T, test func(*star)) {
+	bubble.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer stop()
+		network := func() *Network {
+			return &Network{cfg: Config{Heartbeat: starBeat, MaxLag: time.Second}, began: time.Now(), ctx: ctx, remotes: map[mesh.AuditorID]*remote{}}
+		}
+		end := func(n *Network, id mesh.AuditorID) *link {
+			r := &remote{network: n, pulse: pulse{network: n}}
+			l := newLink(r, &socket{Conn: closedConn{}}, nil)
+			n.remotes[id] = r
+			r.link.Store(l)
+			r.pulse.setLinked(true)
+			context.AfterFunc(ctx, func() { l.close(nil) })
+			return l
+		}
+		s := &star{Network: network()}
+		for id := range mesh.AuditorID(starPeers) {
+			far := network()
+			ours, theirs := end(s.Network, id), end(far, 0)
+			ours.conn, theirs.conn = wire{theirs, &s.delays[id][0], new(atomic.Int64)}, wire{ours, &s.delays[id][1], &s.received}
+			for _, l := range []*link{ours, theirs} {
+				tasks.Go(func() {
+					_ = l.writeLoop()
+					l.remote.pulse.setLinked(false)
+				})
+			}
+			tasks.Go(func() {
+				for time.Sleep(rand.N(starBeat)); ctx.Err() == nil; time.Sleep(starBeat) {
+					theirs.beat(far.roundOf(starPeers), silentBeats)
+				}
+			})
+		}
+		tasks.Go(s.heartbeat)
+		s.watch(time.Minute+rand.N(starBeat), func() {})
+		test(s)
+	})
+}
+
+func (s *star) slow(peers int, from, to time.Duration) {
+	for i := range peers {
+		s.delays[i][0].Store(int64(from))
+		s.delays[i][1].Store(int64(to))
+	}
+}
+
+// watch looks at the network as often as auditing does.
+func (s *star) watch(span time.Duration, look func()) {
+	for range span / (100 * time.Millisecond) {
+		time.Sleep(100 * time.Millisecond)
+		s.Silence(starOthers)
+		look()
+	}
+}
+
+func (s *star) linked() int {
+	linked := 0
+	for _, l := range s.links() {
+		if l.ctx.Err() == nil {
+			linked++
+		}
+	}
+	return linked
+}
+
+func TestPeersThatTakeTurnsCostLittleAndStayInReach(t *testing.T) {
+	withStar(t, func(s *star) {
+		before := s.received.Load()
+		s.watch(time.Minute, func() {
+			if silence := s.Silence(starOthers); silence > 1200*time.Millisecond || s.Lagged(s.began) {
+				t.Fatalf("on a healthy link, a silence of %v or a lag", silence)
+			}
+		})
+		if pings := s.received.Load() - before; pings > 26*60 || s.linked() != starPeers {
+			t.Errorf("%d pings in a minute, and %d peers left", pings, s.linked())
+		}
+	})
+}
+
+func TestAPartitionShowsThoughPeersTakeTurns(t *testing.T) {
+	for _, c := range []struct {
+		peers    int
+		from, to time.Duration
+		within   time.Duration // auditing allows 3.75 s
+	}{
+		{starPeers, lost, lost, 0},
+		{starPeers, 0, lost, 0},
+		{100, lost, lost, 2500 * time.Millisecond},
+		{starPeers, lost, 0, 3750 * time.Millisecond},
+	} {
+		withStar(t, func(s *star) {
+			cut := time.Now()
+			s.slow(c.peers, c.from, c.to)
+			s.watch(17*time.Second, func() {
+				if after := time.Since(cut) - s.Silence(starOthers); after > c.within {
+					t.Fatalf("%+v: a quorum seemed in reach %v after the cut", c, after)
+				}
+			})
+			if c.to != lost {
+				// Each peer is still heard until it has missed its turn's ping and hung up.
+				s.watch(2*starBeat, func() {})
+			}
+			if left := s.linked(); left != starPeers-c.peers {
+				t.Errorf("%+v: %d peers are left", c, left)
+			}
+		})
+	}
+}
+
+func TestOwnLagShowsThoughPeersTakeTurns(t *testing.T) {
+	for _, delays := range [][2]time.Duration{{1300 * time.Millisecond, 0}, {0, 1300 * time.Millisecond}} {
+		withStar(t, func(s *star) {
+			s.slow(starPeers, delays[0], delays[1])
+			if s.watch(7*time.Second, func() {}); !s.Lagged(time.Now().Add(-5 * time.Second)) {
+				t.Errorf("%v: no lag", delays)
+			}
+			s.slow(starPeers, 0, 0)
+			if s.watch(15*time.Second, func() {}); s.Lagged(time.Now().Add(-5*time.Second)) || s.asking.Load() || s.linked() != starPeers {
+				t.Errorf("%v: the trouble outlasted its cause", delays)
+			}
+		})
+	}
+}
+
+func TestLiarsThatFallSilentFakeNoTrouble(t *testing.T) {
+	for _, delay := range []time.Duration{lost, 2 * time.Second} {
+		withStar(t, func(s *star) {
+			s.slow(99, delay, delay)
+			s.watch(time.Minute, func() {
+				if silence := s.Silence(starOthers); silence > starBeat+500*time.Millisecond || s.Lagged(s.began) {
+					t.Fatalf("delay %v: a silence of %v or a lag", delay, silence)
+				}
+			})
+		})
+	}
+}
+
+type closedConn struct{ net.Conn }
+
+func (closedConn) Close() error { return nil }
