@@ -78,7 +78,9 @@ type Desk struct {
 	Setup
 	mesh  mesh.Hash
 	stats Stats
-	rand  *rand.Rand // from a VRF output that is never revealed
+	// generate is Seams.Generate, under a Runner.
+	generate generator
+	rand     *rand.Rand // from a VRF output that is never revealed
 
 	now, before *term
 	slot        mesh.Slot // the latest opened
@@ -159,7 +161,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	}
 	budget := int(schedule.SlotLength().Seconds() * float64(d.ExtraPerSecond))
 	quota := t.runs.allot(slot, contested, int(t.Charter.Params.ContestExtra), makeUp, budget)
-	return newSheet(origin, t, batch.Seed(t.secret, d.mesh, epoch, slot), challenge.NewWindow(schedule, epoch, slot), quota), nil
+	return newSheet(origin, t, batch.Seed(t.secret, d.mesh, epoch, slot), challenge.NewWindow(schedule, epoch, slot), quota, d.generate), nil
 }
 
 // begin plans an epoch.

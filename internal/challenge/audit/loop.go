@@ -73,6 +73,21 @@ func (l *loop) step(now time.Time) {
 	}
 }
 
+// pause returns the time until the next step. With no challenge to start or to
+// wait for, only inquiries and the next slot need one.
+func (l *loop) pause(now time.Time) time.Duration {
+	schedule := l.Genesis.Schedule
+	tick := min(max(schedule.SlotLength()/50, time.Millisecond), 20*time.Millisecond)
+	if slices.ContainsFunc(l.open, func(s *openSlot) bool { return s.Left() > 0 || s.inFlight > 0 }) {
+		return tick
+	}
+	pause := max(tick, min(schedule.SlotLength()/25, 250*time.Millisecond))
+	if epoch, slot, begun := schedule.At(now); begun {
+		return min(pause, schedule.SlotStart(epoch, slot+1).Sub(now))
+	}
+	return pause
+}
+
 // drain takes the outcomes that have arrived, so that no slot closes without them.
 func (l *loop) drain() {
 	for range len(l.done) {
@@ -140,10 +155,6 @@ func (l *loop) dispatch(s *openSlot, due time.Time) {
 			return
 		}
 		if now.Sub(ask.Moment) > patience || ask.Attempt > 0 && l.inFlight > l.MaxInFlight*3/4 {
-			continue
-		}
-		if outcome, generated := l.world.generate(ask.Provider, ask.Moment); generated {
-			s.Record(ask, outcome, challenge.NewTicket(s.Lot(ask), nil))
 			continue
 		}
 		l.inFlight++
@@ -241,13 +252,6 @@ type world struct {
 	config *Config
 }
 
-func (w world) generate(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
-	if w.config.Generate == nil {
-		return mesh.NotAsked, false
-	}
-	return w.config.Generate(p, at)
-}
-
 func (w world) probe(view View, t challenge.Target) ([]byte, mesh.Outcome) {
 	data, outcome, err := w.config.Probe(w.ctx, view, t)
 	if err != nil {
@@ -258,8 +262,10 @@ func (w world) probe(view View, t challenge.Target) ([]byte, mesh.Outcome) {
 
 func (w world) Read(view View, t challenge.Target) ([]byte, mesh.Outcome) {
 	time.Sleep(hushLeft(w.config.Genesis.Schedule, w.config.Now()))
-	if outcome, generated := w.generate(t.Provider, w.config.Now()); generated {
-		return nil, outcome
+	if generate := w.config.Generate; generate != nil {
+		if outcome, generated := generate(t.Provider, w.config.Now()); generated {
+			return nil, outcome
+		}
 	}
 	return w.probe(view, t)
 }

@@ -58,8 +58,9 @@ type Seams struct {
 	// Now replaces the wall clock. It may jump.
 	Now func() time.Time
 	// Generate gives a read's outcome, at no cost in goroutines or catalog
-	// lookups, or false to leave it to Probe. It is called concurrently. Every
-	// auditor must generate for the same providers, or their tickets disagree.
+	// lookups, or false to leave it to Probe. It is called concurrently, and for
+	// all of a slot's challenges as that opens. Every auditor must generate for
+	// the same providers, or their tickets disagree.
 	Generate func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool)
 	// Edit may change a slot's body before it is signed.
 	Edit func(origin batch.Origin, plan *challenge.Plan, body *batch.Body)
@@ -185,21 +186,26 @@ func (r *Runner) Run(ctx context.Context) {
 	}
 	defer l.workers.Wait()
 	l.workers.Go(func() { l.publish(ctx) })
-	ticker := time.NewTicker(min(max(l.Genesis.Schedule.SlotLength()/50, time.Millisecond), 20*time.Millisecond))
-	defer ticker.Stop()
+	l.desk.generate = l.Generate
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case apply := <-l.done:
 			apply()
-		case <-ticker.C:
-			if !l.hushed(l.Now()) {
+		case <-timer.C:
+			began := l.Now()
+			hushed := l.hushed(began)
+			if !hushed {
 				r.exchange(l.desk)
-			} else if l.desk.now == nil {
-				continue // nothing may be opened before the stored batches are heard
 			}
-			l.step(l.Now())
+			if !hushed || l.desk.now != nil { // nothing may be opened before the stored batches are heard
+				l.step(l.Now())
+			}
+			pause := l.pause(began)
+			timer.Reset(min(pause, began.Add(pause).Sub(l.Now())))
 		}
 	}
 }

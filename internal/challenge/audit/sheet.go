@@ -37,17 +37,34 @@ type Ask struct {
 	Moment       time.Time
 }
 
-func newSheet(origin batch.Origin, t *term, seed challenge.Seed, window challenge.Window, quota []uint8) *Sheet {
-	s := &Sheet{Origin: origin, term: t, seed: seed, window: window}
-	s.marks, s.queue = make([]mark, len(quota)), make([]uint64, 0, len(quota))
+// A generator gives a challenge's outcome without making it, or false.
+type generator = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool)
+
+// newSheet queues the challenges that generate, which may be nil, does not settle.
+func newSheet(origin batch.Origin, t *term, seed challenge.Seed, window challenge.Window, quota []uint8, generate generator) *Sheet {
+	s := &Sheet{Origin: origin, term: t, seed: seed, window: window, marks: make([]mark, len(quota))}
+	if generate == nil {
+		s.queue = make([]uint64, 0, len(quota))
+	}
 	for run, n := range quota {
 		s.marks[run].allotted = n
 		for attempt := range int(n) {
-			s.queue = append(s.queue, uint64(challenge.Cast(seed, run, attempt).Phase())<<32|uint64(run)<<8|uint64(attempt))
+			lot := challenge.Cast(seed, run, attempt)
+			if generate == nil || !s.settle(Ask{run, attempt, t.plan.Provider(run), window.Moment(lot.Phase())}, lot, generate) {
+				s.queue = append(s.queue, uint64(lot.Phase())<<32|uint64(run)<<8|uint64(attempt))
+			}
 		}
 	}
 	slices.Sort(s.queue)
 	return s
+}
+
+func (s *Sheet) settle(a Ask, lot challenge.Lot, generate generator) bool {
+	outcome, generated := generate(a.Provider, a.Moment)
+	if generated {
+		s.Record(a, outcome, challenge.NewTicket(lot, nil))
+	}
+	return generated
 }
 
 // Left returns how many challenges Next has not reached.
