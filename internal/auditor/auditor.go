@@ -108,6 +108,7 @@ type node struct {
 	runner   *audit.Runner
 	replayed chan struct{} // closed once the runner has the stored batches
 	own      chan *batch.Batch
+	deferred *batch.Batch // taken from own by a session, and not yet submitted
 	vouchers docket.Vouchers
 	modules  modules
 	receipts chan *exchange.Receipt

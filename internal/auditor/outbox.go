@@ -178,6 +178,7 @@ func (s *session) announce(h *held) {
 		return
 	}
 	s.advance(h)
+	s.announcedAt = s.now().Mono
 	s.network.SetMembers(h.members())
 	s.watch()
 	wait := s.now().Wall.Sub(s.schedule.Cutoff(h.table.Epoch))

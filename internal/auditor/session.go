@@ -23,6 +23,8 @@ const (
 	// The pause before trying a failed disk again doubles between these.
 	minDiskPause = 250 * time.Millisecond
 	maxDiskPause = 2 * time.Second
+	// afterglow is left to slower auditors and to clients once a verdict is final.
+	afterglow = 1500 * time.Millisecond
 )
 
 // keepSession takes part in the mesh whenever the disk works.
@@ -65,6 +67,7 @@ type session struct {
 	stopComputing   context.CancelFunc
 	fetched         chan *held // nil after a failure
 	fetching        bool
+	announcedAt     time.Duration
 
 	watcher
 	complaints rate.Sometimes
@@ -144,6 +147,10 @@ func (s *session) loop() error {
 		if s.outbox.full() {
 			peers = nil
 		}
+		own := s.own
+		if s.deferred != nil {
+			own = nil
+		}
 		select {
 		case <-s.ctx.Done():
 			return nil
@@ -154,11 +161,8 @@ func (s *session) loop() error {
 			s.releaseWritten()
 		case <-peers:
 			s.network.Next(hear)
-		case b := <-s.own:
-			effects, err := s.machine.Submit(s.now(), b)
-			if s.apply(effects); err != nil {
-				s.log.Warn("a slot's results were dropped", "error", err)
-			}
+		case s.deferred = <-own:
+			s.submitDeferred()
 		case h := <-s.results:
 			s.hearComputed(h)
 		case h := <-s.fetched:
@@ -168,7 +172,28 @@ func (s *session) loop() error {
 			s.apply(s.machine.Tick(s.now()))
 		case <-watch.C:
 			s.watch()
+			s.submitDeferred()
 		}
+	}
+}
+
+// submitDeferred gives the machine this auditor's batch, unless the epoch before
+// is being closed. When slots are short one ends just then, and every auditor
+// would check everyone's batch ahead of the votes and the clients.
+func (s *session) submitDeferred() {
+	b, now := s.deferred, s.now()
+	if b == nil {
+		return
+	}
+	closing := b.Epoch > s.final.table.Epoch+1 || now.Mono < s.announcedAt+afterglow
+	if closing && now.Wall.Before(s.schedule.Cutoff(b.Epoch-1).Add(closingWindow)) &&
+		now.Wall.Before(s.schedule.Start(b.Epoch).Add(s.schedule.EpochLength()/4)) {
+		return
+	}
+	s.deferred = nil
+	effects, err := s.machine.Submit(now, b)
+	if s.apply(effects); err != nil {
+		s.log.Warn("a slot's results were dropped", "error", err)
 	}
 }
 
