@@ -19,6 +19,9 @@ const (
 // is at least so far on. A reply to a probe shows that it is at most so far.
 type peerClock struct {
 	least, most time.Time // most is zero until a probe is answered
+	// soonest is least according to the least delayed of the recent reports.
+	soonest   time.Time
+	soonestAt time.Duration
 }
 
 // probe returns the value for Report.Probe.
@@ -27,6 +30,9 @@ func (m *Machine) probe() uint64 { return uint64(m.now.Mono) + 1 }
 func (m *Machine) hearClock(c *peerClock, r *Report) {
 	clock := time.UnixMilli(r.Clock)
 	c.least = clock.Add(-m.now.Mono)
+	if delay := c.soonest.Sub(c.least); delay <= 0 || delay > clockTolerance || m.now.Mono > c.soonestAt+staleReports*m.calm() {
+		c.soonest, c.soonestAt = c.least, m.now.Mono
+	}
 	if r.Probed != 0 && r.Probed <= m.probe() {
 		c.most = clock.Add(-time.Duration(r.Probed - 1))
 	}

@@ -79,7 +79,7 @@ func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 			passes = append(passes, 0)
 		} else if m.recent(p) {
 			const year = 365 * 24 * time.Hour
-			passes = append(passes, p.heardAt+min(t.Sub(time.UnixMilli(p.report.Clock)), year))
+			passes = append(passes, min(t.Sub(p.clock.soonest), m.now.Mono+year))
 		}
 	}
 	slices.Sort(passes)
