@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +22,10 @@ type meter struct {
 func startMeter(ctx context.Context) *meter {
 	m := &meter{started: time.Now()}
 	go func() {
-		for ticks := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-ticks {
-			if self, err := procfs.Self(); err == nil {
-				status, _ := self.NewStatus()
-				m.peak.Store(max(m.peak.Load(), status.RssAnon))
-			}
+		self, err := procfs.Self()
+		for ticks := time.Tick(250 * time.Millisecond); err == nil && ctx.Err() == nil; <-ticks {
+			pages, _ := self.Statm()
+			m.peak.Store(max(m.peak.Load(), (pages.Resident-pages.Shared)*uint64(os.Getpagesize())))
 		}
 	}()
 	return m

@@ -36,6 +36,8 @@ type process struct {
 	role  Role
 	index int
 	out   string
+	// yields lowers its priority.
+	yields bool
 	// fail ends the run.
 	fail context.CancelCauseFunc
 
@@ -65,7 +67,11 @@ func (p *process) start() error {
 		return err
 	}
 	defer output.Close()
-	cmd := exec.Command(self, "process", string(p.role), strconv.Itoa(p.index), "--out", p.out)
+	args := []string{self, "process", string(p.role), strconv.Itoa(p.index), "--out", p.out}
+	if p.yields {
+		args = append([]string{"nice", "-n", "10"}, args...)
+	}
+	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stdout, cmd.Stderr = output, output
 	if p.role == Auditor || p.role == Witness {
 		cmd.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)

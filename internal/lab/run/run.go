@@ -22,6 +22,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
+// crowdedHost is how many processes it takes for auditors to yield to the rest. A
+// crowd or a farm stands for a thousand machines, and with one auditor's share of
+// a busy host it would time only itself.
+const crowdedHost = 100
+
 // Options say what to run and where.
 type Options struct {
 	ScenarioFile string
@@ -41,6 +46,7 @@ type supervisor struct {
 	catalogs  catalogs
 	log       *record.Log
 	processes []*process
+	settled   int // how many of the first processes are known to have finished
 }
 
 // Run runs this machine's processes to the end of the scenario. A machine that
@@ -134,6 +140,7 @@ func (s *supervisor) startAll(fail context.CancelCauseFunc) error {
 		return fmt.Errorf("%q is not one of the hosts", s.Self)
 	}
 	for _, p := range s.processes {
+		p.yields = p.role == Auditor && len(s.processes) > crowdedHost
 		if err := errors.Join(s.giveCatalog(p), p.start()); err != nil {
 			return err
 		}
@@ -157,7 +164,8 @@ func (s *supervisor) finished() bool {
 	if s.Self != "" || slices.ContainsFunc(s.processes, func(p *process) bool { return (p.role == Crowd || p.role == Witness) && p.running() }) {
 		return false
 	}
-	for _, p := range s.processes {
+	for ; s.settled < len(s.processes); s.settled++ {
+		p := s.processes[s.settled]
 		if p.role != Auditor || !s.world.Survives(mesh.AuditorID(p.index)) {
 			continue
 		}

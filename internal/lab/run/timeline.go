@@ -14,6 +14,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/layout"
+	"github.com/auditmesh/auditmesh/internal/publish/remote"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -95,25 +97,20 @@ func (s *supervisor) submitJoining(ctx context.Context, act *scenario.Act) error
 	if err != nil {
 		return err
 	}
+	change, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
 	at := act.From.Time(s.world.Schedule)
 	for try := 0; wait.Until(ctx, at); try, at = try+1, time.Now().Add(100*time.Millisecond) {
-		if to := mesh.AuditorID(try % s.world.Auditors); s.world.Survives(to) && post(ctx, s.world.AuditorURL(to)+"/v1/changes", path) {
+		to := mesh.AuditorID(try % s.world.Auditors)
+		if !s.world.Survives(to) {
+			continue
+		}
+		server := remote.Server{URL: s.world.AuditorURL(to), HTTP: http.DefaultClient}
+		if _, err := server.Send(ctx, http.MethodPost, layout.Changes, change); err == nil {
 			break
 		}
 	}
 	return nil
-}
-
-func post(ctx context.Context, url, path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, file)
-	if err != nil {
-		return false
-	}
-	resp, err := http.DefaultClient.Do(req)
-	return err == nil && resp.Body.Close() == nil && resp.StatusCode/100 == 2
 }
