@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"os"
 
 	"github.com/dustin/go-humanize"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -56,11 +56,11 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	if err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(f.inventory, renameio.WithTempDir(filepath.Dir(f.inventory)), renameio.WithPermissions(0o644))
+	file, err := createAlone(f.inventory + ".part")
 	if err != nil {
 		return fmt.Errorf("writing the inventory: %w", err)
 	}
-	defer func() { _ = file.Cleanup() }()
+	defer file.Close()
 	rows, progress := inventory.NewWriter(file, false), slowProgress(cmd)
 	totals, err := provider.Hash(cmd.Context(), provider.HashConfig{
 		Store: store, Under: under, Workers: f.workers,
@@ -75,10 +75,10 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	if err == nil && totals.Files == 0 && totals.Failed > 0 {
 		err = fmt.Errorf("nothing under %q could be read", under)
 	}
-	if err := errors.Join(err, rows.Flush()); err != nil {
-		return err
+	if err := errors.Join(err, rows.Flush(), file.Sync()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := os.Rename(file.Name(), f.inventory); err != nil {
 		return fmt.Errorf("writing the inventory: %w", err)
 	}
 	err = show(cmd, totals, func(w io.Writer) {
@@ -89,4 +89,19 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 		err = fmt.Errorf("%d files were left out", totals.Failed)
 	}
 	return err
+}
+
+// createAlone empties a file and locks it until it is closed. Under a random
+// name, what a killed run left would be hashed as data by the next.
+func createAlone(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		err = fmt.Errorf("%s is in use by another run: %w", path, err)
+	} else if err = file.Truncate(0); err == nil {
+		return file, nil
+	}
+	return nil, errors.Join(err, file.Close())
 }

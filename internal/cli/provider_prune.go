@@ -17,10 +17,10 @@ import (
 )
 
 type providerPruneFlags struct {
-	mesh     clientFlags
-	dir, key string
-	keep     time.Duration
-	dryRun   bool
+	mesh             clientFlags
+	dir, bucket, key string
+	keep             time.Duration
+	dryRun           bool
 }
 
 // pruned says what was deleted, or in a dry run what would be.
@@ -36,9 +36,11 @@ func newProviderPruneCommand() *cobra.Command {
 		Short: "Delete the copies that the archive has released",
 		Long: `Deletes a copy only if the archive placed it on this provider and has released it,
 the release is in force, and another holder passes or the item has been dropped.
-Data that was hashed in place is never touched. The daemon can keep running.`,
+Data that was hashed in place is never touched. The daemon can keep running.
+It works on a folder, and not on a bucket.`,
 		Example: "  auditmesh provider prune north --dir /srv/items --key provider.key --genesis genesis.json --dry-run",
 		Args:    cobra.ExactArgs(1),
+		PreRunE: f.check,
 		RunE:    f.mesh.withVerdict(f.prune),
 	}
 	f.mesh.add(cmd)
@@ -47,14 +49,24 @@ Data that was hashed in place is never touched. The daemon can keep running.`,
 	cmd.Flags().StringVar(&f.key, "key", "provider.key", "the provider's secret key `file`, to guard against a wrong NAME")
 	cmd.Flags().DurationVar(&f.keep, "keep", provider.DefaultKeep, "keep copies written within this time")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "list the items, and delete nothing")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.Flags().StringVar(&f.bucket, "bucket", "", "")
+	cobra.CheckErr(cmd.Flags().MarkHidden("bucket")) // only to be refused with a reason
 	return cmd
 }
 
-func (f *providerPruneFlags) prune(cmd *cobra.Command, v *client.Verdict, args []string) error {
-	if f.keep < 0 {
+func (f *providerPruneFlags) check(*cobra.Command, []string) error {
+	switch {
+	case f.bucket != "":
+		return usageError(errors.New("cannot prune a bucket: S3 has no lock to keep a deletion from taking a copy that was just uploaded again"))
+	case f.dir == "":
+		return usageError(errors.New("--dir must name the store's folder"))
+	case f.keep < 0:
 		return usageError(errors.New("--keep must not be negative"))
 	}
+	return nil
+}
+
+func (f *providerPruneFlags) prune(cmd *cobra.Command, v *client.Verdict, args []string) error {
 	_, dirErr := os.Stat(f.dir) // opening a store would make one
 	secret, keyErr := keys.Load(f.key)
 	row, err := v.ProviderNamed(cmd.Context(), args[0])

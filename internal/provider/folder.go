@@ -115,14 +115,14 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 // link does not sync: every run of Hash checks and mends the links.
 func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
 	path := f.path(content.ItemPath(id))
-	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
-		return nil
-	}
-	if target, _ := os.Readlink(path); target == o.name {
-		return nil
-	}
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
+	}
+	if err := os.Symlink(o.name, path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if target, err := os.Readlink(path); err != nil || target == o.name {
+		return nil // the store has a file of its own, or the right link
 	}
 	return renameio.Symlink(o.name, path)
 }
