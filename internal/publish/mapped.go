@@ -12,7 +12,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // maxMapped bounds the epochs whose files are mapped at once.
@@ -80,13 +79,12 @@ func openMapped[T any](path string, open func(io.ReaderAt, int64) (*T, error)) (
 	return opened, nil
 }
 
-// pinned keeps a mapping's finalizer from running in the middle of a read.
+// pinned keeps a mapping's finalizer from running in the middle of a read. Its
+// users must be inside durable.ReadMapped.
 type pinned struct{ file *mmap.ReaderAt }
 
-func (p pinned) ReadAt(buf []byte, offset int64) (n int, err error) {
-	defer runtime.KeepAlive(p.file)
-	if fault := durable.ReadMapped(func() { n, err = p.file.ReadAt(buf, offset) }); fault != nil {
-		return 0, fault
-	}
+func (p pinned) ReadAt(buf []byte, offset int64) (int, error) {
+	n, err := p.file.ReadAt(buf, offset)
+	runtime.KeepAlive(p.file)
 	return n, err
 }

@@ -1,11 +1,14 @@
 package publish
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"hash/maphash"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
@@ -13,11 +16,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/proof"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // recentProofs remembers small proofs, each in the place that its question
 // hashes to, for when many clients ask about one item. It holds at most 4 MiB.
-type recentProofs [1024]atomic.Pointer[recentProof]
+type recentProofs [1024]struct {
+	// last is the hash of the last question. A proof is kept only when its
+	// question comes twice, so that rare ones leave no garbage.
+	last atomic.Uint64
+	kept atomic.Pointer[recentProof]
+}
 
 const maxRecentBytes = 4 << 10
 
@@ -33,18 +42,25 @@ type asked struct {
 
 var recentSeed = maphash.MakeSeed()
 
-func (r *recentProofs) get(key asked, build func(proof.Question) ([]byte, error)) ([]byte, error) {
-	place := &r[maphash.Comparable(recentSeed, key)%uint64(len(r))]
-	if old := place.Load(); old != nil && old.asked == key {
+// get returns a proof that is kept, or else builds it in buf.
+func (r *recentProofs) get(buf []byte, key asked, files proof.Files) ([]byte, error) {
+	hash := maphash.Comparable(recentSeed, key)
+	place := &r[hash%uint64(len(r))]
+	again := place.last.Swap(hash) == hash
+	if old := place.kept.Load(); old != nil && old.asked == key {
 		return old.data, nil
 	}
-	data, err := build(key.question)
-	if err == nil && len(data) <= maxRecentBytes {
+	data, err := files.Append(buf, key.question)
+	if again && err == nil && len(data) <= maxRecentBytes {
 		key.question.Name = strings.Clone(key.question.Name) // or it would keep the whole request
-		place.Store(&recentProof{key, data})
+		place.kept.Store(&recentProof{key, bytes.Clone(data)})
 	}
 	return data, err
 }
+
+type proofBuffer [2 * maxRecentBytes]byte
+
+var proofBuffers = sync.Pool{New: func() any { return new(proofBuffer) }}
 
 // serveProof answers the question in the request's query.
 func (d *Dir) serveProof(w http.ResponseWriter, r *http.Request, e mesh.Epoch, store *catalog.Store) {
@@ -53,7 +69,9 @@ func (d *Dir) serveProof(w http.ResponseWriter, r *http.Request, e mesh.Epoch, s
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	switch data, err := d.prove(e, question, store); {
+	buf := proofBuffers.Get().(*proofBuffer)
+	defer proofBuffers.Put(buf)
+	switch data, err := d.prove(buf[:0], e, question, store); {
 	case errors.Is(err, merkle.ErrTooLarge):
 		refuse(w, http.StatusUnprocessableEntity, "the answer is too large for a proof; read the whole table")
 	case err != nil:
@@ -73,19 +91,23 @@ func (d *Dir) attachProof(h http.Header, e mesh.Epoch, text string, store *catal
 	if err != nil {
 		return
 	}
-	if data, err := d.prove(e, question, store); err == nil && len(data) <= maxAttached {
+	if data, err := d.prove(nil, e, question, store); err == nil && len(data) <= maxAttached {
 		h.Set(layout.ProofHeader, base64.StdEncoding.EncodeToString(data))
 	}
 }
 
-func (d *Dir) prove(e mesh.Epoch, question proof.Question, store *catalog.Store) ([]byte, error) {
-	files, err := d.open(e)
-	if err != nil {
-		return nil, err
-	}
-	return d.recent.get(asked{files.serial, question}, proof.Files{
-		Table:   files.table,
-		Inputs:  files.inputs,
-		Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return store.At(ref.Seq) },
-	}.Build)
+// prove returns a proof, which may be in buf, and must not be changed.
+func (d *Dir) prove(buf []byte, e mesh.Epoch, question proof.Question, store *catalog.Store) (data []byte, err error) {
+	fault := durable.ReadMapped(func() {
+		var files *epochFiles
+		if files, err = d.open(e); err != nil {
+			return
+		}
+		data, err = d.recent.get(buf, asked{files.serial, question}, proof.Files{
+			Table:   files.table,
+			Inputs:  files.inputs,
+			Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return store.At(ref.Seq) },
+		})
+	})
+	return data, cmp.Or(fault, err)
 }

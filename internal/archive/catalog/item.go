@@ -63,7 +63,9 @@ func (it Item) appendValue(b []byte) []byte {
 func (it *Item) decode(id mesh.ItemID, value []byte) error {
 	r := wire.NewReader("record", value)
 	it.ID, it.Size, it.Holders = id, r.UintUpTo(MaxItemSize), it.Holders[:0]
-	for i := range r.Count(MaxHolders) {
+	holders := r.Count(MaxHolders)
+	it.Holders = slices.Grow(it.Holders, holders)
+	for i := range holders {
 		h := Holder{mesh.ProviderID(r.UintUpTo(MaxProviders - 1)), mesh.Epoch(r.UintUpTo(maxEpoch))}
 		if i > 0 && h.Provider <= it.Holders[i-1].Provider {
 			r.Failf("provider %d is repeated or out of order", h.Provider)

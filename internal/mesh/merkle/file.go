@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -36,7 +37,10 @@ type File struct {
 	r        io.ReaderAt
 	count    int
 	rowBytes int64
-	serial   uint64 // tells this File from every other
+	// firstPage numbers the pages of all Files in one sequence.
+	firstPage uint64
+	// levels holds the offset of each level of the tree that is stored.
+	levels [32]int64
 }
 
 // Open returns the map of count rows stored in the first size bytes of r.
@@ -45,37 +49,62 @@ func Open(r io.ReaderAt, size int64, count int) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{r, count, int64(n), filesOpened.Add(1)}, nil
+	pages := width(count, pageLevel)
+	f := &File{r: r, count: count, rowBytes: int64(n), firstPage: pagesOpened.Add(uint64(pages)) - uint64(pages)}
+	for level := pageLevel; width(count, level) > 1; level++ {
+		f.levels[level] = f.rowBytes + int64(4*(pages+1)+hashSize*storedNodes(count, level))
+	}
+	return f, nil
 }
 
 // Prove returns one proof that answers all the queries.
 func (f *File) Prove(queries ...Query) (*Proof, error) {
-	p := prover{File: f, proof: new(Proof)}
-	for _, q := range queries {
-		if err := p.answer(q); err != nil {
-			return nil, err
-		}
-	}
-	rows := p.proof.rows
-	if len(rows) == 0 {
-		return p.proof, nil
-	}
-	slices.SortFunc(rows, func(a, b provenRow) int { return a.index - b.index })
-	rows = slices.CompactFunc(rows, func(a, b provenRow) bool { return a.index == b.index })
-	known := make([]node, len(rows))
-	for i, r := range rows {
-		known[i].index = r.index
-	}
-	p.proof.rows, p.proof.hashes = rows, make([]mesh.Hash, 0, 16*min(len(rows), 4))
-	if _, err := ascend(f.count, known, p.addSibling, nil); err != nil {
+	p := &prover{File: f}
+	if err := p.prove(queries); err != nil {
 		return nil, err
 	}
-	return p.proof, nil
+	return &p.proof, nil
+}
+
+// provers keeps their buffers. Garbage would be a third of the cost of a proof.
+var provers = sync.Pool{New: func() any { return new(prover) }}
+
+// AppendProof appends the encoding of what Prove returns.
+func (f *File) AppendProof(dst []byte, queries ...Query) ([]byte, error) {
+	p := provers.Get().(*prover)
+	p.File, p.size, p.read, p.proof = f, 0, p.read[:0], Proof{p.proof.rows[:0], p.proof.hashes[:0]}
+	if err := p.prove(queries); err != nil {
+		return nil, err
+	}
+	dst = p.proof.append(dst)
+	if p.File = nil; cap(p.read) <= 64<<10 {
+		provers.Put(p)
+	}
+	return dst, nil
+}
+
+func (p *prover) prove(queries []Query) error {
+	for _, q := range queries {
+		if err := p.answer(q); err != nil {
+			return err
+		}
+	}
+	if len(p.proof.rows) == 0 {
+		return nil
+	}
+	slices.SortFunc(p.proof.rows, func(a, b provenRow) int { return a.index - b.index })
+	p.proof.rows = slices.CompactFunc(p.proof.rows, func(a, b provenRow) bool { return a.index == b.index })
+	known := make([]node, 0, 8)
+	for _, r := range p.proof.rows {
+		known = append(known, node{index: r.index})
+	}
+	_, err := ascend(p.count, known, p.addSibling, false)
+	return err
 }
 
 // Find returns every row that matches q, unverified.
 func (f *File) Find(q Query) (found []Row, err error) {
-	p := prover{File: f, proof: new(Proof)}
+	p := prover{File: f}
 	if err := p.answer(q); err != nil {
 		return nil, err
 	}
@@ -90,8 +119,9 @@ func (f *File) Find(q Query) (found []Row, err error) {
 // prover is the state of one call to Prove.
 type prover struct {
 	*File
-	proof   *Proof
-	size    int // of the rows taken so far
+	proof   Proof
+	read    []byte // holds the rows
+	size    int    // of the rows taken so far
 	scratch [2 + MaxKey]byte
 }
 
@@ -211,9 +241,8 @@ func (p *prover) addSibling(level, index int) (mesh.Hash, error) {
 // otherwise computed from the page that it lies in.
 func (p *prover) node(level, index int) (mesh.Hash, error) {
 	if level >= pageLevel {
-		offsets := 4 * (width(p.count, pageLevel) + 1)
 		buf := p.scratch[:hashSize]
-		err := readAt(p.r, buf, p.rowBytes+int64(offsets+hashSize*(storedNodes(p.count, level)+index)))
+		err := readAt(p.r, buf, p.levels[level]+int64(hashSize*index))
 		return mesh.Hash(buf), err
 	}
 	first := index << level

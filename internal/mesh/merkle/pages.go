@@ -2,23 +2,24 @@ package merkle
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // recentPages spares provers the 30 SHA-256 calls that a page costs. It holds
-// under 5 MB however many files are open, with room for 65,000 rows of one.
+// under 10 MB however many files are open, with room for 131,000 rows of one
+// table. Only the pages that are asked about take any.
 var (
-	recentPages [4096]atomic.Pointer[page]
-	filesOpened atomic.Uint64
+	recentPages [8192]atomic.Pointer[page]
+	pagesOpened atomic.Uint64
 )
 
 // A page is what a file does not store about its rows: where each starts, and
 // the tree below the page's root.
 type page struct {
-	file   uint64 // its serial
-	number int
+	serial uint64 // among the pages of all Files
 	start  int64
 	ends   [pageRows]uint32 // from start
 	nodes  [2*pageRows - 2]mesh.Hash
@@ -27,9 +28,10 @@ type page struct {
 func (pg *page) level(n int) []mesh.Hash { return pg.nodes[2*pageRows-2*pageRows>>n:][:pageRows>>n] }
 
 func (p *prover) page(n int) (*page, error) {
-	// A file's pages take consecutive places, so they do not evict each other.
-	place := &recentPages[(p.serial*2531+uint64(n))%uint64(len(recentPages))]
-	if pg := place.Load(); pg != nil && pg.file == p.serial && pg.number == n {
+	// A table's pages take consecutive places, so they do not evict each other.
+	serial := p.firstPage + uint64(n)
+	place := &recentPages[serial%uint64(len(recentPages))]
+	if pg := place.Load(); pg != nil && pg.serial == serial {
 		return pg, nil
 	}
 	pg, err := p.readPage(n)
@@ -48,7 +50,7 @@ func (p *prover) readPage(n int) (*page, error) {
 	if err := readAt(p.r, buf, start); err != nil {
 		return nil, err
 	}
-	pg, hasher := &page{file: p.serial, number: n, start: start}, leafHasher{p.scratch[:0]}
+	pg, hasher := &page{serial: p.firstPage + uint64(n), start: start}, leafHasher{p.scratch[:0]}
 	var leaves [pageRows]mesh.Hash
 	level := leaves[:min(pageRows, p.count-n*pageRows)]
 	for i := range level {
@@ -76,7 +78,9 @@ func (p *prover) row(index int) (Row, error) {
 	if index%pageRows > 0 {
 		from = pg.ends[index%pageRows-1]
 	}
-	buf := make([]byte, pg.ends[index%pageRows]-from)
+	used, size := len(p.read), int(pg.ends[index%pageRows]-from)
+	p.read = slices.Grow(p.read, size)[:used+size] // rows in an outgrown buffer stay as they are
+	buf := p.read[used:]
 	if err := readAt(p.r, buf, pg.start+int64(from)); err != nil {
 		return Row{}, err
 	}

@@ -38,12 +38,14 @@ type provenRow struct {
 }
 
 // Encode returns the proof's bytes.
-func (p *Proof) Encode() []byte {
+func (p *Proof) Encode() []byte { return p.append(nil) }
+
+func (p *Proof) append(out []byte) []byte {
 	size := 8 + hashSize*len(p.hashes)
 	for _, r := range p.rows {
 		size += 8 + len(r.Key) + len(r.Value)
 	}
-	out := binary.AppendUvarint(make([]byte, 0, size), uint64(len(p.rows)))
+	out = binary.AppendUvarint(slices.Grow(out, size), uint64(len(p.rows)))
 	next := 0
 	for _, r := range p.rows {
 		out = appendRow(binary.AppendUvarint(out, uint64(r.index-next)), r.Row)
@@ -126,7 +128,7 @@ func (p *Proof) verify(want Commitment) (*Excerpt, error) {
 			}
 			h, hashes = hashes[0], hashes[1:]
 			return h, nil
-		}, nodeHash)
+		}, true)
 		if err != nil {
 			return nil, err
 		}

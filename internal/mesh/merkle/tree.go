@@ -86,8 +86,8 @@ type node struct {
 
 // ascend walks from known leaves, in ascending order, to the root. It asks for
 // each missing sibling, level by level and left to right: that order is the
-// proof format. Provers, who have no use for the root, pass a nil join.
-func ascend(count int, known []node, sibling func(level, index int) (mesh.Hash, error), join func(l, r *mesh.Hash) mesh.Hash) (mesh.Hash, error) {
+// proof format. Provers have no use for the root, and do not join hashes.
+func ascend(count int, known []node, sibling func(level, index int) (mesh.Hash, error), join bool) (mesh.Hash, error) {
 	for level := 0; width(count, level) > 1; level++ {
 		above := known[:0]
 		for i := 0; i < len(known); i++ {
@@ -109,8 +109,8 @@ func ascend(count int, known []node, sibling func(level, index int) (mesh.Hash, 
 			if other.index < n.index {
 				n, other = other, n
 			}
-			if join != nil {
-				n.hash = join(&n.hash, &other.hash)
+			if join {
+				n.hash = nodeHash(&n.hash, &other.hash)
 			}
 			above = append(above, node{n.index / 2, n.hash})
 		}

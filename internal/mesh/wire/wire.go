@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -40,6 +41,13 @@ func (w *Writer) Fixed(b []byte) { w.Buf = append(w.Buf, b...) }
 func (w *Writer) Bytes(b []byte) {
 	w.Count(len(b))
 	w.Fixed(b)
+}
+
+// Enclose puts a length before all that was appended from start on, which makes
+// it what Bytes would have appended.
+func (w *Writer) Enclose(start int) {
+	var length [binary.MaxVarintLen64]byte
+	w.Buf = slices.Insert(w.Buf, start, binary.AppendUvarint(length[:0], uint64(len(w.Buf)-start))...)
 }
 
 // Text appends a length and then the UTF-8 bytes of s.

@@ -27,7 +27,10 @@ type Files struct {
 
 // Build returns the proof that answers q: an excerpt of the table, then for an
 // item its proof in the catalog, or for an observation its author's batches.
-func (f Files) Build(q Question) ([]byte, error) {
+func (f Files) Build(q Question) ([]byte, error) { return f.Append(nil, q) }
+
+// Append appends what Build returns.
+func (f Files) Append(dst []byte, q Question) ([]byte, error) {
 	queries, attached, err := f.gather(q)
 	if err != nil {
 		return nil, err
@@ -35,13 +38,13 @@ func (f Files) Build(q Question) ([]byte, error) {
 	if f.Ahead != nil {
 		f.Ahead(queries)
 	}
-	excerpt, err := f.Table.Prove(queries...)
-	if err != nil {
+	w := wire.Writer{Buf: dst}
+	w.Uint(version)
+	start := len(w.Buf)
+	if w.Buf, err = f.Table.AppendProof(w.Buf, queries...); err != nil {
 		return nil, err
 	}
-	w := wire.Writer{Buf: make([]byte, 0, 8+len(excerpt)+len(attached))}
-	w.Uint(version)
-	w.Bytes(excerpt)
+	w.Enclose(start)
 	w.Bytes(attached)
 	return w.Buf, nil
 }
@@ -99,7 +102,7 @@ func (f Files) item(id mesh.ItemID) (queries []verdict.Query, listing []byte, er
 	if !found {
 		return nil, listing, err
 	}
-	queries = append(queries, placementsOf(id))
+	queries = append(make([]verdict.Query, 0, 1+len(item.Holders)), placementsOf(id))
 	for _, h := range item.Holders {
 		queries = append(queries, verdict.ProviderQuery(h.Provider))
 	}

@@ -76,9 +76,12 @@ func (f *File) Find(q Query) ([]merkle.Row, error) {
 
 // Prove returns one proof that answers all the queries: for each section of
 // the header, a Merkle proof, or no bytes if nothing was asked of it.
-func (f *File) Prove(queries ...Query) ([]byte, error) {
-	var w wire.Writer
-	asked := make([]merkle.Query, 0, len(queries))
+func (f *File) Prove(queries ...Query) ([]byte, error) { return f.AppendProof(nil, queries...) }
+
+// AppendProof appends what Prove returns.
+func (f *File) AppendProof(dst []byte, queries ...Query) (_ []byte, err error) {
+	w := wire.Writer{Buf: dst}
+	asked := make([]merkle.Query, 0, 8)
 	for i, s := range f.Sections {
 		asked = asked[:0]
 		for _, q := range queries {
@@ -86,15 +89,13 @@ func (f *File) Prove(queries ...Query) ([]byte, error) {
 				asked = append(asked, q.Query)
 			}
 		}
-		if len(asked) == 0 {
-			w.Bytes(nil)
-			continue
+		start := len(w.Buf)
+		if len(asked) > 0 {
+			if w.Buf, err = f.maps[i].AppendProof(w.Buf, asked...); err != nil {
+				return nil, fmt.Errorf("section %q: %w", s.Name, err)
+			}
 		}
-		proof, err := f.maps[i].Prove(asked...)
-		if err != nil {
-			return nil, fmt.Errorf("section %q: %w", s.Name, err)
-		}
-		w.Bytes(proof.Encode())
+		w.Enclose(start)
 	}
 	return w.Buf, nil
 }
