@@ -118,12 +118,11 @@ func New(cfg Config) *Instance {
 	cfg.Timing = cfg.Timing.withDefaults()
 	n := len(cfg.Roster)
 	in := &Instance{
-		cfg:      cfg,
-		quorum:   mesh.Quorum(n),
-		faulty:   mesh.Faulty(n),
-		peers:    make([]peer, n),
-		patience: cfg.Timing.Step,
-		wake:     never,
+		cfg:    cfg,
+		quorum: mesh.Quorum(n),
+		faulty: mesh.Faulty(n),
+		peers:  make([]peer, n),
+		wake:   never,
 	}
 	in.openRound()
 	return in

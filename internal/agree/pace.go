@@ -11,7 +11,8 @@ import (
 type Timing struct {
 	// Step is the first round's unit of waiting. It should exceed a round trip.
 	Step time.Duration
-	// MaxStep caps that unit, which grows by a quarter with each round.
+	// MaxStep caps that unit, which is doubled for round 3, doubled again for
+	// round 6, and so on. Until then the rounds between keep Step.
 	MaxStep time.Duration
 	// Resend is how long a silent auditor waits before it repeats itself.
 	Resend time.Duration
@@ -24,6 +25,9 @@ func (t Timing) withDefaults() Timing {
 		Resend:  cmp.Or(t.Resend, 600*time.Millisecond),
 	}
 }
+
+// longEvery is how often a round has longer timeouts.
+const longEvery = 3
 
 // A step says how much of a round an auditor has behind it.
 type step uint8
@@ -96,16 +100,27 @@ func (in *Instance) hearStatus(from int, s *status) error {
 	return in.countVotes(from, s)
 }
 
-// enter moves on to a later round, with more patience. That depends on the
-// round alone: an auditor more patient than the rest would prevote after they
-// had given up waiting for it, round after round.
-func (in *Instance) enter(round uint32) {
-	// Round 0 fails on a difference of opinion, which says nothing about delays.
-	for r := max(in.at.round, 1); r < round && in.patience < in.cfg.Timing.MaxStep; r++ {
-		in.patience += in.patience/4 + 1
+// patience returns the unit of a round's timeouts. It depends on the round
+// alone: an auditor more patient than the rest would prevote after they had
+// given up waiting for it, round after round.
+//
+// A round fails because a liar won it, which short rounds make cheap, or because
+// the mesh is slow, which needs a long one. So the two kinds take turns.
+func (t Timing) patience(round uint32) time.Duration {
+	long := t.Step
+	for range round / longEvery {
+		if long *= 2; long >= t.MaxStep {
+			return t.MaxStep
+		}
 	}
-	in.patience = min(in.patience, in.cfg.Timing.MaxStep)
+	if round%longEvery != 0 {
+		return t.Step
+	}
+	return long
+}
 
+// enter moves on to a later round.
+func (in *Instance) enter(round uint32) {
 	in.at, in.prevote, in.precommit = position{round: round}, nil, nil
 	in.unsaved, in.announce = true, true
 	in.openRound()
@@ -113,6 +128,7 @@ func (in *Instance) enter(round uint32) {
 
 // openRound builds the round's state from what peers have already sent for it.
 func (in *Instance) openRound() {
+	in.patience = in.cfg.Timing.patience(in.at.round)
 	in.cur = roundState{
 		considered: make([]bool, len(in.peers)),
 		ticket:     in.cur.nextTicket,

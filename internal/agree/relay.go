@@ -76,10 +76,11 @@ func (in *Instance) wantValueOf(b *bundle) {
 	}
 }
 
-// wantProposals fetches each proposal that beats the best one held.
+// wantProposals fetches the best proposal, and if that is slow to come, each
+// one that beats the best held.
 func (in *Instance) wantProposals() {
-	for _, c := range in.cur.candidates {
-		if in.cfg.Holds(c.value) {
+	for i, c := range in.cur.candidates {
+		if in.cfg.Holds(c.value) || i > 0 && !in.due(in.cur.enteredAt+in.patience) {
 			return
 		}
 		in.pursue(&c.fetch, func(seat int) bool { return seat == c.from }, func(seat int) {

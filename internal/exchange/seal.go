@@ -202,6 +202,7 @@ func (p *Pool) examine(seat int, s *heardSeal) bool {
 		// While batches are on their way, the digest may yet match.
 		if r := p.queries[s.Digest]; p.settled.IsSuperSet(s.positions) && p.mayAsk(s) && p.allows(r) {
 			r.asked++
+			p.askedAt[s.Digest] = p.now
 			p.query(seat, s.Digest)
 			p.backOff(s)
 		}
