@@ -2,6 +2,7 @@ package score
 
 import (
 	"math/big"
+	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
@@ -24,9 +25,10 @@ type conduct struct {
 	// Each provider is in one group by its band of the last epoch, and in one by
 	// its band of this epoch.
 	before, now []group
-	disputes    []disputed
-	positions   []position // by seat
-	accused     []uint32   // by seat: providers
+	disputes
+	seatBits  []uint64   // scratch
+	positions []position // by seat
+	accused   []uint32   // by seat: providers
 }
 
 type group struct {
@@ -39,7 +41,7 @@ func newConduct(r Rules, s *Sheet) *conduct {
 	n := s.seats
 	c := &conduct{
 		Rules: r, sheet: s, reported: s.reported, work: s.work,
-		accused: make([]uint32, n),
+		accused: make([]uint32, n), seatBits: make([]uint64, (n+63)/64),
 	}
 	for range 2 * (len(r.Bands) + 1) {
 		c.before, c.now = append(c.before, group{accused: make([]uint64, n)}), append(c.now, group{accused: make([]uint64, n)})
@@ -78,18 +80,32 @@ func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark) {
 	if row.Accusers == 0 {
 		return
 	}
-	c.noteDispute(row)
 	share := mulDiv(row.Silences+row.BadData, unit, uint64(row.Reporters)*uint64(runs))
 	variance := mulDiv(size, share*(unit-share), unit*unit)
 	before.variance, now.variance = before.variance+variance, now.variance+variance
 	perRun := c.baseRuns * accusation << 16 / runs
 	accused, countsBefore, countsNow := c.accused[:len(marks)], before.accused[:len(marks)], now.accused[:len(marks)]
-	for seat, m := range marks {
-		accused[seat] += uint32(min(m.failures(), 1))
-		count := uint64(m.failures() * perRun >> 16)
-		countsBefore[seat] += count
-		countsNow[seat] += count
+	for i := range c.seatBits {
+		c.seatBits[i] = accusersAmong(marks[64*i:])
+		for seats := c.seatBits[i]; seats != 0; seats &= seats - 1 {
+			seat := 64*i + bits.TrailingZeros64(seats)
+			count := uint64(marks[seat].failures() * perRun >> 16)
+			accused[seat]++
+			countsBefore[seat] += count
+			countsNow[seat] += count
+		}
 	}
+	c.noteDispute(row, c.seatBits)
+}
+
+// accusersAmong returns a bit for each of the first 64 marks that has failures.
+// It does not branch on them, since a flaky provider's are a coin toss.
+func accusersAmong(marks []mark) (seats uint64) {
+	marks = marks[:min(len(marks), 64)]
+	for _, m := range marks {
+		seats = seats>>1 | uint64(-m.failures())&(1<<63)
+	}
+	return seats >> (64 - len(marks))
 }
 
 // median returns the middle value among the auditors that reported, of whom

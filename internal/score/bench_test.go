@@ -12,10 +12,40 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
+// In a benchEpoch some providers are dead, and a twentieth drop 2%.
+type benchEpoch struct {
+	name       string
+	deadIn100  int
+	slanderers int  // fail every run in some slot
+	noisy      int  // fill their batches with results at random
+	noReceipts bool // so every batch lists every run that has ended
+	repair     bool // the epoch adopts a change that releases a copy from most providers
+}
+
 // BenchmarkCompute times a verdict of 300 auditors, 40,000 providers and about
-// 58,000 runs. It gets the runs from a seventh of the full catalog's
-// placements, since their number costs a verdict nothing.
+// 58,000 runs.
 func BenchmarkCompute(b *testing.B) {
+	benchmark(b, []benchEpoch{
+		{name: "usual", deadIn100: 1},
+		{name: "fifth-dead", deadIn100: 20},
+		{name: "99-slander", deadIn100: 1, slanderers: 99},
+		{name: "both", deadIn100: 20, slanderers: 99},
+		{name: "usual-repair", deadIn100: 1, repair: true},
+		{name: "fifth-dead-repair", deadIn100: 20, repair: true},
+	})
+}
+
+// BenchmarkLongBatches is the same for the epochs with most bytes to unpack.
+func BenchmarkLongBatches(b *testing.B) {
+	benchmark(b, []benchEpoch{
+		{name: "fifth-dead-no-receipts", deadIn100: 20, noReceipts: true},
+		{name: "99-noisy", deadIn100: 1, noisy: 99},
+	})
+}
+
+// benchmark gets the runs from a seventh of the full catalog's placements, since
+// their number costs a verdict nothing.
+func benchmark(b *testing.B, epochs []benchEpoch) {
 	const items = 1_620_000
 	keys := meshtest.New(300)
 	keys.Genesis.Charter.Params.PlacementsPerRun = 100
@@ -23,15 +53,7 @@ func BenchmarkCompute(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	for _, s := range []struct {
-		name       string
-		deadIn100  int
-		slanderers int
-		repair     bool // the epoch adopts a change that releases a copy from most providers
-	}{
-		{"usual", 1, 0, false}, {"fifth-dead", 20, 0, false}, {"99-slander", 1, 99, false}, {"both", 20, 99, false},
-		{"usual-repair", 1, 0, true}, {"fifth-dead-repair", 20, 0, true},
-	} {
+	for _, s := range epochs {
 		b.Run(s.name, func(b *testing.B) {
 			c := &chain{Mesh: m, tb: b, last: verdict.Origin(m.Genesis)}
 			in := c.input(nil)
@@ -46,7 +68,7 @@ func BenchmarkCompute(b *testing.B) {
 				}
 				m.Change(b, catalog.Draft{Drop: drop})
 			}
-			in = c.input(c.generate(s.deadIn100, s.slanderers))
+			in = c.input(c.generate(s))
 			b.ReportAllocs()
 			for b.Loop() {
 				must(Compute(in))
@@ -56,9 +78,7 @@ func BenchmarkCompute(b *testing.B) {
 	}
 }
 
-// generate returns an epoch's batches where some providers are dead, a
-// twentieth drop 2%, and slanderers fail every run in some slot.
-func (c *chain) generate(deadIn100, slanderers int) (batches []*batch.Batch) {
+func (c *chain) generate(e benchEpoch) (batches []*batch.Batch) {
 	plan, r := c.plan(1), rand.New(rand.NewPCG(1, 1))
 	luck := make([]int, plan.Providers())
 	for p := range luck {
@@ -69,13 +89,18 @@ func (c *chain) generate(deadIn100, slanderers int) (batches []*batch.Batch) {
 		for slot := range slots {
 			for run, before := range results {
 				switch luck := luck[plan.Provider(run)]; {
+				case seat < e.noisy:
+					results[run] = batch.Result{Passes: uint8(r.IntN(10))}
 				case slot > 0 && before != batch.Passed:
 					results[run] = batch.Result{}
-				case luck < deadIn100, luck >= 95 && r.IntN(50) == 0, seat < slanderers && r.IntN(2) == 0:
+				case luck < e.deadIn100, luck >= 95 && r.IntN(50) == 0, seat < e.slanderers && r.IntN(2) == 0:
 					results[run] = batch.Result{End: mesh.NoAnswer}
 				default:
 					results[run] = batch.Passed
 				}
+			}
+			if e.noReceipts {
+				series.Reset()
 			}
 			batches = append(batches, c.sign(seat, slot, 1, shorten(series, 1, results)))
 		}

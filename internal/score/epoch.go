@@ -118,11 +118,16 @@ func (e *epoch) record(slots int, examine map[mesh.ProviderID]bool) *Sheet {
 		}
 	}
 	sheet := NewSheet(usual, len(e.charter.Roster), slots, int(e.charter.Params.ContestExtra))
+	for p := range mesh.ProviderID(usual.Providers()) {
+		if examine[p] || e.newest.RunsOf(p) == 0 {
+			sheet.MayExcuse(p)
+		}
+	}
 	reports := make([][]Report, len(e.charter.Roster))
 	for _, b := range e.batches {
 		if seat, ok := e.charter.Roster.Seat(b.Author); ok {
 			reports[seat] = append(reports[seat], Report{
-				Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog], Excused: e.excuses(b, examine),
+				Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog], Excused: e.excuses(b),
 			})
 		}
 	}

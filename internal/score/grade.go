@@ -1,7 +1,7 @@
 package score
 
 import (
-	"slices"
+	"math"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
@@ -28,22 +28,23 @@ type Rows struct {
 // one finding for each provider's row.
 func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64) {
 	conduct := newConduct(r, s)
-	marks, quiet := make([]mark, s.seats), map[int]summary{}
-	scored := make([]bool, len(rows.Providers))
+	all := s.scan(nil)
+	scored, surpluses := make([]bool, len(rows.Providers)), make([]surplus, len(rows.Providers))
 	for p := range rows.Providers {
 		row := &rows.Providers[p]
 		scored[p] = row.Standing != verdict.Unproven
 		lastBand := r.band(row)
-		s.count(row, mesh.ProviderID(p), marks, quiet)
+		surpluses[p] = all.count(row, mesh.ProviderID(p)).surplus
 		judge(row, findings[p], mesh.Faulty(s.seats))
-		conduct.add(row, lastBand, marks)
+		conduct.add(row, lastBand, all.marks)
 	}
 
 	r.updateTrust(rows.Auditors, conduct)
 
-	weights := make([]uint64, len(rows.Auditors))
-	for seat, a := range rows.Auditors {
-		weights[seat] = uint64(a.Weight)
+	demoted := s.scan(func(seat int) bool { return rows.Auditors[seat].Weight < unit })
+	var discounts []uint64
+	for _, seat := range demoted.chosen {
+		discounts = append(discounts, unit-uint64(rows.Auditors[seat].Weight))
 	}
 	for p := range rows.Providers {
 		row := &rows.Providers[p]
@@ -52,8 +53,7 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 		}
 		now := uint64(unit)
 		if row.Accusers > 0 || row.Challenges == 0 {
-			s.marks(marks, int(row.FirstRun), int(row.Runs))
-			now = passRate(marks, weights, int64(s.slots)*int64(row.Runs))
+			now = passRate(row, surpluses[p], demoted, discounts)
 		}
 		if scored[p] {
 			now = approach(uint64(row.Score), now, r.ScoreMemory)
@@ -63,31 +63,6 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 
 	rows.StorageShare, rows.JobShare = reward(rows.Providers, jobPercent)
 	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
-}
-
-// count fills in what the row says about this epoch's observations, and if the
-// provider has accusers, its marks. Most providers have the usual result in
-// every batch; quiet remembers their summary for each number of runs.
-func (s *Sheet) count(row *verdict.ProviderRow, p mesh.ProviderID, marks []mark, quiet map[int]summary) {
-	first, runs := s.layout.Span(p)
-	row.FirstRun, row.Runs, row.PlannedRuns = uint32(first), uint32(runs), uint64(runs*s.seats)
-	row.Silences, row.BadData, row.EndedRuns = 0, 0, 0
-	unusual := slices.Contains(s.unusual[first:first+runs], true)
-	for _, c := range s.columns[first : first+runs] {
-		row.Silences += c.count(silence)
-		row.BadData += c.count(badData)
-		row.EndedRuns += c.count(silence) + c.count(badData) - c.count(inContest)
-	}
-	sum, known := quiet[runs]
-	if unusual || !known {
-		s.marks(marks, first, runs)
-		sum = summarize(marks, mesh.Faulty(s.seats), s.scratch)
-	}
-	if !unusual && !known {
-		quiet[runs] = sum
-	}
-	row.Reporters, row.Accusers, row.Challenges = uint32(sum.reporters), uint32(sum.accusers), uint64(sum.all.Challenges)
-	row.HarshChallenges, row.HarshFailures = uint64(sum.harsh.Challenges), uint64(sum.harsh.Failures)
 }
 
 // judge sets the provider's standing from the counts in its row.
@@ -128,20 +103,18 @@ func judge(row *verdict.ProviderRow, found Finding, f int) {
 // beyond the planned number count only if more than f auditors claim some,
 // because otherwise no honest auditor need have held a contest, and liars could
 // pad a friend's score with passes that they made up.
-func passRate(marks []mark, weights []uint64, planned int64) uint64 {
-	var passes, extra, failures uint64
-	contesters := 0
-	for seat, weight := range weights[:len(marks)] {
-		t := marks[seat].tally()
-		passes += weight * uint64(t.Challenges-t.Failures)
-		failures += weight * uint64(t.Failures)
-		if over := t.Challenges - t.Failures - planned; over > 0 {
-			extra += weight * uint64(over)
-			contesters++
-		}
+//
+// All but f auditors weigh the same, so it starts from the row's totals, and
+// takes each demoted auditor's discount off them.
+func passRate(row *verdict.ProviderRow, over surplus, demoted *scanner, discounts []uint64) uint64 {
+	failures := unit * (row.Silences + row.BadData)
+	passes, most := unit*row.Challenges-failures, int64(math.MaxInt64)
+	if over.contesters <= mesh.Faulty(demoted.seats) {
+		passes, most = passes-unit*uint64(over.extra), int64(demoted.slots)*int64(row.Runs)
 	}
-	if contesters <= mesh.Faulty(len(marks)) {
-		passes -= extra
+	for i, m := range demoted.read(int(row.FirstRun), int(row.Runs))[:len(discounts)] {
+		passes -= discounts[i] * uint64(min(m.passes(), most))
+		failures -= discounts[i] * uint64(m.failures())
 	}
 	if passes == 0 {
 		return 0

@@ -19,15 +19,16 @@ const (
 	shareOne = 1 << 10
 )
 
-// disputed is a provider that some auditors accuse and some do not.
-type disputed struct {
-	first, runs int
-	share       int64 // of accusers among those that reported on it
+// disputes lists the providers that some auditors accuse and some do not.
+type disputes struct {
+	shares   []int16  // of accusers among those that reported on each
+	accusers []uint64 // for each in turn, a bit for each seat
 }
 
-func (c *conduct) noteDispute(row *verdict.ProviderRow) {
+// noteDispute takes a provider's accusers as a bit for each seat.
+func (c *conduct) noteDispute(row *verdict.ProviderRow, accusers []uint64) {
 	if share := int64(row.Accusers) * shareOne / int64(row.Reporters); share > shareOne/8 && share < shareOne*7/8 {
-		c.disputes = append(c.disputes, disputed{int(row.FirstRun), int(row.Runs), share})
+		c.shares, c.accusers = append(c.shares, int16(share)), append(c.accusers, accusers...)
 	}
 }
 
@@ -72,20 +73,21 @@ func (c *conduct) herding(witness []bool) []uint64 {
 // standard deviations of that sum for independent auditors, plus five: herding is
 // a quantile of many such sums, so varies far less. Both are of shareOne squared.
 func (c *conduct) covariances() (covariance [][]uint64, tolerance uint64) {
-	n, step := c.sheet.seats, (len(c.disputes)+herdSample-1)/herdSample
-	accused, exposure, marks := make([][herdSample / 64]uint64, n), make([]int64, n), make([]mark, n)
+	n, step := c.sheet.seats, (len(c.shares)+herdSample-1)/herdSample
+	accused, exposure, words := make([][herdSample / 64]uint64, n), make([]int64, n), (n+63)/64
 	var squares, variance int64
 	sampled := 0
-	for ; sampled*step < len(c.disputes); sampled++ {
-		d := c.disputes[sampled*step]
-		c.sheet.marks(marks, d.first, d.runs)
-		for seat, m := range marks {
-			x := min(m.failures(), 1)
-			accused[seat][sampled/64] |= uint64(x) << (sampled % 64)
-			exposure[seat] += x * d.share
+	for ; sampled*step < len(c.shares); sampled++ {
+		share := int64(c.shares[sampled*step])
+		for i, seats := range c.accusers[sampled*step*words:][:words] {
+			for ; seats != 0; seats &= seats - 1 {
+				seat := 64*i + bits.TrailingZeros64(seats)
+				accused[seat][sampled/64] |= 1 << (sampled % 64)
+				exposure[seat] += share
+			}
 		}
-		spread := d.share * (shareOne - d.share)
-		squares, variance = squares+d.share*d.share, variance+spread*spread
+		spread := share * (shareOne - share)
+		squares, variance = squares+share*share, variance+spread*spread
 	}
 	covariance = make([][]uint64, n)
 	for i := range covariance {

@@ -1,6 +1,8 @@
 package score
 
 import (
+	"math/bits"
+
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -9,41 +11,33 @@ import (
 // an unusual result: the usual one is a single addition for all the others.
 type recorder struct {
 	*Sheet
-	bulk    int        // passes of a run that has always had the usual result
-	runs    []runState // zero except for those in visited
-	visited []int32
+	bulk  int // passes of a run that has always had the usual result
+	tiles []tileState
 
 	series       batch.Series
 	translations map[uint64]*translation // by catalog version
 }
 
-type runState struct {
-	offset int16 // while open, its passes less bulk
-	phase  phase
-	final  cell // once closed
+// tileState is 64 runs, with a bit for each in its masks.
+type tileState struct {
+	closed, adjusted uint64
+	offset           [tileRuns]int16 // while open, its passes less bulk; zero unless adjusted
+	final            tile            // once closed
 }
-
-type phase uint8
-
-const (
-	unvisited phase = iota
-	open
-	closed
-)
 
 func (c *recorder) add(r *Report) {
 	usual, groups := c.series.Next(r.Catalog, r.Results)
-	inBulk, t := int(usual.Passes), c.translation(r)
+	inBulk, plan := int(usual.Passes), c.translation(r)
 	for _, g := range groups {
-		if runs := t.onSheet(g.Runs); g.Result.End.Failed() {
-			c.end(r, t, runs, g.Result)
+		if runs := plan.onSheet(g.Runs); g.Result.End.Failed() {
+			c.end(r, plan, runs, g.Result)
 		} else {
 			c.pass(runs, int(g.Result.Passes)-inBulk)
 		}
 	}
 	if inBulk > 0 { // Runs that the report lacks have no part in the bulk.
-		c.pass(t.onSheet([]batch.Stretch{{First: int32(r.Results.Runs), End: batch.MaxRuns}}), -inBulk)
-		c.pass(t.lacking, -inBulk)
+		c.pass(plan.from(r.Results.Runs), -inBulk)
+		c.pass(plan.lacking, -inBulk)
 	}
 	c.bulk += inBulk
 }
@@ -56,70 +50,89 @@ func (c *recorder) translation(r *Report) *translation {
 }
 
 // pass gives those of runs that are not closed some passes beyond bulk.
-func (c *recorder) pass(runs []batch.Stretch, passes int) {
-	states := c.runs
-	for _, s := range runs {
-		for run := s.First; run < s.End; run++ {
-			if state := &states[run]; state.phase != closed {
-				if state.phase == unvisited {
-					state.phase, c.visited = open, append(c.visited, run)
-				}
-				state.offset += int16(passes)
-			}
+func (c *recorder) pass(runs []batch.Word, passes int) {
+	for _, w := range runs {
+		t := &c.tiles[w.Index]
+		open := w.Bits &^ t.closed
+		for t.adjusted |= open; open != 0; open &= open - 1 {
+			t.offset[lowest(open)] += int16(passes)
 		}
 	}
 }
 
 // end closes runs at a failure.
-func (c *recorder) end(r *Report, t *translation, runs []batch.Stretch, res batch.Result) {
-	states, columns, failure := c.runs, c.columns, silence
+func (c *recorder) end(r *Report, plan *translation, runs []batch.Word, res batch.Result) {
+	var kind column
 	if res.End == mesh.BadData {
-		failure = badData
+		kind.badData = 1
 	}
 	if int(r.Slot) == c.slots-1 && res.Passes > 0 {
-		failure |= inContest
+		kind.inContest = 1
 	}
-	for _, s := range runs {
-		for run := s.First; run < s.End; run++ {
-			state := &states[run]
-			if state.phase == closed {
-				continue
+	for _, w := range runs {
+		t := &c.tiles[w.Index]
+		w.Bits &^= t.closed
+		t.closed |= w.Bits
+		c.settle(t, w.Bits, int(res.Passes), cellFailed)
+		if r.Excused != nil {
+			for run := range (batch.Word{Index: w.Index, Bits: w.Bits & c.excusable[w.Index]}).All() {
+				if r.Excused(plan.inReport(run), int(res.Passes)) {
+					t.final[run%tileRuns] &^= cellFailed
+					w.Bits &^= 1 << (run % tileRuns)
+				}
 			}
-			if state.phase == unvisited {
-				c.visited = append(c.visited, run)
-			}
-			state.phase, state.final = closed, c.passes(int(state.offset)+int(res.Passes))
-			if r.Excused == nil || !r.Excused(t.inReport(run), int(res.Passes)) {
-				state.final |= cellFailed
-				columns[run] += failure
+		}
+		if kind != (column{}) {
+			for run := range w.All() {
+				c.columns[run].add(kind)
 			}
 		}
 	}
 }
 
-func (c *recorder) passes(offset int) cell { return cell(min(c.bulk+offset, c.maxPasses)) }
+// settle sets the final cells of some of a tile's runs, which have more passes to add.
+func (c *recorder) settle(t *tileState, runs uint64, more int, failed cell) {
+	for passes, most := c.bulk+more, c.maxPasses; runs != 0; runs &= runs - 1 {
+		i := lowest(runs)
+		t.final[i] = cell(min(passes+int(t.offset[i]), most)) | failed
+	}
+}
 
 // flush writes the seat's cells and work, and readies the recorder for the next.
 func (c *recorder) flush(seat int) {
-	var usual tile
-	for i := range usual {
-		usual[i] = c.passes(0)
-	}
-	for i := seat; i < len(c.tiles); i += c.seats {
-		c.tiles[i] = usual
-	}
-	slots := cell(c.slots) // A failed cell is above this too.
-	work := uint64(len(c.runs)-len(c.visited)) * uint64(min(usual[0], slots))
-	for _, run := range c.visited {
-		state := &c.runs[run]
-		if state.phase == open {
-			state.final = c.passes(int(state.offset))
+	row, size := &c.rows[seat], 0
+	row.usual = cell(min(c.bulk, c.maxPasses))
+	for i := range c.tiles {
+		unusual := c.tiles[i].closed | c.tiles[i].adjusted
+		c.unusual[i] |= unusual
+		if row.masks[i] = unusual; bits.OnesCount64(unusual) > tileRuns/2 {
+			row.masks[i] = allRuns // A whole tile is quicker to copy than to pick from.
 		}
-		c.tiles[int(run)/tileRuns*c.seats+seat][uint(run)%tileRuns] = state.final
-		c.unusual[run] = true
-		work += uint64(min(state.final, slots))
-		*state = runState{}
+		size += bits.OnesCount64(row.masks[i])
 	}
+	cells := make([]cell, 0, size)
+	for i, kept := range row.masks {
+		t := &c.tiles[i]
+		c.settle(t, kept&^t.closed, 0, 0)
+		if kept == allRuns {
+			cells, kept = append(cells, t.final[:]...), 0
+		}
+		for ; kept != 0; kept &= kept - 1 {
+			cells = append(cells, t.final[lowest(kept)])
+		}
+		if t.adjusted != 0 {
+			clear(t.offset[:])
+		}
+		t.closed, t.adjusted = 0, 0
+	}
+	slots := c.slots // A failed cell is above this too.
+	work := (c.layout.Total() - size) * min(int(row.usual), slots)
+	for _, final := range cells {
+		work += min(int(final), slots)
+	}
+	row.cells, c.work[seat], c.bulk = cells, uint64(work), 0
 	c.series.Reset()
-	c.work[seat], c.bulk, c.visited = work, 0, c.visited[:0]
 }
+
+// lowest returns the first of a tile's runs in a mask that is not empty.
+func lowest(mask uint64) int { return bits.TrailingZeros64(mask) & (tileRuns - 1) }

@@ -42,13 +42,13 @@ func (e *epoch) toExamine(s *Sheet) map[mesh.ProviderID]bool {
 	}
 	var providers [urgencies][]mesh.ProviderID
 	var failures [urgencies]uint64
-	marks, quiet := make([]mark, s.seats), map[int]summary{}
+	all := s.scan(nil)
 	for p := range mesh.ProviderID(s.layout.Providers()) {
 		if !e.newest.Catalog.ReleasedSince(p, oldest) {
 			continue
 		}
 		var row verdict.ProviderRow
-		if s.count(&row, p, marks, quiet); row.Accusers > 0 {
+		if all.count(&row, p); row.Accusers > 0 {
 			judge(&row, Finding{}, mesh.Faulty(s.seats))
 			u := urgency(&row)
 			providers[u], failures[u] = append(providers[u], p), failures[u]+row.Silences+row.BadData
@@ -80,7 +80,7 @@ func urgency(row *verdict.ProviderRow) int {
 
 // excuses returns what tells b's failures on released placements. A provider
 // with nothing left to hold is excused without a look-up.
-func (e *epoch) excuses(b *batch.Batch, examine map[mesh.ProviderID]bool) func(run, attempt int) bool {
+func (e *epoch) excuses(b *batch.Batch) func(run, attempt int) bool {
 	plan, now := e.plans[b.Catalog], e.newest.Catalog
 	if plan == e.newest {
 		return nil
@@ -89,9 +89,6 @@ func (e *epoch) excuses(b *batch.Batch, examine map[mesh.ProviderID]bool) func(r
 		p := plan.Provider(run)
 		if e.newest.RunsOf(p) == 0 {
 			return true
-		}
-		if !examine[p] {
-			return false
 		}
 		target, err := plan.Draw(p, challenge.Cast(b.Seed(), run, attempt))
 		item, _, lookup := now.Item(target.Item)

@@ -43,7 +43,7 @@ func Apportion(total uint64, claims []uint64) []uint64 {
 		size  uint64
 		index int
 	}
-	var remainders []remainder
+	remainders := make([]remainder, 0, len(claims))
 	left := total
 	for i, claim := range claims {
 		hi, lo := bits.Mul64(total, claim>>shift)

@@ -35,7 +35,7 @@ func Harshest(tallies []Tally, f int) Tally {
 	for i, t := range tallies {
 		marks[i] = t.mark()
 	}
-	return summarize(marks, f, nil).harsh
+	return summarize(marks, f, 0, nil).harsh
 }
 
 // A mark is a Tally in one word. Marks add as tallies do, and sort by excess
@@ -46,35 +46,68 @@ func (t Tally) mark() mark { return mark(t.Excess()<<32 | t.Failures) }
 
 func (m mark) failures() int64 { return int64(uint32(m)) }
 
+func (m mark) passes() int64 { return (failLine-1)*m.failures() - int64(m>>32) }
+
 func (m mark) tally() Tally { return Tally{failLine*m.failures() - int64(m>>32), m.failures()} }
 
 // summary is all the auditors' marks for one provider, taken together.
 type summary struct {
 	reporters, accusers int
 	all, harsh          Tally
+	surplus
 }
 
-// summarize may overwrite scratch, which saves it an allocation.
-func summarize(marks []mark, f int, scratch []mark) (s summary) {
+// surplus is the passes that auditors report beyond the planned number.
+type surplus struct {
+	extra      int64
+	contesters int
+}
+
+// summarize takes the number of challenges planned for each auditor. It may
+// overwrite scratch, which saves it an allocation.
+func summarize(marks []mark, f int, planned int64, scratch []mark) (s summary) {
 	var excess, failures int64 // Over all auditors they need more than half a word each.
-	favourable := scratch[:0]
+	// Most auditors saw a provider pass every challenge, which one comparison settles.
+	clean, cleans := Tally{Challenges: planned}.mark(), int64(0)
+	better, worse := 0, len(marks) // Favourable marks gather at the two ends of scratch.
+	scratch = slices.Grow(scratch[:0], len(marks))[:len(marks)]
 	for _, m := range marks {
+		if m == clean {
+			cleans++
+			continue
+		}
 		excess, failures = excess+int64(m>>32), failures+m.failures()
 		if m != 0 {
 			s.reporters++
 		}
 		s.accusers += int(min(m.failures(), 1))
-		if m < 0 {
-			favourable = append(favourable, m)
+		if over := m.passes() - planned; over > 0 {
+			s.extra, s.contesters = s.extra+over, s.contesters+1
+		}
+		if m < clean {
+			scratch[better], better = m, better+1
+		} else if m < 0 {
+			scratch[worse-1], worse = m, worse-1
 		}
 	}
+	if planned == 0 { // Then a clean mark is no report at all.
+		cleans = 0
+	}
+	excess, s.reporters = excess-cleans*planned, s.reporters+int(cleans)
 	s.all = Tally{failLine*failures - excess, failures}
-	if len(favourable) > f {
-		slices.Sort(favourable)
+
+	disbelieve := func(marks []mark) {
+		if len(marks) > f && f > 0 {
+			slices.Sort(marks)
+		}
+		for _, m := range marks[:min(len(marks), f)] {
+			excess, failures, f = excess-int64(m>>32), failures-m.failures(), f-1
+		}
 	}
-	for _, m := range favourable[:min(len(favourable), f)] {
-		excess, failures = excess-int64(m>>32), failures-m.failures()
-	}
+	disbelieve(scratch[:better])
+	cleans = min(cleans, int64(f))
+	excess, f = excess+cleans*planned, f-int(cleans)
+	disbelieve(scratch[worse:])
 	s.harsh = Tally{failLine*failures - excess, failures}
 	return s
 }

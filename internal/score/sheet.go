@@ -41,7 +41,8 @@ type Report struct {
 	// same for all reports with the same Catalog.
 	Layout Layout
 	// Excused, if not nil, reports whether a failure is not to be held against
-	// the provider. Its run is a position in Results.
+	// the provider. Its run is a position in Results. It is asked only about
+	// providers that Sheet.MayExcuse has named.
 	Excused func(run, attempt int) bool
 }
 
@@ -57,55 +58,82 @@ var cellMarks = func() (marks [256]mark) {
 	return marks
 }()
 
-// A tile is one seat's cells for consecutive runs. All seats' tiles for those
-// runs lie together, so both a seat and a run can be walked within the cache.
+// A tile is one seat's cells for the runs of one batch.Word.
 type tile [tileRuns]cell
 
-const tileRuns = 64
-
-// column counts, over all auditors, how the run at one position failed. It
-// holds three counts of 16 bits, so that one addition updates them.
-type column uint64
-
 const (
-	silence column = 1 << (16 * iota)
-	badData
-	inContest
+	tileRuns = 64
+	allRuns  = ^uint64(0)
 )
 
-func (c column) count(of column) uint64 { return uint64(uint16(c / of)) }
+// fill gives every run the same cell.
+func (t *tile) fill(c cell) { *t = uniformTiles[c] }
 
-// Sheet is an epoch's reports reduced to a byte for each auditor and run, which
-// is 17 MB at 300 auditors and 58,000 runs.
+var uniformTiles = func() (tiles [256]tile) {
+	for c := range tiles {
+		for run := range tileRuns {
+			tiles[c][run] = cell(c)
+		}
+	}
+	return tiles
+}()
+
+// column counts, over all auditors, special failures of the run at one position.
+type column struct{ badData, inContest uint16 }
+
+func (c *column) add(other column) {
+	*c = column{c.badData + other.badData, c.inContest + other.inContest}
+}
+
+// A sheetRow is one seat's cells.
+type sheetRow struct {
+	usual cell     // of a run that no batch singled out
+	masks []uint64 // by tile: the runs that have a cell of their own
+	cells []cell   // those, in order
+}
+
+// Sheet is an epoch's reports reduced to a cell for each auditor and run. It
+// keeps only the unusual ones, so 17 million usually take 3 MB.
 type Sheet struct {
 	layout    Layout
 	seats     int
 	slots     int
 	maxPasses int
-	tiles     []tile   // by run/tileRuns, then by seat
 	columns   []column // by run
-	unusual   []bool   // by run: some batch does not give it its usual result
+	unusual   []uint64 // by tile: the runs that are unusual for any seat
+	excusable []uint64 // by tile
 
 	// By seat.
+	rows     []sheetRow
 	reported []int    // slots
 	work     []uint64 // planned challenges that it made, or that a failure made needless
 
 	recorder recorder
-	scratch  []mark
 }
 
 // NewSheet returns an empty sheet for a roster of seats. A run counts for at
 // most slots + extra passes.
 func NewSheet(layout Layout, seats, slots, extra int) *Sheet {
-	runs := layout.Total()
+	tiles := (layout.Total() + tileRuns - 1) / tileRuns
 	s := &Sheet{
 		layout: layout, seats: seats, slots: slots, maxPasses: min(slots+extra, batch.MaxPasses),
-		tiles: make([]tile, (runs+tileRuns-1)/tileRuns*seats), columns: make([]column, runs), unusual: make([]bool, runs),
-		reported: make([]int, seats), work: make([]uint64, seats),
-		scratch: make([]mark, seats),
+		columns: make([]column, layout.Total()), unusual: make([]uint64, tiles), excusable: make([]uint64, tiles),
+		rows: make([]sheetRow, seats), reported: make([]int, seats), work: make([]uint64, seats),
 	}
-	s.recorder = recorder{Sheet: s, runs: make([]runState, runs), translations: map[uint64]*translation{}}
+	masks := make([]uint64, seats*tiles)
+	for seat := range s.rows {
+		s.rows[seat].masks = masks[seat*tiles:][:tiles]
+	}
+	s.recorder = recorder{Sheet: s, tiles: make([]tileState, tiles), translations: map[uint64]*translation{}}
 	return s
+}
+
+// MayExcuse names a provider, before any Record, whose failures may be excused.
+func (s *Sheet) MayExcuse(p mesh.ProviderID) {
+	first, count := s.layout.Span(p)
+	for run := first; run < first+count; run++ {
+		s.excusable[run/tileRuns] |= 1 << (run % tileRuns)
+	}
 }
 
 // Record enters all of one seat's reports, which are for rising slots. It is
@@ -117,15 +145,4 @@ func (s *Sheet) Record(seat int, reports []Report) {
 	}
 	s.reported[seat] = len(reports)
 	s.recorder.flush(seat)
-}
-
-// marks fills dst with what each seat saw in some runs.
-func (s *Sheet) marks(dst []mark, first, count int) {
-	clear(dst)
-	for run := first; run < first+count; run++ {
-		tiles, at := s.tiles[run/tileRuns*s.seats:][:len(dst)], uint(run)%tileRuns
-		for seat := range dst {
-			dst[seat] += cellMarks[tiles[seat][at]]
-		}
-	}
 }

@@ -7,57 +7,80 @@ import (
 
 // A translation matches each provider's runs in a report with its runs on the sheet.
 type translation struct {
-	runs     int32           // in the report's plan
-	to, from []int32         // by the report's run, -1 for none, and by the sheet's; nil if the layouts are the same
-	lacking  []batch.Stretch // the sheet's runs that the report's plan does not have
-	scratch  []batch.Stretch
+	runs int // in the report's plan
+	// By the report's run, with -1 for none, and by the sheet's. Both are nil if
+	// the layouts are the same.
+	toSheet, toReport []int32
+	lacking           []batch.Word // the sheet's runs that the report's plan does not have
+	moved, rest       []batch.Word // scratch
 }
 
 func newTranslation(report, sheet Layout) *translation {
 	if report == nil {
-		return &translation{runs: int32(sheet.Total())}
+		return &translation{runs: sheet.Total()}
 	}
-	t := &translation{runs: int32(report.Total()), to: make([]int32, report.Total()), from: make([]int32, sheet.Total())}
-	for run := range t.to {
-		t.to[run] = -1
+	t := &translation{runs: report.Total(), toSheet: make([]int32, report.Total()), toReport: make([]int32, sheet.Total())}
+	for run := range t.toSheet {
+		t.toSheet[run] = -1
 	}
 	for p := range mesh.ProviderID(sheet.Providers()) {
 		from, theirs := report.Span(p)
 		first, ours := sheet.Span(p)
-		for k := range min(theirs, ours) {
-			t.to[from+k], t.from[first+k] = int32(first+k), int32(from+k)
-		}
-		if theirs < ours {
-			t.lacking = append(t.lacking, batch.Stretch{First: int32(first + theirs), End: int32(first + ours)})
+		for k := range ours {
+			if k < theirs {
+				t.toSheet[from+k], t.toReport[first+k] = int32(first+k), int32(from+k)
+			} else {
+				t.lacking = appendRun(t.lacking, first+k)
+			}
 		}
 	}
 	return t
 }
 
+func appendRun(words []batch.Word, run int) []batch.Word {
+	if len(words) == 0 || words[len(words)-1].Index != run/tileRuns {
+		words = append(words, batch.Word{Index: run / tileRuns})
+	}
+	words[len(words)-1].Bits |= 1 << (run % tileRuns)
+	return words
+}
+
 // onSheet returns where a report's runs are on the sheet. It may change its
 // argument, and the result is valid until the next call.
-func (t *translation) onSheet(runs []batch.Stretch) []batch.Stretch {
-	for i := len(runs) - 1; i >= 0 && runs[i].End > t.runs; i-- {
-		runs[i].End = t.runs
+func (t *translation) onSheet(words []batch.Word) []batch.Word {
+	for len(words) > 0 && words[len(words)-1].Index*tileRuns >= t.runs {
+		words = words[:len(words)-1]
 	}
-	if t.to == nil {
-		return runs
+	if last := len(words) - 1; last >= 0 && words[last].Index == t.runs/tileRuns {
+		words[last].Bits &= 1<<(t.runs%tileRuns) - 1
 	}
-	t.scratch = t.scratch[:0]
-	for _, s := range runs {
-		for run := s.First; run < s.End; run++ {
-			if at := t.to[run]; at >= 0 {
-				t.scratch = append(t.scratch, batch.Stretch{First: at, End: at + 1})
+	if t.toSheet == nil {
+		return words
+	}
+	t.moved = t.moved[:0]
+	for _, w := range words {
+		for run := range w.All() {
+			if at := t.toSheet[run]; at >= 0 {
+				t.moved = appendRun(t.moved, int(at))
 			}
 		}
 	}
-	return t.scratch
+	return t.moved
+}
+
+// from is onSheet for all of a report's runs from first on.
+func (t *translation) from(first int) []batch.Word {
+	t.rest = t.rest[:0]
+	for run := first; run < t.runs; run += tileRuns - run%tileRuns {
+		t.rest = append(t.rest, batch.Word{Index: run / tileRuns, Bits: ^uint64(0) << (run % tileRuns)})
+	}
+	return t.onSheet(t.rest)
 }
 
 // inReport returns the report's position for a run that onSheet gave.
-func (t *translation) inReport(run int32) int {
-	if t.from != nil {
-		run = t.from[run]
+func (t *translation) inReport(run int) int {
+	if t.toReport != nil {
+		return int(t.toReport[run])
 	}
-	return int(run)
+	return run
 }

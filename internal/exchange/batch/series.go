@@ -22,7 +22,7 @@ type endedRuns struct {
 // Listed is a Group, unpacked.
 type Listed struct {
 	Result Result
-	Runs   []Stretch
+	Runs   []Word // by rising index
 }
 
 // Reset readies s for another author, and keeps its memory.
@@ -44,7 +44,7 @@ func (s *Series) ended(catalog uint64, runs int) *endedRuns {
 // these results rely on is missing, since any of those runs may have ended in it.
 func (s *Series) Next(catalog uint64, rs *Results) (usual Result, groups []Listed) {
 	ended, listed := s.ended(catalog, rs.Runs), 0
-	s.stretches, s.groups = s.stretches[:0], s.groups[:0]
+	s.words, s.groups = s.words[:0], s.groups[:0]
 	for _, g := range rs.Groups {
 		runs := s.unpack(g.Runs)
 		if s.groups = append(s.groups, Listed{g.Result, runs}); g.Result.End.Failed() {
@@ -87,9 +87,14 @@ func ReadLast(batches []*Batch, first, count int) []Result {
 
 // fill enters a group's result in out, which holds the runs from first on.
 func fill(out []Result, first int, g Listed) {
-	for _, s := range g.Runs {
-		for run := max(int(s.First), first); run < min(int(s.End), first+len(out)); run++ {
-			out[run-first] = g.Result
+	for _, w := range g.Runs {
+		if 64*w.Index+64 <= first || 64*w.Index >= first+len(out) {
+			continue
+		}
+		for run := range w.All() {
+			if run >= first && run < first+len(out) {
+				out[run-first] = g.Result
+			}
 		}
 	}
 }

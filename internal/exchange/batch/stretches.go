@@ -2,14 +2,10 @@ package batch
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
-
-// Stretch is the runs from First up to, but not including, End.
-type Stretch struct{ First, End int32 }
 
 // Stretches is a compressed set of runs, for which neighbours cost next to
 // nothing: a provider's runs are neighbours, and mostly fare alike.
@@ -38,9 +34,9 @@ func (s Stretches) Len() int { return s.runs }
 // All yields the runs in rising order.
 func (s Stretches) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for _, stretch := range new(unpacker).unpack(s) {
-			for run := stretch.First; run < stretch.End; run++ {
-				if !yield(int(run)) {
+		for _, w := range new(unpacker).unpack(s) {
+			for run := range w.All() {
+				if !yield(run) {
 					return
 				}
 			}
@@ -60,13 +56,13 @@ func readStretches(r *wire.Reader, limit int, taken bitmap) Stretches {
 		r.Failf("%d stretches have %d lengths", s.skips.count, s.lengths.count)
 		return Stretches{}
 	}
-	stretches := new(unpacker).unpack(s)
-	for _, stretch := range stretches {
-		s.runs += int(stretch.End - stretch.First)
-	}
-	if len(stretches) > 0 && int(stretches[len(stretches)-1].End) > limit || taken.add(stretches) != s.runs {
-		r.Failf("a run is out of range or listed twice")
-		return Stretches{}
+	var u unpacker
+	words := u.unpack(s)
+	if n := s.skips.count; n > 0 {
+		if s.runs = int(u.lengths[n-1]) + 1; int(u.skips[n-1])+s.runs > limit || taken.add(words) != s.runs {
+			r.Failf("a run is out of range or listed twice")
+			return Stretches{}
+		}
 	}
 	return s
 }
@@ -74,53 +70,34 @@ func readStretches(r *wire.Reader, limit int, taken bitmap) Stretches {
 // An unpacker reuses its memory from one set of stretches to the next.
 type unpacker struct {
 	skips, lengths []int32
-	stretches      []Stretch
+	words          []Word
 }
 
-// unpack appends to u.stretches, and returns what it appended.
-func (u *unpacker) unpack(s Stretches) []Stretch {
+// unpack appends the words that have any of s's runs to u.words, and returns them.
+func (u *unpacker) unpack(s Stretches) []Word {
 	u.skips, u.lengths = s.skips.appendTo(u.skips[:0]), s.lengths.appendTo(u.lengths[:0])
-	from := len(u.stretches)
-	u.stretches = slices.Grow(u.stretches, len(u.skips))[:from+len(u.skips)]
-	out, listed := u.stretches[from:], int32(0)
-	for i := range out {
-		out[i] = Stretch{u.skips[i] + listed, u.skips[i] + u.lengths[i] + 1}
-		listed = u.lengths[i] + 1
+	if len(u.skips) == 0 {
+		return nil
 	}
-	return out
-}
+	lengths, from := u.lengths[:len(u.skips)], len(u.words)
+	listed := int(lengths[len(lengths)-1]) + 1
+	most := min(2*len(lengths)+listed/64, (int(u.skips[len(lengths)-1])+listed)/64+1)
+	out := slices.Grow(u.words, most)[:from+most]
 
-// A bitmap has a bit for each run.
-type bitmap []uint64
-
-func (b bitmap) has(run int) bool { return b[run/64]>>(run%64)&1 != 0 }
-
-// words calls visit with each word that a stretch touches, and its bits there.
-func (b bitmap) words(s Stretch, visit func(word *uint64, mask uint64)) {
-	last, mask := (s.End-1)>>6, ^uint64(0)<<(s.First&63)
-	for i := s.First >> 6; i <= last; i, mask = i+1, ^uint64(0) {
-		if i == last {
-			mask &= ^uint64(0) >> (-s.End & 63)
+	// Whether a stretch begins a new word is a coin toss, so no branch asks.
+	at, w, before := from-1, Word{Index: -1}, 0
+	for i, skipped := range u.skips {
+		first, last := int(skipped)+before, int(skipped+lengths[i])
+		before = int(lengths[i]) + 1
+		fresh := (w.Index - first>>6) >> 63 // all ones if it does
+		at, w = at-fresh, Word{first >> 6, w.Bits &^ uint64(fresh)}
+		mask := ^uint64(0) << (first & 63)
+		for ; w.Index < last>>6; at, w, mask = at+1, (Word{Index: w.Index + 1}), ^uint64(0) {
+			out[at] = Word{w.Index, w.Bits | mask}
 		}
-		visit(&b[i], mask)
+		w.Bits |= mask & (^uint64(0) >> (^last & 63))
+		out[at] = w
 	}
-}
-
-// add sets the stretches' bits, and returns how many were not set before.
-func (b bitmap) add(stretches []Stretch) (added int) {
-	for _, s := range stretches {
-		b.words(s, func(word *uint64, mask uint64) {
-			added += bits.OnesCount64(mask &^ *word)
-			*word |= mask
-		})
-	}
-	return added
-}
-
-// count returns how many of the stretches' bits are set.
-func (b bitmap) count(stretches []Stretch) (n int) {
-	for _, s := range stretches {
-		b.words(s, func(word *uint64, mask uint64) { n += bits.OnesCount64(mask & *word) })
-	}
-	return n
+	u.words = out[:at+1]
+	return u.words[from:]
 }

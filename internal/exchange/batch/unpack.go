@@ -10,6 +10,15 @@ import (
 func (s Set) appendTo(dst []int32) []int32 {
 	dst = slices.Grow(dst, s.count)
 	out := dst[len(dst) : len(dst)+s.count]
+	if s.shift == 0 { // The data is a bitmap of the positions.
+		i := 0
+		for at := 0; at < len(s.data); at += 8 {
+			for p := range (Word{at / 8, s.peek(8 * uint(at))}).All() {
+				out[i], i = int32(p), i+1
+			}
+		}
+		return dst[:len(dst)+s.count]
+	}
 	shift, low := s.shift&63, uint64(1)<<s.shift-1
 	var at uint
 	last := uint64(1<<64 - 1) // the position before 0

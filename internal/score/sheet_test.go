@@ -1,0 +1,55 @@
+package score
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// The reports follow two plans, have any number of runs, and some that others
+// rely on are missing. The reference reads them one run at a time.
+func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		var layouts [2]Layout
+		for i := range layouts {
+			layouts[i] = NewLayout(60+r.IntN(9), func(mesh.ProviderID) int { return r.IntN(6) })
+		}
+		own, providers := layouts[0], layouts[0].Providers()
+		sheet, want := NewSheet(own, 5, slots, extra), make([]said, 5)
+		for seat := range want {
+			var reports []Report
+			var written, read batch.Series
+			spoken := [2]said{anything(r, own), honest(r, layouts[1], func(p int) float64 { return float64(p%4) / 8 })}
+			if r.IntN(2) == 0 {
+				spoken = [2]said{honest(r, own, func(p int) float64 { return float64(seed%9) / 40 }), anything(r, layouts[1])}
+			}
+			for slot := range slots {
+				seq := uint64(r.IntN(4) / 3)
+				b := &batch.Batch{Body: batch.Body{Results: shorten(&written, seq, spoken[seq][slot])}}
+				if b.Catalog = seq; r.IntN(10) == 0 {
+					continue
+				}
+				reports = append(reports, Report{Slot: mesh.Slot(slot), Catalog: seq, Results: &b.Results, Layout: [2]Layout{1: layouts[1]}[seq]})
+				results := read.Read(b, 0, layouts[seq].Total())
+				want[seat][slot] = make([]batch.Result, own.Total())
+				for p := range mesh.ProviderID(providers) {
+					from, theirs := layouts[seq].Span(p)
+					copy(want[seat][slot][own[p]:own[p+1]], results[from:from+theirs])
+				}
+			}
+			sheet.Record(seat, reports)
+		}
+		all := sheet.scan(nil)
+		for p := range mesh.ProviderID(providers) {
+			first, count := own.Span(p)
+			for seat, m := range all.read(first, count) {
+				if tally, _ := slowTally(want[seat], first, count); m.tally() != tally {
+					t.Fatalf("seed %d, seat %d, provider %d: got %+v, want %+v", seed, seat, p, m.tally(), tally)
+				}
+			}
+		}
+	}
+}
