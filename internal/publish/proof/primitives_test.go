@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -13,7 +14,7 @@ import (
 )
 
 func makePrimitives(g *mesh.Genesis) primitives {
-	p := primitives{GenesisID: g.ID(), Charter: g.Charter.Hash(), Sets: setCases()}
+	p := primitives{GenesisID: g.ID(), Charter: g.Charter.Hash(), Sets: setCases(), Series: seriesCases(g.ID())}
 	for _, v := range []uint64{0, 127, 128, 300, 1<<32 - 1, 1<<53 + 1, 1<<64 - 1} {
 		p.Numbers = append(p.Numbers, numberCase{binary.AppendUvarint(nil, v), true, v})
 	}
@@ -43,6 +44,48 @@ func makePrimitives(g *mesh.Genesis) primitives {
 		p.Maps = append(p.Maps, c)
 	}
 	return p
+}
+
+func codesOf(results []batch.Result) (codes []int) {
+	for _, r := range results {
+		codes = append(codes, 4*int(r.Passes)+int(r.End))
+	}
+	return codes
+}
+
+// seriesCases spells each slot with a letter for each run.
+func seriesCases(meshID mesh.Hash) []seriesCase {
+	silent := batch.Result{End: mesh.NoAnswer}
+	spell := func(letters string) (results []batch.Result) {
+		for _, c := range strings.Repeat(letters, 4) {
+			results = append(results, map[rune]batch.Result{'p': batch.Passed, '2': {Passes: 2}, 's': silent, 'b': {Passes: 1, End: mesh.BadData}}[c])
+		}
+		return results
+	}
+	sign := func(slot mesh.Slot, catalog uint64, results batch.Results) hexBytes {
+		return batch.Sign(keys.FromSeed(mesh.Hash{}), meshID, batch.Header{Epoch: 1, Slot: slot, Catalog: catalog}, batch.Body{Results: results}).Bytes()
+	}
+	var series batch.Series
+	var slots [3]batch.Results
+	for slot, letters := range []string{"psssppsppppppbbp-pppp", "p---ps-ppppss--p2pppp", "-------ppsp----p2ppbp"} {
+		slots[slot] = series.Shorten(1, batch.Compress(spell(letters)))
+		series.Next(1, &slots[slot])
+	}
+	first, second, third := sign(0, 1, slots[0]), sign(1, 1, slots[1]), sign(2, 1, slots[2])
+	bad := func(name string, usual batch.Result, ended int, groups ...batch.Group) seriesCase {
+		return seriesCase{Name: name, Batches: []hexBytes{sign(0, 1, batch.Results{Runs: 4, Usual: usual, Ended: ended, Groups: groups})}}
+	}
+	two, void := batch.NewStretches([]int{1, 2}), codesOf(spell("---------s------2--b-"))
+	return []seriesCase{
+		{"stretches", []hexBytes{first}, true, codesOf(spell("psssppsppppppbbp-pppp"))},
+		{"runs that ended in two batches", []hexBytes{first, second, third}, true, codesOf(spell("-------ppsp----p2ppbp"))},
+		{"one of those is missing", []hexBytes{first, third}, true, void},
+		{"one of those names another catalog", []hexBytes{sign(0, 2, slots[0]), second, third}, true, void},
+		bad("the usual result is a failure", silent, 0),
+		bad("more runs have ended than are unlisted", batch.Passed, 3, batch.Group{Result: silent, Runs: two}),
+		bad("a stretch passes the end", batch.Passed, 0, batch.Group{Result: silent, Runs: batch.NewStretches([]int{3, 4})}),
+		bad("a run is in two groups", batch.Passed, 0, batch.Group{Runs: batch.NewStretches([]int{2})}, batch.Group{Result: silent, Runs: two}),
+	}
 }
 
 func setCases() (cases []setCase) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
@@ -43,6 +44,7 @@ type (
 		Sums      []sumCase    `json:"sums"`
 		Keys      []keyCase    `json:"keys"`
 		Sets      []setCase    `json:"sets"`
+		Series    []seriesCase `json:"series"`
 		Maps      []mapCase    `json:"maps"`
 	}
 	numberCase struct {
@@ -69,6 +71,12 @@ type (
 		Limit     int      `json:"limit"`
 		Valid     bool     `json:"valid"`
 		Positions []int    `json:"positions"`
+	}
+	seriesCase struct {
+		Name    string     `json:"name"`
+		Batches []hexBytes `json:"batches"`
+		Valid   bool       `json:"valid"`
+		Codes   []int      `json:"codes"`
 	}
 	mapCase struct {
 		Rows [][2]hexBytes `json:"rows"`
@@ -173,6 +181,17 @@ func checkPrimitives(t *testing.T) {
 		r := wire.NewReader("number", c.Bytes)
 		if got := r.Uint(); (r.Close() == nil) != c.Valid || c.Valid && got != c.Value {
 			t.Errorf("%x reads as %d, %v", c.Bytes, got, r.Err())
+		}
+	}
+	for _, c := range p.Series {
+		var series []*batch.Batch
+		for _, raw := range c.Batches {
+			if b, err := batch.Reopen(p.GenesisID, raw); err == nil {
+				series = append(series, b)
+			}
+		}
+		if (len(series) == len(c.Batches)) != c.Valid || c.Valid && !slices.Equal(codesOf(batch.ReadLast(series, 0, len(c.Codes))), c.Codes) {
+			t.Errorf("%s: %d batches decode, or they read differently", c.Name, len(series))
 		}
 	}
 	for _, c := range p.Sets {
