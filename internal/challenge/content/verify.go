@@ -46,26 +46,30 @@ type verifier struct {
 	leaves, wanted span
 }
 
-// node checks the subtree over node against a hash that is already trusted.
+// node checks the subtree over node against a hash that is already trusted. It
+// recurses only where the range forks, so a short read fits in a small stack.
 func (v *verifier) node(node span, want cv, flags uint32) error {
-	if node.len() <= v.leaf {
-		return v.leafNode(node, want, flags)
+	for ; node.len() > v.leaf; flags = 0 {
+		left, right, err := v.src.parent(node)
+		if err != nil {
+			return err
+		}
+		if hashParent(left, right, flags) != want {
+			return fmt.Errorf("%w: wrong path above bytes %d to %d", ErrMismatch, node.start, node.end)
+		}
+		l, r := node.split()
+		if !r.overlaps(v.leaves) {
+			node, want = l, left
+			continue
+		}
+		if l.overlaps(v.leaves) {
+			if err := v.node(l, left, 0); err != nil {
+				return err
+			}
+		}
+		node, want = r, right
 	}
-	left, right, err := v.src.parent(node)
-	if err != nil {
-		return err
-	}
-	if hashParent(left, right, flags) != want {
-		return fmt.Errorf("%w: wrong path above bytes %d to %d", ErrMismatch, node.start, node.end)
-	}
-	l, r := node.split()
-	if l.overlaps(v.leaves) {
-		err = v.node(l, left, 0)
-	}
-	if err == nil && r.overlaps(v.leaves) {
-		err = v.node(r, right, 0)
-	}
-	return err
+	return v.leafNode(node, want, flags)
 }
 
 func (v *verifier) leafNode(node span, want cv, flags uint32) error {
