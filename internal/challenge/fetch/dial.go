@@ -82,37 +82,33 @@ func evasive(address string, targets []netip.AddrPort, err error) bool {
 var errNoSource = errors.New("no source address can reach it")
 
 func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, limit time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
 	if d.config.Dial != nil {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
 		return d.config.Dial(ctx, "tcp", target.String())
 	}
 	source, err := d.source(target.Addr())
 	if err != nil {
 		return nil, err
 	}
-	conn, err := connect(ctx, source, target)
+	conn, err := connect(ctx, source, target, time.Now().Add(limit))
 	if errors.Is(err, syscall.ENETUNREACH) && !routed(ctx, source, target) {
 		return nil, local(err)
 	}
 	return conn, err
 }
 
-// connect leaves the choice of port until the target is known. Binding to port
-// zero would need one that no socket on the machine uses, to any target.
-// Dialer.DialTCP binds even with no source, so it is not used.
-func connect(ctx context.Context, source, target netip.AddrPort) (net.Conn, error) {
-	system := net.Dialer{KeepAlive: -1, Control: tune(source.IsValid())}
-	if source.IsValid() {
-		system.LocalAddr = net.TCPAddrFromAddrPort(source)
-	}
-	return system.DialContext(ctx, "tcp", target.String())
+// Socket is a TCP connection that a Fetcher can look into and reset.
+type Socket interface {
+	net.Conn
+	syscall.Conn
+	SetLinger(seconds int) error
 }
 
 // Connect opens a socket as a Fetcher does, but with no guard. It is for a
 // Config.Dial that only changes the address.
-func Connect(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
-	return connect(ctx, netip.AddrPort{}, target)
+func Connect(ctx context.Context, target netip.AddrPort) (Socket, error) {
+	return connect(ctx, netip.AddrPort{}, target, time.Time{})
 }
 
 // routed tells a missing local route from a forged ICMP message, which gives

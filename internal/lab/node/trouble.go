@@ -66,16 +66,16 @@ func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, e
 		return nil, err
 	}
 	if act := n.doing(scenario.BadMemory); act != nil && rand.Float64() < act.Share() {
-		return flipping{conn.(*net.TCPConn)}, nil
+		return flipping{conn}, nil
 	}
 	return conn, nil
 }
 
 // flipping flips the last bit of whatever it reads.
-type flipping struct{ *net.TCPConn }
+type flipping struct{ fetch.Socket }
 
 func (c flipping) Read(b []byte) (int, error) {
-	n, err := c.TCPConn.Read(b)
+	n, err := c.Socket.Read(b)
 	if n > 0 {
 		b[n-1] ^= 1
 	}
