@@ -1,6 +1,10 @@
 package agree
 
-import "time"
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
 
 // Tendermint assumes that what one honest auditor has seen, all soon will.
 // Relaying every vote would cost n times the traffic. Instead each auditor
@@ -8,10 +12,6 @@ import "time"
 
 // maxFanOut caps how many seats are asked for one thing at a time.
 const maxFanOut = 64
-
-// repeatGap slows the repeating of statuses for each auditor. In a large roster
-// the repeats would otherwise take the processor that a slow vote is waiting for.
-const repeatGap = 8 * time.Millisecond
 
 // A chase asks for something that several seats claim to have. Each attempt
 // asks more of them, so liars that claim and never deliver cost little time,
@@ -159,7 +159,7 @@ func (in *Instance) transmit() {
 	}
 	s := in.status()
 	in.send(Everyone, &s)
-	in.announce, in.resendAt = false, in.now+max(in.cfg.Timing.Resend, time.Duration(len(in.peers))*repeatGap)
+	in.announce, in.resendAt = false, in.now+max(in.cfg.Timing.Resend, mesh.BroadcastGap(len(in.peers)))
 	in.due(in.resendAt)
 	if !repeat || in.cur.proposed == nil || in.decision != nil {
 		return

@@ -72,9 +72,9 @@ func (s *shelf) stage(h *held) error {
 
 func (s *shelf) stageLocked(h *held) error {
 	s.staged = nil
-	var encoded []byte
+	var encoded [][]byte
 	if h.set != nil {
-		encoded = h.set.Encode()
+		encoded = h.set.Pieces()
 	}
 	for _, charter := range []*mesh.Charter{h.next, h.after} {
 		if charter == nil { // history needs none: its charters came with its path
@@ -84,7 +84,7 @@ func (s *shelf) stageLocked(h *held) error {
 			return err
 		}
 	}
-	if err := s.Stage(h.table, encoded); err != nil {
+	if err := s.Stage(h.table, encoded...); err != nil {
 		return err
 	}
 	s.staged = h

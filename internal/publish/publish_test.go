@@ -180,7 +180,7 @@ func TestOpenRecoversFromACrashOrDamage(t *testing.T) {
 		if d.Latest().Epoch != c.latest || onDisk.Epoch != c.latest {
 			t.Errorf("%s: the latest is %d, and %d on disk", name, d.Latest().Epoch, onDisk.Epoch)
 		}
-		must(0, errors.Join(d.Stage(m.Last, nil), d.Publish(head)))
+		must(0, errors.Join(d.Stage(m.Last), d.Publish(head)))
 		if must(d.Table(2)).Root() != head.Root() || !d.Has(layout.Inputs(2)) || must(mesh.LoadGenesis(filepath.Join(m.Root, layout.Genesis))).ID() != head.Mesh {
 			t.Errorf("%s: publishing again did not repair it", name)
 		}
@@ -191,11 +191,11 @@ func TestPromise5AVerdictIsServedWholeAndLatestNeverGoesBack(t *testing.T) {
 	m := newMesh(t, 2)
 	first, second := must(m.Published.Head(1)), m.Published.Latest()
 	d := must(publish.Open(t.TempDir(), m.Genesis, 0))
-	must(0, d.Stage(must(m.Published.Table(1)), nil))
+	must(0, d.Stage(must(m.Published.Table(1))))
 	if err := d.Publish(second); err == nil || d.Latest() != nil || d.Has(layout.Head(2)) {
 		t.Fatalf("a head was published without its table: %v", err)
 	}
-	must(0, errors.Join(d.Stage(m.Last, nil), d.Publish(second), d.Stage(must(m.Published.Table(1)), nil), d.Publish(first)))
+	must(0, errors.Join(d.Stage(m.Last), d.Publish(second), d.Stage(must(m.Published.Table(1))), d.Publish(first)))
 	if d.Latest().Epoch != 2 || !d.Has(layout.Table(1)) {
 		t.Errorf("after filling in history, the latest is %d", d.Latest().Epoch)
 	}

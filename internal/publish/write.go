@@ -15,10 +15,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// Stage stores a verdict and its encoded input set (nil if it is not held),
+// Stage stores a verdict and the pieces of its input set (none if it is not held),
 // in place of whatever was staged. An auditor stages before it signs, so the
 // large writes overlap with voting, and a certificate implies stored copies.
-func (d *Dir) Stage(table *verdict.Table, inputs []byte) error {
+func (d *Dir) Stage(table *verdict.Table, inputs ...[]byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.staged = mesh.Hash{}
@@ -27,8 +27,8 @@ func (d *Dir) Stage(table *verdict.Table, inputs []byte) error {
 	}
 	var writes errgroup.Group
 	writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/table"), table.Encode()) })
-	if inputs != nil {
-		writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/inputs"), inputs) })
+	if len(inputs) > 0 {
+		writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/inputs"), inputs...) })
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("storing verdict %d: %w", table.Epoch, err)

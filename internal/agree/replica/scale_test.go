@@ -65,8 +65,11 @@ func crashAtCutoff(w *world, liars, _ []*node) {
 
 // bloat brings the liars' batches within 3% of the limit on size.
 func bloat(w *world, liars, _ []*node) {
+	const sample = 500_000
+	liars[0].extraRuns = sample - w.runs
+	runs := sample * batch.Limit(w.genesis.Charter) / len(w.sign(liars[0], 1, 0, 0).Bytes()) * 985 / 1000
 	for _, n := range liars {
-		n.extraRuns = min(batch.Limit(w.genesis.Charter)*63/2, batch.MaxRuns) - w.runs
+		n.extraRuns = min(runs, batch.MaxRuns) - w.runs
 	}
 }
 

@@ -300,3 +300,12 @@ func TestLateAnswersCostAnHonestPeerNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestBloatedBatchesAreJustWithinTheLimit(t *testing.T) {
+	w := newWorld(t, 300, 1)
+	w.start(w.nodes[0])
+	bloat(w, w.nodes[:1], nil)
+	if size, limit := len(w.sign(w.nodes[0], 1, 0, 0).Bytes()), batch.Limit(w.genesis.Charter); size > limit || size < limit*97/100 {
+		t.Fatalf("%d bytes, and the limit is %d", size, limit)
+	}
+}

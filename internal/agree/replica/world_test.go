@@ -67,7 +67,8 @@ type node struct {
 	faulty  bool          // its messages may be refused
 	change  mesh.CatalogRef
 
-	extraRuns int // results in a batch, beyond the world's
+	extraRuns int                      // results in a batch, beyond the world's
+	results   map[[2]int]batch.Results // by slot and number of runs
 
 	base Verdict
 	log  []Record
@@ -120,7 +121,7 @@ func (w *world) add(secret *keys.Secret) *node {
 	n := &node{
 		id: mesh.AuditorID(len(w.nodes)), secrets: []*keys.Secret{secret}, base: Origin(w.genesis),
 		finalAt: map[mesh.Epoch]time.Duration{}, received: map[exchange.Kind]int{}, stepAt: map[EventKind]time.Duration{},
-		restUntil: map[mesh.AuditorID]time.Duration{}, unread: map[mesh.AuditorID][][]byte{},
+		results: map[[2]int]batch.Results{}, restUntil: map[mesh.AuditorID]time.Duration{}, unread: map[mesh.AuditorID][][]byte{},
 	}
 	w.nodes = append(w.nodes, n)
 	return n
@@ -199,14 +200,18 @@ func (w *world) sign(n *node, e mesh.Epoch, slot mesh.Slot, version uint64) *bat
 	if open := n.m.epoch(e); open.seated() {
 		secret = open.secret
 	}
-	rng, results := rand.New(rand.NewPCG(uint64(n.id), uint64(slot))), make([]batch.Result, w.runs+n.extraRuns)
-	for i := range results {
-		if results[i].Passes = 1; rng.IntN(25) == 0 {
-			results[i] = batch.Result{End: mesh.NoAnswer}
+	key := [2]int{int(slot), w.runs + n.extraRuns}
+	if _, ok := n.results[key]; !ok {
+		rng, results := rand.New(rand.NewPCG(uint64(n.id), uint64(slot))), make([]batch.Result, key[1])
+		for i := range results {
+			if results[i].Passes = 1; rng.IntN(25) == 0 {
+				results[i] = batch.Result{End: mesh.NoAnswer}
+			}
 		}
+		n.results[key] = batch.Compress(results)
 	}
 	header := batch.Header{Epoch: e, Slot: slot, Author: n.id, Catalog: version}
-	return batch.Sign(secret, w.id, header, batch.Body{Results: batch.Compress(results)})
+	return batch.Sign(secret, w.id, header, batch.Body{Results: n.results[key]})
 }
 
 func (w *world) submit(n *node, b *batch.Batch) (err error) {

@@ -35,10 +35,10 @@ func MaxBytes(scope batch.Scope) int64 {
 }
 
 // Encode returns the set's file.
-func (s *Set) Encode() []byte {
-	index, bodies := s.parts()
-	return merkle.Pack(append(index, slices.Concat(bodies...))...)
-}
+func (s *Set) Encode() []byte { return slices.Concat(s.Pieces()...) }
+
+// Pieces returns the file without copying its batches, which liars can make 40 MB.
+func (s *Set) Pieces() [][]byte { return merkle.Pieces(s.parts()) }
 
 // parts returns the parts before partBodies, and the bodies.
 func (s *Set) parts() (index, bodies [][]byte) {

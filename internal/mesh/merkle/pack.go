@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -16,20 +17,21 @@ const (
 	maxPart      = 1 << 40
 )
 
-// Pack joins at most 255 parts into one file.
+// Pack joins from 1 to 255 parts into one file.
 func Pack(parts ...[]byte) []byte {
-	size := 2 + 8*len(parts)
+	return slices.Concat(Pieces(parts[:len(parts)-1], parts[len(parts)-1:])...)
+}
+
+// Pieces returns what Pack would join, without copying. The last part is itself in pieces.
+func Pieces(parts, last [][]byte) [][]byte {
+	front, size := []byte{packVersion, byte(len(parts) + 1)}, 0
 	for _, p := range parts {
+		front = binary.BigEndian.AppendUint64(front, uint64(len(p)))
+	}
+	for _, p := range last {
 		size += len(p)
 	}
-	out := append(make([]byte, 0, size), packVersion, byte(len(parts)))
-	for _, p := range parts {
-		out = binary.BigEndian.AppendUint64(out, uint64(len(p)))
-	}
-	for _, p := range parts {
-		out = append(out, p...)
-	}
-	return out
+	return slices.Concat([][]byte{binary.BigEndian.AppendUint64(front, uint64(size))}, parts, last)
 }
 
 // OpenPack finds the parts of the pack in r. Errors call it what.

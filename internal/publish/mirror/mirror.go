@@ -115,17 +115,17 @@ func (m *Mirror) copy(ctx context.Context, e mesh.Epoch) error {
 	if err != nil {
 		return err
 	}
-	var encoded []byte
+	var encoded [][]byte
 	set, absent := m.pool.Inputs(ctx, &found.Head.Header, found.Charter())
 	if absent == nil {
-		encoded = set.Encode()
+		encoded = set.Pieces()
 	} else if !isAbsent(absent) {
 		return absent
 	}
 	if err := m.addCharters(ctx, found); err != nil {
 		return err
 	}
-	if err := m.dir.Stage(table, encoded); err != nil {
+	if err := m.dir.Stage(table, encoded...); err != nil {
 		return err
 	}
 	if err := m.dir.Publish(found.Head); err != nil {

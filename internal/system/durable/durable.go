@@ -3,6 +3,7 @@
 package durable
 
 import (
+	"bufio"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,15 +11,18 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// WriteFile replaces the file at path, making its folder if need be. After a
+// WriteFile replaces the file at path with the joined data, making its folder if need be. After a
 // crash the file is the old one or the new one; after a nil return, the new.
-func WriteFile(path string, data []byte) error {
+func WriteFile(path string, data ...[]byte) error {
 	if err := MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return Replace(path, 0o644, func(f *os.File) error {
-		_, err := f.Write(data)
-		return err
+		w := bufio.NewWriterSize(f, 64<<10)
+		for _, piece := range data {
+			_, _ = w.Write(piece) // Flush reports the error
+		}
+		return w.Flush()
 	})
 }
 
