@@ -34,6 +34,7 @@ const providers, items, placementsPerRun = 40_000, 1_620_000, 100
 
 func main() {
 	meshes := flag.String("meshes", "30,100,300,1000,300x10", "auditors, each with an optional multiple of the observations")
+	receipts := flag.Bool("receipts", true, "false makes every batch stand alone, as when no quorum connects")
 	flag.Parse()
 	for name := range strings.SplitSeq(*meshes, ",") {
 		var n int
@@ -41,11 +42,11 @@ func main() {
 		if count, err := fmt.Sscanf(name, "%dx%d", &n, &times); count == 0 {
 			rig.Check(err)
 		}
-		study(name, n, times)
+		study(name, n, times, *receipts)
 	}
 }
 
-func study(name string, n, times int) {
+func study(name string, n, times int, receipts bool) {
 	dir := rig.Must(os.MkdirTemp("", "growth"))
 	defer os.RemoveAll(dir)
 	keyed := meshtest.New(n)
@@ -63,7 +64,7 @@ func study(name string, n, times int) {
 	scope := batch.Scope{Mesh: m.Genesis.ID(), Slots: mesh.StandardSlots, Charter: m.Genesis.Charter}
 
 	for _, deadPercent := range []int{1, 20} {
-		raws := generate(keyed, plan, deadPercent)
+		raws := generate(keyed, plan, deadPercent, receipts)
 		var batches []*batch.Batch
 		total, largest := 0, 0
 		opening := measure(func() {
@@ -74,8 +75,8 @@ func study(name string, n, times int) {
 		})
 		scoring := measure(func() { rig.Must(score.Compute(input(first, batches))) })
 		runtime.KeepAlive(raws)
-		fmt.Printf("%s dead=%d%% runs=%d bytes=%.1fMB max=%.1fkB open=%dms held=%.1fMB score=%dms alloc=%.0fMB\n",
-			name, deadPercent, plan.Runs(), float64(total)/1e6, float64(largest)/1e3,
+		fmt.Printf("%s dead=%d%% runs=%d bytes=%.1fMB max=%.1fkB limit=%.0fkB open=%dms held=%.1fMB score=%dms alloc=%.0fMB\n",
+			name, deadPercent, plan.Runs(), float64(total)/1e6, float64(largest)/1e3, float64(batch.Limit(scope.Charter))/1e3,
 			opening.took.Milliseconds(), opening.kept/1e6, scoring.took.Milliseconds(), scoring.allocated/1e6)
 	}
 }
@@ -100,7 +101,7 @@ func measure(work func()) cost {
 }
 
 // generate returns an epoch's batches where some providers are dead, and a twentieth drop 2%.
-func generate(keyed *meshtest.Mesh, plan *challenge.Plan, deadPercent int) [][]byte {
+func generate(keyed *meshtest.Mesh, plan *challenge.Plan, deadPercent int, receipts bool) [][]byte {
 	luck, random := make([]int, plan.Providers()), rand.New(rand.NewPCG(1, 1))
 	for p := range luck {
 		luck[p] = random.IntN(100)
@@ -110,6 +111,7 @@ func generate(keyed *meshtest.Mesh, plan *challenge.Plan, deadPercent int) [][]b
 	for seat, secret := range keyed.Auditors {
 		authors.Go(func() {
 			results, random := make([]batch.Result, plan.Runs()), rand.New(rand.NewPCG(2, uint64(seat)))
+			var series batch.Series
 			for slot := range mesh.StandardSlots {
 				for run, before := range results {
 					switch luck := luck[plan.Provider(run)]; {
@@ -122,7 +124,11 @@ func generate(keyed *meshtest.Mesh, plan *challenge.Plan, deadPercent int) [][]b
 					}
 				}
 				header := batch.Header{Epoch: plan.Epoch, Slot: mesh.Slot(slot), Author: mesh.AuditorID(seat), Catalog: plan.Catalog.Ref().Seq}
-				raws[seat*mesh.StandardSlots+slot] = batch.Sign(secret, id, header, body(results)).Bytes()
+				packed := series.Shorten(header.Catalog, batch.Compress(results))
+				if receipts {
+					series.Next(header.Catalog, &packed)
+				}
+				raws[seat*mesh.StandardSlots+slot] = batch.Sign(secret, id, header, body(packed)).Bytes()
 			}
 		})
 	}
@@ -131,8 +137,8 @@ func generate(keyed *meshtest.Mesh, plan *challenge.Plan, deadPercent int) [][]b
 }
 
 // body has as many tickets as a working auditor would.
-func body(results []batch.Result) batch.Body {
-	b := batch.Body{Results: batch.Compress(results)}
+func body(results batch.Results) batch.Body {
+	b := batch.Body{Results: results}
 	passed := b.Results.PassedRuns()
 	tickets := make([]int, passed/challenge.Odds(passed))
 	for i := range tickets {

@@ -65,6 +65,7 @@ type author struct {
 	credited int
 	gap      bool
 	ended    []uint64 // a bit for each run
+	failures int      // bits set in ended
 }
 
 func newTally(plan *challenge.Plan, auditors, slots int) *tally {
@@ -82,22 +83,27 @@ func (t *tally) hear(seat int, b *batch.Batch) {
 	}
 	a.gap = a.gap || int(b.Slot) > a.credited
 	credit := !a.gap && int(b.Slot) < t.slots-unheardSlots
-	if credit {
-		a.credited++
-	}
 	if a.ended == nil {
 		a.ended = make([]uint64, (t.plan.Runs()+63)/64)
 	}
+	unlisted := a.failures
 	for run, result := range blemishes(&b.Results) {
 		switch word, bit := &a.ended[run/64], uint64(1)<<(run%64); {
 		case *word&bit != 0:
+			unlisted--
 		case result.End.Failed():
 			*word |= bit
+			a.failures++
 			t.failed[t.plan.Provider(run)]++
 			t.missing[t.plan.Provider(run)] += int32(t.slots - int(b.Slot))
 		case credit && result.Passes == 0:
 			t.missing[t.plan.Provider(run)]++
 		}
+	}
+	// A liar can void its own passes, by saying that more runs have ended than
+	// have. Believing them would keep a slandered provider from its contest.
+	if credit && unlisted >= b.Results.Ended {
+		a.credited++
 	}
 }
 

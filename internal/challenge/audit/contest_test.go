@@ -128,3 +128,47 @@ func TestAContestAddsToCleanRunsInTheLastSlotWithinTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestPassesThatScoringWillVoidEarnNoCredit(t *testing.T) {
+	m := catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(30, 3, 1))
+	plan, err := challenge.NewPlan(m.Version, m.Genesis.Charter, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tally := newTally(plan, 7, 10)
+	for seat, ended := range []int{2, 3} {
+		results := batch.Results{Runs: plan.Runs(), Usual: batch.Passed}
+		results.Groups = []batch.Group{{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches([]int{5, 9})}}
+		for slot := range mesh.Slot(8) {
+			header := batch.Header{Epoch: 1, Slot: slot, Catalog: m.Version.Ref().Seq}
+			tally.hear(seat, &batch.Batch{Signed: batch.Signed{Header: header}, Body: batch.Body{Results: results}})
+			results.Ended, results.Groups = ended, nil
+		}
+	}
+	if honest, liar := tally.authors[0].credited, tally.authors[1].credited; honest != 8 || liar != 1 {
+		t.Errorf("%d slots of the honest auditor are credited, and %d of the liar", honest, liar)
+	}
+}
+
+func TestOnlyRunsThatEndedInABatchWithAReceiptAreLeftOut(t *testing.T) {
+	m := catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(30, 3, 1))
+	d := NewDesk(setup(m, 0))
+	// Slot s fails 10 runs. Only slot 1 has no receipt.
+	for slot, want := range []int{0, 10, 10, 20} {
+		sheet, err := d.Open(1, mesh.Slot(slot))
+		if err != nil {
+			t.Fatal(err)
+		}
+		end := m.Genesis.Schedule.SlotStart(1, mesh.Slot(slot+1))
+		for ask, ok := sheet.Next(end); ok; ask, ok = sheet.Next(end) {
+			sheet.Record(ask, outcomeIf(ask.Run < 120 && ask.Run%12 == 3*slot, mesh.BadData), challenge.Ticket(0))
+		}
+		b, err := d.Sign(sheet, d.Close(sheet, Link{Heard: end}))
+		if err != nil || b.Results.Ended != want {
+			t.Fatalf("slot %d leaves out %d runs, want %d (%v)", slot, b.Results.Ended, want, err)
+		}
+		if slot != 1 {
+			d.Acknowledged(&b.Header)
+		}
+	}
+}
