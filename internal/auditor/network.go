@@ -67,6 +67,12 @@ func (t peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return t.RoundTripper.RoundTrip(r)
 }
 
+// connect fits the peer mesh to the two epochs after a verdict.
+func (n *node) connect(h *held) {
+	n.network.LimitMessages(max(replica.MessageLimit(h.next, n.schedule.Slots), replica.MessageLimit(h.after, n.schedule.Slots)))
+	n.network.SetMembers(h.members())
+}
+
 // members lists the auditors of the two open epochs, at their newest addresses.
 func (h *held) members() []peer.Member {
 	var members []peer.Member

@@ -179,7 +179,7 @@ func (s *session) announce(h *held) {
 	}
 	s.advance(h)
 	s.announcedAt = s.now().Mono
-	s.network.SetMembers(h.members())
+	s.connect(h)
 	s.watch()
 	wait := s.now().Wall.Sub(s.schedule.Cutoff(h.table.Epoch))
 	s.metrics.waitSeconds.Observe(wait.Seconds())

@@ -89,7 +89,7 @@ func (n *node) runSession(ctx context.Context) error {
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
 	s.machine = s.resume(replay)
-	n.network.SetMembers(s.final.members())
+	n.connect(s.final)
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
 		n.network.SetMembers(nil)

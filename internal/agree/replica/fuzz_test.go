@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -83,6 +87,29 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("one peer stopped recovery: %s", s.Why)
 		}
 	})
+}
+
+func TestTheLargestHonestMessagesFitTheirCharter(t *testing.T) {
+	const seats = mesh.MaxAuditors
+	charter := &mesh.Charter{Roster: make(mesh.Roster, seats), Params: mesh.DefaultParams()}
+	header := batch.Signed{Header: batch.Header{Epoch: maxEpoch, Author: math.MaxUint32, Catalog: math.MaxUint64}}
+	for _, slots := range []int{1, mesh.MaxSlots} {
+		proposal, listing, positions := &exchange.Proposal{}, &exchange.Listing{}, bitset.New(0)
+		for seat := range seats {
+			proposal.Seals = append(proposal.Seals, exchange.Seal{Seat: seat, Adopt: mesh.CatalogRef{Seq: math.MaxUint64 - uint64(seat)}})
+			proposal.Forks = append(proposal.Forks, exchange.Fork{header, header})
+		}
+		for pos := range uint(seats * slots) {
+			listing.Explicit = append(listing.Explicit, exchange.Version{Position: pos})
+			positions.SetTo(pos, pos%3 == 0)
+		}
+		listing.Positions = exchange.NewInventory(positions, seats, slots)
+		for _, msg := range []exchange.Message{proposal, listing} {
+			if size, limit := len(Packet{maxEpoch, msg}.Encode()), MessageLimit(charter, slots); size > limit {
+				t.Errorf("with %d slots a %T takes %d bytes, and the limit is %d", slots, msg, size, limit)
+			}
+		}
+	}
 }
 
 func TestAnOversizedMessageIsRefused(t *testing.T) {

@@ -15,6 +15,17 @@ const formatVersion = 1
 // full for the largest roster, with room for framing.
 const MaxMessage = 1<<20 + 128<<10
 
+// MessageLimit bounds an honest packet under one charter. A message is read
+// before it can be judged, so every liar can make us hold this much.
+func MessageLimit(c *mesh.Charter, slots int) int {
+	const (
+		entry = 36                        // of a listing, with its part of the inventory
+		seat  = 144 + 2*batch.HeaderBytes // a proposal's seal and fork
+		rest  = 16 << 10                  // covers the longest request
+	)
+	return max(batch.Limit(c), len(c.Roster)*max(entry*slots, seat)) + rest
+}
+
 // The kinds that this package adds to those of package exchange. The last two
 // are only ever saved.
 const (

@@ -253,6 +253,9 @@ func (w *world) call(n *node, event func(*Machine, Now) Effects) {
 	}
 	n.events, w.receipts = append(n.events, effects.Events...), append(w.receipts, effects.Receipts...)
 	for _, envelope := range effects.Send {
+		if len(envelope.Data) > MessageLimit(n.base.Next, w.genesis.Schedule.Slots) {
+			w.t.Errorf("auditor %d sent a message of %d bytes", n.id, len(envelope.Data))
+		}
 		for _, to := range envelope.To {
 			w.spend(n, socketTime(envelope.Data))
 			n.sent += len(envelope.Data)

@@ -54,6 +54,7 @@ type frameReader struct {
 	pinged     func(ping)
 	header     [headerSize]byte
 	partial    [lanes][]byte
+	size       int // of the last frame
 }
 
 // next reads one frame. If that completes a message, msg is not nil.
@@ -62,7 +63,7 @@ func (f *frameReader) next() (lane Lane, msg []byte, err error) {
 		return 0, nil, err
 	}
 	kind, size := f.header[0], int(binary.BigEndian.Uint16(f.header[1:]))
-	if kind&(more|kindPing) == kindPing {
+	if f.size = 0; kind&(more|kindPing) == kindPing {
 		f.pinged(ping{stamp: f.header[1], echo: f.header[2], beats: int(kind & maxBeats), asks: kind&pingAsks != 0})
 		return 0, nil, nil
 	}
@@ -74,7 +75,7 @@ func (f *frameReader) next() (lane Lane, msg []byte, err error) {
 	if have+size > f.maxMessage {
 		return 0, nil, fmt.Errorf("message is over the limit of %d bytes", f.maxMessage)
 	}
-	if have == 0 {
+	if f.size = size; have == 0 {
 		msg = make([]byte, size)
 	} else {
 		msg = append(f.partial[lane], make([]byte, size)...)

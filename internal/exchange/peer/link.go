@@ -158,15 +158,16 @@ func (l *link) takeFrames(dst []byte) []byte {
 
 func (l *link) readLoop() error {
 	network := l.remote.network
-	frames := frameReader{r: l.conn, maxMessage: network.cfg.MaxMessage, pinged: l.hearPing}
+	frames := frameReader{r: l.conn, pinged: l.hearPing}
 	for {
+		frames.maxMessage = int(network.maxMessage.Load())
 		lane, msg, err := frames.next()
 		if err != nil {
 			return err
 		}
 		l.remote.heard.Store(int64(time.Since(network.began)))
 		l.stalled.Store(true)
-		err = l.remote.budget.WaitN(l.ctx, min(len(msg)+messageCost, peerBurst))
+		err = l.remote.budget.WaitN(l.ctx, frames.size+messageCost)
 		if err == nil && msg != nil {
 			err = network.inbox.deliver(l.ctx, l.remote.ID, lane, msg)
 		}

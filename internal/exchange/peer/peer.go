@@ -74,8 +74,10 @@ type Network struct {
 	sent    atomic.Uint64
 	got     atomic.Uint64
 	refused atomic.Uint64
-	survey  survey
-	asking  atomic.Bool // all peers are asked for a ping at every heartbeat
+
+	maxMessage atomic.Int64
+	survey     survey
+	asking     atomic.Bool // all peers are asked for a ping at every heartbeat
 
 	mu      sync.RWMutex
 	cert    *tls.Certificate // nil while this auditor is not a member
@@ -96,6 +98,7 @@ func Start(cfg Config) (*Network, error) {
 		}
 		n.certs[secret.Public().Sign] = &cert
 	}
+	n.LimitMessages(cfg.MaxMessage)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.tasks.Go(n.accept)
 	n.tasks.Go(n.heartbeat)
@@ -109,6 +112,9 @@ func (n *Network) Close() {
 	n.SetMembers(nil)
 	n.tasks.Wait()
 }
+
+// LimitMessages lowers the size of message that is accepted, or raises it again up to Config.MaxMessage.
+func (n *Network) LimitMessages(bytes int) { n.maxMessage.Store(int64(min(bytes, n.cfg.MaxMessage))) }
 
 // SetMembers replaces the set of auditors to stay connected to. Connections to
 // unchanged members survive. If no local key is in the list, this auditor

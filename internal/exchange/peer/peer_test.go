@@ -294,6 +294,18 @@ func TestAnOversizedMessageEndsTheConnection(t *testing.T) {
 	b.expect(t, Down)
 }
 
+func TestTheLimitOnMessagesCanBeLowered(t *testing.T) {
+	a, b := startNode(t, 0, nil), startNode(t, 2, nil)
+	b.LimitMessages(100)
+	introduce(b, a)
+	a.expect(t, Up)
+	b.expect(t, Up)
+	a.Send(b.member.ID, Bulk, make([]byte, 100))
+	b.expect(t, Message)
+	a.Send(b.member.ID, Bulk, make([]byte, 101))
+	b.expect(t, Down)
+}
+
 func TestIdleStrangersCannotLockOutAMember(t *testing.T) {
 	a, b := startNode(t, 0, nil), startNode(t, 2, nil)
 	for range maxHandshakes + 20 {
