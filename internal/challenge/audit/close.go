@@ -47,7 +47,8 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	}
 	body.Tickets = s.tickets(results, body.Results.PassedRuns())
 	body.Idle = d.idleSeats(s.term)
-	body.Claims = d.agenda.Raise(s.plan, len(s.Charter.Roster), d.Genesis.Schedule.Slots, s.Origin, d.rank)
+	n := len(s.Charter.Roster)
+	body.Claims = d.agenda.Raise(s.plan, docket.Occasion{Origin: s.Origin, Auditors: n, Slots: d.Genesis.Schedule.Slots, Draw: d.rand.IntN(n)}, d.rank)
 	d.stats.Claims += uint64(len(body.Claims))
 
 	before := len(body.Encode())

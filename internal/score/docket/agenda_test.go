@@ -14,8 +14,12 @@ func (c *court) due(a *Agenda) []Case {
 	return a.Due(c.plan(), testAuditors, 10, 1000, func(mesh.ProviderID) bool { return false })
 }
 
+func (c *court) occasion(auditors int, slot mesh.Slot, draw int) Occasion {
+	return Occasion{batch.Origin{Epoch: c.epoch, Slot: slot}, auditors, 10, draw}
+}
+
 func (c *court) raise(a *Agenda) []batch.Claim {
-	return a.Raise(c.plan(), testAuditors, 10, batch.Origin{Epoch: c.epoch}, func(mesh.ProviderID) int { return 0 })
+	return a.Raise(c.plan(), c.occasion(testAuditors, 0, 0), func(mesh.ProviderID) int { return 0 })
 }
 
 func TestRechecksGoOldestFirstWithinAProvidersBudget(t *testing.T) {
@@ -109,7 +113,7 @@ func TestRaisingKeepsToTheCapsAndServesSoundProvidersFirst(t *testing.T) {
 	}
 	raised := make([]int, testProviders)
 	for slot := range mesh.Slot(4) {
-		claims := a.Raise(c.plan(), testAuditors, 10, batch.Origin{Epoch: 1, Slot: slot}, func(p mesh.ProviderID) int { return 6 - int(p) })
+		claims := a.Raise(c.plan(), c.occasion(testAuditors, slot, 0), func(p mesh.ProviderID) int { return 6 - int(p) })
 		if len(claims) > batch.MaxClaims || slot == 0 && (claims[0].Provider != 6 || claims[31].Provider != 3) {
 			t.Fatalf("slot %d: raised %+v", slot, claims)
 		}
@@ -131,7 +135,7 @@ func TestTheLastTurnIsKeptForTheLastSlotThatCanBeVotedOn(t *testing.T) {
 		raised := 0
 		for slot := range mesh.Slot(10) {
 			a.Suspect(c.claim(batch.Lost, int(slot)), 1)
-			claims := a.Raise(c.plan(), auditors, 10, batch.Origin{Epoch: 1, Slot: slot}, func(mesh.ProviderID) int { return 0 })
+			claims := a.Raise(c.plan(), c.occasion(auditors, slot, 0), func(mesh.ProviderID) int { return 0 })
 			if raised += len(claims); len(claims) > 0 {
 				filed = append(filed, slot)
 			}
@@ -142,6 +146,34 @@ func TestTheLastTurnIsKeptForTheLastSlotThatCanBeVotedOn(t *testing.T) {
 		}
 		if !slices.Equal(filed, want) {
 			t.Errorf("%d auditors: filed in slots %v, want %v", auditors, filed, want)
+		}
+	}
+}
+
+func TestFewFileAtFirstAndAllInTimeForTheVerdict(t *testing.T) {
+	const auditors = 1000
+	c := newCourt(t)
+	rec := c.record(1, "a")
+	for _, tc := range []struct {
+		claim batch.Claim
+		found mesh.Slot
+		want  []int // auditors that have filed, by slot from then
+	}{
+		{c.claim(batch.Lost, 0), 0, []int{16, 32, 64, 128, 256, 512, auditors}},
+		{c.claim(batch.Lost, 0), 5, []int{16, 32, auditors}},
+		{batch.Claim{Kind: batch.WrongJob, Provider: 1, Job: &rec}, 0, []int{auditors}},
+	} {
+		plan, filed := c.plan(), make([]int, len(tc.want))
+		for draw := range auditors {
+			a, claims := NewAgenda(), 0
+			a.Suspect(tc.claim, 1)
+			for i := range filed {
+				claims += len(a.Raise(plan, c.occasion(auditors, tc.found+mesh.Slot(i), draw), func(mesh.ProviderID) int { return 0 }))
+				filed[i] += claims
+			}
+		}
+		if !slices.Equal(filed, tc.want) {
+			t.Errorf("kind %d, found in slot %d: %v have filed, want %v", tc.claim.Kind, tc.found, filed, tc.want)
 		}
 	}
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// maxSuspicions bounds those that wait between slots.
-const maxSuspicions = 4096
+const (
+	// maxSuspicions bounds those that wait between slots.
+	maxSuspicions = 4096
+	// firstFilers is how many auditors file at once when all find something new.
+	firstFilers = 16
+)
 
 // subject is what claims have in common if one of them standing is enough.
 type subject struct {
@@ -27,6 +31,7 @@ type suspicion struct {
 	claim  batch.Claim
 	found  mesh.Epoch
 	waited bool // has let a slot pass for another's claim to be rechecked
+	ripe   int  // slots in which nothing but the auditor's turn held it back
 
 	// Set by each Raise.
 	echoes int // 0: nobody else claims it; 1: someone does, unchecked; 2: and it is confirmed here
@@ -45,40 +50,73 @@ func (a *Agenda) Suspects(p mesh.ProviderID) bool {
 	return a.suspicions[subject{quota: quota{batch.WrongJob, p}}] != nil
 }
 
-// Raise returns the claims for the auditor's batch at, within the caps.
+// Occasion is a batch that the auditor is about to sign.
+type Occasion struct {
+	batch.Origin
+	Auditors, Slots int
+	Draw            int // at random below Auditors
+}
+
+// Raise returns the claims for a batch, within the caps.
 //
 // Lower ranks go first, so that the caller can keep providers that have lost
 // everything from crowding out the rest; a negative rank holds a provider's
 // lost copies back. What another has claimed is held back too, since hundreds
 // may hit one loss, but only until a verdict shows that it came to nothing.
-func (a *Agenda) Raise(plan *challenge.Plan, auditors, slots int, at batch.Origin, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
+func (a *Agenda) Raise(plan *challenge.Plan, at Occasion, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
 	queue, earlier := a.queue(at.Epoch, at.Author, rank), a.filings(at.Epoch, at.Author)
-	mayFile := hasTurn(turns(auditors)-len(earlier), slots-1-int(at.Slot))
 	used := make(map[quota]int, len(queue))
 	for _, s := range queue {
 		used[quotaOf(&s.claim)] = 0
 	}
 	countUsed(used, earlier)
+	var ready []*suspicion
 	jobClaimed := false
-	for i, s := range queue {
+	for _, s := range queue {
 		q, isJob := quotaOf(&s.claim), s.claim.Kind == batch.WrongJob
-		waits := !mayFile || s.rank < 0 || s.echoes == 1 && !s.waited || s.echoes == 2 && s.found+1 > a.settled
+		waits := s.rank < 0 || s.echoes == 1 && !s.waited || s.echoes == 2 && s.found+1 > a.settled
 		s.waited = s.waited || s.echoes > 0
-		if !waits && len(claims) < batch.MaxClaims && used[q] < allowance(plan, q.provider) && (!isJob || !jobClaimed) {
-			claims, jobClaimed = append(claims, s.claim), jobClaimed || isJob
+		if !waits && used[q] < allowance(plan, q.provider) && (!isJob || !jobClaimed) {
+			ready, jobClaimed = append(ready, s), jobClaimed || isJob
 			used[q]++
-		} else if i < maxSuspicions {
-			continue
+			s.ripe++
 		}
+	}
+	if at.hasTurn(len(earlier)) && (jobClaimed || at.drawn(ready)) {
+		for _, s := range ready[:min(len(ready), batch.MaxClaims)] {
+			claims = append(claims, s.claim)
+			delete(a.suspicions, subjectOf(&s.claim))
+		}
+	}
+	for _, s := range queue[min(len(queue), maxSuspicions):] {
 		delete(a.suspicions, subjectOf(&s.claim))
 	}
 	return claims
 }
 
-// hasTurn reports whether to file with so many turns and later slots left. The
-// last turn is kept for the last slot that can be voted on in the epoch, so a
-// claim that has to wait is still in time for the same verdict.
-func hasTurn(turns, slots int) bool { return turns > 1 || turns == 1 && slots <= 1 }
+// slotsLeft returns how many slots of the epoch follow this one.
+func (o Occasion) slotsLeft() int { return o.Slots - 1 - int(o.Slot) }
+
+// hasTurn reports whether the auditor may file again. Its last turn is kept for
+// the last slot that can be voted on in the epoch, so a claim that has to wait
+// is still in time for the same verdict.
+func (o Occasion) hasTurn(filed int) bool {
+	left := turns(o.Auditors) - filed
+	return left > 1 || left == 1 && o.slotsLeft() <= 1
+}
+
+// drawn reports whether the auditor is among those that file now. The larger
+// the mesh, the more auditors hit the same loss, and the few that go first
+// spare the rest their claims. The chance doubles with each slot of waiting,
+// and nothing waits once that would leave under two slots for the votes.
+func (o Occasion) drawn(ready []*suspicion) bool {
+	waited := 0
+	for _, s := range ready {
+		waited = max(waited, s.ripe-1)
+	}
+	batches := (len(ready) + batch.MaxClaims - 1) / batch.MaxClaims
+	return o.slotsLeft() <= 2 || o.Draw>>waited < firstFilers*batches
+}
 
 // queue drops the suspicions that are moot or stale, and orders the others.
 func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.ProviderID) int) []*suspicion {
