@@ -27,8 +27,8 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	results := s.results()
 	if d.troubled(s, results, link) {
 		d.pursueDiscarded(s, results)
+		d.doubtShutOuts(s, link.Lapsed || deaf(s, results))
 		clear(results)
-		d.doubtShutOuts(s)
 		clear(s.peers) // their tickets were not unreadable by any fault of theirs
 		d.stats.DiscardedSlots++
 	} else {
@@ -42,7 +42,7 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 			s.shutOut[p] = false // or one bad moment would end its follow-ups for the epoch
 		}
 		if result.End.Failed() {
-			d.pursue(s, s.failure(run, result), result.End, true)
+			d.pursue(s, s.failure(run, result), result.End)
 		}
 	}
 	body.Tickets = s.tickets(results, body.Results.PassedRuns())
@@ -77,9 +77,8 @@ func (d *Desk) fit(results []batch.Result, room int) batch.Results {
 }
 
 // pursue follows up the failure that ended a run. Bad data implicates the item
-// at once. Either kind may be the start of shutting the auditor out, but silence
-// shows that only after a failure that the auditor reports.
-func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome, reported bool) {
+// at once. Either kind may be the start of shutting the auditor out.
+func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 	target, err := s.Target(a)
 	if err != nil {
 		d.note(err)
@@ -88,7 +87,7 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome, reported bool) {
 	if outcome == mesh.BadData {
 		d.agenda.Suspect(docket.ClaimOn(batch.Lost, target), s.Epoch)
 	}
-	d.followUp(s.term, target, outcome, reported, a.Moment.Add(d.Genesis.Schedule.SlotLength()))
+	d.followUp(s.term, target, outcome, false, a.Moment.Add(d.Genesis.Schedule.SlotLength()))
 }
 
 // pursueDiscarded follows up the failures of a slot that is about to be
@@ -104,7 +103,7 @@ func (d *Desk) pursueDiscarded(s *Sheet, results []batch.Result) {
 	}
 	for run, result := range results {
 		if result.End == mesh.BadData || result.End == mesh.NoAnswer && 5*silent <= len(results) {
-			d.pursue(s, s.failure(run, result), result.End, false)
+			d.pursue(s, s.failure(run, result), result.End)
 		}
 	}
 }
@@ -127,7 +126,7 @@ func (d *Desk) rank(p mesh.ProviderID) int {
 func (d *Desk) shutOutReports(t *term, limit int) batch.Set {
 	var providers []int
 	for _, p := range slices.Sorted(maps.Keys(d.shutOut)) {
-		if !t.shutOut[p] && !t.tally.down(p) {
+		if !t.shutOut[p] && !t.tally.down(p) && d.backed(d.shutOut[p]) {
 			if len(providers) >= limit {
 				break
 			}

@@ -132,7 +132,7 @@ func (d *Desk) examiner(t *term) *examiner {
 	return e
 }
 
-func (d *Desk) followUp(t *term, target challenge.Target, first mesh.Outcome, reported bool, at time.Time) {
+func (d *Desk) followUp(t *term, target challenge.Target, first mesh.Outcome, again bool, at time.Time) {
 	e := d.examiner(t)
 	q := &Inquiry{at: at, lane: followUpLane}
 	q.moot = func() bool {
@@ -154,9 +154,7 @@ func (d *Desk) followUp(t *term, target challenge.Target, first mesh.Outcome, re
 			case itemWithheld:
 				d.agenda.Suspect(docket.ClaimOn(batch.Lost, target), d.now.plan.Epoch)
 			case shutOut, refused:
-				if reported || found == refused {
-					d.shutOut[target.Provider] = &refusal{t.plan.Epoch, target, first, found == refused}
-				}
+				d.shutOut[target.Provider] = &refusal{t.plan.Epoch, target, first, found == refused, again}
 			}
 		}
 	}
@@ -169,20 +167,30 @@ type refusal struct {
 	target  challenge.Target
 	outcome mesh.Outcome
 	certain bool // the provider answered, so the auditor's link played no part
+	again   bool // it was doubted once, and found a second time
+}
+
+// backed reports whether r may be reported. One that rests on silence needs a
+// failed run too, from a slot that was not discarded.
+func (d *Desk) backed(r *refusal) bool {
+	return r.certain || slices.ContainsFunc([]*term{d.now, d.termOf(r.epoch)}, func(t *term) bool {
+		return t != nil && t.runs.anyEnded(r.target.Provider)
+	})
 }
 
 // doubtShutOuts takes back the shut-outs that are not yet reported, if the
 // auditor's own link may have made them. It follows each up again in the next
-// slot, since the run has ended and nothing else would.
-func (d *Desk) doubtShutOuts(s *Sheet) {
+// slot, since the run has ended and nothing else would. One that is then found
+// again stands, unless the trouble has lasted for more than a slot's last moments.
+func (d *Desk) doubtShutOuts(s *Sheet, lasting bool) {
 	schedule := d.Genesis.Schedule
 	for _, p := range slices.Sorted(maps.Keys(d.shutOut)) {
 		r := d.shutOut[p]
-		if r.certain {
+		if r.certain || r.again && !lasting {
 			continue
 		}
-		if delete(d.shutOut, p); d.termOf(r.epoch) != nil {
-			d.followUp(d.termOf(r.epoch), r.target, r.outcome, true, d.within(schedule.SlotStart(s.Epoch, s.Slot+1), schedule.SlotLength()/2))
+		if delete(d.shutOut, p); d.termOf(r.epoch) != nil && d.backed(r) {
+			d.followUp(d.termOf(r.epoch), r.target, r.outcome, !lasting, d.within(schedule.SlotStart(s.Epoch, s.Slot+1), schedule.SlotLength()/2))
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -63,6 +65,11 @@ func (r *runs) cleanRuns(providers []mesh.ProviderID) (clean []int) {
 		}
 	}
 	return clean
+}
+
+// anyEnded reports whether one of the provider's runs has ended.
+func (r *runs) anyEnded(p mesh.ProviderID) bool {
+	return slices.Contains(r.ended[r.plan.First(p):][:r.plan.RunsOf(p)], true)
 }
 
 // report settles a run's allotment against what its slot reported.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -106,5 +107,32 @@ func TestAuditorsShortOfAQuorumThatReachNoProviderFailNobody(t *testing.T) {
 				r.expectFailed()
 			}
 		})
+	}
+}
+
+// A provider shuts the auditor out from slot 7, and the auditor doubts its link
+// at the very end of two of the three slots that are left.
+func TestAShutOutIsReportedInItsEpochDespiteTwoDiscardedSlots(t *testing.T) {
+	m := catalogtest.New(t, 7, catalogtest.Providers(8), catalogtest.Items(80, 8, 1))
+	for kept := mesh.Slot(7); kept < 10; kept++ {
+		d, shutOuts := NewDesk(setup(m, 0)), 0
+		for slot := range mesh.Slot(10) {
+			s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
+			doubtful, link := slot >= 7 && slot != kept, Link{Heard: end.Add(time.Minute)}
+			if doubtful {
+				link.Heard = m.Genesis.Schedule.SlotStart(1, slot)
+			}
+			for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
+				s.Record(ask, outcomeIf(slot >= 7 && ask.Provider == 0 || doubtful && ask.Run == s.plan.First(1), mesh.NoAnswer), 0)
+			}
+			for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
+				q.Run(readFunc(func(t challenge.Target) mesh.Outcome { return outcomeIf(t.Provider == 0, mesh.NoAnswer) }))
+				d.Finish(q)
+			}
+			shutOuts += d.Close(s, link).ShutOut.Len()
+		}
+		if d.stats.DiscardedSlots != 2 || shutOuts != 1 {
+			t.Errorf("with slot %d kept: %d slots discarded, and %d shut-out reports", kept, d.stats.DiscardedSlots, shutOuts)
+		}
 	}
 }
