@@ -11,6 +11,7 @@ import (
 	"math/big"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -127,15 +128,19 @@ type Claim struct {
 	Signature Signature
 }
 
+// expanded keeps the keys that VerifyAll met last, ready for use. They are a
+// roster's and a few clients', so nearly all come again.
+var expanded = cache.NewVerifier(cache.NewLRUCache(2048))
+
 // VerifyAll gives Verify's answer for each claim, in about half the time.
 func VerifyAll(claims []Claim) (all bool, each []bool) {
 	if len(claims) == 0 {
 		return true, nil
 	}
-	v := voi.NewBatchVerifierWithCapacity(len(claims)).ForceNoPublicKeyExpansion()
+	v := voi.NewBatchVerifierWithCapacity(len(claims))
 	for i := range claims {
 		c := &claims[i]
-		v.AddWithOptions(c.Key[:], c.Digest[:], c.Signature[:], zip215)
+		expanded.AddWithOptions(v, c.Key[:], c.Digest[:], c.Signature[:], zip215)
 	}
 	return v.Verify(nil)
 }

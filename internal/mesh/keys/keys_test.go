@@ -96,3 +96,14 @@ func FuzzKeyFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyThatIsNoPointFailsOnlyItsOwnClaim(t *testing.T) {
+	s := Generate()
+	good := Claim{s.Public().Sign, [32]byte{1}, s.Sign([32]byte{1})}
+	bad := Claim{SignKey{2}, good.Digest, good.Signature}
+	for range 2 { // the second time, the good key is cached
+		if all, each := VerifyAll([]Claim{good, bad, good}); all || !each[0] || each[1] || !each[2] {
+			t.Errorf("got %t, %v", all, each)
+		}
+	}
+}
