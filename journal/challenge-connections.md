@@ -33,6 +33,40 @@ needs only a free pair of ports for that target. So the dialer now binds only fo
 `IP_BIND_ADDRESS_NO_PORT`. Run again after that, on a busier machine, the socket took 79, 94 and 98 µs (10,200 to 12,600 a
 second a core) and `Transport` 113, 129 and 138 µs. The daemon spent 220 to 250 µs of CPU on each challenge.
 
+## Eight packets, of which three said nothing
+
+Where traffic passes through a tunnel, a challenge costs mostly its packets. The kernel's counters showed 8.0: two for the
+handshake, the request, the answer, the reset, and three bare acknowledgements. Linux acknowledges at once at the start of
+a connection, to help a slow start that a 3 KB answer never needs.
+
+| | packets |
+|---|---|
+| before | 8.0 |
+| both sides delay acknowledgements (`TCP_QUICKACK` off), and the provider closes with its answer | 6.1, with a fifth of providers dead or slow |
+| **the same, but the provider waits for our reset** | 5.0; 5.3 with a fifth dead or slow |
+
+Closing with the answer was meant to free the descriptor at no cost, since the FIN shares the answer's packet. But the reader
+then acknowledges at once. These counts are over loopback, where an answer is one packet. At an MTU of 1,500 it is one to four.
+Two of the three savings are the reader's, so they apply with any provider, and clients set the same option. TCP Fast Open
+was not tried: its cookie would let a provider recognize a returning auditor.
+
+## Below `net.Dialer`
+
+Four auditors ran one epoch of two slots from `dead-and-slow.yaml`. The three builds ran at the same time, on a machine at a
+load of 80, which slows all of them by about a third. CPU is the auditors' whole processes, over connections opened.
+
+| | CPU for each |
+|---|---|
+| before | 257 µs |
+| five packets, one allocation for the bytes, and a verifier that does not recurse down the tree | 230 µs |
+| **and a socket made with system calls, then handed to Go's poller** | 200 µs |
+
+The profile had suggested 7% for the last step, too little for 100 lines of Linux code. It gave 13%. `net.Dialer` makes
+contexts, parses the address that we had just printed, and asks the kernel for both ends' names. Other systems keep it.
+
+Copying stacks was 5%. Growing each goroutine's stack to 8 KB at its start changed little, because the copy happened later, ten
+levels down in the verifier. Half of what remains is system calls.
+
 ## Whose fault is it?
 
 "Not asked" never counts against a provider, so a provider must not be able to cause it. The rule is that everything is the

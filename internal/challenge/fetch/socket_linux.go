@@ -96,7 +96,7 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // failed makes an error read as the network's, and not as a file's.
 func (s *socket) failed(op string, err error) error {
-	if err == nil || err == io.EOF {
+	if err == nil || errors.Is(err, io.EOF) {
 		return err
 	}
 	if file, ok := errors.AsType[*os.PathError](err); ok {

@@ -1,0 +1,35 @@
+# What it costs to simulate 40,000 providers
+
+## Problem
+
+Full scale is about 470,000 new connections a second. Two rehearsals at a tenth of that overloaded the machines that play
+the providers: one ran out of descriptors, and one out of processor time. The mesh then failed nearly every provider.
+
+## Proofs were not the cost
+
+Making an item's proof was 3% of a farm's profile. The rest was Go's scheduler waking threads (35%), and sockets entering
+and leaving the poller, each with a goroutine, two deadlines and `http.ReadRequest`.
+
+Four auditors challenged one farm for a slot, over loopback. Both builds ran at the same time, on a crowded machine.
+
+| | farm's CPU for each | packets |
+|---|---|---|
+| a goroutine for each connection | 160 µs | 8.0 |
+| **one loop that accepts, reads, writes and later closes** | 60 µs | 5.0 |
+
+The kernel offers a connection only once its request has arrived (`TCP_DEFER_ACCEPT`), so the loop never waits for a caller.
+It sleeps 2 ms between rounds, which adds that much to an answer. Jobs, long answers and delays still get a goroutine.
+A farm keeps at most 4,096 answered sockets open. Before, it held one from the handshake to the reset, and both came later
+as the machine fell behind. [challenge-connections](challenge-connections.md) has the packets.
+
+The first version had a single thread. In `attacks.yaml` on 8 crowded cores, a third of what that scenario asks for, it got
+one thread's share of the processor and 1,432 good providers failed. A farm now takes more threads while callers queue. On the
+same cores 1 failed, against 1,246 with the old farm. With its time stretched to fit the cores, as `make test` does, none did.
+
+## All the large providers were on one farm
+
+Providers were dealt to farms by ID, and the ten large ones have IDs 4,000 apart. So with 4, 8, 50 or 100 farms they all met
+on one. By calculation, the busiest of 100 would have had six times the mean load. Providers now go, busiest first, to the farm
+with the fewest expected runs. A test counts real placements, and holds 100 farms within 10% of each other.
+
+One large provider draws a two-hundredth of all challenges, so more than 200 farms cannot be even.
