@@ -89,7 +89,7 @@ var bugs = []bug{
 	},
 	{
 		name:    "covering-liars-believed",
-		edits:   []edit{{"internal/score/rule.go", "favourable[:min(len(favourable), f)]", "favourable[:min(len(favourable), f-1)]"}},
+		edits:   []edit{{"internal/score/rule.go", "disbelieve(scratch[:better])", "f--; disbelieve(scratch[:better])"}},
 		tests:   []string{"./internal/score", "-run=Promise4"},
 		symptom: "honest challenges, yet has",
 	},
