@@ -53,7 +53,7 @@ was not tried: its cookie would let a provider recognize a returning auditor.
 ## Below `net.Dialer`
 
 Four auditors ran one epoch of two slots from `dead-and-slow.yaml`. The three builds ran at the same time, on a machine at a
-load of 80, which slows all of them by about a third. CPU is the auditors' whole processes, over connections opened.
+load of 80, which slows all of them. CPU is the auditors' whole processes, over connections opened.
 
 | | CPU for each |
 |---|---|

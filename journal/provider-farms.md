@@ -2,7 +2,7 @@
 
 ## Problem
 
-Full scale is about 470,000 new connections a second. Two rehearsals at a tenth of that overloaded the machines that play
+Full scale is about 460,000 new connections a second. Two rehearsals at a tenth of that overloaded the machines that play
 the providers: one ran out of descriptors, and one out of processor time. The mesh then failed nearly every provider.
 
 ## Proofs were not the cost
