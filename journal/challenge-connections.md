@@ -67,6 +67,10 @@ contexts, parses the address that we had just printed, and asks the kernel for b
 Copying stacks was 5%. Growing each goroutine's stack to 8 KB at its start changed little, because the copy happened later, ten
 levels down in the verifier. Half of what remains is system calls.
 
+Go's profile accounted for only 85% of the process's time. `perf` found most of the rest in the runtime's monitor thread, which
+polls every 70 µs after each burst of system calls. A timer slack of 1 ms took a healthy slot from 183 to 167 µs a challenge,
+so the auditor's systemd unit sets it. The figures above are without it.
+
 ## Whose fault is it?
 
 "Not asked" never counts against a provider, so a provider must not be able to cause it. The rule is that everything is the
