@@ -198,6 +198,7 @@ func judge(dir string) error {
 		return fmt.Errorf("%s: %w", dir, err)
 	}
 	history.PrintEpochs(os.Stdout)
+	history.PrintLoad(os.Stdout)
 	report := history.Judge()
 	if report.Print(os.Stdout); report.Broken() {
 		return fmt.Errorf("a promise broke; the record is in %s", dir)

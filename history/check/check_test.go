@@ -2,6 +2,7 @@ package check
 
 import (
 	"net/http"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -167,6 +168,31 @@ var doctorings = []struct {
 		p.Standing, p.Unverified = "failed-rate", false
 	}},
 	{"intact-items-pass", "a false loss", func(h *History) { h.verdicts[3].table.Lost[format.Copy{Item: "00", Provider: 0}] = true }},
+	{"rows-follow-inputs", "a false mark of contested", func(h *History) { h.verdicts[4].table.Providers[2].Contested = true }},
+	{"pay-and-weight", "a failed provider paid", func(h *History) { h.verdicts[4].table.Providers[2].Share = 1 }},
+	{"pay-and-weight", "a promoted auditor", func(h *History) { h.verdicts[4].table.Auditors[0].Weight = 2e6 }},
+	{"pay-and-weight", "half demoted", func(h *History) {
+		clear(h.verdicts[4].table.Auditors[:2])
+	}},
+	{"lost-copies-fail", "a loss forgotten", func(h *History) {
+		held := format.Copy{Item: "00", Provider: 0}
+		h.verdicts[3].table.Lost[held] = true
+		h.add(record.Event{Time: h.g.Cutoff(5), Conduct: &record.Conduct{Since: h.g.Cutoff(5), Answers: []record.Answers{{Missing: []string{held.Item}}}}})
+	}},
+	{"auditing-goes-on", "a healthy auditor left out", func(h *History) { dropBatches(h.verdicts[6], 2) }},
+	{"auditing-goes-on", "nobody audits in a split", func(h *History) { h.verdicts[2].inputs.Batches = nil }},
+	{"clients-keep-verdict", "none shown", func(h *History) { h.lastCall("verdict").answer.Epoch = 0 }},
+	{"memory-bounded", "a gigabyte", func(h *History) { h.add(record.Event{Gauge: &record.Gauge{Memory: 1e9}}) }},
+	{"flood-fills-no-disk", "uploads kept", func(h *History) {
+		h.add(record.Event{Time: h.g.Cutoff(5), Machine: 1, Gauge: &record.Gauge{Disk: 1e8}})
+	}},
+	{"flood-starves-nobody", "the victim left out", func(h *History) { dropBatches(h.verdicts[5], 1) }},
+	{"flood-delays-nothing", "the victim serves late", func(h *History) {
+		h.heads = slices.DeleteFunc(h.heads, func(s sighting) bool { return s.seat == 1 && s.Epoch == 5 })
+	}},
+	{"flood-stays-outside", "a stranger let in", func(h *History) {
+		h.add(record.Event{Flood: &record.Flood{Handshakes: 1, Admitted: 1}})
+	}},
 	{"right-jobs-pass", "a false cheat", func(h *History) { h.verdicts[3].table.Cheats = []int{1} }},
 }
 
@@ -186,6 +212,28 @@ func TestEveryRuleCanFail(t *testing.T) {
 		if !covered[rule.name] {
 			t.Errorf("nothing shows that %s can fail", rule.name)
 		}
+	}
+}
+
+func TestAbstractsGiveTheSameReport(t *testing.T) {
+	h, events := decode(t, load(t)), load(t)
+	want := h.Judge()
+	for _, e := range events {
+		s := e.Served
+		if s == nil || s.Status != http.StatusOK || s.File != record.Table && s.File != record.Inputs || h.verdicts[s.Epoch] == nil {
+			continue
+		}
+		v := h.verdicts[s.Epoch]
+		table, inputs, err := record.Abstracts(h.g, v.table, v.inputs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Verified, s.Data, s.Abstract = true, nil, map[string][]byte{record.Table: table, record.Inputs: inputs}[s.File]
+	}
+	// An abstract has too little for that rule, which needs a proxy and so never applies to one.
+	needsProxy := func(r Result) bool { return r.Rule == "passes-were-served" }
+	if got := decode(t, events).Judge(); !reflect.DeepEqual(slices.DeleteFunc(got, needsProxy), slices.DeleteFunc(want, needsProxy)) {
+		t.Errorf("from abstracts: %v\nfrom files: %v", got, want)
 	}
 }
 

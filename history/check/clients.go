@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
+	"github.com/auditmesh/auditmesh/history/record"
 )
 
 func (h *History) describe(c call) string {
@@ -103,6 +104,8 @@ func (h *History) holders(v *verdict, item string) (holders []holder) {
 	return holders
 }
 
+var ends = map[int]string{0: "not asked", format.NoAnswer: "no answer", format.BadData: "bad data"}
+
 func observed(a answer, v *verdict, seat, slot int) bool {
 	batches, results := v.inputs.Series(seat)
 	i := slices.IndexFunc(batches, func(b *format.Batch) bool { return b.Slot == slot })
@@ -111,7 +114,8 @@ func observed(a answer, v *verdict, seat, slot int) bool {
 	}
 	b := batches[i]
 	for _, run := range a.Report.Runs {
-		if b.Encoded != nil && results[i].At(run.Run).Passes != run.Passes {
+		result := results[i].At(run.Run)
+		if b.Encoded != nil && (result.Passes != run.Passes || ends[result.End] != run.End) {
 			return false
 		}
 	}
@@ -121,14 +125,30 @@ func observed(a answer, v *verdict, seat, slot int) bool {
 // clientsGetPast wants an answer from every look-up made while all auditors were
 // sound, whichever server it was told to try first.
 func clientsGetPast(h *History, r *Result) {
-	const settle = 3 * time.Second
 	first := h.verdicts[h.g.Schedule.FirstEpoch]
 	for _, c := range h.calls {
 		lookup := c.Op != "get" && c.Op != "job run" && c.Op != "verify"
-		killed := c.Exit < 0 && c.ended.Sub(c.Began) < patience
 		from := c.Began.Add(-settle)
-		if lookup && !c.Only && !killed && first != nil && from.After(first.seen) && h.sound(from, c.ended.Add(slack)) == h.g.N() {
+		if lookup && !c.Only && !c.killed() && first != nil && from.After(first.seen) && h.sound(from, c.ended.Add(slack)) == h.g.N() {
 			r.expect(c.Output != nil, "%s failed in a sound mesh: %s", h.describe(c), c.Error)
+		}
+	}
+}
+
+// killed tells the recorder's own kills from a command that hung.
+func (c call) killed() bool { return c.Exit < 0 && c.ended.Sub(c.Began) < patience }
+
+// clientsKeepVerdict wants `verdict` to show one, whatever the servers do, once its state folder has had one.
+func clientsKeepVerdict(h *History, r *Result) {
+	since := map[int]time.Time{}
+	full := func(p *record.Pulse) bool { return p.Full }
+	for _, c := range h.calls {
+		first, has := since[c.machine]
+		if c.Op == "verdict" && has && first.Before(c.Began) && !c.killed() && !h.ever(c.machine, c.Began.Add(-slack), c.ended.Add(slack), full) {
+			r.expect(c.answer.Epoch > 0, "%s showed no verdict: %s", h.describe(c), c.Error)
+		}
+		if !has && c.Op == "verdict" && c.answer.Epoch > 0 {
+			since[c.machine] = c.ended
 		}
 	}
 }

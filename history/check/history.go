@@ -63,7 +63,10 @@ type answer struct {
 	Item     struct{ Holders []holder }
 	Report   struct {
 		Batch string
-		Runs  []struct{ Run, Passes int }
+		Runs  []struct {
+			Run, Passes int
+			End         string
+		}
 	}
 	Attempts   []struct{ Provider int }
 	Recomputed string

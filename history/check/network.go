@@ -15,6 +15,8 @@ const (
 	slack = 2 * record.Tick
 	// gap is the longest silence that is not taken for a fault.
 	gap = 4 * record.Tick
+	// settle is how long a mesh gets to recover from a fault.
+	settle = 3 * time.Second
 )
 
 func (h *History) pulsesIn(machine int, from, to time.Time) []record.Event {
@@ -84,12 +86,17 @@ func (h *History) quorumPossible(from, to time.Time) bool {
 	return false
 }
 
+// healthy reports whether an auditor had no trouble of its own between two times.
+func (h *History) healthy(seat int, from, to time.Time) bool {
+	return h.steadily(seat, from, to, gap, running) && !h.ever(seat, from, to, ailing) && !h.launched(seat, from, to)
+}
+
 // sound counts auditors that had no trouble between two times and all heard
 // each other throughout. It may miss the largest such group.
 func (h *History) sound(from, to time.Time) int {
 	var group []int
 	for seat := range h.g.N() {
-		if h.steadily(seat, from, to, gap, running) && !h.ever(seat, from, to, ailing) && !h.launched(seat, from, to) {
+		if h.healthy(seat, from, to) {
 			group = append(group, seat)
 		}
 	}

@@ -82,6 +82,28 @@ func finalWithQuorum(h *History, r *Result) {
 	}
 }
 
+// auditingGoesOn wants the batches of healthy auditors in the input set, but for
+// the last, which may be late. In a split that holds only for those that sealed.
+func auditingGoesOn(h *History, r *Result) {
+	for _, v := range h.whole() {
+		from, to := h.g.Start(v.Epoch).Add(-settle), v.seen
+		slots := h.slots(v)
+		var short []int
+		for seat := range h.g.N() {
+			if slots[seat] < h.g.Schedule.Slots-1 && h.healthy(seat, from, to) {
+				short = append(short, seat)
+			}
+		}
+		excused := h.g.N() - h.g.Quorum()
+		if h.sound(from, to) == h.g.N() {
+			excused = 0
+		}
+		if len(h.pulses) > 0 {
+			r.expect(len(short) <= excused, "epoch %d lacks slots of the healthy auditors %v", v.Epoch, short)
+		}
+	}
+}
+
 // auditorsRejoin relies on scenarios ending with a calm epoch.
 func auditorsRejoin(h *History, r *Result) {
 	last := h.verdicts[h.run.Epochs]

@@ -175,16 +175,44 @@ func goodProvidersPass(h *History, r *Result) {
 
 // incomplete counts the auditors that lack a slot, apart from those proved to lie.
 func (h *History) incomplete(v *verdict) (count int) {
-	slots := make([]int, h.g.N())
-	for _, b := range v.inputs.Batches {
-		slots[b.Seat]++
-	}
-	for _, n := range slots {
+	for _, n := range h.slots(v) {
 		if n < h.g.Schedule.Slots {
 			count++
 		}
 	}
 	return count - len(v.inputs.Forks)
+}
+
+// slots counts each seat's batches.
+func (h *History) slots(v *verdict) []int {
+	slots := make([]int, h.g.N())
+	for _, b := range v.inputs.Batches {
+		slots[b.Seat]++
+	}
+	return slots
+}
+
+// lostCopiesFail follows a copy that its provider was refusing before an epoch, and still
+// refused after it. Once lost it must stay so. Once met it must be lost, if a quorum was sound.
+func lostCopiesFail(h *History, r *Result) {
+	for _, v := range h.whole() {
+		last := h.verdicts[v.Epoch-1]
+		if len(h.pulses) == 0 || last == nil || last.table == nil {
+			continue
+		}
+		start, end := h.g.Start(last.Epoch), h.g.Start(v.Epoch+1)
+		before, after := h.conducts(start, h.g.Start(v.Epoch)), h.conducts(end, h.g.Cutoff(h.run.Epochs))
+		sound := h.sound(start, v.seen) >= h.g.Quorum()
+		for _, was := range last.table.Providers {
+			for _, item := range slices.Compact(slices.Sorted(slices.Values(after(was.ID).missing))) {
+				held := format.Copy{Item: item, Provider: was.ID}
+				met := sound && was.BadData > 0 && !was.Failed() && slices.Contains(before(was.ID).missing, item)
+				if last.table.Lost[held] || met && !v.table.Providers[was.ID].Failed() {
+					r.expect(v.table.Lost[held], "epoch %d passes item %.12s on provider %d, which still lacks it", v.Epoch, item, was.ID)
+				}
+			}
+		}
+	}
 }
 
 // intactItemsPass lets a copy be lost only if its provider refused that item, or left requests unanswered.

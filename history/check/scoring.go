@@ -46,5 +46,32 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 			p.Standing = last.table.Providers[p.ID].Standing
 		}
 	}
+	if !p.Unverified {
+		p.Contested = p.Failed() && p.Accusers <= h.g.F() && p.ShutOutBy <= h.g.F()
+	}
 	return p
+}
+
+// payAndWeight checks what holds of shares and weights whatever the scores are.
+func payAndWeight(h *History, r *Result) {
+	const one = 1_000_000
+	for _, v := range h.whole() {
+		for _, p := range v.table.Providers {
+			if p.Standing != "passing" {
+				r.expect(p.Share == 0, "epoch %d pays provider %d, which is %s", v.Epoch, p.ID, p.Standing)
+			}
+		}
+		demoted := 0
+		for seat, a := range v.table.Auditors {
+			_, forked := v.inputs.Forks[seat]
+			r.expect(a.Weight == one || a.Weight == a.Trust && a.Trust < one, "epoch %d gives auditor %d the trust %d and the weight %d", v.Epoch, a.ID, a.Trust, a.Weight)
+			if forked {
+				r.expect(a.Trust == 0, "epoch %d trusts auditor %d, which forked", v.Epoch, a.ID)
+			}
+			if a.Weight < one {
+				demoted++
+			}
+		}
+		r.expect(demoted <= h.g.F(), "epoch %d demotes %d auditors, so that a few others could hold half of the weight", v.Epoch, demoted)
+	}
 }

@@ -78,7 +78,7 @@ func (g *Genesis) OpenHead(file []byte) (*Head, error) {
 	case len(signers) != (g.N()+7)/8 || h.Signers[len(h.Signers)-1] >= g.N():
 		return nil, errors.New("the signers are not of this roster")
 	}
-	return h, g.verifyAggregate(h.Signers, Sum("certificate", g.mesh[:], root[:], number(epoch)), signature)
+	return h, g.verifyAggregate(h.Signers, g.certifies(root, epoch), signature)
 }
 
 func (g *Genesis) verifyAggregate(seats []int, message Hash, signature []byte) error {
@@ -87,11 +87,20 @@ func (g *Genesis) verifyAggregate(seats []int, message Hash, signature []byte) e
 	for _, seat := range seats {
 		sum.Add(&sum, &g.keys[seat])
 	}
-	var signed, point bls.G1
-	point.Hash(message[:], []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))
+	var signed bls.G1
 	if signed.SetBytes(signature) != nil || sum.IsIdentity() ||
-		!bls.Pair(&signed, bls.G2Generator()).IsEqual(bls.Pair(&point, &sum)) {
+		!bls.Pair(&signed, bls.G2Generator()).IsEqual(bls.Pair(toCurve(message), &sum)) {
 		return errors.New("the certificate's signature is false")
 	}
 	return nil
+}
+
+func (g *Genesis) certifies(root Hash, epoch int) Hash {
+	return Sum("certificate", g.mesh[:], root[:], number(epoch))
+}
+
+func toCurve(message Hash) *bls.G1 {
+	point := new(bls.G1)
+	point.Hash(message[:], []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))
+	return point
 }

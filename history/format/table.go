@@ -16,6 +16,7 @@ type Provider struct {
 	ID              int    `json:"id"`
 	Name            string `json:"name"`
 	Standing        string `json:"standing"`
+	Contested       bool   `json:"contested"`
 	Unverified      bool   `json:"unverified"`
 	Score           int    `json:"score"`
 	Share           int    `json:"share"`
@@ -117,7 +118,8 @@ func (r *reader) provider() (p Provider) {
 	r.version()
 	p.ID, p.Name = r.int(), r.text()
 	_, _, _ = r.text(), r.text(), r.hash()
-	p.Unverified, p.Standing = r.upTo(15)&8 != 0, Standings[r.upTo(5)]
+	flags := r.upTo(15)
+	p.Contested, p.Unverified, p.Standing = flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
 	r.skip(1)
 	p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int()
 	r.skip(4)

@@ -29,6 +29,8 @@ type Event struct {
 	Fault   *Fault   `json:"fault,omitempty"`
 	Launch  *Launch  `json:"launch,omitempty"`
 	Said    *Said    `json:"said,omitempty"`
+	Gauge   *Gauge   `json:"gauge,omitempty"`
+	Flood   *Flood   `json:"flood,omitempty"`
 }
 
 // Run says what was set up. Every recorder starts with it.
@@ -42,6 +44,8 @@ type Run struct {
 	Afar bool `json:"afar,omitempty"`
 	// Generated is set if auditors made up outcomes instead of challenging, so that providers saw none.
 	Generated bool `json:"generated,omitempty"`
+	// OnlyFloods is set if the liars flood their peers, and nothing else is amiss.
+	OnlyFloods bool `json:"only_floods,omitempty"`
 }
 
 // Item is the truth about a stored item.
@@ -135,4 +139,19 @@ type Said struct {
 	Msg   string `json:"msg"`
 	Epoch int    `json:"epoch,omitempty"`
 	Root  string `json:"root,omitempty"`
+}
+
+// Gauge is what the machine's auditor takes, in bytes, as the kernel has it.
+type Gauge struct {
+	Memory int `json:"memory"` // resident, apart from mapped files
+	Disk   int `json:"disk"`   // its data folder
+}
+
+// Flood is what a stranger did to the machine's auditor, from Since until the event's time.
+type Flood struct {
+	Since       time.Time `json:"since"`
+	Connections int       `json:"connections"`
+	Sent        int       `json:"sent"`       // bytes
+	Handshakes  int       `json:"handshakes"` // on the peer port, with a key that is not on the roster
+	Admitted    int       `json:"admitted"`   // those after which the auditor went on to talk
 }

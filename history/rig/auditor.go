@@ -36,7 +36,7 @@ func (m *Machine) startAuditor(start func(func(context.Context) error)) {
 	})
 	start(func(ctx context.Context) error { return a.watcher.run(ctx, m.Run.Epochs, m.done) })
 	start(func(ctx context.Context) error {
-		return serve(ctx, fmt.Sprint("127.0.0.1:", hostilePort), hostile{a.watcher})
+		return serve(ctx, fmt.Sprint("127.0.0.1:", hostilePort), hostile{a})
 	})
 	for range m.Scenario.Clients {
 		start(m.useMesh)
@@ -94,6 +94,11 @@ func (a *auditor) launch(ctx context.Context, lostDisk bool) error {
 		return err
 	}
 	gone := make(chan struct{})
+	go func() {
+		for sleep(ctx, gaugePace) && a.gauge(a.Index, cmd.Process.Pid, a.folder()) {
+			continue
+		}
+	}()
 	a.process, a.gone = cmd, gone
 	go func() {
 		defer close(gone)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,14 +20,21 @@ import (
 )
 
 // Outsider is a machine that has no part in a meshlab run, and uses its mesh as any client could.
-type Outsider struct{ Machine }
+type Outsider struct {
+	Machine
+	lasts time.Duration // how long the auditors run after the last cutoff
+}
+
+type labAct struct{ Do string }
 
 // NewOutsider prepares to record a meshlab scenario.
 func NewOutsider(scenario, product, data, out string, liars int) (*Outsider, error) {
-	var plan struct {
+	plan := struct {
 		Auditors, Providers, Epochs int
+		Patience                    time.Duration
 		Generated                   bool `yaml:"outcomes_generated"`
-	}
+		Acts                        []labAct
+	}{Patience: time.Minute}
 	file, err := os.ReadFile(scenario)
 	if err = errors.Join(err, yaml.Unmarshal(file, &plan)); err != nil {
 		return nil, err
@@ -36,7 +44,8 @@ func NewOutsider(scenario, product, data, out string, liars int) (*Outsider, err
 		Run:      record.Run{Version: record.Version, Epochs: plan.Epochs, Liars: liars, Generated: plan.Generated},
 		Allow:    "127.0.0.0/8", dir: data,
 	}
-	return &Outsider{Machine{Setup: setup, Index: plan.Auditors, Product: product, Data: data, Out: out}}, nil
+	setup.Run.OnlyFloods = plan.Acts != nil && !slices.ContainsFunc(plan.Acts, func(a labAct) bool { return a.Do != "flood" })
+	return &Outsider{Machine{Setup: setup, Index: plan.Auditors, Product: product, Data: data, Out: out}, plan.Patience}, nil
 }
 
 // Lab runs a meshlab scenario on this machine, and records all that its auditors serve.
@@ -65,6 +74,7 @@ func Lab(ctx context.Context, meshlab, scenario, product, out string, liars int)
 	for _, w := range o.watchers() {
 		go func() { _ = w.run(running, o.Run.Epochs, func() error { return nil }) }() // fails only if done does
 	}
+	go o.gaugeLab(running, lab.Process.Pid, dir)
 	var tasks errgroup.Group
 	tasks.Go(func() error { return o.recompute(running) })
 	for range o.Scenario.Clients {

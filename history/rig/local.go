@@ -105,6 +105,11 @@ func (l *local) powerOn(i int) error {
 func (l *local) play(ctx context.Context) error {
 	var acts errgroup.Group
 	for i, act := range l.Scenario.Acts {
+		if act.Do == "flood" {
+			for _, seat := range act.Machines {
+				acts.Go(func() error { return l.flood(ctx, act, seat) })
+			}
+		}
 		if apply := map[string]func(int, Act, bool) error{"crash": l.crash, "partition": l.partition}[act.Do]; apply != nil {
 			acts.Go(func() error { return l.during(ctx, i, act, apply) })
 		}

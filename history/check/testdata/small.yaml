@@ -2,7 +2,7 @@
 #   history local --scenario small.yaml --out DIR && cat DIR/*/*.history | gzip -9 > small.history.gz
 auditors: 4
 providers: 4
-items: 40
+items: 120
 epochs: 6
 epoch: 5s
 grace: 1s
@@ -13,3 +13,5 @@ acts:
   - {do: drop, providers: [2], from: start 4 - 1s, until: start 5 + 1s}
   - {do: kill, machines: [0], from: cutoff 1 + 500ms, until: cutoff 1 + 1s}
   - {do: partition, machines: [0, 1, 4], from: start 2 + 3s, until: cutoff 2 + 2s}
+  - {do: lose, providers: [3], from: start 1, until: start 20}
+  - {do: flood, machines: [1], from: cutoff 5 - 1s, until: cutoff 5 + 1s}
