@@ -4,6 +4,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,6 +30,8 @@ const (
 	catalogVariable   = "BENCH_CATALOG"
 	// profileVariable names a folder for profiles of the server of proofs.
 	profileVariable = "BENCH_PROFILE"
+	// serverVariable names a rival program to time in place of servePublished.
+	serverVariable = "BENCH_SERVER"
 )
 
 // servePublished is an auditor's read-only API in a process of its own, so that
@@ -48,7 +51,7 @@ func servePublished(root string) {
 
 // serve starts the server on one core. Stop ends it and returns the processor time it used.
 func (h *history) serve() (addr string, stop func() time.Duration) {
-	cmd := exec.Command(os.Args[0])
+	cmd := exec.Command(cmp.Or(os.Getenv(serverVariable), os.Args[0]))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", publishedVariable+"="+h.Root, catalogVariable+"="+h.Dir)
 	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
 	must(0, cmd.Start())
