@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type user struct {
 
 // Crowd runs one process's share of the clients until all have the last verdict.
 func Crowd(ctx context.Context, w *world.World, g *mesh.Genesis, index int, dataDir string, log *record.Log) error {
+	// Each collection scans the stacks of all the clients, which no real one pays for.
+	debug.SetGCPercent(400)
 	c := &crowd{World: w, index: index, params: g.Charter.Params, log: log, sandbox: sandbox.New()}
 	for number := index; number < w.Clients.Count; number += w.CrowdCount() {
 		cl, err := client.New(g, client.Options{StateDir: filepath.Join(dataDir, strconv.Itoa(number)), Allow: w.Hosts.Allow})
