@@ -44,6 +44,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [timing-commands](timing-commands.md): Every command is timed on fresh inputs, and the worst gaps were closed first.
 - [client-floods](client-floods.md): Clients are slowed down while an epoch closes.
 - [untrusted-servers](untrusted-servers.md): A client asks servers until one has the epoch that its clock calls for.
+- [last-hop](last-hop.md): Clients stop searching for a verdict that is not out yet, and get their row with it.
 - [explorer-first-view](explorer-first-view.md): The explorer's first view needs one certificate and one row.
 
 ## Archive and providers

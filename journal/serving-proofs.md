@@ -65,3 +65,26 @@ and no longer verifies its own catalog proof to learn the holders. Single runs o
 
 We expected about 19,000. SHA-256 fell from 23% of the profile to 9%, and what is left is spread over cache misses and HTTP.
 The target is still missed.
+
+## Later still: no garbage
+
+We had put what was left down to cache misses. A count of allocations showed 120 of them, and 16 KB, for each cold item. Most came
+from one function value, through which every step of a Merkle path escaped to the heap. And the sections of one table
+evicted each other's remembered pages, which is why copies in doubt cost so much. Proofs are now appended to one reused
+buffer, pages are numbered in one sequence, and a proof is remembered only when it is asked for twice. Building fell from 47 µs
+to 26 µs, and from 73 µs to 25 µs with copies in doubt.
+
+`experiments/bareproofs` then put the same handler behind a loop on a bare socket, with no limits or checks, as a ceiling for any
+other HTTP server. The benchmark's full-size mesh, a CPU second, on a machine with a load of 100 to 500 from other work:
+
+| | before (1 run) | **after** (3 runs) | bare socket (2 runs) |
+|---|---|---|---|
+| a hot item | 25,100 | 25,900 to 33,500 | 49,500 to 52,900 |
+| cold rows | 17,600 | 21,300 to 30,200 | 35,900 to 39,700 |
+| cold items | 11,000 | 14,300 to 15,700 | 19,100 to 19,600 |
+| the same with 30,000 copies in doubt | 8,500 | 11,500 to 12,600 | 16,200 to 16,600 |
+| slowest 1% of cold items; with copies in doubt | 6.2; 18.5 ms | 3.5 to 3.9; 4.2 to 10.3 ms | 2.4 to 3.0; 2.9 to 3.5 ms |
+
+**The target is still missed, and the bare socket misses it too.** So `net/http` stays: a parser of our own on a public port is
+too much to pay for that. Of the 62 µs that a cold item takes, system calls are 18, hashing 7, and most of the other 24 in building
+are waits for memory. The benchmark's server lacks the auditor's outer routes and its limit on connections.

@@ -34,6 +34,13 @@ download that needs five turns ends within three times its own duration.
 The same reading found that a liar could send 1 GiB as a table. The header now comes first and is checked against the
 root, and its row counts bound the rest.
 
+The catalog comes from one server at a time, and its turns at first doubled too. So a handful of drips in a row earned the next
+a turn of minutes, in which a drip could finish. With a third lying that is about one order in 729, and the test hid it
+by taking the better of two orders. Doubling less often would have multiplied the waste on a slow link, which starts again
+after each turn. So the turn now stays at 5 s, each byte earns more time, and it is the rate demanded that halves, after every
+second server. Thirteen drips in a row cost 31 s where one drip would take 492 s. A slow link wastes at most 20 turns. The
+test takes one order, and adds that run of thirteen.
+
 ## Following the roster
 
 Checking every verdict since the last one seen would cost a sleeping client 8,760 certificates a year. Instead each
