@@ -51,6 +51,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 
 - [catalog-storage](catalog-storage.md): The catalog is copy-on-write trees in immutable files.
 - [archive-changes](archive-changes.md): The archive applies a change with the auditors' code before it signs, and uploads before it lists.
+- [millions-of-files](millions-of-files.md): Import merges two sorted streams, and small uploads go 64 at a time.
 - [scheduled-parameters](scheduled-parameters.md): A later change may name an earlier epoch, so a schedule holds up no repair.
 - [provider-farms](provider-farms.md): Simulated providers answer from one loop, and are spread over farms by load.
 - [provider-store](provider-store.md): One store layout serves folders, buckets and stock servers.

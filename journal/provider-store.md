@@ -35,3 +35,10 @@ An upload's permit names the provider's key, not the mesh, because the archive p
 Starting from the genesis charter at each restart was the first design, and wrong: it would bring back removed clients and a
 rotated archive key until a verdict arrived. Once the charter could have changed, the daemon admits nobody until it has a
 verdict, from the auditors or from its own record.
+
+## A killed `provider hash`
+
+A test signals the real command at six points beside a running daemon, and compares every tree in the store with the right one
+(`go test -tags e2e ./e2e -run KilledHash -v`). No half-written tree was ever in place, since trees are renamed in before their links.
+It did find that the unfinished inventory, under a random name, stayed behind, and that the next run hashed it if it lay among the data.
+That file now has one name and a lock. Unfinished trees stay in `v1/scratch` until the store is opened an hour or more later.

@@ -7,3 +7,6 @@ provider's. A lock on the store orders a deletion against an upload of the same 
 
 The first version also waited until no version that scoring can read held the copy. Its test never saw anything released:
 those are the last three versions, however old, so a quiet catalog would have kept a copy for ever.
+
+Buckets are refused, and the message says why. S3 has no lock to order a deletion against an upload, and a conditional delete
+would not help: the same item uploaded again usually has the same ETag.

@@ -49,9 +49,22 @@ that gave a valid proof. One invalid proof drops all of it, or a false block cou
 
 `place` loaded the whole manifest, a second map of it, and a task for every item. It now works in rounds of 250,000 items
 and streams the manifest for each. That gained far less than we expected in a dry run, whose report still holds every copy
-and then prints it; we did not profile what remains. `import` merges into the manifest,
-so its memory follows the folder that it is given. One folder of 12 million files would still miss the 2 GB that an
-inventory meets; the cure is the inventory's sort on disk, and it is not built.
+and then prints it. `import` merges into the manifest, so its memory followed the folder that it was given.
+[millions-of-files](millions-of-files.md) removes both.
+
+### One large item
+
+`provider hash` of 10 GB once took 27 s and `get` 35 s. On 1.5 GB, two runs each at a load of about 130, the disk is the limit:
+
+| | from the disk | from the page cache |
+|---|---|---|
+| `dd` to `/dev/null` | 3.0, 4.4 s | 0.2, 0.3 s |
+| `provider hash` | 1.2, 1.8 s | 0.6, 0.6 s |
+| `get` to `/dev/null` | 1.4, 1.7 s | 1.4, 1.7 s |
+
+`dd` went first, and probably warmed the host's cache. Cold runs in `bench` took 3.1 to 5.5 s to hash and 3.8 to 4.0 s to get. `get -o` took
+20 to 55 s on the busy disk, with 3 to 7 s of CPU. Into a pipe it takes 3.3 s. Writing 256 KiB at a time there saved about a tenth of
+the CPU and no clear time, so we took that out again.
 
 ## What we left
 
