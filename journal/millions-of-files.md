@@ -43,10 +43,10 @@ This is still quadratic. Twelve times the million's time would be 336 s, so it c
 
 ## Why `place` was slow
 
-The archive's own code was not the cost. Only eight uploads ran at once, and each small one waits for a round trip and for two to four
+Only eight uploads ran at once, and each small one waits for a round trip and for two to four
 syncs. The obvious cure failed badly: with `--parallel 32`, providers refused their 17th upload, three refusals in a row struck a
 provider out, and 661 of 15,000 copies were made. Now a provider is never sent more than eight at once, and the default is eight
-large items or 64 small ones.
+large items or 64 small ones, with as many connections kept open in place of eight.
 
 | six real providers, files of a median 3 KB | before | now |
 |---|---|---|
