@@ -26,7 +26,6 @@ type conduct struct {
 	// its band of this epoch.
 	before, now []group
 	disputes
-	seatBits  []uint64   // scratch
 	positions []position // by seat
 	accused   []uint32   // by seat: providers
 }
@@ -41,7 +40,7 @@ func newConduct(r Rules, s *Sheet) *conduct {
 	n := s.seats
 	c := &conduct{
 		Rules: r, sheet: s, reported: s.reported, work: s.work,
-		accused: make([]uint32, n), seatBits: make([]uint64, (n+63)/64),
+		accused: make([]uint32, n),
 	}
 	for range 2 * (len(r.Bands) + 1) {
 		c.before, c.now = append(c.before, group{accused: make([]uint64, n)}), append(c.now, group{accused: make([]uint64, n)})
@@ -66,7 +65,7 @@ func (r Rules) band(row *verdict.ProviderRow) (band int) {
 
 // add enters one judged provider. Each provider weighs the same whatever its
 // size, or one large provider could frame an auditor by shutting it out.
-func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark) {
+func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark, accusers []uint64) {
 	if row.Reporters == 0 {
 		return
 	}
@@ -85,9 +84,8 @@ func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark) {
 	before.variance, now.variance = before.variance+variance, now.variance+variance
 	perRun := c.baseRuns * accusation << 16 / runs
 	accused, countsBefore, countsNow := c.accused[:len(marks)], before.accused[:len(marks)], now.accused[:len(marks)]
-	for i := range c.seatBits {
-		c.seatBits[i] = accusersAmong(marks[64*i:])
-		for seats := c.seatBits[i]; seats != 0; seats &= seats - 1 {
+	for i, seats := range accusers {
+		for ; seats != 0; seats &= seats - 1 {
 			seat := 64*i + bits.TrailingZeros64(seats)
 			count := uint64(marks[seat].failures() * perRun >> 16)
 			accused[seat]++
@@ -95,17 +93,7 @@ func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark) {
 			countsNow[seat] += count
 		}
 	}
-	c.noteDispute(row, c.seatBits)
-}
-
-// accusersAmong returns a bit for each of the first 64 marks that has failures.
-// It does not branch on them, since a flaky provider's are a coin toss.
-func accusersAmong(marks []mark) (seats uint64) {
-	marks = marks[:min(len(marks), 64)]
-	for _, m := range marks {
-		seats = seats>>1 | uint64(-m.failures())&(1<<63)
-	}
-	return seats >> (64 - len(marks))
+	c.noteDispute(row, accusers)
 }
 
 // median returns the middle value among the auditors that reported, of whom

@@ -36,7 +36,7 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 		lastBand := r.band(row)
 		surpluses[p] = all.count(row, mesh.ProviderID(p)).surplus
 		judge(row, findings[p], mesh.Faulty(s.seats))
-		conduct.add(row, lastBand, all.marks)
+		conduct.add(row, lastBand, all.marks, all.accusers)
 	}
 
 	r.updateTrust(rows.Auditors, conduct)

@@ -28,6 +28,9 @@ type disputes struct {
 // noteDispute takes a provider's accusers as a bit for each seat.
 func (c *conduct) noteDispute(row *verdict.ProviderRow, accusers []uint64) {
 	if share := int64(row.Accusers) * shareOne / int64(row.Reporters); share > shareOne/8 && share < shareOne*7/8 {
+		if c.accusers == nil { // Slander makes every provider disputed.
+			c.accusers = make([]uint64, 0, c.sheet.layout.Providers()*len(accusers))
+		}
 		c.shares, c.accusers = append(c.shares, int16(share)), append(c.accusers, accusers...)
 	}
 }

@@ -12,6 +12,7 @@ import (
 type recorder struct {
 	*Sheet
 	bulk  int // passes of a run that has always had the usual result
+	done  int // the work in the cells that are final
 	tiles []tileState
 
 	series       batch.Series
@@ -74,11 +75,13 @@ func (c *recorder) end(r *Report, plan *translation, runs []batch.Word, res batc
 		w.Bits &^= t.closed
 		t.closed |= w.Bits
 		c.settle(t, w.Bits, int(res.Passes), cellFailed)
+		c.done += c.slots * bits.OnesCount64(w.Bits)
 		if r.Excused != nil {
 			for run := range (batch.Word{Index: w.Index, Bits: w.Bits & c.excusable[w.Index]}).All() {
 				if r.Excused(plan.inReport(run), int(res.Passes)) {
 					t.final[run%tileRuns] &^= cellFailed
 					w.Bits &^= 1 << (run % tileRuns)
+					c.done -= max(0, c.slots-int(t.final[run%tileRuns]))
 				}
 			}
 		}
@@ -92,7 +95,11 @@ func (c *recorder) end(r *Report, plan *translation, runs []batch.Word, res batc
 
 // settle sets the final cells of some of a tile's runs, which have more passes to add.
 func (c *recorder) settle(t *tileState, runs uint64, more int, failed cell) {
-	for passes, most := c.bulk+more, c.maxPasses; runs != 0; runs &= runs - 1 {
+	passes, most := c.bulk+more, c.maxPasses
+	for plain, final := runs&^t.adjusted, cell(min(passes, most))|failed; plain != 0; plain &= plain - 1 {
+		t.final[lowest(plain)] = final
+	}
+	for runs &= t.adjusted; runs != 0; runs &= runs - 1 {
 		i := lowest(runs)
 		t.final[i] = cell(min(passes+int(t.offset[i]), most)) | failed
 	}
@@ -110,7 +117,7 @@ func (c *recorder) flush(seat int) {
 		}
 		size += bits.OnesCount64(row.masks[i])
 	}
-	cells := make([]cell, 0, size)
+	cells, usualRuns := make([]cell, 0, size), c.layout.Total()
 	for i, kept := range row.masks {
 		t := &c.tiles[i]
 		c.settle(t, kept&^t.closed, 0, 0)
@@ -120,17 +127,17 @@ func (c *recorder) flush(seat int) {
 		for ; kept != 0; kept &= kept - 1 {
 			cells = append(cells, t.final[lowest(kept)])
 		}
+		usualRuns -= bits.OnesCount64(t.closed | t.adjusted)
 		if t.adjusted != 0 {
+			for open := t.adjusted &^ t.closed; open != 0; open &= open - 1 {
+				c.done += min(int(t.final[lowest(open)]), c.slots)
+			}
 			clear(t.offset[:])
 		}
 		t.closed, t.adjusted = 0, 0
 	}
-	slots := c.slots // A failed cell is above this too.
-	work := (c.layout.Total() - size) * min(int(row.usual), slots)
-	for _, final := range cells {
-		work += min(int(final), slots)
-	}
-	row.cells, c.work[seat], c.bulk = cells, uint64(work), 0
+	row.cells, c.work[seat] = cells, uint64(c.done+usualRuns*min(int(row.usual), c.slots))
+	c.bulk, c.done = 0, 0
 	c.series.Reset()
 }
 

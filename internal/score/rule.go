@@ -1,6 +1,9 @@
 package score
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // The two lines that a provider must stay under.
 const (
@@ -35,7 +38,7 @@ func Harshest(tallies []Tally, f int) Tally {
 	for i, t := range tallies {
 		marks[i] = t.mark()
 	}
-	return summarize(marks, f, 0, nil).harsh
+	return newSummarizer(len(marks)).summarize(marks, f, 0).harsh
 }
 
 // A mark is a Tally in one word. Marks add as tallies do, and sort by excess
@@ -63,15 +66,25 @@ type surplus struct {
 	contesters int
 }
 
-// summarize takes the number of challenges planned for each auditor. It may
-// overwrite scratch, which saves it an allocation.
-func summarize(marks []mark, f int, planned int64, scratch []mark) (s summary) {
+// A summarizer keeps its memory from one provider to the next.
+type summarizer struct {
+	accusers []uint64 // of the last provider, a bit for each mark
+	scratch  []mark
+}
+
+func newSummarizer(marks int) summarizer {
+	return summarizer{make([]uint64, (marks+63)/64), make([]mark, marks)}
+}
+
+// summarize takes the number of challenges planned for each auditor.
+func (z summarizer) summarize(marks []mark, f int, planned int64) (s summary) {
 	var excess, failures int64 // Over all auditors they need more than half a word each.
 	// Most auditors saw a provider pass every challenge, which one comparison settles.
 	clean, cleans := Tally{Challenges: planned}.mark(), int64(0)
 	better, worse := 0, len(marks) // Favourable marks gather at the two ends of scratch.
-	scratch = slices.Grow(scratch[:0], len(marks))[:len(marks)]
-	for _, m := range marks {
+	scratch := z.scratch[:len(marks)]
+	clear(z.accusers)
+	for i, m := range marks {
 		if m == clean {
 			cleans++
 			continue
@@ -80,7 +93,7 @@ func summarize(marks []mark, f int, planned int64, scratch []mark) (s summary) {
 		if m != 0 {
 			s.reporters++
 		}
-		s.accusers += int(min(m.failures(), 1))
+		z.accusers[uint(i)/64] |= uint64(min(m.failures(), 1)) << (uint(i) % 64)
 		if over := m.passes() - planned; over > 0 {
 			s.extra, s.contesters = s.extra+over, s.contesters+1
 		}
@@ -89,6 +102,9 @@ func summarize(marks []mark, f int, planned int64, scratch []mark) (s summary) {
 		} else if m < 0 {
 			scratch[worse-1], worse = m, worse-1
 		}
+	}
+	for _, word := range z.accusers {
+		s.accusers += bits.OnesCount64(word)
 	}
 	if planned == 0 { // Then a clean mark is no report at all.
 		cleans = 0

@@ -15,13 +15,13 @@ type scanner struct {
 	marks    []mark
 	unpacked int // runs
 
-	quiet   map[int]summary // of a provider with no unusual run, by its number of runs
-	scratch []mark
+	quiet map[int]summary // of a provider with no unusual run, by its number of runs
+	summarizer
 }
 
 // scan returns a scanner of the seats that keep accepts, or of all if it is nil.
 func (s *Sheet) scan(keep func(seat int) bool) *scanner {
-	c := &scanner{Sheet: s, quiet: map[int]summary{}, scratch: make([]mark, s.seats)}
+	c := &scanner{Sheet: s, quiet: map[int]summary{}, summarizer: newSummarizer(s.seats)}
 	for seat, row := range s.rows {
 		if keep == nil || keep(seat) {
 			c.chosen, c.unread = append(c.chosen, seat), append(c.unread, row)
@@ -73,7 +73,7 @@ func addCells(marks []mark, tiles []tile, run uint) {
 }
 
 // count fills in what the row says about this epoch's observations. If the
-// provider has accusers, it leaves its marks in c.marks. It needs all the seats.
+// provider has accusers, it leaves them and its marks in c. It needs all the seats.
 func (c *scanner) count(row *verdict.ProviderRow, p mesh.ProviderID) summary {
 	first, runs := c.layout.Span(p)
 	var unusual, badData, inContest uint64
@@ -83,7 +83,7 @@ func (c *scanner) count(row *verdict.ProviderRow, p mesh.ProviderID) summary {
 	}
 	sum, known := c.quiet[runs]
 	if unusual != 0 || !known {
-		sum = summarize(c.read(first, runs), mesh.Faulty(c.seats), int64(c.slots*runs), c.scratch)
+		sum = c.summarize(c.read(first, runs), mesh.Faulty(c.seats), int64(c.slots*runs))
 	}
 	if unusual == 0 && !known {
 		c.quiet[runs] = sum

@@ -42,6 +42,16 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 			}
 			sheet.Record(seat, reports)
 		}
+		for seat, s := range want {
+			var work uint64
+			for run := range own.Total() {
+				tally, _ := slowTally(s, run, 1)
+				work += uint64(min(tally.Challenges+slots*tally.Failures, slots))
+			}
+			if sheet.work[seat] != work {
+				t.Fatalf("seed %d, seat %d: the work is %d, want %d", seed, seat, sheet.work[seat], work)
+			}
+		}
 		all := sheet.scan(nil)
 		for p := range mesh.ProviderID(providers) {
 			first, count := own.Span(p)

@@ -13,8 +13,8 @@ func (s Set) appendTo(dst []int32) []int32 {
 	if s.shift == 0 { // The data is a bitmap of the positions.
 		i := 0
 		for at := 0; at < len(s.data); at += 8 {
-			for p := range (Word{at / 8, s.peek(8 * uint(at))}).All() {
-				out[i], i = int32(p), i+1
+			for word := s.peek(8 * uint(at)); word != 0; word &= word - 1 {
+				out[i], i = int32(8*at+bits.TrailingZeros64(word)), i+1
 			}
 		}
 		return dst[:len(dst)+s.count]
