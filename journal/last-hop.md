@@ -3,7 +3,7 @@
 ## Problem
 
 On 300 machines the median auditor had the certificate 0.75 s after cutoff, and 99% of clients had a row after 3.0 to 3.8 s
-([first-300-machines](first-300-machines.md)). Nine clients in ten were over 0.8 s behind the median auditor, although 99% of auditors
+([first-300-machines](first-300-machines.md)). Nine clients in ten were 0.8 s or more behind the median auditor, although 99% of auditors
 were within 0.5 s of it. The processes that host clients also ran out of descriptors, and on [one machine](one-machine.md) their requests
 piled up. We had blamed idle connections, syncs and the laboratory's re-running of jobs.
 

@@ -75,15 +75,15 @@ buffer, pages are numbered in one sequence, and a proof is remembered only when 
 to 26 µs, and from 73 µs to 25 µs with copies in doubt.
 
 `experiments/bareproofs` then put the same handler behind a loop on a bare socket, with no limits or checks, as a ceiling for any
-other HTTP server. The benchmark's full-size mesh, a CPU second, on a machine with a load of 100 to 500 from other work:
+other HTTP server. The benchmark's full-size mesh, a CPU second, on a machine with a load of 50 to 500 from other work:
 
-| | before (1 run) | **after** (3 runs) | bare socket (2 runs) |
+| | before (1 run) | **after** (4 runs) | bare socket (2 runs) |
 |---|---|---|---|
 | a hot item | 25,100 | 25,900 to 33,500 | 49,500 to 52,900 |
 | cold rows | 17,600 | 21,300 to 30,200 | 35,900 to 39,700 |
 | cold items | 11,000 | 14,300 to 15,700 | 19,100 to 19,600 |
 | the same with 30,000 copies in doubt | 8,500 | 11,500 to 12,600 | 16,200 to 16,600 |
-| slowest 1% of cold items; with copies in doubt | 6.2; 18.5 ms | 3.5 to 3.9; 4.2 to 10.3 ms | 2.4 to 3.0; 2.9 to 3.5 ms |
+| slowest 1% of cold items; with copies in doubt | 6.2; 18.5 ms | 3.2 to 3.9; 4.0 to 10.3 ms | 2.4 to 3.0; 2.9 to 3.5 ms |
 
 **The target is still missed, and the bare socket misses it too.** So `net/http` stays: a parser of our own on a public port is
 too much to pay for that. Of the 62 µs that a cold item takes, system calls are 18, hashing 7, and most of the other 24 in building
