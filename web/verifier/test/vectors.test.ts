@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { decodeBatch } from "../src/batch.js";
 import { KeyRing, sum, verifyEd25519 } from "../src/crypto.js";
 import { Follower } from "../src/follow.js";
 import { decodeHead, origin } from "../src/head.js";
@@ -16,7 +17,7 @@ import {
   verifyTable,
 } from "../src/index.js";
 import { inMemory, Part } from "../src/pack.js";
-import { readSet } from "../src/results.js";
+import { readSet, Series } from "../src/results.js";
 import { StoredMap } from "../src/stored.js";
 import { decode, encode, toHex } from "../src/wire.js";
 import { bytes, flip, genesis, load, mirror, siteFile, spelled, verifierOf } from "./vectors.js";
@@ -52,6 +53,7 @@ const primitives = load("primitives") as {
   sums: { domain: string; data: string; sum: string }[];
   keys: { public: Auditor["keys"]; digest: string; signature: string; bls_signature: string }[];
   sets: (Case & { bytes: string; limit: number; positions: number[] })[];
+  series: (Case & { batches: string[]; codes: number[] })[];
   maps: { rows: string[][]; count: number; root: string; stored: string }[];
 };
 
@@ -117,6 +119,22 @@ run(
   primitives.sets,
   (c) => decode(bytes(c.bytes), (r) => readSet(r, c.limit)),
   (positions, c) => assert.deepEqual(positions, c.positions),
+);
+
+run(
+  "series",
+  primitives.series,
+  (c) => {
+    const series = new Series();
+    return c.batches.map((batch) => series.read(decodeBatch(bytes(batch), genesis.id), 0, 1000)).at(-1) ?? [];
+  },
+  (results, c) => {
+    const codes = results.map(({ passes, end }) => 4 * passes + { "not asked": 0, "no answer": 2, "bad data": 3 }[end]);
+    assert.deepEqual(
+      codes,
+      Array.from(results, (_, run) => c.codes[run] ?? 0),
+    );
+  },
 );
 
 run(
