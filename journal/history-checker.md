@@ -8,7 +8,7 @@ The simulation and `meshlab` judge the product with the product's own decoders a
 
 **A separate module, written from the documents.** It verifies certificates with CIRCL and signatures with the standard
 library. Its decoders read real heads, receipts, tables and input sets at the first attempt, so `docs/protocol.md` was exact
-for all that they cover. Its own count and standing of each provider matched every row of every run.
+for all that they cover. So it was when batches stopped listing ended runs: both readers followed from the text, and passed the vectors at once. Its own count and standing of each provider matched every row of every run.
 
 **Measure partitions, rather than trust the plan.** Machines send each other datagrams, and the checker asks whether a quorum
 could have passed any word around. So it needs to know nothing about whatever cuts the network or the power.
@@ -19,7 +19,24 @@ run on real machines. A small disk in memory can really fill. Proxies were not b
 
 **Record on each auditor's own machine.** One central observer would be blind to the far side of a split.
 
+**Keep abstracts of a large mesh.** The record of 9 epochs of 300 auditors had to travel in 30 MB, and one epoch's receipts
+alone are a calculated 39 MB. Sizes were measured with 40,000 providers, and 30 auditors making the runs of 300 on an overloaded host.
+
+| kept of an epoch's table and input set | size |
+|---|---|
+| the files, once | 9.3 MB for the table alone |
+| the rows, and every batch's results without evidence or signatures | 5.4 to 8.6 MB: overloaded auditors skip runs at random, which does not compress |
+| **the rows, each provider's reading, and the results of two seats in 32** | 0.8 to 1.4 MB |
+
+The price is that the recorder's verification cannot be repeated. Heads stay whole, so `one-root` can.
+
+**Read promise 6 from the reports too.** With generated outcomes, providers have nothing to confess. But a provider that all
+but `f` auditors found perfect may be perfect, so it must pass. That needs no knowledge of who lies.
+
 ## What it found
+
+**A stranger's flood is bounded, but costs much memory.** With 3,700 connections held and 4 GB poured in 23 s, an auditor of a
+four-seat mesh went from 9 MB to between 115 and 197 MB, and did not climb further. Every verdict was served within 0.3 s.
 
 **An even split failed perfect providers in a small mesh.** Random faults hit it first, with 10 auditors on an overloaded host.
 `flaky-split.yaml` then showed it cleanly: 4 auditors, 8 providers, four of them dropping 4%. All four perfect providers failed
@@ -47,8 +64,12 @@ with the proxy instead. It breaks on that record, and on one of a 12% dropper in
 It misses smaller samples: in a later split a 12% dropper passed on 28 clean challenges, which chance gives once in 36. Slots
 that meet silence in a split are discarded and clean ones are kept, which probably helped it.
 
-**Discarded slots skew a verdict.** In a split, a provider that had lost one copy of 60 was failed on a row of one challenge,
-since bad data stands while passes are dropped. It did not answer every challenge, so no promise broke. This is now a stated limit.
+**Discarded slots skewed a verdict.** In a split, a provider that had lost one copy of 60 was failed on a row of one challenge,
+since bad data stood while passes were dropped. It did not answer every challenge, so no promise broke. A discarded slot now reports nothing.
+
+**The mesh's own bursts can overload providers.** On a host with a load of 60 to 120, all 24 providers failed in three epochs of
+seed 1. Make-up challenges and contests raised the reads from 550 a second on one machine to 2,900, and the proxies answered most
+of those late. No rule broke, since a late answer is no answer, but providers need room for about five times their usual load.
 
 ## Runs
 
@@ -57,10 +78,12 @@ since bad data stands while passes are dropped. It did not answer every challeng
 | 12 machines, 38 epochs of 8 s, before the repair: 7 power cuts (5 of all auditors), an even split over 5 cutoffs, a one-way split, clock jumps on 3 and then 6, full, empty, old and damaged disks, starvation | 3,422 receipts included, and 11,559 client commands in order. 20 rules held. `good-providers-pass` broke in 16 of 562 cases, in epochs when a providers' machine was overloaded or a one-way split followed that. The backlog was final 4.7 s after the last missed cutoff, 3 s of which the split lasted. |
 | random faults, seeds 3 to 5, before the repair | every rule held |
 | `meshlab`'s `faults`, `colluders` and `attacks` | every rule with cases held |
+| `watch`, 30 auditors on four loopback addresses and 8 shared cores, twice | every rule with cases held in the first. In the second the host's load reached 650 and the last epoch had attacks; it lacked 7 auditors, which broke `auditors-rejoin`. |
 | `attacks` on a host with a load of 130 on 32 cores | 364 good providers failed and epoch 3 never came. The farms were starved too and log no lateness, so this shows nothing. |
 
 ## Wrong guesses
 
+- Results seemed the small part of an input set, and so the part to keep. Under overload they were nearly all of it.
 - Two cores seemed enough for twelve providers behind proxies, at about 1,000 reads a second. They stalled three times in
   five minutes, and once they lagged, follow-ups and contests raised the load severalfold.
 - Auditors that run for 1% of the time, in stops too short to count as a pause, looked sure to blame providers. With two of
