@@ -11,10 +11,10 @@ import (
 // what an honest one can have been asked for and not yet sent.
 const maxOwed = 4 * maxWanted
 
-// A Ledger knows which large messages each peer may send in an epoch: its own
-// batches, and what it has been asked for. An answer may come late, or after
-// another peer's copy, through no fault of its sender. All else that an honest
-// peer sends is small and slow, so the caller can hold it to a low rate.
+// A Ledger knows what each peer is due to send in an epoch: its own batches,
+// acknowledgements of ours, and what it has been asked for. An answer may come
+// late, or after another peer's copy, through no fault of its sender. All else
+// that an honest peer sends is small and slow, so the caller can hold it to a low rate.
 //
 // A Ledger is small, and can be kept after its Pool for the answers still on their way.
 type Ledger struct {
@@ -24,6 +24,7 @@ type Ledger struct {
 
 type debts struct {
 	pushed  bitset.BitSet      // by slot
+	acked   bitset.BitSet      // by slot
 	batches bitset.BitSet      // by position
 	hashes  map[mesh.Hash]bool // of listings, spares and proposals
 	proofs  int
@@ -59,7 +60,9 @@ func (l *Ledger) Awaited(from int, msg Message) bool {
 	switch m := msg.(type) {
 	case *Batch:
 		header, pos, ok := l.peek(m.Raw)
-		return ok && (l.seatAt(pos) == from && d.push(header.Slot) || d.payBatch(pos))
+		return ok && (l.seatAt(pos) == from && first(&d.pushed, header.Slot) || d.payBatch(pos))
+	case *Ack:
+		return first(&d.acked, m.Slot)
 	case *Spare:
 		header, _, ok := l.peek(m.Raw)
 		return ok && d.pay(header.ID(l.Mesh))
@@ -83,10 +86,11 @@ func (l *Ledger) peek(raw []byte) (header batch.Signed, pos uint, ok bool) {
 	return header, pos, err == nil && len(raw) <= batch.Limit(l.Charter)
 }
 
-func (d *debts) push(slot mesh.Slot) bool {
-	first := !d.pushed.Test(uint(slot))
-	d.pushed.Set(uint(slot))
-	return first
+// first adds a slot to those seen, and reports whether it is new.
+func first(seen *bitset.BitSet, slot mesh.Slot) bool {
+	isNew := !seen.Test(uint(slot))
+	seen.Set(uint(slot))
+	return isNew
 }
 
 func (d *debts) payBatch(pos uint) bool {

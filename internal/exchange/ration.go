@@ -10,24 +10,20 @@ const (
 )
 
 // A ration limits the requests for something that hundreds of peers can supply,
-// such as the proof of one fork. The limit is multiplied by four after each
-// rationGap, so even if all the liars are asked first they cost three gaps at
-// 300 auditors, and four at 1,000.
+// such as the proof of one fork. After each rationGap the limit becomes four
+// times the requests so far. So even if all the liars are asked first, they cost
+// three gaps at 300 auditors, and four at 1,000.
 type ration struct {
-	asked int
-	since time.Duration
+	asked, limit int
+	until        time.Duration
 }
 
 // allows reports whether another peer may be asked now, and if not asks to be woken when one may.
 func (p *Pool) allows(r *ration) bool {
-	if r.asked == 0 {
-		r.since = p.now
+	if p.now >= r.until {
+		r.limit, r.until = max(4*r.asked, firstRation), p.now+rationGap
 	}
-	gaps := (p.now - r.since) / rationGap
-	if gaps > 8 || r.asked < firstRation<<(2*gaps) {
-		return true
-	}
-	return p.due(r.since + (gaps+1)*rationGap)
+	return r.asked < r.limit || p.due(r.until)
 }
 
 // rationProofs returns those of the positions whose authors' proofs may be asked for now.

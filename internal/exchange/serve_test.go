@@ -84,3 +84,18 @@ func TestAPeerThatNeverDeliversIsAskedEverMoreRarelyUntilTheSeal(t *testing.T) {
 		t.Fatal("it was not asked again at the seal")
 	}
 }
+
+func TestARationGrowsWithRequestsAndNotWithTime(t *testing.T) {
+	p, r := newTable(t, 4, 1).pools[0], &ration{}
+	for _, step := range []struct {
+		at   time.Duration
+		want int
+	}{{0, 3}, {rationGap - 1, 3}, {rationGap, 12}, {time.Hour, 48}} {
+		for p.now = step.at; p.allows(r); {
+			r.asked++
+		}
+		if r.asked != step.want {
+			t.Fatalf("%d requests by %v, want %d", r.asked, step.at, step.want)
+		}
+	}
+}
