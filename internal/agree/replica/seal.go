@@ -16,6 +16,8 @@ const (
 	// at cutoff and when the seal is already late.
 	promptSync = exchange.Patience
 	lateSync   = 3 * time.Second
+	// lookGap lets a burst of messages share one look at all the clocks.
+	lookGap = 2 * time.Millisecond
 )
 
 // settling tracks whether the mesh has been together for a while.
@@ -28,6 +30,7 @@ type settling struct {
 type sealTiming struct {
 	ripe      bool // our clock and a quorum's have passed cutoff
 	syncUntil time.Duration
+	lookAt    time.Duration
 }
 
 func (e *epoch) sealed() bool { return e.seated() && e.pool.SealOf(e.seat) != nil }
@@ -43,6 +46,10 @@ func (m *Machine) trySeal(e *epoch) {
 		e.ripe = false
 		return
 	}
+	if !m.due(e.lookAt) {
+		return
+	}
+	e.lookAt = m.now.Mono + lookGap
 	passes := m.clocksPass(e, cutoff)
 	quorum := e.Charter.Roster.Quorum()
 	if len(passes) < quorum {
