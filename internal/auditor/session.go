@@ -177,17 +177,10 @@ func (s *session) loop() error {
 	}
 }
 
-// submitDeferred gives the machine this auditor's batch, unless the epoch before
-// is being closed. When slots are short one ends just then, and every auditor
-// would check everyone's batch ahead of the votes and the clients.
+// submitDeferred gives the machine this auditor's batch, unless it must wait.
 func (s *session) submitDeferred() {
 	b, now := s.deferred, s.now()
-	if b == nil {
-		return
-	}
-	closing := b.Epoch > s.final.table.Epoch+1 || now.Mono < s.announcedAt+afterglow
-	if closing && now.Wall.Before(s.schedule.Cutoff(b.Epoch-1).Add(closingWindow)) &&
-		now.Wall.Before(s.schedule.Start(b.Epoch).Add(s.schedule.EpochLength()/4)) {
+	if b == nil || s.closingComesFirst(b.Epoch, now) {
 		return
 	}
 	s.deferred = nil
@@ -195,6 +188,20 @@ func (s *session) submitDeferred() {
 	if s.apply(effects); err != nil {
 		s.log.Warn("a slot's results were dropped", "error", err)
 	}
+}
+
+// closingComesFirst reports whether batches of epoch e should wait for the one
+// before. When slots are short one ends just as that closes, and every auditor
+// would check everyone's batch ahead of the votes and the clients. A mesh that
+// is overloaded waits for longer, or it would never work off its backlog.
+func (s *session) closingComesFirst(e mesh.Epoch, now replica.Now) bool {
+	closing := e > s.final.table.Epoch+1
+	if closing && now.Wall.Before(s.schedule.Start(e+1)) && s.network.Lagged(time.Now().Add(-closingWindow)) {
+		return true
+	}
+	return (closing || now.Mono < s.announcedAt+afterglow) &&
+		now.Wall.Before(s.schedule.Cutoff(e-1).Add(closingWindow)) &&
+		now.Wall.Before(s.schedule.Start(e).Add(s.schedule.EpochLength()/4))
 }
 
 func (s *session) hear(e peer.Event) {
