@@ -20,6 +20,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [batch-coding](batch-coding.md): A batch lists its unusual outcomes as Rice-coded gaps.
 - [seals-as-differences](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
 - [fetching-past-liars](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
+- [combined-attacks](combined-attacks.md): Requests are rationed, and a peer that sends what nobody asked for is left unread.
 - [peer-transport](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
 
 ## Agree

@@ -62,7 +62,7 @@ ticket makes nearly everyone wait for junk, and gives one auditor a value of its
 
 | growth from 250 ms | 10 of 31 attacking: over 9 s | 99th percentile | worst | trips of 0.2 to 0.4 s, median | of 1 to 2 s |
 |---|---|---|---|---|---|
-| **a quarter each round** | 1.4% | 9.5 s | 17 s | 6.4 s | 63 s |
+| a quarter each round | 1.4% | 9.5 s | 17 s | 6.4 s | 63 s |
 | the same, and own measurement (the fault above) | 1.4% | 9.5 s | 17 s | 4.9 s | 23 s |
 | a half | 1.4% | 13.1 s | 31 s | 4.5 s | 39 s |
 | doubling | 3.2% | 24.5 s | 65 s | 4.3 s | 26 s |
@@ -73,10 +73,25 @@ ticket makes nearly everyone wait for junk, and gives one auditor a value of its
 The worst of 2,000 is noisy: 600 seeds of the first row with real signatures, and so other lotteries, gave 0.7% over 9 s
 and a worst of 37 s.
 
-None wins every column. A quarter keeps a long run of failed rounds cheap, and is middling when the network or
-the machine is twice as slow as planned, which is the likelier trouble. The slow columns apply only when offers differ:
-with equal offers no timer has to expire.
+None wins every column, and a quarter was shipped at first. The slow columns apply only when offers differ: with equal offers
+no timer has to expire.
+
+All those schedules assume that timeouts never shrink. But a slow network needs only one long round, and passes short ones
+quickly. With 4,000 seeds each, in units of 250 ms from round 1:
+
+| units | over 9 s | 99th percentile | worst | trips of 0.2 to 0.4 s | of 1 to 2 s |
+|---|---|---|---|---|---|
+| a quarter more each round | 1.2% | 9.5 s | 22 s | 6.3 s | 63 s |
+| **1, 1, 2, 1, 1, 4, ...** | 0.5% | 8.2 s | 16 s | 5.8 s | 46 s |
+| 1, 1, 1, 2, 1, 1, 4, ... | 0.5% | 8.2 s | 16 s | 7.3 s | 50 s |
+| 1, 1, 1, 2, 1, 4, 1, 8, ... | 0.5% | 8.2 s | 18 s | 7.3 s | 42 s |
+| 1, 1, 1, 1, 2, 1, 4, ... | 0.5% | 7.2 s | 16 s | 8.8 s | 46 s |
+
+The chosen one beats the quarter in every column. Its 99th percentile at trips of 0.2 to 0.4 s is worse: 11.8 s against 10.8 s.
 
 The median under attack is 1.2 s, but **10 s cannot be promised for every epoch**. A third of the auditors hold the best
-ticket four rounds running once in 81 epochs, and that takes the whole budget. Hiding the winner until the values are
-fixed would remove the attack, at the cost of another step in every such round. It was not tried.
+ticket five rounds running once in 243 epochs, and that takes the whole budget. Three cures were thought through, and none built:
+
+- *Hiding the winner until the values are fixed.* A liar that wins can still show its ticket to only some.
+- *Following the last round's majority.* It defeats the attack above, but liars that vote can keep honest auditors split for ever.
+- *Ending a wait once every seat has been heard.* Liars could then start some auditors' timers early, and fail honest proposers' rounds too.

@@ -57,6 +57,10 @@ CometBFT. Peak resident memory was 21, 32 and 74 MB.
 - CometBFT's worst times are dead leaders, at 4.3 to 5.5 s each. Five decisions met one dead leader at 31 and two at the
   larger sizes, where 2.5 are to be expected, so its means are a little flattered. Shorter timeouts would cut that cost, and were not measured.
 
+Since then an auditor fetches only the best proposal at first. With 60 auditors on five busy cores and differing offers, that cut what
+it received from 0.8 to 0.3 MB, and the median processor time of 15 decisions from 46 to 42 ms. The race at 300 was not repeated.
+Differing offers take five broadcasts where equal ones take two, so a quarter is out of their reach.
+
 ## Choice
 
 Ours stays. The usual epoch has equal offers, and there it is about three times as fast or better in every row, whoever is dead. CometBFT's

@@ -51,9 +51,8 @@ Neither of the first two is fixed: each needs a new signed format. Their figures
    If all claim a lost copy in every slot, that is 10.6 MB an epoch at 300 (`go test ./internal/score/docket -run xxx -bench Settle`), and
    about 120 MB at 1,000, all held in memory and read by scoring. Liars alone can cause a third of it. The cure is to let only a
    random few auditors file in each slot, or a random committee vote.
-2. **Mass forking is quadratic.** Each of `n` seals spells out `f` authors, and each signer is asked for the proofs. `Close/forks`
-   receives 0.17, 1.5 and 15.6 MB besides batches at 30, 100 and 300, so about 170 MB at 1,000. One hash for each author in a seal, and asking
-   only a few signers for each proof, should cut that about twentyfold, by estimate. It would still be quadratic.
+2. **Mass forking is quadratic.** `Close/forks` receives 0.08, 0.45 and 2.5 MB besides batches at 30, 100 and 300, so about 22 MB
+   at 1,000. [combined-attacks.md](combined-attacks.md) says why it cannot be linear.
 3. **Memory.** Batches, connections and scoring's allocations come to about 170 MB in a calm epoch, and 220 MB with a fifth dead,
    before the collector's slack and the runner. That is linear, and past the 200 MB set for 300.
 4. **Wrong root signatures** add about 1.7 s, since each is then checked singly ([votes.md](votes.md)). That is linear.

@@ -72,3 +72,5 @@ The row with wrong signatures shows the cost of checking 300 root signatures one
   [growth.md](growth.md) measures it.
 - Liars can hand all their batches to one honest auditor just before it seals. Others start at different places so that they can
   serve each other, but with full-size batches that auditor's uplink decides the wait. The benchmark does not model it.
+
+[combined-attacks.md](combined-attacks.md) has later figures, and what changed in prints, echoes and requests for proofs.
