@@ -286,6 +286,24 @@ func TestAClockThatJumpsAMonthDoesNoLastingHarm(t *testing.T) {
 	}
 }
 
+// Without a quorum to compare clocks with, an auditor signs slots of next month.
+func TestBatchesDatedInTheFutureHoldUpNoOthers(t *testing.T) {
+	var skew atomic.Int64
+	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
+		if id >= 2 {
+			seams.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+		}
+	})
+	c.progress(0, 1, 2, 3)
+	c.stop(0, 1)
+	skew.Store(int64(30 * 24 * time.Hour))
+	signed := c.await(3, BatchSigned, c.current()+1000)
+	c.await(3, BatchSigned, signed.Epoch+1)
+	skew.Store(0)
+	c.start(0, 1)
+	c.await(3, ReceiptObtained, c.current()+1)
+}
+
 func TestRetentionBoundsTheDisk(t *testing.T) {
 	c := running(t, func(_ mesh.AuditorID, cfg *Config, _ *Seams) { cfg.Keep = time.Second })
 	first := c.await(0, ReceiptObtained, 1).Epoch

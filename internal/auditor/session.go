@@ -195,6 +195,9 @@ func (s *session) submitDeferred() {
 // would check everyone's batch ahead of the votes and the clients. A mesh that
 // is overloaded waits for longer, or it would never work off its backlog.
 func (s *session) closingComesFirst(e mesh.Epoch, now replica.Now) bool {
+	if now.Wall.Before(s.schedule.Start(e)) {
+		return false // the clock has gone back, and the machine parks such a batch
+	}
 	closing := e > s.final.table.Epoch+1
 	if closing && now.Wall.Before(s.schedule.Start(e+1)) && s.network.Lagged(time.Now().Add(-closingWindow)) {
 		return true
