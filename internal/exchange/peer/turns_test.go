@@ -147,15 +147,15 @@ func TestAPartitionShowsThoughPeersTakeTurns(t *testing.T) {
 		withStar(t, func(s *star) {
 			cut := time.Now()
 			s.slow(c.peers, c.from, c.to)
-			s.watch(17*time.Second, func() {
+			span := 17 * time.Second
+			if c.to != lost {
+				span = 20 * time.Second // each peer is still heard until it has missed our ping and hung up
+			}
+			s.watch(span, func() {
 				if after := time.Since(cut) - s.Silence(starOthers); after > c.within {
 					t.Fatalf("%+v: a quorum seemed in reach %v after the cut", c, after)
 				}
 			})
-			if c.to != lost {
-				// Each peer is still heard until it has missed its turn's ping and hung up.
-				s.watch(2*starBeat, func() {})
-			}
 			if left := s.linked(); left != starPeers-c.peers {
 				t.Errorf("%+v: %d peers are left", c, left)
 			}
