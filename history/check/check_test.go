@@ -181,6 +181,11 @@ var doctorings = []struct {
 	}},
 	{"auditing-goes-on", "a healthy auditor left out", func(h *History) { dropBatches(h.verdicts[6], 2) }},
 	{"auditing-goes-on", "nobody audits in a split", func(h *History) { h.verdicts[2].inputs.Batches = nil }},
+	{"auditing-goes-on", "more left out than meshlab troubled", func(h *History) {
+		h.pulses, h.run.Troubled = nil, map[int]int{6: 1}
+		dropBatches(h.verdicts[6], 1)
+		dropBatches(h.verdicts[6], 2)
+	}},
 	{"clients-keep-verdict", "none shown", func(h *History) { h.lastCall("verdict").answer.Epoch = 0 }},
 	{"memory-bounded", "a gigabyte", func(h *History) { h.add(record.Event{Gauge: &record.Gauge{Memory: 1e9}}) }},
 	{"flood-fills-no-disk", "uploads kept", func(h *History) {

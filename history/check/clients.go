@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
@@ -128,15 +129,20 @@ func clientsGetPast(h *History, r *Result) {
 	first := h.verdicts[h.g.Schedule.FirstEpoch]
 	for _, c := range h.calls {
 		lookup := c.Op != "get" && c.Op != "job run" && c.Op != "verify"
-		from := c.Began.Add(-settle)
-		if lookup && !c.Only && !c.killed() && first != nil && from.After(first.seen) && h.sound(from, c.ended.Add(slack)) == h.g.N() {
+		from := c.Began.Add(-record.Settle)
+		if lookup && !c.Only && !h.stopped(c) && first != nil && from.After(first.seen) && h.sound(from, c.ended.Add(slack)) == h.g.N() {
 			r.expect(c.Output != nil, "%s failed in a sound mesh: %s", h.describe(c), c.Error)
 		}
 	}
 }
 
-// killed tells the recorder's own kills from a command that hung.
-func (c call) killed() bool { return c.Exit < 0 && c.ended.Sub(c.Began) < patience }
+// stopped reports whether the recorder killed a command before it could be said
+// to hang, or the signal that ended the whole run interrupted it.
+func (h *History) stopped(c call) bool {
+	pulses := h.pulses[c.machine]
+	atTheEnd := pulses != nil && c.ended.After(pulses[len(pulses)-1].Time)
+	return (c.Exit < 0 || atTheEnd && strings.Contains(c.Error, "context canceled")) && c.ended.Sub(c.Began) < patience
+}
 
 // clientsKeepVerdict wants `verdict` to show one, whatever the servers do, once its state folder has had one.
 func clientsKeepVerdict(h *History, r *Result) {
@@ -144,7 +150,7 @@ func clientsKeepVerdict(h *History, r *Result) {
 	full := func(p *record.Pulse) bool { return p.Full }
 	for _, c := range h.calls {
 		first, has := since[c.machine]
-		if c.Op == "verdict" && has && first.Before(c.Began) && !c.killed() && !h.ever(c.machine, c.Began.Add(-slack), c.ended.Add(slack), full) {
+		if c.Op == "verdict" && has && first.Before(c.Began) && !h.stopped(c) && !h.ever(c.machine, c.Began.Add(-slack), c.ended.Add(slack), full) {
 			r.expect(c.answer.Epoch > 0, "%s showed no verdict: %s", h.describe(c), c.Error)
 		}
 		if !has && c.Op == "verdict" && c.answer.Epoch > 0 {

@@ -44,7 +44,7 @@ func (h *History) flooded() []*verdict {
 	return slices.DeleteFunc(h.whole(), func(v *verdict) bool {
 		cutoff := h.g.Cutoff(v.Epoch)
 		during := func(f flood) bool { return f.from.Before(cutoff) && f.to.After(cutoff) }
-		ailed := slices.ContainsFunc(h.between(h.g.Start(v.Epoch).Add(-settle), v.seen), func(e record.Event) bool {
+		ailed := slices.ContainsFunc(h.between(h.g.Start(v.Epoch).Add(-record.Settle), v.seen), func(e record.Event) bool {
 			return e.Fault != nil || e.Pulse != nil && e.Machine < h.g.N() && ailing(e.Pulse)
 		})
 		return ailed || !slices.ContainsFunc(floods, during)

@@ -15,8 +15,6 @@ const (
 	slack = 2 * record.Tick
 	// gap is the longest silence that is not taken for a fault.
 	gap = 4 * record.Tick
-	// settle is how long a mesh gets to recover from a fault.
-	settle = 3 * time.Second
 )
 
 func (h *History) pulsesIn(machine int, from, to time.Time) []record.Event {

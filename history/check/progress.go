@@ -86,11 +86,11 @@ func finalWithQuorum(h *History, r *Result) {
 // the last, which may be late. In a split that holds only for those that sealed.
 func auditingGoesOn(h *History, r *Result) {
 	for _, v := range h.whole() {
-		from, to := h.g.Start(v.Epoch).Add(-settle), v.seen
+		from, to := h.g.Start(v.Epoch).Add(-record.Settle), v.seen
 		slots := h.slots(v)
 		var short []int
 		for seat := range h.g.N() {
-			if slots[seat] < h.g.Schedule.Slots-1 && h.healthy(seat, from, to) {
+			if slots[seat] < h.g.Schedule.Slots-1 && (len(h.pulses) == 0 || h.healthy(seat, from, to)) {
 				short = append(short, seat)
 			}
 		}
@@ -98,7 +98,9 @@ func auditingGoesOn(h *History, r *Result) {
 		if h.sound(from, to) == h.g.N() {
 			excused = 0
 		}
-		if len(h.pulses) > 0 {
+		if troubled, planned := h.run.Troubled[v.Epoch]; planned {
+			r.expect(len(short) <= h.run.Liars+troubled, "epoch %d lacks slots of the auditors %v, and only %d lie or have trouble", v.Epoch, short, h.run.Liars+troubled)
+		} else if len(h.pulses) > 0 {
 			r.expect(len(short) <= excused, "epoch %d lacks slots of the healthy auditors %v", v.Epoch, short)
 		}
 	}

@@ -15,6 +15,9 @@ const Version = 1
 // Tick is the time between two pulses.
 const Tick = 250 * time.Millisecond
 
+// Settle is how long a mesh gets to recover from a fault.
+const Settle = 3 * time.Second
+
 // Event is one line. Exactly one of its pointers is set.
 type Event struct {
 	Time time.Time `json:"time"` // when it was complete, by a clock that never jumps
@@ -46,6 +49,8 @@ type Run struct {
 	Generated bool `json:"generated,omitempty"`
 	// OnlyFloods is set if the liars flood their peers, and nothing else is amiss.
 	OnlyFloods bool `json:"only_floods,omitempty"`
+	// Troubled bounds, for each epoch, the honest auditors that meshlab gives trouble. It stands in for pulses.
+	Troubled map[int]int `json:"troubled,omitempty"`
 }
 
 // Item is the truth about a stored item.

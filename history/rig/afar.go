@@ -33,7 +33,7 @@ func (o *Outsider) WatchFromAfar(ctx context.Context, genesis string) error {
 	if err := o.begin(ctx, genesis); err != nil {
 		return err
 	}
-	ctx, stop := context.WithDeadline(ctx, o.genesis.Cutoff(o.Run.Epochs).Add(o.lasts))
+	ctx, stop := context.WithDeadline(ctx, o.genesis.Cutoff(o.Run.Epochs).Add(o.plan.Patience))
 	defer stop()
 	a := &afar{Outsider: o, watchers: o.watchers()}
 	var finite, endless errgroup.Group

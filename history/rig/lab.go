@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,19 +23,42 @@ import (
 // Outsider is a machine that has no part in a meshlab run, and uses its mesh as any client could.
 type Outsider struct {
 	Machine
-	lasts time.Duration // how long the auditors run after the last cutoff
+	plan labPlan
 }
 
-type labAct struct{ Do string }
+// labPlan is what the recorder reads of a meshlab scenario.
+type labPlan struct {
+	Auditors, Providers, Epochs int
+	Patience                    time.Duration  // how long the auditors run after the last cutoff
+	Generated                   bool           `yaml:"outcomes_generated"`
+	Groups                      map[string]int `yaml:"auditor_groups"`
+	Acts                        []labAct
+}
+
+type labAct struct {
+	Do, Auditors string
+	From, Until  Moment
+}
+
+// troubled counts, for each epoch, the auditors that an act may keep from reporting.
+func (p labPlan) troubled(g *format.Genesis) map[int]int {
+	counts := map[int]int{}
+	for epoch := 1; epoch <= p.Epochs; epoch++ {
+		counts[epoch] = 0
+		for _, a := range p.Acts {
+			if slices.Contains([]string{"kill", "pause", "partition", "full_disk", "skew"}, a.Do) &&
+				a.From.In(g).Before(g.Cutoff(epoch).Add(record.Settle)) &&
+				(a.Until.Epoch == 0 || a.Until.In(g).Add(record.Settle).After(g.Start(epoch))) {
+				counts[epoch] += cmp.Or(p.Groups[a.Auditors], p.Auditors)
+			}
+		}
+	}
+	return counts
+}
 
 // NewOutsider prepares to record a meshlab scenario.
 func NewOutsider(scenario, product, data, out string, liars int) (*Outsider, error) {
-	plan := struct {
-		Auditors, Providers, Epochs int
-		Patience                    time.Duration
-		Generated                   bool `yaml:"outcomes_generated"`
-		Acts                        []labAct
-	}{Patience: time.Minute}
+	plan := labPlan{Patience: time.Minute}
 	file, err := os.ReadFile(scenario)
 	if err = errors.Join(err, yaml.Unmarshal(file, &plan)); err != nil {
 		return nil, err
@@ -45,7 +69,7 @@ func NewOutsider(scenario, product, data, out string, liars int) (*Outsider, err
 		Allow:    "127.0.0.0/8", dir: data,
 	}
 	setup.Run.OnlyFloods = plan.Acts != nil && !slices.ContainsFunc(plan.Acts, func(a labAct) bool { return a.Do != "flood" })
-	return &Outsider{Machine{Setup: setup, Index: plan.Auditors, Product: product, Data: data, Out: out}, plan.Patience}, nil
+	return &Outsider{Machine{Setup: setup, Index: plan.Auditors, Product: product, Data: data, Out: out}, plan}, nil
 }
 
 // Lab runs a meshlab scenario on this machine, and records all that its auditors serve.
@@ -104,6 +128,9 @@ func (o *Outsider) begin(ctx context.Context, genesis string) (err error) {
 			return errors.New("no auditor served the catalog")
 		}
 		o.Run.Items = o.sampleItems(ctx)
+	}
+	if !o.Run.Afar { // separate machines may have faults that the scenario does not list
+		o.Run.Troubled = o.plan.troubled(o.genesis)
 	}
 	if o.log, err = record.Create(o.Out); err == nil {
 		o.write(record.Event{Run: &o.Run})
