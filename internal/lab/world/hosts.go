@@ -16,8 +16,8 @@ import (
 const portsPerFarm = 16
 
 // Hosts names the machines of a run. Each role's processes are dealt out over
-// its hosts in turn, and one host may have several roles. A provider host that
-// is listed twice gets twice the farms, and so twice the load.
+// its hosts in turn, and one host may have several roles. A host that is listed
+// twice gets twice the processes, and so twice the load.
 type Hosts struct {
 	Auditors  []string `json:"auditors"`
 	Providers []string `json:"providers"`
@@ -103,9 +103,11 @@ func (w *World) ProviderURL(p mesh.ProviderID) string {
 // Peer returns where auditor a meets its peers.
 func (w *World) Peer(a mesh.AuditorID) Address {
 	hosts := w.Hosts.Auditors
-	host := hosts[int(a)%len(hosts)]
+	round, at := int(a)/len(hosts), int(a)%len(hosts)
+	host := hosts[at]
 	farms := w.Farms * max(count(w.Hosts.Providers, host), 1)
-	return Address{host, w.Hosts.Port + farms*portsPerFarm + int(a)/len(hosts)*3}
+	earlier := round*count(hosts, host) + count(hosts[:at], host)
+	return Address{host, w.Hosts.Port + farms*portsPerFarm + earlier*3}
 }
 
 // HTTP returns where auditor a serves clients.

@@ -35,7 +35,7 @@ func TestAHostListedTwiceHasPortsForAllItsProcesses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, used := New(s, Hosts{Providers: []string{"a", "b", "a"}, Auditors: []string{"a", "c"}}, time.Time{}), map[Address]bool{}
+	w, used := New(s, Hosts{Providers: []string{"a", "b", "a"}, Auditors: []string{"a", "c", "c"}}, time.Time{}), map[Address]bool{}
 	for farm := range w.FarmCount() {
 		for door := range portsPerFarm {
 			used[w.Farm(farm).Plus(door)] = true
