@@ -45,3 +45,15 @@ jump of our own shows at once. With 19 s of queueing a right clock now reports a
 (`TestSlowMessagesAreNotTakenForAWrongClock`).
 
 Sealing uses only the lower bound, extended by the time since the report. That needs no message at cutoff, and a delay can only make a seal later.
+
+## Which clock gives way
+
+An auditor used to stop auditing when its clock was a slot from its peers' median. On separate machines six of ten clocks jumped
+a month ahead together. The six vouched for each other and ran the wrong slots, the four right ones stopped, and one epoch had
+no batches at all.
+
+Stopping only when a quorum differs would keep the four going, but one dead peer of three would then leave a wrong clock
+unchecked. An auditor knows more than the offsets, though: its monotonic clock shows whether it was the one that jumped. So a
+clock that has jumped since a quorum last agreed with it gives way to more than `f` peers, and a steady one only to a quorum.
+Just after a start there is no such history, and most peers decide. In `history/scenarios/most-clocks.yaml` that epoch now has
+the four's 40 batches. A clock that drifts by a whole slot while too few peers are up to outvote it only gets the warning.

@@ -3,7 +3,6 @@ package auditor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
@@ -88,7 +87,7 @@ func (n *node) quorumHeard() time.Time {
 // view returns what an epoch is audited under. While verdicts are late, that
 // is the newest that is known to be adopted.
 func (n *node) view(e mesh.Epoch, seq uint64) (audit.View, error) {
-	if err := n.checkClock(); err != nil {
+	if err := n.clock.check(n.snapshot.Load(), n.now(), n.schedule.SlotLength()); err != nil {
 		return audit.View{}, err
 	}
 	latest := n.latest.Load()
@@ -104,24 +103,6 @@ func (n *node) view(e mesh.Epoch, seq uint64) (audit.View, error) {
 	n.checkCatalog(err)
 	return audit.View{Catalog: watchedCatalog{version, n}, Charter: charter}, err
 }
-
-// checkClock refuses a clock that is more than a slot from a quorum's. Slots
-// signed under it would be the wrong ones, and could never be signed again.
-func (n *node) checkClock() error {
-	snap := n.snapshot.Load()
-	if snap == nil || snap.Connected < snap.Quorum {
-		return nil
-	}
-	now := n.now()
-	jump := now.Wall.Sub(snap.at.Wall) - (now.Mono - snap.at.Mono)
-	if offset := snap.ClockOffset + jump; offset.Abs() > max(n.schedule.SlotLength(), minClockSlack) {
-		return fmt.Errorf("this auditor's clock differs from its peers' by %v", offset.Round(time.Millisecond))
-	}
-	return nil
-}
-
-// minClockSlack keeps message delays from looking like a wrong clock when slots are short.
-const minClockSlack = 2 * time.Second
 
 // watchedCatalog reports damage that drawing a challenge comes upon.
 type watchedCatalog struct {

@@ -109,6 +109,7 @@ type node struct {
 	replayed chan struct{} // closed once the runner has the stored batches
 	own      chan *batch.Batch
 	deferred *batch.Batch // taken from own by a session, and not yet submitted
+	clock    clockGuard   // only the runner's goroutine touches it
 	vouchers docket.Vouchers
 	modules  modules
 	receipts chan *exchange.Receipt

@@ -18,7 +18,8 @@ const (
 // snapshot is the machine's status, for the goroutines that may not call it.
 type snapshot struct {
 	replica.Status
-	at replica.Now
+	at           replica.Now
+	clockOffsets []time.Duration // from each peer
 }
 
 // watcher remembers what has been logged, so that each change is logged once.
@@ -31,7 +32,7 @@ type watcher struct {
 func (s *session) watch() {
 	now := s.now()
 	status := s.machine.Status(now)
-	s.snapshot.Store(&snapshot{status, now})
+	s.snapshot.Store(&snapshot{status, now, s.machine.ClockOffsets(now)})
 	// The brake goes on early, so that the flood has drained by cutoff.
 	late := now.Wall.Sub(s.schedule.Cutoff(status.Final + 1))
 	s.brake.set(late > -min(2*watchEvery, s.schedule.Grace()) && late < closingWindow)

@@ -43,13 +43,25 @@ func (m *Machine) hearClock(c *peerClock, r *Report) {
 
 // clockOffset returns the median of how far our clock is surely ahead of a
 // peer's, or negative, behind it. Delays and overload can only shrink that.
-func (m *Machine) clockOffset() time.Duration {
-	return m.medianOffset(func(ours time.Time, c peerClock) time.Duration {
-		if c.most.IsZero() || ours.Before(c.most) {
-			return min(ours.Sub(c.least), 0)
+func (m *Machine) clockOffset() time.Duration { return m.medianOffset(sureOffset) }
+
+func sureOffset(ours time.Time, c peerClock) time.Duration {
+	if c.most.IsZero() || ours.Before(c.most) {
+		return min(ours.Sub(c.least), 0)
+	}
+	return ours.Sub(c.most)
+}
+
+// ClockOffsets returns how far our clock is surely ahead of each peer's, or if
+// negative, behind it. Peers that have yet to answer a probe are left out.
+func (m *Machine) ClockOffsets(now Now) (offsets []time.Duration) {
+	m.now = now
+	for _, id := range m.up {
+		if p := m.peers[id]; m.recent(p) && !p.clock.most.IsZero() {
+			offsets = append(offsets, sureOffset(now.Wall.Round(0).Add(-now.Mono), p.clock))
 		}
-		return ours.Sub(c.most)
-	})
+	}
+	return offsets
 }
 
 // mayBeAhead reports whether it takes a probe to tell that our clock is right.
