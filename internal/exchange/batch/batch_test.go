@@ -108,6 +108,12 @@ func FuzzBody(f *testing.F) {
 			}
 			seen[run] = true
 		}
+		b := &Batch{Body: body}
+		for run, result := range ReadLast([]*Batch{b, b}, 0, min(body.Results.Runs, 1000)) {
+			if result.End.Failed() && !seen[run] {
+				t.Fatalf("run %d fails, and no group lists it", run)
+			}
+		}
 	})
 }
 
