@@ -17,7 +17,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 
 ## Exchange
 
-- [batch-coding](batch-coding.md): A batch lists its unusual outcomes as Rice-coded gaps.
+- [batch-coding](batch-coding.md): A batch lists its unusual outcomes as Rice-coded stretches, and only counts the runs that have ended.
 - [seals-as-differences](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
 - [fetching-past-liars](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
 - [combined-attacks](combined-attacks.md): Requests are rationed, and a peer that sends what nobody asked for is left unread.
