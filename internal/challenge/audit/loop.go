@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -77,9 +78,15 @@ func (l *loop) step(now time.Time) {
 // wait for, only inquiries and the next slot need one.
 func (l *loop) pause(now time.Time) time.Duration {
 	schedule := l.Genesis.Schedule
-	tick := min(max(schedule.SlotLength()/50, time.Millisecond), 20*time.Millisecond)
+	// Challenges cost less in bursts, so a long slot has a longer tick.
+	tick := min(max(schedule.SlotLength()/50, time.Millisecond), max(schedule.SlotLength()/300, 20*time.Millisecond), 100*time.Millisecond)
 	if slices.ContainsFunc(l.open, func(s *openSlot) bool { return s.Left() > 0 || s.inFlight > 0 }) {
-		return tick
+		pause := tick/2 + rand.N(tick) // or all auditors' bursts would reach a provider together
+		epoch, _, _ := schedule.At(now)
+		if hush, _ := challenge.Hush(schedule, epoch); hush.After(now) {
+			return min(pause, hush.Sub(now)) // what is due before it must not begin in it
+		}
+		return pause
 	}
 	pause := max(tick, min(schedule.SlotLength()/25, 250*time.Millisecond))
 	if epoch, slot, begun := schedule.At(now); begun {
