@@ -1,16 +1,20 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/run"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // profileVariable lists the processes, by name, that write profiles beside their logs.
@@ -76,13 +81,27 @@ func runProcess(ctx context.Context, role run.Role, index int, out string) (err 
 	return fmt.Errorf("no role is named %q", role)
 }
 
-// profile starts a CPU profile, and writes one of the heap when ctx ends.
+// profile starts a CPU profile, and keeps one of the heap at its largest.
 func profile(ctx context.Context, base string) error {
-	cpu, cpuErr := os.Create(base + ".cpu.prof")
-	heap, heapErr := os.Create(base + ".heap.prof")
-	if err := errors.Join(cpuErr, heapErr); err != nil {
+	cpu, err := os.Create(base + ".cpu.prof")
+	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { _ = pprof.WriteHeapProfile(heap) })
+	runtime.MemProfileRate = 32 << 10
+	go profilePeaks(ctx, base+".heap.prof")
 	return pprof.StartCPUProfile(cpu)
+}
+
+// profilePeaks rewrites the file whenever a collection leaves a twentieth more than any before.
+func profilePeaks(ctx context.Context, file string) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for peak := uint64(0); wait.For(ctx, 50*time.Millisecond); {
+		if metrics.Read(live); live[0].Value.Uint64() > peak+peak/20 {
+			peak = live[0].Value.Uint64()
+			runtime.GC() // a profile lags by one collection
+			var heap bytes.Buffer
+			_ = pprof.WriteHeapProfile(&heap)
+			_ = os.WriteFile(file, heap.Bytes(), 0o644)
+		}
+	}
 }
