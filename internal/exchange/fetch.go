@@ -12,6 +12,9 @@ const (
 	pushGap = 4 * time.Millisecond
 	// maxStrikes caps the doubling of a failed peer's rest.
 	maxStrikes = 6
+	// maxPardons is how often a new connection clears a peer's record. The old
+	// one may have been at fault, but a liar can reconnect at will.
+	maxPardons = 2
 	// window is how many batches one peer is asked for at a time.
 	window = 32
 	// maxStall bounds the extra time given to a peer that is still delivering.
@@ -51,6 +54,7 @@ type supplier struct {
 	// strikes counts the times running that it has let requests lapse, the last at struckAt.
 	strikes  int
 	struckAt time.Duration
+	pardons  int
 }
 
 // pushTime is left for an author's own push before a batch that a third party
@@ -111,11 +115,12 @@ func (p *Pool) release(r *request) {
 	r.asked = nil
 }
 
-// cancelRequests forgets what was asked of a peer whose connection is gone.
+// cancelRequests gives up on a peer whose connection is gone. That counts as a
+// lapse, or liars could take turns to hang up just before one.
 func (p *Pool) cancelRequests(seat int) {
 	for pos := range p.missing.EachSet() {
 		if r := &p.requests[pos]; len(r.asked) == 1 && r.asked[0] == seat {
-			p.release(r)
+			p.giveUp(r)
 			r.due = 0
 		}
 	}
@@ -174,6 +179,11 @@ func (p *Pool) lapse(r *request) bool {
 	if !p.due(r.due) {
 		return false
 	}
+	p.giveUp(r)
+	return true
+}
+
+func (p *Pool) giveUp(r *request) {
 	for _, seat := range r.asked {
 		pr := &p.peers[seat]
 		if !pr.failed {
@@ -186,7 +196,6 @@ func (p *Pool) lapse(r *request) bool {
 	}
 	r.lapses++
 	p.release(r)
-	return true
 }
 
 // freeSuppliers returns the peers that can be asked for something more.

@@ -153,7 +153,10 @@ func (p *Pool) Close() { p.closed = true }
 // SetConnected says whether a seat can be reached.
 func (p *Pool) SetConnected(seat int, up bool) {
 	pr := &p.peers[seat]
-	pr.up, pr.failed, pr.strikes = up, false, 0
+	if pr.up = up; up && pr.failed && pr.pardons < maxPardons {
+		pr.failed, pr.strikes = false, 0
+		pr.pardons++
+	}
 	if !up && p.missing.Any() {
 		p.cancelRequests(seat)
 	}

@@ -85,6 +85,43 @@ func TestAPeerThatNeverDeliversIsAskedEverMoreRarelyUntilTheSeal(t *testing.T) {
 	}
 }
 
+func TestReconnectingDoesNotClearARecordForEver(t *testing.T) {
+	tb := newTable(t, 4, 1)
+	tb.give(1, tb.sign(1, 0, 0))
+	tb.drop = func(_, _ int, m Message) bool { return m.Kind() == KindBatch }
+	p, progress := tb.pools[0], tb.pools[1].Progress()
+	p.HearProgress(0, 1, &progress)
+	for range 60 {
+		tb.run(time.Second)
+		p.SetConnected(1, false)
+		p.SetConnected(1, true)
+	}
+	if tb.run(workGap); tb.sent[KindWant] > 8+2*maxPardons || p.Syncing() {
+		t.Fatalf("%d requests in a minute; the seal waits for the peer: %v", tb.sent[KindWant], p.Syncing())
+	}
+}
+
+func TestLiarsThatHangUpInTimeDelayABatchNoMoreThanSilentOnes(t *testing.T) {
+	const n, f = 100, 33
+	tb := newTable(t, n, 1)
+	tb.give(f, tb.sign(0, 0, 0))
+	tb.drop = func(_, to int, _ Message) bool { return to < f }
+	p, progress := tb.pools[n-1], tb.pools[f].Progress()
+	for seat := range f + 1 {
+		p.HearProgress(0, seat, &progress)
+	}
+	for attempts := 0; p.Batch(0, 0) == nil; attempts++ {
+		if attempts == 10 {
+			t.Fatalf("no batch after %v", tb.now)
+		}
+		tb.run(Patience * 9 / 10)
+		for _, liar := range slices.Clone(p.requests[0].asked) {
+			p.SetConnected(liar, false)
+			p.SetConnected(liar, true)
+		}
+	}
+}
+
 func TestARationGrowsWithRequestsAndNotWithTime(t *testing.T) {
 	p, r := newTable(t, 4, 1).pools[0], &ration{}
 	for _, step := range []struct {
