@@ -161,12 +161,12 @@ func (s *session) send(e replica.Envelope) {
 	if e.Bulk {
 		lane = peer.Bulk
 	}
+	if s.seams.Outgoing == nil {
+		s.network.SendAll(e.To, lane, e.Data)
+		return
+	}
 	for _, to := range e.To {
-		msg := e.Data
-		if s.seams.Outgoing != nil {
-			msg = s.seams.Outgoing(to, lane, msg)
-		}
-		if msg != nil {
+		if msg := s.seams.Outgoing(to, lane, e.Data); msg != nil {
 			s.network.Send(to, lane, msg)
 		}
 	}

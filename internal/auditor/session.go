@@ -210,6 +210,7 @@ func (s *session) closingComesFirst(e mesh.Epoch, now replica.Now) bool {
 func (s *session) hear(e peer.Event) {
 	switch e.Kind {
 	case peer.Up:
+		s.network.Rest(e.Peer, s.machine.Charge(s.now(), e.Peer, e.Overhead))
 		s.apply(s.machine.PeerUp(s.now(), e.Peer))
 	case peer.Down:
 		s.apply(s.machine.PeerDown(s.now(), e.Peer))

@@ -183,7 +183,7 @@ func (m *Machine) Receive(now Now, from mesh.AuditorID, raw []byte) (Effects, er
 		err = m.dispatch(from, p)
 	}
 	if !awaited || err != nil {
-		m.charge(from, len(raw), err != nil && finable(p.Message))
+		m.out.Rest = m.charge(from, len(raw), err != nil && finable(p.Message))
 	}
 	return m.proceed(), blame(from, err)
 }

@@ -74,8 +74,15 @@ func (p *peer) takeAnswer(ours bool) bool {
 // that it has since replaced.
 func finable(msg exchange.Message) bool { return msg != nil && msg.Kind() != exchange.KindAck }
 
-// charge takes a message out of its sender's budget, and sets Effects.Rest.
-func (m *Machine) charge(from mesh.AuditorID, size int, fined bool) {
+// Charge takes bytes that were no message, such as handshakes, out of a peer's
+// budget. It returns how long to leave the peer unread and unconnected.
+func (m *Machine) Charge(now Now, from mesh.AuditorID, bytes int) time.Duration {
+	m.now = now
+	return m.charge(from, bytes, false)
+}
+
+// charge takes a message out of its sender's budget, and returns its rest.
+func (m *Machine) charge(from mesh.AuditorID, size int, fined bool) time.Duration {
 	seats := m.open[0].Seats()
 	rate := max(chatterRate/seats, seatRate*seats)
 	cost := time.Second * time.Duration(size+messageBytes) / time.Duration(rate)
@@ -83,5 +90,6 @@ func (m *Machine) charge(from mesh.AuditorID, size int, fined bool) {
 		cost += fine
 	}
 	debt := min(max(m.budgets[from]-m.now.Mono, 0)+cost, chatterBurst+maxRest)
-	m.budgets[from], m.out.Rest = m.now.Mono+debt, max(debt-chatterBurst, 0)
+	m.budgets[from] = m.now.Mono + debt
+	return max(debt-chatterBurst, 0)
 }

@@ -286,6 +286,22 @@ func TestAFlooderIsLeftUnread(t *testing.T) {
 	}
 }
 
+func TestConnectionsComeOutOfTheSameBudget(t *testing.T) {
+	w := newWorld(t, 300, 1)
+	victim, flooder := w.nodes[0], w.nodes[1].id
+	w.start(victim)
+	const handshake, share = 8 << 10, seatRate * 300
+	now, count := w.clock(victim), 0
+	for ; now.Mono < time.Minute && count < 1e6; count++ {
+		victim.m.PeerUp(now, flooder)
+		now.Mono += victim.m.Charge(now, flooder, handshake)
+		victim.m.PeerDown(now, flooder)
+	}
+	if bytes := count * handshake; bytes > 108*share || bytes < 100*share {
+		t.Errorf("%d connections in a minute", count)
+	}
+}
+
 func TestLateAnswersCostAnHonestPeerNothing(t *testing.T) {
 	w := newWorld(t, 4, 1).startAll()
 	asker, server, sought := w.nodes[0], w.nodes[1].id, mesh.Hash{1}

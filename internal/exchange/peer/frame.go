@@ -12,7 +12,8 @@ type Lane uint8
 const (
 	// Urgent is for the small messages that a verdict waits for.
 	Urgent Lane = iota
-	// Bulk is for data. It is sent only while no urgent message waits.
+	// Bulk is for data that the receiver will ask for again. It is sent only
+	// while no urgent message waits, and is the first to go when queues are full.
 	Bulk
 	lanes
 )
@@ -59,11 +60,12 @@ type frameReader struct {
 
 // next reads one frame. If that completes a message, msg is not nil.
 func (f *frameReader) next() (lane Lane, msg []byte, err error) {
+	f.size = 0
 	if _, err := io.ReadFull(f.r, f.header[:]); err != nil {
 		return 0, nil, err
 	}
 	kind, size := f.header[0], int(binary.BigEndian.Uint16(f.header[1:]))
-	if f.size = 0; kind&(more|kindPing) == kindPing {
+	if kind&(more|kindPing) == kindPing {
 		f.pinged(ping{stamp: f.header[1], echo: f.header[2], beats: int(kind & maxBeats), asks: kind&pingAsks != 0})
 		return 0, nil, nil
 	}

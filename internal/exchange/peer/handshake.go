@@ -20,7 +20,10 @@ import (
 // it is the ALPN name, which both ends must share.
 const protocolPrefix = "auditmesh/1/"
 
-var errStranger = errors.New("key is not in the roster")
+var (
+	errStranger = errors.New("key is not in the roster")
+	errResting  = errors.New("peer is over its budget")
+)
 
 // selfSigned wraps the key in the certificate that TLS insists on. Nothing in
 // it but the key is ever checked, so a wrong clock cannot lock anyone out.
@@ -63,6 +66,9 @@ func (n *Network) tlsConfig(check func(key keys.SignKey) error) *tls.Config {
 
 // call dials r and runs the client's side of the handshake.
 func (n *Network) call(r *remote) (*link, error) {
+	if n.inbox.resting(r.ID) {
+		return nil, errResting
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, connectTimeout)
 	raw, err := n.cfg.Dial(ctx, r.ID, r.Addr)
 	cancel()
@@ -95,6 +101,9 @@ func (n *Network) answer(raw net.Conn) (*link, error) {
 	conn := tls.Server(sock, n.tlsConfig(func(key keys.SignKey) error {
 		if r = n.remoteWithKey(key); r == nil {
 			return errStranger
+		}
+		if n.inbox.resting(r.ID) {
+			return errResting
 		}
 		return nil
 	}))

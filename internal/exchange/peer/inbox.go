@@ -27,6 +27,9 @@ type Event struct {
 	Peer mesh.AuditorID
 	// Data is a Message's bytes. The receiver owns them.
 	Data []byte
+	// Overhead, in an Up, is the bytes that the peer has cost since its last Up
+	// apart from its messages: handshakes, and what was read but never handed on.
+	Overhead int
 }
 
 // inbox schedules peers by start-time fair queueing on the time that their
@@ -46,7 +49,7 @@ type mailbox struct {
 	peer               mesh.AuditorID
 	current, announced *link
 	queues             [lanes][][]byte
-	size               int
+	size, overhead     int
 	room               chan struct{}
 	cost               time.Duration
 	rest               time.Duration // to be taken after the event in progress
@@ -66,8 +69,23 @@ func (in *inbox) connected(peer mesh.AuditorID, l *link) {
 		box = &mailbox{peer: peer, room: make(chan struct{}, 1)}
 		in.boxes[peer] = box
 	}
-	box.current = l
+	if box.current = l; l != nil {
+		box.overhead += connectionOverhead
+	}
 	in.schedule(box)
+}
+
+// lose notes bytes that were read from a peer in vain.
+func (in *inbox) lose(peer mesh.AuditorID, bytes int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.boxes[peer].overhead += bytes
+}
+
+func (in *inbox) resting(peer mesh.AuditorID) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.boxes[peer] != nil && in.boxes[peer].rest > 0
 }
 
 // deliver waits until the peer is within its quota, then queues msg.
@@ -141,7 +159,8 @@ func (in *inbox) resume(box *mailbox) {
 }
 
 // Rest holds back a peer's further events for a time. Call it while handling
-// one of them. Once its quota is full, nothing more is read from the peer.
+// one of them. Once its quota is full, nothing more is read from the peer,
+// and it gets no new connection.
 func (n *Network) Rest(peer mesh.AuditorID, d time.Duration) {
 	n.inbox.mu.Lock()
 	defer n.inbox.mu.Unlock()
@@ -153,11 +172,12 @@ func (b *mailbox) take() Event {
 	defer wait.Signal(b.room)
 	switch {
 	case b.announced == nil && b.current == nil:
-		b.queues, b.size = [lanes][][]byte{}, 0
+		b.queues, b.size, b.overhead = [lanes][][]byte{}, 0, b.overhead+b.size
 		return Event{}
 	case b.announced == nil:
-		b.announced = b.current
-		return Event{Kind: Up, Peer: b.peer}
+		up := Event{Kind: Up, Peer: b.peer, Overhead: b.overhead}
+		b.announced, b.overhead = b.current, 0
+		return up
 	case b.announced != b.current && (b.current != nil || b.size == 0):
 		b.announced = nil
 		return Event{Kind: Down, Peer: b.peer}

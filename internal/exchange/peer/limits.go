@@ -10,10 +10,14 @@ const (
 	// instead of in the kernel's, where it cannot.
 	unsentLimit = 32 << 10
 
-	// ownBacklog is what may always be queued for one peer. Beyond it, all
-	// peers share sharedBacklog, and the slowest is dropped when that is full.
-	ownBacklog    = 512 << 10
-	sharedBacklog = 48 << 20
+	// As much as the largest message may always be queued for one peer. Beyond
+	// that all peers share sharedBacklog, and whoever has most gives way.
+	sharedBacklog = 8 << 20
+	// Messages to many peers are kept once. A peer is disconnected when it is
+	// behind with those by commonBacklog times the largest message, or when it
+	// has taken no message while maxIgnored bytes were sent to it.
+	commonBacklog = 32
+	maxIgnored    = 24 << 20
 	// inboxQuota is what one peer may have waiting to be handled, besides the
 	// message being read. Past it we stop reading, and TCP pushes back.
 	inboxQuota = 32 << 10
@@ -31,6 +35,8 @@ const (
 	peerBurst   = 24 << 20
 	// connectionCost is charged for each incoming connection of a member.
 	connectionCost = 32 << 10
+	// connectionOverhead stands for a handshake and the greetings after it, in Event.Overhead.
+	connectionOverhead = 8 << 10
 
 	// A peer is disconnected once silentBeats heartbeats and minSilence have
 	// both passed with nothing received.

@@ -27,8 +27,7 @@ type link struct {
 	silence int // heartbeats with nothing heard; only the heartbeat touches it
 
 	mu      sync.Mutex
-	queues  [lanes][][]byte
-	queued  int
+	backlog backlog
 	pingDue bool
 }
 
@@ -44,34 +43,8 @@ func (l *link) close(why error) {
 	_ = l.sock.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queues = [lanes][][]byte{}
-	l.account(-l.queued)
-}
-
-func (l *link) enqueue(lane Lane, msg []byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.ctx.Err() != nil {
-		return
-	}
-	l.queues[lane] = append(l.queues[lane], msg)
-	l.account(len(msg) + messageOverhead)
-	wait.Signal(l.wake)
-}
-
-// account changes the queued size, and the network's total with it.
-func (l *link) account(delta int) {
-	before := max(l.queued-ownBacklog, 0)
-	l.queued += delta
-	if after := max(l.queued-ownBacklog, 0); after != before {
-		l.remote.network.excess.Add(int64(after - before))
-	}
-}
-
-func (l *link) backlog() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.queued
+	l.backlog = backlog{excess: l.backlog.excess}
+	l.account()
 }
 
 // beat is called once a heartbeat, and allows patience silent ones in a row
@@ -141,28 +114,23 @@ func (l *link) takeFrames(dst []byte) []byte {
 		dst, l.pingDue = appendPing(dst, l.remote.pulse.next()), false
 	}
 	for lane := range lanes {
-		queue := l.queues[lane]
-		for len(queue) > 0 && len(dst) < chunkSize {
-			size := len(queue[0])
-			dst, queue[0] = appendFrame(dst, lane, queue[0])
-			l.account(len(queue[0]) - size)
-			if len(queue[0]) == 0 {
-				l.account(-messageOverhead)
-				queue[0], queue = nil, queue[1:]
-			}
+		for len(l.backlog.queues[lane]) > 0 && len(dst) < chunkSize {
+			dst = l.backlog.takeFrame(dst, lane)
 		}
-		l.queues[lane] = queue
 	}
+	l.account()
 	return dst
 }
 
 func (l *link) readLoop() error {
 	network := l.remote.network
 	frames := frameReader{r: l.conn, pinged: l.hearPing}
+	undelivered := 0
+	defer func() { network.inbox.lose(l.remote.ID, undelivered) }()
 	for {
 		frames.maxMessage = int(network.maxMessage.Load())
 		lane, msg, err := frames.next()
-		if err != nil {
+		if undelivered += frames.size; err != nil {
 			return err
 		}
 		l.remote.heard.Store(int64(time.Since(network.began)))
@@ -176,5 +144,6 @@ func (l *link) readLoop() error {
 		if err != nil {
 			return err
 		}
+		undelivered -= len(msg)
 	}
 }

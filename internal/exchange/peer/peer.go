@@ -1,10 +1,10 @@
 // Package peer connects an auditor to every other member of the roster.
 //
 // Each pair shares one mutually authenticated TLS 1.3 connection. Delivery is
-// best effort: a message is lost only together with its connection, and the
-// loss of a connection is always reported, so the layer above knows when to
-// compare holdings again. Messages keep their order within a lane; an urgent
-// message may overtake bulk ones.
+// best effort: an urgent message is lost only together with its connection, and
+// that is always reported, so the layer above knows when to compare holdings
+// again. A bulk one may also be dropped when queues are full. Messages keep their
+// order within a lane; an urgent message may overtake bulk ones.
 package peer
 
 import (
@@ -150,42 +150,6 @@ func (n *Network) split(members []Member) (self mesh.AuditorID, cert *tls.Certif
 	}
 	delete(others, self)
 	return self, cert, others
-}
-
-// Send queues msg for one peer and never blocks. The caller must not change
-// msg afterwards, but may send the same slice to many peers. A message for a
-// peer that is not connected is dropped.
-func (n *Network) Send(to mesh.AuditorID, lane Lane, msg []byte) {
-	if len(msg) > n.cfg.MaxMessage {
-		n.cfg.Log.Error("message too large to send", "peer", to, "bytes", len(msg), "limit", n.cfg.MaxMessage)
-		return
-	}
-	n.mu.RLock()
-	r := n.remotes[to]
-	n.mu.RUnlock()
-	if r == nil {
-		return
-	}
-	if l := r.link.Load(); l != nil {
-		l.enqueue(lane, msg)
-	}
-	if n.excess.Load() > sharedBacklog {
-		n.dropSlowest()
-	}
-}
-
-// dropSlowest frees memory at the expense of the peer that reads least.
-func (n *Network) dropSlowest() {
-	var slowest *link
-	most := 0
-	for _, l := range n.links() {
-		if b := l.backlog(); b > most {
-			slowest, most = l, b
-		}
-	}
-	if slowest != nil {
-		slowest.close(fmt.Errorf("peer left %d bytes unread", most))
-	}
 }
 
 func (n *Network) links() []*link {

@@ -276,7 +276,7 @@ func TestAVoteOvertakesBulkData(t *testing.T) {
 func TestAPeerThatDoesNotReadIsDropped(t *testing.T) {
 	a, b := pair(t, nil)
 	msg := make([]byte, testMaxMessage)
-	for range 2 * sharedBacklog / testMaxMessage {
+	for range 96 {
 		a.Send(b.member.ID, Bulk, msg)
 		if held := a.excess.Load(); held > sharedBacklog {
 			t.Fatalf("%d bytes are queued", held)
@@ -359,6 +359,54 @@ func TestARestingPeerWaitsAndOthersDoNot(t *testing.T) {
 			t.Fatalf("the peers waited %v", waited)
 		}
 	})
+}
+
+func TestABrokenOffMessageIsChargedAtTheNextConnection(t *testing.T) {
+	a, b := pair(t, nil)
+	frame, _ := appendFrame(nil, Bulk, make([]byte, 2*chunkSize))
+	l := a.links()[0]
+	if _, err := l.conn.Write(bytes.Repeat(frame, 3)); err != nil {
+		t.Fatal(err)
+	}
+	// A ping after the frames shows when they have been read.
+	pulse := &b.links()[0].remote.pulse
+	if _, err := l.conn.Write(appendPing(nil, ping{echo: noStamp, asks: true})); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the frames are read", func() bool {
+		pulse.mu.Lock()
+		defer pulse.mu.Unlock()
+		return pulse.askedUntil > 0
+	})
+	l.close(errSilent)
+	eventually(t, "the loss is noted", func() bool {
+		b.inbox.mu.Lock()
+		defer b.inbox.mu.Unlock()
+		return b.inbox.boxes[a.member.ID].overhead == 3*chunkSize+connectionOverhead
+	})
+	b.expect(t, Down)
+	if up := b.expect(t, Up); up.Overhead != 3*chunkSize+connectionOverhead {
+		t.Errorf("the peer is charged %d bytes", up.Overhead)
+	}
+}
+
+func TestARestingPeerGetsNoNewConnection(t *testing.T) {
+	for _, restedDials := range []bool{true, false} {
+		rested, other := pair(t, nil)
+		if !restedDials {
+			rested, other = other, rested
+		}
+		rested.Send(other.member.ID, Urgent, nil)
+		for handled := false; !handled; {
+			<-other.Ready()
+			other.Next(func(e Event) { other.Rest(e.Peer, time.Hour); handled = true })
+		}
+		rested.links()[0].close(errSilent)
+		eventually(t, "refusal", func() bool {
+			return other.Stats().Refused > 0 || other.States()[0].Trouble == errResting.Error()
+		})
+		eventually(t, "no link is left", func() bool { return len(other.links()) == 0 })
+	}
 }
 
 func TestAFullMailboxPushesBack(t *testing.T) {
