@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
@@ -10,6 +12,9 @@ import (
 // maxOwed bounds the hashes and the proofs remembered for one peer. It exceeds
 // what an honest one can have been asked for and not yet sent.
 const maxOwed = 4 * maxWanted
+
+// maxRepeats is how many repeated requests are remembered for one peer.
+const maxRepeats = 2 * window
 
 // A Ledger knows what each peer is due to send in an epoch: its own batches,
 // acknowledgements of ours, and what it has been asked for. An answer may come
@@ -28,28 +33,42 @@ type debts struct {
 	batches bitset.BitSet      // by position
 	hashes  map[mesh.Hash]bool // of listings, spares and proposals
 	proofs  int
+	repeats []thing // asked for again while still owed, oldest first
+}
+
+// A thing is asked for by its hash, or else by its position.
+type thing struct {
+	hash mesh.Hash
+	pos  uint
 }
 
 // Ledger returns the pool's ledger.
 func (p *Pool) Ledger() *Ledger { return p.ledger }
 
-// note records what an outgoing message asks a seat for.
-func (l *Ledger) note(to int, msg Message) {
+// note records what an outgoing message asks a seat for. A slow peer answers
+// every repeat of a request, so those count too once we have sealed. Before
+// that they are rare, and a liar could save them up for a whole epoch.
+func (l *Ledger) note(to int, msg Message, sealed bool) {
+	owe := func(t thing) {
+		if d := &l.peers[to]; !d.add(t) && sealed {
+			d.repeats = append(d.repeats[max(0, len(d.repeats)+1-maxRepeats):], t)
+		}
+	}
 	switch m := msg.(type) {
 	case *Query:
-		l.peers[to].add(m.Digest)
+		owe(thing{hash: m.Digest})
 	case *Want:
 		d := &l.peers[to]
 		// A request for a forker's batch is answered with the proof.
 		d.proofs = min(d.proofs+len(m.Headers)+len(m.Batches), maxOwed)
 		for _, pos := range m.Batches {
-			d.batches.Set(pos)
+			owe(thing{pos: pos})
 		}
 		for _, v := range m.Spares {
-			d.add(v.ID)
+			owe(thing{hash: v.ID})
 		}
 		for _, value := range m.Proposals {
-			d.add(value)
+			owe(thing{hash: value})
 		}
 	}
 }
@@ -60,16 +79,16 @@ func (l *Ledger) Awaited(from int, msg Message) bool {
 	switch m := msg.(type) {
 	case *Batch:
 		header, pos, ok := l.peek(m.Raw)
-		return ok && (l.seatAt(pos) == from && first(&d.pushed, header.Slot) || d.payBatch(pos))
+		return ok && (l.seatAt(pos) == from && first(&d.pushed, header.Slot) || d.pay(thing{pos: pos}))
 	case *Ack:
 		return first(&d.acked, m.Slot)
 	case *Spare:
 		header, _, ok := l.peek(m.Raw)
-		return ok && d.pay(header.ID(l.Mesh))
+		return ok && d.pay(thing{hash: header.ID(l.Mesh)})
 	case *Listing:
-		return len(m.Explicit) <= l.Positions() && d.pay(m.Digest)
+		return len(m.Explicit) <= l.Positions() && d.pay(thing{hash: m.Digest})
 	case *Proposal:
-		return len(m.Seals) <= l.Seats() && len(m.Forks) <= l.Seats() && d.pay(m.Value)
+		return len(m.Seals) <= l.Seats() && len(m.Forks) <= l.Seats() && d.pay(thing{hash: m.Value})
 	case *Headers:
 		owed := 2*d.proofs >= len(m.Signed) && len(m.Signed) > 0
 		d.proofs = max(d.proofs-(len(m.Signed)+1)/2, 0)
@@ -93,21 +112,32 @@ func first(seen *bitset.BitSet, slot mesh.Slot) bool {
 	return isNew
 }
 
-func (d *debts) payBatch(pos uint) bool {
-	owed := d.batches.Test(pos)
-	d.batches.Clear(pos)
-	return owed
-}
-
-func (d *debts) add(h mesh.Hash) {
+// add reports whether t was not owed already.
+func (d *debts) add(t thing) (isNew bool) {
+	if isNew = !d.owes(t); t.hash == (mesh.Hash{}) {
+		d.batches.Set(t.pos)
+		return isNew
+	}
 	if d.hashes == nil || len(d.hashes) == maxOwed {
 		d.hashes = map[mesh.Hash]bool{}
 	}
-	d.hashes[h] = true
+	d.hashes[t.hash] = true
+	return isNew
 }
 
-func (d *debts) pay(h mesh.Hash) bool {
-	owed := d.hashes[h]
-	delete(d.hashes, h)
+func (d *debts) owes(t thing) bool {
+	return d.hashes[t.hash] || t.hash == mesh.Hash{} && d.batches.Test(t.pos)
+}
+
+// pay strikes off one request for t, and reports whether there was any.
+func (d *debts) pay(t thing) bool {
+	if i := slices.Index(d.repeats, t); i >= 0 {
+		d.repeats = slices.Delete(d.repeats, i, i+1)
+		return true
+	}
+	owed := d.owes(t)
+	if delete(d.hashes, t.hash); t.hash == (mesh.Hash{}) {
+		d.batches.Clear(t.pos)
+	}
 	return owed
 }

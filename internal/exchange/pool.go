@@ -283,7 +283,7 @@ func (p *Pool) due(t time.Duration) bool {
 }
 
 func (p *Pool) send(to int, m Message) {
-	p.ledger.note(to, m)
+	p.ledger.note(to, m, p.sealed != nil)
 	p.out.Send = append(p.out.Send, Send{to, m})
 }
 

@@ -317,6 +317,49 @@ func TestLateAnswersCostAnHonestPeerNothing(t *testing.T) {
 	}
 }
 
+// A request is repeated until its answer arrives, and a slow peer answers each one.
+func TestAnswersToRepeatedRequestsCostAnHonestPeerNothing(t *testing.T) {
+	w := newWorld(t, 300, 1)
+	asker, server := w.nodes[0], w.nodes[1]
+	w.start(asker)
+	w.start(server)
+	bloat(w, []*node{server}, nil)
+	large := w.sign(server, 1, 0, 0)
+	pool, proposal := asker.m.open[0].pool, &exchange.Proposal{Value: mesh.Hash{1}}
+	for seat := range w.nodes {
+		proposal.Seals = append(proposal.Seals, exchange.Seal{Seat: seat})
+	}
+	pool.Seal(0, mesh.CatalogRef{})
+	server.m.open[0].pool.Publish(0, large, false)
+	progress := server.m.open[0].pool.Progress()
+	pool.HearProgress(0, int(server.id), &progress)
+
+	var answers []exchange.Message
+	for now := time.Duration(0); now < 10*time.Second; now += exchange.Patience {
+		pool.Seek(now, proposal.Value, int(server.id))
+		pool.Tick(now)
+		for _, s := range pool.Drain().Send {
+			if want, ok := s.Message.(*exchange.Want); ok && want.Proposals != nil {
+				answers = append(answers, proposal)
+			} else if ok {
+				answers = append(answers, &exchange.Batch{Raw: large.Bytes()})
+			}
+		}
+	}
+	if len(answers) < 30 {
+		t.Fatalf("only %d requests were made", len(answers))
+	}
+	free := func(answer exchange.Message) bool { return asker.m.awaited(server.id, Packet{1, answer}) }
+	for i, answer := range answers {
+		if !free(answer) {
+			t.Fatalf("answer %d, a %T, was charged for", i, answer)
+		}
+	}
+	if free(proposal) || free(&exchange.Batch{Raw: large.Bytes()}) && free(&exchange.Batch{Raw: large.Bytes()}) { // one is its push
+		t.Error("there were more free answers than requests")
+	}
+}
+
 func TestBloatedBatchesAreJustWithinTheLimit(t *testing.T) {
 	w := newWorld(t, 300, 1)
 	w.start(w.nodes[0])

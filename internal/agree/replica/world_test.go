@@ -345,7 +345,8 @@ func (w *world) deliver(from, to *node, data []byte) {
 		} else {
 			effects, err = m.Receive(now, from.id, data)
 		}
-		if err != nil && !from.faulty && !to.faulty {
+		// A liar's machine knows nothing of the batches forged in its name.
+		if forgersAck := to.faulty && exchange.Kind(data[1]) == exchange.KindAck; err != nil && !from.faulty && !forgersAck {
 			w.t.Errorf("at %v auditor %d refused an honest message: %v", w.now, to.id, err)
 		}
 		if effects.Rest > 0 && !to.faulty {
