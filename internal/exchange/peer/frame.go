@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Lane is a message's priority.
@@ -54,8 +55,8 @@ type frameReader struct {
 	maxMessage int
 	pinged     func(ping)
 	header     [headerSize]byte
-	partial    [lanes][]byte
-	size       int // of the last frame
+	partial    [lanes][][]byte // whole chunks
+	size       int             // of the last frame
 }
 
 // next reads one frame. If that completes a message, msg is not nil.
@@ -73,21 +74,19 @@ func (f *frameReader) next() (lane Lane, msg []byte, err error) {
 	if lane >= lanes || size > chunkSize || (kind&more != 0 && size != chunkSize) {
 		return 0, nil, fmt.Errorf("malformed frame: kind %#x with %d bytes", kind, size)
 	}
-	have := len(f.partial[lane])
-	if have+size > f.maxMessage {
+	if len(f.partial[lane])*chunkSize+size > f.maxMessage {
 		return 0, nil, fmt.Errorf("message is over the limit of %d bytes", f.maxMessage)
 	}
-	if f.size = size; have == 0 {
-		msg = make([]byte, size)
-	} else {
-		msg = append(f.partial[lane], make([]byte, size)...)
-	}
-	if _, err := io.ReadFull(f.r, msg[have:]); err != nil {
+	f.size, msg = size, make([]byte, size)
+	if _, err := io.ReadFull(f.r, msg); err != nil {
 		return 0, nil, err
 	}
 	if kind&more != 0 {
-		f.partial[lane] = msg
+		f.partial[lane] = append(f.partial[lane], msg)
 		return lane, nil, nil
+	}
+	if f.partial[lane] != nil {
+		msg = slices.Concat(append(f.partial[lane], msg)...)
 	}
 	f.partial[lane] = nil
 	return lane, msg, nil

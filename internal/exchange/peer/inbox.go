@@ -90,6 +90,20 @@ func (in *inbox) resting(peer mesh.AuditorID) bool {
 
 // deliver waits until the peer is within its quota, then queues msg.
 func (in *inbox) deliver(ctx context.Context, peer mesh.AuditorID, lane Lane, msg []byte) error {
+	if err := in.awaitRoom(ctx, peer); err != nil {
+		return err
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	box := in.boxes[peer]
+	box.queues[lane] = append(box.queues[lane], msg)
+	box.size += len(msg) + messageOverhead
+	in.schedule(box)
+	return nil
+}
+
+// awaitRoom waits until the peer is within its quota.
+func (in *inbox) awaitRoom(ctx context.Context, peer mesh.AuditorID) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	box := in.boxes[peer]
@@ -105,9 +119,6 @@ func (in *inbox) deliver(ctx context.Context, peer mesh.AuditorID, lane Lane, ms
 			return ctx.Err()
 		}
 	}
-	box.queues[lane] = append(box.queues[lane], msg)
-	box.size += len(msg) + messageOverhead
-	in.schedule(box)
 	return nil
 }
 

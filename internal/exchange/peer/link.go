@@ -139,11 +139,15 @@ func (l *link) readLoop() error {
 		if err == nil && msg != nil {
 			err = network.inbox.deliver(l.ctx, l.remote.ID, lane, msg)
 		}
+		if err == nil && msg != nil {
+			undelivered -= len(msg)
+			// Waiting now, and not with the next message in hand, saves holding that one.
+			err = network.inbox.awaitRoom(l.ctx, l.remote.ID)
+		}
 		l.sock.heard.Store(true)
 		l.stalled.Store(false)
 		if err != nil {
 			return err
 		}
-		undelivered -= len(msg)
 	}
 }

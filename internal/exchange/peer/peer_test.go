@@ -10,7 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -407,6 +410,30 @@ func TestARestingPeerGetsNoNewConnection(t *testing.T) {
 		})
 		eventually(t, "no link is left", func() bool { return len(other.links()) == 0 })
 	}
+}
+
+func TestNothingIsReadAheadOfAFullMailbox(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := unwritten(t)
+		n.inbox = newInbox()
+		r := n.remotes[0]
+		r.budget = rate.NewLimiter(rate.Inf, 0)
+		var sent []byte
+		for range 3 {
+			for rest := make([]byte, fullMessage); len(rest) > 0; {
+				sent, rest = appendFrame(sent, Bulk, rest)
+			}
+		}
+		l, unread := r.link.Load(), bytes.NewBuffer(sent)
+		l.conn = unread
+		n.inbox.connected(r.ID, l)
+		go func() { _ = l.readLoop() }()
+		synctest.Wait()
+		if read := len(sent) - unread.Len(); read != len(sent)/3 {
+			t.Errorf("%d bytes were read, with messages of %d", read, fullMessage)
+		}
+		l.close(errSilent)
+	})
 }
 
 func TestAFullMailboxPushesBack(t *testing.T) {
