@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -168,6 +170,16 @@ func (p *Pool) saveListing(l *listing) {
 	if !l.saved {
 		l.saved = true
 		p.save(&Listing{l.digest, NewInventory(l.positions, p.Seats(), p.Slots), l.others})
+	}
+}
+
+// dropListing forgets a listing, unless a seal, a candidate or the log names it.
+func (p *Pool) dropListing(digest mesh.Hash) {
+	l := p.listings[digest]
+	if l != nil && !l.saved &&
+		!slices.ContainsFunc(p.seals, func(s *heardSeal) bool { return s != nil && s.Digest == digest }) &&
+		!slices.ContainsFunc(p.candidates, func(c *candidate) bool { return slices.Contains(c.digests, digest) }) {
+		delete(p.listings, digest)
 	}
 }
 

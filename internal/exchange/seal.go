@@ -140,7 +140,8 @@ func (p *Pool) repeatSeal(to int) {
 
 func (p *Pool) hearSealed(from int, m *Sealed) error {
 	s := &heardSeal{Seal: m.Seal}
-	if old := p.seals[from]; old != nil {
+	old := p.seals[from]
+	if old != nil {
 		if old.usable || old.Seal == m.Seal || old.reissues == maxReissues {
 			return nil
 		}
@@ -152,6 +153,9 @@ func (p *Pool) hearSealed(from int, m *Sealed) error {
 	s.positions = m.Positions.Expand(p.Seats(), p.Slots)
 	if p.seals[from] = s; p.queries[s.Digest] == nil {
 		p.queries[s.Digest] = &ration{}
+	}
+	if old != nil {
+		p.dropListing(old.Digest)
 	}
 	p.offer(from, s.positions, 0)
 	p.stir()

@@ -122,6 +122,20 @@ func TestLiarsThatHangUpInTimeDelayABatchNoMoreThanSilentOnes(t *testing.T) {
 	}
 }
 
+func TestAReplacedSealLeavesNoListingBehind(t *testing.T) {
+	tb := newTable(t, 4, 1)
+	p, first := tb.pools[0], SeatInventory(4, func(seat int) bool { return seat == 0 })
+	for version := range byte(1 + maxReissues) {
+		ids := []mesh.Hash{{1, version}, {}, {}, {}}
+		seal := tb.seal(1, ids)
+		tb.deliver(1, Send{0, &Sealed{seal, first}})
+		tb.deliver(1, Send{0, &Listing{seal.Digest, first, []Version{{0, ids[0]}}}})
+		if len(p.listings) != 1 || p.listings[seal.Digest] == nil {
+			t.Fatalf("%d listings are held for one seat", len(p.listings))
+		}
+	}
+}
+
 func TestARationGrowsWithRequestsAndNotWithTime(t *testing.T) {
 	p, r := newTable(t, 4, 1).pools[0], &ration{}
 	for _, step := range []struct {
