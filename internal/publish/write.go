@@ -26,7 +26,7 @@ func (d *Dir) Stage(table *verdict.Table, inputs ...[]byte) error {
 		return err
 	}
 	var writes errgroup.Group
-	writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/table"), table.Encode()) })
+	writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/table"), table.Pieces()...) })
 	if len(inputs) > 0 {
 		writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/inputs"), inputs...) })
 	}

@@ -57,12 +57,15 @@ func (t *Table) Section(name SectionName) *merkle.Map {
 func (t *Table) Find(q Query) ([]merkle.Row, error) { return t.Section(q.Section).Find(q.Query) }
 
 // Encode returns the table's file: a pack of the header and each section.
-func (t *Table) Encode() []byte {
+func (t *Table) Encode() []byte { return slices.Concat(t.Pieces()...) }
+
+// Pieces returns what Encode would join, without copying the rows.
+func (t *Table) Pieces() [][]byte {
 	parts := [][]byte{t.Header.Encode()}
 	for _, m := range t.maps {
 		parts = append(parts, m.Bytes())
 	}
-	return merkle.Pack(parts...)
+	return merkle.Pieces(parts[:len(parts)-1], parts[len(parts)-1:])
 }
 
 // DecodeTable checks every byte of a table's file against the header in it.
