@@ -121,7 +121,7 @@ func (h *history) addEvidence(header *batch.Header, body *batch.Body) {
 		if i < 7 {
 			record := job.Record{Job: program.On(header.Epoch, item.Holders[0].Provider, item.ID, 1)}
 			must(0, record.Countersign(h.Archive, h.Last.Mesh, header.Epoch))
-			body.Jobs = append(body.Jobs, record)
+			body.Jobs = batch.NewJobList(append(body.Jobs.Records(), record)...)
 		}
 	}
 }

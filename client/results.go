@@ -61,7 +61,7 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID) (r
 	}
 	clients, seen := job.ClientsOf(v.charter), map[Hash]bool{}
 	for _, b := range set.Batches {
-		for _, record := range b.Jobs {
+		for _, record := range b.Jobs.Records() {
 			if record.Provider == provider && record.Due == e && !seen[record.ID()] && record.VerifyClient(v.head.Mesh, clients) {
 				seen[record.ID()], records = true, append(records, record)
 			}

@@ -176,7 +176,7 @@ func TestAJobRunsOnAPassingHolderAndACheatsResultsCanBeListed(t *testing.T) {
 	invented.Args = []string{"never asked for"}
 	w.Close(publishtest.Epoch{Edit: func(h *batch.Header, body *batch.Body) {
 		if h.Slot == 3 {
-			body.Jobs = []job.Record{map[bool]job.Record{true: invented, false: record}[h.Author == 0]}
+			body.Jobs = batch.NewJobList(map[bool]job.Record{true: invented, false: record}[h.Author == 0])
 		}
 	}})
 	w.Close(publishtest.Epoch{Confirmed: []batch.Claim{{Kind: batch.WrongJob, Provider: 3, Job: &record}}, Outcome: failing(0).Outcome})

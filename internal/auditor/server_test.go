@@ -94,7 +94,9 @@ func TestOnlyAuthorizedClientsGetRecordsAndModulesIn(t *testing.T) {
 	if !bytes.Equal(c.served(0, module), job.WordCount) {
 		t.Error("the module came back changed")
 	}
-	carries := func(b *batch.Batch) bool { return len(b.Jobs) == 1 && b.Jobs[0].ID() == record.ID() }
+	carries := func(b *batch.Batch) bool {
+		return len(b.Jobs.Records()) == 1 && b.Jobs.Records()[0].ID() == record.ID()
+	}
 	if !slices.ContainsFunc(c.inputs(1, record.Due).Batches, carries) {
 		t.Error("the record is not in the input set")
 	}

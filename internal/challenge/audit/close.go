@@ -55,7 +55,7 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	room := max(0, batch.Limit(s.Charter)-batch.HeaderBytes-before-countBytes)
 	body.Votes = d.agenda.Votes(s.Epoch, s.seed, room*3/4)
 	body.ShutOut = d.shutOutReports(s.term, room/4/3) // a position takes at most 3 bytes
-	body.Jobs = d.recordsFor(s, room-(len(body.Encode())-before))
+	body.Jobs = batch.NewJobList(d.recordsFor(s, room-(len(body.Encode())-before))...)
 	return body
 }
 

@@ -138,11 +138,11 @@ func TestPassesThatScoringWillVoidEarnNoCredit(t *testing.T) {
 	tally := newTally(plan, 7, 10)
 	for seat, ended := range []int{2, 3} {
 		results := batch.Results{Runs: plan.Runs(), Usual: batch.Passed}
-		results.Groups = []batch.Group{{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches([]int{5, 9})}}
+		results.Groups = batch.NewGroupList(batch.Group{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches([]int{5, 9})})
 		for slot := range mesh.Slot(8) {
 			header := batch.Header{Epoch: 1, Slot: slot, Catalog: m.Version.Ref().Seq}
 			tally.hear(seat, &batch.Batch{Signed: batch.Signed{Header: header}, Body: batch.Body{Results: results}})
-			results.Ended, results.Groups = ended, nil
+			results.Ended, results.Groups = ended, batch.GroupList{}
 		}
 	}
 	if honest, liar := tally.authors[0].credited, tally.authors[1].credited; honest != 8 || liar != 1 {

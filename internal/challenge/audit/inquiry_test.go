@@ -247,7 +247,7 @@ func TestARecordIsCarriedOnceEvenIfItsFirstCarrierDies(t *testing.T) {
 				}
 			}
 		}
-		if carriers := r.batches(func(b *batch.Batch) bool { return len(b.Jobs) > 0 }); len(carriers) != 3 {
+		if carriers := r.batches(func(b *batch.Batch) bool { return len(b.Jobs.Records()) > 0 }); len(carriers) != 3 {
 			r.t.Errorf("%d batches carry the 3 records", len(carriers))
 		}
 	})
@@ -261,7 +261,7 @@ func TestOnlyAWrongResultBarsAProvider(t *testing.T) {
 		_ = framed.Countersign(r.Archive, r.Genesis.ID(), 1)
 		r.adjust = func(seat int, c *Config) {
 			c.Rerun = func(_ context.Context, _ View, rec *job.Record) (job.Digest, error) {
-				if len(r.batches(func(b *batch.Batch) bool { return len(b.Jobs) > 0 })) == 0 {
+				if len(r.batches(func(b *batch.Batch) bool { return len(b.Jobs.Records()) > 0 })) == 0 {
 					r.t.Error("a job was re-run before its record was in a batch")
 				}
 				if rec.Provider == 2 {

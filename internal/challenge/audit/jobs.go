@@ -65,7 +65,7 @@ func (d *Desk) recordsFor(s *Sheet, room int) (records []job.Record) {
 // The chance is shared among a quorum, not among all: the promised rate must
 // hold when f auditors do nothing.
 func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
-	if len(b.Jobs) == 0 || t.forgers[b.Author] {
+	if t.forgers[b.Author] {
 		return
 	}
 	records, ok := d.Vouchers.Check(d.mesh, t.clients, b)
@@ -82,7 +82,7 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 		t.jobs[id] = true
 		t.jobsBy[rec.Provider]++
 		if d.rand.IntN(1000*t.Charter.Roster.Quorum()) < tenths*int(t.Charter.Params.RerunPercent) {
-			d.rerun(t, rec, time.Time{}, rerunTries)
+			d.rerun(t, new(*rec), time.Time{}, rerunTries) // a copy lets the batch's other records go
 		}
 	}
 }

@@ -256,7 +256,7 @@ func TestAnAuditorThatReachesNoProviderAccusesNobody(t *testing.T) {
 		r.until(2, 2)
 		batches := r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })
 		for _, b := range batches {
-			if b.Results.Usual != (batch.Result{}) || len(b.Results.Groups)+b.ShutOut.Len()+len(b.Claims) != 0 {
+			if b.Results.Usual != (batch.Result{}) || b.Results.Groups.Len()+b.ShutOut.Len()+len(b.Claims) != 0 {
 				r.t.Errorf("slot %d reports %+v", b.Slot, b.Body)
 			}
 		}

@@ -23,12 +23,12 @@ const (
 
 // Evidence is what a slot reports about items, jobs and other auditors.
 type Evidence struct {
-	Claims  []Claim      // at most one is of a WrongJob
-	Votes   VoteList     // on the claims of earlier batches
-	ShutOut Set          // providers that would not serve even a control item
-	Jobs    []job.Record // carried for clients
-	Tickets Set          // runs whose planned challenge won; see challenge.Ticket
-	Idle    Set          // seats of auditors that listed a false ticket
+	Claims  []Claim  // at most one is of a WrongJob
+	Votes   VoteList // on the claims of earlier batches
+	ShutOut Set      // providers that would not serve even a control item
+	Jobs    JobList  // carried for clients
+	Tickets Set      // runs whose planned challenge won; see challenge.Ticket
+	Idle    Set      // seats of auditors that listed a false ticket
 }
 
 // ClaimKind says what a claim asserts.
@@ -88,7 +88,7 @@ func (e *Evidence) write(w *wire.Writer) {
 	}
 	e.Votes.write(w)
 	e.ShutOut.Write(w)
-	job.AppendRecords(w, e.Jobs)
+	e.Jobs.write(w)
 	e.Tickets.Write(w)
 	e.Idle.Write(w)
 }
@@ -104,7 +104,7 @@ func readEvidence(r *wire.Reader) (e Evidence) {
 	}
 	e.Votes = readVotes(r)
 	e.ShutOut = ReadSet(r, MaxRuns)
-	e.Jobs = job.ReadRecords(r, MaxJobs)
+	e.Jobs = readJobs(r)
 	e.Tickets = ReadSet(r, MaxRuns)
 	e.Idle = ReadSet(r, mesh.MaxAuditors)
 	if wrongJobs > 1 || e.Tickets.Len() > MaxTickets {

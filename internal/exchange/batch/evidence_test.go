@@ -25,7 +25,7 @@ func someEvidence() Evidence {
 			{Kind: Restored, Item: mesh.ItemID{2}, Chunks: 1},
 			{Kind: WrongJob, Provider: 8, Job: &rec},
 		},
-		Votes: NewVoteList(someVotes), Jobs: []job.Record{rec},
+		Votes: NewVoteList(someVotes), Jobs: NewJobList(rec),
 		ShutOut: NewSet([]int{3, 9000}), Tickets: NewSet([]int{0, 57_000}), Idle: NewSet([]int{299}),
 	}
 }
@@ -64,7 +64,7 @@ func TestEvidencePastItsLimitsIsRefused(t *testing.T) {
 	for name, e := range map[string]Evidence{
 		"claims":              {Claims: slices.Repeat(some.Claims[:1], MaxClaims+1)},
 		"wrong jobs":          {Claims: slices.Repeat(some.Claims[2:], 2)},
-		"jobs":                {Jobs: slices.Repeat(some.Jobs, MaxJobs+1)},
+		"jobs":                {Jobs: NewJobList(slices.Repeat(some.Jobs.Records(), MaxJobs+1)...)},
 		"tickets":             {Tickets: NewSet(count(MaxTickets + 1))},
 		"votes":               {Votes: NewVoteList(manyVotes)},
 		"votes out of order":  {Votes: NewVoteList([]Votes{someVotes[2], someVotes[0]})},

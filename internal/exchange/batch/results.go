@@ -70,7 +70,7 @@ type Results struct {
 	// Ended counts the runs that no group lists, and that were nonetheless not
 	// asked, because they had failed in the author's earlier batches.
 	Ended  int
-	Groups []Group // by rising code; no run is in two
+	Groups GroupList
 }
 
 // Group is the runs that share an unusual result.
@@ -111,18 +111,20 @@ func compress(all []Result, ended bitmap) Results {
 			members[code] = append(members[code], run)
 		}
 	}
+	var groups []Group
 	for code, runs := range members {
 		if len(runs) > 0 {
-			res.Groups = append(res.Groups, Group{resultOf(code), NewStretches(runs)})
+			groups = append(groups, Group{resultOf(code), NewStretches(runs)})
 		}
 	}
+	res.Groups = NewGroupList(groups...)
 	return res
 }
 
 // Unusual yields every run that a group lists, group by group.
 func (rs *Results) Unusual() iter.Seq2[int, Result] {
 	return func(yield func(int, Result) bool) {
-		for _, g := range rs.Groups {
+		for g := range rs.Groups.All() {
 			for run := range g.Runs.All() {
 				if !yield(run, g.Result) {
 					return
@@ -141,7 +143,7 @@ func (rs *Results) Range(first, count int) []Result {
 		out[i] = rs.Usual
 	}
 	var u unpacker
-	for _, g := range rs.Groups {
+	for g := range rs.Groups.All() {
 		fill(out, first, Listed{g.Result, u.unpack(g.Runs)})
 	}
 	return out
@@ -153,7 +155,7 @@ func (rs *Results) At(run int) Result { return rs.Range(run, 1)[0] }
 // usualRuns returns how many runs had the usual result.
 func (rs *Results) usualRuns() int {
 	n := rs.Runs - rs.Ended
-	for _, g := range rs.Groups {
+	for g := range rs.Groups.All() {
 		n -= g.Runs.Len()
 	}
 	return n
@@ -161,7 +163,7 @@ func (rs *Results) usualRuns() int {
 
 func (rs *Results) sum(of func(Result) int) int {
 	total := rs.usualRuns() * of(rs.Usual)
-	for _, g := range rs.Groups {
+	for g := range rs.Groups.All() {
 		total += g.Runs.Len() * of(g.Result)
 	}
 	return total
@@ -186,26 +188,12 @@ func (rs *Results) write(w *wire.Writer) {
 	w.Count(rs.Runs)
 	w.Count(rs.Usual.code())
 	w.Count(rs.Ended)
-	w.Count(len(rs.Groups))
-	for _, g := range rs.Groups {
-		w.Count(g.Result.code())
-		g.Runs.write(w)
-	}
+	rs.Groups.write(w)
 }
 
 func readResults(r *wire.Reader) Results {
 	rs := Results{Runs: int(r.UintUpTo(MaxRuns)), Usual: readResult(r), Ended: int(r.UintUpTo(MaxRuns))}
-	var taken bitmap
-	for groups, last := r.Count(codes), -1; groups > 0 && r.Err() == nil; groups-- {
-		res := readResult(r)
-		if res.code() <= last || res == rs.Usual {
-			r.Failf("results are repeated or out of order")
-		}
-		if last = res.code(); taken == nil {
-			taken = make(bitmap, (rs.Runs+63)/64)
-		}
-		rs.Groups = append(rs.Groups, Group{res, readStretches(r, rs.Runs, taken)})
-	}
+	rs.Groups = readGroups(r, rs.Runs, rs.Usual)
 	if rs.Usual.End.Failed() || rs.usualRuns() < 0 {
 		r.Failf("the usual result is a failure, or more runs have ended than are unlisted")
 	}

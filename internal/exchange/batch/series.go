@@ -45,7 +45,7 @@ func (s *Series) ended(catalog uint64, runs int) *endedRuns {
 func (s *Series) Next(catalog uint64, rs *Results) (usual Result, groups []Listed) {
 	ended, listed := s.ended(catalog, rs.Runs), 0
 	s.words, s.groups = s.words[:0], s.groups[:0]
-	for _, g := range rs.Groups {
+	for g := range rs.Groups.All() {
 		runs := s.unpack(g.Runs)
 		if s.groups = append(s.groups, Listed{g.Result, runs}); g.Result.End.Failed() {
 			ended.total += ended.add(runs)

@@ -99,8 +99,8 @@ func TestOnlyUnlistedRunsOfTheSamePlanCountAsEnded(t *testing.T) {
 		"one too many":    {0, Results{Runs: 4, Usual: Passed, Ended: 3}, []Result{{}, {}, {}, {}}},
 		"another catalog": {1, Results{Runs: 4, Usual: Passed, Ended: 2}, []Result{{}, {}, {}, {}}},
 		"other runs":      {0, Results{Runs: 3, Usual: Passed, Ended: 2}, []Result{{}, {}, {}, {}}},
-		"listed as well":  {0, Results{4, Passed, 2, []Group{{Result{}, NewStretches([]int{0})}}}, []Result{{}, {}, {}, {}}},
-		"failed again":    {0, Results{4, Passed, 2, []Group{{silent, NewStretches([]int{0})}}}, []Result{silent, {}, {}, {}}},
+		"listed as well":  {0, Results{4, Passed, 2, NewGroupList(Group{Result{}, NewStretches([]int{0})})}, []Result{{}, {}, {}, {}}},
+		"failed again":    {0, Results{4, Passed, 2, NewGroupList(Group{silent, NewStretches([]int{0})})}, []Result{silent, {}, {}, {}}},
 	} {
 		next := &Batch{Signed: Signed{Header: Header{Catalog: c.catalog}}, Body: Body{Results: c.results}}
 		if got := ReadLast([]*Batch{first, next}, 0, 4); !slices.Equal(got, c.want) {

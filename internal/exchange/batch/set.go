@@ -99,7 +99,7 @@ func (s Set) Write(w *wire.Writer) {
 
 // ReadSet is the inverse of Set.Write. All positions must be below limit.
 func ReadSet(r *wire.Reader, limit int) Set {
-	s := Set{count: int(r.UintUpTo(uint64(limit))), shift: uint(r.UintUpTo(maxShift)), data: r.Bytes(MaxBytes)}
+	s := takeSet(r, limit)
 	used := s.walk(func(p int) bool {
 		if p >= limit {
 			r.Failf("position %d is out of range", p)
@@ -113,4 +113,9 @@ func ReadSet(r *wire.Reader, limit int) Set {
 		return Set{}
 	}
 	return s
+}
+
+// takeSet is ReadSet without a look at the positions.
+func takeSet(r *wire.Reader, limit int) Set {
+	return Set{count: int(r.UintUpTo(uint64(limit))), shift: uint(r.UintUpTo(maxShift)), data: r.Bytes(MaxBytes)}
 }

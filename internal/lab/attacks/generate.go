@@ -227,7 +227,7 @@ func (t *trial) write(seat int, contested []bool, last []batch.Result) []score.R
 		if slot == slots-1 {
 			results = batch.Compress(last)
 		} else {
-			results.Groups = []batch.Group{{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches(failures[slot])}}
+			results.Groups = batch.NewGroupList(batch.Group{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches(failures[slot])})
 		}
 		reports[slot] = score.Report{Slot: mesh.Slot(slot), Results: &results}
 	}

@@ -76,8 +76,8 @@ func (t *traitor) incoming(_ mesh.AuditorID, msg []byte) bool {
 }
 
 func (t *traitor) overhear(b *batch.Batch) {
-	if len(b.Jobs) > 0 {
-		t.victimJob.Store(&b.Jobs[0])
+	if jobs := b.Jobs.Records(); len(jobs) > 0 {
+		t.victimJob.Store(&jobs[0])
 	}
 	if t.Honest(b.Author) {
 		t.model.Store(b)

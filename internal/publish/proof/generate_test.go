@@ -85,7 +85,7 @@ func (s *story) troubles() publishtest.Epoch {
 		Forkers:   []mesh.AuditorID{3},
 		Edit: func(h *batch.Header, body *batch.Body) {
 			if h.Author == 1 && h.Slot == 0 {
-				body.Jobs = []job.Record{record}
+				body.Jobs = batch.NewJobList(record)
 			}
 		},
 	}

@@ -73,7 +73,7 @@ func seriesCases(meshID mesh.Hash) []seriesCase {
 	}
 	first, second, third := sign(0, 1, slots[0]), sign(1, 1, slots[1]), sign(2, 1, slots[2])
 	bad := func(name string, usual batch.Result, ended int, groups ...batch.Group) seriesCase {
-		return seriesCase{Name: name, Batches: []hexBytes{sign(0, 1, batch.Results{Runs: 4, Usual: usual, Ended: ended, Groups: groups})}}
+		return seriesCase{Name: name, Batches: []hexBytes{sign(0, 1, batch.Results{Runs: 4, Usual: usual, Ended: ended, Groups: batch.NewGroupList(groups...)})}}
 	}
 	two, void := batch.NewStretches([]int{1, 2}), codesOf(spell("---------s------2--b-"))
 	return []seriesCase{

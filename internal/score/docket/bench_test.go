@@ -38,7 +38,7 @@ func (c *court) fill(jobs []job.Record, each int) (lost int) {
 		earlier := c.batches[max(0, len(c.batches)-auditors):]
 		for author := range auditors {
 			n := slot*auditors + author
-			e := batch.Evidence{Jobs: jobs[n*len(jobs)/(10*auditors) : (n+1)*len(jobs)/(10*auditors)]}
+			e := batch.Evidence{Jobs: batch.NewJobList(jobs[n*len(jobs)/(10*auditors) : (n+1)*len(jobs)/(10*auditors)]...)}
 			for i := 0; i < each && slot < min(9, turns(auditors)); i++ {
 				e.Claims = append(e.Claims, c.claim(batch.Lost, lost))
 				lost++

@@ -154,10 +154,10 @@ func TestAJobIsPaidOnceAndOnlyIfAClientVouchedForIt(t *testing.T) {
 	c := newCourt(t)
 	good, forged := c.record(1, "a"), c.record(1, "b")
 	forged.ClientSignature[0]++
-	c.add(0, 0, batch.Evidence{Jobs: []job.Record{good, good, c.record(2, "a")}})
-	c.add(1, 0, batch.Evidence{Jobs: []job.Record{good}})
-	c.add(2, 0, batch.Evidence{Jobs: []job.Record{forged}})
-	c.add(2, 1, batch.Evidence{Jobs: []job.Record{c.record(3, "a")}})
+	c.add(0, 0, batch.Evidence{Jobs: batch.NewJobList(good, good, c.record(2, "a"))})
+	c.add(1, 0, batch.Evidence{Jobs: batch.NewJobList(good)})
+	c.add(2, 0, batch.Evidence{Jobs: batch.NewJobList(forged)})
+	c.add(2, 1, batch.Evidence{Jobs: batch.NewJobList(c.record(3, "a"))})
 	vouchers := new(Vouchers)
 	for range 2 {
 		if _, ok := vouchers.Check(c.id, job.ClientsOf(c.Genesis.Charter), c.batches[2]); ok {
@@ -167,7 +167,7 @@ func TestAJobIsPaidOnceAndOnlyIfAClientVouchedForIt(t *testing.T) {
 	if p := c.settle().Providers; p[1].Jobs != 1 || p[2].Jobs != 1 || p[3].Jobs != 0 {
 		t.Fatalf("findings are %+v", p[:4])
 	}
-	c.add(0, 0, batch.Evidence{Jobs: []job.Record{good}})
+	c.add(0, 0, batch.Evidence{Jobs: batch.NewJobList(good)})
 	if p := c.settle().Providers[1]; p.Jobs != 0 || c.state.JobsOnRecord(1) != 1 {
 		t.Fatalf("a record was paid again in the next epoch: %+v", p)
 	}
@@ -177,7 +177,7 @@ func TestOneWrongResultBarsItsProviderOnce(t *testing.T) {
 	c := newCourt(t)
 	c.Genesis.Charter.Params.CheatEpochs = 2
 	rec := c.record(1, "a")
-	c.add(0, 0, batch.Evidence{Jobs: []job.Record{rec}})
+	c.add(0, 0, batch.Evidence{Jobs: batch.NewJobList(rec)})
 	for epoch := mesh.Epoch(1); epoch < 4*Lifetime; epoch++ {
 		c.vote(c.accuse(9, 1, batch.Claim{Kind: batch.WrongJob, Provider: 1, Job: &rec}), 2, 7, 0)
 		want := map[bool]mesh.Epoch{true: 3}[epoch < 3]

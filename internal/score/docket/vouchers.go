@@ -27,8 +27,9 @@ type Vouchers struct {
 // countersigned by one of clients. It reports false if any such is forged.
 func (v *Vouchers) Check(meshID mesh.Hash, clients job.Clients, b *batch.Batch) (records []*job.Record, ok bool) {
 	var unchecked []keys.Claim
-	for i := range b.Jobs {
-		rec := &b.Jobs[i]
+	carried := b.Jobs.Records()
+	for i := range carried {
+		rec := &carried[i]
 		if claim, known := rec.ClientClaim(meshID, clients); known && rec.Due == b.Epoch {
 			records = append(records, rec)
 			if !v.has(claim) {
