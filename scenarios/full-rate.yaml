@@ -7,7 +7,7 @@ epochs: 2
 epoch: 5m
 warmup: 45s
 patience: 20s
-farms: 2
+farms: 1
 params: {min_runs: 30}
 clients: {count: 200, processes: 2, lookups_per_second: 50, reads_per_second: 50, jobs_per_epoch: 2100}
 auditor_groups: {colluders: 6}

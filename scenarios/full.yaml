@@ -7,7 +7,7 @@ epochs: 2
 epoch: 5m
 warmup: 45s
 patience: 45s
-farms: 2
+farms: 1
 clients: {count: 2000, processes: 2, lookups_per_second: 500, reads_per_second: 50, jobs_per_epoch: 21000}
 auditor_groups: {colluders: 60}
 provider_groups: {shy: 200, flaky: 2000, failing: 200}
