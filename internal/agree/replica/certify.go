@@ -47,6 +47,7 @@ func (m *Machine) steerCompute(e *epoch) {
 	case offered && e.basis < ourOffer:
 		m.computeValue(e, ourOffer, ours)
 	case e.basis < lastSlotIn && m.inGrace(e) && e.pool.Complete():
+		e.panel.Prepare()
 		m.compute(e, lastSlotIn, e.pool.Guess(m.adoptable(e)))
 	}
 }

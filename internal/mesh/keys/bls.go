@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/big"
@@ -46,12 +47,13 @@ func (k BLSKey) Point() (*BLSPoint, error) {
 // SignBLS returns a signature on digest that can be aggregated with others.
 func (s *Secret) SignBLS(digest [32]byte) BLSSignature { return s.signBLS(digest[:], signatureSuite) }
 
-// Aggregate adds signatures into one. It does not verify them.
+// Aggregate adds signatures into one. It does not verify them, nor that each is
+// in the subgroup, which is most of the cost of decoding: VerifyBLS checks the sum.
 func Aggregate(sigs []BLSSignature) (BLSSignature, error) {
 	var sum curve.G1Jac
 	for i := range sigs {
 		var p curve.G1Affine
-		if _, err := p.SetBytes(sigs[i][:]); err != nil {
+		if err := curve.NewDecoder(bytes.NewReader(sigs[i][:]), curve.NoSubgroupChecks()).Decode(&p); err != nil {
 			return BLSSignature{}, fmt.Errorf("invalid BLS signature %d: %w", i, err)
 		}
 		sum.AddMixed(&p)

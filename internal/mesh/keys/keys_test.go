@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
 var alice, bob = FromSeed([32]byte{1}), FromSeed([32]byte{2})
@@ -55,6 +57,26 @@ func TestAggregateNeedsEverySigner(t *testing.T) {
 	}
 	if VerifyBLS(nil, digest, BLSSignature{0xc0}) {
 		t.Error("the identity passed as the signature of nobody")
+	}
+}
+
+func TestAShareOutsideTheSubgroupSpoilsTheAggregate(t *testing.T) {
+	digest := [32]byte{7}
+	a, _ := alice.Public().BLS.Point()
+	b, _ := bob.Public().BLS.Point()
+	var bent curve.G1Affine
+	share := bob.SignBLS(digest)
+	if _, err := bent.SetBytes(share[:]); err != nil {
+		t.Fatal(err)
+	}
+	var small curve.G1Affine // (0, 2) has order 3, so a pairing cannot see it
+	small.Y.SetUint64(2)
+	sum, err := Aggregate([]BLSSignature{alice.SignBLS(digest), bent.Add(&bent, &small).Bytes()})
+	if err == nil && VerifyBLS([]*BLSPoint{a, b}, digest, sum) {
+		t.Error("the sum passed")
+	}
+	if _, err := Aggregate([]BLSSignature{{0x01}}); err == nil {
+		t.Error("half an uncompressed point was added")
 	}
 }
 

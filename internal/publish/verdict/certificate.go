@@ -82,6 +82,13 @@ func NewPanel(meshID mesh.Hash, roster mesh.Roster) *Panel {
 	return p
 }
 
+// Prepare decodes all keys now.
+func (p *Panel) Prepare() {
+	for _, decode := range p.points {
+		_, _ = decode() // a bad key is reported when it is used
+	}
+}
+
 // VerifyShare reports whether share is the signature of one seat. It costs as
 // much as Verify, so combine first, and check shares only if that fails.
 func (p *Panel) VerifyShare(seat int, epoch mesh.Epoch, root mesh.Hash, share keys.BLSSignature) bool {

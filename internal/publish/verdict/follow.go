@@ -52,9 +52,7 @@ func (f *Follower) Origin() *Header { return f.origin }
 // their charter. That takes 30 ms for 300 auditors, best spent while waiting.
 func (f *Follower) Prepare(trusted *Header) {
 	if s, ok := f.recall(trusted.Next.Charter); ok {
-		for _, decode := range s.panel.points {
-			_, _ = decode() // a bad key is reported when it is used
-		}
+		s.panel.Prepare()
 	}
 }
 
