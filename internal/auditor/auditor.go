@@ -204,10 +204,14 @@ func (n *node) openDisk() (*held, error) {
 	return base, nil
 }
 
-// advance makes a published verdict the one that everything works from.
+// advance makes a published verdict the one that everything works from. Auditing
+// reads all its rows, so it gets it only when clients have had their turn.
 func (n *node) advance(h *held) {
-	n.latest.Store(h)
-	n.runner.Learn(h.table)
+	if n.latest.Swap(h) == nil {
+		n.runner.Learn(h.table)
+	} else {
+		time.AfterFunc(min(afterglow, n.schedule.SlotLength()/4), func() { n.runner.Learn(h.table) })
+	}
 	wait.Signal(n.catalogDue)
 }
 

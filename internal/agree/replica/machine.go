@@ -287,7 +287,8 @@ func (m *Machine) advanceTo(v Verdict) {
 	maps.DeleteFunc(m.shelved, func(e mesh.Epoch, _ []exchange.Message) bool { return e <= v.Epoch })
 	maps.DeleteFunc(m.parked, func(e mesh.Epoch, _ []*batch.Batch) bool { return e <= v.Epoch })
 	m.openEpochs()
-	m.announce, m.recount = true, true
+	m.tellFinal()
+	m.recount = true
 	m.behind, m.pursueAt, m.askAt = false, 0, 0
 }
 

@@ -22,6 +22,8 @@ type heartbeat struct {
 	reportedAt time.Duration
 	reported   int  // what unsealed returned then
 	announce   bool // there is news that should not wait
+	// announceAt, unless zero, is when to tell of a verdict that peers are about to have anyway.
+	announceAt time.Duration
 	// recount says that this event changed what peers claim, or what we would make of it.
 	recount bool
 
@@ -54,11 +56,28 @@ func (m *Machine) calm() time.Duration {
 	return max(m.schedule.EpochLength()/reportsPerEpoch, exchange.Patience, time.Duration(m.open[0].Seats())*calmGap)
 }
 
+// tellFinal has the last verdict announced. While it is not overdue, peers are
+// busy making the same certificate, and the news would only hold them up.
+func (m *Machine) tellFinal() {
+	gap := mesh.BroadcastGap(m.open[0].Seats())
+	if m.now.Wall.Before(m.schedule.Cutoff(m.final.Epoch).Add(gap)) {
+		m.announceAt = m.now.Mono + gap/2 + 1
+	} else {
+		m.announce = true
+	}
+}
+
 // beat reports to all peers when it is time. A healthy epoch closes before the
 // first hurried report.
 func (m *Machine) beat() {
 	cutoff := m.mono(m.schedule.Cutoff(m.open[0].Epoch))
-	next := min(m.reportedAt+m.calm(), max(m.reportedAt, cutoff)+m.overdue())
+	next := m.reportedAt + m.calm()
+	if next > cutoff {
+		next = max(m.reportedAt, cutoff) + m.overdue()
+	}
+	if m.announceAt != 0 {
+		next, m.announce = min(m.announceAt, max(next, cutoff)), m.announce || m.now.Mono >= m.announceAt
+	}
 	if !m.announce && !m.due(next) {
 		return
 	}
@@ -67,7 +86,7 @@ func (m *Machine) beat() {
 		report.Probe = m.probe()
 	}
 	m.send(m.up, m.final.Epoch, report)
-	m.announce, m.reportedAt, m.reported = false, m.now.Mono, m.unsealed()
+	m.announce, m.announceAt, m.reportedAt, m.reported = false, 0, m.now.Mono, m.unsealed()
 	m.beat()
 }
 
