@@ -79,7 +79,7 @@ func (p *process) start() error {
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := p.launch(cmd); err != nil {
 		return err
 	}
 	gone := make(chan struct{})
