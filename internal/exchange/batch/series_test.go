@@ -113,10 +113,10 @@ func TestMalformedResultsAreRefused(t *testing.T) {
 	silent, two := Result{End: mesh.NoAnswer}, NewStretches([]int{1, 2})
 	for name, rs := range map[string]Results{
 		"a usual failure":  {Runs: 4, Usual: silent},
-		"too many ended":   {4, Passed, 3, []Group{{silent, two}}},
-		"past the end":     {2, Passed, 0, []Group{{silent, two}}},
-		"listed twice":     {4, Passed, 0, []Group{{Result{}, NewStretches([]int{2})}, {silent, two}}},
-		"a length too few": {4, Passed, 0, []Group{{silent, Stretches{skips: two.skips}}}},
+		"too many ended":   {4, Passed, 3, NewGroupList(Group{silent, two})},
+		"past the end":     {2, Passed, 0, NewGroupList(Group{silent, two})},
+		"listed twice":     {4, Passed, 0, NewGroupList(Group{Result{}, NewStretches([]int{2})}, Group{silent, two})},
+		"a length too few": {4, Passed, 0, NewGroupList(Group{silent, Stretches{skips: two.skips}})},
 	} {
 		r := wire.NewReader("body", (&Body{Results: rs}).Encode())
 		if readResults(r); r.Err() == nil {
