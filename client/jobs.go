@@ -7,10 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -26,7 +23,12 @@ const (
 	// jobOverhead is allowed on top of a job's own time limit, for the provider
 	// to receive and compile the module and to read the input.
 	jobOverhead = time.Minute
+	// uploadRate, in bytes a second, is the least at which a module goes to no further auditor.
+	uploadRate = 100 << 10
 )
+
+// handOverPace leaves a distant auditor time for a new connection and its answer.
+var handOverPace = remote.Pace{Hedge: 600 * time.Millisecond, Width: remote.Small.Width}
 
 // ErrUnaudited means that a job ran, but no auditor took its record. Nobody
 // will re-run it, and its provider will not be paid.
@@ -104,44 +106,27 @@ func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Jo
 }
 
 // handOver countersigns the record and gives it to auditors chosen at random.
-// Each rank moves on until one accepts.
+// One that refuses is replaced, and one that is silent is joined by others.
 func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []byte, roster mesh.Roster) error {
 	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, c.epochIn(leadSlots)); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
-	candidates := make(chan int, len(roster))
-	for _, seat := range rand.Perm(len(roster)) {
-		candidates <- seat
+	auditors := make([]remote.Server, len(roster))
+	for i, seat := range rand.Perm(len(roster)) {
+		auditors[i] = remote.Server{URL: strings.TrimRight(roster[seat].URL, "/"), HTTP: c.auditors}
 	}
-	close(candidates)
-	var taken atomic.Int32
-	var ranks errgroup.Group
-	for rank := range witnesses {
-		ranks.Go(func() (err error) {
-			for seat := range candidates {
-				a := &roster[seat]
-				if err = c.deposit(ctx, a, rank, run.Record, module); err == nil {
-					taken.Add(1)
-					break
-				}
-				err = fmt.Errorf("%s: %w", a.Name, err)
-			}
-			return err
-		})
-	}
-	err := ranks.Wait()
-	if run.Witnesses = int(taken.Load()); run.Witnesses == 0 {
-		return fmt.Errorf("%w; for one, %w", ErrUnaudited, err)
+	record, moduleName := run.Record.Encode(), "v1/modules/"+run.Record.Module.String()
+	var err error
+	run.Witnesses, err = remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
+		status, err := to.Send(ctx, http.MethodPost, fmt.Sprint("v1/jobs?rank=", to.Rank), record)
+		if status == http.StatusAccepted { // it lacks the module
+			to.Extend(remote.Large.Hedge + time.Duration(len(module))*time.Second/uploadRate)
+			_, err = to.Send(ctx, http.MethodPut, moduleName, module)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
 	return nil
-}
-
-// deposit gives one auditor the record, and the module if it lacks it.
-func (c *Client) deposit(ctx context.Context, a *mesh.Auditor, rank int, record JobRecord, module []byte) error {
-	s := remote.Server{URL: strings.TrimRight(a.URL, "/"), HTTP: c.auditors}
-	status, err := s.Send(ctx, http.MethodPost, fmt.Sprint("v1/jobs?rank=", rank), record.Encode())
-	if status == http.StatusAccepted {
-		_, err = s.Send(ctx, http.MethodPut, "v1/modules/"+record.Module.String(), module)
-	}
-	return err
 }

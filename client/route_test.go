@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
@@ -185,6 +186,29 @@ func TestAJobRunsOnAPassingHolderAndACheatsResultsCanBeListed(t *testing.T) {
 		t.Errorf("got %+v", results)
 	}
 	wantError(t, second(c.Run(t.Context(), w.Archive, order)), client.ErrNoHolder)
+}
+
+func TestAJobDoesNotWaitForAFrozenAuditor(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	c, order := w.open(client.Options{}), client.Job{Module: job.WordCount, Input: content.ID(w.small)}
+	// The first auditor to get a record freezes.
+	var frozenAt atomic.Pointer[time.Time]
+	in := new(intake)
+	for _, s := range w.auditors {
+		s.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && frozenAt.CompareAndSwap(nil, new(time.Now())) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				<-r.Context().Done()
+				return
+			}
+			in.before(w.Handler()).ServeHTTP(out, r)
+		}))
+	}
+	run := must(c.Run(t.Context(), w.Archive, order))
+	if waited := time.Since(*frozenAt.Load()); run.Witnesses != 3 || waited > 9*time.Second {
+		t.Fatalf("%d auditors took the record in %v, so the frozen one was waited out", run.Witnesses, waited)
+	}
 }
 
 func TestReadsJustAfterACutoffDoNotEachSearchForTheVerdict(t *testing.T) {
