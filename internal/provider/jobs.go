@@ -23,10 +23,34 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	stale := s.config.Authority.genesis.Schedule.Start(asked.Epoch + 1).Add(clockSlack)
-	if err := s.turns.take(r.Context(), asked, stale); err != nil {
+	turn, err := s.turns.take(r.Context(), asked, time.Duration(params.JobMillis)*time.Millisecond, stale)
+	if err != nil {
 		return err
 	}
-	defer s.turns.end()
+	defer s.turns.end(turn)
+	if err = s.serveJob(turn.ctx, w, r, params, asked); err != nil && turn.ctx.Err() != nil {
+		return context.Cause(turn.ctx)
+	}
+	return err
+}
+
+// serveJob reads the module, runs it and answers. All three stop when ctx ends,
+// so a client cannot keep its place by sending or reading slowly.
+func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Request, params mesh.Params, asked job.Job) error {
+	control, stopped := http.NewResponseController(w), make(chan struct{})
+	allow := func(d time.Duration) {
+		_, _ = control.SetReadDeadline(time.Now().Add(d)), control.SetWriteDeadline(time.Now().Add(d))
+	}
+	allow(stallLimit) // the wait for a turn was not the client's doing
+	stop := context.AfterFunc(ctx, func() {
+		defer close(stopped)
+		allow(0)
+	})
+	defer func() {
+		if !stop() {
+			<-stopped
+		}
+	}()
 	module, err := io.ReadAll(io.LimitReader(r.Body, int64(params.JobModuleBytes)+1))
 	if err == nil {
 		err = asked.CheckModule(module, params)
@@ -34,7 +58,7 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refusal{http.StatusBadRequest, err}
 	}
-	result, err := s.run(r.Context(), params, asked, module)
+	result, err := s.run(ctx, params, asked, module)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,17 +17,25 @@ const (
 	// jobWait is how long a job may wait for its turn, and maxWaiting how many may.
 	jobWait    = 10 * time.Second
 	maxWaiting = 256
+	// claimGap is how long a job waits for a place to come free before it claims one.
+	claimGap = time.Second
 	// maxRemembered bounds the jobs that are remembered against replay.
 	maxRemembered = 1 << 18
 )
 
-// turns lets a few jobs run at once, and each request only once. Clients take
-// turns, and none gets more than half of the places that the others leave, so
-// one that floods cannot shut out the rest.
-type turns struct {
-	running chan struct{}
+var (
+	errBusy   = refuse(http.StatusServiceUnavailable, "busy with other jobs")
+	errOusted = refuse(http.StatusServiceUnavailable, "busy: the job was ended to give another client its turn")
+)
 
+// turns lets a few jobs run at once, and each request only once. A place goes to
+// the client that holds fewest, and is taken back from one that holds too many or
+// for too long. No client gets more than half of the queue that the others leave.
+type turns struct {
 	mu                  sync.Mutex
+	free                int
+	running, queue      []*turn // oldest first
+	begun               uint64  // turns so far
 	lines               map[job.ClientTag]*line
 	waiting, remembered int // in all lines
 	swept               int64
@@ -33,42 +43,121 @@ type turns struct {
 
 // A line is one client's jobs.
 type line struct {
-	front   chan struct{} // held by the one job that waits beside other clients'
-	waiting int
-	taken   map[mesh.Hash]int64 // until when, in Unix seconds
+	waiting, running int
+	served           uint64              // the number of its last turn
+	taken            map[mesh.Hash]int64 // until when, in Unix seconds
+}
+
+// A turn is one job's hold on a place, which ends with its context.
+type turn struct {
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	line    *line
+	granted chan struct{}
+	length  time.Duration // for which it is not ended merely for being long
+	began   time.Time
 }
 
 func newTurns(atOnce int) *turns {
-	return &turns{running: make(chan struct{}, max(atOnce, 0)), lines: map[job.ClientTag]*line{}}
+	return &turns{free: max(atOnce, 0), lines: map[job.ClientTag]*line{}}
 }
 
-// take waits for a job's turn, which end must follow. A request for the same job
-// is refused until the given time: requests travel in the clear, and an
-// eavesdropper could otherwise keep the provider busy.
-func (t *turns) take(ctx context.Context, asked job.Job, until time.Time) error {
+// take waits for the turn of a job that may run for limit. Call end afterwards.
+// A request for the same job is refused until the given time: requests travel in
+// the clear, and an eavesdropper could otherwise keep the provider busy.
+func (t *turns) take(ctx context.Context, asked job.Job, limit time.Duration, until time.Time) (*turn, error) {
 	l, err := t.join(asked, until)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer t.leave(l)
-	ctx, cancel := context.WithTimeoutCause(ctx, jobWait, refuse(http.StatusServiceUnavailable, "busy with other jobs"))
-	defer cancel()
-	enter := func(gate chan struct{}) error {
+	own := &turn{line: l, granted: make(chan struct{}), length: limit + jobWait}
+	own.ctx, own.cancel = context.WithCancelCause(ctx)
+	t.mu.Lock()
+	t.queue = append(t.queue, own)
+	t.grant()
+	t.mu.Unlock()
+	for since, ticks := time.Now(), time.Tick(claimGap); ; {
 		select {
-		case gate <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		case <-own.granted:
+			return own, nil
+		case <-ticks:
+			t.claim(own, time.Since(since))
+		case <-own.ctx.Done():
+			t.end(own)
+			return nil, context.Cause(own.ctx)
 		}
 	}
-	if err := enter(l.front); err != nil {
-		return err
-	}
-	defer func() { <-l.front }()
-	return enter(t.running)
 }
 
-func (t *turns) end() { <-t.running }
+// end gives up a turn, or the wait for it.
+func (t *turns) end(own *turn) {
+	own.cancel(nil)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.Index(t.running, own); i >= 0 {
+		t.running = slices.Delete(t.running, i, i+1)
+		t.free, own.line.running = t.free+1, own.line.running-1
+	}
+	t.queue = slices.DeleteFunc(t.queue, func(other *turn) bool { return other == own })
+	t.grant()
+}
+
+// next returns the waiting job that is to get the next place.
+func (t *turns) next() *turn {
+	return slices.MinFunc(t.queue, func(a, b *turn) int {
+		return cmp.Or(cmp.Compare(a.line.running, b.line.running), cmp.Compare(a.line.served, b.line.served))
+	})
+}
+
+func (t *turns) grant() {
+	for t.free > 0 && len(t.queue) > 0 {
+		next := t.next()
+		t.queue = slices.DeleteFunc(t.queue, func(other *turn) bool { return other == next })
+		t.running, t.free, t.begun = append(t.running, next), t.free-1, t.begun+1
+		next.line.running, next.line.served, next.began = next.line.running+1, t.begun, time.Now()
+		close(next.granted)
+	}
+}
+
+// claim makes room for a waiting job if it is next, and ends a wait that is over.
+// A client with no place keeps one job waiting until a whole turn has passed.
+func (t *turns) claim(own *turn, waited time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !slices.Contains(t.queue, own) {
+		return
+	}
+	patience := jobWait
+	if first := slices.IndexFunc(t.queue, func(other *turn) bool { return other.line == own.line }); own.line.running == 0 && t.queue[first] == own {
+		patience += own.length
+	}
+	if waited >= patience {
+		own.cancel(errBusy)
+	} else if t.next() == own {
+		if loser := t.yielder(own.line); loser != nil {
+			loser.cancel(errOusted)
+		}
+	}
+}
+
+// yielder returns the running job that must give way to a line, or nil. No
+// client loses its last place within that turn's length.
+func (t *turns) yielder(to *line) (loser *turn) {
+	most := to.running + 1
+	for _, r := range slices.Backward(t.running) { // the newest has least to lose
+		if r.ctx.Err() != nil {
+			return nil // a place is about to come free
+		}
+		if r.line.running > most {
+			loser, most = r, r.line.running
+		}
+	}
+	if loser == nil && to.running == 0 && len(t.running) > 0 && time.Since(t.running[0].began) >= t.running[0].length {
+		return t.running[0]
+	}
+	return loser
+}
 
 func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
 	t.mu.Lock()
@@ -76,7 +165,7 @@ func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
 	t.sweep(time.Now().Unix())
 	l, id := t.lines[asked.Client], asked.ID()
 	if l == nil {
-		l = &line{front: make(chan struct{}, 1), taken: map[mesh.Hash]int64{}}
+		l = &line{taken: map[mesh.Hash]int64{}}
 		t.lines[asked.Client] = l
 	}
 	switch _, replayed := l.taken[id]; {
@@ -110,6 +199,6 @@ func (t *turns) sweep(now int64) {
 	maps.DeleteFunc(t.lines, func(_ job.ClientTag, l *line) bool {
 		maps.DeleteFunc(l.taken, func(_ mesh.Hash, until int64) bool { return until < now })
 		t.remembered += len(l.taken)
-		return len(l.taken)+l.waiting == 0
+		return len(l.taken)+l.waiting+l.running == 0
 	})
 }

@@ -1,7 +1,12 @@
 package provider
 
 import (
+	"bufio"
 	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync"
@@ -13,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/job/jobtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 func TestAModuleThatIsHardToCompileHarmsNeitherReadsNorLaterJobs(t *testing.T) {
@@ -42,6 +48,8 @@ func TestAModuleThatIsHardToCompileHarmsNeitherReadsNorLaterJobs(t *testing.T) {
 	check(t, submit(job.WordCount))
 }
 
+const jobLimit = 10 * time.Second
+
 func jobFrom(client byte, n int) job.Job {
 	return job.Job{Program: job.Program{Client: job.ClientTag{client}}, InputSize: uint64(n)}
 }
@@ -54,9 +62,9 @@ func TestAFloodOfJobsLeavesOtherClientsTheirTurn(t *testing.T) {
 		defer flood.Wait()
 		for n := range 5 * maxWaiting {
 			flood.Go(func() {
-				if err := turns.take(t.Context(), jobFrom(1, n), until); err == nil {
+				if turn, err := turns.take(t.Context(), jobFrom(1, n), jobLimit, until); err == nil {
 					time.Sleep(jobTime)
-					turns.end()
+					turns.end(turn)
 				} else if !strings.Contains(err.Error(), "busy") {
 					t.Error(err)
 				}
@@ -67,11 +75,104 @@ func TestAFloodOfJobsLeavesOtherClientsTheirTurn(t *testing.T) {
 			t.Errorf("%d jobs are waiting", turns.waiting)
 		}
 		began := time.Now()
-		check(t, turns.take(t.Context(), jobFrom(2, 0), until))
-		if turns.end(); time.Since(began) > 2*jobTime {
+		turn, err := turns.take(t.Context(), jobFrom(2, 0), jobLimit, until)
+		check(t, err)
+		if turns.end(turn); time.Since(began) > 2*jobTime {
 			t.Errorf("the other client waited %v", time.Since(began))
 		}
 	})
+}
+
+// work runs a job that takes so long, unless its turn is ended first.
+func (t *turns) work(ctx context.Context, j job.Job, takes time.Duration) error {
+	turn, err := t.take(ctx, j, jobLimit, time.Now().Add(time.Hour))
+	if err != nil {
+		return err
+	}
+	defer t.end(turn)
+	if !wait.For(turn.ctx, takes) {
+		return context.Cause(turn.ctx)
+	}
+	return nil
+}
+
+func TestAClientWhoseJobsRunLongShutsNobodyOut(t *testing.T) {
+	for places, most := range map[int]time.Duration{1: jobLimit + jobWait + claimGap, 2: claimGap, 8: claimGap} {
+		bubble.Test(t, func(t *testing.T) {
+			turns := newTurns(places)
+			ctx, stop := context.WithCancel(t.Context())
+			var hog sync.WaitGroup
+			defer hog.Wait()
+			defer stop()
+			for loop := range 12 {
+				hog.Go(func() {
+					for n := loop; ctx.Err() == nil; n += 12 {
+						_ = turns.work(ctx, jobFrom(1, n), jobLimit+time.Minute)
+					}
+				})
+			}
+			for n := range 20 {
+				time.Sleep(1700 * time.Millisecond)
+				began := time.Now()
+				if err := turns.work(ctx, jobFrom(2, n), 0); err != nil || time.Since(began) > most {
+					t.Errorf("%d places: job %d ended after %v: %v", places, n, time.Since(began), err)
+				}
+			}
+		})
+	}
+}
+
+func TestQuickJobsCannotKeepALongOneFromFinishing(t *testing.T) {
+	for places := 1; places <= 3; places++ {
+		bubble.Test(t, func(t *testing.T) {
+			turns := newTurns(places)
+			ctx, stop := context.WithCancel(t.Context())
+			var others sync.WaitGroup
+			defer others.Wait()
+			defer stop()
+			for loop := range 12 {
+				others.Go(func() {
+					for n := loop; ctx.Err() == nil; n += 12 {
+						_ = turns.work(ctx, jobFrom(byte(2+loop%4), n), 1500*time.Millisecond)
+					}
+				})
+			}
+			for n := range 5 {
+				check(t, turns.work(ctx, jobFrom(1, n), jobLimit+jobWait-time.Second))
+			}
+		})
+	}
+}
+
+func TestAnOustedJobStopsReadingItsModule(t *testing.T) {
+	d := start(t, func(c *Config) { c.Jobs = 2 })
+	item, params := d.add([]byte("two words")), d.Genesis.Charter.Params
+	answers := make(chan int, 2)
+	for n := range 2 {
+		j := job.NewProgram(client.Public().Sign, job.WordCount, params).On(1, 0, item.ID, item.Size, fmt.Sprint(n))
+		conn, err := net.Dial("tcp", strings.TrimPrefix(d.source.URL, "http://"))
+		check(t, err)
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: provider\r\n%s: %s\r\nContent-Length: %d\r\n\r\n", job.Path, job.Header,
+			job.NewRequest(client, d.Genesis.ID(), own.Public().Sign, j).Encode(), len(job.WordCount))
+		go func() {
+			if resp, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				answers <- resp.StatusCode
+				_ = resp.Body.Close()
+			}
+		}()
+	}
+	for held := 0; held < 2; time.Sleep(time.Millisecond) {
+		d.turns.mu.Lock()
+		held = len(d.turns.running)
+		d.turns.mu.Unlock()
+	}
+	j := job.NewProgram(d.Archive.Public().Sign, job.WordCount, params).On(1, 0, item.ID, item.Size)
+	_, _, err := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: d.Archive}.Submit(t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount)
+	check(t, err)
+	if status := <-answers; status != http.StatusServiceUnavailable {
+		t.Errorf("the ousted job got status %d", status)
+	}
 }
 
 func TestOneClientCannotUseUpTheMemoryOfPastJobs(t *testing.T) {
