@@ -71,6 +71,27 @@ Go's profile accounted for only 85% of the process's time. `perf` found most of 
 polls every 70 µs after each burst of system calls. A timer slack of 1 ms took a healthy slot from 183 to 167 µs a challenge,
 so the auditor's systemd unit sets it. The figures above are without it.
 
+## Bursts
+
+The runner woke every 20 ms and started about 30 challenges, each time with cold caches. Waking every 100 ms, with both builds
+running together, took an auditor from 212 to 184 µs a challenge, and the providers' side from 122 to 96. The gaps are random,
+so that auditors' bursts do not coincide. That broke the test that nothing is asked just after a cutoff, and so the last gap
+now ends where the hush begins.
+
+Challenges for each second of the busiest auditor's processor, by `bin/meshlab run scenarios/dead-and-slow.yaml`, with no
+timer slack. The machine was shared, and its other work moved the result more than any change did. Epoch 1 also pays for
+starting, and for 8 s of the next epoch's challenges.
+
+| build | the machine's load | epoch 1 | epoch 2 |
+|---|---|---|---|
+| `net.Dialer`, five packets | 20 | 3,900 | 4,200 |
+| plain socket, at the same time | 20 | 4,200 | 4,600 |
+| plain socket | 60 to 120 | 4,000 | 4,500 |
+| and bursts | 27, falling to 15 | 4,980 | 7,000 |
+| the same again | 15 to 26 | 7,500 | 8,600 |
+
+So the target of 5,000 is met in three epochs of four. `net.Dialer` was not measured with bursts.
+
 ## Whose fault is it?
 
 "Not asked" never counts against a provider, so a provider must not be able to cause it. The rule is that everything is the

@@ -33,3 +33,22 @@ on one. By calculation, the busiest of 100 would have had six times the mean loa
 with the fewest expected runs. A test counts real placements, and holds 100 farms within 10% of each other.
 
 One large provider draws a two-hundredth of all challenges, so more than 200 farms cannot be even.
+
+## On separate machines
+
+`full-rate.yaml` ran with one core for most auditors, and 12 provider cores: four machines of 2 and one of 4. That is 4,250
+connections a second for each core. Traffic passed through a tunnel in user space, processors differed, and bursts were
+still 20 ms apart. Three of the 30 auditors had a stale roster and never joined.
+
+| epoch | planned challenges made | verdict wait (s) | good providers failed |
+|---|---|---|---|
+| 1 | 99.8% | 0.76 | 39 |
+| 2 | 98.4% | 0.79 | 18,761 |
+
+Three machines of 2 cores held, 85% busy at 8,450 connections a second. The farm took a quarter of one core. The fourth lost
+a fifth of its time to its host, and collapsed. So did the machine of 4 cores, because the tunnel has one thread and carries
+about 15,000 connections a second. Small machines therefore serve most for each core. An auditor's machine was 50 to 100% busy:
+25% for the auditor, and 32% for the tunnel.
+
+The mesh's own extra challenges did not start the collapse, which came before the slot for contests. They were about 5% of the
+load, mostly from the three outsiders: an auditor that discards every slot still tries to make up for the last one.
