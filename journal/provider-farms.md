@@ -52,3 +52,5 @@ about 15,000 connections a second. Small machines therefore serve most for each 
 
 The mesh's own extra challenges did not start the collapse, which came before the slot for contests. They were about 5% of the
 load, mostly from the three outsiders: an auditor that discards every slot still tries to make up for the last one.
+Contests can deepen one, though. A machine that has lost many runs has many providers contested at once, and each of those is
+asked up to 21 times as often in the last slot. Farms count by the epoch, so the logs do not show how much that added.
