@@ -22,8 +22,8 @@ Bytes for one batch of 58,000 runs, with failures scattered at random, which is 
   two decompressors can disagree on odd streams, and a contest's extra challenges do not fit in two bits.
 - **Gaps as varints.** Simplest, but it never costs under a byte a failure. With a fifth of providers dead, every batch
   lists 11,600 runs, and the epoch is over budget.
-- **Gaps in a Rice code.** Chosen, and later applied to [stretches](#runs-that-have-ended) of runs. It stays near the entropy at every density, decodes in about 12 ns a position, and
-  is thirty lines.
+- **Gaps in a Rice code.** Chosen, and later applied to [stretches](#runs-that-have-ended) of runs.
+  It stays near the entropy at every density, decodes in about 12 ns a position, and is thirty lines.
 
 ## What a run's result is
 
