@@ -75,6 +75,10 @@ memory against about 22. An earlier run, while the machine's load rose past 600,
   held, and it takes 2.6 s. Auditors also start at better-spread places in the list.
 - **That a ration should widen with time.** A proof first asked of a liar, seconds before the seal, was then asked of everyone: 2.6 MB.
   It now widens with the requests made: 0.07 MB.
+- **That one free answer for each thing asked is enough.** A request is repeated about twice a second, and a slow peer answers every
+  repeat. At 300 auditors a proposal has about 30 kB and a peer can save up 184 kB, so by arithmetic a proposer that was 4 s late was left
+  unread. Runs with 13 and 100 auditors and a 4 s backlog never showed it, since the budget shrinks as proposals grow. Repeats now earn
+  answers too, but only after the seal: before it, liars could save them up all epoch.
 
 ## Forks stay quadratic
 
