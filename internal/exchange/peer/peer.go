@@ -78,6 +78,8 @@ type Network struct {
 	maxMessage atomic.Int64
 	survey     survey
 	asking     atomic.Bool // all peers are asked for a ping at every heartbeat
+	// alarmedUntil is how long they are asked even if few are slow, as time from began.
+	alarmedUntil atomic.Int64
 
 	mu      sync.RWMutex
 	cert    *tls.Certificate // nil while this auditor is not a member

@@ -88,12 +88,14 @@ func (p *pulse) next() ping {
 func (p *pulse) hear(heard ping) (answer bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Since(p.network.began)
+	now, cfg := time.Since(p.network.began), &p.network.cfg
 	p.slowest = min(p.lastSlow(now), now)
 	if heard.echo != noStamp && (p.ticks(now)-int(heard.echo)+stampTurn)%stampTurn > ticksPerLag {
+		if p.slowest == 0 || now > p.slowest+alarmGap {
+			p.network.alarmedUntil.Store(int64(now + 2*cfg.MaxLag))
+		}
 		p.slowest = math.MaxInt64
 	}
-	cfg := &p.network.cfg
 	if p.network.asking.Load() {
 		heard.beats = 1
 	}

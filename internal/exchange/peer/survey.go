@@ -20,6 +20,9 @@ const (
 	sampleTime = time.Second
 	// fewSlow peers that are slow make an auditor ask everyone for pings.
 	fewSlow = 3
+	// So, briefly, does one whose ping shows a lag for the first time in alarmGap.
+	// If all that the auditor sends is lost, few peers can show that in time.
+	alarmGap = 5 * time.Minute
 	// surveysPerBeat bounds how often all peers are looked at.
 	surveysPerBeat = 25
 )
@@ -90,7 +93,7 @@ func (n *Network) resurvey(s *survey, now time.Duration) {
 	switch {
 	case !takingTurns:
 		n.asking.Store(false)
-	case slowNow < fewSlow:
+	case slowNow < fewSlow && now >= time.Duration(n.alarmedUntil.Load()):
 		n.asking.Store(false)
 		if s.sampled = now - sampleTime; len(overdue) >= fewSlow {
 			slices.Sort(overdue)

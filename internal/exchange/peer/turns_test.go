@@ -178,6 +178,22 @@ func TestOwnLagShowsThoughPeersTakeTurns(t *testing.T) {
 	}
 }
 
+// When all that an auditor sends is lost, the third peer to say so may be a heartbeat late.
+func TestOnePeerThatNewlyMissesOurPingsHasEveryoneAskedOnce(t *testing.T) {
+	withStar(t, func(s *star) {
+		s.slow(1, 2*time.Second, 0)
+		var asking time.Duration
+		s.watch(5*time.Minute, func() {
+			if s.asking.Load() {
+				asking += 100 * time.Millisecond
+			}
+		})
+		if asking == 0 || asking > starBeat || s.linked() != starPeers {
+			t.Errorf("everyone was asked for %v, and %d peers are left", asking, s.linked())
+		}
+	})
+}
+
 func TestLiarsThatFallSilentFakeNoTrouble(t *testing.T) {
 	for _, delay := range []time.Duration{lost, 2 * time.Second} {
 		withStar(t, func(s *star) {
