@@ -10,6 +10,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [own-trouble](own-trouble.md): An auditor that may be deaf reports "not asked", and blames nobody.
 - [contests](contests.md): Contests are called once, for the last slot, from two counts a provider.
 - [claims-and-votes](claims-and-votes.md): Claims about copies and jobs are spelled out, and votes on them are bits.
+- [claim-budget](claim-budget.md): The mesh has a fixed budget of batches with claims, and a few auditors claim first.
 - [idle-auditors](idle-auditors.md): Winning tickets show that an auditor read what it reports.
 - [job-sandbox](job-sandbox.md): Modules are rewritten before wazero runs them, so that re-runs are exact.
 - [job-records](job-records.md): The client countersigns a job's record, and names the epoch that pays it.

@@ -31,8 +31,8 @@ on a shared AMD EPYC machine, with 21,000 jobs:
 | 2,700 | 15.4 MB | 0.24 s | 0.74 s |
 | 29,700 | 17.2 MB | 0.35 s | 0.85 s |
 
-So each of the first 2,700 losses costs 4 KB, and such an epoch goes past a 0.3 s verdict. Holding claims back to fill fewer
-batches would cut that, but more auditors would then claim the same loss. It was not tried.
+So each of the first 2,700 losses costs 4 KB, and such an epoch goes past a 0.3 s verdict. Honest auditors now hold claims back to
+fill fewer batches: see [claim-budget.md](claim-budget.md).
 
 ## Other choices
 

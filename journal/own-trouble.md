@@ -31,6 +31,30 @@ answer is left out. The only gap is the hush after cutoff, at most 1% of an epoc
 **Remember signed slots as a set.** A high-water mark is simpler, but one jump a month ahead would silence the auditor for
 a month.
 
+## Three wrong answers that discarding gave
+
+None broke a promise as worded, since a discarded challenge is not in the input set. Each would have surprised an operator,
+and each has a test in `split_test.go` that failed first.
+
+**One lost copy failed its provider.** Bad data stood while the passes around it were dropped. Keeping the passes too would
+flatter a provider that drops requests, and thin evidence would still fail one with two lost copies. So a discarded slot now
+reports nothing. Its bad data becomes a claim, and four control items of bad data are a shut-out whatever the link did. The
+price is that a provider which starts to spoil part of its items during a split passes until it ends, though those copies fail.
+
+**A flaky provider passed.** Without a quorum its own silences voided the slots that held them, and it was judged on the rest:
+a 15% dropper passed four verdicts of four. Silence from a provider that the latest verdict fails now voids nothing. One that
+starts to drop during the split is still missed. Its silences look like a flapping link's, and believing those would fail
+perfect providers.
+
+**When every provider was silent, none failed.** One auditor cannot tell that from its own firewall, but a quorum can. The first
+such slot is still discarded, and the next stands if a quorum's batches show no pass. A quorum, not `f+1`, or liars and one deaf
+auditor would do.
+
+The second repair broke `meshlab attacks`: 2 of 192 providers that shut out exactly `f+1` auditors passed. With failed providers
+left out, the usual silence fell to zero and one late silence voided a slot. The make-up challenges then doubled the chance for the next, and two
+discards in the last three slots put a shut-out off to the next epoch. A shut-out now counts as soon as any run of the provider has failed, and
+stands when it is found a second time with the quorum in reach. That gave 0 of 1,600.
+
 ## Found by the tests
 
 The runner's tests use virtual time, with 5 s epochs and 200 ms to answer.

@@ -110,3 +110,4 @@ A page that is evicted and goes bad after its node was checked can still end the
 - **Scoring.** No batch was found that makes it fail or panic, and a batch costs at most a step for each run. But every
   failure of a provider that fails with bad data and has a release is looked up: by calculation, 12 s for 8,000 of them.
 - **If every provider is silent, none is failed.** Each auditor takes that for its own deafness, and rows become unverified.
+  This has since been [repaired](own-trouble.md).
