@@ -334,7 +334,7 @@ func TestAnswersToRepeatedRequestsCostAnHonestPeerNothing(t *testing.T) {
 	progress := server.m.open[0].pool.Progress()
 	pool.HearProgress(0, int(server.id), &progress)
 
-	var answers []exchange.Message
+	answers := []exchange.Message{&exchange.Batch{Raw: large.Bytes()}} // its push
 	for now := time.Duration(0); now < 10*time.Second; now += exchange.Patience {
 		pool.Seek(now, proposal.Value, int(server.id))
 		pool.Tick(now)
@@ -346,8 +346,8 @@ func TestAnswersToRepeatedRequestsCostAnHonestPeerNothing(t *testing.T) {
 			}
 		}
 	}
-	if len(answers) < 30 {
-		t.Fatalf("only %d requests were made", len(answers))
+	if len(answers) <= 30 {
+		t.Fatalf("only %d requests were made", len(answers)-1)
 	}
 	free := func(answer exchange.Message) bool { return asker.m.awaited(server.id, Packet{1, answer}) }
 	for i, answer := range answers {
@@ -355,7 +355,7 @@ func TestAnswersToRepeatedRequestsCostAnHonestPeerNothing(t *testing.T) {
 			t.Fatalf("answer %d, a %T, was charged for", i, answer)
 		}
 	}
-	if free(proposal) || free(&exchange.Batch{Raw: large.Bytes()}) && free(&exchange.Batch{Raw: large.Bytes()}) { // one is its push
+	if free(proposal) || free(&exchange.Batch{Raw: large.Bytes()}) {
 		t.Error("there were more free answers than requests")
 	}
 }
