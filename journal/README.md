@@ -72,7 +72,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [simulation](simulation.md): The real protocol runs in virtual time, for a million seeds.
 - [model-check](model-check.md): The model is small enough to check in full.
 - [laboratory](laboratory.md): 40,000 providers are simulated, with real proofs.
-- [one-machine](one-machine.md): 300 auditors and their clients overload one machine of 32 threads.
+- [one-machine](one-machine.md): 300 auditors fit on 32 threads once timers stop talking to everyone and closing comes first.
 - [first-300-machines](first-300-machines.md): What 300 separate machines showed that virtual time had not.
 - [history-checker](history-checker.md): A separate module checks the promises from outside.
 - [second-verifier](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.

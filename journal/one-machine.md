@@ -2,32 +2,88 @@
 
 ## Problem
 
-`full-close.yaml` had never completed. We cut it to two epochs as `short-close.yaml`, with 40 s of patience in place of 60,
-and ran it three times on each of two commits, on an idle machine of 32 threads. The figures are in
-[performance.md](../docs/performance.md).
+`full-close.yaml` had never completed, and `short-close.yaml` had failed in every one of ten runs on idle machines of 32
+threads. Epoch 2 was late or never final. Each auditor has a tenth of a thread there, so 0.1 s of its time is a second of waiting.
 
-## What happened
+## Wrong guesses
 
-It failed all six times. Epoch 1, before clients send requests, closed each time. In epoch 2 some clients had no verdict 40 s
-after cutoff. We left the scenario as it was.
+We had profiled one auditor with `pprof`, and suspected three things. A profile of the whole machine (`perf record -a -g`) at
+`98236ec` cleared two of them.
 
-- **Our estimate was too low.** With 40 auditors each used 2.7 s of processor an epoch, and we guessed 5 s at 300, which just
-  fits. The profile has 13 s a run, and a third of the machine went to something other than auditors.
-- **Traffic among peers is now the largest cost,** at half an auditor's time. With 40 auditors it was generating outcomes.
-  Scoring is 4%.
-- **The first verdict's wait fell** from 13 s or more to about 5 s, while the auditors signed no sooner. So the gain is on the
-  clients' side. The likely cause is that they now decode the roster's keys while they wait.
-- **We profiled the wrong process.** In the later commit's runs, the late clients that the report listed all belonged to one
-  of the two processes that host clients. Those start requests at a fixed rate whether or not earlier ones have ended, and
-  run every job again to check it. The next step is `MESHLAB_PROFILE=crowd-0,crowd-1,farm-0`.
+| guess | finding |
+|---|---|
+| scoring is repeated whenever holdings change | it ran once in every auditor, but took a median of 27 s to get its turns |
+| a child process for each re-run | 1 to 2% of the time, in runs that got so far |
+| crowds and farms use the missing third | 8% and 0.5%. Auditors used 91%, much of it where `pprof` does not look: the Go runtime's monitor thread and scheduler. |
+| heartbeats that echo | the echo is free, but the heartbeats were the largest cost |
 
-## A second try
+## What the time went on
 
-The guess was that 1,000 clients in one process ran out of descriptors, as on separate machines, so each now keeps 8 idle
-connections instead of 16. They still ran out, and the runs were slower. Requests that start at a fixed rate pile up for 30 s
-once the machine is saturated. No profile of the clients was obtained. Suspects for the slowdown, none tested: heartbeats
-that now measure round trips, a child process for each re-run, and the host.
+**Before the first epoch had begun, the idle mesh used 20 of the 32 threads.** In epoch 1 it used 28:
 
-A fourth run, on a different idle machine, waited 17.9 s and did not finalize epoch 2, so the host is not the whole cause. One
-auditor's profile has 18 s, against 13 s before: 4.9 s in the runner, 4.0 s in the protocol, 4.0 s on peers' connections, and
-2.5 s in scoring, which was 0.5 s. The guess for scoring is that an auditor whose holdings keep changing computes again.
+| threads | | cause |
+|---|---|---|
+| 6.7 | reading and writing peers' connections | two messages in three were pings: one a second to each of 299 peers |
+| 4.3 | the runtime waking and parking | each ping, and a tick of auditing every 20 ms, woke a sleeping process |
+| 6.2 | auditing | generated outcomes were sorted into the queue of real challenges; each tick sorted all peers |
+| 6.1 | the protocol | 3.7 of it verifies batches, which stays |
+| 4.9 | syncs, collection, the laboratory, other work on the machine | |
+
+That left nothing for cutoff, and then timers finished it off. An auditor that had not decided repeated its status to everyone
+every 0.6 s, and reported every 1.2 s. Each report drew resent seals, and fetches of batches that were already on their way:
+39 MB received instead of 9. The median auditor sealed after 1.9 s and decided after 62 s.
+
+## Changes
+
+- **Peers take turns at heartbeats** (below). Auditing reads a cached survey of the links.
+- **Repeats to everyone slow down with the roster,** and routine reports pause at cutoff.
+- **Outcomes are generated in run order as a slot opens,** and auditing ticks slowly with nothing to start. Skipping passes
+  altogether was not built: every run still needs its lot and its ticket, or the spot checks would find everyone idle.
+- **The next epoch's batches wait for the verdict.** With 60 s epochs a slot ends 2 s before cutoff, and checking its 90,000
+  copies takes the machine nearly 2 s.
+- **Seals go by each peer's least delayed recent report.** The latest one had often waited behind scoring.
+- **Only the sum of the shares is checked for the subgroup,** and the roster's keys are decoded before cutoff.
+- **The laboratory runs auditors under `nice`** on a crowded machine. With 100 auditors beside other work, the median auditor had
+  verdict 2 after 0.9 s and the median client after 3.5 s, because 1,000 clients had the weight of one process. This changes
+  who waits, not the work. Its effect was not measured alone.
+
+[Shorter batches](growth.md), [faster scoring](scoring-speed.md) and changes in the client landed at the same time, and the
+figures below include them.
+
+## Heartbeats in turns
+
+Auditing needs to know within about 2 s whether a quorum is in reach, to tell a provider's silence from its own.
+
+| | pings received a second, 300 auditors | an hour | |
+|---|---|---|---|
+| everyone, each second | 299 | 27 MB | what 60 s epochs had |
+| everyone, each 2.5 s | 120 | 11 MB | what long epochs had |
+| the same, riding on other messages | about 70, and 120 with long epochs | 11 MB | not built: all peers would fall into step, and a slot's evidence would be 2.5 s old at its worst |
+| probe a few, who answer | about 16 | 1.4 MB | not built: under overload probing everyone doubles the messages |
+| **turns, and everyone when three are late** | 24 | 2.2 MB | chosen |
+
+The rates are calculated, and a test counts the last. With a third of the peers cut off, three of them are due within a second 98
+times in 100. So an auditor with enough connections and under three overdue pings takes a quorum to have been in reach a second
+ago. Lag still needs real evidence from most peers, so liars cannot fake it. The price is that a single dead connection lasts up to
+20 s instead of 10, and that three liars can bring back the old traffic.
+
+The first version forgot that it had asked a peer as soon as it stopped asking. With exactly a third cut off, the last two
+connections then looked healthy again, and so did the quorum, in 7 of 40 runs of the test. A deadline now stays until a ping meets it.
+
+## A fault that this introduced
+
+Holding batches back compared only with the time to release them. When six of ten clocks jumped a month ahead and back, each of
+those auditors held a batch for next month, and all its later batches queued behind it. The history checker found it on
+separate machines. A batch whose epoch has not begun is no longer held.
+
+RESULTS
+
+## Still open
+
+- **Under about 16 threads the mesh does not keep up,** and nothing sheds the work of checking batches. Beside other work that left
+  it 12 to 22 threads, one run finalized no epoch. That led to holding batches back while round trips are slow. A second such run
+  finalized epoch 1 after 14 s and not epoch 2. The two are not comparable, so the rule's worth is not shown.
+- **A mesh that is always late adopts no change.** That explains a failure of `TestTheRosterChangesWhileTheMeshRuns` under load.
+  With eight copies on two busy cores it fails every time: its 1 s epochs take 1.3 to 3 s to close, and a seal made after the middle of
+  the next epoch names no change, by design.
+- A third of what remains is one VRF proof and one signature for each batch. Only a different source of seeds would remove it.

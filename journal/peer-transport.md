@@ -27,9 +27,7 @@ members (4,950 handshakes).
   bring a restarted auditor back up to a second sooner, but two simultaneous connections then need a tie-break that
   loses messages.
 - **Heartbeats follow the epoch length.** One a second looks free, but is 25 bytes × 299 peers × 3,600 s = 27 MB in an
-  hourly epoch, more than the whole budget. They are sent every 2.5 s at
-  defaults, which still comes to 11 MB an hour, and 0.9 MB in a 5-minute epoch. Slower ones would not let an auditor tell,
-  within a provider's 5 s to answer, whether a silence is its own. Kernel
+  hourly epoch, more than the whole budget. Every 2.5 s still came to 11 MB, so peers now [take turns](one-machine.md#heartbeats-in-turns). Kernel
   keepalives would not wake the process, but do not notice a peer that is paused.
 - **Silence is counted in ticks, not seconds.** With a read deadline, a process that was paused wakes to find all 299
   deadlines passed, and redials everyone just when it is behind.
