@@ -19,6 +19,9 @@ import (
 // about four times, and the scheduler brings dispatch back within 61 runs.
 const startsPerTurn = 8
 
+// longestPause is the most time between two steps.
+const longestPause = 250 * time.Millisecond
+
 // loop is the state of Runner.Run. One goroutine owns it and the desk; each
 // read has its own, and sends back what to do with the outcome.
 type loop struct {
@@ -88,7 +91,7 @@ func (l *loop) pause(now time.Time) time.Duration {
 		}
 		return pause
 	}
-	pause := max(tick, min(schedule.SlotLength()/25, 250*time.Millisecond))
+	pause := max(tick, min(schedule.SlotLength()/25, longestPause))
 	if epoch, slot, begun := schedule.At(now); begun {
 		return min(pause, schedule.SlotStart(epoch, slot+1).Sub(now))
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -172,8 +173,14 @@ func (r *Runner) exchange(d *Desk) {
 			d.Learn(table, state)
 		}
 	}
-	for _, deliver := range inbox {
-		deliver(d)
+	// A backlog must not cost a slot, but all stored batches come before the first.
+	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < longestPause); inbox = inbox[1:] {
+		inbox[0](d)
+	}
+	if len(inbox) > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.inbox = slices.Concat(inbox, r.inbox)
 	}
 }
 

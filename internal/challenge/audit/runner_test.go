@@ -376,3 +376,25 @@ func TestASplitFailsNoGoodProviderWhereOthersDropRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogOfBatchesCostsNoSlot(t *testing.T) {
+	withRig(t, 8, 5, 5, func(r *rig) {
+		r.start(0)
+		r.until(1, 1.5)
+		runner, heard := r.runners[0], 0
+		runner.mu.Lock()
+		for i := range 300 { // six slots' worth
+			runner.inbox = append(runner.inbox, func(*Desk) {
+				if time.Sleep(10 * time.Millisecond); heard == i {
+					heard++
+				}
+			})
+		}
+		runner.mu.Unlock()
+		r.until(2, 1)
+		r.stop(0)
+		if signed := len(r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })); signed != 10 || heard != 300 {
+			r.t.Errorf("%d slots were signed, and %d batches heard in order", signed, heard)
+		}
+	})
+}
