@@ -68,8 +68,8 @@ with `--jobs 2`, for 45 s, while we read from it:
 | the costly jobs | still compiling when their clients gave up | refused at 384 MiB |
 | another client's small jobs | 0 of 4 ran | 1 of 5 ran |
 
-Reads were quick enough that children keep the daemon's priority. The last row is the limit that remains. Clients now take
-turns and share the queue, but a turn can last over a minute and a job waits 10 s.
+Reads were quick enough that children keep the daemon's priority. The last row stayed poor because a turn could last over a
+minute and a job waited 10 s. Places are now [taken back](limits.md#job-turns).
 
 ## What jobs cost an auditor
 

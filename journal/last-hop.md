@@ -89,4 +89,5 @@ with generated outcomes, no delay on the network, and `GOMAXPROCS=2`. Small rost
 | with 0.75 and 0.6 of a core, at a load above 200: verdict wait | never | 3.9 s, 38 s, then never |
 | requests that failed | 91% | 22%, all reads and jobs |
 
-So a crowd that is given too little processor time still falls behind. A job also still waits up to 10 s for a frozen auditor to take its record.
+So a crowd that is given too little processor time still falls behind. A job also waited up to 10 s for a frozen auditor to take its record,
+which was [fixed later](limits.md#a-frozen-auditor-and-a-jobs-record).
