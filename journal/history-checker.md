@@ -35,8 +35,17 @@ but `f` auditors found perfect may be perfect, so it must pass. That needs no kn
 
 ## What it found
 
+**Six wrong clocks of ten silenced their auditors for good.** On 12 machines, six clocks jumped 30 days ahead for about 16 s. The six
+agreed with each other, so they went on auditing, and a batch dated in the future then blocked all their later ones. They
+still voted, so every verdict came on time, from four auditors' reports. `auditors-rejoin` broke. It was a regression: `98236ec`
+recovers. `meshlab` could stage it, but its grade found nothing, and nor did `history lab` until `auditing-goes-on` read the scenario's acts.
+
+**In the same jump, the four right clocks stopped too.** They differed from most peers, so one epoch was certified with no batch at
+all. That fault was older. An earlier run had the same jump, and no rule for it. See [recovery-and-clocks.md](recovery-and-clocks.md) for the repair.
+
 **A stranger's flood is bounded, but costs much memory.** With 3,700 connections held and 4 GB poured in 23 s, an auditor of a
 four-seat mesh went from 9 MB to between 115 and 197 MB, and did not climb further. Every verdict was served within 0.3 s.
+Later commits reached 172 and 156 MB. Which of the flood's parts costs most was not measured.
 
 **An even split failed perfect providers in a small mesh.** Random faults hit it first, with 10 auditors on an overloaded host.
 `flaky-split.yaml` then showed it cleanly: 4 auditors, 8 providers, four of them dropping 4%. All four perfect providers failed
@@ -76,13 +85,17 @@ of those late. No rule broke, since a late answer is no answer, but providers ne
 | setting | result |
 |---|---|
 | 12 machines, 38 epochs of 8 s, before the repair: 7 power cuts (5 of all auditors), an even split over 5 cutoffs, a one-way split, clock jumps on 3 and then 6, full, empty, old and damaged disks, starvation | 3,422 receipts included, and 11,559 client commands in order. 20 rules held. `good-providers-pass` broke in 16 of 562 cases, in epochs when a providers' machine was overloaded or a one-way split followed that. The backlog was final 4.7 s after the last missed cutoff, 3 s of which the split lasted. |
+| the same plan at `f49e2c3`, with four cores for each providers' machine | 2,789 receipts included, 10,245 client commands in order, and 671 of 671 good providers passed. The clock faults above broke `auditing-goes-on` and `auditors-rejoin`. `clients-get-past` broke once, on a command that the signal ending the run had interrupted; the rule now excuses exactly that. The backlog was final 4.9 s after the last missed cutoff. |
 | random faults, seeds 3 to 5, before the repair | every rule held |
 | `meshlab`'s `faults`, `colluders` and `attacks` | every rule with cases held |
 | `watch`, 30 auditors on four loopback addresses and 8 shared cores, twice | every rule with cases held in the first. In the second the host's load reached 650 and the last epoch had attacks; it lacked 7 auditors, which broke `auditors-rejoin`. |
+| `watch`, 100 auditors making real challenges on 6 cores that the farm and other work shared | every provider failed in both epochs on about a fifth of the planned challenges, and the third epoch missed its 25 s. That broke `good-providers-pass` and `in-order`. The record cannot tell whether the farm was late or the starved auditors blamed it. |
 | `attacks` on a host with a load of 130 on 32 cores | 364 good providers failed and epoch 3 never came. The farms were starved too and log no lateness, so this shows nothing. |
 
 ## Wrong guesses
 
+- A head one signature short might have been refused for some other flaw in the forgery. With a full quorum the same forged heads
+  were accepted, and `clients-right` broke, so the count is what stops them.
 - Results seemed the small part of an input set, and so the part to keep. Under overload they were nearly all of it.
 - Two cores seemed enough for twelve providers behind proxies, at about 1,000 reads a second. They stalled three times in
   five minutes, and once they lagged, follow-ups and contests raised the load severalfold.
