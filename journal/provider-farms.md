@@ -2,7 +2,7 @@
 
 ## Problem
 
-Full scale is about 460,000 new connections a second. Two rehearsals at a tenth of that overloaded the machines that play
+Full scale is about 470,000 new connections a second. Two rehearsals at a tenth of that overloaded the machines that play
 the providers: one ran out of descriptors, and one out of processor time. The mesh then failed nearly every provider.
 
 ## Proofs were not the cost
@@ -54,3 +54,17 @@ The mesh's own extra challenges did not start the collapse, which came before th
 load, mostly from the three outsiders: an auditor that discards every slot still tries to make up for the last one.
 Contests can deepen one, though. A machine that has lost many runs has many providers contested at once, and each of those is
 asked up to 21 times as often in the last slot. Farms count by the epoch, so the logs do not show how much that added.
+
+A second run had 24 provider cores (four machines of 2 and four of 4), bursts 100 ms apart, and all 30 auditors, four of them
+sharing a larger machine. Each farm served 3,950 connections a second, within 1% of every other.
+
+| epoch | observations | planned challenges made | verdict wait (s) | good providers failed |
+|---|---|---|---|---|
+| 1 | 14,164,576 | 99.06% | 0.64 | 0 |
+| 2 | 14,190,210 | 99.19% | 0.55 | 0 |
+
+No honest auditor accused a good provider. An auditor's own process used 51 to 85 s of processor in epoch 2, for 473,000
+challenges: 5,600 to 9,200 for each second. The 99% was met narrowly, and by less than in the first run's first epoch. Three
+auditors often signed their slots late, and two of them read 3.5% fewer bytes, so slow machines probably shed the rest. The logs
+have no count for each auditor, and the longer bursts are not ruled out. Both runs had the timer slack of the auditor's service,
+and opened the tunnel's links before the first challenge.
