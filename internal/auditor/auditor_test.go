@@ -213,7 +213,7 @@ func TestADamagedSignatureInAnInputSetIsReplaced(t *testing.T) {
 		e := set.Epoch + 1
 		c.await(3, Final, e+1)
 		intact = c.served(3, layout.Inputs(e))
-		set = must(inputs.Reopen(c.Genesis.ID(), must(verdict.DecodeHead(c.served(1, layout.Head(e)))).Inputs, intact))
+		set = must(inputs.Open(c.scope(), intact))
 	}
 	c.stop(3)
 	damaged := bytes.Clone(intact)

@@ -51,8 +51,6 @@ func (m mark) failures() int64 { return int64(uint32(m)) }
 
 func (m mark) passes() int64 { return (failLine-1)*m.failures() - int64(m>>32) }
 
-func (m mark) tally() Tally { return Tally{failLine*m.failures() - int64(m>>32), m.failures()} }
-
 // summary is all the auditors' marks for one provider, taken together.
 type summary struct {
 	reporters, accusers int

@@ -63,3 +63,5 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 		}
 	}
 }
+
+func (m mark) tally() Tally { return Tally{failLine*m.failures() - int64(m>>32), m.failures()} }

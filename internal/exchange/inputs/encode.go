@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 )
 
@@ -60,7 +59,7 @@ func (s *Set) parts() (index, bodies [][]byte) {
 // Open decodes a file and checks every signature and seed in it, on all
 // cores. The caller compares the root. The set keeps data.
 func Open(scope batch.Scope, data []byte) (*Set, error) {
-	s, err := decode(data, scope.Open)
+	s, err := decode(scope, data)
 	for i := 0; err == nil && i < len(s.Forks); i++ {
 		err = s.Forks[i].Verify(scope, s.Epoch)
 	}
@@ -70,21 +69,7 @@ func Open(scope batch.Scope, data []byte) (*Set, error) {
 	return s, nil
 }
 
-// Reopen decodes a file and checks it against a root that a quorum vouched
-// for. That settles all that scoring reads, so it checks no signatures. The
-// set keeps data.
-func Reopen(meshID, root mesh.Hash, data []byte) (*Set, error) {
-	s, err := decode(data, func(raw []byte) (*batch.Batch, error) { return batch.Reopen(meshID, raw) })
-	if err != nil {
-		return nil, fmt.Errorf("input set: %w", err)
-	}
-	if s.Root() != root {
-		return nil, ErrWrongSet
-	}
-	return s, nil
-}
-
-func decode(data []byte, open func([]byte) (*batch.Batch, error)) (*Set, error) {
+func decode(scope batch.Scope, data []byte) (*Set, error) {
 	f, err := OpenFile(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return nil, err
@@ -100,7 +85,7 @@ func decode(data []byte, open func([]byte) (*batch.Batch, error)) (*Set, error) 
 		group.Go(func() error {
 			body, err := f.body(i)
 			if err == nil {
-				s.Batches[i], err = open(merkle.Slice(bodies, body))
+				s.Batches[i], err = scope.Open(merkle.Slice(bodies, body))
 			}
 			return err
 		})

@@ -2,7 +2,6 @@ package inputs
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -98,12 +97,6 @@ func TestFilesRoundTripAndEveryDamagedByteIsCaught(t *testing.T) {
 			if got, err := Open(scope, bad); err == nil && got.Root() == set.Root() {
 				t.Fatalf("damage at byte %d went unnoticed", i)
 			}
-		}
-		if _, err := Reopen(scope.Mesh, set.Root(), file); err != nil {
-			t.Error(err)
-		}
-		if _, err := Reopen(scope.Mesh, mesh.Hash{}, file); !errors.Is(err, ErrWrongSet) {
-			t.Errorf("under another root: %v", err)
 		}
 	}
 }

@@ -17,12 +17,8 @@ const (
 	maxPart      = 1 << 40
 )
 
-// Pack joins from 1 to 255 parts into one file.
-func Pack(parts ...[]byte) []byte {
-	return slices.Concat(Pieces(parts[:len(parts)-1], parts[len(parts)-1:])...)
-}
-
-// Pieces returns what Pack would join, without copying. The last part is itself in pieces.
+// Pieces returns a pack of up to 255 parts as slices to be written in order, and
+// copies none of them. The last part is itself in pieces.
 func Pieces(parts, last [][]byte) [][]byte {
 	front, size := []byte{packVersion, byte(len(parts) + 1)}, 0
 	for _, p := range parts {
