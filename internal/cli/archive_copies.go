@@ -82,7 +82,7 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 		}
 		f.Fetcher = fetch.New(fetch.Config{Allow: allow})
 		plan := bufio.NewWriter(cmd.OutOrStdout())
-		if asJSON, _ := cmd.Flags().GetBool("json"); f.DryRun && !asJSON {
+		if f.DryRun && !wantsJSON(cmd) {
 			f.Made = func(c archive.Copy) {
 				fmt.Fprintf(plan, "%s  %8s  to %s\n", c.Item, humanize.IBytes(c.Size), c.Provider)
 			}

@@ -58,7 +58,7 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 				return err
 			}
 			w, list := bufio.NewWriter(cmd.OutOrStdout()), listFiles
-			if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+			if wantsJSON(cmd) {
 				list = listFilesAsJSON
 			}
 			return cmp.Or(list(w, a), w.Flush())
@@ -142,8 +142,7 @@ func (f *archiveFlags) exportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			asJSON, _ := cmd.Flags().GetBool("json")
-			return a.ExportInventory(cmd.OutOrStdout(), asJSON)
+			return a.ExportInventory(cmd.OutOrStdout(), wantsJSON(cmd))
 		},
 	}
 }

@@ -33,7 +33,7 @@ All files go into a new folder under $TMPDIR, which is deleted at the end. With
 				return err
 			}
 			options.Out = cmd.OutOrStdout()
-			if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+			if wantsJSON(cmd) {
 				options.Out = cmd.ErrOrStderr()
 			}
 			options.Shown = func(s demo.Summary) error { return show(cmd, s, func(io.Writer) {}) }

@@ -38,7 +38,7 @@ apostrophe in front, so that a spreadsheet does not run it.`,
 				return usageError(fmt.Errorf("invalid argument %q; the lists are: %s", args[0], strings.Join(exportLists, ", ")))
 			}
 			fallback := export.CSV
-			if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+			if wantsJSON(cmd) {
 				fallback = export.JSONLines
 			}
 			if format, err = export.ParseFormat(cmp.Or(formatName, strings.TrimPrefix(filepath.Ext(out), "."), string(fallback))); err != nil {

@@ -26,7 +26,7 @@ The exit code is 3 if the item is not listed or has no passing holder.`,
   auditmesh get $ID | tar x`,
 		Args: itemArg(0, &id, cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if asJSON, _ := cmd.Flags().GetBool("json"); asJSON && toStdout(out) {
+			if wantsJSON(cmd) && toStdout(out) {
 				return usageError(errors.New("--json needs --output, since the item would go to standard output too"))
 			}
 			c, err := f.open(cmd)

@@ -64,7 +64,7 @@ The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
 
 func showJobRun(cmd *cobra.Command, run *client.JobRun) (err error) {
 	warnOfAttempts(cmd, run.Attempts)
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+	if wantsJSON(cmd) {
 		err = show(cmd, run, nil)
 	} else {
 		_, err = cmd.OutOrStdout().Write(run.Result.Output) // as it is, tabs and all

@@ -12,10 +12,15 @@ import (
 	"github.com/spf13/cobra"
 )
 
+func wantsJSON(cmd *cobra.Command) bool {
+	asJSON, _ := cmd.Flags().GetBool("json")
+	return asJSON
+}
+
 // show prints value as JSON under --json, and otherwise calls text, whose tabs
 // become aligned columns.
 func show(cmd *cobra.Command, value any, text func(w io.Writer)) error {
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+	if wantsJSON(cmd) {
 		enc := json.NewEncoder(cmd.OutOrStdout())
 		enc.SetIndent("", "  ")
 		return enc.Encode(value)
