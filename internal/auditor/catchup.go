@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/remote"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
@@ -91,4 +93,36 @@ func claimsNewer(ctx context.Context, s remote.Server, base mesh.Epoch) bool {
 	}
 	head, err := verdict.DecodeHead(data)
 	return err == nil && head.Epoch > base
+}
+
+func (s *session) startCatchUp(hints []mesh.Auditor) {
+	if s.fetching {
+		return
+	}
+	s.fetching = true
+	base := s.final
+	s.tasks.Go(func() {
+		h, err := s.catchUp(s.ctx, base, hints)
+		if err != nil {
+			h = nil
+		}
+		if err != nil && !errors.Is(err, remote.ErrNothingNewer) {
+			s.log.Debug("cannot catch up", "error", err)
+		}
+		s.fetched <- h
+	})
+}
+
+func (s *session) hearFetched(h *held) {
+	s.fetching = false
+	if h == nil || h.table.Epoch <= s.final.table.Epoch {
+		return
+	}
+	s.log.Info("caught up", "from", s.final.table.Epoch, "to", h.table.Epoch)
+	s.stopComputing()
+	s.report(troubleCompute, nil)
+	s.final, s.computed = h.light(), nil
+	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
+	s.announce(s.final)
+	wait.Signal(s.gaps)
 }

@@ -40,6 +40,13 @@ func (s *session) startCompute(base *held, set *inputs.Set) {
 	})
 }
 
+func (s *session) hearComputed(h *held) {
+	if h.table.Epoch == s.final.table.Epoch+1 {
+		s.computed = h
+		s.apply(s.machine.Computed(s.now(), h.summary()))
+	}
+}
+
 // compute returns the verdict once it is stored, so that a signature on its
 // root is a promise that a copy exists.
 func (n *node) compute(ctx context.Context, base *held, set *inputs.Set) (*held, error) {

@@ -8,23 +8,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/system/wait"
-
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/remote"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
 	// The pause before trying a failed disk again doubles between these.
 	minDiskPause = 250 * time.Millisecond
 	maxDiskPause = 2 * time.Second
-	// afterglow is left to slower auditors and to clients once a verdict is final.
-	afterglow = 1500 * time.Millisecond
 )
 
 // keepSession takes part in the mesh whenever the disk works.
@@ -177,36 +172,6 @@ func (s *session) loop() error {
 	}
 }
 
-// submitDeferred gives the machine this auditor's batch, unless it must wait.
-func (s *session) submitDeferred() {
-	b, now := s.deferred, s.now()
-	if b == nil || s.closingComesFirst(b.Epoch, now) {
-		return
-	}
-	s.deferred = nil
-	effects, err := s.machine.Submit(now, b)
-	if s.apply(effects); err != nil {
-		s.log.Warn("a slot's results were dropped", "error", err)
-	}
-}
-
-// closingComesFirst reports whether batches of epoch e should wait for the one
-// before. When slots are short one ends just as that closes, and every auditor
-// would check everyone's batch ahead of the votes and the clients. A mesh that
-// is overloaded waits for longer, or it would never work off its backlog.
-func (s *session) closingComesFirst(e mesh.Epoch, now replica.Now) bool {
-	if now.Wall.Before(s.schedule.Start(e)) {
-		return false // the clock has gone back, and the machine parks such a batch
-	}
-	closing := e > s.final.table.Epoch+1
-	if closing && now.Wall.Before(s.schedule.Start(e+1)) && s.network.Lagged(time.Now().Add(-closingWindow)) {
-		return true
-	}
-	return (closing || now.Mono < s.announcedAt+afterglow) &&
-		now.Wall.Before(s.schedule.Cutoff(e-1).Add(closingWindow)) &&
-		now.Wall.Before(s.schedule.Start(e).Add(s.schedule.EpochLength()/4))
-}
-
 func (s *session) hear(e peer.Event) {
 	switch e.Kind {
 	case peer.Up:
@@ -227,43 +192,4 @@ func (s *session) hear(e peer.Event) {
 			s.complaints.Do(func() { s.log.Warn("refused a message", "error", err) })
 		}
 	}
-}
-
-func (s *session) hearComputed(h *held) {
-	if h.table.Epoch == s.final.table.Epoch+1 {
-		s.computed = h
-		s.apply(s.machine.Computed(s.now(), h.summary()))
-	}
-}
-
-func (s *session) startCatchUp(hints []mesh.Auditor) {
-	if s.fetching {
-		return
-	}
-	s.fetching = true
-	base := s.final
-	s.tasks.Go(func() {
-		h, err := s.catchUp(s.ctx, base, hints)
-		if err != nil {
-			h = nil
-		}
-		if err != nil && !errors.Is(err, remote.ErrNothingNewer) {
-			s.log.Debug("cannot catch up", "error", err)
-		}
-		s.fetched <- h
-	})
-}
-
-func (s *session) hearFetched(h *held) {
-	s.fetching = false
-	if h == nil || h.table.Epoch <= s.final.table.Epoch {
-		return
-	}
-	s.log.Info("caught up", "from", s.final.table.Epoch, "to", h.table.Epoch)
-	s.stopComputing()
-	s.report(troubleCompute, nil)
-	s.final, s.computed = h.light(), nil
-	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
-	s.announce(s.final)
-	wait.Signal(s.gaps)
 }
