@@ -18,6 +18,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 
 ## Exchange
 
+- [batches-or-gossip](batches-or-gossip.md): An auditor pushes one signed batch a slot to all, and gossips no single records.
 - [batch-coding](batch-coding.md): A batch lists its unusual outcomes as Rice-coded stretches, and only counts the runs that have ended.
 - [seals-as-differences](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
 - [fetching-past-liars](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
