@@ -90,6 +90,7 @@ func troubles(epoch int, a mesh.AuditorID, slot mesh.Slot, p mesh.ProviderID, ra
 
 // fullMesh has 300 auditors and 40,000 providers, with one run each. 60
 // auditors cover for the first 200 providers, and the rest drop 1% of challenges.
+// The page downloads the first epoch's input set unasked. The second's is too large.
 func fullMesh(t *testing.T) *publishtest.Mesh {
 	const providers, shy, colluders = 40_000, 200, 60
 	m := publishtest.New(t, catalogtest.Found(t, onSchedule(300, 2), catalogtest.Providers(providers), catalogtest.Items(providers, providers, 3)))
@@ -110,6 +111,6 @@ func fullMesh(t *testing.T) *publishtest.Mesh {
 		return all
 	}
 	m.Close(publishtest.Epoch{Results: results})
-	m.Close(publishtest.Epoch{Results: results})
+	m.Close(publishtest.Epoch{Results: results, NoReceipts: true})
 	return m
 }

@@ -69,6 +69,8 @@ type Epoch struct {
 	Confirmed, Open []batch.Claim
 	// Edit changes a batch before it is signed.
 	Edit func(*batch.Header, *batch.Body)
+	// NoReceipts makes every batch list again the runs that have ended.
+	NoReceipts bool
 	// Silent auditors report nothing, and Forkers sign two versions of slot 0.
 	Silent, Forkers []mesh.AuditorID
 	// Falsify replaces the verdict that the auditors sign.
@@ -163,8 +165,10 @@ func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	if a.Edit != nil {
 		a.Edit(&h, &body)
 	}
-	body.Results = series.Shorten(h.Catalog, body.Results)
-	series.Next(h.Catalog, &body.Results)
+	if !a.NoReceipts {
+		body.Results = series.Shorten(h.Catalog, body.Results)
+		series.Next(h.Catalog, &body.Results)
+	}
 	b := batch.Sign(key, meshID, h, body)
 	a.batches = append(a.batches, b)
 	if h.Slot == 0 && slices.Contains(a.Forkers, h.Author) {

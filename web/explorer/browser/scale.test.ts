@@ -123,3 +123,10 @@ test("a grid of 300 auditors shows the 60 colluders", async (t) => {
   await settled(page);
   await shoot(page, "full-auditors");
 });
+
+test("the grid comes unasked when batches leave out ended runs", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}#/providers/7?epoch=1`);
+  await sees(page, "answering only colluders");
+  assert.equal(await page.locator(".cells button.good").count(), 600);
+});
