@@ -136,3 +136,49 @@ func TestAShutOutIsReportedInItsEpochDespiteTwoDiscardedSlots(t *testing.T) {
 		}
 	}
 }
+
+// After an outage everyone's latest batches are discarded ones, and show no pass.
+func TestSlotsDiscardedInAnOutageAreNoSignThatTheProvidersAreGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaf             int     // auditors that get the providers back late
+		peers, providers float64 // when they come back, in slots
+	}{
+		"short of a quorum stay deaf":   {4, 4.5, 9},
+		"peers return as a slot begins": {4, 4.95, 9},
+		"all stay deaf for a slot":      {7, 4.5, 6.1},
+		"the outage is brief":           {4, 2.5, 9},
+		"providers return mid-slot":     {7, 4.7, 5.5},
+		"a few get them back mid-slot":  {4, 4.5, 7.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 4, 5, 5, func(r *rig) {
+				r.answer = func(seat int, _ challenge.Target) mesh.Outcome {
+					late := seat < c.deaf && r.now().After(r.at(2, 1.5)) && r.now().Before(r.at(2, c.providers))
+					return outcomeIf(r.cut.Load() || late, mesh.NoAnswer)
+				}
+				r.startAll()
+				r.until(2, 1.5)
+				r.cut.Store(true)
+				r.verdict()
+				r.until(2, c.peers)
+				r.cut.Store(false)
+				r.verdict()
+				r.expectFailed()
+			})
+		})
+	}
+}
+
+func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(int, challenge.Target) mesh.Outcome { return outcomeIf(r.now().After(r.at(2, 1.5)), mesh.NoAnswer) }
+		r.startAll()
+		r.until(2, 1.5)
+		r.cut.Store(true)
+		r.verdict()
+		r.until(2, 4.5)
+		r.cut.Store(false)
+		r.verdict()
+		r.expectFailed(0, 1, 2, 3)
+	})
+}

@@ -26,6 +26,10 @@ type silence struct {
 	recent []int                    // surprising silences, in slots with a quorum
 	// blank holds the start of each auditor's last heard slot, if nothing passed in it.
 	blank map[mesh.AuditorID]time.Time
+	// The latest unbroken series of slots with a quorum in reach spans these times.
+	linkedFrom, linkedTo time.Time
+	// deafened is set if the last slot was discarded as cut off, or as deaf throughout.
+	deafened bool
 }
 
 // expected reports whether silence from p says nothing of the auditor's link.
@@ -118,6 +122,26 @@ func deaf(s *Sheet, results []batch.Result) bool {
 	return several
 }
 
+// beganDeaf reports whether several providers were unexpectedly silent before any answered.
+func (q *silence) beganDeaf(s *Sheet, results []batch.Result) bool {
+	var answered time.Time
+	for run, result := range results {
+		for attempt := range result.Challenges() {
+			at := s.window.Moment(s.Lot(Ask{Run: run, Attempt: attempt}).Phase())
+			if result.Outcome(attempt) != mesh.NoAnswer && (answered.IsZero() || at.Before(answered)) {
+				answered = at
+			}
+		}
+	}
+	before := make([]batch.Result, len(results))
+	for run, result := range results {
+		if result.End == mesh.NoAnswer && !q.expected(s.plan.Provider(run)) && s.failure(run, result).Moment.Before(answered) {
+			before[run].End = mesh.NoAnswer
+		}
+	}
+	return deaf(s, before)
+}
+
 // learn takes a slot whose results are reported.
 func (q *silence) learn(s *Sheet, results []batch.Result, link Link) {
 	if !link.Lapsed {
@@ -138,9 +162,32 @@ func (q *silence) learn(s *Sheet, results []batch.Result, link Link) {
 
 // troubled reports whether a slot's results may be the auditor's own doing. All
 // of them are then "not asked": whichever were kept would skew the failure rate.
+// It is called once for each slot, in order.
 func (d *Desk) troubled(s *Sheet, results []batch.Result, link Link) bool {
-	schedule := d.Genesis.Schedule
-	lately := schedule.SlotStart(s.Epoch, s.Slot).Add(-2 * schedule.SlotLength())
-	return d.silence.cutOff(s, results, link) ||
-		deaf(s, results) && (link.Lapsed || !d.silence.shared(s.Charter.Roster, lately))
+	q := &d.silence
+	// Peers may come back before providers do, so trouble can last into the next slot.
+	lingered := q.deafened && q.beganDeaf(s, results)
+	q.deafened = d.deafened(s, results, link)
+	return q.deafened || lingered
+}
+
+// deafened reports whether the auditor was cut off, or reached no provider
+// without a quorum that fared the same.
+func (d *Desk) deafened(s *Sheet, results []batch.Result, link Link) bool {
+	q, schedule := &d.silence, d.Genesis.Schedule
+	if cutOff := q.cutOff(s, results, link); cutOff || link.Lapsed {
+		return cutOff || deaf(s, results)
+	}
+	start := schedule.SlotStart(s.Epoch, s.Slot)
+	if !start.Equal(q.linkedTo) {
+		q.linkedFrom = start
+	}
+	q.linkedTo = schedule.SlotStart(s.Epoch, s.Slot+1)
+	// A slot that was discarded for want of a quorum shows no pass either. So slots
+	// count only from the second after such a time: peers may return a little later.
+	since := start.Add(-2 * schedule.SlotLength())
+	if settled := q.linkedFrom.Add(schedule.SlotLength()); settled.After(since) {
+		since = settled
+	}
+	return deaf(s, results) && !q.shared(s.Charter.Roster, since)
 }
