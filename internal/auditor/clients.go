@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
 // Limits on clients. There is no time limit on a response, since a catalog
-// takes long to download; a slow reader only holds one of MaxClients places.
+// takes long to download; a slow reader only holds a few of MaxClients places.
 const (
 	maxHeaderBytes = 8 << 10
 	headerTimeout  = 10 * time.Second
@@ -70,43 +70,54 @@ func (c *meteredConn) CloseWrite() error {
 // priorities, so a flood of cheap requests would otherwise put thousands of
 // goroutines ahead of every vote.
 type brake struct {
-	limiter *rate.Limiter
-	// released is nil while the brake is off, and is closed to let it off.
-	released atomic.Pointer[chan struct{}]
+	turnstile *crowd.Turnstile
+	on        atomic.Pointer[braking] // nil while the brake is off
 }
 
-func newBrake() *brake { return &brake{limiter: rate.NewLimiter(closingRate, closingRate/10)} }
+// braking ends when the brake is let off.
+type braking struct {
+	context.Context
+	release context.CancelFunc
+}
+
+func newBrake() *brake { return &brake{turnstile: crowd.NewTurnstile(closingRate, closingRate/10)} }
 
 // set must be called from one goroutine only.
 func (b *brake) set(on bool) {
-	switch released := b.released.Load(); {
-	case on && released == nil:
-		b.released.Store(new(make(chan struct{})))
-	case !on && released != nil:
-		b.released.Store(nil)
-		close(*released)
+	switch current := b.on.Load(); {
+	case on && current == nil:
+		ctx, release := context.WithCancel(context.Background())
+		b.on.Store(&braking{ctx, release})
+	case !on && current != nil:
+		b.on.Store(nil)
+		current.release()
 	}
 }
 
 func (b *brake) wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if released := b.released.Load(); released != nil {
-			// A request waits its turn even if its client hangs up, so that
-			// hanging up is no way to run the limiter into debt.
-			select {
-			case <-time.After(b.limiter.Reserve().Delay()):
-			case <-*released:
-			}
+		if current := b.on.Load(); current != nil && !b.hold(current, r) {
+			busy(w, "this auditor is closing an epoch; ask another")
+			return
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
+// hold waits for the request's turn or the brake's release, and reports false
+// if the request has ended meanwhile.
+func (b *brake) hold(current *braking, r *http.Request) bool {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(current, cancel)()
+	return b.turnstile.Pass(ctx, r.RemoteAddr) == nil || r.Context().Err() == nil
+}
+
 // wait returns once the brake is off.
 func (b *brake) wait(ctx context.Context) {
-	if released := b.released.Load(); released != nil {
+	if current := b.on.Load(); current != nil {
 		select {
-		case <-*released:
+		case <-current.Done():
 		case <-ctx.Done():
 		}
 	}

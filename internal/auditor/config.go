@@ -14,7 +14,7 @@ import (
 // Defaults for the zero values of Config.
 const (
 	DefaultKeep       = publish.DefaultKeep
-	DefaultMaxClients = 2048
+	DefaultMaxClients = 1024
 )
 
 // Folders inside Config.DataDir.

@@ -41,7 +41,7 @@ func (n *node) startServers(ctx context.Context, start func(func(context.Context
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
-	start(n.server(crowd.Listen(meteredListener{public, &n.served}, n.cfg.MaxClients), n.brake.wrap(n.publicRoutes())))
+	start(n.server(meteredListener{public, &n.served}, n.cfg.MaxClients, n.brake.wrap(n.publicRoutes())))
 	if n.cfg.AdminListen == "" {
 		return nil
 	}
@@ -53,15 +53,16 @@ func (n *node) startServers(ctx context.Context, start func(func(context.Context
 	mux.Handle("GET /metrics", n.metrics.handler(n))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	start(n.server(crowd.Listen(admin, maxAdmins), mux))
+	start(n.server(admin, maxAdmins, mux))
 	return nil
 }
 
-func (n *node) server(listener net.Listener, handler http.Handler) func(context.Context) {
+func (n *node) server(listener net.Listener, places int, handler http.Handler) func(context.Context) {
+	listener = crowd.ListenHTTP(listener, places)
 	return func(ctx context.Context) {
 		server := &http.Server{
 			Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
-			BaseContext: func(net.Listener) context.Context { return ctx }, // ends the waits for the next verdict
+			ConnContext: crowd.ConnContext, // ends the waits for the next verdict
 			ErrorLog:    slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 		}
 		go func() {

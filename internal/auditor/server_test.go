@@ -26,6 +26,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
 func TestBadChangesAreRefusedWithTheReason(t *testing.T) {
@@ -146,22 +148,32 @@ func TestEveryAlertAndDocumentedMetricExists(t *testing.T) {
 }
 
 func TestTheBrakeHoldsAFloodUntilTheVerdict(t *testing.T) {
-	b := &brake{limiter: rate.NewLimiter(rate.Every(time.Hour), 3)}
-	var served atomic.Int32
-	handler := b.wrap(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served.Add(1) }))
-	b.set(true)
-	var flood sync.WaitGroup
-	for range 50 {
-		flood.Go(func() { handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)) })
-	}
-	for b.limiter.Tokens() > -46 || served.Load() < 3 { // until all have taken their turn
-		time.Sleep(time.Millisecond)
-	}
-	if n := served.Load(); n != 3 {
-		t.Errorf("served %d requests under the brake", n)
-	}
-	b.set(false)
-	if flood.Wait(); served.Load() != 50 {
-		t.Errorf("served %d requests in all", served.Load())
-	}
+	bubble.Test(t, func(t *testing.T) {
+		b := &brake{turnstile: crowd.NewTurnstile(rate.Every(time.Hour), 3)}
+		var served atomic.Int32
+		handler := b.wrap(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served.Add(1) }))
+		ask := func(ctx context.Context) {
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+		}
+		b.set(true)
+		var flood sync.WaitGroup
+		for range 50 {
+			flood.Go(func() { ask(t.Context()) })
+		}
+		time.Sleep(time.Second)
+		// One whose connection is closed must not be kept, or a flood would pile them up.
+		closed, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		began := time.Now()
+		if ask(closed); time.Since(began) > time.Second {
+			t.Errorf("a closed connection's request was kept for %v", time.Since(began))
+		}
+		if n := served.Load(); n != 3 {
+			t.Errorf("served %d requests under the brake", n)
+		}
+		b.set(false)
+		if flood.Wait(); served.Load() != 50 || time.Since(began) > time.Second {
+			t.Errorf("served %d requests in all, by %v", served.Load(), time.Since(began))
+		}
+	})
 }

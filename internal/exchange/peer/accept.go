@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"net"
 	"time"
@@ -20,13 +21,14 @@ func (n *Network) accept() {
 			time.Sleep(minRedial)
 			continue
 		}
-		ticket := n.lobby.Admit(raw)
-		n.tasks.Go(func() { n.welcome(raw, ticket) })
+		ctx, conn := crowd.Watch(n.ctx, raw)
+		ticket := n.lobby.Admit(conn)
+		n.tasks.Go(func() { n.welcome(ctx, conn, ticket) })
 	}
 }
 
-func (n *Network) welcome(raw net.Conn, ticket *crowd.Ticket) {
-	l, err := n.answer(raw)
+func (n *Network) welcome(ctx context.Context, raw net.Conn, ticket *crowd.Ticket) {
+	l, err := n.answer(ctx, raw)
 	ticket.Leave()
 	if err != nil {
 		n.refused.Add(1)

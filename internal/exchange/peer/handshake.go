@@ -94,11 +94,11 @@ func (n *Network) call(r *remote) (*link, error) {
 	return newLink(r, sock, conn), nil
 }
 
-// answer runs the server's side of the handshake.
-func (n *Network) answer(raw net.Conn) (*link, error) {
+// answer runs the server's side of the handshake. Closing raw must end ctx.
+func (n *Network) answer(ctx context.Context, raw net.Conn) (*link, error) {
 	var r *remote
 	sock := &socket{Conn: raw, network: n}
-	conn := tls.Server(sock, n.tlsConfig(func(key keys.SignKey) error {
+	config := n.tlsConfig(func(key keys.SignKey) error {
 		if r = n.remoteWithKey(key); r == nil {
 			return errStranger
 		}
@@ -106,7 +106,12 @@ func (n *Network) answer(raw net.Conn) (*link, error) {
 			return errResting
 		}
 		return nil
-	}))
+	})
+	// TLS shows who is calling only after the costly part, so everyone waits for a turn at that.
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, n.turnstile.Pass(ctx, raw.RemoteAddr().String())
+	}
+	conn := tls.Server(sock, config)
 	err := shake(n.ctx, sock, func() error {
 		if err := conn.Handshake(); err != nil {
 			return err

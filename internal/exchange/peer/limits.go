@@ -52,6 +52,10 @@ const (
 
 	// maxHandshakes bounds connections that have not yet proved who they are,
 	// and handshakeBytes what each may send until it has.
-	maxHandshakes  = 512
+	maxHandshakes  = 256
 	handshakeBytes = 8 << 10
+	// handshakeRate bounds the incoming handshakes that are worked on in a second.
+	// All that wait get their turn well within handshakeTimeout.
+	handshakeRate  = 200
+	handshakeBurst = 512
 )

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // Member is one auditor as the transport sees it.
@@ -75,6 +76,7 @@ type Network struct {
 	got     atomic.Uint64
 	refused atomic.Uint64
 
+	turnstile  *crowd.Turnstile
 	maxMessage atomic.Int64
 	survey     survey
 	asking     atomic.Bool // all peers are asked for a ping at every heartbeat
@@ -91,7 +93,8 @@ func Start(cfg Config) (*Network, error) {
 	cfg.MaxLag = max(cfg.MaxLag, time.Second)
 	n := &Network{
 		cfg: cfg, began: time.Now(), inbox: newInbox(), lobby: crowd.NewRoom(maxHandshakes),
-		certs: map[keys.SignKey]*tls.Certificate{}, remotes: map[mesh.AuditorID]*remote{},
+		turnstile: crowd.NewTurnstile(handshakeRate, handshakeBurst),
+		certs:     map[keys.SignKey]*tls.Certificate{}, remotes: map[mesh.AuditorID]*remote{},
 	}
 	for _, secret := range cfg.Secrets {
 		cert, err := selfSigned(secret.TLSKey())
@@ -180,7 +183,21 @@ func (n *Network) heartbeat() {
 			s := n.surveyed()
 			round := n.roundOf(len(s.heard))
 			s.mu.Unlock()
-			for _, l := range n.links() {
+			n.beat(round, patience)
+		}
+	}
+}
+
+// beat gives every link one beat. Where peers take turns it goes in parts, so that
+// loss of what this auditor sends never has to wait a whole heartbeat to show.
+func (n *Network) beat(round, patience int) {
+	parts := min(round, beatParts)
+	for part := range parts {
+		if part > 0 && !wait.For(n.ctx, n.cfg.Heartbeat/time.Duration(parts)) {
+			return
+		}
+		for _, l := range n.links() {
+			if int(l.remote.ID)%parts == part {
 				l.beat(round, patience)
 			}
 		}

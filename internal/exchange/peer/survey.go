@@ -23,6 +23,8 @@ const (
 	// So, briefly, does one whose ping shows a lag for the first time in alarmGap.
 	// If all that the auditor sends is lost, few peers can show that in time.
 	alarmGap = 5 * time.Minute
+	// beatParts is the most bursts in which one heartbeat's pings leave.
+	beatParts = 5
 	// surveysPerBeat bounds how often all peers are looked at.
 	surveysPerBeat = 25
 )

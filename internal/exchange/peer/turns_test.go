@@ -62,7 +62,7 @@ func withStar(t *testing.T, test func(*star)) {
 			return &Network{cfg: Config{Heartbeat: starBeat, MaxLag: time.Second}, began: time.Now(), ctx: ctx, remotes: map[mesh.AuditorID]*remote{}}
 		}
 		end := func(n *Network, id mesh.AuditorID) *link {
-			r := &remote{network: n, pulse: pulse{network: n}}
+			r := &remote{Member: Member{ID: id}, network: n, pulse: pulse{network: n}}
 			l := newLink(r, &socket{Conn: closedConn{}}, nil)
 			n.remotes[id] = r
 			r.link.Store(l)
@@ -210,3 +210,20 @@ func TestLiarsThatFallSilentFakeNoTrouble(t *testing.T) {
 type closedConn struct{ net.Conn }
 
 func (closedConn) Close() error { return nil }
+
+// Loss of what an auditor sends can show only once it has sent something.
+func TestPingsLeaveThroughoutAHeartbeat(t *testing.T) {
+	withStar(t, func(s *star) {
+		s.watch(time.Minute, func() {
+			var last time.Duration
+			for _, l := range s.links() {
+				l.remote.pulse.mu.Lock()
+				last = max(last, l.remote.pulse.sent)
+				l.remote.pulse.mu.Unlock()
+			}
+			if gap := time.Since(s.began) - last; gap > starBeat*3/5 {
+				t.Fatalf("no ping left for %v", gap)
+			}
+		})
+	})
+}

@@ -12,18 +12,24 @@ import (
 	"sync"
 )
 
-// Room holds at most a fixed number of connections.
+// Room holds at most a fixed number of places.
 type Room struct {
 	limit int
 
 	mu      sync.Mutex
 	size    int
-	sources map[netip.Prefix]*list.List
+	sources map[netip.Prefix]*party
 }
 
-// NewRoom returns an empty room for limit connections.
+// party is one source's tickets, oldest first.
+type party struct {
+	list.List
+	places int
+}
+
+// NewRoom returns an empty room with limit places.
 func NewRoom(limit int) *Room {
-	return &Room{limit: limit, sources: map[netip.Prefix]*list.List{}}
+	return &Room{limit: limit, sources: map[netip.Prefix]*party{}}
 }
 
 // Ticket is one connection's place in a Room.
@@ -32,27 +38,58 @@ type Ticket struct {
 	conn   net.Conn
 	source netip.Prefix
 	place  *list.Element // nil once the connection has left
+	places int
 }
 
 // Admit gives conn a place, closing another connection if the room is full.
 func (r *Room) Admit(conn net.Conn) *Ticket {
-	r.mu.Lock()
-	var evicted *Ticket
-	if r.size >= r.limit {
-		evicted = r.largestSource().Front().Value.(*Ticket)
-		r.remove(evicted)
-	}
 	t := &Ticket{room: r, conn: conn, source: Source(conn.RemoteAddr().String())}
+	r.mu.Lock()
+	evicted := r.makeRoom(1)
 	if r.sources[t.source] == nil {
-		r.sources[t.source] = list.New()
+		r.sources[t.source] = new(party)
 	}
 	t.place = r.sources[t.source].PushBack(t)
-	r.size++
+	r.resize(t, 1)
 	r.mu.Unlock()
-	if evicted != nil {
-		_ = evicted.conn.Close()
-	}
+	closeAll(evicted)
 	return t
+}
+
+// Grow gives the connection more places. To make room, it may itself be closed.
+func (t *Ticket) Grow(places int) {
+	t.room.mu.Lock()
+	if t.place != nil {
+		t.room.resize(t, places)
+	}
+	evicted := t.room.makeRoom(0)
+	t.room.mu.Unlock()
+	closeAll(evicted)
+}
+
+func (r *Room) resize(t *Ticket, by int) {
+	t.places += by
+	r.sources[t.source].places += by
+	r.size += by
+}
+
+// makeRoom frees places. A connection that has the room to itself may outgrow it.
+func (r *Room) makeRoom(places int) (evicted []*Ticket) {
+	for r.size+places > r.limit {
+		t := r.largestSource().Front().Value.(*Ticket)
+		if places == 0 && t.places == r.size {
+			break
+		}
+		r.remove(t)
+		evicted = append(evicted, t)
+	}
+	return evicted
+}
+
+func closeAll(evicted []*Ticket) {
+	for _, t := range evicted {
+		_ = t.conn.Close()
+	}
 }
 
 // Leave frees the place without closing the connection. It may be called twice.
@@ -69,16 +106,16 @@ func (r *Room) remove(t *Ticket) {
 	queue := r.sources[t.source]
 	queue.Remove(t.place)
 	t.place = nil
-	r.size--
+	r.resize(t, -t.places)
 	if queue.Len() == 0 {
 		delete(r.sources, t.source)
 	}
 }
 
-func (r *Room) largestSource() *list.List {
-	var largest *list.List
+func (r *Room) largestSource() *party {
+	var largest *party
 	for _, queue := range r.sources {
-		if largest == nil || queue.Len() > largest.Len() {
+		if largest == nil || queue.places > largest.places {
 			largest = queue
 		}
 	}

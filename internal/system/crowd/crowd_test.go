@@ -51,3 +51,17 @@ func TestLeavingFreesOnePlace(t *testing.T) {
 		t.Errorf("closed: first %v, second %v; want false, true", first.closed, second.closed)
 	}
 }
+
+func TestASourceIsJudgedByItsPlaces(t *testing.T) {
+	room := NewRoom(5)
+	first, second, heavy := &fakeConn{from: "192.0.2.1:1"}, &fakeConn{from: "192.0.2.1:2"}, &fakeConn{from: "192.0.2.2:1"}
+	room.Admit(first)
+	room.Admit(second)
+	ticket := room.Admit(heavy)
+	if ticket.Grow(2); heavy.closed {
+		t.Error("a connection that fits was closed")
+	}
+	if ticket.Grow(1); first.closed || second.closed || !heavy.closed || room.size != 2 {
+		t.Errorf("closed: %v, %v, heavy %v; %d places taken", first.closed, second.closed, heavy.closed, room.size)
+	}
+}

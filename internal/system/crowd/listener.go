@@ -1,6 +1,9 @@
 package crowd
 
-import "net"
+import (
+	"context"
+	"net"
+)
 
 // Listen returns a listener whose open connections share a Room of limit places.
 func Listen(l net.Listener, limit int) net.Listener { return listener{l, NewRoom(limit)} }
@@ -29,9 +32,29 @@ func (s *seated) Close() error {
 }
 
 // CloseWrite lets net/http finish a refusal before it drops an unread body.
-func (s *seated) CloseWrite() error {
-	if half, ok := s.Conn.(interface{ CloseWrite() error }); ok {
+func (s *seated) CloseWrite() error { return closeWrite(s.Conn) }
+
+func closeWrite(conn net.Conn) error {
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		return half.CloseWrite()
 	}
 	return nil
 }
+
+// Watch wraps conn so that closing it, as a Room may, ends the returned context.
+func Watch(ctx context.Context, conn net.Conn) (context.Context, net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	return ctx, &watched{conn, cancel}
+}
+
+type watched struct {
+	net.Conn
+	cancel context.CancelFunc
+}
+
+func (w *watched) Close() error {
+	defer w.cancel()
+	return w.Conn.Close()
+}
+
+func (w *watched) CloseWrite() error { return closeWrite(w.Conn) }
