@@ -46,6 +46,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [verdict-format](verdict-format.md): A verdict is sorted Merkle maps in one file.
 - [serving-proofs](serving-proofs.md): Proofs are built from the mapped file, with nothing decoded ahead.
 - [timing-commands](timing-commands.md): Every command is timed on fresh inputs, and the worst gaps were closed first.
+- [strangers](strangers.md): Connections take places by their size, and handshakes take turns by source.
 - [client-floods](client-floods.md): Clients are slowed down while an epoch closes.
 - [untrusted-servers](untrusted-servers.md): A client asks servers until one has the epoch that its clock calls for.
 - [last-hop](last-hop.md): Clients stop searching for a verdict that is not out yet, and get their row with it.

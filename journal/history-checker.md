@@ -45,7 +45,7 @@ all. That fault was older. An earlier run had the same jump, and no rule for it.
 
 **A stranger's flood is bounded, but costs much memory.** With 3,700 connections held and 4 GB poured in 23 s, an auditor of a
 four-seat mesh went from 9 MB to between 115 and 197 MB, and did not climb further. Every verdict was served within 0.3 s.
-Later commits reached 172 and 156 MB. Which of the flood's parts costs most was not measured.
+Later commits reached 172 and 156 MB. It was then [cut to about 60 MB](strangers.md).
 
 **An even split failed perfect providers in a small mesh.** Random faults hit it first, with 10 auditors on an overloaded host.
 `flaky-split.yaml` then showed it cleanly: 4 auditors, 8 providers, four of them dropping 4%. All four perfect providers failed

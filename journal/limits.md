@@ -32,7 +32,7 @@ twice an epoch, since an honest peer's connection may really have been at fault.
 | requests in a minute to a peer that reconnects each second | 121 | at most 12 |
 | 33 of 100 claim a batch, and hang up just in time | not fetched in 10 attempts | fetched within 10 |
 
-Handshakes that fail are still limited only in number at once. TLS shows who is calling after the server has done its work.
+TLS shows who is calling after the server has done its work, so handshakes that fail needed [another limit](strangers.md).
 
 ## A frozen auditor and a job's record
 
@@ -107,7 +107,7 @@ decoded for each use. A tighter rule on arguments would have changed the format,
 liars reached all at once. No such attack was built. Filled batches are the largest part, and cutting them means serving batches from disk.
 
 A stranger's [flood](history-checker.md) is another cost. A held connection takes about 23 kB in `net/http`, so the 2,048 allowed take 47 MB, and
-512 handshakes 12 MB, before the collector's share. That was measured and not changed.
+512 handshakes 12 MB, before the collector's share. That was [cut later](strangers.md).
 
 ## A wrong guess
 

@@ -70,6 +70,11 @@ ago. Lag still needs real evidence from most peers, so liars cannot fake it. The
 The first version forgot that it had asked a peer as soon as it stopped asking. With exactly a third cut off, the last two
 connections then looked healthy again, and so did the quorum, in 7 of 40 runs of the test. A deadline now stays until a ping meets it.
 
+A heartbeat's pings first left in one burst. When all that an auditor sent was lost just after one, nothing could show for 2.5 s,
+and a quorum sometimes seemed in reach for more than the 3.75 s that auditing allows. They now leave in five parts. The longest such
+time was 3.8 s in 1,250 simulated cuts before, and 3.0 s in 4,000 after. It is still a matter of chance, calculated at a few in a million.
+An extra ping from each peer that misses ours was not built, since it would make those peers look in reach.
+
 ## A fault that this introduced
 
 Holding batches back compared only with the time to release them. When six of ten clocks jumped a month ahead and back, each of

@@ -55,6 +55,22 @@ left out, the usual silence fell to zero and one late silence voided a slot. The
 discards in the last three slots put a shut-out off to the next epoch. A shut-out now counts as soon as any run of the provider has failed, and
 stands when it is found a second time with the quorum in reach. That gave 0 of 1,600.
 
+## The end of an outage
+
+The rule for all-silent providers read a discarded batch as "no pass". After an outage of the whole mesh everyone's latest batch is
+such a one, so the first slot with peers and no providers stood at once. Writing the test showed a likelier case, which that rule has no part in: providers
+come back half a slot after the peers, the slot is neither cut off nor deaf throughout, and its silences are reported. Three of the six
+cases in `TestSlotsDiscardedInAnOutageAreNoSignThatTheProvidersAreGone` failed perfect providers, in 10 runs of 10.
+
+| option | |
+|---|---|
+| say in the batch why a slot was discarded | Exact for the first fault, but a change of format. Not built. |
+| after any discard, discard the next slot if its silence is unusual | A flaky provider would void more slots. Not built. |
+| **count others' blank slots only from the second after one's own trouble, and discard a next slot that began deaf** | Chosen. |
+
+Providers that really are all gone after an outage now fail a slot or two later. One auditor's discarded slot still
+counts as blank for the others, which matters only if a quorum less one are deaf at that time.
+
 ## Found by the tests
 
 The runner's tests use virtual time, with 5 s epochs and 200 ms to answer.

@@ -52,7 +52,7 @@ type Config struct {
 
 	// Keep is how long verdicts and their inputs are served.
 	Keep time.Duration
-	// MaxClients bounds open client connections.
+	// MaxClients bounds open client connections, and so their memory: see crowd.ListenHTTP.
 	MaxClients int
 	// Heartbeat is how often peers are sent a sign of life. Zero suits it to the schedule.
 	Heartbeat time.Duration

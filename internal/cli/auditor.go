@@ -52,7 +52,7 @@ the data folder may start empty. It logs JSON lines to standard error.`,
 	flags.StringSliceVar(&f.allow, "allow", nil, "a loopback or private `network` that providers and auditors may be in, such as 10.0.0.0/8")
 	flags.StringSliceVar(&f.sources, "source", nil, "a local `IP` address to challenge from, in place of the default one")
 	flags.DurationVar(&c.Keep, "keep", auditor.DefaultKeep, "how long to keep verdicts and their inputs")
-	flags.IntVar(&c.MaxClients, "max-connections", auditor.DefaultMaxClients, "most client connections open at once")
+	flags.IntVar(&c.MaxClients, "max-connections", auditor.DefaultMaxClients, "most client connections open at once; one with a large request or answer counts as several")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	offer(cmd, "log-level", "debug", "info", "warn", "error")
 	for _, name := range []string{"genesis", "key", "data-dir"} {
