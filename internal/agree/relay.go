@@ -49,11 +49,14 @@ func (in *Instance) pursue(c *chase, has func(seat int) bool, ask func(seat int)
 // chaseMissing asks for the values and proofs that this auditor needs next.
 func (in *Instance) chaseMissing() {
 	if in.decision != nil {
-		in.wantValueOf(in.decision)
+		in.wantValueOf(in.decision, &in.fetch)
 		return
 	}
 	if in.backing != nil {
-		in.wantValueOf(in.backing)
+		in.wantValueOf(in.backing, &in.fetch)
+	}
+	if in.at.round > 0 && in.leadValue() != nil && (in.backing == nil || in.backing.round < in.lead.votes.round) {
+		in.wantValueOf(in.lead.votes, &in.lead.fetch)
 	}
 	if in.rumoured {
 		in.pursue(&in.pull,
@@ -68,19 +71,19 @@ func (in *Instance) chaseMissing() {
 }
 
 // wantValueOf fetches a bundle's value from its signers, who all hold it.
-func (in *Instance) wantValueOf(b *bundle) {
+func (in *Instance) wantValueOf(b *bundle, c *chase) {
 	if !in.cfg.Holds(b.value) {
-		in.pursue(&in.fetch, b.signedBy, func(seat int) {
+		in.pursue(c, b.signedBy, func(seat int) {
 			in.out.Want = append(in.out.Want, Want{b.value, seat})
 		})
 	}
 }
 
-// wantProposals fetches the best proposal, and if that is slow to come, each
-// one that beats the best held.
+// wantProposals fetches the best proposal, and while that is slow to come and
+// no value leads, one more in each step among those that beat the best held.
 func (in *Instance) wantProposals() {
 	for i, c := range in.cur.candidates {
-		if in.cfg.Holds(c.value) || i > 0 && !in.due(in.cur.enteredAt+in.patience) {
+		if in.cfg.Holds(c.value) || i > 0 && (in.leadNow() != nil || !in.due(in.cur.enteredAt+time.Duration(i+2)*in.patience)) {
 			return
 		}
 		in.pursue(&c.fetch, func(seat int) bool { return seat == c.from }, func(seat int) {

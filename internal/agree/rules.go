@@ -2,13 +2,18 @@ package agree
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// fetchSteps is how many units of patience an auditor waits, from the start of
-// a round, to hold the best proposal.
-const fetchSteps = 3
+// These are how many units of patience an auditor waits, from the start of a
+// round, for a value to prevote: its own in round 0, and later the best proposal.
+// That takes three round trips: for its name, its seals and their listings.
+const (
+	offerSteps = 3
+	fetchSteps = 6
+)
 
 // A lock is the last value that this auditor precommitted. If that value was
 // decided, more than f honest auditors hold this lock, and no other value can
@@ -51,16 +56,26 @@ func (in *Instance) advance() bool {
 func (in *Instance) tryPrevote() bool {
 	value := in.backedNow()
 	if value == nil {
-		value = in.favourite()
+		value = cmp.Or(in.favourite(), in.ifHeld(in.leadNow()))
 	}
 	if value == nil {
-		if !in.due(in.cur.enteredAt + fetchSteps*in.patience) {
+		if !in.due(in.cur.enteredAt + in.prevoteSteps()*in.patience) {
 			return false
 		}
 		value = cmp.Or(in.bestHeld(), in.ownChoice())
 	}
 	in.prevote = in.pass(prevoted, value)
 	return true
+}
+
+func (in *Instance) prevoteSteps() time.Duration {
+	switch {
+	case in.at.round == 0:
+		return offerSteps
+	case in.leadNow() != nil:
+		return leadSteps
+	}
+	return fetchSteps
 }
 
 func (in *Instance) tryPrecommit() bool {
@@ -88,13 +103,13 @@ func (in *Instance) favourite() *mesh.Hash {
 }
 
 // ownChoice returns what this auditor would propose, if it holds it: the value
-// that a quorum prevoted most recently, or failing that its own offer. The
-// lock always allows it, because the backing is at least as recent.
+// that a quorum prevoted most recently, or failing that the lead or its own
+// offer. The lock always allows it, because the backing is at least as recent.
 func (in *Instance) ownChoice() *mesh.Hash {
 	if in.backing != nil {
 		return in.ifHeld(&in.backing.value)
 	}
-	return in.ifHeld(in.offer)
+	return cmp.Or(in.ifHeld(in.leadValue()), in.ifHeld(in.offer))
 }
 
 func (in *Instance) backedThisRound() bool {

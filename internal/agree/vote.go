@@ -129,6 +129,9 @@ func (in *Instance) tally(v verifiedVote) {
 	i, _ := b.find(v.seat)
 	b.signers = slices.Insert(b.signers, i, signer{v.seat, v.signature})
 	t.most = max(t.most, len(b.signers))
+	if v.step == prevoted {
+		in.follow(b)
+	}
 	if len(b.signers) == in.quorum {
 		in.learn(b)
 	}

@@ -17,10 +17,14 @@ import (
 const (
 	// fewListings may be proposed without asking who else has them.
 	fewListings = 8
-	// echoGap is the least time between one auditor's echoes.
-	echoGap = Patience / 3
-	// echoWait is how long a quorum of usable seals waits for echoes.
-	echoWait = 5 * Patience
+	// echoGap is the least time between one auditor's echoes, and seatEchoGap
+	// the least for each seat, since every echo goes to all of them.
+	echoGap     = Patience / 3
+	seatEchoGap = 1500 * time.Microsecond
+	// echoWait is how long a quorum of usable seals waits for echoes, and
+	// majorityWait how long if most auditors echo them already.
+	echoWait     = 5 * Patience
+	majorityWait = Patience
 )
 
 // Echo names listings of the sender's usable seals, besides those that it has named before.
@@ -101,7 +105,7 @@ func (p *Pool) echo(usable []Seal) {
 		tags[i] = tagOf(s.Digest)
 	}
 	slices.Sort(tags)
-	if tags = slices.Compact(tags); len(tags) > len(p.echoed) && (p.echoed == nil || p.due(p.echoedAt+echoGap)) {
+	if tags = slices.Compact(tags); len(tags) > len(p.echoed) && (p.echoed == nil || p.due(p.echoedAt+max(echoGap, time.Duration(p.Seats())*seatEchoGap))) {
 		p.send(Everyone, &Echo{without(tags, p.echoed)})
 		p.echoed, p.echoedAt = tags, p.now
 	}
@@ -117,7 +121,21 @@ func (p *Pool) cheap(seals []Seal) bool {
 	return len(listings) <= fewListings && entries <= p.Positions()
 }
 
-// widelyHeld returns the seals whose listings a quorum can use, counting us.
-func (p *Pool) widelyHeld(seals []Seal) []Seal {
-	return slices.DeleteFunc(slices.Clone(seals), func(s Seal) bool { return p.echoers[tagOf(s.Digest)]+1 < p.quorum })
+// widelyHeld returns the seals whose listings a quorum can use, counting us, and
+// the next best until they are a quorum. wait is how long better ones are worth.
+func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
+	holders := func(s Seal) int { return p.echoers[tagOf(s.Digest)] + 1 }
+	counts := make([]int, len(seals))
+	for i, s := range seals {
+		counts[i] = holders(s)
+	}
+	slices.Sort(counts)
+	least := min(counts[len(seals)-p.quorum], p.quorum)
+	switch {
+	case 2*least <= p.Seats():
+		wait = echoWait
+	case least < p.quorum:
+		wait = majorityWait
+	}
+	return slices.DeleteFunc(slices.Clone(seals), func(s Seal) bool { return holders(s) < least }), wait
 }

@@ -85,6 +85,7 @@ type proposals struct {
 	valid      map[mesh.Hash]*Proposal
 	ours       *Proposal
 	proposedAt time.Duration
+	diverse    bool
 
 	candidates []*candidate // the most recently sought last
 	spares     map[mesh.Hash]*spare
@@ -103,6 +104,10 @@ func (p *Pool) Ours() (mesh.Hash, bool) {
 	}
 	return p.ours.Value, true
 }
+
+// Diverse reports whether the seals differ so much that other auditors may well
+// propose other values.
+func (p *Pool) Diverse() bool { return p.diverse }
 
 // Set returns the input set of a value that the pool holds, or nil.
 func (p *Pool) Set(value mesh.Hash) *inputs.Set {
@@ -137,10 +142,9 @@ func (p *Pool) Complete() bool {
 func (p *Pool) propose(seals []Seal) {
 	p.quorumAt = min(p.quorumAt, p.now)
 	if !p.cheap(seals) {
-		p.echoing = true
-		if common := p.widelyHeld(seals); len(common) >= p.quorum {
-			seals = common
-		} else if !p.due(p.quorumAt + echoWait) {
+		p.echoing, p.diverse = true, true
+		var wait time.Duration
+		if seals, wait = p.widelyHeld(seals); !p.due(p.quorumAt + wait) {
 			return
 		}
 	}
@@ -221,14 +225,16 @@ func (p *Pool) listingsOf(pr *Proposal) (listings []*listing) {
 // versions returns every distinct entry of the listings, by position.
 func (p *Pool) versions(listings []*listing) []Version {
 	var all []Version
+	seen := map[Version]bool{} // hundreds of listings may name the same few
 	ours, plain := bitset.New(p.held.Len()), bitset.New(p.held.Len())
 	for _, l := range listings {
 		l.positions.Copy(plain)
 		for _, v := range l.others {
-			plain.Clear(v.Position)
+			if plain.Clear(v.Position); !seen[v] {
+				seen[v], all = true, append(all, v)
+			}
 		}
 		ours.InPlaceUnion(plain)
-		all = append(all, l.others...)
 	}
 	for pos := range ours.EachSet() {
 		all = append(all, Version{pos, p.batches[pos].ID()})

@@ -20,7 +20,7 @@ type basis int
 
 const (
 	lastSlotIn basis = iota + 1
-	ourOffer
+	likelyValue
 	decision
 )
 
@@ -37,19 +37,29 @@ func (m *Machine) steerCompute(e *epoch) {
 	if !e.seated() || !m.recovered || e.computing != nil || e.basis == decision {
 		return
 	}
-	ours, offered := e.pool.Ours()
+	likely, known := e.likelyValue()
 	value, decided := e.agreement.Decision()
 	switch {
 	case decided:
 		if e.computed != nil && e.computed.Inputs == value || e.pool.Holds(value) {
 			m.computeValue(e, decision, value)
 		}
-	case offered && e.basis < ourOffer:
-		m.computeValue(e, ourOffer, ours)
+	case known && e.basis < likelyValue:
+		m.computeValue(e, likelyValue, likely)
 	case e.basis < lastSlotIn && m.inGrace(e) && e.pool.Complete():
 		e.panel.Prepare()
 		m.compute(e, lastSlotIn, e.pool.Guess(m.adoptable(e)))
 	}
+}
+
+// likelyValue returns our offer. When offers may all differ, scoring ours would
+// only take the processor from the agreement, so it waits for a value to lead.
+func (e *epoch) likelyValue() (mesh.Hash, bool) {
+	if !e.pool.Diverse() {
+		return e.pool.Ours()
+	}
+	value, ok := e.agreement.Lead()
+	return value, ok && e.pool.Holds(value)
 }
 
 func (m *Machine) inGrace(e *epoch) bool {

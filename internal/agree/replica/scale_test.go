@@ -39,6 +39,8 @@ func BenchmarkClose(b *testing.B) {
 		{"bloated+forks", func(w *world, liars, honest []*node) { bloat(w, liars, honest); forkAtCutoff(w, liars, honest) }},
 		{"fork+withhold+flood", forkWithholdAndFlood},
 		{"fork+withhold+flood+abstain", abstaining(forkWithholdAndFlood)},
+		{"open-forks", forkInTheOpen},
+		{"open-forks+abstain", abstaining(forkInTheOpen)},
 		{"stall+phantom+late", stallSealPhantomsAndReportLate},
 		{"stall+phantom+late+abstain", abstaining(stallSealPhantomsAndReportLate)},
 		{"blast", blast},

@@ -33,6 +33,24 @@ func forkWithholdAndFlood(w *world, liars, _ []*node) {
 	w.flood(liars)
 }
 
+// forkInTheOpen is forkWithholdAndFlood with the forks proved in mid-epoch, while a slot's
+// batches are on their way. Each auditor has then taken other ones, so no two seals are alike.
+func forkInTheOpen(w *world, liars, honest []*node) {
+	forkWithholdAndFlood(w, liars, honest)
+	colluders, _ := splitLiars(liars)
+	rng, slotEnd := rand.New(rand.NewPCG(3, 4)), 3*w.genesis.Schedule.SlotLength()
+	for _, liar := range colluders {
+		w.at(slotEnd-3*oneWay, func() {
+			proof := &exchange.Headers{Signed: []batch.Signed{w.sign(liar, 1, 1, 1).Signed, w.sign(liar, 1, 1, 2).Signed}}
+			for _, n := range w.nodes {
+				if n != liar {
+					w.at(slotEnd+time.Duration(2*rng.IntN(2)-1)*2*oneWay, func() { w.inject(liar, n, 1, proof) })
+				}
+			}
+		})
+	}
+}
+
 func stallSealPhantomsAndReportLate(w *world, liars, _ []*node) {
 	colluders, accomplices := splitLiars(liars)
 	release := w.cutoff(1) - w.genesis.Schedule.Grace()/4
