@@ -47,11 +47,21 @@ func (in *Instance) leadValue() *mesh.Hash {
 	return nil
 }
 
-// leadNow is leadValue for a lead of this round. Round 0 waits for none: in a
-// healthy epoch each auditor is about to have that value as its own.
+// leadNow is leadValue for a lead of this round.
 func (in *Instance) leadNow() *mesh.Hash {
-	if in.at.round == 0 || in.lead.votes == nil || in.lead.votes.round != in.at.round {
+	if in.lead.votes == nil || in.lead.votes.round != in.at.round {
 		return nil
 	}
 	return in.leadValue()
+}
+
+// wantLead fetches the lead from its voters, unless a backing is as recent. Round 0
+// first waits for our offer, which in a healthy epoch is about to be that value.
+func (in *Instance) wantLead() {
+	if value := in.leadValue(); value == nil || in.cfg.Holds(*value) || in.backing != nil && in.backing.round >= in.lead.votes.round {
+		return
+	}
+	if in.at.round > 0 || in.due(in.cur.enteredAt+offerSteps*in.patience) {
+		in.wantValueOf(in.lead.votes, &in.lead.fetch)
+	}
 }

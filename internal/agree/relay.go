@@ -55,9 +55,7 @@ func (in *Instance) chaseMissing() {
 	if in.backing != nil {
 		in.wantValueOf(in.backing, &in.fetch)
 	}
-	if in.at.round > 0 && in.leadValue() != nil && (in.backing == nil || in.backing.round < in.lead.votes.round) {
-		in.wantValueOf(in.lead.votes, &in.lead.fetch)
-	}
+	in.wantLead()
 	if in.rumoured {
 		in.pursue(&in.pull,
 			func(seat int) bool { return in.peers[seat].status.decided },

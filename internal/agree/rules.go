@@ -70,10 +70,10 @@ func (in *Instance) tryPrevote() bool {
 
 func (in *Instance) prevoteSteps() time.Duration {
 	switch {
-	case in.at.round == 0:
-		return offerSteps
 	case in.leadNow() != nil:
 		return leadSteps
+	case in.at.round == 0:
+		return offerSteps
 	}
 	return fetchSteps
 }
