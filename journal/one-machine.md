@@ -70,6 +70,9 @@ ago. Lag still needs real evidence from most peers, so liars cannot fake it. The
 The first version forgot that it had asked a peer as soon as it stopped asking. With exactly a third cut off, the last two
 connections then looked healthy again, and so did the quorum, in 7 of 40 runs of the test. A deadline now stays until a ping meets it.
 
+When only outbound traffic was lost, the third slow peer could come a heartbeat late: 7 cuts in 2,000 showed later than the 3.75 s
+that auditing allows. Now one peer that newly shows a lag has everyone asked, and 1 in 2,000 is still late.
+
 A heartbeat's pings first left in one burst. When all that an auditor sent was lost just after one, nothing could show for 2.5 s,
 and a quorum sometimes seemed in reach for more than the 3.75 s that auditing allows. They now leave in five parts. The longest such
 time was 3.8 s in 1,250 simulated cuts before, and 3.0 s in 4,000 after. It is still a matter of chance, calculated at a few in a million.
@@ -81,14 +84,45 @@ Holding batches back compared only with the time to release them. When six of te
 those auditors held a batch for next month, and all its later batches queued behind it. The history checker found it on
 separate machines. A batch whose epoch has not begun is no longer held.
 
-RESULTS
+## Results
+
+    make build && bench/close.sh scenarios/full-close.yaml out
+
+Three runs of each commit, in turn, on an idle AMD EPYC virtual machine of 32 threads. Outcomes are generated. `98236ec` has the
+code of the baseline, with its folders moved.
+
+| | `98236ec` | `2edcdd0` |
+|---|---|---|
+| the scenario passes | never; 1, 2 and 2 of 3 epochs checked | **all three times** |
+| verdict wait, epoch 1 | 29.2, 7.6, 14.1 s | 2.01, 1.90, 2.01 s |
+| epoch 2 | some clients never had it | 2.62, 1.89, 2.72 s |
+| epoch 3 | never final | 2.47, 2.46, 2.27 s |
+| the median client's wait | | 1.4 to 2.1 s |
+| the median auditor decides; has the verdict | 2.1 to 16.8 s; 3.3 to 23.4 s | 0.84 to 0.96 s; 1.3 to 2.4 s |
+| the busiest auditor's processor time in an epoch | 8.0 to 12.2 s | 3.4 to 4.8 s |
+| the whole machine's, in a run | 9,100 to 9,300 s in about 317 s | 4,400 to 4,600 s in about 251 s |
+| an auditor's memory | 111, 156, 174 MB | 132, 132, 134 MB |
+| received from peers in epochs 1, 2 and 3 | | 2.8, 6 and 18 to 20 MB |
+
+**The target of 2 s is missed:** two epochs of nine met it, and the worst took 2.72 s. No client request failed. The first run of
+`98236ec` lost 499 s of processor time to the host.
+
+Halfway, without the last pacing of reports and the cheaper certificate, `short-close.yaml` passed four times of four with worst
+waits of 2.5 to 3.0 s. Pinned to 20 threads it passed twice, with 3.5 and 4.0 s. Its auditor with an empty disk rejoined in 3.7 to
+4.4 s, and on 20 threads in 9.5 and 17.7 s. In those runs auditors used about 91% of the time, crowds 7% and farms 2%.
+
+One run of `full-close.yaml` beside other work passed too, but 30 auditors skipped a slot after a close. Auditing read its whole
+backlog of batches before it looked at the clock, and now stops every 250 ms to do so. The runs above lack no batch.
 
 ## Still open
 
+- **Between signing and serving a verdict the median auditor takes 0.4 to 1.5 s,** and that is what misses the target. We have no
+  profile of that second with 300 auditors. About 6,000 syncs of auditors and clients on one file system are a suspect.
+- Epoch 3 receives three times the bytes of epoch 2. The guess is that batches held back during a close are fetched as well as pushed.
 - **Under about 16 threads the mesh does not keep up,** and nothing sheds the work of checking batches. Beside other work that left
   it 12 to 22 threads, one run finalized no epoch. That led to holding batches back while round trips are slow. A second such run
   finalized epoch 1 after 14 s and not epoch 2. The two are not comparable, so the rule's worth is not shown.
 - **A mesh that is always late adopts no change.** That explains a failure of `TestTheRosterChangesWhileTheMeshRuns` under load.
   With eight copies on two busy cores it fails every time: its 1 s epochs take 1.3 to 3 s to close, and a seal made after the middle of
   the next epoch names no change, by design.
-- A third of what remains is one VRF proof and one signature for each batch. Only a different source of seeds would remove it.
+- About a fifth of what remains is one VRF proof and one signature for each batch. Only a different source of seeds would remove it.
