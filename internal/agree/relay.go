@@ -80,6 +80,10 @@ func (in *Instance) wantValueOf(b *bundle, c *chase) {
 // wantProposals fetches the best proposal, and while that is slow to come and
 // no value leads, one more in each step among those that beat the best held.
 func (in *Instance) wantProposals() {
+	// Proposals arrive in any order, and most are the best so far only for a moment.
+	if len(in.cur.candidates) == 0 || !in.due(in.cur.enteredAt+in.patience/2) {
+		return
+	}
 	for i, c := range in.cur.candidates {
 		if in.cfg.Holds(c.value) || i > 0 && (in.leadNow() != nil || !in.due(in.cur.enteredAt+time.Duration(i+2)*in.patience)) {
 			return

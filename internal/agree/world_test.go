@@ -46,6 +46,7 @@ type node struct {
 	wake    time.Duration
 	decided bool
 	bytesIn int
+	slowBy  time.Duration // added to each of its fetches
 }
 
 func value(i int) mesh.Hash { return mesh.Hash{1, byte(i), byte(i >> 8)} }
@@ -199,7 +200,7 @@ func (w *world) fetch(seat int, want Want) {
 	if !ok1 || !ok2 || !serves {
 		return
 	}
-	w.at(w.now+out+back, func() {
+	w.at(w.now+out+back+w.nodes[seat].slowBy, func() {
 		if nd := w.nodes[seat]; nd.in != nil {
 			nd.held[want.Value] = true
 			w.apply(seat, nd.in.Tick(w.now))

@@ -1,0 +1,69 @@
+package agree
+
+import (
+	"testing"
+	"time"
+)
+
+// In these tests a third is dead, so that a round needs every other prevote.
+
+func TestARoundWaitsForAStragglerToFetchTheLead(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(t, seed, 31, 10)
+		w.nodes[29].slowBy, w.nodes[30].slowBy = 2*time.Second, 2*time.Second
+		w.launch(value)
+		if took := w.finish(time.Minute); took > 3500*time.Millisecond || w.nodes[10].in.Round() != 1 {
+			t.Errorf("seed %d: took %v and ended in round %d", seed, took, w.nodes[10].in.Round())
+		}
+	}
+}
+
+func TestALeadThatMissedItsRoundIsProposedAgain(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(t, seed, 31, 10)
+		w.nodes[29].slowBy, w.nodes[30].slowBy = 5*time.Second, 5*time.Second
+		w.launch(value)
+		w.finish(time.Minute)
+		if first := w.cast[ballot{10, position{1, prevoted}}]; *w.decision != first || w.nodes[10].in.Round() != 2 {
+			t.Errorf("seed %d: %s led in round 1, and round %d decided %s", seed, first.Short(), w.nodes[10].in.Round(), w.decision.Short())
+		}
+	}
+}
+
+func TestAStragglerWithNoOfferSavesRoundZero(t *testing.T) {
+	w := newWorld(t, 1, 31, 10)
+	for seat := w.liars; seat < len(w.nodes); seat++ {
+		if w.boot(seat); seat != 30 {
+			w.offer(seat, value(0))
+		}
+	}
+	if w.finish(time.Minute); w.nodes[10].in.Round() != 0 {
+		t.Fatalf("it ended in round %d", w.nodes[10].in.Round())
+	}
+}
+
+func TestVotersFetchOnlyTheBestProposalWhileItIsOnItsWay(t *testing.T) {
+	w := newWorld(t, 1, 31, 10)
+	for _, nd := range w.nodes {
+		nd.slowBy = 2 * trip // for the listings
+	}
+	w.launch(value)
+	w.finish(time.Minute)
+	w.runUntil(w.now + time.Second)
+	for seat, nd := range w.nodes {
+		if len(nd.held) > 3 {
+			t.Fatalf("seat %d holds %d values", seat, len(nd.held))
+		}
+	}
+}
+
+func TestALeadIsNotPrevotedAgainstALock(t *testing.T) {
+	w, a := lockedSeat(t, 1)
+	for liar := range 2 {
+		a.tell(liar, 3, 0, &status{at: position{2, prevoted}, prevote: a.vote(liar, claim{prevoted, 2, value(1)})})
+	}
+	w.runUntil(10 * time.Second)
+	if got := w.cast[ballot{3, position{2, prevoted}}]; got != value(0) {
+		t.Fatalf("it prevoted %s, and is locked on %s", got.Short(), value(0).Short())
+	}
+}
