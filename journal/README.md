@@ -23,6 +23,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [seals-as-differences](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
 - [fetching-past-liars](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
 - [combined-attacks](combined-attacks.md): Requests are rationed, and a peer that sends what nobody asked for is left unread.
+- [unlike-seals](unlike-seals.md): When all seals differ, auditors propose the best-echoed ones and follow the leading value.
 - [limits](limits.md): Full queues drop answers before connections, reconnecting has a price, and job places are taken back.
 - [peer-transport](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
 

@@ -10,7 +10,7 @@ It now mounts both combinations, charges 40 µs a message and 4 ns a byte at eac
 
 **It reproduces the traffic, and not the delay.** With the allowances of that run, the first combination takes 2.3 s in
 virtual time, while an honest auditor sends 133 MB. Links have no limit on bandwidth there, and the real machines' traffic
-passed through a tunnel in user space. So the waits below are lower bounds. No second run on separate machines was possible.
+passed through a tunnel in user space. So the waits below are lower bounds. The delay had [another cause](unlike-seals.md).
 
 ## What the bytes were
 

@@ -33,11 +33,16 @@ func forkWithholdAndFlood(w *world, liars, _ []*node) {
 	w.flood(liars)
 }
 
-// forkInTheOpen is forkWithholdAndFlood with the forks proved in mid-epoch, while a slot's
-// batches are on their way. Each auditor has then taken other ones, so no two seals are alike.
+// forkInTheOpen is forkWithholdAndFlood with the forks proved in mid-epoch.
+// Each auditor has by then taken other batches, so no two seals are alike.
 func forkInTheOpen(w *world, liars, honest []*node) {
 	forkWithholdAndFlood(w, liars, honest)
 	colluders, _ := splitLiars(liars)
+	w.proveForksMidway(colluders)
+}
+
+// proveForksMidway shows each auditor each proof just before or just after the third slot's batch.
+func (w *world) proveForksMidway(colluders []*node) {
 	rng, slotEnd := rand.New(rand.NewPCG(3, 4)), 3*w.genesis.Schedule.SlotLength()
 	for _, liar := range colluders {
 		w.at(slotEnd-3*oneWay, func() {
@@ -260,6 +265,36 @@ func TestCombinedAttacksDelayLittle(t *testing.T) {
 			w.mount(abstaining(a))
 			w.expectFinal(1, w.cutoff(1)+3*time.Second)
 		})
+	}
+}
+
+// A slow auditor's echoes are late, so no listing has a quorum of them. The liars'
+// seals, which differ in what they name and in whom they reach, must still stay out.
+func TestOffersAgreeWhenNoTwoSealsDoAndAnAuditorIsSlow(t *testing.T) {
+	w := newWorld(t, 31, 10).startAll()
+	honest := w.mount(abstaining(func(w *world, liars, _ []*node) {
+		w.equivocate(liars)
+		w.proveForksMidway(liars)
+	}))
+	w.edit(w.nodes[:10], func(from, to *node, p Packet) exchange.Message {
+		if p.Message.Kind() == exchange.KindSealed && (from.id+to.id)%3 != 0 {
+			return nil
+		}
+		return p.Message
+	})
+	slow := honest[0]
+	w.at(w.cutoff(1), func() { slow.backlog = 2 * time.Second })
+	w.expectFinal(1, w.cutoff(1)+12*time.Second)
+	seen := map[EventKind]map[mesh.Hash]bool{Sealed: {}, Offered: {}}
+	for _, n := range honest[1:] {
+		for _, e := range n.events {
+			if hashes := seen[e.Kind]; hashes != nil && e.Epoch == 1 {
+				hashes[e.Hash] = true
+			}
+		}
+	}
+	if len(seen[Sealed]) < len(honest)*2/3 || len(seen[Offered]) != 1 {
+		t.Fatalf("%d different seals gave %d different offers", len(seen[Sealed]), len(seen[Offered]))
 	}
 }
 
