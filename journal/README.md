@@ -78,6 +78,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [laboratory](laboratory.md): 40,000 providers are simulated, with real proofs.
 - [one-machine](one-machine.md): 300 auditors fit on 32 threads once timers stop talking to everyone and closing comes first.
 - [first-300-machines](first-300-machines.md): What 300 separate machines showed that virtual time had not.
+- [full-scale](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers.
 - [history-checker](history-checker.md): A separate module checks the promises from outside.
 - [second-verifier](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.
 - [seams-review](seams-review.md): Faults found where the parts meet.

@@ -45,8 +45,7 @@ sending it. A limit for each peer means little when a third of the peers spend t
 
 The options were weighed by argument; only the chosen one was built.
 
-No second run on separate machines was possible, so the effect of these changes there is unknown. On one machine the
-first verdict's wait fell from 13 s or more to about 5 s.
+The flood was not what made that epoch late, as [later runs](full-scale.md) showed.
 
 ## Overload fed itself
 
@@ -59,4 +58,4 @@ came 9 to 15 s after cutoff, with about 1% of challenges made and no good provid
 
 With 30 auditors making real challenges, 8 provider cores ran out of descriptors, and 12 ran out of processor time. The
 mesh then failed nearly all providers, rightly: they did not answer. These machines' traffic passes through a tunnel in
-user space, and a provider core served about 3,200 new connections a second. Full scale needs about 270 such cores.
+user space, and a provider core served about 3,200 new connections a second. Full scale would have needed about 270 such cores, before [farms became cheaper](provider-farms.md).
