@@ -58,8 +58,36 @@ CometBFT. Peak resident memory was 21, 32 and 74 MB.
   larger sizes, where 2.5 are to be expected, so its means are a little flattered. Shorter timeouts would cut that cost, and were not measured.
 
 Since then an auditor fetches only the best proposal at first. With 60 auditors on five busy cores and differing offers, that cut what
-it received from 0.8 to 0.3 MB, and the median processor time of 15 decisions from 46 to 42 ms. The race at 300 was not repeated.
+it received from 0.8 to 0.3 MB, and the median processor time of 15 decisions from 46 to 42 ms.
 Differing offers take five broadcasts where equal ones take two, so a quarter is out of their reach.
+
+## The race at 300, repeated
+
+The same commands, on another otherwise idle 32-core AMD EPYC virtual machine. `98236ec`, which has the baseline's code, and
+`ad62347` ran in turn, three times each. CometBFT ran after each run of `98236ec`. Median and range of 15 decisions:
+
+| offers | dead | time (s): `98236ec` | `ad62347` | CometBFT | processor (ms): `98236ec` | `ad62347` | CometBFT |
+|---|---|---|---|---|---|---|---|
+| equal | 0 | 0.91 (0.71–1.1) | 0.69 (0.66–1.0) | 3.0 (2.5–3.5) | 84 (67–97) | 64 (61–84) | 248 (223–296) |
+| equal | 99 | 0.49 (0.40–1.2) | 0.44 (0.40–0.62) | 1.5 (1.3–12.6) | 61 (53–120) | 57 (53–66) | 161 (147–499) |
+| differing | 0 | 1.9 (1.5–3.4) | 1.5 (1.4–2.1) | as above | 174 (141–313) | 137 (131–174) | as above |
+| differing | 99 | 1.3 (1.2–3.1) | 1.2 (1.2–1.3) | as above | 144 (130–287) | 122 (118–128) | as above |
+
+| `ad62347`, as a share of CometBFT's | time, median | time, mean | processor, median | processor, mean |
+|---|---|---|---|---|
+| equal offers, healthy | 0.23 | 0.25 | 0.26 | 0.26 |
+| equal offers, 99 dead | 0.30 | 0.13 | 0.36 | 0.26 |
+| differing offers, healthy | 0.51 | 0.53 | 0.55 | 0.55 |
+| differing offers, 99 dead | 0.82 | 0.34 | 0.76 | 0.55 |
+
+**The target is still met only for time with equal offers, and barely.**
+
+- Differing offers got cheaper. A healthy auditor received 0.46 to 0.58 MB instead of 1.2 to 1.4 MB, and its memory fell from
+  29 to 23 MB. All 30 decisions took one proposer round, where 3 of 30 at `98236ec` took two.
+- No gain is shown for equal offers. The ranges overlap, and the first race had already measured 0.67 s and 63 ms.
+- The host kept the cores waiting for 94, 475 and 180 s in the runs of `98236ec` and CometBFT, and for 62, 15 and 151 s in those of
+  `ad62347`. That favours `ad62347`. Against the first race's CometBFT, its healthy medians with equal offers are 0.26 and 0.28.
+- `471bf93`, which lets proposals gather before fetching the best, came later and is not in these figures.
 
 ## Choice
 
