@@ -107,7 +107,7 @@ func NewDesk(setup Setup) *Desk {
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		silence:  silence{quiet: map[mesh.ProviderID]bool{}, blank: map[mesh.AuditorID]time.Time{}},
+		silence:  silence{grace: setup.Genesis.Schedule.Grace(), quiet: map[mesh.ProviderID]bool{}, blank: map[mesh.AuditorID]time.Time{}},
 		shutOut:  map[mesh.ProviderID]*refusal{}, idle: map[mesh.AuditorID]bool{},
 	}
 }

@@ -145,10 +145,13 @@ func (l *loop) begin(now time.Time) {
 	l.tried = at
 	s := &openSlot{Sheet: sheet, start: schedule.SlotStart(epoch, slot), end: schedule.SlotStart(epoch, slot+1)}
 	answer := sheet.Charter.Params.AnswerTime()
-	s.lastStart = s.end.Add((schedule.Grace() - answer) / 4)
+	s.lastStart = s.end.Add(overtime(answer, schedule.Grace()))
 	s.latest = s.lastStart.Add(answer)
 	l.open = append(l.open, s)
 }
+
+// overtime is how long after a slot's end its challenges may still start.
+func overtime(answer, grace time.Duration) time.Duration { return (grace - answer) / 4 }
 
 // dispatch starts the challenges whose moment has come. Those that it could not
 // start near their moment stay not asked: catching up in a burst would only

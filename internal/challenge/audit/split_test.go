@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // across reports whether a split is on, with the provider on its far side.
@@ -181,4 +182,37 @@ func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
 		r.verdict()
 		r.expectFailed(0, 1, 2, 3)
 	})
+}
+
+// When only what an auditor sends is lost, its peers' TCP goes on delivering for
+// a time that does not shrink with the time to answer.
+func TestPeersHeardJustAfterAOneWayCutVouchForNoSilence(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		answer, grace, heardFor time.Duration
+		cutOff                  bool
+	}{
+		{800 * ms, 1600 * ms, 950 * ms, true}, // a heartbeat of 400 ms, and a stall after 550
+		{800 * ms, 1600 * ms, 1010 * ms, false},
+		{5000 * ms, 8000 * ms, 3700 * ms, true},
+		{5000 * ms, 8000 * ms, 3800 * ms, false},
+		{200 * ms, 400 * ms, 260 * ms, false}, // the slot cannot wait for longer
+	} {
+		keys := meshtest.New(7)
+		keys.Genesis.Schedule.GraceMillis = c.grace.Milliseconds()
+		keys.Genesis.Charter.Params.AnswerMillis = uint64(c.answer.Milliseconds())
+		m := catalogtest.Found(t, keys, catalogtest.Providers(8), catalogtest.Items(80, 8, 1))
+		d, end := NewDesk(setup(m, 0)), m.Genesis.Schedule.SlotStart(1, 1)
+		s := must(d.Open(1, 0))
+		var cut time.Time
+		for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
+			if ask.Run == 0 {
+				cut = ask.Moment
+			}
+			s.Record(ask, outcomeIf(ask.Run == 0, mesh.NoAnswer), 0)
+		}
+		if got := d.CutOff(s, Link{Heard: cut.Add(c.heardFor)}); got != c.cutOff {
+			t.Errorf("%v to answer, and peers heard for %v: cut off is %v", c.answer, c.heardFor, got)
+		}
+	}
 }

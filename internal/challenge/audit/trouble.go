@@ -21,6 +21,7 @@ const usualSlots = 9
 
 // silence tells the providers' silence from the auditor's own deafness.
 type silence struct {
+	grace  time.Duration
 	quiet  map[mesh.ProviderID]bool // answered nothing when last reported on
 	failed []bool                   // by provider, in the latest verdict
 	recent []int                    // surprising silences, in slots with a quorum
@@ -86,14 +87,26 @@ func (q *silence) surprises(s *Sheet, results []batch.Result, since time.Time) (
 	return silent, asked
 }
 
+// stallTime is how long TCP goes on sending without acknowledgements, on a short
+// path: a loss probe and a timeout, each at least 200 ms.
+const stallTime = 600 * time.Millisecond
+
+// afterglow returns how long peers may still be heard when all that the auditor
+// sends is lost: for a heartbeat, which is at most half the time to answer, and
+// until TCP stalls. A test's slots may be unable to wait for that, and go without.
+func afterglow(answer, grace time.Duration) time.Duration {
+	if glow := answer/2 + max(answer/4, stallTime); glow <= answer+overtime(answer, grace) {
+		return glow
+	}
+	return answer * 3 / 4
+}
+
 // cutOff reports whether unusually many runs met silence while no quorum is
 // known to have been in reach. Unusual is four standard deviations above the
 // recent median, so in a mesh where nobody drops requests, one is. With few runs
 // that could be most of them, so anything above the median and a fifth is too.
 func (q *silence) cutOff(s *Sheet, results []batch.Result, link Link) bool {
-	// When only what this auditor sends is lost, peers are still heard for a
-	// heartbeat, which is at most half the time to answer, and until TCP stalls.
-	since := link.Heard.Add(-s.Charter.Params.AnswerTime() * 3 / 4)
+	since := link.Heard.Add(-afterglow(s.Charter.Params.AnswerTime(), q.grace))
 	if link.Lapsed {
 		since = time.Time{}
 	}
