@@ -55,4 +55,4 @@ The logs had 290 different seals. The epoch before had frozen 99 auditors, and t
 benchmark nor the small scenario had a fault *before* the attack. [unlike-seals.md](unlike-seals.md) has the change.
 
 We had machine time left for three epochs, and cut `full-faults.yaml` down to `full-attacks.yaml`. That was a mistake of the same
-kind: it drops the pause. Its 5.0 s shows that the attack alone is within the target, and not that the worst case is cured.
+kind: it drops the pause, and had 68 different seals. Its 5.0 s shows that the attack alone is within the target, and not that the worst case is cured.
