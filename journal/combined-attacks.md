@@ -66,7 +66,7 @@ auditor that has them sends 128 MB, which takes no time here.
 
 `scenarios/combined-attacks.yaml` has 61 real processes, on five or six cores of a shared machine. The two attacked epochs reached 99% of
 clients in 2.8 and 2.4 s, against 1.4 s for the calm one. Honest auditors received 1.2 and 1.6 MB against 0.5 MB, and peaked at 31 MB of
-memory against about 22. An earlier run, while the machine's load rose past 600, took 8.1 and 24.7 s. **Memory under attack at 300 was not measured.**
+memory against about 22. An earlier run, while the machine's load rose past 600, took 8.1 and 24.7 s. [Later runs](full-scale.md) at 300 peaked at 195 and 155 MB.
 
 ## Wrong guesses
 

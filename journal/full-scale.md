@@ -49,7 +49,7 @@ paid for from the same core. That is an inference, and the target stands as miss
 
 With generated outcomes, the epoch of forks, withholding and floods had taken 19.9 s to certify in the
 [first run](first-300-machines.md). We had blamed the flood, and after two rounds of limits on it virtual time said 2.1 s. The real
-run took 21.0 s, with a third of the traffic and an auditor that was mostly idle. The unchanged time was the clue.
+run took 21.0 s, with under half the traffic and an auditor that was mostly idle. The unchanged time was the clue.
 
 The logs had 290 different seals. The epoch before had frozen 99 auditors, and they came back just as the forks began. Neither the
 benchmark nor the small scenario had a fault *before* the attack. [unlike-seals.md](unlike-seals.md) has the change.

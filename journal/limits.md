@@ -89,7 +89,7 @@ grow with the providers. The transport has about 2 MB. What grows faster than th
 | fork, withhold and flood | 2,610 MB | at most 11 MB |
 
 Five times the 7 to 10 MB that the attacked epochs add, and those 11 MB with the collector's half on top, come to 50 to 65 MB.
-On a healthy 106 MB that is **about 170 MB, an estimate**. Memory under attack at 300 was not measured again.
+On a healthy 106 MB that is **about 170 MB, an estimate**. [Later runs](full-scale.md) at 300 peaked at 195 and 155 MB.
 
 Going through what a liar could choose to make us hold found far more than the scenario does:
 
