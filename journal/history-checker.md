@@ -58,6 +58,18 @@ were lost went on hearing its peers for a heartbeat, until TCP stalled, and took
 real: 8 to 17 of 48 runs in one slot. Word from a quorum now vouches only for silences that began three quarters of the time
 to answer before it. With hourly epochs the leak would have been about a second of one slot.
 
+**And with delay on the links, it still can. This is open.** On 12 machines at `d8c555d`, a one-way split began 50 ms before the end of an
+epoch's first slot. Eight auditors discarded that slot. Two, on the side whose packets were lost, kept it, and their first silences
+were on exactly the four perfect providers that the verdict failed. Later slots were discarded or not asked, so nothing outweighed them.
+The margin was 600 ms. A heartbeat of 400 ms and a TCP timeout of about 260 ms are probably what outlasted it; packets were not captured.
+The same plan had passed at `f49e2c3`, with the same margin, so that pass was luck. At the default 5 s to answer, the margin leaves a calculated 1.25 s for TCP.
+
+| option, none built | |
+|---|---|
+| a wider margin | It does not fit in the grace of a short epoch, so a provider's silence late in a slot would void that slot. |
+| count a peer as heard only as of the last ping of ours that it echoes | Needs no guess about TCP, and pings carry the echo already. The likeliest repair. |
+| leave a provider unverified on so few challenges | Promise 4 forbids it. |
+
 **A damaged input set was served.** After a restart with one bit flipped in the latest head and in a batch's signature, the
 auditor fetched the verdict again and kept the old input set. Its scrub checked only the root, which does not cover
 signatures. It now checks them, and does so before it publishes a fetched verdict too.
@@ -86,6 +98,9 @@ of those late. No rule broke, since a late answer is no answer, but providers ne
 |---|---|
 | 12 machines, 38 epochs of 8 s, before the repair: 7 power cuts (5 of all auditors), an even split over 5 cutoffs, a one-way split, clock jumps on 3 and then 6, full, empty, old and damaged disks, starvation | 3,422 receipts included, and 11,559 client commands in order. 20 rules held. `good-providers-pass` broke in 16 of 562 cases, in epochs when a providers' machine was overloaded or a one-way split followed that. The backlog was final 4.7 s after the last missed cutoff, 3 s of which the split lasted. |
 | the same plan at `f49e2c3`, with four cores for each providers' machine | 2,789 receipts included, 10,245 client commands in order, and 671 of 671 good providers passed. The clock faults above broke `auditing-goes-on` and `auditors-rejoin`. `clients-get-past` broke once, on a command that the signal ending the run had interrupted; the rule now excuses exactly that. The backlog was final 4.9 s after the last missed cutoff. |
+| the same plan at `d8c555d` | 3,437 receipts included, and 10,805 client commands in order. The clock faults were gone. `good-providers-pass` broke in 4 of 702 cases, in the one-way split. The backlog was final 5.0 s after the last missed cutoff. |
+| eleven runs on one machine, at `759323f` and again at `d8c555d` | every rule with cases held |
+| `watch` on separate machines: 30 auditors once, and 300 three times | every rule with cases held. A power cut of all 300 at cutoff lost none of that epoch's 3,000 batches, and three slots of the next. |
 | random faults, seeds 3 to 5, before the repair | every rule held |
 | `meshlab`'s `faults`, `colluders` and `attacks` | every rule with cases held |
 | `watch`, 30 auditors on four loopback addresses and 8 shared cores, twice | every rule with cases held in the first. In the second the host's load reached 650 and the last epoch had attacks; it lacked 7 auditors, which broke `auditors-rejoin`. |
