@@ -58,17 +58,18 @@ were lost went on hearing its peers for a heartbeat, until TCP stalled, and took
 real: 8 to 17 of 48 runs in one slot. Word from a quorum now vouches only for silences that began three quarters of the time
 to answer before it. With hourly epochs the leak would have been about a second of one slot.
 
-**And with delay on the links, it still can. This is open.** On 12 machines at `d8c555d`, a one-way split began 50 ms before the end of an
+**The margin was too short for a short time to answer.** On 12 machines at `d8c555d`, a one-way split began 50 ms before the end of an
 epoch's first slot. Eight auditors discarded that slot. Two, on the side whose packets were lost, kept it, and their first silences
 were on exactly the four perfect providers that the verdict failed. Later slots were discarded or not asked, so nothing outweighed them.
 The margin was 600 ms. A heartbeat of 400 ms and a TCP timeout of about 260 ms are probably what outlasted it; packets were not captured.
 The same plan had passed at `f49e2c3`, with the same margin, so that pass was luck. At the default 5 s to answer, the margin leaves a calculated 1.25 s for TCP.
 
-| option, none built | |
-|---|---|
-| a wider margin | It does not fit in the grace of a short epoch, so a provider's silence late in a slot would void that slot. |
-| count a peer as heard only as of the last ping of ours that it echoes | Needs no guess about TCP, and pings carry the echo already. The likeliest repair. |
-| leave a provider unverified on so few challenges | Promise 4 forbids it. |
+The rig adds no delay, so `one-way.yaml` halves the time to answer instead. All six of its splits then failed perfect providers. Two drafts with
+24 providers on four cores overloaded them, and showed nothing. The [repair](own-trouble.md#a-margin-that-shrank-with-the-time-to-answer) needs a
+longer grace than that scenario has, so it still breaks. With a grace of 2 s, 36 broken cases of 104 became none of 90.
+
+The wider margin looked likely to flatter droppers, since a silence late in a slot now voids it. With the acts of `machines.yaml` on one machine,
+the providers that drop 12% and 30% still failed in all 38 epochs.
 
 **A damaged input set was served.** After a restart with one bit flipped in the latest head and in a batch's signature, the
 auditor fetched the verdict again and kept the old input set. Its scrub checked only the root, which does not cover
