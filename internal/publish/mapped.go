@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/exp/mmap"
 
@@ -43,9 +44,7 @@ func (d *Dir) open(e mesh.Epoch) (*epochFiles, error) {
 		return nil, err
 	}
 	m.opened++
-	files := &epochFiles{m.opened, table, sync.OnceValues(func() (*inputs.File, error) {
-		return openMapped(d.path(layout.Inputs(e)), inputs.OpenFile)
-	})}
+	files := &epochFiles{m.opened, table, mapWhenAsked(d.path(layout.Inputs(e)))}
 	if m.files == nil {
 		m.files = map[mesh.Epoch]*epochFiles{}
 	}
@@ -57,6 +56,19 @@ func (d *Dir) open(e mesh.Epoch) (*epochFiles, error) {
 	}
 	m.files[e] = files
 	return files, nil
+}
+
+// mapWhenAsked does not remember a failure, which may pass: the process may only
+// have been out of file descriptors.
+func mapWhenAsked(path string) func() (*inputs.File, error) {
+	var mapped atomic.Pointer[inputs.File]
+	return func() (file *inputs.File, err error) {
+		if file = mapped.Load(); file == nil {
+			file, err = openMapped(path, inputs.OpenFile)
+			mapped.Store(file)
+		}
+		return file, err
+	}
 }
 
 func (m *mappedEpochs) forget(e mesh.Epoch) {

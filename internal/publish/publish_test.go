@@ -258,3 +258,15 @@ func TestPromise5AHeadIsWithdrawnWithItsTable(t *testing.T) {
 		}
 	}
 }
+
+func TestInputsThatOnceCouldNotBeOpenedAreTriedAgain(t *testing.T) {
+	m := newMesh(t, 1)
+	status := func() int { return request(m.Handler(), http.MethodGet, layout.Proof(1)+"?run=0.0.0").Code }
+	path := filepath.Join(m.Root, layout.Inputs(1))
+	must(0, os.Rename(path, path+".away"))
+	during := status()
+	must(0, os.Rename(path+".away", path))
+	if after := status(); during == http.StatusOK || after != http.StatusOK {
+		t.Errorf("got %d without the file, and %d with it", during, after)
+	}
+}
