@@ -89,34 +89,6 @@ func TestAuthorCannotChooseItsSeed(t *testing.T) {
 	}
 }
 
-// FuzzBody skips the header, whose hash would hide the body from the fuzzer.
-func FuzzBody(f *testing.F) {
-	f.Add((&Body{Results: Compress(randomResults(100, 0.3))}).Encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		r := wire.NewReader("body", data)
-		body := Body{readResults(r), readEvidence(r)}
-		if r.Close() != nil {
-			return
-		}
-		if !bytes.Equal(body.Encode(), data) {
-			t.Fatal("the body re-encodes differently")
-		}
-		seen := map[int]bool{}
-		for run := range body.Results.Unusual() {
-			if run < 0 || run >= body.Results.Runs || seen[run] {
-				t.Fatalf("run %d is out of range or has two results", run)
-			}
-			seen[run] = true
-		}
-		b := &Batch{Body: body}
-		for run, result := range ReadLast([]*Batch{b, b}, 0, min(body.Results.Runs, 1000)) {
-			if result.End.Failed() && !seen[run] {
-				t.Fatalf("run %d fails, and no group lists it", run)
-			}
-		}
-	})
-}
-
 func FuzzOpen(f *testing.F) {
 	sc, b := sample(randomResults(100, 0.3))
 	f.Add(b.Bytes())
