@@ -2,6 +2,7 @@ package score
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
@@ -18,6 +19,7 @@ type benchEpoch struct {
 	deadIn100  int
 	slanderers int  // fail every run in some slot
 	noisy      int  // fill their batches with results at random
+	wide       int  // list the most runs that a batch may have, in a few bytes
 	noReceipts bool // so every batch lists every run that has ended
 	repair     bool // the epoch adopts a change that releases a copy from most providers
 }
@@ -40,6 +42,7 @@ func BenchmarkLongBatches(b *testing.B) {
 	benchmark(b, []benchEpoch{
 		{name: "fifth-dead-no-receipts", deadIn100: 20, noReceipts: true},
 		{name: "99-noisy", deadIn100: 1, noisy: 99},
+		{name: "99-wide", deadIn100: 1, wide: 99},
 	})
 }
 
@@ -84,7 +87,14 @@ func (c *chain) generate(e benchEpoch) (batches []*batch.Batch) {
 	for p := range luck {
 		luck[p] = r.IntN(100)
 	}
+	wide := batch.Compress(slices.Repeat([]batch.Result{{End: mesh.NoAnswer}}, batch.MaxRuns-slots))
 	for seat := range c.Auditors {
+		if seat < e.wide {
+			for slot := range slots {
+				batches = append(batches, c.sign(seat, slot, 1, batch.Results{Runs: batch.MaxRuns - slot, Groups: wide.Groups}))
+			}
+			continue
+		}
 		results, series := make([]batch.Result, plan.Runs()), new(batch.Series)
 		for slot := range slots {
 			for run, before := range results {

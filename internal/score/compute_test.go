@@ -43,6 +43,16 @@ func (c *chain) plan(seq uint64) *challenge.Plan {
 	return must(challenge.NewPlan(must(c.Store.At(seq)), c.Genesis.Charter, c.last.Epoch+1))
 }
 
+// heldBy returns a provider's items in the first version.
+func (c *chain) heldBy(p mesh.ProviderID) (held []mesh.ItemID) {
+	for _, it := range c.items {
+		if it.Holders[0].Provider == p {
+			held = append(held, it.ID)
+		}
+	}
+	return held
+}
+
 // sign returns a batch for the next epoch, with as many tickets as a working
 // auditor would have.
 func (c *chain) sign(seat, slot int, seq uint64, results batch.Results) *batch.Batch {
@@ -217,13 +227,7 @@ func TestReleasesAreStillExcusedAmidAFloodOfFailures(t *testing.T) {
 func TestBatchesAreReadUnderTheVersionTheyName(t *testing.T) {
 	c := newChain(t)
 	// Version 2 takes provider 0's runs away, which shifts everyone else's.
-	var dropped []mesh.ItemID
-	for _, it := range c.items {
-		if it.Holders[0].Provider == 0 {
-			dropped = append(dropped, it.ID)
-		}
-	}
-	c.Change(t, catalog.Draft{Drop: dropped})
+	c.Change(t, catalog.Draft{Drop: c.heldBy(0)})
 	c.finish(c.audit(1, always, everyone...))
 	c.finish(c.audit(1, always, everyone...))
 
