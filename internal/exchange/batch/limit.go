@@ -5,6 +5,10 @@ import "github.com/auditmesh/auditmesh/internal/mesh"
 // MaxBytes bounds a batch under any charter.
 const MaxBytes = 1 << 20
 
+// A liar's positions and IDs would overflow a 32-bit int, and so change what is
+// valid or crash scoring. This line keeps the program from being built for one.
+const _ int = 1 << 32
+
 // HeaderBytes bounds what a batch has before its body.
 const HeaderBytes = 1 + 10 + 1 + 5 + 10 + 80 + 32 + 64
 
