@@ -88,7 +88,7 @@ func (d *Dir) claim(g *mesh.Genesis) error {
 	if old, err := mesh.LoadGenesis(d.path(layout.Genesis)); err == nil && old.ID() != g.ID() {
 		return fmt.Errorf("%s holds the verdicts of mesh %q (%s), not %s", d.root, old.Name, old.ID().Short(), g.ID().Short())
 	}
-	if err := d.ensure(layout.Genesis, g.Encode()); err != nil {
+	if err := durable.Ensure(d.path(layout.Genesis), g.Encode()); err != nil {
 		return err
 	}
 	return d.AddCharter(g.Charter)
@@ -161,15 +161,7 @@ func (d *Dir) announce(head *verdict.Head) error {
 	encoded := head.Encode()
 	d.latest.Store(&announcement{head, encoded, make(chan struct{})})
 	close(old.superseded)
-	return d.ensure(layout.Latest, encoded)
-}
-
-// ensure writes a file unless it is there already, intact.
-func (d *Dir) ensure(name string, data []byte) error {
-	if old, err := os.ReadFile(d.path(name)); err == nil && slices.Equal(old, data) {
-		return nil
-	}
-	return durable.WriteFile(d.path(name), data)
+	return durable.Ensure(d.path(layout.Latest), encoded)
 }
 
 // Uncertified reports whether a stored head's certificate is damaged, which no

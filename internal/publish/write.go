@@ -91,7 +91,7 @@ func (d *Dir) Withdraw(e mesh.Epoch, name string) error {
 
 // AddCharter publishes a charter. It is kept for good.
 func (d *Dir) AddCharter(c *mesh.Charter) error {
-	return d.ensure(layout.Charter(c.Hash()), c.Encode())
+	return durable.Ensure(d.path(layout.Charter(c.Hash())), c.Encode())
 }
 
 // AddPath publishes the heads and charters that lead to a verdict that was
@@ -113,39 +113,4 @@ func (d *Dir) AddPath(path *verdict.Path) error {
 		}
 	}
 	return nil
-}
-
-// Horizon returns the oldest epoch whose files are kept when latest is the
-// newest: one more than is promised, since recomputing a verdict needs the one before.
-func (d *Dir) Horizon(latest mesh.Epoch) mesh.Epoch { return latest - min(d.keep, latest) }
-
-func (d *Dir) prune() error {
-	for horizon := d.Horizon(d.Latest().Epoch); len(d.epochs) > 0 && d.epochs[0] < horizon; d.epochs = d.epochs[1:] {
-		if err := d.drop(d.epochs[0]); err != nil {
-			return fmt.Errorf("dropping verdict %d: %w", d.epochs[0], err)
-		}
-	}
-	return nil
-}
-
-// drop deletes an epoch's files, apart from a head that hands over the charter.
-func (d *Dir) drop(e mesh.Epoch) error {
-	defer d.mapped.forget(e)
-	if head, err := d.Head(e); err != nil || !head.HandsOver() {
-		return os.RemoveAll(d.path(layout.Epoch(e)))
-	}
-	return errors.Join(os.RemoveAll(d.path(layout.Table(e))), os.RemoveAll(d.path(layout.Inputs(e))))
-}
-
-// OldestCatalog returns the oldest catalog version that a kept verdict was
-// computed from, or 0 if none is known. Versions before it are not needed.
-func (d *Dir) OldestCatalog() uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, e := range d.epochs {
-		if head, err := d.Head(e); err == nil && len(head.Readable) > 0 {
-			return head.Readable[0].Seq
-		}
-	}
-	return 0
 }

@@ -17,10 +17,8 @@ const accusation = 256
 // liars slander or cover for gather in groups where the liars stand out.
 type conduct struct {
 	Rules
-	sheet    *Sheet
+	*Sheet
 	baseRuns int64 // the fewest runs that any provider has
-	reported []int
-	work     []uint64
 
 	// Each provider is in one group by its band of the last epoch, and in one by
 	// its band of this epoch.
@@ -38,10 +36,7 @@ type group struct {
 
 func newConduct(r Rules, s *Sheet) *conduct {
 	n := s.seats
-	c := &conduct{
-		Rules: r, sheet: s, reported: s.reported, work: s.work,
-		accused: make([]uint32, n),
-	}
+	c := &conduct{Rules: r, Sheet: s, accused: make([]uint32, n)}
 	for range 2 * (len(r.Bands) + 1) {
 		c.before, c.now = append(c.before, group{accused: make([]uint64, n)}), append(c.now, group{accused: make([]uint64, n)})
 	}

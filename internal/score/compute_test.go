@@ -295,7 +295,7 @@ func TestExplainAddsUpToTheRow(t *testing.T) {
 	c, r := newChain(t), rand.New(rand.NewPCG(2, 2))
 	flaky := func(target challenge.Target) bool { return r.IntN(100) >= 4*int(target.Provider) }
 	for _, row := range c.finish(c.audit(1, flaky, everyone[1:]...)) {
-		b := Explain(c.set, &c.last.Header, &row, must(c.last.AuditorRows()), slots)
+		b := Explain(c.set, &c.last.Header, &row, c.Genesis.Charter.Roster, slots)
 		var believed Tally
 		for _, w := range b.Witnesses {
 			if !w.Disbelieved {

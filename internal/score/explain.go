@@ -48,9 +48,8 @@ type Breakdown struct {
 }
 
 // Explain spells out a provider's row from the epoch's input set. It needs no
-// catalog, so it reads only batches that follow the plan that h names. The
-// auditors are the verdict's rows, in order.
-func Explain(set *inputs.Set, h *verdict.Header, row *verdict.ProviderRow, auditors []verdict.AuditorRow, slots int) Breakdown {
+// catalog, so it reads only batches that follow the plan that h names.
+func Explain(set *inputs.Set, h *verdict.Header, row *verdict.ProviderRow, auditors mesh.Roster, slots int) Breakdown {
 	out := Breakdown{Witnesses: make([]Witness, len(auditors)), Slots: make([]Seen, slots)}
 	order := make([]*Witness, len(auditors))
 	var series batch.Series

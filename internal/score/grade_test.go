@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
@@ -27,7 +26,7 @@ func countSlowly(s said, first, count int, excused func(run, attempt int) bool) 
 				continue
 			}
 			if !excused(run, int(res.Passes)) {
-				c.add(seenIn([]batch.Result{{End: res.End}}, []bool{false}))
+				c.add(map[mesh.Outcome]Seen{mesh.NoAnswer: {Silences: 1}, mesh.BadData: {BadData: 1}}[res.End])
 				if slot < slots-1 || res.Passes == 0 {
 					c.ended++
 				}

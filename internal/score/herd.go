@@ -29,7 +29,7 @@ type disputes struct {
 func (c *conduct) noteDispute(row *verdict.ProviderRow, accusers []uint64) {
 	if share := int64(row.Accusers) * shareOne / int64(row.Reporters); share > shareOne/8 && share < shareOne*7/8 {
 		if c.accusers == nil { // Slander makes every provider disputed.
-			c.accusers = make([]uint64, 0, c.sheet.layout.Providers()*len(accusers))
+			c.accusers = make([]uint64, 0, c.layout.Providers()*len(accusers))
 		}
 		c.shares, c.accusers = append(c.shares, int16(share)), append(c.accusers, accusers...)
 	}
@@ -76,7 +76,7 @@ func (c *conduct) herding(witness []bool) []uint64 {
 // standard deviations of that sum for independent auditors, plus five: herding is
 // a quantile of many such sums, so varies far less. Both are of shareOne squared.
 func (c *conduct) covariances() (covariance [][]uint64, tolerance uint64) {
-	n, step := c.sheet.seats, (len(c.shares)+herdSample-1)/herdSample
+	n, step := c.seats, (len(c.shares)+herdSample-1)/herdSample
 	accused, exposure, words := make([][herdSample / 64]uint64, n), make([]int64, n), (n+63)/64
 	var squares, variance int64
 	sampled := 0

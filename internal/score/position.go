@@ -25,7 +25,7 @@ var usual = new(position)
 // providers that it accuses. So those bands count only as far as an auditor is in
 // a herd, and the last epoch's, which no copying can bias, count for everyone.
 func (c *conduct) locate() {
-	c.positions = make([]position, c.sheet.seats)
+	c.positions = make([]position, c.seats)
 	c.measure(c.before, 0)
 	witness := make([]bool, len(c.positions))
 	for seat := range c.positions {

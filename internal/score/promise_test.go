@@ -60,25 +60,8 @@ func gradeUnder(rules Rules, rows *Rows, layout Layout, all []said) *Rows {
 // slowTally walks one auditor's runs of a provider challenge by challenge. It
 // also counts the runs that rule 2 sees as ended.
 func slowTally(s said, first, count int) (t Tally, ended int64) {
-	for run := first; run < first+count; run++ {
-		passes := 0
-		for slot, results := range s {
-			if run >= len(results) {
-				continue
-			}
-			passes += int(results[run].Passes)
-			if results[run].End.Failed() {
-				t.Challenges++
-				t.Failures++
-				if slot < slots-1 || results[run].Passes == 0 {
-					ended++
-				}
-				break
-			}
-		}
-		t.Challenges += int64(min(passes, slots+extra))
-	}
-	return t, ended
+	c := countSlowly(s, first, count, func(int, int) bool { return false })
+	return c.Tally(), c.ended
 }
 
 // slowRule1 tries every choice of up to f auditors to disbelieve.

@@ -112,7 +112,7 @@ type Body struct {
 	Evidence
 }
 
-// Encode returns the body's canonical bytes.
+// Encode returns the body's bytes. A decoded body gives those that it came from.
 func (b *Body) Encode() []byte {
 	var w wire.Writer
 	b.Results.write(&w)

@@ -124,10 +124,13 @@ func compress(all []Result, ended bitmap) Results {
 // Unusual yields every run that a group lists, group by group.
 func (rs *Results) Unusual() iter.Seq2[int, Result] {
 	return func(yield func(int, Result) bool) {
+		var u unpacker
 		for g := range rs.Groups.All() {
-			for run := range g.Runs.All() {
-				if !yield(run, g.Result) {
-					return
+			for _, w := range u.unpack(g.Runs) {
+				for run := range w.All() {
+					if !yield(run, g.Result) {
+						return
+					}
 				}
 			}
 		}

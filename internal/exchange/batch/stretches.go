@@ -1,9 +1,6 @@
 package batch
 
 import (
-	"iter"
-	"slices"
-
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -31,19 +28,6 @@ func NewStretches(runs []int) Stretches {
 // Len returns the number of runs.
 func (s Stretches) Len() int { return s.runs }
 
-// All yields the runs in rising order.
-func (s Stretches) All() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for _, w := range new(unpacker).unpack(s) {
-			for run := range w.All() {
-				if !yield(run) {
-					return
-				}
-			}
-		}
-	}
-}
-
 func (s Stretches) write(w *wire.Writer) {
 	s.skips.Write(w)
 	s.lengths.Write(w)
@@ -65,39 +49,4 @@ func readStretches(r *wire.Reader, limit int, taken bitmap) Stretches {
 		}
 	}
 	return s
-}
-
-// An unpacker reuses its memory from one set of stretches to the next.
-type unpacker struct {
-	skips, lengths []int32
-	words          []Word
-}
-
-// unpack appends the words that have any of s's runs to u.words, and returns them.
-func (u *unpacker) unpack(s Stretches) []Word {
-	u.skips, u.lengths = s.skips.appendTo(u.skips[:0]), s.lengths.appendTo(u.lengths[:0])
-	if len(u.skips) == 0 {
-		return nil
-	}
-	lengths, from := u.lengths[:len(u.skips)], len(u.words)
-	listed := int(lengths[len(lengths)-1]) + 1
-	most := min(2*len(lengths)+listed/64, (int(u.skips[len(lengths)-1])+listed)/64+1)
-	out := slices.Grow(u.words, most)[:from+most]
-
-	// Whether a stretch begins a new word is a coin toss, so no branch asks.
-	at, w, before := from-1, Word{Index: -1}, 0
-	for i, skipped := range u.skips {
-		first, last := int(skipped)+before, int(skipped+lengths[i])
-		before = int(lengths[i]) + 1
-		fresh := (w.Index - first>>6) >> 63 // all ones if it does
-		at, w = at-fresh, Word{first >> 6, w.Bits &^ uint64(fresh)}
-		mask := ^uint64(0) << (first & 63)
-		for ; w.Index < last>>6; at, w, mask = at+1, (Word{Index: w.Index + 1}), ^uint64(0) {
-			out[at] = Word{w.Index, w.Bits | mask}
-		}
-		w.Bits |= mask & (^uint64(0) >> (^last & 63))
-		out[at] = w
-	}
-	u.words = out[:at+1]
-	return u.words[from:]
 }

@@ -80,11 +80,7 @@ func New(e Epoch, answers []*proof.Answer) *Explanation {
 	}
 	epoch := e.Header.Epoch
 	x := &Explanation{Epoch: epoch, Start: e.Schedule.Start(epoch).UTC(), End: e.Schedule.Start(epoch + 1).UTC(), Provider: *answers[i].Provider}
-	seats := make([]verdict.AuditorRow, len(e.Charter.Roster))
-	for seat, a := range e.Charter.Roster {
-		seats[seat] = verdict.AuditorRow{ID: a.ID, Name: a.Name}
-	}
-	breakdown := score.Explain(e.Inputs, e.Header, &x.Provider, seats, e.Schedule.Slots)
+	breakdown := score.Explain(e.Inputs, e.Header, &x.Provider, e.Charter.Roster, e.Schedule.Slots)
 	x.Exact = breakdown.Exact
 	for slot, seen := range breakdown.Slots {
 		x.Slots = append(x.Slots, Slot{Start: e.Schedule.SlotStart(epoch, mesh.Slot(slot)).UTC(), Seen: seen})

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -67,16 +66,8 @@ func serve(name string) http.HandlerFunc {
 // Write puts the page under Path in a mirror's folder. It leaves files that are
 // already right untouched, so that browsers' copies stay valid.
 func Write(root string) error {
-	dir := filepath.Join(root, Path)
-	if err := durable.MkdirAll(dir); err != nil {
-		return err
-	}
 	for name, data := range files() {
-		path := filepath.Join(dir, name)
-		if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
-			continue
-		}
-		if err := durable.WriteFile(path, data); err != nil {
+		if err := durable.Ensure(filepath.Join(root, Path, name), data); err != nil {
 			return fmt.Errorf("writing the explorer page: %w", err)
 		}
 	}

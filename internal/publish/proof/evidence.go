@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/auditmesh/auditmesh/internal/mesh/wire"
-
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
 	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 

@@ -45,7 +45,7 @@ func (p *Pool) Catalog(ctx context.Context, store *catalog.Store, want mesh.Cata
 		if errors.Is(err, errTurnOver) {
 			waiting, cutOff = append(waiting, t.server), cutOff+1
 		} else {
-			failures.Causes = append(failures.Causes, fmt.Errorf("%s: %w", t.server.URL, err))
+			failures.add(t.server, err)
 		}
 	}
 	return fmt.Errorf("catalog version %d: %w", want.Seq, failures)

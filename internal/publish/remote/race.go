@@ -2,11 +2,7 @@ package remote
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"slices"
-	"strings"
 	"time"
 )
 
@@ -15,8 +11,6 @@ import (
 type Pace struct {
 	Hedge time.Duration
 	Width int
-	// Hold is added to the first Hedge, when no answer is expected before then.
-	Hold time.Duration
 	// Turn, unless 0, is how long a server may keep others waiting. It then goes
 	// to the back of the queue, and turns double each time that Width servers
 	// have run out. So servers that drip cannot block a download, and a slow
@@ -45,7 +39,7 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 	}
 	waiting := p.Servers()
 	results := make(chan result, pace.Width)
-	hedge := time.NewTimer(pace.Hold + pace.Hedge)
+	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
 	failures := new(Unserved)
 	width := newFan(pace.Width)
@@ -76,7 +70,7 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 				}
 				waiting, cutOff = append(waiting, r.server), cutOff+1
 			} else {
-				failures.Causes = append(failures.Causes, fmt.Errorf("%s: %w", r.server.URL, r.err))
+				failures.add(r.server, r.err)
 			}
 		case due := <-hedge.C:
 			width.double(due)
@@ -84,27 +78,6 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 		case <-ctx.Done():
 			return winner, context.Cause(ctx)
 		}
-	}
-}
-
-// A fan is how many servers are asked at once.
-type fan struct {
-	now, most int
-	since     time.Time
-}
-
-func newFan(most int) *fan { return &fan{1, most, time.Now()} }
-
-// hops is about how often one request waits for a processor, from its dial to its answer.
-const hops = 20
-
-// double widens the fan when a timer that was due has fired, unless the silence
-// may be this process's own doing. If it is short of processor time, more
-// requests would only make all of them slower, and so call for yet more.
-func (f *fan) double(due time.Time) {
-	runtime.Gosched() // timers jump the queue, and answers do not
-	if time.Since(f.since) > hops*time.Since(due) {
-		f.now, f.since = min(2*f.now, f.most), time.Now()
 	}
 }
 
@@ -119,28 +92,3 @@ func (pace Pace) turn(ctx context.Context, cutOff, others int) (context.Context,
 	}
 	return context.WithTimeout(ctx, pace.Turn<<min(cutOff/pace.Width, 16))
 }
-
-// Unserved says why each server failed.
-type Unserved struct{ Causes []error }
-
-func (e *Unserved) Error() string {
-	const shown = 3
-	if len(e.Causes) == 0 {
-		return "there is no server to ask"
-	}
-	if len(e.Causes) == 1 {
-		return e.Causes[0].Error()
-	}
-	var text strings.Builder
-	fmt.Fprintf(&text, "none of %d servers gave a valid answer:", len(e.Causes))
-	for _, cause := range e.Causes[:min(shown, len(e.Causes))] {
-		fmt.Fprintf(&text, "\n  %v", cause)
-	}
-	if len(e.Causes) > shown {
-		fmt.Fprintf(&text, "\n  and %d more", len(e.Causes)-shown)
-	}
-	return text.String()
-}
-
-// Unwrap returns every server's failure.
-func (e *Unserved) Unwrap() []error { return slices.Clone(e.Causes) }

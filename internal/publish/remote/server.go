@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
@@ -130,27 +129,6 @@ func (r *response) readAll(limit int64) ([]byte, error) {
 		return nil, fmt.Errorf("its answer is over the limit of %d bytes", limit)
 	}
 	return buf.Bytes(), nil
-}
-
-// StatusError is a server's refusal.
-type StatusError struct {
-	Name string
-	Code int
-	Why  string // the server's own words
-}
-
-func (e *StatusError) Error() string {
-	name, _, _ := strings.Cut(e.Name, "?")
-	if e.Why == "" || strings.HasPrefix(e.Why, "<") { // a stock server's HTML page
-		return fmt.Sprintf("%s: HTTP %d", name, e.Code)
-	}
-	return fmt.Sprintf("%s: HTTP %d %q", name, e.Code, e.Why)
-}
-
-// Is makes a refusal for a missing file match fs.ErrNotExist. A bucket that
-// cannot be listed says Forbidden for those.
-func (e *StatusError) Is(target error) bool {
-	return target == fs.ErrNotExist && (e.Code == http.StatusNotFound || e.Code == http.StatusGone || e.Code == http.StatusForbidden)
 }
 
 // source lets verdict.Follower read from a server.

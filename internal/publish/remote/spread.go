@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -64,7 +63,7 @@ func Spread(ctx context.Context, servers []Server, count int, pace Pace, attempt
 				r.taken, taken = true, taken+1
 				r.cancel()
 			default:
-				failures.Causes = append(failures.Causes, fmt.Errorf("%s: %w", got.URL, got.err))
+				failures.add(got.Server, got.err)
 			}
 		case due := <-hedge.C:
 			width.double(due)

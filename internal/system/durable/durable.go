@@ -4,6 +4,7 @@ package durable
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -24,6 +25,14 @@ func WriteFile(path string, data ...[]byte) error {
 		}
 		return w.Flush()
 	})
+}
+
+// Ensure is WriteFile, unless the file is there already, intact.
+func Ensure(path string, data []byte) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
+		return nil
+	}
+	return WriteFile(path, data)
 }
 
 // Replace is WriteFile for contents that are streamed, into a folder that

@@ -1,0 +1,148 @@
+package verdict
+
+import (
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// Standing says whether clients should use a provider, and if not, why.
+type Standing uint8
+
+// The standings. A provider that fails for several reasons gets the first.
+const (
+	Unproven       Standing = iota // too few auditors have ever reported on it
+	Passing                        // clients may use it
+	FailedRate                     // rule 1: 10% or more of credible challenges failed
+	FailedRuns                     // rule 2: more than 45% of planned runs ended in failure
+	FailedShutOut                  // more than f auditors got no answer, even for a control item
+	Retired                        // the archive has taken it out of service
+	standingsCount = iota
+)
+
+var standingNames = []string{"unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired"}
+
+// Passes reports whether clients may route to the provider.
+func (s Standing) Passes() bool { return s == Passing }
+
+// Failed reports whether the provider failed its audit, for any reason.
+func (s Standing) Failed() bool { return s >= FailedRate && s <= FailedShutOut }
+
+// String returns the standing's name in JSON and exports.
+func (s Standing) String() string { return enumName(standingNames, s) }
+
+// MarshalText returns String.
+func (s Standing) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (s *Standing) UnmarshalText(text []byte) error { return parseEnum(standingNames, s, text) }
+
+// ProviderRow is all that a client needs to reach, rank and display a provider.
+type ProviderRow struct {
+	// From the newest catalog version that the verdict adopted.
+	ID       mesh.ProviderID `json:"id"`
+	Name     string          `json:"name"`
+	URL      string          `json:"url"`
+	Payee    string          `json:"payee"`     // empty means Name
+	Key      keys.SignKey    `json:"key"`       // zero if it has none
+	Stock    bool            `json:"stock"`     // a plain web server or bucket, not our daemon
+	RunsJobs bool            `json:"runs_jobs"` // see TakesJobs
+
+	Standing Standing `json:"standing"`
+	// Contested marks a failure with f accusers or fewer, which may be unjust
+	// if more than f auditors lied or were missing.
+	Contested bool `json:"contested"`
+	// Unverified marks a standing kept from the last epoch, because f auditors
+	// or fewer reported on the provider.
+	Unverified   bool       `json:"unverified"`
+	FailedEpochs uint32     `json:"failed_epochs"` // in a row; unverified epochs neither add nor reset
+	BarredUntil  mesh.Epoch `json:"barred_until"`  // last epoch without jobs after a wrong result, or 0 if not barred
+
+	Score        uint32 `json:"score"`         // of Unit; 0 while Unproven
+	Share        uint64 `json:"share"`         // of Whole
+	PassingBytes uint64 `json:"passing_bytes"` // due and not lost; 0 unless Passing
+	Jobs         uint32 `json:"jobs"`          // recorded in this epoch's input set
+
+	// What rechecks have shown.
+	Lost      uint32 `json:"lost"`        // copies confirmed lost
+	Suspect   uint32 `json:"suspect"`     // copies awaiting a recheck
+	ShutOutBy uint32 `json:"shut_out_by"` // auditors that got no answer to their follow-ups
+
+	// What scoring counted in this epoch.
+	Reporters  uint32 `json:"reporters"` // auditors with a challenge
+	Accusers   uint32 `json:"accusers"`  // auditors with a failure
+	Challenges uint64 `json:"challenges"`
+	Silences   uint64 `json:"silences"`
+	BadData    uint64 `json:"bad_data"`
+	// Rule 1's view: what is left without up to f of the most favourable auditors.
+	HarshChallenges uint64 `json:"harsh_challenges"`
+	HarshFailures   uint64 `json:"harsh_failures"`
+	// Rule 2's view: runs that ended in failure, not counting contests.
+	EndedRuns   uint64 `json:"ended_runs"`
+	PlannedRuns uint64 `json:"planned_runs"`
+
+	// Its positions in a batch that follows the plan most auditors named.
+	FirstRun uint32 `json:"first_run"`
+	Runs     uint32 `json:"runs"`
+}
+
+// TakesJobs reports whether clients may send the provider a job.
+func (p *ProviderRow) TakesJobs() bool {
+	return p.RunsJobs && p.Standing.Passes() && p.BarredUntil == 0
+}
+
+// Margin is the distance to rule 1's line, in challenges: a provider with a
+// failure fails at 0 or below, and each further failure costs about ten.
+func (p *ProviderRow) Margin() int64 { return int64(p.HarshChallenges) - 10*int64(p.HarshFailures) }
+
+// Encode returns the row's canonical bytes: about 80, plus its three strings.
+func (p *ProviderRow) Encode() []byte { return p.Append(nil) }
+
+// Append appends the row's canonical bytes to dst.
+func (p *ProviderRow) Append(dst []byte) []byte {
+	w := wire.Writer{Buf: dst}
+	w.Uint(rowVersion)
+	w.Uint(uint64(p.ID))
+	w.Text(p.Name)
+	w.Text(p.URL)
+	w.Text(p.Payee)
+	w.Fixed(p.Key[:])
+	var flags uint64
+	for bit, set := range [...]bool{p.Stock, p.RunsJobs, p.Contested, p.Unverified} {
+		if set {
+			flags |= 1 << bit
+		}
+	}
+	for _, v := range [...]uint64{
+		flags, uint64(p.Standing), uint64(p.FailedEpochs), uint64(p.BarredUntil),
+		uint64(p.Score), p.Share, p.PassingBytes, uint64(p.Jobs),
+		uint64(p.Lost), uint64(p.Suspect), uint64(p.ShutOutBy),
+		uint64(p.Reporters), uint64(p.Accusers), p.Challenges, p.Silences, p.BadData,
+		p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns,
+		uint64(p.FirstRun), uint64(p.Runs),
+	} {
+		w.Uint(v)
+	}
+	return w.Buf
+}
+
+// DecodeProviderRow is the inverse of ProviderRow.Encode.
+func DecodeProviderRow(value []byte) (p ProviderRow, err error) {
+	r := wire.NewReader("provider row", value)
+	r.Version(rowVersion)
+	p.ID = mesh.ProviderID(r.Uint32())
+	p.Name, p.URL, p.Payee = r.Text(mesh.MaxName), r.Text(mesh.MaxAddress), r.Text(mesh.MaxAddress)
+	r.Fixed(p.Key[:])
+	flags := r.UintUpTo(1<<4 - 1)
+	p.Stock, p.RunsJobs, p.Contested, p.Unverified = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	p.Standing, p.FailedEpochs, p.BarredUntil = Standing(r.UintUpTo(standingsCount-1)), r.Uint32(), mesh.Epoch(r.Uint())
+	p.Score, p.Share, p.PassingBytes, p.Jobs = readUnits(r), r.UintUpTo(Whole), r.Uint(), r.Uint32()
+	p.Lost, p.Suspect, p.ShutOutBy = r.Uint32(), r.Uint32(), r.Uint32()
+	p.Reporters, p.Accusers, p.Challenges, p.Silences, p.BadData = r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()
+	p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	p.FirstRun, p.Runs = r.Uint32(), r.Uint32()
+	if err := r.Close(); err != nil {
+		return ProviderRow{}, err
+	}
+	return p, nil
+}
