@@ -60,7 +60,7 @@ func study(name string, n, times int, receipts bool) {
 		return score.Input{Genesis: m.Genesis, Prev: prev, Set: inputs.New(prev.Epoch+1, m.Version.Ref(), batches, nil), Catalogs: m.Store}
 	}
 	first := rig.Must(score.Compute(input(verdict.Origin(m.Genesis), nil)))
-	plan := rig.Must(challenge.NewPlan(m.Version, m.Genesis.Charter, first.Epoch+1))
+	plan := rig.Must(challenge.NewPlan(m.Version, first.Epoch+1))
 	scope := batch.Scope{Mesh: m.Genesis.ID(), Slots: mesh.StandardSlots, Charter: m.Genesis.Charter}
 
 	for _, deadPercent := range []int{1, 20} {

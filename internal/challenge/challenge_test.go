@@ -33,7 +33,7 @@ func found(t *testing.T, auditors int, counts ...int) (*catalogtest.Mesh, []cata
 }
 
 func plan(t *testing.T, m *catalogtest.Mesh, epoch mesh.Epoch) *challenge.Plan {
-	p, err := challenge.NewPlan(m.Version, m.Genesis.Charter, epoch)
+	p, err := challenge.NewPlan(m.Version, epoch)
 	if err != nil {
 		t.Fatal(err)
 	}

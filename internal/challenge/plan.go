@@ -16,6 +16,7 @@ import (
 // Catalog is the part of a *catalog.Version that auditing reads.
 type Catalog interface {
 	Ref() mesh.CatalogRef
+	Charter() *mesh.Charter
 	Providers() []catalog.Provider
 	Holdings(p mesh.ProviderID, epoch mesh.Epoch) (catalog.Holdings, error)
 	Nth(p mesh.ProviderID, epoch mesh.Epoch, k uint64) (catalog.Placement, error)
@@ -36,8 +37,11 @@ type Plan struct {
 }
 
 // NewPlan plans an epoch. It fails only if the catalog's files are damaged.
-func NewPlan(cat Catalog, charter *mesh.Charter, epoch mesh.Epoch) (*Plan, error) {
-	providers := cat.Providers()
+//
+// Runs are counted by the version's own charter. The epoch's may be fixed only
+// after the epoch was audited, and must not move a result to another provider.
+func NewPlan(cat Catalog, epoch mesh.Epoch) (*Plan, error) {
+	providers, charter := cat.Providers(), cat.Charter()
 	p := &Plan{Catalog: cat, Epoch: epoch, held: make([]catalog.Holdings, len(providers))}
 	runs, total := make([]uint64, len(providers)), uint64(0)
 	for id := range providers {

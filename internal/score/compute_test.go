@@ -40,7 +40,7 @@ func must[T any](v T, err error) T {
 }
 
 func (c *chain) plan(seq uint64) *challenge.Plan {
-	return must(challenge.NewPlan(must(c.Store.At(seq)), c.Genesis.Charter, c.last.Epoch+1))
+	return must(challenge.NewPlan(must(c.Store.At(seq)), c.last.Epoch+1))
 }
 
 // heldBy returns a provider's items in the first version.

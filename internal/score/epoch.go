@@ -100,7 +100,7 @@ func (e *epoch) plan(ref mesh.CatalogRef) (*challenge.Plan, error) {
 		if err != nil {
 			return nil, err
 		}
-		if e.plans[ref.Seq], err = challenge.NewPlan(v, e.charter, e.header.Epoch); err != nil {
+		if e.plans[ref.Seq], err = challenge.NewPlan(v, e.header.Epoch); err != nil {
 			return nil, err
 		}
 	}

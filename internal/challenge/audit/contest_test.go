@@ -131,7 +131,7 @@ func TestAContestAddsToCleanRunsInTheLastSlotWithinTheBudget(t *testing.T) {
 
 func TestPassesThatScoringWillVoidEarnNoCredit(t *testing.T) {
 	m := catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(30, 3, 1))
-	plan, err := challenge.NewPlan(m.Version, m.Genesis.Charter, 1)
+	plan, err := challenge.NewPlan(m.Version, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

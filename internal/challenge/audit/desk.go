@@ -181,7 +181,7 @@ func (d *Desk) begin(epoch mesh.Epoch, view View) error {
 		return ErrNoSeat
 	}
 	var err error
-	if t.plan, err = challenge.NewPlan(view.Catalog, view.Charter, epoch); err != nil {
+	if t.plan, err = challenge.NewPlan(view.Catalog, epoch); err != nil {
 		return err
 	}
 	t.runs, t.tally = newRuns(t.plan), newTally(t.plan, len(view.Charter.Roster), d.Genesis.Schedule.Slots)
@@ -281,7 +281,7 @@ func (d *Desk) planOf(t *term, b *batch.Batch) *challenge.Plan {
 	if !tried && (readable || b.Author == t.self) {
 		view, err := d.View(b.Epoch, b.Catalog)
 		if err == nil {
-			plan, err = challenge.NewPlan(view.Catalog, t.Charter, b.Epoch)
+			plan, err = challenge.NewPlan(view.Catalog, b.Epoch)
 		}
 		d.note(err)
 		t.others[b.Catalog] = plan

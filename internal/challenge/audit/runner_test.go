@@ -31,7 +31,7 @@ func TestEveryChallengeIsWhatTheRevealedSeedSays(t *testing.T) {
 		r.startAll()
 		r.verdict()
 		r.expectFailed()
-		plan, _ := challenge.NewPlan(r.Version, r.Genesis.Charter, 1)
+		plan, _ := challenge.NewPlan(r.Version, 1)
 		batches := r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })
 		for _, b := range batches {
 			for run := range plan.Runs() {

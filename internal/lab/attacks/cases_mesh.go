@@ -88,7 +88,7 @@ func (m *caseMesh) play(before func(mesh.Slot)) error {
 	if m.epoch++; m.progress != nil {
 		m.progress(m.name, m.epoch)
 	}
-	plan, err := challenge.NewPlan(m.Version, m.Genesis.Charter, m.epoch)
+	plan, err := challenge.NewPlan(m.Version, m.epoch)
 	if err != nil {
 		return err
 	}

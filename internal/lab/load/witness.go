@@ -123,7 +123,7 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 			if err != nil {
 				return 0, err
 			}
-			if plans[b.Catalog], err = challenge.NewPlan(version, t.charter, set.Epoch); err != nil {
+			if plans[b.Catalog], err = challenge.NewPlan(version, set.Epoch); err != nil {
 				return 0, err
 			}
 		}

@@ -42,7 +42,7 @@ func (c *Copy) Search(e Epoch, catalogAt func(seq uint64) (challenge.Catalog, er
 		if err != nil {
 			return err
 		}
-		plan, err := challenge.NewPlan(version, e.Charter, e.Header.Epoch)
+		plan, err := challenge.NewPlan(version, e.Header.Epoch)
 		if err != nil {
 			return err
 		}

@@ -133,7 +133,7 @@ func (m *Mesh) audit(e Epoch) *inputs.Set {
 	version, err := m.Store.At(m.Last.Next.Catalog.Seq)
 	m.check(err)
 	a := &auditing{Mesh: m, Epoch: e}
-	a.plan, err = challenge.NewPlan(version, version.Charter(), m.Last.Epoch+1)
+	a.plan, err = challenge.NewPlan(version, m.Last.Epoch+1)
 	m.check(err)
 	for _, auditor := range version.Charter().Roster {
 		ended, series := make([]bool, a.plan.Runs()), new(batch.Series)

@@ -43,7 +43,7 @@ func newCourtOf(t *testing.T, auditors int) *court {
 }
 
 func (c *court) plan() *challenge.Plan {
-	plan, err := challenge.NewPlan(c.Version, c.Genesis.Charter, c.epoch)
+	plan, err := challenge.NewPlan(c.Version, c.epoch)
 	if err != nil {
 		c.t.Fatal(err)
 	}
