@@ -14,7 +14,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [idle-auditors](idle-auditors.md): Winning tickets show that an auditor read what it reports.
 - [job-sandbox](job-sandbox.md): Modules are rewritten before wazero runs them, so that re-runs are exact.
 - [job-records](job-records.md): The client countersigns a job's record, and names the epoch that pays it.
-- [terms](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions.
+- [terms](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
 
 ## Exchange
 

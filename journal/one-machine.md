@@ -124,5 +124,5 @@ backlog of batches before it looked at the clock, and now stops every 250 ms to 
   finalized epoch 1 after 14 s and not epoch 2. The two are not comparable, so the rule's worth is not shown.
 - **A mesh that is always late adopts no change.** That explains a failure of `TestTheRosterChangesWhileTheMeshRuns` under load.
   With eight copies on two busy cores it fails every time: its 1 s epochs take 1.3 to 3 s to close, and a seal made after the middle of
-  the next epoch names no change, by design.
+  the next epoch named no change, by design. [That has changed](terms.md#a-mesh-that-is-always-late).
 - About a fifth of what remains is one VRF proof and one signature for each batch. Only a different source of seeds would remove it.

@@ -23,13 +23,61 @@ break promise 6. No measurement was involved; each option below fell to a counte
 
 ## Choice
 
-- A seal made late names no new change, so a backlog adopts nothing.
+- A seal made late names no new change, so a backlog adopts nothing. That was [later relaxed](#a-mesh-that-is-always-late).
 - Scoring reads batches under the last three adopted versions. That covers a change adopted just as a partition began.
 - Runs beyond the count in the plan that most auditors named are ignored.
 - Whether a batch is valid does not depend on the catalog at all. The exchange needs none, and an auditor that is still
   importing can acknowledge.
 
 The price: in the one epoch around a change, an honest auditor on the minority version can have runs that do not count.
+
+## A mesh that is always late
+
+Under that choice a mesh whose every seal was late adopted nothing, so its archive could neither replace slow auditors nor
+lighten the load. `TestTheRosterChangesWhileTheMeshRuns` showed it: eight copies on two cores, with `-race`, all gave up after
+90 s. In virtual time, a mesh whose messages took 0.3 of an epoch had adopted nothing after 38 verdicts.
+
+Verdict `x` governs epoch `x+2`. When it is late, that epoch and some after it have been audited already. The rule kept five things
+from happening to them, and we had written down only the first:
+
+1. Three adoptions push the version that they were audited under out of the readable three. Only liars' batches then count.
+2. A batch lists results by position, and positions follow `min_runs`, `placements_per_run` and the roster's size.
+3. New auditors have no batches there, and a new key voids its owner's. Both count towards `f` for promise 6.
+4. A change could govern epochs that ran before it was signed.
+5. Auditors would switch at the next epoch's start, perhaps a second after providers could first read the verdict.
+
+The second was a wrong answer even under the rule, which bounded the seal's time and not the verdict's. Scoring laid out
+every batch by the epoch's charter. With `min_runs` cut to a quarter, one bad provider's failures failed all four in a test.
+
+| option | against it |
+|---|---|
+| Drop the rule | All five. |
+| Late seals name only changes that keep the roster | Slow auditors stay, and one change of roster blocks the chain behind it. |
+| Seals name an epoch in the future, and the verdict schedules the change for it | New formats for the seal, the input set and the header. Slow auditors must close the whole backlog first. And the verdict can still come after that epoch has begun, so 2 and 5 need their fixes anyway. |
+| Auditors draw from the change that they mean to name | If it is not adopted, as when a partition kept it from half of them, their batches are unreadable. |
+| Void the epochs that ran under another roster | Breaks promise 4. |
+| **Adopt late, and meet each point** (chosen) | The limits below. |
+
+Only the chosen one was built. No format changed, and the verdict reads no clock: all that depends on time is in what a seal
+names and what an auditor asks.
+
+1. At its first late seal an auditor notes the upcoming epoch, and names no change for an earlier one. An adoption or a timely seal clears the note.
+   So a backlog that is worked off still adopts nothing, and a late mesh has one change under way at a time.
+2. A plan takes its numbers from the charter of its own catalog version.
+3. A newcomer audits as soon as it has imported the change that lists it, if the epoch's roster is not yet fixed. Its batches wait on its disk like anyone's.
+   We first left it unconnected, but an auditor with no peers discards every slot in which it meets silence. So peers let it in early.
+   A late seal passes over a change that gives more than `f` auditors new keys.
+4. A late seal names only a change that its signer had half an epoch before the epoch that it would govern.
+5. An auditor keeps to the old version, and its time to answer, until an epoch begins half an epoch or more after it saw the verdict.
+
+The eight copies now pass, in 17 to 20 s.
+
+What is left:
+
+- A change waits until the verdicts reach the time at which it arrived. A restart makes an auditor count from the restart.
+- An auditor with a new key, or a newcomer that was not running, is missing from the epochs that ran ahead. So is a batch that is over the new charter's limit.
+- The notice is kept in memory. An auditor that restarts, or catches up past the adopting verdict, switches at once.
+- A copy's due epoch is counted from the signing of its change, and does not move when adoption is late.
 
 ## The schedule does not change
 

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -95,13 +96,12 @@ func (n *node) view(e mesh.Epoch, seq uint64) (audit.View, error) {
 	if latest.certificate == nil && e > n.schedule.First+1 && !n.ready() {
 		return audit.View{}, errors.New("the latest verdict has not been fetched yet")
 	}
-	terms, charter := latest.terms(e)
-	if seq == 0 {
-		seq = terms.Catalog.Seq
+	planned, charter := n.terms(latest, e)
+	version, err := n.catalog.At(cmp.Or(seq, planned))
+	if n.checkCatalog(err); err != nil {
+		return audit.View{}, err
 	}
-	version, err := n.catalog.At(seq)
-	n.checkCatalog(err)
-	return audit.View{Catalog: watchedCatalog{version, n}, Charter: charter}, err
+	return audit.View{Catalog: watchedCatalog{version, n}, Charter: withAnswerTime(charter, version.Charter())}, nil
 }
 
 // watchedCatalog reports damage that drawing a challenge comes upon.

@@ -95,6 +95,7 @@ type node struct {
 
 	catalog    *catalog.Store
 	pending    pendingChanges
+	notice     atomic.Pointer[notice] // of the last adoption
 	catalogDue chan struct{}
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte
 	prunedTo   uint64              // only keepCatalog touches these two
@@ -210,7 +211,7 @@ func (n *node) advance(h *held) {
 	if n.latest.Swap(h) == nil {
 		n.runner.Learn(h.table)
 	} else {
-		time.AfterFunc(min(afterglow, n.schedule.SlotLength()/4), func() { n.runner.Learn(h.table) })
+		time.AfterFunc(min(quietAfterFinal, n.schedule.SlotLength()/4), func() { n.runner.Learn(h.table) })
 	}
 	wait.Signal(n.catalogDue)
 }

@@ -7,11 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -57,7 +54,7 @@ func (n *node) syncCatalog(ctx context.Context) error {
 	if err := n.requireCatalog(ctx, n.latest.Load().table.After.Catalog); err != nil {
 		return err
 	}
-	if err := n.pending.refresh(n.catalog, n.latest.Load().table.After, n.supports); err != nil {
+	if err := n.pending.refresh(n.catalog, n.latest.Load(), n.schedule.Upcoming(n.now().Wall), n.supports); err != nil {
 		return err
 	}
 	n.refreshPool()
@@ -130,79 +127,4 @@ func (n *node) importChange(r io.Reader) error {
 		wait.Signal(n.catalogDue)
 	}
 	return err
-}
-
-// pendingChanges lists the imported changes that a seal could name, so that
-// sealing never waits for the disk.
-type pendingChanges struct {
-	mu      sync.Mutex
-	changes []pendingChange // rising, with no gap
-}
-
-type pendingChange struct {
-	ref       mesh.CatalogRef
-	charter   mesh.Hash
-	notBefore mesh.Epoch
-	// unsupported means that this build lacks the change's scoring rules.
-	unsupported bool
-}
-
-// refresh extends the list from the adopted terms to the store's head. Only one
-// goroutine may call it.
-func (p *pendingChanges) refresh(store *catalog.Store, adopted mesh.Terms, supports func(rules uint64) bool) error {
-	changes := slices.DeleteFunc(slices.Clone(p.changes), func(c pendingChange) bool { return c.ref.Seq <= adopted.Catalog.Seq })
-	last := pendingChange{ref: adopted.Catalog, charter: adopted.Charter}
-	if len(changes) > 0 {
-		last = changes[len(changes)-1]
-	}
-	for seq := last.ref.Seq + 1; seq <= store.Head().Seq; seq++ {
-		h, err := store.Header(seq)
-		if err != nil {
-			return err
-		}
-		if h.Charter != last.charter {
-			charter, _, err := store.Charter(seq)
-			if err != nil {
-				return err
-			}
-			last.unsupported = !supports(charter.Params.Rules)
-		}
-		last = pendingChange{h.Ref(), h.Charter, h.NotBefore, last.unsupported}
-		changes = append(changes, last)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.changes = changes
-	return nil
-}
-
-// adoptable returns the newest change that may take effect in an epoch, or zero.
-// It passes over those that are not due, which no verdict can adopt. It stops at
-// a due one with unknown rules: a seal that names a later one also covers that
-// one, and a liar could then have it adopted.
-func (p *pendingChanges) adoptable(effective mesh.Epoch) (newest mesh.CatalogRef) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, c := range p.changes {
-		if c.notBefore > effective {
-			continue
-		}
-		if c.unsupported {
-			break
-		}
-		newest = c.ref
-	}
-	return newest
-}
-
-// firstUnsupported returns the first change whose rules this build lacks, or 0.
-func (p *pendingChanges) firstUnsupported() uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, c := range p.changes {
-		if c.unsupported {
-			return c.ref.Seq
-		}
-	}
-	return 0
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// afterglow is left to slower auditors and to clients once a verdict is final.
-const afterglow = 1500 * time.Millisecond
+// quietAfterFinal is left to slower auditors and to clients once a verdict is final.
+const quietAfterFinal = 1500 * time.Millisecond
 
 // submitDeferred gives the machine this auditor's batch, unless it must wait.
 func (s *session) submitDeferred() {
@@ -35,7 +35,7 @@ func (s *session) closingComesFirst(e mesh.Epoch, now replica.Now) bool {
 	if closing && now.Wall.Before(s.schedule.Start(e+1)) && s.network.Lagged(time.Now().Add(-closingWindow)) {
 		return true
 	}
-	return (closing || now.Mono < s.announcedAt+afterglow) &&
+	return (closing || now.Mono < s.announcedAt+quietAfterFinal) &&
 		now.Wall.Before(s.schedule.Cutoff(e-1).Add(closingWindow)) &&
 		now.Wall.Before(s.schedule.Start(e).Add(s.schedule.EpochLength()/4))
 }

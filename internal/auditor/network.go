@@ -67,10 +67,21 @@ func (t peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return t.RoundTripper.RoundTrip(r)
 }
 
-// connect fits the peer mesh to the two epochs after a verdict.
-func (n *node) connect(h *held) {
-	n.network.LimitMessages(max(replica.MessageLimit(h.next, n.schedule.Slots), replica.MessageLimit(h.after, n.schedule.Slots)))
-	n.network.SetMembers(h.members())
+// connect fits the peer mesh to the two epochs after the latest verdict. It lets
+// in the newcomers of a pending change too: they audit ahead while verdicts are
+// late, and without peers they would take every silence for their own trouble.
+func (s *session) connect() {
+	h := s.latest.Load()
+	members := h.members()
+	if s.expected = s.pending.charter(); s.expected != nil {
+		for _, a := range s.expected.Roster {
+			if !slices.ContainsFunc(members, func(m peer.Member) bool { return m.ID == a.ID || m.Key == a.Keys.Sign || m.Former == a.Keys.Sign }) {
+				members = append(members, peer.Member{ID: a.ID, Key: a.Keys.Sign, Addr: a.Peer})
+			}
+		}
+	}
+	s.network.LimitMessages(max(replica.MessageLimit(h.next, s.schedule.Slots), replica.MessageLimit(h.after, s.schedule.Slots)))
+	s.network.SetMembers(members)
 }
 
 // members lists the auditors of the two open epochs, at their newest addresses.

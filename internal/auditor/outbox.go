@@ -177,9 +177,10 @@ func (s *session) announce(h *held) {
 	if h.table.Epoch <= s.latest.Load().table.Epoch {
 		return
 	}
+	s.giveNotice(h)
 	s.advance(h)
 	s.announcedAt = s.now().Mono
-	s.connect(h)
+	s.connect()
 	s.watch()
 	wait := s.now().Wall.Sub(s.schedule.Cutoff(h.table.Epoch))
 	s.metrics.waitSeconds.Observe(wait.Seconds())

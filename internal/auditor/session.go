@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -63,6 +64,8 @@ type session struct {
 	fetched         chan *held // nil after a failure
 	fetching        bool
 	announcedAt     time.Duration
+	// expected is the pending charter whose newcomers are let in, or nil.
+	expected *mesh.Charter
 
 	watcher
 	complaints rate.Sometimes
@@ -84,7 +87,7 @@ func (n *node) runSession(ctx context.Context) error {
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
 	s.machine = s.resume(replay)
-	n.connect(s.final)
+	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
 		n.network.SetMembers(nil)
@@ -168,6 +171,9 @@ func (s *session) loop() error {
 		case <-watch.C:
 			s.watch()
 			s.submitDeferred()
+			if s.pending.charter() != s.expected {
+				s.connect()
+			}
 		}
 	}
 }

@@ -45,14 +45,6 @@ func (h *held) light() *held {
 	return &light
 }
 
-// terms returns what a later epoch runs under, as far as this verdict knows.
-func (h *held) terms(e mesh.Epoch) (mesh.Terms, *mesh.Charter) {
-	if e <= h.table.Epoch+1 {
-		return h.table.Next, h.next
-	}
-	return h.table.After, h.after
-}
-
 // shelf is the only writer of the published folder. The folder stages one
 // verdict at a time, and the shelf shares that place between verdicts that are
 // computed here and those that are fetched.

@@ -65,6 +65,15 @@ func (s Schedule) At(t time.Time) (Epoch, Slot, bool) {
 	return e, Slot(min(int(t.Sub(s.Start(e))/s.SlotLength()), s.Slots-1)), true
 }
 
+// Upcoming returns the first epoch that begins half an epoch or more after t.
+// It is the first for which news at t comes in good time.
+func (s Schedule) Upcoming(t time.Time) Epoch {
+	if e, _, begun := s.At(t.Add(s.EpochLength()/2 - time.Millisecond)); begun {
+		return e + 1
+	}
+	return s.First
+}
+
 // Check returns the reason, if any, why s would void a promise.
 func (s Schedule) Check(test bool) error {
 	const month = 31 * 24 * 3_600_000

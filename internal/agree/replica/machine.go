@@ -36,8 +36,9 @@ type Config struct {
 	// answer to an earlier start's question is not taken for a fresh one.
 	Nonce [16]byte
 	// Adoptable returns the newest change that is fully imported, has rules that
-	// this build supports, and may take effect in the given epoch. Nil means none.
-	Adoptable func(effective mesh.Epoch) mesh.CatalogRef
+	// this build supports, and may take effect in the given epoch. late says that
+	// the epoch has begun, or is about to. Nil means none.
+	Adoptable func(effective mesh.Epoch, late bool) mesh.CatalogRef
 	Timing    agree.Timing
 }
 
@@ -53,6 +54,9 @@ type Machine struct {
 	shelved map[mesh.Epoch][]exchange.Message
 	// parked has our batches that await their epoch's terms or our recovery.
 	parked map[mesh.Epoch][]*batch.Batch
+	// lateFloor is the epoch that was upcoming at our first late seal since the
+	// last timely one or the last adoption. It is zero until then.
+	lateFloor mesh.Epoch
 
 	peers   map[mesh.AuditorID]*peer // those connected
 	up      []mesh.AuditorID         // their IDs, sorted; replaced and never edited
@@ -282,6 +286,9 @@ func (m *Machine) proceed() Effects {
 
 // advanceTo makes v the last final verdict.
 func (m *Machine) advanceTo(v Verdict) {
+	if v.Adopted > m.final.Adopted {
+		m.lateFloor = 0
+	}
 	m.final = v
 	m.keepLedgers()
 	maps.DeleteFunc(m.shelved, func(e mesh.Epoch, _ []exchange.Message) bool { return e <= v.Epoch })

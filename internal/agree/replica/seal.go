@@ -93,15 +93,24 @@ func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 	return passes
 }
 
-// adoptable returns the change that our seal of e should name, or zero. A seal
-// made past the middle of the next epoch names none: auditors that ran ahead
-// have by then planned the epoch that the change would govern.
+// adoptable returns the change that our seal of e should name, or zero.
+//
+// A seal is late if auditors that run ahead will have planned epoch e+2 before
+// they can know of the change. Late seals name none for an epoch before lateFloor.
+// So a backlog that is worked off alters no epoch's terms, and a mesh that stays
+// late adopts a change only for epochs that were audited under the one before.
 func (m *Machine) adoptable(e *epoch) mesh.CatalogRef {
-	tooLate := m.schedule.Start(e.Epoch + 1).Add(m.schedule.EpochLength() / 2)
-	if m.cfg.Adoptable == nil || m.now.Wall.After(tooLate) {
+	effective, upcoming := e.Epoch+2, m.schedule.Upcoming(m.now.Wall)
+	late := upcoming > effective
+	if !late {
+		m.lateFloor = 0
+	} else if m.lateFloor == 0 || m.lateFloor > upcoming {
+		m.lateFloor = upcoming
+	}
+	if m.cfg.Adoptable == nil || effective < m.lateFloor {
 		return mesh.CatalogRef{}
 	}
-	if change := m.cfg.Adoptable(e.Epoch + 2); change.Seq > m.final.Adopted {
+	if change := m.cfg.Adoptable(effective, late); change.Seq > m.final.Adopted {
 		return change
 	}
 	return mesh.CatalogRef{}

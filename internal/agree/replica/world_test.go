@@ -137,7 +137,7 @@ func (w *world) startAll() *world {
 func (w *world) start(n *node) {
 	w.serial++
 	cfg := Config{Genesis: w.genesis, Secrets: n.secrets, Nonce: [16]byte{byte(w.serial), byte(w.serial >> 8), byte(w.serial >> 16)}}
-	cfg.Adoptable = func(mesh.Epoch) mesh.CatalogRef { return n.change }
+	cfg.Adoptable = func(mesh.Epoch, bool) mesh.CatalogRef { return n.change }
 	n.m, n.wake = New(cfg, n.base, n.log, false), -1
 	w.call(n, (*Machine).Tick)
 	for _, other := range w.nodes {

@@ -45,7 +45,7 @@ func (p *process) hand(b *batch.Batch) {
 	p.handle(fx)
 }
 
-func (p *process) adoptable(mesh.Epoch) mesh.CatalogRef {
+func (p *process) adoptable(mesh.Epoch, bool) mesh.CatalogRef {
 	if !p.w.RosterChange || p.w.now < p.importsAt {
 		return mesh.CatalogRef{}
 	}

@@ -1,0 +1,43 @@
+package auditor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+func TestUnknownRulesHoldNothingBackUntilTheyAreDue(t *testing.T) {
+	p := pendingChanges{changes: []pendingChange{
+		{ref: mesh.CatalogRef{Seq: 4}},
+		{ref: mesh.CatalogRef{Seq: 5}, notBefore: 20, unsupported: true},
+		{ref: mesh.CatalogRef{Seq: 6}},
+		{ref: mesh.CatalogRef{Seq: 7}, notBefore: 20, unsupported: true},
+	}}
+	if early, due := p.adoptable(19, false).Seq, p.adoptable(20, false).Seq; early != 6 || due != 4 {
+		t.Errorf("change %d is adoptable before the rules are due, and %d afterwards; want 6 and 4", early, due)
+	}
+}
+
+func TestALateSealNamesOnlyWhatTheBacklogCanBear(t *testing.T) {
+	old := meshtest.New(4).Genesis.Charter
+	rekeyed := func(count int) *mesh.Charter {
+		c := mesh.Charter{Roster: slices.Clone(old.Roster)}
+		for seat := range count {
+			c.Roster[seat].Keys = meshtest.Key(fmt.Sprint("new key ", seat)).Public()
+		}
+		return &c
+	}
+	p := pendingChanges{roster: old.Roster, changes: []pendingChange{
+		{ref: mesh.CatalogRef{Seq: 4}, knownFrom: 10, charter: old},
+		{ref: mesh.CatalogRef{Seq: 5}, knownFrom: 12, charter: rekeyed(1)},
+		{ref: mesh.CatalogRef{Seq: 6}, knownFrom: 12, charter: rekeyed(2)},
+	}}
+	for e, want := range map[mesh.Epoch]uint64{9: 0, 10: 4, 11: 4, 12: 5} {
+		if late, timely := p.adoptable(e, true).Seq, p.adoptable(e, false).Seq; late != want || timely != 6 {
+			t.Errorf("for epoch %d a late seal names change %d and a timely one %d; want %d and 6", e, late, timely, want)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package auditor
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// notice gives providers time to act on a verdict that adopts a change. It
+// matters only if the verdict is late.
+type notice struct {
+	adopted, before uint64     // catalog versions
+	from            mesh.Epoch // the first to be audited under the adopted one
+}
+
+// giveNotice must see a verdict before it becomes the latest.
+func (n *node) giveNotice(h *held) {
+	if adopted, before := h.table.After.Catalog.Seq, h.table.Next.Catalog.Seq; adopted != before {
+		n.notice.Store(&notice{adopted, before, n.schedule.Upcoming(n.now().Wall)})
+	}
+}
+
+// terms returns the catalog version to audit an epoch under, and the charter
+// that seats this auditor in it, as far as a verdict knows.
+func (n *node) terms(h *held, e mesh.Epoch) (seq uint64, charter *mesh.Charter) {
+	seq, charter = h.table.After.Catalog.Seq, h.after
+	if e <= h.table.Epoch+1 {
+		seq, charter = h.table.Next.Catalog.Seq, h.next
+	}
+	if given := n.notice.Load(); given != nil && seq == given.adopted && e < given.from {
+		seq = given.before
+	}
+	// A late verdict may yet seat a newcomer in this epoch, and its reports would be missed.
+	if pending := n.pending.charter(); e > h.table.Epoch+2 && pending != nil && !slices.ContainsFunc(charter.Roster, n.isSelf) {
+		charter = pending
+	}
+	return seq, charter
+}
+
+// withAnswerTime returns c with the time to answer of another charter.
+func withAnswerTime(c, other *mesh.Charter) *mesh.Charter {
+	edited := *c
+	edited.Params.AnswerMillis = other.Params.AnswerMillis
+	return &edited
+}
