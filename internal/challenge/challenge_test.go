@@ -43,7 +43,7 @@ func plan(t *testing.T, m *catalogtest.Mesh, epoch mesh.Epoch) *challenge.Plan {
 func TestLargeProvidersAndSmallMeshesGetMoreRuns(t *testing.T) {
 	m, _ := found(t, 7, 1, 0, 2000, 2001, 6500)
 	for minRuns, want := range map[uint64][]int{7: {1, 0, 1, 2, 4}, 15: {3, 0, 3, 3, 4}, 300: {43, 0, 43, 43, 43}} {
-		m.Genesis.Charter.Params.MinRuns, m.Genesis.Charter.Params.PlacementsPerRun = minRuns, 2000
+		m.SetParams(t, func(p *mesh.Params) { p.MinRuns, p.PlacementsPerRun = minRuns, 2000 })
 		p, next := plan(t, m, 1), 0
 		for id, runs := range want {
 			id := mesh.ProviderID(id)
@@ -60,7 +60,7 @@ func TestLargeProvidersAndSmallMeshesGetMoreRuns(t *testing.T) {
 
 func TestAPlanNeverOutgrowsABatch(t *testing.T) {
 	m, _ := found(t, 4, slices.Repeat([]int{1}, 2000)...)
-	m.Genesis.Charter.Params.MinRuns = 10_000
+	m.SetParams(t, func(p *mesh.Params) { p.MinRuns = 10_000 })
 	if p := plan(t, m, 1); p.Runs() > batch.MaxRuns || p.RunsOf(1999) != batch.MaxRuns/2000 {
 		t.Fatalf("%d runs, %d for the last provider", p.Runs(), p.RunsOf(1999))
 	}

@@ -107,7 +107,7 @@ func TestUncheckedClaimsCannotHoldASuspicionBackForEver(t *testing.T) {
 
 func TestRaisingKeepsToTheCapsAndServesSoundProvidersFirst(t *testing.T) {
 	c, a := newCourt(t), NewAgenda()
-	c.Genesis.Charter.Params.MinRuns = 9 * testAuditors
+	c.SetParams(t, func(p *mesh.Params) { p.MinRuns = 9 * testAuditors })
 	for i := range c.items {
 		a.Suspect(c.claim(batch.Lost, i), 1)
 	}
@@ -130,7 +130,7 @@ func TestRaisingKeepsToTheCapsAndServesSoundProvidersFirst(t *testing.T) {
 func TestTheLastTurnIsKeptForTheLastSlotThatCanBeVotedOn(t *testing.T) {
 	for auditors, want := range map[int][]mesh.Slot{300: {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 1000: {0, 1, 8}, mesh.MaxAuditors: {8}} {
 		c, a := newCourt(t), NewAgenda()
-		c.Genesis.Charter.Params.MinRuns = 9 * testAuditors
+		c.SetParams(t, func(p *mesh.Params) { p.MinRuns = 9 * testAuditors })
 		var filed []mesh.Slot
 		raised := 0
 		for slot := range mesh.Slot(10) {

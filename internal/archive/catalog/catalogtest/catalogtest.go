@@ -69,6 +69,14 @@ func (m *Mesh) Change(tb testing.TB, d catalog.Draft) *catalog.Version {
 	return v
 }
 
+// SetParams commits a change that gives the newest version's charter edited parameters.
+func (m *Mesh) SetParams(tb testing.TB, edit func(*mesh.Params)) {
+	tb.Helper()
+	charter := *m.Version.Charter()
+	edit(&charter.Params)
+	m.Change(tb, catalog.Draft{Charter: &charter})
+}
+
 // ProviderKey returns a secret for provider id, at a cost of a millisecond.
 func ProviderKey(id mesh.ProviderID) *keys.Secret { return meshtest.Key(fmt.Sprint("provider-", id)) }
 
