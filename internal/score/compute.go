@@ -57,7 +57,8 @@ func compute(in Input) (*verdict.Table, error) {
 		return nil, err
 	}
 	settled, err := docket.Settle(docket.Input{
-		Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, Prev: state, Batches: e.batches, Vouchers: in.Vouchers,
+		Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, Drawn: e.plans,
+		Prev: state, Batches: e.batches, Vouchers: in.Vouchers,
 	})
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 		var earlier []*Filing
 		for _, b := range batches {
 			if len(b.Claims) > 0 && len(earlier) < turns(len(authors)) {
-				filed := &ballot{Filing: file(in.Plan, b, earlier)}
+				filed := &ballot{Filing: file(in.Drawn[b.Catalog], b, earlier)}
 				ballots, earlier = append(ballots, filed), append(earlier, &filed.Filing)
 			}
 		}

@@ -63,7 +63,8 @@ func (c *court) benchmark(b *testing.B, lost int) {
 		size += len(signed.Bytes())
 	}
 	for _, vouchers := range []*Vouchers{new(Vouchers), nil} {
-		in := Input{Mesh: c.id, Charter: c.Genesis.Charter, Plan: c.plan(), Prev: new(State), Batches: c.batches, Vouchers: vouchers}
+		in := c.input()
+		in.Prev, in.Vouchers = new(State), vouchers
 		settle := func(b *testing.B) {
 			found, err := Settle(in)
 			if err != nil || found.State.Sections()["placements"].Len() != lost {

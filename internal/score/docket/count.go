@@ -1,6 +1,8 @@
 package docket
 
 import (
+	"iter"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/job"
 	"github.com/auditmesh/auditmesh/internal/exchange/batch"
@@ -8,12 +10,12 @@ import (
 )
 
 // countReporters returns, for each position below size, how many auditors
-// listed it in the given set of any of their batches.
-func countReporters(authors [][]*batch.Batch, size int, set func(*batch.Batch) batch.Set) []uint32 {
+// listed it in any of their batches. A batch's list rises.
+func countReporters(authors [][]*batch.Batch, size int, listed func(*batch.Batch) iter.Seq[int]) []uint32 {
 	reporters, last := make([]uint32, size), make([]uint16, size)
 	for seat, batches := range authors {
 		for _, b := range batches {
-			for at := range set(b).All() {
+			for at := range listed(b) {
 				if at >= size {
 					break
 				}
@@ -28,19 +30,35 @@ func countReporters(authors [][]*batch.Batch, size int, set func(*batch.Batch) b
 }
 
 func countShutOuts(authors [][]*batch.Batch, providers []ProviderFindings) {
-	for id, n := range countReporters(authors, len(providers), func(b *batch.Batch) batch.Set { return b.ShutOut }) {
+	for id, n := range countReporters(authors, len(providers), func(b *batch.Batch) iter.Seq[int] { return b.ShutOut.All() }) {
 		providers[id].ShutOutBy, providers[id].ShutOut = n, int(n) > mesh.Faulty(len(authors))
 	}
 }
 
 // findIdle returns, by seat, who listed false tickets according to more than f
 // peers, or listed too few for the passes that it reported.
-func findIdle(authors [][]*batch.Batch) []bool {
+func findIdle(in Input, authors [][]*batch.Batch) []bool {
 	idle := make([]bool, len(authors))
-	for seat, n := range countReporters(authors, len(authors), func(b *batch.Batch) batch.Set { return b.Idle }) {
+	for seat, n := range countReporters(authors, len(authors), in.idleSeats) {
 		idle[seat] = int(n) > mesh.Faulty(len(authors)) || tooFewTickets(authors[seat])
 	}
 	return idle
+}
+
+// idleSeats yields the epoch's seats for those that b calls idle. Its own are of
+// an older roster if its author ran ahead of late verdicts.
+func (in Input) idleSeats(b *batch.Batch) iter.Seq[int] {
+	known := in.Drawn[b.Catalog].Catalog.Charter().Roster
+	return func(yield func(int) bool) {
+		for named := range b.Idle.All() {
+			if named >= len(known) {
+				return
+			}
+			if seat, ok := in.Charter.Roster.Seat(known[named].ID); ok && !yield(seat) {
+				return
+			}
+		}
+	}
 }
 
 // tooFewTickets reports a shortfall of more than six standard deviations, which

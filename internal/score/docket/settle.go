@@ -18,7 +18,9 @@ type Input struct {
 	// Plan is the epoch's plan under the newest adopted catalog version, so
 	// that nothing released is held against a provider.
 	Plan *challenge.Plan
-	Prev *State
+	// Drawn has the plan of each version that a batch names. Its author knew no other.
+	Drawn map[uint64]*challenge.Plan
+	Prev  *State
 	// Batches are those that count, in any order: at most one for an author
 	// and slot, and none by an author that signed two.
 	Batches  []*batch.Batch
@@ -51,7 +53,7 @@ func Settle(in Input) (*Findings, error) {
 		return cmp.Or(cmp.Compare(a.Author, b.Author), cmp.Compare(a.Slot, b.Slot))
 	})
 	authors := byAuthor(in.Charter.Roster, in.Batches)
-	out := &Findings{Providers: make([]ProviderFindings, in.Plan.Providers()), Idle: findIdle(authors)}
+	out := &Findings{Providers: make([]ProviderFindings, in.Plan.Providers()), Idle: findIdle(in, authors)}
 	countShutOuts(authors, out.Providers)
 	countJobs(in, authors, out.Providers)
 

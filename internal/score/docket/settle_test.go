@@ -235,7 +235,7 @@ func TestSettleMatchesASlowCount(t *testing.T) {
 			}
 			c.add(author, 1, batch.Evidence{Votes: batch.NewVoteList(votes)})
 		}
-		inOrder, err := Settle(Input{Mesh: c.id, Charter: c.Genesis.Charter, Plan: c.plan(), Prev: c.state, Batches: c.batches})
+		inOrder, err := Settle(c.input())
 		r.Shuffle(len(c.batches), reflect.Swapper(c.batches))
 		if shuffled := c.settle(); err != nil || !reflect.DeepEqual(inOrder, shuffled) {
 			t.Fatalf("round %d: the order of batches changed the findings (%v)", round, err)
