@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -22,7 +23,7 @@ func newMirrorCommand() *cobra.Command {
 that serves the folder is then enough for clients and for 'auditmesh verify'.
 Running it again copies only what is new, and drops what is older than --keep.`,
 		Example: `  auditmesh mirror /srv/www/mesh --follow
-  auditmesh mirror /srv/www/mesh --keep 168h`,
+  auditmesh mirror /srv/www/mesh --keep 7d`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if options.Keep <= 0 {
@@ -51,7 +52,8 @@ Running it again copies only what is new, and drops what is older than --keep.`,
 			return showMirrored(cmd, result)
 		},
 	}
-	cmd.Flags().DurationVar(&options.Keep, "keep", publish.DefaultKeep, "how much history to copy and keep")
+	options.Keep = publish.DefaultKeep
+	cmd.Flags().Var((*model.Duration)(&options.Keep), "keep", "how much history to copy and keep")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and copy each new verdict as it comes")
 	return f.add(cmd)
 }

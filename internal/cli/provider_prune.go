@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -47,7 +48,8 @@ It works on a folder, and not on a bucket.`,
 	f.mesh.addCatalogFlag(cmd)
 	cmd.Flags().StringVar(&f.dir, "dir", "", "`folder` that holds the store")
 	cmd.Flags().StringVar(&f.key, "key", "provider.key", "the provider's secret key `file`, to guard against a wrong NAME")
-	cmd.Flags().DurationVar(&f.keep, "keep", provider.DefaultKeep, "keep copies written within this time")
+	f.keep = provider.DefaultKeep
+	cmd.Flags().Var((*model.Duration)(&f.keep), "keep", "keep copies written within this time")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "list the items, and delete nothing")
 	cmd.Flags().StringVar(&f.bucket, "bucket", "", "")
 	cobra.CheckErr(cmd.Flags().MarkHidden("bucket")) // only to be refused with a reason
@@ -60,8 +62,6 @@ func (f *providerPruneFlags) check(*cobra.Command, []string) error {
 		return usageError(errors.New("cannot prune a bucket: S3 has no lock to keep a deletion from taking a copy that was just uploaded again"))
 	case f.dir == "":
 		return usageError(errors.New("--dir must name the store's folder"))
-	case f.keep < 0:
-		return usageError(errors.New("--keep must not be negative"))
 	}
 	return nil
 }
@@ -94,7 +94,11 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, v *client.Verdict, args [
 	} else if err := done.remove(store, ids, before); err != nil {
 		return fmt.Errorf("after deleting %d copies: %w", len(done.Items), err)
 	}
-	return show(cmd, done, func(w io.Writer) { done.print(w, f.dryRun) })
+	return show(cmd, done, func(w io.Writer) {
+		if done.print(w, f.dryRun); f.keep > 0 {
+			fmt.Fprintf(w, "Any written in the last %v stay (--keep).\n", model.Duration(f.keep))
+		}
+	})
 }
 
 func (p *pruned) remove(store *provider.Folder, ids []client.ItemID, before time.Time) error {

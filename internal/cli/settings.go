@@ -1,51 +1,81 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"github.com/spf13/viper"
+	"go.yaml.in/yaml/v3"
 )
 
 // applySettings fills the flags that were not given from the environment and
 // the config file, so that commands only ever read flags.
 func applySettings(cmd *cobra.Command) error {
-	v := viper.New()
-	v.SetEnvPrefix("auditmesh")
-	v.SetEnvKeyReplacer(strings.NewReplacer("-", "_"))
-	v.AutomaticEnv()
-	if err := v.BindPFlag("config", cmd.Flag("config")); err != nil {
-		return err
-	}
-	if path := v.GetString("config"); path != "" {
-		v.SetConfigFile(path)
-		v.SetConfigType("yaml")
-		if err := v.ReadInConfig(); err != nil {
-			return fmt.Errorf("config file %s: %w", path, err)
-		}
-		for _, key := range v.AllKeys() {
-			if !hasFlag(cmd.Root(), key) {
-				return fmt.Errorf("config file %s: no command has a flag named %q", path, key)
-			}
-		}
+	path := cmp.Or(cmd.Flag("config").Value.String(), fromEnvironment("config"))
+	file, err := readSettings(cmd.Root(), path)
+	if err != nil {
+		return fmt.Errorf("config file %s: %w", path, err)
 	}
 	var errs []error
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if f.Changed || f.Name == "version" || !v.IsSet(f.Name) {
+		if f.Changed || f.Name == "version" {
 			return
 		}
-		values := []string{v.GetString(f.Name)}
-		if _, isList := f.Value.(pflag.SliceValue); isList {
-			values = v.GetStringSlice(f.Name)
+		values := file[f.Name]
+		if value := fromEnvironment(f.Name); value != "" {
+			values = setting{value}
+		}
+		if _, isList := f.Value.(pflag.SliceValue); isList && len(values) == 1 {
+			values = strings.Fields(values[0])
+		} else if !isList && len(values) > 1 {
+			errs = append(errs, fmt.Errorf("config file %s: %s takes one value, not a list", path, f.Name))
 		}
 		for _, value := range values {
 			errs = append(errs, cmd.Flags().Set(f.Name, value))
 		}
 	})
 	return errors.Join(errs...)
+}
+
+func fromEnvironment(flag string) string {
+	return os.Getenv("AUDITMESH_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_")))
+}
+
+// A setting is a flag's value, or its values, as they were typed. Read as YAML's
+// numbers, a budget of 2500.00 would lose its cents, and payee 0012 would be 10.
+type setting []string
+
+func (s *setting) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.ScalarNode {
+		*s = setting{node.Value}
+		return nil
+	}
+	return node.Decode((*[]string)(s))
+}
+
+func readSettings(root *cobra.Command, path string) (file map[string]setting, err error) {
+	if path == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := yaml.Unmarshal(data, &file); err != nil {
+		return nil, fmt.Errorf("each line must be a flag's name, a colon, a space and a value: %w", err)
+	}
+	for _, key := range slices.Sorted(maps.Keys(file)) {
+		if !hasFlag(root, key) {
+			return nil, fmt.Errorf("no command has a flag named %q", key)
+		}
+	}
+	return file, nil
 }
 
 func hasFlag(cmd *cobra.Command, name string) bool {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 )
@@ -16,8 +17,8 @@ func (b *byteCount) String() string { return fmt.Sprint(uint64(*b)) }
 
 func (b *byteCount) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil {
-		return errors.New("give a size such as 500GB or 1.5TiB")
+	if err != nil || strings.Contains(text, ",") { // the library would read 4,5TB as 45TB
+		return errors.New("give a size such as 500GB or 1.5TiB, with no comma")
 	}
 	*b = byteCount(n)
 	return nil

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// settled returns the value that a command's flag gets, given a config file.
+func settled(t *testing.T, config, line, flag string) (string, error) {
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cmd, args, err := newRoot().Find(strings.Fields(line))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err = cmd.ParseFlags(append(args, "--config", path)); err == nil {
+		err = applySettings(cmd)
+	}
+	return cmd.Flag(flag).Value.String(), err
+}
+
+func TestASettingMeansWhatItWouldAsAFlag(t *testing.T) {
+	for _, c := range []struct{ config, line, flag, want string }{
+		{"budget: 2500.00", "rewards", "budget", "2500.00"},
+		{"payee: 0012", "keys provider", "payee", "0012"},
+		{"name: 2030-01-07", "keys client", "name", "2030-01-07"},
+		{"\ufeffallow: [10.0.0.0/8, 127.0.0.0/8]\r\n", "auditor", "allow", "[10.0.0.0/8,127.0.0.0/8]"},
+		{"allow: 10.0.0.0/8 127.0.0.0/8", "auditor", "allow", "[10.0.0.0/8,127.0.0.0/8]"},
+		{"listen:\nbudget: 1", "provider serve", "listen", ":7500"},
+		{"", "provider serve", "listen", ":7500"},
+		{"keep: 30d", "auditor", "keep", "30d"},
+		{"keep: 720h", "mirror", "keep", "30d"},
+		{"capacity: 1.5 TB", "keys provider", "capacity", "1500000000000"},
+	} {
+		if got, err := settled(t, c.config, c.line, c.flag); got != c.want || err != nil {
+			t.Errorf("%q gives %q, %v; want %q", c.config, got, err, c.want)
+		}
+	}
+}
+
+func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
+	t.Setenv("AUDITMESH_DATA_DIR", "environment")
+	for line, want := range map[string]string{"auditor": "environment", "auditor --data-dir flag": "flag"} {
+		if got, err := settled(t, "data-dir: file", line, "data-dir"); got != want || err != nil {
+			t.Errorf("%q gives %q, %v; want %q", line, got, err, want)
+		}
+	}
+}
+
+func TestDoubtfulSettingsAreRefusedWithTheCause(t *testing.T) {
+	for config, want := range map[string]string{
+		"capacity: 4,5TB":      "no comma",
+		"capacity: 4,500GB":    "no comma",
+		"payee: [a, b]":        "not a list",
+		"payee: {a: b}":        "line 1",
+		"payee=a":              "a colon",
+		"payee: a\npayee: b":   "already defined",
+		"payee: a\ndata_dir: ": `named "data_dir"`,
+	} {
+		if _, err := settled(t, config, "keys provider", "payee"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, want %q", config, err, want)
+		}
+	}
+}
