@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -95,6 +96,9 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 		before := a.Version.Ref()
 		out, err := change(cmd, a, args)
 		signed := a.Version.Ref() != before
+		if errors.Is(err, context.Canceled) {
+			err = errors.New("interrupted, and safe to run again")
+		}
 		if err != nil && signed {
 			return fmt.Errorf("%w; the work done is signed as change %d, which 'archive submit' sends", err, a.Version.Ref().Seq)
 		} else if err != nil && !errors.Is(err, archive.ErrNoChange) {

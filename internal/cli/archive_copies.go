@@ -123,6 +123,9 @@ Run the command again to go on after an interruption.`,
 		Example: "  auditmesh archive place --copies 3",
 		Args:    cobra.NoArgs,
 		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*archive.Copied, error) {
+			if a.Version.Totals().Items == 0 {
+				cmd.PrintErrln("warning: the catalog has no items; 'archive import' lists files")
+			}
 			how.avoidFailed(cmd, a)
 			return a.Place(cmd.Context(), copies, how.Copying)
 		}),

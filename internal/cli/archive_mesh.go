@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -65,7 +67,7 @@ submit' gives them the catalog.`,
 	cmd.Flags().IntVar(&founding.Slots, "slots", mesh.StandardSlots, "slots in an epoch")
 	cmd.Flags().StringSliceVar(&params, "param", nil, "set a parameter, as `name=value`")
 	cmd.Flags().BoolVar(&founding.Test, "test", false, "found a test mesh, which may have short epochs and times to answer")
-	cmd.Flags().BoolVar(&founding.Anew, "anew", false, "replace a mesh that cannot go on; epochs continue upwards")
+	cmd.Flags().BoolVar(&founding.Anew, "anew", false, "replace a mesh that cannot go on; epochs keep their length, and continue upwards")
 	cmd.Flags().Uint64Var((*uint64)(&founding.First), "first-epoch", 0, "`number` of the first epoch (default: the lowest allowed)")
 	_ = cmd.MarkFlagRequired("name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -86,8 +88,13 @@ func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding) erro
 		return err
 	}
 	defer a.Close()
+	if founding.Anew && a.Genesis != nil {
+		keepSchedule(cmd.Flags(), &founding, a.Genesis.Schedule)
+	}
 	g, err := a.Found(founding)
-	if err != nil {
+	if err != nil && !founding.Test && (founding.Epoch < time.Minute || founding.Anew && a.Genesis != nil && a.Genesis.Test) {
+		return fmt.Errorf("%w; a trial with short times needs --test", err)
+	} else if err != nil {
 		return err
 	}
 	path, s := a.Path(archive.GenesisFile), g.Schedule
@@ -96,6 +103,16 @@ func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding) erro
 		fmt.Fprintf(w, "epochs\t%v each; epoch %d begins at %s\n", s.EpochLength(), s.First, s.Start(s.First).UTC().Format(time.RFC3339))
 		fmt.Fprintln(w, "next\tsend the genesis to everyone; once the auditors run, 'auditmesh archive submit'")
 	})
+}
+
+// keepSchedule gives a mesh that is founded anew the old one's times, unless flags say otherwise.
+func keepSchedule(flags *pflag.FlagSet, founding *archive.Founding, old mesh.Schedule) {
+	if !flags.Changed("slots") {
+		founding.Slots = old.Slots
+	}
+	if !flags.Changed("epoch") {
+		founding.Epoch, founding.Grace = old.EpochLength(), cmp.Or(founding.Grace, old.Grace())
+	}
 }
 
 func parseStart(text string) (time.Time, error) {

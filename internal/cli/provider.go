@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -152,7 +153,9 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 
 func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	genesis, err := mesh.LoadGenesis(f.mesh.genesis)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; until the mesh is founded, give --archive-key in place of --genesis", err)
+	} else if err != nil {
 		return err
 	}
 	if folder, ok := f.config.Store.(*provider.Folder); ok && f.mesh.options.StateDir == "" {
