@@ -25,7 +25,7 @@ func (n *node) openRunner() {
 	}
 	cfg := audit.Config{
 		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers},
-		Publish: n.submit, QuorumHeard: n.quorumHeard, Probe: n.probe, Rerun: n.providers.Rerun,
+		Publish: n.submit, Quorum: quorum{n}, Probe: n.probe, Rerun: n.providers.Rerun,
 		Log: n.log, Seams: audit.Seams{Now: n.seams.Now},
 	}
 	if n.seams.Audit != nil {
@@ -79,11 +79,13 @@ func (n *node) probe(ctx context.Context, view audit.View, t challenge.Target) (
 	return data, outcome, err
 }
 
-func (n *node) quorumHeard() time.Time {
-	others := n.latest.Load().next.Roster.Quorum() - 1
-	// Truncating keeps the answer equal while nothing new is heard.
-	return n.now().Wall.Add(-n.network.Silence(others)).Truncate(time.Millisecond)
-}
+// quorum is what auditing knows of the peers.
+type quorum struct{ *node }
+
+func (q quorum) others() int      { return q.latest.Load().next.Roster.Quorum() - 1 }
+func (q quorum) Heard() time.Time { return q.now().Wall.Add(-q.network.Silence(q.others())) }
+func (q quorum) Call()            { q.network.Call() }
+func (q quorum) Answered() bool   { return q.network.Answers() >= q.others() }
 
 // view returns what an epoch is audited under. While verdicts are late, that
 // is the newest that is known to be adopted.

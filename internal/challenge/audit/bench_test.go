@@ -47,6 +47,13 @@ func BenchmarkSlot(b *testing.B) {
 	}
 }
 
+// present is a quorum that is always in reach.
+type present struct{}
+
+func (present) Heard() time.Time { return time.Now() }
+func (present) Call()            {}
+func (present) Answered() bool   { return true }
+
 // BenchmarkRunner runs two slots of 30 s by the real clock, with 58,000 runs. A
 // tenth of the providers are dead, and a tenth take 4.5 s. It has no network and
 // no peers, so every dead provider is also followed up. Run it with -cpu 1.
@@ -57,7 +64,7 @@ func BenchmarkRunner(b *testing.B) {
 	for b.Loop() {
 		m.Genesis.Schedule = mesh.NewSchedule(time.Now().Add(time.Second), 5*time.Minute)
 		r := NewRunner(Config{
-			Setup: setup(m, 0), QuorumHeard: time.Now, Publish: func(*batch.Batch) error { return nil },
+			Setup: setup(m, 0), Quorum: present{}, Publish: func(*batch.Batch) error { return nil },
 			Probe: func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
 				time.Sleep([10]time.Duration{5 * time.Second, 4500 * time.Millisecond}[t.Provider%10] + 50*time.Millisecond)
 				return data, outcomeIf(t.Provider%10 == 0, mesh.NoAnswer), nil

@@ -17,9 +17,12 @@ const (
 	ruinedPercent = 60
 )
 
-// CutOff reports whether Close would now discard the slot for want of a quorum.
-// Hearing from one may change that.
-func (d *Desk) CutOff(s *Sheet, link Link) bool { return d.silence.cutOff(s, s.results(), link) }
+// Doubtful reports whether the slot's silence is so unusual that Close will not
+// report it all, unless a quorum answers a roll call.
+func (d *Desk) Doubtful(s *Sheet) bool {
+	results := s.results()
+	return d.silence.unusual(s, results, sound) || d.silence.unusual(s, results, ailing)
+}
 
 // Close ends a slot and returns what to report, within the size limit. What
 // does not fit waits for the next slot.
@@ -32,7 +35,7 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 		clear(s.peers) // their tickets were not unreadable by any fault of theirs
 		d.stats.DiscardedSlots++
 	} else {
-		d.silence.learn(s, results, link)
+		d.silence.take(s, results, link)
 	}
 	body := batch.Body{Results: d.fit(results, batch.Limit(s.Charter)-batch.Reserved(s.Charter))}
 	for run, result := range results {

@@ -12,7 +12,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/job"
@@ -107,7 +106,7 @@ func NewDesk(setup Setup) *Desk {
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		silence:  silence{grace: setup.Genesis.Schedule.Grace(), quiet: map[mesh.ProviderID]bool{}, blank: map[mesh.AuditorID]time.Time{}},
+		silence:  newSilence(),
 		shutOut:  map[mesh.ProviderID]*refusal{}, idle: map[mesh.AuditorID]bool{},
 	}
 }

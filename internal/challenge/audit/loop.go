@@ -49,16 +49,16 @@ type openSlot struct {
 	lastStart time.Time // for a challenge that is to be answered by then
 	inFlight  int
 	lapsed    bool
-	heldAt    time.Time // when a quorum had last been heard, if closing waits for one
+	called    bool // the latest roll call is for this slot
 }
 
 func (l *loop) step(now time.Time) {
-	heard := l.QuorumHeard()
+	heard := l.Quorum.Heard()
 	for _, s := range l.open {
 		s.lapsed = s.lapsed || now.Sub(heard) > 2*s.Charter.Params.AnswerTime()
 	}
 	l.drain()
-	for len(l.open) > 0 && l.ripe(l.open[0], now, heard) {
+	for len(l.open) > 0 && l.ripe(l.open[0], now) {
 		l.close(l.open[0], heard)
 		l.open = slices.Delete(l.open, 0, 1)
 	}
@@ -145,13 +145,10 @@ func (l *loop) begin(now time.Time) {
 	l.tried = at
 	s := &openSlot{Sheet: sheet, start: schedule.SlotStart(epoch, slot), end: schedule.SlotStart(epoch, slot+1)}
 	answer := sheet.Charter.Params.AnswerTime()
-	s.lastStart = s.end.Add(overtime(answer, schedule.Grace()))
+	s.lastStart = s.end.Add((schedule.Grace() - answer) / 4)
 	s.latest = s.lastStart.Add(answer)
 	l.open = append(l.open, s)
 }
-
-// overtime is how long after a slot's end its challenges may still start.
-func overtime(answer, grace time.Duration) time.Duration { return (grace - answer) / 4 }
 
 // dispatch starts the challenges whose moment has come. Those that it could not
 // start near their moment stay not asked: catching up in a burst would only
@@ -205,26 +202,32 @@ func (l *loop) ask(s *openSlot, a Ask) {
 	})
 }
 
-// ripe reports whether a slot should be closed now. One whose silences would be
-// discarded for want of word from a quorum waits for that as long as it can.
-func (l *loop) ripe(s *openSlot, now, heard time.Time) bool {
+// ripe reports whether a slot should be closed now. One with unusual silence
+// first calls the roll, and waits for a quorum's answers as long as it can.
+func (l *loop) ripe(s *openSlot, now time.Time) bool {
 	switch {
 	case now.After(s.latest), now.Before(s.start.Add(-l.Genesis.Schedule.SlotLength())): // or the clock went back
 		return true
-	case now.Before(s.end), s.inFlight > 0, s.Left() > 0 && !now.After(s.lastStart):
-		return false
-	case s.lapsed:
-		return true
-	case !s.heldAt.IsZero() && heard.Equal(s.heldAt):
+	case now.Before(s.end):
 		return false
 	}
-	s.heldAt = heard
-	return !l.desk.CutOff(s.Sheet, Link{Heard: heard})
+	complete := s.inFlight == 0 && (s.Left() == 0 || now.After(s.lastStart))
+	if s.lapsed {
+		return complete
+	}
+	// A call must follow the silences that it vouches for. One that waited for the
+	// very last would leave peers little time, and by now providers have had most of theirs.
+	due := complete || now.Sub(s.end) >= s.Charter.Params.AnswerTime()*3/4
+	if !s.called && due && l.desk.Doubtful(s.Sheet) {
+		l.Quorum.Call()
+		s.called = true
+	}
+	return complete && (!s.called || l.Quorum.Answered())
 }
 
 func (l *loop) close(s *openSlot, heard time.Time) {
 	discarded := l.desk.stats.DiscardedSlots
-	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed})
+	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed, Unanswered: !s.called || !l.Quorum.Answered()})
 	if l.desk.stats.DiscardedSlots > discarded {
 		l.Log.Warn("this auditor seems to be cut off; the slot's challenges count as not asked", "epoch", s.Epoch, "slot", s.Slot)
 	}

@@ -49,6 +49,7 @@ type rig struct {
 	adjust func(seat int, c *Config)
 	offset atomic.Int64 // of every clock
 	cut    atomic.Bool  // no quorum is in reach
+	heard  atomic.Bool  // but one is still heard, as when only what the auditors send is lost
 
 	mu        sync.Mutex
 	runners   []*Runner
@@ -96,7 +97,7 @@ func (r *rig) startAll() {
 // start starts an auditor, with all that its disk would hold.
 func (r *rig) start(seat int) {
 	config := Config{
-		Setup: setup(r.Mesh, seat), Publish: r.publish, QuorumHeard: r.quorumHeard, Seams: Seams{Now: r.now},
+		Setup: setup(r.Mesh, seat), Publish: r.publish, Quorum: &rigQuorum{rig: r}, Seams: Seams{Now: r.now},
 		Probe: func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
 			outcome := r.answer(seat, t)
 			if outcome == mesh.NoAnswer {
@@ -126,14 +127,28 @@ func (r *rig) stop(seat int) {
 	}
 }
 
-func (r *rig) quorumHeard() time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.cut.Load() {
-		r.heardAt = time.Now().Truncate(rigAnswer / 2)
-	}
-	return r.heardAt.Add(time.Duration(r.offset.Load()))
+// rigQuorum answers a roll call in 20 ms, unless it is cut off by then.
+type rigQuorum struct {
+	*rig
+	answered *atomic.Bool
 }
+
+func (q *rigQuorum) Heard() time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.cut.Load() || q.heard.Load() {
+		q.heardAt = time.Now().Truncate(rigAnswer / 2)
+	}
+	return q.heardAt.Add(time.Duration(q.offset.Load()))
+}
+
+func (q *rigQuorum) Call() {
+	answered := new(atomic.Bool)
+	q.answered = answered
+	time.AfterFunc(20*time.Millisecond, func() { answered.Store(!q.cut.Load()) })
+}
+
+func (q *rigQuorum) Answered() bool { return q.answered.Load() }
 
 func (r *rig) publish(b *batch.Batch) error {
 	scope := batch.Scope{Mesh: r.Genesis.ID(), Slots: r.schedule.Slots, Charter: r.Genesis.Charter}
@@ -209,6 +224,19 @@ func (r *rig) expectFailed(failed ...mesh.ProviderID) {
 	for _, row := range r.rows {
 		if bad := slices.Contains(failed, row.ID); row.Standing.Failed() != bad || row.Standing.Passes() == bad {
 			r.t.Errorf("verdict %d: provider %d is %v", r.table.Epoch, row.ID, row.Standing)
+		}
+	}
+}
+
+// expectNoFailures checks that no batch of an epoch reports a failure.
+func (r *rig) expectNoFailures(epoch mesh.Epoch) {
+	r.t.Helper()
+	plan := must(challenge.NewPlan(r.Version, r.Genesis.Charter, epoch))
+	for seat := range r.runners {
+		for run := range plan.Runs() {
+			if _, failures := r.reported(seat, epoch, run); failures > 0 {
+				r.t.Fatalf("auditor %d reported a failure of provider %d", seat, plan.Provider(run))
+			}
 		}
 	}
 }

@@ -34,15 +34,23 @@ var (
 	ErrRecord = errors.New("job record refused")
 )
 
+// Quorum is the auditor's contact with its peers. It counts towards a quorum itself.
+type Quorum interface {
+	// Heard returns the latest time, on the clock Now, since which a quorum has
+	// been heard from. Peers must be heard about twice in each time to answer.
+	Heard() time.Time
+	// Call makes a roll call: every peer is asked to answer at once.
+	Call()
+	// Answered reports whether a quorum has answered the latest Call.
+	Answered() bool
+}
+
 // Config sets up a Runner.
 type Config struct {
 	Setup
 	// Publish stores a batch durably and then sends it. Calls come in order, one at a time.
 	Publish func(*batch.Batch) error
-	// QuorumHeard returns the latest time, on the clock Now, since which a
-	// quorum including this auditor has been heard from. Peers must be heard
-	// about twice in each time to answer.
-	QuorumHeard func() time.Time
+	Quorum  Quorum
 	// Probe makes one verified read within the time to answer. It gives NotAsked
 	// for trouble of its own, such as a pause or a lack of sockets.
 	Probe func(context.Context, View, challenge.Target) ([]byte, mesh.Outcome, error)

@@ -8,7 +8,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // across reports whether a split is on, with the provider on its far side.
@@ -119,10 +118,7 @@ func TestAShutOutIsReportedInItsEpochDespiteTwoDiscardedSlots(t *testing.T) {
 		d, shutOuts := NewDesk(setup(m, 0)), 0
 		for slot := range mesh.Slot(10) {
 			s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
-			doubtful, link := slot >= 7 && slot != kept, Link{Heard: end.Add(time.Minute)}
-			if doubtful {
-				link.Heard = m.Genesis.Schedule.SlotStart(1, slot)
-			}
+			doubtful := slot >= 7 && slot != kept
 			for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
 				s.Record(ask, outcomeIf(slot >= 7 && ask.Provider == 0 || doubtful && ask.Run == s.plan.First(1), mesh.NoAnswer), 0)
 			}
@@ -130,7 +126,7 @@ func TestAShutOutIsReportedInItsEpochDespiteTwoDiscardedSlots(t *testing.T) {
 				q.Run(readFunc(func(t challenge.Target) mesh.Outcome { return outcomeIf(t.Provider == 0, mesh.NoAnswer) }))
 				d.Finish(q)
 			}
-			shutOuts += d.Close(s, link).ShutOut.Len()
+			shutOuts += d.Close(s, Link{Heard: end, Unanswered: doubtful}).ShutOut.Len()
 		}
 		if d.stats.DiscardedSlots != 2 || shutOuts != 1 {
 			t.Errorf("with slot %d kept: %d slots discarded, and %d shut-out reports", kept, d.stats.DiscardedSlots, shutOuts)
@@ -185,34 +181,47 @@ func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
 }
 
 // When only what an auditor sends is lost, its peers' TCP goes on delivering for
-// a time that does not shrink with the time to answer.
-func TestPeersHeardJustAfterAOneWayCutVouchForNoSilence(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		answer, grace, heardFor time.Duration
-		cutOff                  bool
-	}{
-		{800 * ms, 1600 * ms, 950 * ms, true}, // a heartbeat of 400 ms, and a stall after 550
-		{800 * ms, 1600 * ms, 1010 * ms, false},
-		{5000 * ms, 8000 * ms, 3700 * ms, true},
-		{5000 * ms, 8000 * ms, 3800 * ms, false},
-		{200 * ms, 400 * ms, 260 * ms, false}, // the slot cannot wait for longer
-	} {
-		keys := meshtest.New(7)
-		keys.Genesis.Schedule.GraceMillis = c.grace.Milliseconds()
-		keys.Genesis.Charter.Params.AnswerMillis = uint64(c.answer.Milliseconds())
-		m := catalogtest.Found(t, keys, catalogtest.Providers(8), catalogtest.Items(80, 8, 1))
-		d, end := NewDesk(setup(m, 0)), m.Genesis.Schedule.SlotStart(1, 1)
-		s := must(d.Open(1, 0))
-		var cut time.Time
-		for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
-			if ask.Run == 0 {
-				cut = ask.Moment
+// a time that does not shrink with the time to answer. The split voids the rest of
+// the epoch, so a few silences from the end of its first slot would decide it.
+func TestPeersHeardAfterAOneWayCutVouchForNoSilence(t *testing.T) {
+	for _, from := range []float64{0.5, 0.7, 0.9, 0.98} {
+		for _, heardFor := range []time.Duration{260 * time.Millisecond, 950 * time.Millisecond, 3700 * time.Millisecond} {
+			withRig(t, 8, 10, 30, func(r *rig) {
+				r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+					return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
+				}
+				r.startAll()
+				r.until(2, from)
+				r.heard.Store(true)
+				r.cut.Store(true)
+				time.AfterFunc(heardFor, func() { r.heard.Store(false) })
+				for range 2 {
+					r.verdict()
+					r.expectFailed()
+				}
+				r.expectNoFailures(2)
+			})
+		}
+	}
+}
+
+// The split hides only failed providers from some auditors, so it voids no slot of theirs.
+func TestASplitDoesNotFailARepairedProviderAgain(t *testing.T) {
+	for _, from := range []float64{-0.5, 0.6, 0.95, 2.5, 8.7} {
+		withRig(t, 4, 5, 30, func(r *rig) {
+			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+				broken, hidden := r.now().Before(r.at(2, 0)), r.cut.Load() && seat < 4
+				return outcomeIf(t.Provider == 0 && (broken || hidden) || t.Provider == 1, mesh.NoAnswer)
 			}
-			s.Record(ask, outcomeIf(ask.Run == 0, mesh.NoAnswer), 0)
-		}
-		if got := d.CutOff(s, Link{Heard: cut.Add(c.heardFor)}); got != c.cutOff {
-			t.Errorf("%v to answer, and peers heard for %v: cut off is %v", c.answer, c.heardFor, got)
-		}
+			r.startAll()
+			time.AfterFunc(r.at(2, from).Sub(r.now()), func() { r.cut.Store(true) })
+			time.AfterFunc(r.at(4, 3.3).Sub(r.now()), func() { r.cut.Store(false) })
+			r.verdict()
+			r.expectFailed(0, 1)
+			for range 3 {
+				r.verdict()
+				r.expectFailed(1)
+			}
+		})
 	}
 }

@@ -12,19 +12,32 @@ import (
 
 // Link is what is known of the auditor's connection to its peers.
 type Link struct {
-	Heard  time.Time // a quorum has been heard from since then
-	Lapsed bool      // at some point in the slot, none had been for too long
+	Heard      time.Time // a quorum has been heard from since then
+	Lapsed     bool      // at some point in the slot, none had been for too long
+	Unanswered bool      // no quorum has answered a roll call after the slot
 }
 
 // usualSlots is how many recent slots define the usual amount of silence.
 const usualSlots = 9
 
+// health is what an auditor expects of a provider.
+type health int
+
+const (
+	sound health = iota
+	// Silence from an ailing provider voids no slot. If a flaky one's could, it
+	// would be judged on its good slots.
+	ailing
+	healths
+)
+
 // silence tells the providers' silence from the auditor's own deafness.
 type silence struct {
-	grace  time.Duration
 	quiet  map[mesh.ProviderID]bool // answered nothing when last reported on
 	failed []bool                   // by provider, in the latest verdict
-	recent []int                    // surprising silences, in slots with a quorum
+	recent [healths][]int           // silent runs, in slots with a quorum
+	// served holds the start of the last slot in which an ailing provider answered, while the link is in doubt.
+	served map[mesh.ProviderID]time.Time
 	// blank holds the start of each auditor's last heard slot, if nothing passed in it.
 	blank map[mesh.AuditorID]time.Time
 	// The latest unbroken series of slots with a quorum in reach spans these times.
@@ -33,11 +46,19 @@ type silence struct {
 	deafened bool
 }
 
-// expected reports whether silence from p says nothing of the auditor's link.
-// If a flaky provider's could void a slot, it would be judged on its good ones.
-func (q *silence) expected(p mesh.ProviderID) bool {
-	return q.quiet[p] || int(p) < len(q.failed) && q.failed[p]
+func newSilence() silence {
+	return silence{quiet: map[mesh.ProviderID]bool{}, served: map[mesh.ProviderID]time.Time{}, blank: map[mesh.AuditorID]time.Time{}}
 }
+
+func (q *silence) health(p mesh.ProviderID) health {
+	if q.quiet[p] || int(p) < len(q.failed) && q.failed[p] {
+		return ailing
+	}
+	return sound
+}
+
+// answered reports whether the provider was reached.
+func answered(result batch.Result) bool { return result.Passes > 0 || result.End == mesh.BadData }
 
 // learnVerdict notes which providers a verdict fails.
 func (q *silence) learnVerdict(t *verdict.Table) error {
@@ -73,48 +94,29 @@ func (q *silence) shared(roster mesh.Roster, since time.Time) bool {
 	return auditors >= roster.Quorum()
 }
 
-// surprises counts the runs that met silence at or after since, and all that
-// were asked, leaving out providers whose silence is expected.
-func (q *silence) surprises(s *Sheet, results []batch.Result, since time.Time) (silent, asked int) {
+// count returns how many runs to providers of some health met silence, and how many were asked.
+func (q *silence) count(s *Sheet, results []batch.Result, h health) (silent, asked int) {
 	for run, result := range results {
-		if result.Challenges() == 0 || q.expected(s.plan.Provider(run)) {
+		if result.Challenges() == 0 || q.health(s.plan.Provider(run)) != h {
 			continue
 		}
-		if asked++; result.End == mesh.NoAnswer && !s.failure(run, result).Moment.Before(since) {
+		if asked++; result.End == mesh.NoAnswer {
 			silent++
 		}
 	}
 	return silent, asked
 }
 
-// stallTime is how long TCP goes on sending without acknowledgements, on a short
-// path: a loss probe and a timeout, each at least 200 ms.
-const stallTime = 600 * time.Millisecond
-
-// afterglow returns how long peers may still be heard when all that the auditor
-// sends is lost: for a heartbeat, which is at most half the time to answer, and
-// until TCP stalls. A test's slots may be unable to wait for that, and go without.
-func afterglow(answer, grace time.Duration) time.Duration {
-	if glow := answer/2 + max(answer/4, stallTime); glow <= answer+overtime(answer, grace) {
-		return glow
-	}
-	return answer * 3 / 4
-}
-
-// cutOff reports whether unusually many runs met silence while no quorum is
-// known to have been in reach. Unusual is four standard deviations above the
-// recent median, so in a mesh where nobody drops requests, one is. With few runs
-// that could be most of them, so anything above the median and a fifth is too.
-func (q *silence) cutOff(s *Sheet, results []batch.Result, link Link) bool {
-	since := link.Heard.Add(-afterglow(s.Charter.Params.AnswerTime(), q.grace))
-	if link.Lapsed {
-		since = time.Time{}
-	}
+// unusual reports whether unusually many runs to providers of some health met
+// silence: four standard deviations above the recent median, so in a mesh where
+// nobody drops requests, one. With few runs that could be most of them, so
+// anything above the median and a fifth is unusual too.
+func (q *silence) unusual(s *Sheet, results []batch.Result, h health) bool {
 	usual := 0.0
-	if len(q.recent) > 1 { // the first slot alone is no guide: it finds all the dead
-		usual = float64(slices.Sorted(slices.Values(q.recent))[(len(q.recent)-1)/2])
+	if recent := q.recent[h]; len(recent) > 1 { // the first slot alone is no guide: it finds all the dead
+		usual = float64(slices.Sorted(slices.Values(recent))[(len(recent)-1)/2])
 	}
-	silent, asked := q.surprises(s, results, since)
+	silent, asked := q.count(s, results, h)
 	return float64(silent) > min(usual+4*math.Sqrt(usual), max(usual, float64(asked)/5))
 }
 
@@ -122,7 +124,7 @@ func (q *silence) cutOff(s *Sheet, results []batch.Result, link Link) bool {
 func deaf(s *Sheet, results []batch.Result) bool {
 	first, several := -1, false
 	for run, result := range results {
-		if result.Passes > 0 || result.End == mesh.BadData {
+		if answered(result) {
 			return false
 		}
 		if result.End == mesh.NoAnswer {
@@ -137,29 +139,55 @@ func deaf(s *Sheet, results []batch.Result) bool {
 
 // beganDeaf reports whether several providers were unexpectedly silent before any answered.
 func (q *silence) beganDeaf(s *Sheet, results []batch.Result) bool {
-	var answered time.Time
+	var first time.Time // answer
 	for run, result := range results {
 		for attempt := range result.Challenges() {
 			at := s.window.Moment(s.Lot(Ask{Run: run, Attempt: attempt}).Phase())
-			if result.Outcome(attempt) != mesh.NoAnswer && (answered.IsZero() || at.Before(answered)) {
-				answered = at
+			if result.Outcome(attempt) != mesh.NoAnswer && (first.IsZero() || at.Before(first)) {
+				first = at
 			}
 		}
 	}
 	before := make([]batch.Result, len(results))
 	for run, result := range results {
-		if result.End == mesh.NoAnswer && !q.expected(s.plan.Provider(run)) && s.failure(run, result).Moment.Before(answered) {
+		if result.End == mesh.NoAnswer && q.health(s.plan.Provider(run)) == sound && s.failure(run, result).Moment.Before(first) {
 			before[run].End = mesh.NoAnswer
 		}
 	}
 	return deaf(s, before)
 }
 
-// learn takes a slot whose results are reported.
-func (q *silence) learn(s *Sheet, results []batch.Result, link Link) {
-	if !link.Lapsed {
-		silent, _ := q.surprises(s, results, time.Time{})
-		q.recent = append(q.recent[max(0, len(q.recent)+1-usualSlots):], silent)
+// withhold clears the results of ailing providers that have not answered since a
+// quorum was last heard, as a split may be hiding ones that have been repaired.
+// Only earlier slots decide, so what is left does not flatter a flaky one.
+func (q *silence) withhold(s *Sheet, results []batch.Result, heard time.Time) {
+	since := heard.Add(s.Charter.Params.AnswerTime()) // the cut may have come a heartbeat later
+	var served []mesh.ProviderID
+	for run, result := range results {
+		if p := s.plan.Provider(run); q.health(p) == ailing {
+			if answered(result) {
+				served = append(served, p)
+			}
+			if !q.served[p].After(since) {
+				results[run] = batch.Result{}
+			}
+		}
+	}
+	for _, p := range served {
+		q.served[p] = s.window.Moment(0)
+	}
+}
+
+// take learns from a slot that is not discarded, and leaves in results what may be reported.
+func (q *silence) take(s *Sheet, results []batch.Result, link Link) {
+	if link.Lapsed || link.Unanswered && q.unusual(s, results, ailing) {
+		q.withhold(s, results, link.Heard)
+	} else {
+		clear(q.served)
+		for h, recent := range q.recent {
+			silent, _ := q.count(s, results, health(h))
+			q.recent[h] = append(recent[max(0, len(recent)+1-usualSlots):], silent)
+		}
 	}
 	for run, result := range results {
 		if result.End == mesh.NoAnswer {
@@ -167,7 +195,7 @@ func (q *silence) learn(s *Sheet, results []batch.Result, link Link) {
 		}
 	}
 	for run, result := range results {
-		if len(q.quiet) > 0 && (result.Passes > 0 || result.End == mesh.BadData) {
+		if len(q.quiet) > 0 && answered(result) {
 			delete(q.quiet, s.plan.Provider(run))
 		}
 	}
@@ -188,7 +216,7 @@ func (d *Desk) troubled(s *Sheet, results []batch.Result, link Link) bool {
 // without a quorum that fared the same.
 func (d *Desk) deafened(s *Sheet, results []batch.Result, link Link) bool {
 	q, schedule := &d.silence, d.Genesis.Schedule
-	if cutOff := q.cutOff(s, results, link); cutOff || link.Lapsed {
+	if cutOff := (link.Lapsed || link.Unanswered) && q.unusual(s, results, sound); cutOff || link.Lapsed {
 		return cutOff || deaf(s, results)
 	}
 	start := schedule.SlotStart(s.Epoch, s.Slot)

@@ -29,6 +29,7 @@ type link struct {
 	mu      sync.Mutex
 	backlog backlog
 	pingDue bool
+	roll    roll
 }
 
 func newLink(r *remote, sock *socket, conn io.ReadWriter) *link {
@@ -113,6 +114,7 @@ func (l *link) takeFrames(dst []byte) []byte {
 	if l.pingDue {
 		dst, l.pingDue = appendPing(dst, l.remote.pulse.next()), false
 	}
+	dst = l.roll.takeFrames(dst, l.remote.network.calls.Load())
 	for lane := range lanes {
 		for len(l.backlog.queues[lane]) > 0 && len(dst) < chunkSize {
 			dst = l.backlog.takeFrame(dst, lane)
@@ -124,7 +126,7 @@ func (l *link) takeFrames(dst []byte) []byte {
 
 func (l *link) readLoop() error {
 	network := l.remote.network
-	frames := frameReader{r: l.conn, pinged: l.hearPing}
+	frames := frameReader{r: l.conn, pinged: l.hearPing, rolled: l.hearRoll}
 	undelivered := 0
 	defer func() { network.inbox.lose(l.remote.ID, undelivered) }()
 	for {

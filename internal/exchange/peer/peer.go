@@ -78,6 +78,7 @@ type Network struct {
 
 	turnstile  *crowd.Turnstile
 	maxMessage atomic.Int64
+	calls      atomic.Uint64 // roll calls made
 	survey     survey
 	asking     atomic.Bool // all peers are asked for a ping at every heartbeat
 	// alarmedUntil is how long they are asked even if few are slow, as time from began.

@@ -452,8 +452,9 @@ func TestAFullMailboxPushesBack(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	frame, _ := appendFrame(nil, Bulk, []byte("hello"))
 	f.Add(append(frame, kindPing, 0, 0))
+	f.Add(append(appendRoll(nil, kindCall, 7), frame...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(ping) {}}
+		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(ping) {}, rolled: func(byte, uint16) {}}
 		for {
 			lane, msg, err := frames.next()
 			if err != nil {

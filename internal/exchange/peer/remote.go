@@ -19,16 +19,17 @@ import (
 // earns a peer no fresh budget.
 type remote struct {
 	Member
-	self    mesh.AuditorID
-	network *Network
-	ctx     context.Context
-	stop    context.CancelFunc
-	budget  *rate.Limiter
-	link    atomic.Pointer[link]
-	heard   atomic.Int64 // time from the network's start to the last frame
-	pulse   pulse
-	trouble atomic.Pointer[string]
-	swap    sync.Mutex // orders changes of link with their reports to the inbox
+	self     mesh.AuditorID
+	network  *Network
+	ctx      context.Context
+	stop     context.CancelFunc
+	budget   *rate.Limiter
+	link     atomic.Pointer[link]
+	heard    atomic.Int64  // time from the network's start to the last frame
+	answered atomic.Uint64 // the last of our roll calls that it answered
+	pulse    pulse
+	trouble  atomic.Pointer[string]
+	swap     sync.Mutex // orders changes of link with their reports to the inbox
 }
 
 func (n *Network) startRemote(self mesh.AuditorID, m Member, peers int) *remote {
