@@ -231,7 +231,7 @@ func (r *rig) expectFailed(failed ...mesh.ProviderID) {
 // expectNoFailures checks that no batch of an epoch reports a failure.
 func (r *rig) expectNoFailures(epoch mesh.Epoch) {
 	r.t.Helper()
-	plan := must(challenge.NewPlan(r.Version, r.Genesis.Charter, epoch))
+	plan := must(challenge.NewPlan(r.Version, epoch))
 	for seat := range r.runners {
 		for run := range plan.Runs() {
 			if _, failures := r.reported(seat, epoch, run); failures > 0 {
