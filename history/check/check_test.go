@@ -198,6 +198,18 @@ var doctorings = []struct {
 	{"flood-stays-outside", "a stranger let in", func(h *History) {
 		h.add(record.Event{Flood: &record.Flood{Handshakes: 1, Admitted: 1}})
 	}},
+	{"reachable-are-judged", "a repaired provider left as it was", func(h *History) {
+		p := &h.verdicts[6].table.Providers[0]
+		p.Standing, p.Unverified = "failed-rate", true
+	}},
+	{"challenges-are-made", "most slots discarded", func(h *History) { h.verdicts[6].table.Providers[0].Challenges /= 3 }},
+	{"challenges-are-made", "too few runs", func(h *History) { h.verdicts[6].table.Providers[0].Runs = 1 }},
+	{"splits-flatter-nobody", "a known dropper judged on its good slots", func(h *History) {
+		h.verdicts[1].seen, h.verdicts[1].table.Providers[0].Standing = h.g.Start(1), "failed-rate"
+		h.eachAnswers(func(a *record.Answers) { a.Refused = a.Served })
+	}},
+	{"scores-move-slowly", "a score halved", func(h *History) { h.verdicts[4].table.Providers[0].Score /= 2 }},
+	{"scores-move-slowly", "trust back at once", func(h *History) { h.verdicts[3].table.Auditors[0].Trust = 0 }},
 	{"right-jobs-pass", "a false cheat", func(h *History) { h.verdicts[3].table.Cheats = []int{1} }},
 }
 

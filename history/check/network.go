@@ -50,7 +50,7 @@ func hears(machine int) func(*record.Pulse) bool {
 
 func running(p *record.Pulse) bool { return p.Running }
 func skewed(p *record.Pulse) bool  { return p.Skew != 0 }
-func ailing(p *record.Pulse) bool  { return !p.Running || p.Full || p.Starved || skewed(p) }
+func ailing(p *record.Pulse) bool  { return !p.Running || p.Full || p.Starved || p.Choked || skewed(p) }
 
 // quorumPossible reports whether a quorum of auditors could have exchanged any
 // word between two times, even through others or one after another.
@@ -144,6 +144,7 @@ func (h *History) trouble(from, to time.Time) string {
 		}},
 		{"full", func(seat int) bool { return h.ever(seat, from, to, func(p *record.Pulse) bool { return p.Full }) }},
 		{"starved", func(seat int) bool { return h.ever(seat, from, to, func(p *record.Pulse) bool { return p.Starved }) }},
+		{"throttled", func(seat int) bool { return h.ever(seat, from, to, func(p *record.Pulse) bool { return p.Choked }) }},
 		{"clock", func(seat int) bool { return h.ever(seat, from, to, skewed) }},
 	}
 	var words []string

@@ -11,6 +11,9 @@ import (
 
 // The rules of promises 4 and 6, which compare verdicts with what providers did.
 
+// byChance is how unlikely a count of failures must be before it is put down to the auditors.
+const byChance = 1e-4
+
 // conduct is what one provider did in a span of time.
 type conduct struct {
 	servedTo        map[int]int
@@ -95,7 +98,6 @@ func badProvidersFail(h *History, r *Result) {
 // droppersFail asks the proxy what badProvidersFail asks the reports. It catches
 // auditors that leave out a provider's failures more readily than its passes.
 func droppersFail(h *History, r *Result) {
-	const byChance = 1e-4
 	if len(h.pulses) == 0 {
 		return
 	}
@@ -165,7 +167,7 @@ func goodProvidersPass(h *History, r *Result) {
 		}
 		of := h.conductsIn(v.Epoch)
 		for _, p := range v.table.Providers {
-			if of(p.ID).perfect() && !p.Unverified { // an unverified standing is that of an earlier epoch
+			if of(p.ID).perfect() && !p.Unverified { // that is an earlier epoch's standing; see reachableAreJudged
 				r.expect(!p.Failed(), "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
 					v.Epoch, p.ID, p.Standing, p.Accusers, p.Silences, p.Challenges)
 			}

@@ -20,9 +20,11 @@ var rules = []struct {
 	{"recomputes", recomputes},
 	{"rows-follow-inputs", rowsFollowInputs},
 	{"pay-and-weight", payAndWeight},
+	{"scores-move-slowly", scoresMoveSlowly},
 	{"passes-were-served", passesWereServed},
 	{"bad-providers-fail", badProvidersFail},
 	{"droppers-fail", droppersFail},
+	{"splits-flatter-nobody", splitsFlatterNobody},
 	{"lost-copies-fail", lostCopiesFail},
 	{"in-order", inOrder},
 	{"never-early", neverEarly},
@@ -30,6 +32,7 @@ var rules = []struct {
 	{"never-partial", neverPartial},
 	{"final-with-quorum", finalWithQuorum},
 	{"auditing-goes-on", auditingGoesOn},
+	{"challenges-are-made", challengesAreMade},
 	{"auditors-rejoin", auditorsRejoin},
 	{"auditors-never-back", auditorsNeverBack},
 	{"clients-never-back", clientsNeverBack},
@@ -38,6 +41,7 @@ var rules = []struct {
 	{"clients-get-past", clientsGetPast},
 	{"slander-fails-nobody", slanderFailsNobody},
 	{"good-providers-pass", goodProvidersPass},
+	{"reachable-are-judged", reachableAreJudged},
 	{"intact-items-pass", intactItemsPass},
 	{"right-jobs-pass", rightJobsPass},
 	{"memory-bounded", memoryBounded},
@@ -99,12 +103,19 @@ func (r Report) Print(w io.Writer) {
 func (h *History) PrintEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tforks\tlost\tfailed\twhich\ttrouble")
+	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tblank\tforks\tlost\tunjust\tunverified\tfailed\twhich\ttrouble")
 	for _, v := range h.whole() {
 		var failed []int
+		of, unjust, unverified := h.conductsIn(v.Epoch), 0, 0
 		for _, p := range v.table.Providers {
 			if p.Failed() {
 				failed = append(failed, p.ID)
+			}
+			if p.Unverified {
+				unverified++
+			}
+			if h.conduct && !h.run.Generated && of(p.ID).perfect() {
+				unjust += p.Silences
 			}
 		}
 		lost := 0
@@ -113,7 +124,21 @@ func (h *History) PrintEpochs(w io.Writer) {
 				lost++
 			}
 		}
-		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
-			len(v.inputs.Batches), len(v.inputs.Forks), lost, len(failed), fmt.Sprint(failed), h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
+		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
+			len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, len(failed), fmt.Sprint(failed),
+			h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
 	}
+}
+
+// blank counts the batches that report no challenge, as those of discarded slots do.
+func (h *History) blank(v *verdict) (count int) {
+	for seat := range h.g.N() {
+		_, series := v.inputs.Series(seat)
+		for _, results := range series {
+			if len(results) > 0 && slices.Max(results) == 0 {
+				count++
+			}
+		}
+	}
+	return count
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/auditmesh/auditmesh/history/format"
 )
 
+// one is a whole score, trust or weight.
+const one = 1_000_000
+
 // readable returns the verdicts whose batches all number their runs as the table does, with their readings.
 func (h *History) readable() []*verdict {
 	verdicts := slices.DeleteFunc(h.whole(), func(v *verdict) bool {
@@ -54,7 +57,6 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 
 // payAndWeight checks what holds of shares and weights whatever the scores are.
 func payAndWeight(h *History, r *Result) {
-	const one = 1_000_000
 	for _, v := range h.whole() {
 		for _, p := range v.table.Providers {
 			if p.Standing != "passing" {
@@ -73,5 +75,30 @@ func payAndWeight(h *History, r *Result) {
 			}
 		}
 		r.expect(demoted <= h.g.F(), "epoch %d demotes %d auditors, so that a few others could hold half of the weight", v.Epoch, demoted)
+	}
+}
+
+// scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
+// to its rate, or nowhere if it is unverified, and trust returns by an eighth.
+func scoresMoveSlowly(h *History, r *Result) {
+	for _, v := range h.whole() {
+		last := h.verdicts[v.Epoch-1]
+		if last == nil || last.table == nil || len(v.table.Providers) < len(last.table.Providers) || len(v.table.Auditors) < len(last.table.Auditors) {
+			continue // neverPartial reports missing rows
+		}
+		for _, was := range last.table.Providers {
+			p := v.table.Providers[was.ID]
+			least, most := was.Score-(was.Score+3)/4, was.Score+(one-was.Score+3)/4
+			if p.Unverified {
+				least, most = was.Score, was.Score
+			}
+			if was.Standing != "unproven" {
+				r.expect(least <= p.Score && p.Score <= most, "epoch %d moves the score of provider %d from %d to %d", v.Epoch, p.ID, was.Score, p.Score)
+			}
+		}
+		for seat, was := range last.table.Auditors {
+			trust := v.table.Auditors[seat].Trust
+			r.expect(trust <= was.Trust+one/8, "epoch %d raises the trust of auditor %d from %d to %d", v.Epoch, was.ID, was.Trust, trust)
+		}
 	}
 }

@@ -105,6 +105,7 @@ type Pulse struct {
 	Running bool          `json:"running,omitempty"` // its auditor is alive and not paused
 	Full    bool          `json:"full,omitempty"`    // its disk is full
 	Starved bool          `json:"starved,omitempty"` // its auditor gets almost no processor time
+	Choked  bool          `json:"choked,omitempty"`  // its link is throttled
 	Skew    time.Duration `json:"skew,omitempty"`    // how far its wall clock is off, if by over a tick
 }
 

@@ -32,6 +32,9 @@ func (m *Machine) startAuditor(start func(func(context.Context) error)) {
 	start(func(ctx context.Context) error {
 		return m.pulse(ctx, func(p *record.Pulse) {
 			p.Running, p.Full, p.Starved = a.running.Load(), a.full.Load(), a.starved.Load()
+			p.Choked = slices.ContainsFunc(m.Scenario.Acts, func(act Act) bool {
+				return act.Do == "throttle" && slices.Contains(act.Machines, m.Index) && act.covers(m.log.Now(), m.genesis)
+			})
 		})
 	})
 	start(func(ctx context.Context) error { return a.watcher.run(ctx, m.Run.Epochs, m.done) })

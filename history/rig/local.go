@@ -110,7 +110,7 @@ func (l *local) play(ctx context.Context) error {
 				acts.Go(func() error { return l.flood(ctx, act, seat) })
 			}
 		}
-		if apply := map[string]func(int, Act, bool) error{"crash": l.crash, "partition": l.partition}[act.Do]; apply != nil {
+		if apply := map[string]func(int, Act, bool) error{"crash": l.crash, "partition": l.partition, "throttle": l.throttle}[act.Do]; apply != nil {
 			acts.Go(func() error { return l.during(ctx, i, act, apply) })
 		}
 	}
@@ -172,4 +172,17 @@ func (l *local) partition(number int, act Act, on bool) error {
 		}
 	}
 	return shell(`printf %s "$1" | ip -batch -`, rules.String())
+}
+
+// throttle limits what some machines send, behind a queue of two seconds as in a home router.
+func (l *local) throttle(_ int, act Act, on bool) error {
+	var script strings.Builder
+	for _, i := range act.Machines {
+		if on {
+			fmt.Fprintf(&script, "tc -n m%d qdisc add dev eth0 root tbf rate %dkbit burst 4k latency 2s\n", i, act.Kbit)
+		} else {
+			fmt.Fprintf(&script, "tc -n m%d qdisc del dev eth0 root\n", i)
+		}
+	}
+	return shell(script.String())
 }

@@ -132,8 +132,7 @@ func (f *farm) firstItem(provider int) string {
 func (f *farm) acts(do string, provider int) bool {
 	now := f.log.Now()
 	return slices.ContainsFunc(f.Scenario.Acts, func(a Act) bool {
-		return a.Do == do && slices.Contains(a.Providers, provider) && (a.Percent == 0 || rand.N(100) < a.Percent) &&
-			now.After(a.From.In(f.genesis)) && now.Before(a.Until.In(f.genesis))
+		return a.Do == do && slices.Contains(a.Providers, provider) && (a.Percent == 0 || rand.N(100) < a.Percent) && a.covers(now, f.genesis)
 	})
 }
 

@@ -38,6 +38,11 @@ type Act struct {
 	Disk        string
 	Providers   []int
 	Percent     int
+	Kbit        int
+}
+
+func (a Act) covers(t time.Time, g *format.Genesis) bool {
+	return t.After(a.From.In(g)) && t.Before(a.Until.In(g))
 }
 
 // Moment is a time such as "cutoff 3 - 20ms" or "start 2".
@@ -118,7 +123,7 @@ func LoadScenario(path string) (*Scenario, error) {
 		return nil, fmt.Errorf("%s needs 4 to 248 auditors, 4 providers, an item for each, an epoch and a think time", path)
 	}
 	for i, a := range s.Acts {
-		if !slices.Contains([]string{"kill", "pause", "starve", "full_disk", "crash", "partition", "flood", "drop", "lose"}, a.Do) ||
+		if !slices.Contains([]string{"kill", "pause", "starve", "full_disk", "crash", "partition", "throttle", "flood", "drop", "lose"}, a.Do) ||
 			!slices.Contains([]string{"", "empty", "old", "damaged"}, a.Disk) || a.From.Epoch == 0 || a.Until.Epoch == 0 ||
 			slices.ContainsFunc(slices.Concat(a.Machines, a.Others), func(m int) bool { return m < 0 || m >= s.Machines() }) {
 			return nil, fmt.Errorf("%s: act %d has an unknown kind, disk or machine, or lacks from or until", path, i+1)

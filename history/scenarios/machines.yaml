@@ -1,6 +1,6 @@
-# For twelve separate machines: ten auditors (a quorum is 7) and two hosts of
-# providers. Epochs 2 to 28 are left for what only the machines' owner can do:
-# power cuts, partitions and clock jumps. See docs/history-checker.md.
+# For twelve hosts: ten auditors (a quorum is 7) and two of providers. "history local"
+# stages every act, with a network namespace for each host. On separate machines their
+# owner stages the crashes and partitions, and has epochs 23 to 28 for clock jumps.
 auditors: 10
 providers: 24
 items: 480
@@ -15,6 +15,16 @@ acts:
   - {do: drop, providers: [3], percent: 12, from: start 1, until: start 99}
   - {do: drop, providers: [9], from: start 5 + 4s, until: start 16}
   - {do: lose, providers: [7], from: start 1, until: start 99}
+
+  - {do: crash, machines: [0], from: cutoff 2 - 300ms, until: cutoff 2 + 1s}
+  - {do: crash, machines: [0, 1, 2], from: cutoff 4 - 200ms, until: cutoff 4 + 1s}
+  - {do: crash, machines: &all [0, 1, 2, 3, 4, 5, 6, 7, 8, 9], from: cutoff 6 - 1500ms, until: cutoff 6}
+  - {do: crash, machines: *all, from: cutoff 8 - 300ms, until: cutoff 8 + 1s}
+  - {do: crash, machines: *all, from: cutoff 10 + 5ms, until: cutoff 10 + 1s}
+  - {do: crash, machines: *all, from: cutoff 12 + 15ms, until: cutoff 12 + 1s}
+  - {do: partition, machines: [0, 2, 4, 6, 8, 10], from: start 14 + 4s, until: cutoff 18 + 3s}
+  - {do: crash, machines: *all, from: cutoff 16 - 3s, until: cutoff 16 - 2s}
+  - {do: partition, machines: [0, 1, 2, 3, 4, 11], one_way: true, from: start 21 + 750ms, until: cutoff 21 + 2s}
 
   - {do: full_disk, machines: [4], from: start 29 + 2s, until: cutoff 31 + 1s}
   - {do: full_disk, machines: [5, 6, 7], from: start 30 + 4s, until: cutoff 31 + 1s}
