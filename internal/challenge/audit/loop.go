@@ -48,14 +48,18 @@ type openSlot struct {
 	latest    time.Time
 	lastStart time.Time // for a challenge that is to be answered by then
 	inFlight  int
-	lapsed    bool
+	gaps      gaps
 	called    bool // the latest roll call is for this slot
+}
+
+func (s *openSlot) lapsed() bool {
+	return s.gaps.lapsed(s.Charter.Params.AnswerTime(), s.end.Sub(s.start))
 }
 
 func (l *loop) step(now time.Time) {
 	heard := l.Quorum.Heard()
 	for _, s := range l.open {
-		s.lapsed = s.lapsed || now.Sub(heard) > 2*s.Charter.Params.AnswerTime()
+		s.gaps.note(now, heard, s.Charter.Params.AnswerTime())
 	}
 	l.drain()
 	for len(l.open) > 0 && l.ripe(l.open[0], now) {
@@ -212,7 +216,7 @@ func (l *loop) ripe(s *openSlot, now time.Time) bool {
 		return false
 	}
 	complete := s.inFlight == 0 && (s.Left() == 0 || now.After(s.lastStart))
-	if s.lapsed {
+	if s.lapsed() {
 		return complete
 	}
 	// A call must follow the silences that it vouches for. One that waited for the
@@ -227,7 +231,7 @@ func (l *loop) ripe(s *openSlot, now time.Time) bool {
 
 func (l *loop) close(s *openSlot, heard time.Time) {
 	discarded := l.desk.stats.DiscardedSlots
-	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed, Unanswered: !s.called || !l.Quorum.Answered()})
+	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed(), Unanswered: !s.called || !l.Quorum.Answered()})
 	if l.desk.stats.DiscardedSlots > discarded {
 		l.Log.Warn("this auditor seems to be cut off; the slot's challenges count as not asked", "epoch", s.Epoch, "slot", s.Slot)
 	}

@@ -10,13 +10,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
-// Link is what is known of the auditor's connection to its peers.
-type Link struct {
-	Heard      time.Time // a quorum has been heard from since then
-	Lapsed     bool      // at some point in the slot, none had been for too long
-	Unanswered bool      // no quorum has answered a roll call after the slot
-}
-
 // usualSlots is how many recent slots define the usual amount of silence.
 const usualSlots = 9
 
