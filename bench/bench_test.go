@@ -153,13 +153,19 @@ func (d *desk) run(into any, args ...any) (c cost) {
 }
 
 // repeat prints the spread of an operation's times.
-func repeat(name string, n int, operation func() time.Duration) {
-	times := make([]time.Duration, n)
-	for i := range times {
-		times[i] = operation()
+func repeat(name string, n int, operation func() cost) {
+	walls, cpus := make([]time.Duration, n), make([]time.Duration, n)
+	for i := range n {
+		c := operation()
+		walls[i], cpus[i] = c.wall, c.cpu
 	}
-	slices.Sort(times)
-	row(name, "median %v, worst of %d %v", rounded(times[n/2]), n, rounded(times[n-1]))
+	slices.Sort(walls)
+	slices.Sort(cpus)
+	spread := fmt.Sprintf("median %v, worst of %d %v", rounded(walls[n/2]), n, rounded(walls[n-1]))
+	if cpus[n/2] > 0 { // it ran as a command
+		spread += fmt.Sprintf(" (median CPU %v)", rounded(cpus[n/2]))
+	}
+	row(name, "%s", spread)
 }
 
 // daemon is a command that runs until it is stopped, or the test ends.

@@ -159,10 +159,10 @@ func (s *site) awaitStanding(p client.ProviderID, want func(client.Standing) boo
 func (s *site) use() {
 	must(0, os.WriteFile(s.path("count.wasm"), job.WordCount, 0o600))
 	each := func(name string, n int, command []any, right func(file, out []byte) bool) {
-		repeat(name, n, func() time.Duration {
+		repeat(name, n, func() cost {
 			var out bytes.Buffer
 			f := s.files[hot(s.rand, len(s.files))]
-			took := s.run(&out, append(command, f.ID)...).wall
+			took := s.run(&out, append(command, f.ID)...)
 			s.expect(right(must(os.ReadFile(f.Path)), out.Bytes()), "%s is wrong for %s: %.100q", name, f.Path, out.Bytes())
 			return took
 		})

@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
@@ -147,13 +149,13 @@ func (h *history) fromMirror() {
 	}))
 	defer mirror.Close()
 	v := must(must(client.New(h.Genesis, client.Options{StateDir: h.TempDir(), Servers: []string{mirror.URL}, OnlyServers: true})).At(h.Context(), usualEpoch))
-	prove := func() time.Duration {
+	prove := func() cost {
 		want, began := h.anyItem(), time.Now()
 		h.expect(sameItem(must(v.Item(h.Context(), want.ID)), want), "the mirror's answer is wrong for %v", want.ID)
-		return time.Since(began)
+		return cost{wall: time.Since(began)}
 	}
 	requests.Store(0)
-	row("item from a static mirror 50 ms away, the first", "%v, %d requests", rounded(prove()), requests.Swap(0))
+	row("item from a static mirror 50 ms away, the first", "%v, %d requests", rounded(prove().wall), requests.Swap(0))
 	repeat("item from a static mirror 50 ms away, later ones", 20, prove)
 	row("", "%d requests each", requests.Load()/20)
 }
@@ -189,32 +191,52 @@ func (h *history) lookUp() {
 	var summary client.Summary
 	h.run(&summary, "verdict").print("verdict, from the genesis")
 	h.expect(summary.Root == h.Last.Root(), "the verdict's root is %v", summary.Root)
-	repeat("show item", 50, func() time.Duration {
+	repeat("show item", 50, func() cost {
 		var out bytes.Buffer
 		want := h.items[hot(h.rand, len(h.items))]
-		took := h.run(&out, "show", "item", want.ID, "--json").wall
+		took := h.run(&out, "show", "item", want.ID, "--json")
 		for _, holder := range want.Holders {
 			h.expect(bytes.Contains(out.Bytes(), fmt.Appendf(nil, "%q", h.rows[holder.Provider].Name)), "%v lacks holder %d", want.ID, holder.Provider)
 		}
 		return took
 	})
-	explain := func(p client.ProviderID, more ...any) cost {
-		var x struct {
-			Provider struct {
-				ID         client.ProviderID
-				Challenges uint64
-			}
-		}
-		took := h.run(&x, append([]any{"explain", h.rows[p].Name}, more...)...)
-		h.expect(x.Provider.ID == p && x.Provider.Challenges == h.rows[p].Challenges, "provider %d is explained as %+v", p, x.Provider)
+	repeat("explain PROVIDER", 5, func() cost {
+		_, took := h.explain(client.ProviderID(hot(h.rand, len(h.rows))))
 		return took
-	}
-	repeat("explain PROVIDER", 5, func() time.Duration { return explain(client.ProviderID(hot(h.rand, len(h.rows)))).wall })
+	})
 	it := h.anyItem()
-	explain(it.Holders[0].Provider, it.ID).print("explain PROVIDER ITEM, no catalog on disk")
-	explain(it.Holders[0].Provider, it.ID, "--catalog", h.Dir).print("explain PROVIDER ITEM, catalog on disk")
-	explain(7, h.items[slices.IndexFunc(h.items, func(it catalog.Item) bool { return it.Holders[0].Provider == 7 })].ID, "--catalog", h.Dir).
-		print("explain PROVIDER ITEM, the largest provider")
+	_, took := h.explain(it.Holders[0].Provider, it.ID)
+	took.print("explain PROVIDER ITEM, no catalog on disk")
+	h.explainCopy("any provider", it)
+	const largest = 7
+	theirs := slices.DeleteFunc(slices.Clone(h.items), func(it catalog.Item) bool { return it.Holders[0].Provider != largest })
+	for _, it := range theirs[:min(len(theirs), 8)] {
+		h.explainCopy("the largest provider", it)
+	}
+}
+
+func (h *history) explain(p client.ProviderID, more ...any) (x explanation, took cost) {
+	took = h.run(&x, append([]any{"explain", h.rows[p].Name}, more...)...)
+	h.expect(x.Provider.ID == p && x.Provider.Challenges == h.rows[p].Challenges, "provider %d is explained as %+v", p, x.Provider)
+	return x, took
+}
+
+// explainCopy says how many epochs were searched for the copy's last check, since each adds to the time.
+func (h *history) explainCopy(whose string, it catalog.Item) {
+	x, took := h.explain(it.Holders[0].Provider, it.ID, "--catalog", h.Dir)
+	h.expect(x.Copy.Item == it.ID && x.Copy.SearchedFrom > 0, "%v is explained as %+v", it.ID, x.Copy)
+	took.print(fmt.Sprintf("explain ITEM at %s, %d epochs", whose, damagedEpoch+1-x.Copy.SearchedFrom))
+}
+
+type explanation struct {
+	Provider struct {
+		ID         client.ProviderID
+		Challenges uint64
+	}
+	Copy struct {
+		Item         mesh.ItemID
+		SearchedFrom mesh.Epoch `json:"searched_from"`
+	}
 }
 
 func (h *history) download() {
@@ -223,6 +245,13 @@ func (h *history) download() {
 	took.print(fmt.Sprintf("export, a table of %.1f MB as CSV", float64(must(os.Stat(filepath.Join(h.Root, layout.Table(damagedEpoch)))).Size())/1e6))
 	h.expect(bytes.Count(csv.Bytes(), []byte("\n")) == len(h.rows)+1, "the export lacks rows")
 	h.run(nil, "export", "-o", "table.parquet").print("export, as Parquet")
+	named := must(parquet.ReadFile[struct {
+		Name string `parquet:"name"`
+	}](h.path("table.parquet")))
+	h.expect(len(named) == len(h.rows), "the Parquet file has %d rows", len(named))
+	for i, got := range named {
+		h.expect(got.Name == h.rows[i].Name, "Parquet row %d is of %q", i, got.Name)
+	}
 
 	var payout struct {
 		Payments []struct {
@@ -240,6 +269,6 @@ func (h *history) download() {
 
 // recompute relies on verify's exit code, which says that the roots are equal.
 func (h *history) recompute() {
-	repeat("verify, catalog on disk", 5, func() time.Duration { return h.run(nil, "verify", "--epoch", usualEpoch, "--catalog", h.Dir).wall })
+	repeat("verify, catalog on disk", 5, func() cost { return h.run(nil, "verify", "--epoch", usualEpoch, "--catalog", h.Dir) })
 	h.run(nil, "verify", "--epoch", usualEpoch, "--state", "outsider").print("verify, downloading the catalog")
 }
