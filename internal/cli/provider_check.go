@@ -76,7 +76,11 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 	if err := show(cmd, report, func(w io.Writer) { printCheckReport(w, report) }); err != nil || len(report.Findings) == 0 {
 		return err
 	}
-	return negative(fmt.Errorf("%d of %d items have problems", len(report.Findings), report.Checked))
+	err = fmt.Errorf("%d of %d items have problems", len(report.Findings), report.Checked)
+	if cmd.Flag("url").Changed && !f.config.Source.Stock && !report.GaveUp && uint64(len(report.Findings)) == report.Checked {
+		err = fmt.Errorf("%w; a web server with no daemon needs --stock", err)
+	}
+	return negative(err)
 }
 
 // lookUp takes from the mesh what the flags left open, and returns the items
