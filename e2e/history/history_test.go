@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -30,7 +31,9 @@ func TestCheckerSharesNoCodeWithTheProduct(t *testing.T) {
 	}
 }
 
-func TestPromisesHoldInTheRecordOfAMinuteOfFaults(t *testing.T) {
+// play runs a scenario that needs some cores, and returns the report unless a rule broke.
+func play(t *testing.T, scenario string, cores int) string {
+	t.Helper()
 	dir, err := os.MkdirTemp("", "history")
 	if err != nil {
 		t.Fatal(err)
@@ -42,12 +45,26 @@ func TestPromisesHoldInTheRecordOfAMinuteOfFaults(t *testing.T) {
 	})
 	run(t, "go", "build", "-o", dir, "../../cmd/auditmesh")
 	run(t, "go", "build", "-C", "../../history", "-o", dir, ".")
-	report := run(t, filepath.Join(dir, "history"), "local", pace.Flag(6), "--scenario", "../../history/scenarios/minute.yaml", "--out", filepath.Join(dir, "out"))
+	report := run(t, filepath.Join(dir, "history"), "local", pace.Flag(cores), "--scenario", "../../history/scenarios/"+scenario, "--out", filepath.Join(dir, "out"))
 	t.Log(report)
-	for line := range strings.Lines(report) {
-		// This scenario has no flood, and meets its one lost copy by chance.
-		if strings.Contains(line, "untested") && !strings.HasPrefix(line, "flood-") && !strings.HasPrefix(line, "lost-copies-fail") {
+	return report
+}
+
+func TestPromisesHoldInTheRecordOfAMinuteOfFaults(t *testing.T) {
+	// This scenario has no flood. Only by chance does it meet its one lost copy,
+	// have an epoch with no trouble near it, or judge its dropper without a quorum.
+	optional := regexp.MustCompile("^(flood-|lost-copies-fail|challenges-are-made|splits-flatter-nobody)")
+	for line := range strings.Lines(play(t, "minute.yaml", 6)) {
+		if strings.Contains(line, "untested") && !optional.MatchString(line) {
 			t.Errorf("the run did not put a rule to the test: %s", line)
+		}
+	}
+}
+
+func TestOneWaySplitsFailNoGoodProvider(t *testing.T) {
+	for line := range strings.Lines(play(t, "one-way.yaml", 4)) {
+		if strings.HasPrefix(line, "good-providers-pass") && strings.Contains(line, "untested") {
+			t.Error("no provider answered in time, so the run shows nothing")
 		}
 	}
 }

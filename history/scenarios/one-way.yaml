@@ -1,7 +1,6 @@
 # One-way splits that begin just before an epoch's first slot ends, and void the rest
 # of it. The side whose packets are lost still hears its peers for a heartbeat and a
 # TCP timeout. With so little time to answer, that shows without any delay on the links.
-# This still breaks good-providers-pass: the grace is too short to wait that long.
 auditors: 10
 providers: 8
 items: 80
