@@ -41,6 +41,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [trust-survey](trust-survey.md): Survey of EigenTrust and its variants. None withstands a colluding third as published.
 - [trust-measure](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.
 - [scoring-speed](scoring-speed.md): Scoring a full epoch on one core.
+- [scoring-review](scoring-review.md): The fast paths match slow ones. The faults were in reading a batch under terms that its author had not known.
 
 ## Publish
 
