@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
@@ -103,10 +104,18 @@ func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, si
 // Read streams a range of any length to w, each byte only after it has been
 // verified. It returns how many it wrote, so that after an error the caller
 // can go on from there at another provider. OutcomeOf says whose fault it was.
+//
+// A connection that breaks after giving some bytes is opened again: servers
+// give up on a reader whose w is slow.
 func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
 	out := countingWriter{w: w}
-	err := f.read(ctx, &out, from, id, size, content.Range{Offset: offset, Length: length}, true)
-	return out.n, err
+	for {
+		had := out.n
+		err := f.read(ctx, &out, from, id, size, content.Range{Offset: offset + had, Length: length - had}, true)
+		if out.n == had || OutcomeOf(err) != mesh.NoAnswer || errors.Is(err, os.ErrDeadlineExceeded) {
+			return out.n, err
+		}
+	}
 }
 
 // read splits a range into requests on one connection. With renew, verified

@@ -50,24 +50,40 @@ func (f *Fetcher) newSession(ctx context.Context, address string) (*session, err
 // get asks for a path under the base address. The header is empty or whole
 // lines. The previous answer's body is no longer readable afterwards.
 func (s *session) get(path []byte, header string) (*http.Response, error) {
-	if !s.reusable() {
-		s.hangUp()
-		if err := s.connect(); err != nil {
-			return nil, err
-		}
-	}
 	request := append(make([]byte, 0, 256), "GET "...)
 	request = append(append(request, strings.TrimSuffix(s.base.EscapedPath(), "/")...), path...)
 	request = append(append(request, " HTTP/1.1\r\nHost: "...), s.base.Host...)
 	request = append(append(append(request, "\r\n"...), header...), "\r\n"...)
-	if _, err := s.in.conn.Write(request); err != nil {
+	if s.reusable() {
+		// A server may close an idle connection at any moment, so a request that
+		// meets that is sent again on a new one, within the same time limit.
+		err := s.send(request)
+		if err == nil {
+			_, err = s.reader.Peek(1)
+		}
+		if err == nil {
+			return s.response()
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, err
+		}
+	}
+	s.hangUp()
+	if err := s.connect(); err != nil {
+		return nil, err
+	}
+	if err := s.send(request); err != nil {
 		return nil, err
 	}
 	return s.response()
 }
 
-func (s *session) response() (resp *http.Response, err error) {
+func (s *session) send(request []byte) error {
 	s.in.left = maxHeaderBytes
+	_, err := s.in.conn.Write(request)
+	return err
+}
+
+func (s *session) response() (resp *http.Response, err error) {
 	if s.reader == nil {
 		// Thousands of reads wait on silent providers, so take no buffer yet.
 		prompt := time.Until(s.deadline) >= s.fetcher.config.Timeout*4/5
