@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -109,12 +108,7 @@ func glimpseID(line []byte) (id mesh.ItemID, found bool) {
 // replaceManifest stores the files that fill writes, which must be by rising
 // path. If it fails, the old manifest stays. The caller holds the lock.
 func (a *Archive) replaceManifest(fill func(write func(File) error) error) error {
-	entries, _ := os.ReadDir(a.dir)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), "."+ManifestFile) { // left by an import that was killed
-			_ = os.Remove(a.Path(entry.Name()))
-		}
-	}
+	durable.RemoveStale(a.dir, "."+ManifestFile+"*", 0) // left by an import that was killed
 	return durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return writeManifest(f, fill) })
 }
 

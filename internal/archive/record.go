@@ -13,11 +13,10 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/auditmesh/auditmesh/internal/mesh/wire"
-
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 const (

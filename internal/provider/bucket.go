@@ -65,6 +65,7 @@ func OpenBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 		return nil, fmt.Errorf("bucket: %w", err)
 	}
 	b := &Bucket{s3, name, prefix, config.Copy}
+	sweepScratch(b)
 	return b, b.health(ctx)
 }
 

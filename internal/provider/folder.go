@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -19,10 +18,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
-
-// abandonedAfter is how long a scratch file must lie untouched to count as
-// left by a crash. Another process may be writing to the same store.
-const abandonedAfter = time.Hour
 
 // Folder is a Store on a local disk. Data hashed in place is a symbolic link.
 // Files are readable by all, so a stock web server can serve the same folder.
@@ -38,13 +33,8 @@ func OpenFolder(dir string) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{root}
-	left, err := os.ReadDir(f.scratch())
-	for _, entry := range left {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(f.scratch(), entry.Name()))
-		}
-	}
-	return f, err
+	sweepScratch(f)
+	return f, nil
 }
 
 func realPath(path string) (string, error) {

@@ -6,10 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/system/durable"
-
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // upload stores an item that an authorized party sends.
@@ -25,6 +24,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkPermit(r.Header.Get(uploadHeader), id, size); err != nil {
 		return err
 	}
+	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
 	need := size + content.TreeSize(size)
 	if err := s.uploads.begin(s.config.Store.scratch(), need, s.config.MinFree); err != nil {
 		return err

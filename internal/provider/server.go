@@ -56,6 +56,7 @@ type Server struct {
 	metrics *metrics
 	logRate *rate.Limiter
 	uploads uploads
+	sweeps  rate.Sometimes // of scratch files, which are too new to go at a prompt restart
 	turns   *turns
 	sandbox sandbox.Pool
 }
@@ -69,6 +70,7 @@ func NewServer(config Config) *Server {
 		routes:  http.NewServeMux(),
 		metrics: newMetrics(config.Store),
 		logRate: rate.NewLimiter(1, 20),
+		sweeps:  rate.Sometimes{Interval: time.Minute},
 		turns:   newTurns(config.Jobs),
 	}
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)

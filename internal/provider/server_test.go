@@ -120,6 +120,21 @@ func TestUploadedItemsAreServed(t *testing.T) {
 	}
 }
 
+func TestWhatACrashLeftOfAnUploadGoesWithoutAnotherRestart(t *testing.T) {
+	d := start(t, nil) // restarted at once, while the files were still new
+	for age, kept := range map[time.Duration]bool{2 * abandonedAfter: false, time.Minute: true} {
+		left, err := newScratch(d.folder)
+		check(t, err)
+		check(t, errors.Join(left.Close(), os.Chtimes(left.Name(), time.Time{}, time.Now().Add(-age))))
+		defer func() {
+			if _, err := os.Stat(left.Name()); (err == nil) != kept {
+				t.Errorf("a file untouched for %v: %v", age, err)
+			}
+		}()
+	}
+	d.add([]byte("the next upload"))
+}
+
 func TestOnlyAuthorizedKeysUpload(t *testing.T) {
 	d, data := start(t, nil), randomBytes(1, 200_000)
 	send := func(d *daemon, as *keys.Secret) error {

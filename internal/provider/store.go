@@ -8,9 +8,11 @@ import (
 	"io"
 	"iter"
 	"os"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // Store holds items and tree files at content.ItemPath and content.TreePath.
@@ -69,7 +71,14 @@ func Put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.
 // scratchFile is a temporary file. The zero value stands for none.
 type scratchFile struct{ *os.File }
 
-const scratchPattern = "auditmesh-*.part"
+const (
+	scratchPattern = "auditmesh-*.part"
+	// abandonedAfter is how long a scratch file must lie untouched to count as
+	// left by a crash. Another process may be writing to the same store.
+	abandonedAfter = time.Hour
+)
+
+func sweepScratch(store Store) { durable.RemoveStale(store.scratch(), scratchPattern, abandonedAfter) }
 
 func newScratch(store Store) (scratchFile, error) {
 	f, err := os.CreateTemp(store.scratch(), scratchPattern)

@@ -62,7 +62,7 @@ type staging struct {
 
 func (s *Store) stage() (*staging, error) {
 	dir := filepath.Join(s.dir, tempDir)
-	removeAbandoned(dir)
+	durable.RemoveStale(dir, "*", abandonedAfter)
 	st := &staging{store: s}
 	for _, f := range []**os.File{&st.change, &st.tree, &st.index} {
 		var err error
@@ -72,16 +72,6 @@ func (s *Store) stage() (*staging, error) {
 		}
 	}
 	return st, nil
-}
-
-// removeAbandoned frees space if it can; a failure costs only that space.
-func removeAbandoned(dir string) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			os.Remove(filepath.Join(dir, entry.Name()))
-		}
-	}
 }
 
 // discard removes whatever was not committed.

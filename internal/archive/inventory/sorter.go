@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // Rows are spread over files by the first bits of their hashes, and each file
@@ -48,13 +49,10 @@ func NewSorter(dir string) *Sorter { return &Sorter{dir: dir} }
 func (s *Sorter) Add(row Row, provider mesh.ProviderID) (err error) {
 	p := &s.parts[row.ID[0]>>(8-partBits)]
 	if p.file == nil {
-		if p.file, err = os.CreateTemp(s.dir, "sort-"); err != nil {
+		if p.file, err = durable.Nameless(s.dir); err != nil {
 			return err
 		}
 		p.out = bufio.NewWriterSize(p.file, 64<<10)
-		if err := os.Remove(p.file.Name()); err != nil {
-			return err
-		}
 	}
 	b := binary.BigEndian.AppendUint64(append(p.out.AvailableBuffer(), row.ID[:]...), row.Size)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(row.Line)), uint32(provider))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -51,6 +52,33 @@ func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// Nameless returns a temporary file in dir that lasts until it is closed, so
+// that a crash does not leave it behind.
+func Nameless(dir string) (*os.File, error) {
+	f, err := os.CreateTemp(dir, "nameless-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(f.Name()); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// RemoveStale deletes the temporary files that a crash left in dir: those that
+// match pattern and have lain untouched for age. A failure costs only space.
+func RemoveStale(dir, pattern string, age time.Duration) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if ours, _ := filepath.Match(pattern, entry.Name()); !ours {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) >= age {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 // MkdirAll makes a folder and its missing parents, and syncs each new entry.

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/trie"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 const (
@@ -33,14 +35,11 @@ type Sorter struct {
 func NewSorter(dir string, count uint64) (*Sorter, error) {
 	s := new(Sorter)
 	for range min(1+count/partEntries, maxParts) {
-		f, err := os.CreateTemp(dir, "sort-")
-		if err == nil {
-			s.files, s.outs = append(s.files, f), append(s.outs, bufio.NewWriterSize(f, 64<<10))
-			err = os.Remove(f.Name())
-		}
+		f, err := durable.Nameless(dir)
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
+		s.files, s.outs = append(s.files, f), append(s.outs, bufio.NewWriterSize(f, 64<<10))
 	}
 	return s, nil
 }
