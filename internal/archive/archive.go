@@ -8,6 +8,7 @@
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
 //	manifest.jsonl  which local file is which item
+//	owed.json       briefly, parameters that are still to be scheduled again
 package archive
 
 import (
@@ -31,6 +32,7 @@ const (
 	CatalogDir   = "catalog"
 	GenesisFile  = "genesis.json"
 	ManifestFile = "manifest.jsonl"
+	owedFile     = "owed.json"
 )
 
 // ErrNoChange means that the catalog already is as asked, so nothing was signed.
@@ -122,7 +124,8 @@ func (a *Archive) exclude() error {
 	return a.load()
 }
 
-// begin starts every change: it takes the lock and loads the current key.
+// begin starts every change: it takes the lock, loads the current key, and
+// signs what an interrupted command still owes.
 func (a *Archive) begin() (err error) {
 	if err := a.exclude(); err != nil {
 		return err
@@ -135,7 +138,7 @@ func (a *Archive) begin() (err error) {
 	if a.Version != nil && a.secret.Public().Sign != a.Version.Charter().Archive {
 		return fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.keyPath, a.Version.Charter().Archive)
 	}
-	return nil
+	return a.settle()
 }
 
 // sign commits the next change. Old versions are of no use to the archive.

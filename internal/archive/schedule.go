@@ -2,12 +2,16 @@ package archive
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // Scheduled is parameters that are signed, and wait for their epoch.
@@ -88,16 +92,56 @@ func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, nex
 	if d.NotBefore = max(d.NotBefore, o.notBefore); o.Scheduled != nil {
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
-	if err := a.sign(d); err != nil {
+	if later != nil {
+		if err := a.note(owed{a.Version.Ref().Seq + 1, *later}); err != nil {
+			return err
+		}
+	}
+	if err := a.sign(d); errors.Is(err, ErrNoChange) {
+		return cmp.Or(a.settle(), err)
+	} else if err != nil {
 		return err
 	}
 	a.secret = next
-	return a.schedule(later)
+	return a.settle()
 }
 
-func (a *Archive) schedule(s *Scheduled) error {
+// owed is parameters that must be scheduled right after some change. It is on
+// disk before that change is, so a crash between the two cannot call them off.
+type owed struct {
+	After uint64 `json:"after_change"`
+	Scheduled
+}
+
+func (a *Archive) note(o owed) error {
+	data, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(a.Path(owedFile), data)
+}
+
+// settle schedules what is owed. A note is void if its change was never signed,
+// or is no longer the newest.
+func (a *Archive) settle() error {
+	var o owed
+	data, err := os.ReadFile(a.Path(owedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err = cmp.Or(err, json.Unmarshal(data, &o)); err != nil {
+		return fmt.Errorf("%s: %w", a.Path(owedFile), err)
+	}
+	if a.Version != nil && o.After == a.Version.Ref().Seq {
+		if err := a.schedule(o.Scheduled); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.Remove(a.Path(owedFile)), durable.SyncDir(a.dir))
+}
+
+func (a *Archive) schedule(s Scheduled) error {
 	charter := *a.Version.Charter()
-	if s == nil || s.Params == charter.Params {
+	if s.Params == charter.Params {
 		return nil
 	}
 	charter.Params = s.Params
@@ -136,7 +180,7 @@ func (a *Archive) SetParams(values map[string]uint64, from mesh.Epoch) error {
 	case now.Params != o.Charter.Params, o.Scheduled != nil && *o.Scheduled != *later:
 		return a.commitBefore(later, o, catalog.Draft{Charter: &now}, a.secret)
 	case o.Scheduled == nil && later.Params != now.Params:
-		return a.schedule(later)
+		return a.schedule(*later)
 	}
 	return ErrNoChange
 }

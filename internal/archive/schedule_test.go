@@ -2,7 +2,10 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
@@ -62,5 +65,30 @@ func TestParametersCanBeScheduledForTheFirstAndLastEpochAllowed(t *testing.T) {
 		if check(t, f.SetParams(map[string]uint64{"rules": 2}, from)); f.Version.NotBefore() != from {
 			t.Errorf("scheduled for epoch %d, and due in %d", from, f.Version.NotBefore())
 		}
+	}
+}
+
+func TestScheduledParametersSurviveAFailureBetweenTheTwoChanges(t *testing.T) {
+	f := newFixture(t, 1)
+	must(f.Found(Founding{Name: "m"}))
+	check(t, f.SetParams(map[string]uint64{"copy_epochs": 7}, 50))
+	want := *must(f.Outlook()).Scheduled
+	// The import's change undoes them, and the one that schedules them again cannot be stored.
+	obstacle := filepath.Join(f.Path(CatalogDir), "trees", fmt.Sprint(f.Store.Head().Seq+2))
+	check(t, os.Mkdir(obstacle, 0o755))
+	f.write("a", []byte("a"))
+	_, err := f.ImportFolder(t.Context(), f.data)
+	wantError(t, err, "scheduling parameters")
+	check(t, errors.Join(f.Close(), os.Remove(obstacle)))
+
+	f.Archive = must(Open(f.dir, ""))
+	must(f.ImportFolder(t.Context(), f.data))
+	if got := must(f.Outlook()).Scheduled; got == nil || *got != want {
+		t.Fatalf("scheduled: %+v, want %+v", got, want)
+	}
+	// Calling them off is still final.
+	check(t, f.SetParams(map[string]uint64{"copy_epochs": must(f.Outlook()).Charter.Params.CopyEpochs}, 50))
+	if must(f.ImportFolder(t.Context(), f.data)); must(f.Outlook()).Scheduled != nil {
+		t.Error("they came back after being called off")
 	}
 }
