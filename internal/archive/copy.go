@@ -77,10 +77,10 @@ type copier struct {
 	known    []catalog.Provider
 	pool     *pool
 	files    map[mesh.ItemID][]string // of this round's items
-	left     uint64                   // of MaxBytes
 	uploader provider.Uploader
 
 	mu      sync.Mutex
+	left    uint64 // of MaxBytes, after the copies that are made or under way
 	report  Copied
 	changed []catalog.Item
 }
@@ -93,37 +93,35 @@ func (a *Archive) beginCopying(how Copying) error {
 	return a.begin()
 }
 
-// runTasks does tasks in order, and signs what succeeded even if ctx ends.
-func (a *Archive) runTasks(ctx context.Context, tasks []task, how Copying) (*Copied, error) {
-	return a.runRounds(ctx, how, func() (round []task, _ error) {
-		n := min(len(tasks), itemsPerRound)
-		round, tasks = tasks[:n], tasks[n:]
-		return round, nil
-	})
-}
-
-// runRounds is runTasks for tasks that next lists as they are needed, until a round is not full.
-func (a *Archive) runRounds(ctx context.Context, how Copying, next func() ([]task, error)) (*Copied, error) {
+// work does the task that plan gives each item of todo, in order, and signs what
+// succeeded even if ctx ends.
+func (a *Archive) work(ctx context.Context, todo *backlog, how Copying, plan func(catalog.Item) task) (*Copied, error) {
 	c, err := a.newCopier(how)
 	if err != nil {
 		return nil, err
 	}
-	for {
-		tasks, err := next()
-		if err == nil && len(tasks) > 0 {
-			err = c.round(ctx, tasks)
+	var tasks []task
+	err = todo.each(func(id mesh.ItemID) error {
+		it, err := a.listed(id) // only its own task changes it
+		if err != nil {
+			return err
 		}
-		if err != nil || len(tasks) < itemsPerRound {
-			return &c.report, err
+		if tasks = append(tasks, plan(it)); len(tasks) == itemsPerRound {
+			err, tasks = c.round(ctx, tasks), tasks[:0]
 		}
+		return err
+	})
+	if err == nil && len(tasks) > 0 {
+		err = c.round(ctx, tasks)
 	}
+	return &c.report, err
 }
 
 func (c *copier) round(ctx context.Context, tasks []task) error {
 	if err := c.findFiles(tasks); err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(c.withinCap(tasks), itemsPerChange) {
+	for batch := range slices.Chunk(tasks, itemsPerChange) {
 		var err error
 		if c.runAll(ctx, batch); len(c.changed) > 0 && !c.DryRun {
 			err = c.archive.commit(catalog.Draft{Items: catalog.Sorted(c.changed...)})
@@ -142,6 +140,12 @@ func (c *copier) runAll(ctx context.Context, tasks []task) {
 	defer workers.Wait()
 	room := semaphore.NewWeighted(int64(c.atOnce()))
 	for _, t := range tasks {
+		if ctx.Err() != nil {
+			return
+		}
+		if t.need = c.admit(t, &workers); t.need == 0 {
+			continue
+		}
 		weight := int64(1)
 		if c.Parallel <= 0 && t.item.Size > smallItem {
 			weight = smallAtOnce / largeAtOnce
@@ -187,24 +191,29 @@ func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	return c, err
 }
 
-// withinCap trims tasks to MaxBytes. One that has nothing to read from takes
-// none of the cap, or lost items would starve the repair of all others.
-func (c *copier) withinCap(tasks []task) (kept []task) {
-	for _, t := range tasks {
-		if len(t.sources)+len(c.files[t.item.ID]) == 0 && t.item.Size > 0 {
-			c.report.Failed.add(Problem{t.item.ID.String(), "no local file or holder is left to read it from"})
-			continue
-		}
-		if c.MaxBytes > 0 && t.item.Size > 0 {
-			if fit := c.left / t.item.Size; fit < uint64(t.need) {
-				c.report.Deferred++
-				t.need = int(fit)
-			}
-			c.left -= uint64(t.need) * t.item.Size
-		}
-		if t.need > 0 {
-			kept = append(kept, t)
-		}
+// admit returns how many of a task's copies may be tried, and sets their bytes
+// aside. Copies that fail give theirs back, or items that cannot be read would
+// starve the repair of all others. So it waits for those under way before it
+// leaves any for later.
+func (c *copier) admit(t task, underWay *sync.WaitGroup) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	size := t.item.Size
+	if len(t.sources)+len(c.files[t.item.ID]) == 0 && size > 0 {
+		c.report.Failed.add(Problem{t.item.ID.String(), "no local file or holder is left to read it from"})
+		return 0
 	}
-	return kept
+	if c.MaxBytes == 0 || size == 0 {
+		return t.need
+	}
+	if c.left/size < uint64(t.need) {
+		c.mu.Unlock()
+		underWay.Wait()
+		c.mu.Lock()
+	}
+	fit := min(c.left/size, uint64(t.need))
+	if c.left -= fit * size; fit < uint64(t.need) {
+		c.report.Deferred++
+	}
+	return int(fit)
 }

@@ -108,7 +108,7 @@ func (f *fixture) importFiles(n int) (ids []mesh.ItemID) {
 }
 
 func (f *fixture) item(id mesh.ItemID) catalog.Item {
-	return must(f.lookUp([]mesh.ItemID{id}))[0]
+	return must(f.listed(id))
 }
 
 func (f *fixture) copyPath(p mesh.ProviderID, id mesh.ItemID) string {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -19,48 +18,39 @@ func (a *Archive) Place(ctx context.Context, copies int, how Copying) (*Copied, 
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
 	}
-	var last *mesh.ItemID
-	return a.runRounds(ctx, how, func() (tasks []task, err error) {
-		if tasks, err = a.shortOf(copies, last); len(tasks) > 0 {
-			last = new(tasks[len(tasks)-1].item.ID)
+	todo := newBacklog(a.dir)
+	defer todo.close()
+	err := a.Version.Items(func(it catalog.Item) error {
+		if len(it.Holders) >= copies {
+			return nil
 		}
-		return tasks, err
+		return todo.add(it.ID, rank{})
 	})
-}
-
-// shortOf lists a round of items with too few copies, after one ID unless that is nil.
-func (a *Archive) shortOf(copies int, after *mesh.ItemID) (tasks []task, err error) {
-	full := errors.New("the round is full")
-	err = a.Version.Items(func(it catalog.Item) error {
-		if need := copies - len(it.Holders); need > 0 && (after == nil || catalog.CompareIDs(it.ID, *after) > 0) {
-			it.Holders = slices.Clone(it.Holders)
-			tasks = append(tasks, task{item: it, need: need, sources: holderIDs(it)})
-		}
-		if len(tasks) == itemsPerRound {
-			return full
-		}
-		return nil
-	})
-	if errors.Is(err, full) {
-		err = nil
+	if err != nil {
+		return nil, err
 	}
-	return tasks, err
+	return a.work(ctx, todo, how, func(it catalog.Item) task {
+		return task{item: it, need: copies - len(it.Holders), sources: holderIDs(it)}
+	})
 }
 
 // Move copies items from a provider to others, and releases each old copy once
 // the new one is stored. With no IDs it moves all that the provider holds.
 func (a *Archive) Move(ctx context.Context, from string, ids []mesh.ItemID, how Copying) (*Copied, error) {
-	p, items, err := a.heldBy(from, ids)
+	if err := a.beginCopying(how); err != nil {
+		return nil, err
+	}
+	todo := newBacklog(a.dir)
+	defer todo.close()
+	p, err := a.eachHeld(from, ids, func(it catalog.Item) error { return todo.add(it.ID, rank{}) })
 	if err != nil {
 		return nil, err
 	}
-	tasks := make([]task, len(items))
-	for i, it := range items {
+	return a.work(ctx, todo, how, func(it catalog.Item) task {
 		others := slices.DeleteFunc(holderIDs(it), func(id mesh.ProviderID) bool { return id == p })
 		// The provider that is leaving is the likeliest to be down, so it is asked last.
-		tasks[i] = task{item: it, need: 1, sources: append(others, p), replace: []mesh.ProviderID{p}}
-	}
-	return a.runTasks(ctx, tasks, how)
+		return task{item: it, need: 1, sources: append(others, p), replace: []mesh.ProviderID{p}}
+	})
 }
 
 // Assign places items on a provider that will get them by other means, such as
@@ -74,9 +64,11 @@ func (a *Archive) Assign(to string, ids []mesh.ItemID) (due mesh.Epoch, err erro
 	if err != nil {
 		return 0, err
 	}
-	items, err := a.lookUp(ids)
-	if err != nil {
-		return 0, err
+	items := make([]catalog.Item, len(ids))
+	for i, id := range ids {
+		if items[i], err = a.listed(id); err != nil {
+			return 0, err
+		}
 	}
 	notBefore, due, err := a.copyTime()
 	if err != nil {
@@ -157,42 +149,48 @@ func (a *Archive) editItems(notBefore mesh.Epoch, items []catalog.Item, edit fun
 }
 
 // heldBy begins a change to some of a provider's items, or to all if there are no IDs.
-func (a *Archive) heldBy(name string, ids []mesh.ItemID) (mesh.ProviderID, []catalog.Item, error) {
+func (a *Archive) heldBy(name string, ids []mesh.ItemID) (p mesh.ProviderID, items []catalog.Item, err error) {
 	if err := a.begin(); err != nil {
 		return 0, nil, err
 	}
-	p, err := a.Provider(name)
-	if err == nil && len(ids) == 0 {
-		err = a.Version.HeldBy(p.ID, func(placement catalog.Placement) error {
-			ids = append(ids, placement.Item)
-			return nil
-		})
-	}
-	if err != nil {
-		return 0, nil, err
-	}
-	items, err := a.lookUp(ids)
-	for _, it := range items {
-		if _, holds := it.Holder(p.ID); !holds {
-			return 0, nil, fmt.Errorf("provider %q does not hold item %s", name, it.ID)
-		}
-	}
-	return p.ID, items, err
+	p, err = a.eachHeld(name, ids, func(it catalog.Item) error { items = append(items, it); return nil })
+	return p, items, err
 }
 
-func (a *Archive) lookUp(ids []mesh.ItemID) ([]catalog.Item, error) {
-	items := make([]catalog.Item, len(ids))
-	for i, id := range ids {
-		it, listed, err := a.Version.Item(id)
-		if err != nil {
-			return nil, err
-		}
-		if !listed {
-			return nil, fmt.Errorf("item %s is not in the catalog", id)
-		}
-		items[i] = it
+// eachHeld visits items that a provider must hold, or all that it does if there are no IDs.
+func (a *Archive) eachHeld(name string, ids []mesh.ItemID, visit func(catalog.Item) error) (mesh.ProviderID, error) {
+	p, err := a.Provider(name)
+	if err != nil {
+		return 0, err
 	}
-	return items, nil
+	take := func(id mesh.ItemID) error {
+		it, err := a.listed(id)
+		if err != nil {
+			return err
+		}
+		if _, holds := it.Holder(p.ID); !holds {
+			return fmt.Errorf("provider %q does not hold item %s", name, id)
+		}
+		return visit(it)
+	}
+	if len(ids) == 0 {
+		return p.ID, a.Version.HeldBy(p.ID, func(placement catalog.Placement) error { return take(placement.Item) })
+	}
+	for _, id := range ids {
+		if err := take(id); err != nil {
+			return 0, err
+		}
+	}
+	return p.ID, nil
+}
+
+// listed returns an item that must be in the catalog.
+func (a *Archive) listed(id mesh.ItemID) (catalog.Item, error) {
+	it, found, err := a.Version.Item(id)
+	if err == nil && !found {
+		err = fmt.Errorf("item %s is not in the catalog", id)
+	}
+	return it, err
 }
 
 func holderIDs(it catalog.Item) []mesh.ProviderID {

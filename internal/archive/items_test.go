@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -126,6 +129,24 @@ func TestAProviderThatNeverAnswersCannotHangAnUpload(t *testing.T) {
 	f.importFiles(1)
 	f.how.Stall = 50 * time.Millisecond
 	if got := must(f.Place(t.Context(), 1, f.how)); got.Failed.Count != 1 || !strings.Contains(got.Failed.First[0].Why, "stalled") {
+		t.Errorf("%+v", got)
+	}
+}
+
+// A daemon on a bucket sends an item on to S3 before it answers.
+func TestAProviderHasTimeToStoreALargeItemOnceItHasAllOfIt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.how.Stall = 2 * time.Second
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		time.Sleep(f.how.Stall * 3 / 2)
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	defer slow.Close()
+	check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.URL = slow.URL }))
+	f.write("large", make([]byte, 16<<20))
+	must(f.ImportFolder(t.Context(), f.data))
+	if got := must(f.Place(t.Context(), 1, f.how)); got.Copies.Count != 1 {
 		t.Errorf("%+v", got)
 	}
 }

@@ -79,26 +79,33 @@ type Need struct {
 // fewest good copies, then fewest readable, then most missing. v may be newer
 // than the verdict, so that what has been repaired is not listed again.
 func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
-	policy.Patience = cmp.Or(policy.Patience, DefaultPatience)
 	needs := []Need{}
-	err := v.Items(func(it catalog.Item) error {
+	err := h.eachNeed(v, policy, func(need Need) error {
+		need.Item.Holders = slices.Clone(need.Item.Holders)
+		needs = append(needs, need)
+		return nil
+	})
+	slices.SortStableFunc(needs, func(x, y Need) int { return x.rank().compare(y.rank()) })
+	return needs, err
+}
+
+func (n Need) rank() rank { return rank{n.Good, n.Readable, -n.Missing} }
+
+// eachNeed goes by rising ID. The item's Holders are overwritten after each call.
+func (h *Health) eachNeed(v *catalog.Version, policy Policy, visit func(Need) error) error {
+	return v.Items(func(it catalog.Item) error {
 		if need := h.assess(it, policy); need.Missing > 0 {
-			need.Item.Holders = slices.Clone(it.Holders)
-			needs = append(needs, need)
+			return visit(need)
 		}
 		return nil
 	})
-	slices.SortStableFunc(needs, func(x, y Need) int {
-		return cmp.Or(cmp.Compare(x.Good, y.Good), cmp.Compare(x.Readable, y.Readable), cmp.Compare(y.Missing, x.Missing))
-	})
-	return needs, err
 }
 
 func (h *Health) assess(it catalog.Item, policy Policy) Need {
 	need := Need{Item: it, Missing: max(policy.Copies-len(it.Holders), 0)}
 	for _, holder := range it.Holders {
 		switch p, row := holder.Provider, h.row(holder.Provider); {
-		case row.Standing.Failed() && row.FailedEpochs >= policy.Patience:
+		case row.Standing.Failed() && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience):
 			need.Failed = append(need.Failed, p)
 			need.Missing++
 		case len(h.Lost) > 0 && h.Lost[Placed{it.ID, p}]:
@@ -121,34 +128,32 @@ func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copy
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
 	}
-	needs, err := RepairList(a.Version, h, policy)
+	todo := newBacklog(a.dir)
+	defer todo.close()
+	err := h.eachNeed(a.Version, policy, func(need Need) error { return todo.add(need.Item.ID, need.rank()) })
 	if err != nil {
 		return nil, err
 	}
-	tasks := make([]task, len(needs))
-	for i, need := range needs {
-		tasks[i] = h.repairTask(need, a.Version.Providers())
-	}
 	how.Targets = h.Usable
-	return a.runTasks(ctx, tasks, how)
+	return a.work(ctx, todo, how, func(it catalog.Item) task { return h.repairTask(h.assess(it, policy), a.Version.Providers()) })
 }
 
 func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
 	t := task{item: need.Item, need: need.Missing, replace: slices.Concat(need.Failed, need.Lost)}
 	var doubtful []mesh.ProviderID
-	for _, holder := range need.Item.Holders {
-		p := holder.Provider
+	for _, p := range holderIDs(need.Item) {
 		lost := slices.Contains(need.Lost, p)
 		if h.Usable(p) && !lost {
 			t.sources = append(t.sources, p)
-		} else if !lost {
+		} else if !lost || len(need.Item.Holders) > 1 {
 			doubtful = append(doubtful, p)
-		} else if h.Usable(p) && providers[p].Kind == catalog.Daemon {
+		}
+		if h.Usable(p) && lost && providers[p].Kind == catalog.Daemon {
 			t.rewrite = append(t.rewrite, p)
 		}
 	}
 	// Every byte read is verified, so a failing holder is worth a try when it is
-	// the last hope.
+	// the last hope. So is a lost copy, which may lack only what another has.
 	t.sources = append(t.sources, doubtful...)
 	return t
 }

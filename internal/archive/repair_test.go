@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/challenge/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
@@ -114,4 +115,70 @@ func TestRepairKeepsListingACopyThatItCannotReplace(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 	f.wantCopies(1, ids...)
+}
+
+func TestItemsThatCannotBeReadTakeNoneOfTheCap(t *testing.T) {
+	f := newFixture(t, 3)
+	ids := f.importFiles(6)
+	f.how.Targets = func(p mesh.ProviderID) bool { return p == 0 }
+	must(f.Place(t.Context(), 1, f.how))
+	f.how.Targets = func(p mesh.ProviderID) bool { return p == 1 }
+	f.how.MaxBytes = 2 * 40_000
+	must(f.Place(t.Context(), 2, f.how))
+	check(t, os.RemoveAll(f.data))
+	// Four items were only on the dead provider, and they come first.
+	f.hosts[0].down.Store(true)
+	if got := must(f.Repair(t.Context(), health(3, 0, 0), Policy{}, f.how)); got.Copies.Count != 2 || got.Failed.Count != 4 || got.Deferred != 0 {
+		t.Errorf("%+v", got)
+	}
+	f.wantCopies(2, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return len(f.item(id).Holders) == 1 })...)
+}
+
+func TestRepairPiecesAnItemTogetherFromCopiesThatAreAllDamaged(t *testing.T) {
+	for name, lost := range map[string][]mesh.ProviderID{"one loss is known": {0}, "both are": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4)
+			id := f.importFiles(1)[0]
+			must(f.Place(t.Context(), 2, f.how))
+			check(t, os.RemoveAll(f.data))
+			// Neither order of the two gets through the item's three groups.
+			for p, offsets := range [][]int{{0, 39_999}, {20_000}} {
+				path := f.copyPath(mesh.ProviderID(p), id)
+				data := must(os.ReadFile(path))
+				for _, offset := range offsets {
+					data[offset] ^= 1
+				}
+				check(t, os.WriteFile(path, data, 0o644))
+			}
+			h := health(0, 0, 0, 0)
+			for _, p := range lost {
+				h.Lost[Placed{id, p}] = true
+			}
+			if got := must(f.Repair(t.Context(), h, Policy{}, f.how)); got.Failed.Count != 0 || got.Copies.Count != len(lost) {
+				t.Fatalf("%+v", got)
+			}
+			if data := must(os.ReadFile(f.copyPath(2, id))); content.ID(data) != id {
+				t.Error("the new copy is wrong")
+			}
+		})
+	}
+}
+
+func TestRepairInRoundsIsStillWorstFirst(t *testing.T) {
+	defer func(was int) { itemsPerRound = was }(itemsPerRound)
+	itemsPerRound = 2
+	f := newFixture(t, 3)
+	f.importFiles(9)
+	f.how.MaxBytes = 5 * 40_000
+	must(f.Place(t.Context(), 1, f.how))
+	h, policy := health(0, 0, 0), Policy{Copies: 2}
+	var want, got []mesh.ItemID
+	for _, need := range must(RepairList(f.Version, h, policy)) {
+		want = append(want, slices.Repeat([]mesh.ItemID{need.Item.ID}, need.Missing)...)
+	}
+	f.how.MaxBytes, f.how.Parallel, f.how.Made = 0, 1, func(c Copy) { got = append(got, c.Item) }
+	if must(f.Repair(t.Context(), h, policy, f.how)); len(want) != 13 || !slices.Equal(got, want) {
+		t.Errorf("copied %v, want %v", got, want)
+	}
+	f.wantCopies(2, want...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // A source finds an item's bytes when they are first needed, and checks them,
@@ -40,24 +41,36 @@ func (s *source) find(ctx context.Context) (err error) {
 		}
 		why = append(why, fmt.Errorf("file %q: %w", path, err))
 	}
-	if s.file, err = os.CreateTemp(s.copier.archive.dir, "copy-"); err != nil {
+	if s.file, err = durable.Nameless(s.copier.archive.dir); err != nil {
 		return err
 	}
-	if err := os.Remove(s.file.Name()); err != nil { // it lasts until closed
-		return err
+	if failures := s.download(ctx); failures != nil {
+		return fmt.Errorf("it cannot be read: %w", errors.Join(append(why, failures)...))
 	}
-	var have uint64
-	for _, id := range s.task.sources {
-		if p := s.copier.known[id]; have < it.Size {
-			from := fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}
-			n, err := s.copier.Fetcher.Read(ctx, s.file, from, it.ID, it.Size, have, it.Size-have)
-			if have += n; err != nil {
-				why = append(why, fmt.Errorf("holder %q: %w", p.Name, err))
-			}
+	return nil
+}
+
+// download asks the holders in turn, each from where the last one stopped, until
+// all have failed at one place. So copies with different damage make a whole one.
+func (s *source) download(ctx context.Context) error {
+	it, holders := s.task.item, s.task.sources
+	if len(holders) == 0 && it.Size > 0 {
+		return errors.New("no holder is left")
+	}
+	var failures []error // at have
+	for turn, have := 0, uint64(0); have < it.Size; turn++ {
+		p := s.copier.known[holders[turn%len(holders)]]
+		from := fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}
+		n, err := s.copier.Fetcher.Read(ctx, s.file, from, it.ID, it.Size, have, it.Size-have)
+		if n > 0 {
+			have, failures = have+n, nil
 		}
-	}
-	if have < it.Size {
-		return fmt.Errorf("it cannot be read: %w", errors.Join(why...))
+		if err == nil {
+			break
+		}
+		if failures = append(failures, fmt.Errorf("holder %q: %w", p.Name, err)); len(failures) == len(holders) {
+			return errors.Join(failures...)
+		}
 	}
 	return nil
 }

@@ -14,8 +14,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// defaultStall leaves a provider time to sync a large item before it answers.
-const defaultStall = 2 * time.Minute
+const (
+	defaultStall = 2 * time.Minute
+	// A provider that has all of an item gets a further second for each storeRate
+	// bytes, to sync it or send it on to a bucket.
+	storeRate = 1 << 20
+)
 
 // A task asks for more copies of one item.
 type task struct {
@@ -57,6 +61,7 @@ func (c *copier) run(ctx context.Context, t task) {
 		}
 		c.report.Bytes += it.Size
 	}
+	c.left += uint64(t.need-len(made)) * it.Size
 	c.report.Released += uint64(len(released))
 	if len(made) < t.need && ctx.Err() == nil {
 		c.report.Failed.add(Problem{it.ID.String(), err.Error()})
@@ -108,7 +113,14 @@ func (c *copier) upload(ctx context.Context, source *source, to *catalog.Provide
 	stall := cmp.Or(c.Stall, defaultStall)
 	watchdog := time.AfterFunc(stall, func() { cancel(fmt.Errorf("the upload stalled for %v", stall)) })
 	defer watchdog.Stop()
-	data := io.TeeReader(io.NewSectionReader(file, 0, int64(it.Size)), onWrite(func() { watchdog.Reset(stall) }))
+	unsent := it.Size
+	data := io.TeeReader(io.NewSectionReader(file, 0, int64(it.Size)), onWrite(func(n int) {
+		limit := stall
+		if unsent -= uint64(n); unsent == 0 {
+			limit += time.Duration(it.Size/storeRate) * time.Second
+		}
+		watchdog.Reset(limit)
+	}))
 	err = c.uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
 	if errors.Is(err, fetch.ErrForbidden) {
 		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)
@@ -118,10 +130,10 @@ func (c *copier) upload(ctx context.Context, source *source, to *catalog.Provide
 	return nil
 }
 
-// onWrite is a writer that only reports being written to.
-type onWrite func()
+// onWrite is a writer that only reports how much is written to it.
+type onWrite func(n int)
 
 func (f onWrite) Write(b []byte) (int, error) {
-	f()
+	f(len(b))
 	return len(b), nil
 }
