@@ -61,7 +61,7 @@ func (c *Client) survey(ctx context.Context, auditors int) (*Verdict, error) {
 // ends. Servers hold its request and answer the moment that they publish.
 // While it waits, Get and Run need not look for a newer verdict themselves.
 func (c *Client) Next(ctx context.Context, after Epoch) (*Verdict, error) {
-	v, _, err := c.next(ctx, after)
+	v, _, err := c.next(ctx, after, nil)
 	return v, err
 }
 
@@ -69,7 +69,7 @@ func (c *Client) Next(ctx context.Context, after Epoch) (*Verdict, error) {
 // wants of the next verdict. A small answer, such as a provider's row, comes
 // with the verdict, which saves a round trip.
 func (c *Client) NextAnswer(ctx context.Context, after Epoch, q Question) (*Verdict, *Answer, error) {
-	v, attached, err := c.next(ctx, after, q)
+	v, attached, err := c.next(ctx, after, &q)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,13 +80,13 @@ func (c *Client) NextAnswer(ctx context.Context, after Epoch, q Question) (*Verd
 	return v, answer, err
 }
 
-func (c *Client) next(ctx context.Context, after Epoch, question ...Question) (v *Verdict, attached []byte, err error) {
+func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *Verdict, attached []byte, err error) {
 	c.countWaiting(1)
 	defer c.countWaiting(-1)
 	v, err = c.record(nil)
 	for err == nil && (v == nil || v.Epoch <= after) {
 		var found *remote.Found
-		if found, err = c.pool.Next(ctx, c.trusted(v), question...); err != nil {
+		if found, err = c.pool.Next(ctx, c.trusted(v), question); err != nil {
 			return nil, nil, err
 		}
 		attached = found.Attached

@@ -63,11 +63,11 @@ type answer struct {
 // changing, in case they are dead or holding back. The result is newer than
 // trusted, but if the caller has fallen behind it need not be the newest.
 //
-// If there is a question, servers are asked to attach its proof.
-func (p *Pool) Next(ctx context.Context, trusted *verdict.Header, question ...proof.Question) (*Found, error) {
+// Unless question is nil, servers are asked to attach its proof.
+func (p *Pool) Next(ctx context.Context, trusted *verdict.Header, question *proof.Question) (*Found, error) {
 	name := fmt.Sprintf("%s?after=%d", layout.Latest, trusted.Epoch)
-	if len(question) > 0 {
-		name += "&ask=" + url.QueryEscape(question[0].String())
+	if question != nil {
+		name += "&ask=" + url.QueryEscape(question.String())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

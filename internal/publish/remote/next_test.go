@@ -73,7 +73,7 @@ func watch(t *testing.T, published time.Duration, behave func(server int, sinceC
 		time.Sleep(time.Until(cutoff) - time.Minute)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		if _, err := p.Next(ctx, p.Origin()); err != nil {
+		if _, err := p.Next(ctx, p.Origin(), nil); err != nil {
 			t.Error(err)
 		}
 		lag, requests = time.Since(cutoff)-published, count.Load()

@@ -129,7 +129,7 @@ func TestAMirrorIsPolledSeldomUntilAVerdictIsDue(t *testing.T) {
 		var counts []int32
 		for _, span := range []time.Duration{time.Hour + 8*time.Second, 10 * time.Second} {
 			ctx, cancel := context.WithTimeout(t.Context(), span)
-			if _, err := p.Next(ctx, p.Origin()); !errors.Is(err, context.DeadlineExceeded) {
+			if _, err := p.Next(ctx, p.Origin(), nil); !errors.Is(err, context.DeadlineExceeded) {
 				t.Fatal(err)
 			}
 			cancel()
