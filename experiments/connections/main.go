@@ -1,7 +1,8 @@
 // Command connections compares ways to make one verified challenge on a new
-// connection: the product's bare socket, and net/http's Transport.
+// connection: the product's bare socket, the same over net.Dialer, and net/http's
+// Transport. It needs Linux.
 //
-//	go run ./connections -client bare|transport [-silent]
+//	go run ./connections -client bare|dialer|transport [-silent]
 //
 // The provider is the real daemon in a child process, so the figures are the
 // client's alone. With -silent it never answers, and the figure is memory.
@@ -33,7 +34,7 @@ import (
 )
 
 var (
-	client = flag.String("client", "bare", "bare or transport")
+	client = flag.String("client", "bare", "bare, dialer or transport")
 	silent = flag.Bool("silent", false, "measure memory while 5,000 challenges wait")
 	child  = flag.Bool("child", false, "be the provider")
 	count  = flag.Int("n", 20_000, "challenges")
@@ -60,7 +61,7 @@ func main() {
 	must(0, server.Start())
 	url := strings.TrimSpace(must(bufio.NewReader(out).ReadString('\n')))
 	runtime.GOMAXPROCS(1)
-	challenge := map[string]func(string) func(content.Range) error{"bare": bare, "transport": transport}[*client](url)
+	challenge := map[string]func(string) func(content.Range) error{"bare": bare, "dialer": dialed, "transport": transport}[*client](url)
 	if *silent {
 		measureMemory(challenge)
 	} else {
@@ -136,7 +137,15 @@ func measureMemory(challenge func(content.Range) error) {
 }
 
 func bare(url string) func(content.Range) error {
-	f := fetch.New(fetch.Config{Allow: fetch.Loopback})
+	return challenger(url, fetch.Config{Allow: fetch.Loopback})
+}
+
+func dialed(url string) func(content.Range) error {
+	return challenger(url, fetch.Config{Allow: fetch.Loopback, Dial: dialer.DialContext})
+}
+
+func challenger(url string, config fetch.Config) func(content.Range) error {
+	f := fetch.New(config)
 	return func(r content.Range) error {
 		_, _, err := f.Challenge(context.Background(), fetch.Source{URL: url}, id, size, r.Offset, r.Length)
 		return err

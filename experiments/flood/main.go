@@ -18,7 +18,7 @@ import (
 )
 
 func main() {
-	connections := flag.Int("connections", 1000, "connections to each URL")
+	connections := flag.Int("connections", 1500, "connections to each URL")
 	length := flag.Duration("for", time.Minute, "how long to go on")
 	flag.Parse()
 	var answered atomic.Int64
