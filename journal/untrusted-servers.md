@@ -41,6 +41,13 @@ after each turn. So the turn now stays at 5 s, each byte earns more time, and it
 second server. Thirteen drips in a row cost 31 s where one drip would take 492 s. A slow link wastes at most 20 turns. The
 test takes one order, and adds that run of thirteen.
 
+Those turns counted only bytes, and a long chain costs round trips: two for each change, since its headers are first walked
+back from the trusted root. Each turn ran out during that walk, and the next began it again. An auditor that had lost a catalog of
+200 small changes, 50 ms from its peers, was not auditing after 90 s. Now each change earns time too, and small ones are fetched
+eight at once and kept for the way forward. That auditor is back in 2.3 to 2.7 s. In virtual time, 300 changes at 200 ms took
+225 s, and take 8. Importing forward with no walk would be simpler, but an archive key that signed two chains could then put the
+wrong one on disk. A first server that hangs still costs its 5 s.
+
 ## Following the roster
 
 Checking every verdict since the last one seen would cost a sleeping client 8,760 certificates a year. Instead each

@@ -1,10 +1,12 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
@@ -20,6 +22,16 @@ const (
 	turnTime  = 5 * time.Second
 	firstRate = 4 << 20 // bytes a second
 	stallRate = minBytes / int(patience/time.Second)
+	// changeWorth is what each change earns beyond its bytes, for its round trip.
+	changeWorth = 256 << 10
+)
+
+// A long chain is mostly small changes, and each is read twice: back along the
+// headers, and then forward. So small ones are fetched several at once, and kept.
+const (
+	lookAhead    = 8
+	smallChange  = 64 << 10
+	maxKeptBytes = 32 << 20
 )
 
 var errTurnOver = errors.New("it was too slow")
@@ -29,7 +41,7 @@ var errTurnOver = errors.New("it was too slow")
 func (p *Pool) Catalog(ctx context.Context, store *catalog.Store, want mesh.CatalogRef, progress io.Writer) error {
 	failures := new(Unserved)
 	for waiting, cutOff := p.Servers(), 0; len(waiting) > 0; {
-		t := &turn{server: waiting[0], rate: firstRate >> (cutOff / 2), left: turnTime, progress: progress}
+		t := &turn{server: waiting[0], rate: firstRate >> (cutOff / 2), left: turnTime, progress: progress, small: map[uint64][]byte{}}
 		t.endless = len(waiting) == 1 || t.rate <= stallRate
 		err := t.fetch(ctx, store, want)
 		if err != nil && ctx.Err() != nil {
@@ -60,6 +72,9 @@ type turn struct {
 	endless  bool
 	progress io.Writer
 
+	small map[uint64][]byte // by number; nil for a change that must be streamed
+	kept  int
+
 	body io.ReadCloser
 	end  context.CancelCauseFunc
 }
@@ -67,9 +82,18 @@ type turn struct {
 func (t *turn) fetch(ctx context.Context, store *catalog.Store, want mesh.CatalogRef) error {
 	ctx, t.end = context.WithCancelCause(ctx)
 	defer t.end(nil)
+	have := store.Head().Seq
 	err := store.Fetch(ctx, want, func(ctx context.Context, seq uint64) (_ io.ReadCloser, err error) {
+		t.earn(changeWorth)
 		defer t.waiting()()
-		t.body, err = t.server.Stream(ctx, layout.Change(seq))
+		if _, tried := t.small[seq]; !tried && t.kept < maxKeptBytes {
+			t.keepSmall(ctx, seq, min(seq-have, lookAhead))
+		}
+		if data := t.small[seq]; data != nil {
+			t.body = io.NopCloser(bytes.NewReader(data))
+		} else {
+			t.body, err = t.server.Stream(ctx, layout.Change(seq))
+		}
 		return t, err
 	})
 	if err != nil && ctx.Err() != nil {
@@ -77,6 +101,22 @@ func (t *turn) fetch(ctx context.Context, store *catalog.Store, want mesh.Catalo
 	}
 	return err
 }
+
+// keepSmall tries count changes, from newest down. One that is large or fails is
+// left to be streamed, which reports any error.
+func (t *turn) keepSmall(ctx context.Context, newest, count uint64) {
+	fetched := make([][]byte, count)
+	var tasks sync.WaitGroup
+	for i := range count {
+		tasks.Go(func() { fetched[i], _ = t.server.Get(ctx, layout.Change(newest-i), smallChange) })
+	}
+	tasks.Wait()
+	for i, data := range fetched {
+		t.small[newest-uint64(i)], t.kept = data, t.kept+cap(data)
+	}
+}
+
+func (t *turn) earn(size int) { t.left += time.Duration(size) * time.Second / time.Duration(t.rate) }
 
 // waiting runs the turn's clock until the function that it returns is called.
 func (t *turn) waiting() (done func()) {
@@ -93,7 +133,7 @@ func (t *turn) waiting() (done func()) {
 func (t *turn) Read(buf []byte) (int, error) {
 	defer t.waiting()()
 	n, err := t.body.Read(buf)
-	if t.left += time.Duration(n) * time.Second / time.Duration(t.rate); t.progress != nil {
+	if t.earn(n); t.progress != nil {
 		_, _ = t.progress.Write(buf[:n]) // it only reports
 	}
 	return n, err

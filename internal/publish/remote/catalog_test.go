@@ -14,7 +14,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // paced is a file that arrives as slowly as a drip.
@@ -94,6 +97,37 @@ func TestACatalogThatNoServerSendsIsGivenUp(t *testing.T) {
 		}
 		if !errors.Is(err, errStalled) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestALongChainComesFromAFarServerInFewRoundTrips(t *testing.T) {
+	const changes, roundTrip = 300, 200 * time.Millisecond
+	m := catalogtest.New(t, 4, catalogtest.Providers(3), catalogtest.Items(5000, 3, 3))
+	for range changes {
+		m.SetParams(t, func(p *mesh.Params) { p.CheatEpochs++ })
+	}
+	files := map[string][]byte{}
+	for seq := uint64(1); seq <= m.Version.Ref().Seq; seq++ {
+		path, _ := m.Store.ChangeFile(seq)
+		files["/"+layout.Change(seq)], _ = os.ReadFile(path)
+	}
+	bubble.Test(t, func(t *testing.T) {
+		p := poolOf(30, func(r *http.Request) (*http.Response, error) {
+			if !wait.For(r.Context(), roundTrip) {
+				return nil, context.Cause(r.Context())
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(files[r.URL.Path]))}, nil
+		})
+		began := time.Now()
+		store, err := catalog.Open(t.TempDir())
+		if err == nil {
+			err = p.Catalog(t.Context(), store, m.Version.Ref(), nil)
+		}
+		if took := time.Since(began); err != nil || took > changes*roundTrip/4 {
+			t.Errorf("it took %v, with the error %v", took, err)
+		} else {
+			t.Log(took)
 		}
 	})
 }
