@@ -79,6 +79,17 @@ What is left:
 - The notice is kept in memory. An auditor that restarts, or catches up past the adopting verdict, switches at once.
 - A copy's due epoch is counted from the signing of its change, and does not move when adoption is late.
 
+## The last verdict of a roster
+
+The test of a late mesh failed in 2 of 46 starved runs, after the change was adopted. An auditor that was leaving had gathered the
+certificate of its last epoch and hung up, with its own signature not yet delivered. The others lacked a quorum for good, and never
+asked it over HTTP, since they looked for verdicts only among the newest roster. Lateness was not the cause: replacing a whole
+roster stalled a timely mesh too.
+
+Asking the outgoing roster over HTTP is needed, and is not enough. An auditor asks only when a peer claims a later verdict or it
+has no quorum of connections, and a silent liar keeps up the count. So those who leave also stay connected until the new roster's first verdict.
+`handover_test.go` has both cases.
+
 ## The schedule does not change
 
 Letting the archive change the epoch length would make a verdict's age, every cutoff and every clock check depend on the

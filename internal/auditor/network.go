@@ -67,27 +67,42 @@ func (t peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return t.RoundTripper.RoundTrip(r)
 }
 
-// connect fits the peer mesh to the two epochs after the latest verdict. It lets
-// in the newcomers of a pending change too: they audit ahead while verdicts are
-// late, and without peers they would take every silence for their own trouble.
+// connect fits the peer mesh to the two epochs after the latest verdict, and
+// lets in two kinds of auditor that have no seat in them.
 func (s *session) connect() {
 	h := s.latest.Load()
 	members := h.members()
-	if s.expected = s.pending.charter(); s.expected != nil {
-		for _, a := range s.expected.Roster {
-			if !slices.ContainsFunc(members, func(m peer.Member) bool { return m.ID == a.ID || m.Key == a.Keys.Sign || m.Former == a.Keys.Sign }) {
-				members = append(members, peer.Member{ID: a.ID, Key: a.Keys.Sign, Addr: a.Peer})
-			}
+	// Those that have just left may be the only ones with the certificate.
+	if h.table.HandsOver() {
+		if last, err := s.shelf.Charter(h.table.Terms.Charter); err == nil {
+			members = withGuests(members, last.Roster)
 		}
+	}
+	// Newcomers audit ahead while verdicts are late. Without peers, they would
+	// take every silence for their own trouble.
+	if s.expected = s.pending.charter(); s.expected != nil {
+		members = withGuests(members, s.expected.Roster)
 	}
 	s.network.LimitMessages(max(replica.MessageLimit(h.next, s.schedule.Slots), replica.MessageLimit(h.after, s.schedule.Slots)))
 	s.network.SetMembers(members)
 }
 
-// members lists the auditors of the two open epochs, at their newest addresses.
+// withGuests adds the auditors whose ID and key no member has.
+func withGuests(members []peer.Member, roster mesh.Roster) []peer.Member {
+	for _, a := range roster {
+		if !slices.ContainsFunc(members, func(m peer.Member) bool { return m.ID == a.ID || m.Key == a.Keys.Sign || m.Former == a.Keys.Sign }) {
+			members = append(members, peer.Member{ID: a.ID, Key: a.Keys.Sign, Addr: a.Peer})
+		}
+	}
+	return members
+}
+
+// roster lists the auditors of the two open epochs, at their newest addresses.
+func (h *held) roster() mesh.Roster { return union(h.after.Roster, h.next.Roster) }
+
 func (h *held) members() []peer.Member {
 	var members []peer.Member
-	for _, a := range union(h.after.Roster, h.next.Roster) {
+	for _, a := range h.roster() {
 		m := peer.Member{ID: a.ID, Key: a.Keys.Sign, Addr: a.Peer}
 		if seat, ok := h.next.Roster.Seat(a.ID); ok && h.next.Roster[seat].Keys.Sign != m.Key {
 			m.Former = h.next.Roster[seat].Keys.Sign
@@ -109,7 +124,7 @@ func union(newer, older mesh.Roster) []mesh.Auditor {
 // newest roster, which is all that an auditor with an empty disk may know of a
 // mesh whose founders have left.
 func (n *node) refreshPool() {
-	roster := n.latest.Load().after.Roster
+	roster := n.latest.Load().roster()
 	if newest, err := n.catalog.Latest(); err == nil && newest.Ref().Seq >= n.cfg.Genesis.Catalog.Seq {
 		roster = union(newest.Charter().Roster, roster)
 	}

@@ -84,9 +84,8 @@ func (n *node) status() Status {
 	if s.Final = latest.table.Epoch; latest.certificate != nil {
 		s.Root = latest.certificate.Root
 	}
-	roster := union(latest.after.Roster, latest.next.Roster)
 	s.Name = n.name()
-	s.Unreachable = unreachable(roster, n.network.States())
+	s.Unreachable = unreachable(latest.roster(), n.network.States())
 	s.DiskFree, _ = durable.FreeBytes(n.cfg.DataDir) // 0 if the disk cannot be asked
 	return s
 }
