@@ -47,7 +47,7 @@ func (c *Client) survey(ctx context.Context, auditors int) (*Verdict, error) {
 		return v, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case v == nil && time.Now().Before(due):
+	case v == nil && c.options.Now().Before(due):
 		return nil, fmt.Errorf("%w: the first is due at %s: %w", ErrNoVerdict, due.UTC().Format(time.RFC3339), cause)
 	case v == nil:
 		return nil, fmt.Errorf("%w: %w", ErrNoVerdict, cause)
