@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +22,9 @@ const (
 	largeAtOnce = 8
 	smallAtOnce = 64
 	smallItem   = 1 << 20
-	// itemsPerChange bounds the work that a crash can waste.
+	// itemsPerChange and timePerChange bound the work that a crash can waste.
 	itemsPerChange = 20_000
+	timePerChange  = 10 * time.Minute
 	// maxPaths is how many local files are tried for one item. Past half of
 	// these, only files that look unchanged are.
 	maxPaths = 8
@@ -60,6 +60,8 @@ type Copied struct {
 	Released uint64           `json:"released"` // old placements that new copies replaced
 	Deferred uint64           `json:"deferred"` // items left for later by MaxBytes
 	Failed   Listing[Problem] `json:"failed"`   // items that are still short of copies
+	// StruckOut is the providers that were given up on, each with its last error.
+	StruckOut Listing[Problem] `json:"struck_out"`
 }
 
 // Copy is one upload.
@@ -82,7 +84,8 @@ type copier struct {
 	mu      sync.Mutex
 	left    uint64 // of MaxBytes, after the copies that are made or under way
 	report  Copied
-	changed []catalog.Item
+	changed []catalog.Item // since signed
+	signed  time.Time
 }
 
 // beginCopying is begin, except that a dry run needs neither lock nor key.
@@ -114,6 +117,7 @@ func (a *Archive) work(ctx context.Context, todo *backlog, how Copying, plan fun
 	if err == nil && len(tasks) > 0 {
 		err = c.round(ctx, tasks)
 	}
+	c.report.StruckOut = c.pool.struck
 	return &c.report, err
 }
 
@@ -121,38 +125,41 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	if err := c.findFiles(tasks); err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(tasks, itemsPerChange) {
-		var err error
-		if c.runAll(ctx, batch); len(c.changed) > 0 && !c.DryRun {
-			err = c.archive.commit(catalog.Draft{Items: catalog.Sorted(c.changed...)})
-		}
-		if c.changed = nil; err != nil || ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err())
-		}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	var workers sync.WaitGroup
+	err := c.launch(running, tasks, &workers)
+	if err != nil {
+		stop()
 	}
-	return nil
+	if workers.Wait(); err == nil {
+		err = c.sign()
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 func (how Copying) atOnce() int { return cmp.Or(max(how.Parallel, 0), smallAtOnce) }
 
-func (c *copier) runAll(ctx context.Context, tasks []task) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
+// launch starts tasks as there is room for them, until ctx ends, and signs now
+// and then what they have done.
+func (c *copier) launch(ctx context.Context, tasks []task, workers *sync.WaitGroup) error {
 	room := semaphore.NewWeighted(int64(c.atOnce()))
 	for _, t := range tasks {
-		if ctx.Err() != nil {
-			return
-		}
-		if t.need = c.admit(t, &workers); t.need == 0 {
-			continue
-		}
 		weight := int64(1)
 		if c.Parallel <= 0 && t.item.Size > smallItem {
 			weight = smallAtOnce / largeAtOnce
 		}
-		switch {
-		case room.Acquire(ctx, weight) != nil:
-			return
+		if room.Acquire(ctx, weight) != nil {
+			break
+		}
+		if c.changeIsDue() {
+			if err := c.sign(); err != nil {
+				return err
+			}
+		}
+		switch t.need = c.admit(t, workers); {
+		case t.need == 0:
+			room.Release(weight)
 		case c.DryRun: // in order, so that the plan is repeatable
 			c.run(ctx, t)
 			room.Release(weight)
@@ -160,6 +167,25 @@ func (c *copier) runAll(ctx context.Context, tasks []task) {
 			workers.Go(func() { c.run(ctx, t); room.Release(weight) })
 		}
 	}
+	return nil
+}
+
+func (c *copier) changeIsDue() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.changed) >= itemsPerChange || c.archive.Now().Sub(c.signed) >= timePerChange
+}
+
+// sign lists the copies that are confirmed so far. Other tasks go on meanwhile.
+func (c *copier) sign() error {
+	c.mu.Lock()
+	changed := c.changed
+	c.changed, c.signed = nil, c.archive.Now()
+	c.mu.Unlock()
+	if len(changed) == 0 || c.DryRun {
+		return nil
+	}
+	return c.archive.commit(catalog.Draft{Items: catalog.Sorted(changed...)})
 }
 
 func (c *copier) findFiles(tasks []task) error {
@@ -182,7 +208,7 @@ func looksUnchanged(f File) bool {
 }
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
-	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes}
+	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
 	c.uploader = provider.Uploader{HTTP: how.Fetcher.HTTPClient(), Secret: a.secret}
 	if t, ok := c.uploader.HTTP.Transport.(*http.Transport); ok {
 		t.MaxIdleConns = c.atOnce()

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -344,4 +345,28 @@ func FuzzManifest(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestALongPlaceSignsAsItGoesSoACrashWastesLittle(t *testing.T) {
+	f := newFixture(t, 1)
+	ids := f.importFiles(6)
+	var minutes atomic.Int64
+	start, before := time.Now(), f.Version.Ref().Seq
+	f.Now = func() time.Time { return start.Add(time.Duration(minutes.Load()) * time.Minute) }
+	f.how.Parallel, f.how.Made = 1, func(Copy) { minutes.Add(6) }
+	must(f.Place(t.Context(), 1, f.how))
+	if changes := f.Version.Ref().Seq - before; changes != 3 {
+		t.Errorf("six uploads of six minutes were signed in %d changes", changes)
+	}
+	f.wantCopies(1, ids...)
+}
+
+func TestAProviderThatIsGivenUpOnIsReportedOnceWithItsError(t *testing.T) {
+	f := newFixture(t, 3)
+	f.importFiles(40)
+	f.hosts[1].down.Store(true)
+	got := must(f.Place(t.Context(), 2, f.how))
+	if out := got.StruckOut; got.Failed.Count != 0 || out.Count != 1 || out.First[0].What != "p1" || !strings.Contains(out.First[0].Why, "status 500") {
+		t.Errorf("struck out: %+v; failed: %+v", out, got.Failed)
+	}
 }

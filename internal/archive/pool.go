@@ -35,6 +35,7 @@ type pool struct {
 	open, full queue
 	seats      map[mesh.ProviderID]*seat
 	uploading  map[mesh.ProviderID]chan struct{}
+	struck     Listing[Problem] // seats that are out, and why
 }
 
 type seat struct {
@@ -122,8 +123,8 @@ func (p *pool) cancel(id mesh.ProviderID, size uint64) {
 }
 
 // takeTurn waits until a provider may be sent another upload. The caller must
-// then say to end whether it was stored.
-func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(stored bool), err error) {
+// then tell end why it was not stored, or nil.
+func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failure error), err error) {
 	p.mu.Lock()
 	if p.uploading[id] == nil {
 		p.uploading[id] = make(chan struct{}, uploadsEach)
@@ -139,7 +140,12 @@ func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(store
 		<-turns
 		return nil, errors.New("its last uploads failed")
 	}
-	return func(stored bool) { p.judge(id, stored); <-turns }, nil
+	return func(failure error) {
+		if ctx.Err() == nil { // otherwise it was cut off from this side
+			p.judge(id, failure)
+		}
+		<-turns
+	}, nil
 }
 
 func (p *pool) struckOut(id mesh.ProviderID) bool {
@@ -150,18 +156,19 @@ func (p *pool) struckOut(id mesh.ProviderID) bool {
 
 // judge records whether a provider stored an upload. One that only has a lost
 // copy overwritten may have no seat.
-func (p *pool) judge(id mesh.ProviderID, stored bool) {
+func (p *pool) judge(id mesh.ProviderID, failure error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.seats[id]
 	if s == nil {
 		return
 	}
-	if s.strikes++; stored {
+	if s.strikes++; failure == nil {
 		s.strikes = 0
 	}
 	if s.strikes >= maxStrikes && s.in != nil {
 		heap.Remove(s.in, s.index)
+		p.struck.add(Problem{s.Name, failure.Error()})
 	}
 }
 

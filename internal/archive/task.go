@@ -107,7 +107,7 @@ func (c *copier) upload(ctx context.Context, source *source, to *catalog.Provide
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
-	defer func() { end(err == nil) }()
+	defer func() { end(err) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := cmp.Or(c.Stall, defaultStall)
