@@ -37,6 +37,7 @@ type loop struct {
 	refused  batch.Origin // the slot that last could not be opened
 	retry    time.Time
 	inFlight int
+	roll     roll
 }
 
 // openSlot is a sheet with its deadlines.
@@ -49,7 +50,7 @@ type openSlot struct {
 	lastStart time.Time // for a challenge that is to be answered by then
 	inFlight  int
 	gaps      gaps
-	called    bool // the latest roll call is for this slot
+	call      int // the number of the roll call that is to vouch for it, if it needs one
 }
 
 func (s *openSlot) lapsed() bool {
@@ -58,10 +59,8 @@ func (s *openSlot) lapsed() bool {
 
 func (l *loop) step(now time.Time) {
 	heard := l.Quorum.Heard()
-	for _, s := range l.open {
-		s.gaps.note(now, heard, s.Charter.Params.AnswerTime())
-	}
 	l.drain()
+	l.listen(now, heard)
 	for len(l.open) > 0 && l.ripe(l.open[0], now) {
 		l.close(l.open[0], heard)
 		l.open = slices.Delete(l.open, 0, 1)
@@ -79,6 +78,25 @@ func (l *loop) step(now time.Time) {
 			l.report(func() { l.desk.Finish(q) })
 		})
 	}
+}
+
+// listen calls the roll if that is due, and notes in the open slots whether a quorum is in reach.
+func (l *loop) listen(now, heard time.Time) {
+	if l.roll.outstanding() && l.Quorum.Answered() {
+		l.roll.answered = l.roll.calls
+	}
+	for _, s := range l.open {
+		answer := s.Charter.Params.AnswerTime()
+		if l.roll.due(now, answer) {
+			l.call(now)
+		}
+		s.gaps.note(now, l.roll.bound(heard, answer), answer)
+	}
+}
+
+func (l *loop) call(now time.Time) (number int) {
+	l.Quorum.Call()
+	return l.roll.call(now)
 }
 
 // pause returns the time until the next step. With no challenge to start or to
@@ -163,6 +181,7 @@ func (l *loop) begin(now time.Time) {
 // messages never queue behind thousands of challenges.
 func (l *loop) dispatch(s *openSlot, due time.Time) {
 	patience := min(l.Genesis.Schedule.SlotLength()/2, time.Second)
+	together := l.roll.begin(due)
 	for now, started := due, 0; l.inFlight < l.MaxInFlight && !now.After(s.lastStart); {
 		ask, ok := s.Next(due)
 		if !ok {
@@ -173,7 +192,20 @@ func (l *loop) dispatch(s *openSlot, due time.Time) {
 		}
 		l.inFlight++
 		s.inFlight++
-		l.workers.Go(func() { l.ask(s, ask) })
+		watched := l.desk.silence.health(ask.Provider) == sound
+		if watched {
+			together.inFlight++
+		}
+		l.workers.Go(func() {
+			record := l.ask(s, ask)
+			l.report(func() {
+				l.inFlight--
+				s.inFlight--
+				if record(); watched {
+					together.inFlight--
+				}
+			})
+		})
 		if started++; started%startsPerTurn == 0 {
 			runtime.Gosched()
 			l.drain()
@@ -182,8 +214,8 @@ func (l *loop) dispatch(s *openSlot, due time.Time) {
 	}
 }
 
-// ask makes one challenge, on its own goroutine.
-func (l *loop) ask(s *openSlot, a Ask) {
+// ask makes one challenge, on its own goroutine, and returns what records it.
+func (l *loop) ask(s *openSlot, a Ask) (record func()) {
 	outcome, ticket := mesh.NotAsked, challenge.Ticket(0)
 	target, err := s.Target(a)
 	if err == nil {
@@ -198,12 +230,10 @@ func (l *loop) ask(s *openSlot, a Ask) {
 			})
 		}
 	}
-	l.report(func() {
-		l.inFlight--
-		s.inFlight--
+	return func() {
 		l.desk.note(err)
 		s.Record(a, outcome, ticket)
-	})
+	}
 }
 
 // ripe reports whether a slot should be closed now. One with unusual silence
@@ -222,16 +252,16 @@ func (l *loop) ripe(s *openSlot, now time.Time) bool {
 	// A call must follow the silences that it vouches for. One that waited for the
 	// very last would leave peers little time, and by now providers have had most of theirs.
 	due := complete || now.Sub(s.end) >= s.Charter.Params.AnswerTime()*3/4
-	if !s.called && due && l.desk.Doubtful(s.Sheet) {
-		l.Quorum.Call()
-		s.called = true
+	if s.call == 0 && due && l.desk.Doubtful(s.Sheet) {
+		s.call = l.call(now)
 	}
-	return complete && (!s.called || l.Quorum.Answered())
+	return complete && s.call <= l.roll.answered
 }
 
 func (l *loop) close(s *openSlot, heard time.Time) {
 	discarded := l.desk.stats.DiscardedSlots
-	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed(), Unanswered: !s.called || !l.Quorum.Answered()})
+	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed(), Unanswered: s.call == 0 || s.call > l.roll.answered})
+	l.roll.closed(s.lapsed())
 	if l.desk.stats.DiscardedSlots > discarded {
 		l.Log.Warn("this auditor seems to be cut off; the slot's challenges count as not asked", "epoch", s.Epoch, "slot", s.Slot)
 	}

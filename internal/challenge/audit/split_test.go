@@ -208,27 +208,30 @@ func TestPeersHeardAfterAOneWayCutVouchForNoSilence(t *testing.T) {
 // Each split is too short to count as the loss of a quorum, and is over when some slots close.
 func TestASplitThatComesAndGoesFailsNobody(t *testing.T) {
 	for _, every := range []time.Duration{370 * time.Millisecond, 400 * time.Millisecond, 500 * time.Millisecond, 700 * time.Millisecond, 1100 * time.Millisecond} {
-		withRig(t, 8, 10, 30, func(r *rig) {
-			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
-				return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
-			}
-			r.startAll()
-			r.until(1, 0.25)
-			for r.now().Before(r.at(3, 0)) {
-				r.cut.Store(true)
-				time.Sleep(rigAnswer * 5 / 4)
-				r.cut.Store(false)
-				time.Sleep(every - rigAnswer*5/4)
-			}
-			for range 2 {
-				r.verdict()
-				for _, row := range r.rows {
-					if row.Standing.Failed() {
-						r.t.Errorf("a split every %v: in verdict %d provider %d is %v", every, r.table.Epoch, row.ID, row.Standing)
+		for _, oneWay := range []bool{false, true} {
+			withRig(t, 8, 10, 30, func(r *rig) {
+				r.heard.Store(oneWay)
+				r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+					return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
+				}
+				r.startAll()
+				r.until(1, 0.25)
+				for r.now().Before(r.at(3, 0)) {
+					r.cut.Store(true)
+					time.Sleep(rigAnswer * 5 / 4)
+					r.cut.Store(false)
+					time.Sleep(every - rigAnswer*5/4)
+				}
+				for range 2 {
+					r.verdict()
+					for _, row := range r.rows {
+						if row.Standing.Failed() {
+							r.t.Errorf("a split every %v (one way: %v): in verdict %d provider %d is %v", every, oneWay, r.table.Epoch, row.ID, row.Standing)
+						}
 					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 

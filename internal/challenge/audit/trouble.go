@@ -13,6 +13,19 @@ import (
 // usualSlots is how many recent slots define the usual amount of silence.
 const usualSlots = 9
 
+// recent is a count for each of the last slots.
+type recent []int
+
+func (r *recent) add(count int) { *r = append((*r)[max(0, len(*r)+1-usualSlots):], count) }
+
+// usual returns the median. The first slot alone is no guide: it finds all the dead.
+func (r *recent) usual() int {
+	if len(*r) < 2 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(*r))[(len(*r)-1)/2]
+}
+
 // health is what an auditor expects of a provider.
 type health int
 
@@ -28,7 +41,7 @@ const (
 type silence struct {
 	quiet  map[mesh.ProviderID]bool // answered nothing when last reported on
 	failed []bool                   // by provider, in the latest verdict
-	recent [healths][]int           // silent runs, in slots with a quorum
+	silent [healths]recent          // runs, in slots with a quorum
 	// served holds the start of the last slot in which an ailing provider answered, while the link is in doubt.
 	served map[mesh.ProviderID]time.Time
 	// blank holds the start of each auditor's last heard slot, if nothing passed in it.
@@ -105,10 +118,7 @@ func (q *silence) count(s *Sheet, results []batch.Result, h health) (silent, ask
 // nobody drops requests, one. With few runs that could be most of them, so
 // anything above the median and a fifth is unusual too.
 func (q *silence) unusual(s *Sheet, results []batch.Result, h health) bool {
-	usual := 0.0
-	if recent := q.recent[h]; len(recent) > 1 { // the first slot alone is no guide: it finds all the dead
-		usual = float64(slices.Sorted(slices.Values(recent))[(len(recent)-1)/2])
-	}
+	usual := float64(q.silent[h].usual())
 	silent, asked := q.count(s, results, h)
 	return float64(silent) > min(usual+4*math.Sqrt(usual), max(usual, float64(asked)/5))
 }
@@ -177,9 +187,9 @@ func (q *silence) take(s *Sheet, results []batch.Result, link Link) {
 		q.withhold(s, results, link.Heard)
 	} else {
 		clear(q.served)
-		for h, recent := range q.recent {
-			silent, _ := q.count(s, results, health(h))
-			q.recent[h] = append(recent[max(0, len(recent)+1-usualSlots):], silent)
+		for h := range healths {
+			silent, _ := q.count(s, results, h)
+			q.silent[h].add(silent)
 		}
 	}
 	for run, result := range results {
