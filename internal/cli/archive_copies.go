@@ -105,6 +105,7 @@ func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
 		made, released = "Would make", "release"
 	}
 	printProblems(w, "short of copies:", got.Failed)
+	printProblems(w, "gave up on provider", got.StruckOut)
 	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)
 	if got.Deferred > 0 {
 		fmt.Fprintf(w, "--max-bytes leaves %d items for later.\n", got.Deferred)
