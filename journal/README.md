@@ -8,6 +8,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [challenge-connections](challenge-connections.md): Challenges use a bare socket, not `net/http`, and reset it.
 - [tree-files](tree-files.md): Tree files hold every sixth level, not a Bao outboard.
 - [own-trouble](own-trouble.md): An auditor that may be deaf reports "not asked", and blames nobody.
+- [roll-call](roll-call.md): Unusual silence stands only if a quorum answers a call. Hearing peers is not enough.
 - [contests](contests.md): Contests are called once, for the last slot, from two counts a provider.
 - [claims-and-votes](claims-and-votes.md): Claims about copies and jobs are spelled out, and votes on them are bits.
 - [claim-budget](claim-budget.md): The mesh has a fixed budget of batches with claims, and a few auditors claim first.

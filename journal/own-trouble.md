@@ -8,7 +8,7 @@ on without a quorum.
 
 ## Choices
 
-**Wait for word from a quorum, rather than ask whether there is one.** A partition is noticed only after heartbeats are
+**Wait for word from a quorum, rather than ask whether there is one.** (A [roll call](roll-call.md) has since replaced this.) A partition is noticed only after heartbeats are
 missed, and by then the slot may be signed. So the runner asks when a quorum was last heard. Unusual silences that began after
 that hold the batch, for at most a quarter of the spare grace, and are dropped if no word comes. Splits that begin in the last
 twentieth of a slot are in `TestAnEvenSplitOfTheWholeNetworkFailsNobody`.
@@ -90,23 +90,3 @@ One core of a shared AMD EPYC machine, with no network: `go test -run '^$' -benc
 | by the real clock, with a tenth dead and a tenth taking 4.5 s | 100% of planned challenges made |
 | processor time, the same | 25 µs a challenge |
 | heap and stacks at their peak, the same | 34 MB |
-
-## A margin that shrank with the time to answer
-
-On 12 machines, with 800 ms to answer, a one-way split began 50 ms before a slot ended. Two auditors kept that slot. The rest of the
-epoch was discarded, so their few silences were a tenth of all that four good providers were asked, and failed them. The same run
-had held on an earlier commit, by luck of timing.
-
-Word from a quorum vouched for silences that were three quarters of the time to answer old. Half is the heartbeat. The last quarter
-was for TCP, which goes on sending without acknowledgements until a loss probe and a timeout have passed. That is about 550 ms on
-such a path, by calculation, and had 200 ms. A real mesh allows 5 s or more to answer, and so has 1.25 s for it.
-
-| option | |
-|---|---|
-| count a peer as heard only as far as its pings echo ours | Needs no guess about TCP, and is the better design. But it changes what every real mesh does, and could not be tried on separate machines. Not built. |
-| a faster heartbeat | peers then take turns, which gives the time back |
-| at least 600 ms for TCP, or as much of it as a slot can wait | It held every short slot for longer, and a test of oversized batches failed on that. Part of the margin guarantees nothing. |
-| **at least 600 ms, where a slot can wait that long** | Chosen. Nothing changes from 2.4 s to answer upwards. |
-
-In test meshes, a slot with an unusual silence near its end is now discarded more often. A unit test has the timing that failed.
-The run on 12 machines has not been repeated since.

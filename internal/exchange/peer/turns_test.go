@@ -137,7 +137,7 @@ func TestAPartitionShowsThoughPeersTakeTurns(t *testing.T) {
 	for _, c := range []struct {
 		peers    int
 		from, to time.Duration
-		within   time.Duration // auditing allows 3.75 s
+		within   time.Duration // for which a quorum may still seem in reach
 	}{
 		{starPeers, lost, lost, 0},
 		{starPeers, 0, lost, 0},
