@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command connections compares ways to make one verified challenge on a new
 // connection: the product's bare socket, the same over net.Dialer, and net/http's
 // Transport. It needs Linux.
