@@ -13,7 +13,9 @@ loses data.
   alone, never on a clock or a verdict.
 - **Upload first, list afterwards.** Listing a copy with time to make it would leave it unaudited and unpaid for 24
   epochs, and would need a second change. So that path is kept for providers who copy by other means. A crash between
-  upload and signature wastes at most 20,000 items of uploads, and loses nothing.
+  upload and signature loses nothing, but wastes the uploads since the last change, which `prune` then never deletes. So a
+  change is signed every 20,000 items or ten minutes. The count alone let one crash waste a whole run of large files. A bound of
+  100 GB would have made 60,000 changes of a full archive, however fast its link.
 - **Release one old copy for each new one confirmed,** in the same change. An item that could not be repaired stays on the
   list. When nobody else has room, the lost copy is overwritten where it is.
 - **Check the source before blaming a provider.** A file that changed since its import makes every provider refuse the
@@ -37,6 +39,16 @@ loses data.
   repair. The limit is now on time without progress.
 - Choosing the emptiest provider from one heap meant stepping over every small, full provider for every item. Full ones
   now wait in a second heap, by the room they have left.
+
+- `--max-bytes` was shared out before any copying. Items whose only holder is dead come first, so they took all of it on every
+  run, and nothing that could be repaired was. A copy that fails now gives its bytes back.
+- Repair asked each holder once, and a copy confirmed lost not at all. But a loss may be one flipped bit, so two copies with
+  different damage were given up although every group survived in one. Holders are now asked round and round while any gets further.
+- Two minutes without progress also covered the time after the last byte, in which a daemon on a bucket sends the item on to S3.
+  That put a ceiling on its items: 1.5 GB at 100 Mbit/s. It now has a further second for each MiB.
+
+A limit on the size of files stood in for a full disk, in the archive and its providers at once. Of 104 runs of `import`, `place`,
+`move` and `repair` under 26 limits, 89 met theirs. None listed a copy that was not there or lost one, and a second run finished each.
 
 ## Inventories
 

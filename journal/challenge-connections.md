@@ -90,7 +90,37 @@ starting, and for 8 s of the next epoch's challenges.
 | and bursts | 27, falling to 15 | 4,980 | 7,000 |
 | the same again | 15 to 26 | 7,500 | 8,600 |
 
-So the target of 5,000 is met in three epochs of four. `net.Dialer` was not measured with bursts.
+So the target of 5,000 is met in three epochs of four.
+
+## Could `net.Dialer` come back?
+
+The hand-made socket is 118 lines of plumbing, and was chosen before bursts made the target easier. So `90e404c` was built both
+ways, the rival with `net.Dialer` and a `Control` function for the same options. Each ran
+`bench/close.sh scenarios/dead-and-slow.yaml` three times, in turn, on three cores of a machine at a load of 7 to 64, with no timer
+slack. Every run made all its challenges and failed no good provider.
+
+| challenges for each second of the busiest auditor's processor | run 1, by epoch | run 2 | run 3 | median | memory, MB |
+|---|---|---|---|---|---|
+| **hand-made socket** | 6,410; 7,530 | 6,640; 9,120 | 7,660; 8,990 | 7,600 | 85 to 88 |
+| `net.Dialer` | 5,710; 6,820 | 6,570; 7,570 | 5,760; 6,320 | 6,450 | 98 to 104 |
+
+`net.Dialer` meets 5,000 on loopback, but separate machines gave about 15% less than loopback. That makes its six epochs 4,850 to
+6,440, with two under the target, and the socket's 5,450 to 7,750. At full scale 10 to 13 auditors of 300 miss it as things are.
+So the socket stays.
+
+The rival is `go run ./connections -client dialer` in `experiments/`. There, with `-n 30000`, a challenge takes 77, 81 and 81 µs
+against 65, 72 and 72. It enters through `Config.Dial`, which adds one context to its cost.
+
+## Servers close connections
+
+Writing our own client left out something that `Transport` does. HTTP lets a server close an idle connection at any moment, and
+expects a `GET` to be sent again. Ours reported "no answer", so a stock server that closed between the tree file and the data
+failed a challenge. Now a request that gets no byte on a used connection is sent once more on a new one, within the same 5 s.
+A request on a new connection still has one try, and so has every challenge to a daemon.
+
+A server also gives up on a reader that stops taking bytes: our daemon after 30 s. In a test, a read whose consumer paused ended at
+3.9 of 50 MB, as the provider's fault. A long read now reconnects if the broken connection gave it any verified bytes. That
+gives a hostile provider nothing new, since it could already send one group every 5 s.
 
 ## Whose fault is it?
 

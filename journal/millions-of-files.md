@@ -41,6 +41,18 @@ New items go through the inventory's sorter. For a million files the manifest an
 
 This is still quadratic. Twelve times the million's time would be 336 s, so it costs about 150 s at full scale, beside days of uploads.
 
+**`move` and `repair`** still held every item that they would work on. Scanning the catalog again for each round, as `place` did,
+does not suit `repair`: a partly repaired item changes its rank, and would be met twice. So all three scan once, into a backlog
+of IDs on disk with one list for each rank. Peak heap and time of a dry run of every item, in single runs on three cores:
+
+| | a million items, before | now | 4 million, before | now |
+|---|---|---|---|---|
+| `move` | 561 MB, 4.5 s | 189 MB, 5.8 s | 1,925 MB, 20.3 s | 219 MB, 22.9 s |
+| `repair` | 699 MB, 2.4 s | 191 MB, 2.9 s | 2,969 MB, 9.7 s | 227 MB, 8.2 s |
+| `place` | 310 MB, 2.7 s | 201 MB, 3.0 s | 327 MB, 9.8 s | 216 MB, 9.0 s |
+
+These catalogs came from an inventory, so there was no manifest. `release`, `done` and `repair list` still hold their items.
+
 ## Why `place` was slow
 
 Only eight uploads ran at once, and each small one waits for a round trip and for two to four

@@ -34,4 +34,6 @@ An older build used to stop for good at unknown rules. It now stops only once th
 A change signed in the last two epochs before the schedule keeps the scheduled epoch. With 0 there, a seal of the epoch
 before could have brought the parameters in one epoch early.
 
-A crash between the two signatures loses the schedule, and nothing else. `archive show` prints what is scheduled.
+A crash or a full disk between the two signatures used to lose the schedule. The chain cannot tell that from a schedule that was
+called off, so the archive now notes it in `owed.json` before the first signature. The next command that signs anything finishes
+the job. Until then `archive show` prints nothing as scheduled.
