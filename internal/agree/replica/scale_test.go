@@ -13,7 +13,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-var auditors = flag.Int("auditors", 100, "size of the roster in BenchmarkClose")
+var (
+	auditors = flag.Int("auditors", 100, "size of the roster in BenchmarkClose")
+	lottery  = flag.String("lottery", "test", "name of the mesh in BenchmarkClose, which decides who proposes")
+)
 
 func init() {
 	flag.DurationVar(&epochLength, "epoch", epochLength, "length of an epoch in BenchmarkClose")
@@ -41,6 +44,8 @@ func BenchmarkClose(b *testing.B) {
 		{"fork+withhold+flood+abstain", abstaining(forkWithholdAndFlood)},
 		{"open-forks", forkInTheOpen},
 		{"open-forks+abstain", abstaining(forkInTheOpen)},
+		{"thawed+open-forks", afterAPause(forkInTheOpen)},
+		{"thawed+open-forks+abstain", abstaining(afterAPause(forkInTheOpen))},
 		{"stall+phantom+late", stallSealPhantomsAndReportLate},
 		{"stall+phantom+late+abstain", abstaining(stallSealPhantomsAndReportLate)},
 		{"blast", blast},
@@ -65,6 +70,21 @@ func crashAtCutoff(w *world, liars, _ []*node) {
 	})
 }
 
+// afterAPause adds to an attack that f honest auditors are frozen until the forks
+// are proved, and that one of them then hears everything a second late.
+func afterAPause(a attack) attack {
+	return func(w *world, liars, honest []*node) {
+		a(w, liars, honest)
+		slot := w.genesis.Schedule.SlotLength()
+		w.at(slot+slot/3, func() {
+			for _, n := range honest[:len(liars)] {
+				n.busyUntil = 3 * slot
+			}
+		})
+		w.at(3*slot, func() { honest[0].backlog = time.Second })
+	}
+}
+
 // bloat brings the liars' batches within 3% of the limit on size.
 func bloat(w *world, liars, _ []*node) {
 	const sample = 500_000
@@ -86,6 +106,8 @@ func closeOneEpoch(b *testing.B, a attack) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	w := newWorld(b, *auditors, mesh.StandardSlots)
+	w.genesis.Name = *lottery
+	w.id = w.genesis.ID()
 	w.runs, w.timed, w.opened = 40_000, true, map[string]openedBatch{}
 	honest := w.startAll().nodes
 	if a != nil {

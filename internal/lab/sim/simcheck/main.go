@@ -3,16 +3,19 @@
 //
 //	go run ./internal/lab/sim/simcheck seeds [-seeds N] [-first SEED] [-small] [-auditors N] [-steps]
 //	go run ./internal/lab/sim/simcheck plant [NAME...]
+//	go run ./internal/lab/sim/simcheck test ARG...
 //
 // The first compiles the simulation with stand-in signatures, which makes it
 // many times faster than go test. The second plants known bugs, one at a time,
-// and fails unless each is caught.
+// and fails unless each is caught. The third is go test with the stand-ins, for
+// benchmarks in virtual time.
 package main
 
 import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 )
 
 const seedsTest = "-run=^(TestPromisesHoldOnEverySeed|TestRunsThatOnceFailed)$"
@@ -25,8 +28,8 @@ func main() {
 }
 
 func run(args []string) error {
-	if len(args) == 0 || args[0] != "seeds" && args[0] != "plant" {
-		return errors.New("usage: simcheck seeds [FLAG...], or simcheck plant [NAME...]")
+	if len(args) == 0 || !slices.Contains([]string{"seeds", "plant", "test"}, args[0]) {
+		return errors.New("usage: simcheck seeds [FLAG...], simcheck plant [NAME...], or simcheck test ARGUMENTS")
 	}
 	if _, err := os.Stat("internal/lab/sim"); err != nil {
 		return fmt.Errorf("run this from the root of the checkout: %w", err)
@@ -36,18 +39,21 @@ func run(args []string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if args[0] == "plant" {
+	switch args[0] {
+	case "plant":
 		return plant(dir, args[1:])
+	case "seeds":
+		return testWithStandIns(dir, append([]string{"-v", seedsTest, "./internal/lab/sim", "-seeds=2000"}, args[1:]...))
 	}
-	return runSeeds(dir, args[1:])
+	return testWithStandIns(dir, args[1:])
 }
 
-func runSeeds(dir string, flags []string) error {
+func testWithStandIns(dir string, args []string) error {
 	o, err := standInKeys()
 	if err != nil {
 		return err
 	}
-	cmd, err := o.goTest(dir, append([]string{"-v", "-timeout=0", seedsTest, "./internal/lab/sim", "-seeds=2000"}, flags...)...)
+	cmd, err := o.goTest(dir, append([]string{"-timeout=0"}, args...)...)
 	if err != nil {
 		return err
 	}
