@@ -133,23 +133,3 @@ func (a *adversary) decisions() (values []mesh.Hash) {
 	}
 	return values
 }
-
-// stall is the slowest attack known. The liars never vote. One that wins the
-// lottery shows one auditor a value of its own, and the rest junk that they
-// wait in vain to fetch, so the prevotes come late and fall just short.
-func (a *adversary) stall(from int, m message) {
-	s, ok := m.(*status)
-	if !ok || s.at.step != waiting || s.at.round == 0 {
-		return
-	}
-	v := mesh.Hash{}
-	if from == len(a.w.nodes)-1 {
-		v = value(2)
-		a.w.nodes[from].held[v] = true
-	}
-	for liar := range a.pens {
-		if p := a.proposal(liar, s.at.round, v); p != nil {
-			a.tell(liar, from, 0, p)
-		}
-	}
-}

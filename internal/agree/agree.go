@@ -86,6 +86,7 @@ type Instance struct {
 	offer    *mesh.Hash
 	recalled recollection
 	lead     lead
+	goals
 
 	started  bool // recovery is over
 	running  bool // there is something to agree on, so timers run

@@ -283,7 +283,6 @@ func BenchmarkDecision(b *testing.B) {
 		{"300/99dead", 300, 99, same, nil},
 		{"300/split", 300, 0, split, nil},
 		{"300/split+99dead", 300, 99, split, nil},
-		{"31/split+10stalling", 31, 10, split, func(w *world) { w.overhear = newAdversary(w).stall }},
 		{"7/split+2dead+0.4s-trips", 7, 2, value, func(w *world) { slowNetwork(w, 400*time.Millisecond) }},
 		{"7/split+2dead+2s-trips", 7, 2, value, func(w *world) { slowNetwork(w, 2*time.Second) }},
 		// What every epoch would take if it began with proposers.
@@ -307,12 +306,7 @@ func BenchmarkDecision(b *testing.B) {
 				took = append(took, w.finish(time.Hour))
 				bytes = max(bytes, w.nodes[tc.n-1].bytesIn)
 			}
-			slices.Sort(took)
-			b.ReportMetric(took[len(took)/2].Seconds(), "median-s")
-			b.ReportMetric(took[len(took)*99/100].Seconds(), "p99-s")
-			late, _ := slices.BinarySearch(took, 9*time.Second)
-			b.ReportMetric(100*float64(len(took)-late)/float64(len(took)), "%over-9s")
-			b.ReportMetric(took[len(took)-1].Seconds(), "worst-s")
+			reportSpread(b, took)
 			b.ReportMetric(float64(bytes)/1e3, "kB-in")
 			b.ReportMetric(b.Elapsed().Seconds()*1e3/float64(len(took)*(tc.n-tc.liars)), "cpu-ms/auditor")
 		})

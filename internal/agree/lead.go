@@ -2,17 +2,12 @@ package agree
 
 import "github.com/auditmesh/auditmesh/internal/mesh"
 
-// leadSteps is how many units of patience an auditor waits, from the start of a
-// round, to hold a value that leads in it.
-const leadSteps = 16
-
 // A lead is the value with the most prevotes, and more than f, in the latest
 // round that had one. An honest auditor holds it, so it can be fetched.
 //
 // When the liars abstain, a round needs every honest prevote. Stragglers
-// therefore wait for the lead and do not vote for something else, and the next
-// round's proposers suggest it again, so that no fetching is wasted. This is for
-// speed alone: a lead is never prevoted against a lock.
+// therefore fetch the lead, and prevote it. This is for speed alone: a lead is
+// never prevoted against a lock.
 type lead struct {
 	votes *bundle // short of a quorum, as a rule; nil if there is no lead
 	fetch chase
@@ -61,7 +56,7 @@ func (in *Instance) wantLead() {
 	if value := in.leadValue(); value == nil || in.cfg.Holds(*value) || in.backing != nil && in.backing.round >= in.lead.votes.round {
 		return
 	}
-	if in.at.round > 0 || in.due(in.cur.enteredAt+offerSteps*in.patience) {
+	if in.at.round > 0 || in.due(in.cur.enteredAt+promptSteps*in.patience) {
 		in.wantValueOf(in.lead.votes, &in.lead.fetch)
 	}
 }

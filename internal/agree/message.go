@@ -30,16 +30,17 @@ const (
 // A status says everything current about its sender, so only the newest matters.
 type status struct {
 	at                 position
-	prevote, precommit *vote  // cast in at.round, or nil
-	backed             uint32 // 1 + the round of the backing that it can show, or 0
-	decided            bool   // it can show a decision
+	prevote, precommit *vote      // cast in at.round, or nil
+	backed             uint32     // 1 + the round of the backing that it can show, or 0
+	decided            bool       // it can show a decision
+	goal               *mesh.Hash // nil until it has passed a round's proposals
 }
 
 // An ask requests the recipient's decision, or failing that its backing.
 type ask struct{}
 
 func encodeMessage(m message) []byte {
-	w := wire.Writer{Buf: make([]byte, 0, 224)}
+	w := wire.Writer{Buf: make([]byte, 0, 256)}
 	w.Uint(formatVersion)
 	switch m.(type) {
 	case *status:
@@ -80,12 +81,19 @@ func (s *status) write(w *wire.Writer) {
 	writeBallot(w, s.precommit)
 	w.Uint(uint64(s.backed))
 	w.Bool(s.decided)
+	if w.Bool(s.goal != nil); s.goal != nil {
+		w.Fixed(s.goal[:])
+	}
 }
 
 func readStatus(r *wire.Reader) *status {
 	s := &status{at: readPosition(r)}
 	s.prevote, s.precommit = readBallot(r, s.at, prevoted), readBallot(r, s.at, precommitted)
 	s.backed, s.decided = readRound(r), r.Bool()
+	if r.Bool() {
+		s.goal = new(mesh.Hash)
+		r.Fixed(s.goal[:])
+	}
 	return s
 }
 

@@ -56,6 +56,8 @@ type roundState struct {
 	reached [precommitted + 1]int
 	// ahead counts the seats in later rounds.
 	ahead int
+	// backed is the most that a seat has claimed as its status.backed.
+	backed uint32
 	// tallies holds the votes that lead to each step.
 	tallies [precommitted + 1]tally
 
@@ -72,7 +74,7 @@ type roundState struct {
 
 // count adds a seat's position to the round's totals, or with -1 removes it.
 func (in *Instance) count(p position, delta int) {
-	for s := prevoted; s <= precommitted; s++ {
+	for s := waiting; s <= precommitted; s++ {
 		if p.compare(position{in.at.round, s}) >= 0 {
 			in.cur.reached[s] += delta
 		}
@@ -93,6 +95,7 @@ func (in *Instance) hearStatus(from int, s *status) error {
 		p.lastVote = cmp.Or(s.precommit, s.prevote, p.lastVote)
 	}
 	p.status.decided = decided
+	in.cur.backed = max(in.cur.backed, s.backed)
 	in.rumoured = in.rumoured || decided
 	if s.at.round != in.at.round {
 		return nil
@@ -121,6 +124,7 @@ func (t Timing) patience(round uint32) time.Duration {
 
 // enter moves on to a later round.
 func (in *Instance) enter(round uint32) {
+	in.noteCommonGoal()
 	in.at, in.prevote, in.precommit = position{round: round}, nil, nil
 	in.unsaved, in.announce = true, true
 	in.openRound()
@@ -144,6 +148,7 @@ func (in *Instance) openRound() {
 	for seat := range in.peers {
 		p := &in.peers[seat]
 		in.count(p.status.at, +1)
+		in.cur.backed = max(in.cur.backed, p.status.backed)
 		if p.status.at.round == in.at.round && !p.forged {
 			p.forged = in.countVotes(seat, &p.status) != nil
 		}
@@ -178,15 +183,16 @@ func (in *Instance) credible(claims []position) position {
 	return claims[len(claims)-1-in.faulty]
 }
 
-// waitedForStragglers reports whether a quorum has reached our step, and the
-// others have had time to. Without a quorum no timer runs, so a partition
-// neither burns rounds nor lengthens the timeouts.
-func (in *Instance) waitedForStragglers() bool {
+// waited reports whether a quorum reached our step at least d ago. Without a
+// quorum no timer runs, so a partition neither burns rounds nor lengthens the
+// timeouts. Nor can liars send one auditor ahead to vote before the honest
+// proposers have begun: a quorum in a round draws all the rest into it.
+func (in *Instance) waited(d time.Duration) bool {
 	if in.cur.reached[in.at.step] < in.quorum {
 		return false
 	}
 	in.cur.quorumAt = min(in.cur.quorumAt, in.now)
-	return in.due(in.cur.quorumAt + in.patience)
+	return in.due(in.cur.quorumAt + d)
 }
 
 // due reports whether a time has come, and otherwise asks to be woken then.

@@ -98,7 +98,7 @@ func (in *Instance) wantProposals() {
 // later backing than its own. Only a proposal backed as recently as every
 // honest lock gets every honest prevote.
 func (in *Instance) askForBacking() {
-	mine := in.status().backed
+	mine := in.backed()
 	if in.backedThisRound() || !in.wins(in.ticketFor(in.at.round+1, &in.cur.nextTicket).rank) {
 		return
 	}
@@ -139,11 +139,15 @@ func (in *Instance) hearBundle(b *bundle) error {
 }
 
 func (in *Instance) status() status {
-	s := status{at: in.at, prevote: in.prevote, precommit: in.precommit, decided: in.decision != nil}
-	if in.backing != nil {
-		s.backed = in.backing.round + 1
+	return status{at: in.at, prevote: in.prevote, precommit: in.precommit, backed: in.backed(), decided: in.decision != nil, goal: in.goal}
+}
+
+// backed returns 1 + the round of our backing, or 0.
+func (in *Instance) backed() uint32 {
+	if in.backing == nil {
+		return 0
 	}
-	return s
+	return in.backing.round + 1
 }
 
 // Greet sends our status to a seat that has just connected, and may have missed it.

@@ -7,12 +7,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// These are how many units of patience an auditor waits, from the start of a
-// round, for a value to prevote: its own in round 0, and later the best proposal.
-// That takes three round trips: for its name, its seals and their listings.
+// These are how many units of patience an auditor waits for a value to prevote:
+// its own in round 0, and later the best proposal. That takes three round trips:
+// for its name, its seals and their listings.
+//
+// A liar that wins a round can use up the whole wait. So only the rounds up to
+// lastPatientRound allow for slow auditors. Later ones leave a slow fetch to go
+// on in the background, and propose its value again.
 const (
-	offerSteps = 3
-	fetchSteps = 6
+	promptSteps = 3
+	fetchSteps  = 6  // in a patient round with proposers
+	leadSteps   = 16 // in a patient round, while a value leads
+
+	lastPatientRound = 1
 )
 
 // A lock is the last value that this auditor precommitted. If that value was
@@ -36,6 +43,12 @@ func (in *Instance) advance() bool {
 		in.enter(round)
 		return true
 	}
+	if in.at.step < precommitted && in.failed(precommitted) && in.backedNow() == nil {
+		// A lock taken from now on would be of no use, and too late for the next
+		// round's proposers to hear of. Liars could fail round after round that way.
+		in.pass(precommitted, nil)
+		return true
+	}
 	switch in.at.step {
 	case waiting:
 		in.propose()
@@ -43,14 +56,25 @@ func (in *Instance) advance() bool {
 	case prevoted:
 		return in.tryPrecommit()
 	default:
-		// This wait lets late precommits decide, and lets the next round's
-		// proposers learn of every honest lock.
-		if !in.waitedForStragglers() {
+		if !in.waited(in.lastWait()) {
 			return false
 		}
 		in.enter(in.at.round + 1)
 		return true
 	}
+}
+
+// lastWait lets late precommits decide, and lets the next round's proposers
+// learn of every honest lock. It takes one trip to hear that there is none, and
+// two more to fetch the backing of one.
+func (in *Instance) lastWait() time.Duration {
+	switch {
+	case in.cur.backed > in.backed():
+		return in.patience * 3 / 2
+	case in.failed(precommitted):
+		return in.patience / 2
+	}
+	return in.patience
 }
 
 func (in *Instance) tryPrevote() bool {
@@ -59,7 +83,7 @@ func (in *Instance) tryPrevote() bool {
 		value = cmp.Or(in.favourite(), in.ifHeld(in.leadNow()))
 	}
 	if value == nil {
-		if !in.due(in.cur.enteredAt + in.prevoteSteps()*in.patience) {
+		if !in.waited(in.prevoteSteps() * in.patience) {
 			return false
 		}
 		value = cmp.Or(in.bestHeld(), in.ownChoice())
@@ -70,17 +94,18 @@ func (in *Instance) tryPrevote() bool {
 
 func (in *Instance) prevoteSteps() time.Duration {
 	switch {
-	case in.leadNow() != nil:
+	case in.at.round <= lastPatientRound && in.leadNow() != nil:
 		return leadSteps
-	case in.at.round == 0:
-		return offerSteps
+	case in.at.round == 0 || in.at.round > lastPatientRound:
+		return promptSteps
 	}
 	return fetchSteps
 }
 
 func (in *Instance) tryPrecommit() bool {
 	value := in.backedNow()
-	if value == nil && !in.splitBeyondRepair() && !in.waitedForStragglers() {
+	split := !in.backedThisRound() && in.failed(prevoted)
+	if value == nil && !split && !in.waited(in.patience) {
 		return false
 	}
 	if value != nil {
@@ -96,20 +121,21 @@ func (in *Instance) favourite() *mesh.Hash {
 	if in.at.round == 0 {
 		return in.ownChoice()
 	}
-	if !in.due(in.cur.enteredAt+in.patience) || len(in.cur.candidates) == 0 {
+	if !in.waited(in.patience) || len(in.cur.candidates) == 0 {
 		return nil
 	}
 	return in.ifHeld(&in.cur.candidates[0].value)
 }
 
 // ownChoice returns what this auditor would propose, if it holds it: the value
-// that a quorum prevoted most recently, or failing that the lead or its own
-// offer. The lock always allows it, because the backing is at least as recent.
+// that a quorum prevoted most recently, or failing that this round's lead, the
+// common goal or its own offer. The lock always allows it, because the backing is
+// at least as recent.
 func (in *Instance) ownChoice() *mesh.Hash {
 	if in.backing != nil {
 		return in.ifHeld(&in.backing.value)
 	}
-	return cmp.Or(in.ifHeld(in.leadValue()), in.ifHeld(in.offer))
+	return cmp.Or(in.ifHeld(in.leadNow()), in.ifHeld(in.commonGoal), in.ifHeld(in.offer))
 }
 
 func (in *Instance) backedThisRound() bool {
@@ -131,13 +157,11 @@ func (in *Instance) ifHeld(value *mesh.Hash) *mesh.Hash {
 	return value
 }
 
-// splitBeyondRepair reports that no value can still get a quorum of prevotes.
-func (in *Instance) splitBeyondRepair() bool {
-	if in.backedThisRound() {
-		return false
-	}
-	unheard := len(in.peers) - in.cur.reached[prevoted]
-	return in.cur.tallies[prevoted].most+unheard < in.quorum
+// failed reports that no value can still get a quorum of the votes that lead to
+// a step. Liars alone are too few to make it so.
+func (in *Instance) failed(s step) bool {
+	unheard := len(in.peers) - in.cur.reached[s]
+	return in.cur.tallies[s].most+unheard < in.quorum
 }
 
 // pass moves on to a step, with a vote for value unless that is nil.
@@ -146,6 +170,9 @@ func (in *Instance) pass(s step, value *mesh.Hash) *vote {
 	in.at.step = s
 	in.count(in.at, +1)
 	in.cur.quorumAt = never
+	if len(in.cur.candidates) > 0 {
+		in.goal = &in.cur.candidates[0].value
+	}
 	in.unsaved, in.announce = true, true
 	if value == nil {
 		return nil

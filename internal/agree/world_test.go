@@ -27,6 +27,8 @@ type world struct {
 	delay func(from, to int) (time.Duration, bool)
 	// overhear is told of every honest message.
 	overhear func(from int, m message)
+	// heavy has the time that is added to each fetch of some values.
+	heavy map[mesh.Hash]time.Duration
 
 	cast     map[ballot]mesh.Hash
 	decision *mesh.Hash
@@ -57,7 +59,7 @@ func valid(v mesh.Hash) bool { return v[0] == 1 }
 func newWorld(t testing.TB, seed uint64, n, liars int) *world {
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), mesh: meshtest.New(n), epoch: mesh.Epoch(seed + 1),
-		liars: liars, cast: map[ballot]mesh.Hash{},
+		liars: liars, cast: map[ballot]mesh.Hash{}, heavy: map[mesh.Hash]time.Duration{},
 		delay:    func(int, int) (time.Duration, bool) { return 100 * time.Millisecond, true },
 		overhear: func(int, message) {},
 	}
@@ -191,16 +193,16 @@ func (w *world) deliver(from, to int, data []byte) {
 }
 
 // fetch plays the host: a round trip to a seat that has the value. Liars have
-// every valid value, and serve it half the time.
+// every valid value, and serve it half the time, unless it is bait.
 func (w *world) fetch(seat int, want Want) {
 	out, ok1 := w.delay(seat, want.From)
 	back, ok2 := w.delay(want.From, seat)
 	from := w.nodes[want.From]
-	serves := from.in != nil && from.held[want.Value] || want.From < w.liars && valid(want.Value) && w.rng.IntN(2) == 0
+	serves := from.in != nil && from.held[want.Value] || want.From < w.liars && valid(want.Value) && !isBait(want.Value) && w.rng.IntN(2) == 0
 	if !ok1 || !ok2 || !serves {
 		return
 	}
-	w.at(w.now+out+back+w.nodes[seat].slowBy, func() {
+	w.at(w.now+out+back+w.nodes[seat].slowBy+w.heavy[want.Value], func() {
 		if nd := w.nodes[seat]; nd.in != nil {
 			nd.held[want.Value] = true
 			w.apply(seat, nd.in.Tick(w.now))
@@ -212,15 +214,24 @@ func (w *world) fetch(seat int, want Want) {
 // that was. It fails the test at the deadline.
 func (w *world) finish(deadline time.Duration) time.Duration {
 	w.t.Helper()
+	if seat, late := w.undecidedAt(deadline); late {
+		w.t.Fatalf("seat %d has not decided after %v, at %v", seat, w.now, w.nodes[seat].in.at)
+	}
+	return w.lastAt
+}
+
+// undecidedAt runs until every honest seat holds the decision, or returns one
+// that does not at the deadline.
+func (w *world) undecidedAt(deadline time.Duration) (seat int, late bool) {
 	for seat := w.liars; seat < len(w.nodes); seat++ {
 		for !w.nodes[seat].decided {
 			if len(w.queue) == 0 || w.now > deadline {
-				w.t.Fatalf("seat %d has not decided after %v, at %v", seat, w.now, w.nodes[seat].in.at)
+				return seat, true
 			}
 			w.step()
 		}
 	}
-	return w.lastAt
+	return 0, false
 }
 
 func (w *world) runUntil(t time.Duration) {
