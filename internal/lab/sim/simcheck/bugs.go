@@ -89,7 +89,7 @@ var bugs = []bug{
 	},
 	{
 		name:    "covering-liars-believed",
-		edits:   []edit{{"internal/score/rule.go", "disbelieve(scratch[:better])", "f--; disbelieve(scratch[:better])"}},
+		edits:   []edit{{"internal/score/summary.go", "disbelieve(scratch[:better])", "f--; disbelieve(scratch[:better])"}},
 		tests:   []string{"./internal/score", "-run=Promise4"},
 		symptom: "honest challenges, yet has",
 	},
