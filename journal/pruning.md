@@ -8,5 +8,9 @@ provider's. A lock on the store orders a deletion against an upload of the same 
 The first version also waited until no version that scoring can read held the copy. Its test never saw anything released:
 those are the last three versions, however old, so a quiet catalog would have kept a copy for ever.
 
+Two providers can share one folder. After a move from one to the other, the second was the "other holder that passes", and pruning
+the first would have deleted the second's copy. The docs only warned of it. A lock held by each daemon would miss one that is stopped, so a daemon
+now leaves an empty file for its key and one for its mesh, and `prune` refuses a folder that has any other.
+
 Buckets are refused, and the message says why. S3 has no lock to order a deletion against an upload, and a conditional delete
 would not help: the same item uploaded again usually has the same ETag.

@@ -140,6 +140,9 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 	if f.config.Secret, err = keys.Load(f.key); err != nil {
 		return err
 	}
+	if err := f.note(provider.KeyUser(f.config.Secret.Public().Sign)); err != nil {
+		return err
+	}
 	if f.archiveKey == "" {
 		return f.follow(cmd)
 	}
@@ -151,11 +154,22 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 	return nil
 }
 
+// note tells `provider prune` whom a folder is served for.
+func (f *providerServeFlags) note(user provider.User) error {
+	if folder, ok := f.config.Store.(*provider.Folder); ok {
+		return folder.Note(user)
+	}
+	return nil
+}
+
 func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	genesis, err := mesh.LoadGenesis(f.mesh.genesis)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; until the mesh is founded, give --archive-key in place of --genesis", err)
 	} else if err != nil {
+		return err
+	}
+	if err := f.note(provider.MeshUser(genesis.Name)); err != nil {
 		return err
 	}
 	if folder, ok := f.config.Store.(*provider.Folder); ok && f.mesh.options.StateDir == "" {

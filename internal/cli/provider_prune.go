@@ -80,6 +80,13 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, v *client.Verdict, args [
 	if err != nil {
 		return err
 	}
+	genesis, err := client.LoadGenesis(f.mesh.genesis)
+	if err == nil {
+		err = store.OnlyFor(provider.KeyUser(row.Key), provider.MeshUser(genesis.Name))
+	}
+	if err != nil {
+		return err
+	}
 	before := time.Now().Add(-f.keep)
 	ids, err := store.Copies(before)
 	if err == nil {

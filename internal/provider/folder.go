@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -21,7 +22,11 @@ import (
 
 // Folder is a Store on a local disk. Data hashed in place is a symbolic link.
 // Files are readable by all, so a stock web server can serve the same folder.
-type Folder struct{ root string }
+type Folder struct {
+	root string
+	// making keeps an upload from using a subfolder that another has made and not yet synced.
+	making sync.Mutex
+}
 
 // OpenFolder opens the store in dir, creating it if need be.
 func OpenFolder(dir string) (*Folder, error) {
@@ -32,7 +37,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root}
+	f := &Folder{root: root}
 	sweepScratch(f)
 	return f, nil
 }
@@ -85,11 +90,17 @@ func (f *Folder) has(_ context.Context, path string, size uint64) bool {
 	return err == nil && uint64(info.Size()) == size
 }
 
+func (f *Folder) makeParent(path string) error {
+	f.making.Lock()
+	defer f.making.Unlock()
+	return durable.MkdirAll(filepath.Dir(path))
+}
+
 // install renames over the old entry, so it never writes through a link into
 // the operator's own file.
 func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64) error {
 	path = f.path(path)
-	if err := errors.Join(file.Chmod(0o644), file.Sync(), durable.MkdirAll(filepath.Dir(path))); err != nil {
+	if err := errors.Join(file.Chmod(0o644), file.Sync(), f.makeParent(path)); err != nil {
 		return err
 	}
 	lock := f.lock()
@@ -105,7 +116,7 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 // link does not sync: every run of Hash checks and mends the links.
 func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
 	path := f.path(content.ItemPath(id))
-	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
+	if err := f.makeParent(path); err != nil {
 		return err
 	}
 	if err := os.Symlink(o.name, path); !errors.Is(err, fs.ErrExist) {
