@@ -39,6 +39,7 @@ type Act struct {
 	Providers   []int
 	Percent     int
 	Kbit        int
+	On, Off     time.Duration // if set, the fault comes and goes
 }
 
 func (a Act) covers(t time.Time, g *format.Genesis) bool {
@@ -129,5 +130,29 @@ func LoadScenario(path string) (*Scenario, error) {
 			return nil, fmt.Errorf("%s: act %d has an unknown kind, disk or machine, or lacks from or until", path, i+1)
 		}
 	}
+	s.unroll()
 	return s, nil
+}
+
+// unroll replaces each act that comes and goes with one for each of its spells.
+func (s *Scenario) unroll() {
+	since := func(m Moment) time.Duration {
+		if m.Cutoff {
+			m.Offset += s.Epoch + s.Grace
+		}
+		return time.Duration(m.Epoch)*s.Epoch + m.Offset
+	}
+	var acts []Act
+	for _, a := range s.Acts {
+		if a.On <= 0 || a.Off <= 0 {
+			acts = append(acts, a)
+			continue
+		}
+		for spell := a; since(spell.From)+a.On < since(a.Until); spell.From.Offset += a.On + a.Off {
+			spell.Until = spell.From
+			spell.Until.Offset += a.On
+			acts = append(acts, spell)
+		}
+	}
+	s.Acts = acts
 }
