@@ -60,3 +60,23 @@ which is longer than that time to answer. With 5 s to answer, a split must last 
 | **report on one only after it has answered without the quorum** | Chosen. An earlier slot decides, so the sample is unbiased. |
 
 A dead provider then has no reports in a split, and keeps its standing, marked unverified.
+
+## What a second reading found
+
+All of the above passed the checker's scenarios. A review that looked for wrong answers in both directions then found these.
+
+| finding | now |
+|---|---|
+| A split that *refuses* connections makes nothing overdue. Coming and going, it failed 8 of 8. | Refusals count too. |
+| Only sound providers were watched, so such a split failed a repaired one again. | Ailing ones have a count of their own. |
+| Slow providers raised the usual peak, and hid a split in 18 of 20 runs. | They are watched with the ailing. |
+| A peer that reconnected was not called again. | A new connection gets the latest call. |
+| Peers that take turns vouch for a second ago. With 600 ms to answer, a healthy mesh of 31 was in a gap 90% of the time. | Nobody takes turns if a heartbeat is under a second. |
+| Newcomers and leavers counted towards a quorum, so both sides of a split could have one. This was older than roll calls. | Only the slot's roster counts. |
+| With one auditor down, liars can deny the rest a quorum. A failed provider that serves only them and one honest auditor then passes. | Left, and stated as a limit. To the others it looks exactly like a repaired provider behind a split. The older code gave the same result if a second provider fell silent too. |
+| A slot is discarded if a bare quorum stalls as it ends, though its silence was early. | Left. It costs that slot, and the next finds the provider again. |
+
+Calling whenever anything is overdue would have been simpler than two counts, but is the 21 MB an hour above.
+
+Our replacement for the old margin's test had also been weaker than it: nothing failed when the answer to the call was ignored. And a test of
+pings had been failing in 3 runs of 150, because its imitation of a link could swap two frames sent at one instant.

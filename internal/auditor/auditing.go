@@ -82,10 +82,9 @@ func (n *node) probe(ctx context.Context, view audit.View, t challenge.Target) (
 // quorum is what auditing knows of the peers.
 type quorum struct{ *node }
 
-func (q quorum) others() int      { return q.latest.Load().next.Roster.Quorum() - 1 }
-func (q quorum) Heard() time.Time { return q.now().Wall.Add(-q.network.Silence(q.others())) }
-func (q quorum) Call()            { q.network.Call() }
-func (q quorum) Answered() bool   { return q.network.Answers() >= q.others() }
+func (q quorum) Heard(r mesh.Roster) time.Time { return q.now().Wall.Add(-q.network.Silence(r)) }
+func (q quorum) Call()                         { q.network.Call() }
+func (q quorum) Answered(r mesh.Roster) bool   { return q.network.Answers(r) >= r.Quorum()-1 }
 
 // view returns what an epoch is audited under. While verdicts are late, that
 // is the newest that is known to be adopted.

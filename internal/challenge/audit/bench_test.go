@@ -50,9 +50,9 @@ func BenchmarkSlot(b *testing.B) {
 // present is a quorum that is always in reach.
 type present struct{}
 
-func (present) Heard() time.Time { return time.Now() }
-func (present) Call()            {}
-func (present) Answered() bool   { return true }
+func (present) Heard(mesh.Roster) time.Time { return time.Now() }
+func (present) Call()                       {}
+func (present) Answered(mesh.Roster) bool   { return true }
 
 // BenchmarkRunner runs two slots of 30 s by the real clock, with 58,000 runs. A
 // tenth of the providers are dead, and a tenth take 4.5 s. It has no network and

@@ -49,6 +49,7 @@ type openSlot struct {
 	latest    time.Time
 	lastStart time.Time // for a challenge that is to be answered by then
 	inFlight  int
+	heard     time.Time // a quorum has been heard since
 	gaps      gaps
 	call      int // the number of the roll call that is to vouch for it, if it needs one
 }
@@ -58,11 +59,12 @@ func (s *openSlot) lapsed() bool {
 }
 
 func (l *loop) step(now time.Time) {
-	heard := l.Quorum.Heard()
 	l.drain()
-	l.listen(now, heard)
+	for _, s := range l.open {
+		l.listen(s, now)
+	}
 	for len(l.open) > 0 && l.ripe(l.open[0], now) {
-		l.close(l.open[0], heard)
+		l.close(l.open[0])
 		l.open = slices.Delete(l.open, 0, 1)
 	}
 	l.begin(now)
@@ -80,18 +82,17 @@ func (l *loop) step(now time.Time) {
 	}
 }
 
-// listen calls the roll if that is due, and notes in the open slots whether a quorum is in reach.
-func (l *loop) listen(now, heard time.Time) {
-	if l.roll.outstanding() && l.Quorum.Answered() {
+// listen calls the roll if that is due, and notes in a slot whether a quorum is in reach.
+func (l *loop) listen(s *openSlot, now time.Time) {
+	roster, answer := s.Charter.Roster, s.Charter.Params.AnswerTime()
+	if l.roll.outstanding() && l.Quorum.Answered(roster) {
 		l.roll.answered = l.roll.calls
 	}
-	for _, s := range l.open {
-		answer := s.Charter.Params.AnswerTime()
-		if l.roll.due(now, answer) {
-			l.call(now)
-		}
-		s.gaps.note(now, l.roll.bound(heard, answer), answer)
+	if l.roll.due(now, answer) {
+		l.call(now)
 	}
+	s.heard = l.Quorum.Heard(roster)
+	s.gaps.note(now, l.roll.bound(s.heard, answer), answer)
 }
 
 func (l *loop) call(now time.Time) (number int) {
@@ -181,7 +182,6 @@ func (l *loop) begin(now time.Time) {
 // messages never queue behind thousands of challenges.
 func (l *loop) dispatch(s *openSlot, due time.Time) {
 	patience := min(l.Genesis.Schedule.SlotLength()/2, time.Second)
-	together := l.roll.begin(due)
 	for now, started := due, 0; l.inFlight < l.MaxInFlight && !now.After(s.lastStart); {
 		ask, ok := s.Next(due)
 		if !ok {
@@ -192,20 +192,8 @@ func (l *loop) dispatch(s *openSlot, due time.Time) {
 		}
 		l.inFlight++
 		s.inFlight++
-		watched := l.desk.silence.health(ask.Provider) == sound
-		if watched {
-			together.inFlight++
-		}
-		l.workers.Go(func() {
-			record := l.ask(s, ask)
-			l.report(func() {
-				l.inFlight--
-				s.inFlight--
-				if record(); watched {
-					together.inFlight--
-				}
-			})
-		})
+		together := l.roll.begin(ask.Provider, l.desk.silence.health(ask.Provider), due)
+		l.workers.Go(func() { l.ask(s, ask, together) })
 		if started++; started%startsPerTurn == 0 {
 			runtime.Gosched()
 			l.drain()
@@ -214,8 +202,8 @@ func (l *loop) dispatch(s *openSlot, due time.Time) {
 	}
 }
 
-// ask makes one challenge, on its own goroutine, and returns what records it.
-func (l *loop) ask(s *openSlot, a Ask) (record func()) {
+// ask makes one challenge, on its own goroutine.
+func (l *loop) ask(s *openSlot, a Ask, together *burst) {
 	outcome, ticket := mesh.NotAsked, challenge.Ticket(0)
 	target, err := s.Target(a)
 	if err == nil {
@@ -230,10 +218,13 @@ func (l *loop) ask(s *openSlot, a Ask) (record func()) {
 			})
 		}
 	}
-	return func() {
+	l.report(func() {
+		l.inFlight--
+		s.inFlight--
+		l.roll.end(together, a.Provider, outcome)
 		l.desk.note(err)
 		s.Record(a, outcome, ticket)
-	}
+	})
 }
 
 // ripe reports whether a slot should be closed now. One with unusual silence
@@ -258,9 +249,9 @@ func (l *loop) ripe(s *openSlot, now time.Time) bool {
 	return complete && s.call <= l.roll.answered
 }
 
-func (l *loop) close(s *openSlot, heard time.Time) {
+func (l *loop) close(s *openSlot) {
 	discarded := l.desk.stats.DiscardedSlots
-	body := l.desk.Close(s.Sheet, Link{Heard: heard, Lapsed: s.lapsed(), Unanswered: s.call == 0 || s.call > l.roll.answered})
+	body := l.desk.Close(s.Sheet, Link{Heard: s.heard, Lapsed: s.lapsed(), Unanswered: s.call == 0 || s.call > l.roll.answered})
 	l.roll.closed(s.lapsed())
 	if l.desk.stats.DiscardedSlots > discarded {
 		l.Log.Warn("this auditor seems to be cut off; the slot's challenges count as not asked", "epoch", s.Epoch, "slot", s.Slot)

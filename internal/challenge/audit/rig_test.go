@@ -133,7 +133,7 @@ type rigQuorum struct {
 	answered *atomic.Bool
 }
 
-func (q *rigQuorum) Heard() time.Time {
+func (q *rigQuorum) Heard(mesh.Roster) time.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.cut.Load() || q.heard.Load() {
@@ -148,7 +148,7 @@ func (q *rigQuorum) Call() {
 	time.AfterFunc(20*time.Millisecond, func() { answered.Store(!q.cut.Load()) })
 }
 
-func (q *rigQuorum) Answered() bool { return q.answered.Load() }
+func (q *rigQuorum) Answered(mesh.Roster) bool { return q.answered.Load() }
 
 func (r *rig) publish(b *batch.Batch) error {
 	scope := batch.Scope{Mesh: r.Genesis.ID(), Slots: r.schedule.Slots, Charter: r.Genesis.Charter}

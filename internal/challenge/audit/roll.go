@@ -3,6 +3,8 @@ package audit
 import (
 	"slices"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // roll decides when to call the roll, and keeps count of the calls. An auditor
@@ -12,15 +14,23 @@ type roll struct {
 	calls, answered int
 	called          time.Time // when the latest call was made
 	waiting         time.Time // and the first of those that are unanswered
-	bursts          []*burst  // oldest first
-	peaks           recent    // of overdue challenges, by slot
-	peak            int
+	// Slow providers are watched with the ailing, or they would mask trouble with the rest.
+	watches [healths]watch
+	slow    map[mesh.ProviderID]bool
 }
 
-// burst counts the challenges to sound providers that began together, and are still in flight.
+// watch counts the challenges that are overdue, or have just been refused.
+type watch struct {
+	bursts []*burst // oldest first
+	peaks  recent
+	peak   int
+}
+
+// burst is the challenges of a watch that began together.
 type burst struct {
-	began    time.Time
-	inFlight int
+	began            time.Time
+	inFlight, silent int
+	overdue          bool
 }
 
 func (r *roll) call(now time.Time) (number int) {
@@ -33,28 +43,56 @@ func (r *roll) call(now time.Time) (number int) {
 
 func (r *roll) outstanding() bool { return r.answered < r.calls }
 
-// begin returns the burst for challenges that begin now.
-func (r *roll) begin(now time.Time) *burst {
-	r.bursts = append(r.bursts, &burst{began: now})
-	return r.bursts[len(r.bursts)-1]
+// begin notes a challenge that starts now. Give the result to end.
+func (r *roll) begin(p mesh.ProviderID, h health, now time.Time) *burst {
+	if r.slow[p] {
+		h = ailing
+	}
+	w := &r.watches[h]
+	if len(w.bursts) == 0 || !w.bursts[len(w.bursts)-1].began.Equal(now) {
+		w.bursts = append(w.bursts, &burst{began: now})
+	}
+	b := w.bursts[len(w.bursts)-1]
+	b.inFlight++
+	return b
 }
 
-// due reports whether to call: more challenges are overdue than at a usual slot's
-// worst, or the last call is still unanswered and may have gone with its connections.
-func (r *roll) due(now time.Time, answer time.Duration) bool {
-	r.bursts = slices.DeleteFunc(r.bursts, func(b *burst) bool { return b.inFlight == 0 })
-	overdue := 0
-	for _, b := range r.bursts {
-		if now.Sub(b.began) > answer/4 {
-			overdue += b.inFlight
+func (r *roll) end(b *burst, p mesh.ProviderID, outcome mesh.Outcome) {
+	switch b.inFlight--; {
+	case outcome == mesh.NoAnswer:
+		b.silent++
+	case b.overdue:
+		r.slow[p] = true
+	default:
+		delete(r.slow, p)
+	}
+}
+
+// alarmed reports whether the count is over that at a usual slot's worst.
+func (w *watch) alarmed(now time.Time, answer time.Duration) bool {
+	count := 0
+	w.bursts = slices.DeleteFunc(w.bursts, func(b *burst) bool {
+		age := now.Sub(b.began).Abs() // the clock may have gone back
+		if b.overdue = age > answer/4; b.overdue {
+			count += b.inFlight
 		}
+		if age <= answer {
+			count += b.silent
+		}
+		return b.inFlight == 0 && (b.silent == 0 || age > answer)
+	})
+	w.peak = max(w.peak, count)
+	return count > w.peaks.usual()
+}
+
+// due reports whether to call: a watch is alarmed, or the last call is still unanswered.
+func (r *roll) due(now time.Time, answer time.Duration) bool {
+	alarmed := false
+	for h := range r.watches {
+		alarmed = r.watches[h].alarmed(now, answer) || alarmed
 	}
-	r.peak = max(r.peak, overdue)
-	since := now.Sub(r.called).Abs() // the clock may have gone back
-	if r.outstanding() {
-		return since > answer
-	}
-	return since > answer/2 && overdue > r.peaks.usual()
+	since := now.Sub(r.called).Abs()
+	return r.outstanding() && since > answer || !r.outstanding() && alarmed && since > answer/2
 }
 
 // bound returns when a quorum was last in reach, given when one was last heard.
@@ -68,8 +106,11 @@ func (r *roll) bound(heard time.Time, answer time.Duration) time.Time {
 
 // closed notes the end of a slot.
 func (r *roll) closed(lapsed bool) {
-	if !lapsed {
-		r.peaks.add(r.peak)
+	for h := range r.watches {
+		w := &r.watches[h]
+		if !lapsed {
+			w.peaks.add(w.peak)
+		}
+		w.peak = 0
 	}
-	r.peak = 0
 }

@@ -25,9 +25,9 @@ type patientQuorum struct {
 	answered  atomic.Int64
 }
 
-func (*patientQuorum) Heard() time.Time { return time.Now() }
-func (q *patientQuorum) Answered() bool { return q.answered.Load() == q.calls.Load() }
-func (q *patientQuorum) Call()          { q.deliver(q.calls.Add(1)) }
+func (*patientQuorum) Heard(mesh.Roster) time.Time { return time.Now() }
+func (q *patientQuorum) Answered(mesh.Roster) bool { return q.answered.Load() == q.calls.Load() }
+func (q *patientQuorum) Call()                     { q.deliver(q.calls.Add(1)) }
 
 func (q *patientQuorum) deliver(call int64) {
 	switch {
@@ -228,4 +228,81 @@ func TestAClockJumpDuringALostCallShieldsNobody(t *testing.T) {
 			r.expectFailed(0)
 		})
 	}
+}
+
+func (r *rig) expectNoneFailedFrom(first mesh.ProviderID) {
+	r.t.Helper()
+	for _, row := range r.rows[first:] {
+		if row.Standing.Failed() {
+			r.t.Errorf("verdict %d: provider %d is %v", r.table.Epoch, row.ID, row.Standing)
+		}
+	}
+}
+
+func TestAOneWaySplitThatComesAndGoesDoesNotFailARepairedProviderAgain(t *testing.T) {
+	withRig(t, 4, 5, 30, func(r *rig) {
+		r.heard.Store(true)
+		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 0 && (r.now().Before(r.at(2, 0)) || r.cut.Load() && seat < 4), mesh.NoAnswer)
+		}
+		r.startAll()
+		r.until(2, 0.1)
+		r.flap(rigAnswer*5/4, 1000*time.Millisecond, r.at(5, 0))
+		r.verdict()
+		r.expectFailed(0)
+		for range 3 {
+			r.verdict()
+			r.expectFailed()
+		}
+	})
+}
+
+// A router that says "unreachable", or a firewall that resets, ends a challenge at once.
+func TestASplitThatRefusesConnectionsFailsNobody(t *testing.T) {
+	for name, c := range map[string]struct {
+		lasting time.Duration
+		oneWay  bool
+	}{"one way": {rigAnswer * 5 / 4, true}, "both ways": {rigAnswer * 9 / 10, false}} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 8, 10, 30, func(r *rig) {
+				r.heard.Store(c.oneWay)
+				r.adjust = func(seat int, c *Config) {
+					c.Probe = func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+						return nil, outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer), nil
+					}
+				}
+				r.startAll()
+				r.until(2, 0.2)
+				r.flap(c.lasting, 500*time.Millisecond, r.at(3, 0))
+				for range 2 {
+					r.verdict()
+					r.expectNoneFailedFrom(0)
+				}
+			})
+		})
+	}
+}
+
+// Slow providers raise the usual peak of overdue challenges. Those from 6 on answer at once.
+func TestSlowProvidersHideNoSplit(t *testing.T) {
+	withRig(t, 8, 10, 30, func(r *rig) {
+		r.adjust = func(_ int, c *Config) { c.Quorum = &patientQuorum{cut: r.cut.Load, roundTrip: 20 * time.Millisecond} }
+		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			if r.across(seat, t.Provider) {
+				return mesh.NoAnswer
+			}
+			if t.Provider < 6 {
+				time.Sleep(rigAnswer * 9 / 10)
+			}
+			return mesh.Pass
+		}
+		r.startAll()
+		r.verdict()
+		r.until(3, 0.35)
+		r.flap(rigAnswer*5/4, 1000*time.Millisecond, r.at(4, 0))
+		for range 2 {
+			r.verdict()
+			r.expectNoneFailedFrom(6)
+		}
+	})
 }

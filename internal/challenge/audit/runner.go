@@ -34,15 +34,15 @@ var (
 	ErrRecord = errors.New("job record refused")
 )
 
-// Quorum is the auditor's contact with its peers. It counts towards a quorum itself.
+// Quorum is the auditor's contact with the others on a roster. It counts towards a quorum itself.
 type Quorum interface {
 	// Heard returns the latest time, on the clock Now, since which a quorum has
 	// been heard from. Peers must be heard about twice in each time to answer.
-	Heard() time.Time
+	Heard(mesh.Roster) time.Time
 	// Call makes a roll call: every peer is asked to answer at once.
 	Call()
 	// Answered reports whether a quorum has answered the latest Call.
-	Answered() bool
+	Answered(mesh.Roster) bool
 }
 
 // Config sets up a Runner.
@@ -198,6 +198,7 @@ func (r *Runner) Run(ctx context.Context) {
 	l := &loop{
 		Config: r.config, desk: NewDesk(r.config.Setup), world: world{ctx, &r.config},
 		done: make(chan func(), 1024), outbox: make(chan *batch.Batch, 4*mesh.MaxSlots),
+		roll: roll{slow: map[mesh.ProviderID]bool{}},
 	}
 	defer l.workers.Wait()
 	l.workers.Go(func() { l.publish(ctx) })

@@ -1,6 +1,9 @@
 package peer
 
-import "github.com/auditmesh/auditmesh/internal/system/wait"
+import (
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
 
 // roll is one link's part in roll calls. Hearing a peer does not show that it
 // hears us: its TCP goes on delivering for a while after ours is cut. An answer does.
@@ -9,28 +12,34 @@ type roll struct {
 	asked              uint16 // the number of the peer's latest call
 }
 
-// Call asks every connected peer to answer at once, and forgets earlier answers.
+// Call asks every peer to answer at once, or as soon as it connects. Earlier answers are forgotten.
 func (n *Network) Call() {
 	n.calls.Add(1)
 	for _, l := range n.links() {
-		l.mu.Lock()
-		l.roll.callDue = true
-		l.mu.Unlock()
-		wait.Signal(l.wake)
+		l.sendCall()
 	}
 }
 
-// Answers returns how many peers have answered the latest Call. Each was in
-// reach, both ways, at some time after it.
-func (n *Network) Answers() (count int) {
+// Answers returns how many peers on a roster have answered the latest Call. Each
+// was in reach, both ways, at some time after it.
+func (n *Network) Answers(roster mesh.Roster) (count int) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	for _, r := range n.remotes {
-		if answered := r.answered.Load(); answered > 0 && answered == n.calls.Load() {
+	latest := n.calls.Load()
+	for i := range roster {
+		if r := n.remotes[roster[i].ID]; r != nil && latest > 0 && r.answered.Load() == latest {
 			count++
 		}
 	}
 	return count
+}
+
+// sendCall sends the latest call, unless the peer has answered it.
+func (l *link) sendCall() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.roll.callDue = l.remote.answered.Load() != l.remote.network.calls.Load()
+	wait.Signal(l.wake)
 }
 
 // hearRoll takes a peer's call, or its answer to ours.

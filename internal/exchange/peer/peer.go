@@ -182,7 +182,7 @@ func (n *Network) heartbeat() {
 			return
 		case <-ticker.C:
 			s := n.surveyed()
-			round := n.roundOf(len(s.heard))
+			round := n.roundOf(len(s.peers))
 			s.mu.Unlock()
 			n.beat(round, patience)
 		}

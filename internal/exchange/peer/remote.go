@@ -92,6 +92,7 @@ func (r *remote) attach(l *link) bool {
 		old.close(errors.New("peer connected again"))
 	}
 	r.pulse.setLinked(true)
+	l.sendCall()
 	r.network.inbox.connected(r.ID, l)
 	return true
 }

@@ -10,7 +10,7 @@ func TestCallsAreAnsweredAsTheirNumbersWrapAround(t *testing.T) {
 	a.calls.Store(math.MaxUint16 - 2)
 	for range 5 {
 		a.Call()
-		eventually(t, "the peer answers", func() bool { return a.Answers() == 1 })
+		eventually(t, "the peer answers", func() bool { return a.Answers(everyone) == 1 })
 	}
 }
 
@@ -24,8 +24,8 @@ func TestAPeerCountsOnceWhateverItAnswers(t *testing.T) {
 		a.expect(t, Message)
 	}
 	a.links()[0].hearRoll(kindAnswer, 1)
-	if a.Answers() != 1 {
-		t.Errorf("%d answers from one peer", a.Answers())
+	if a.Answers(everyone) != 1 {
+		t.Errorf("%d answers from one peer", a.Answers(everyone))
 	}
 }
 

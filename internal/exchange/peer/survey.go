@@ -34,15 +34,25 @@ const (
 type survey struct {
 	mu      sync.Mutex
 	expires time.Duration
-	heard   []time.Duration // when each peer last sent a frame, in order
-	prompt  int             // linked peers whose ping is not overdue
-	sampled time.Duration   // peers that take turns were in reach until then; 0 if that is not known
-	vouched time.Duration   // the latest sampled time at which enough were prompt
-	lagged  time.Duration   // the last time that most peers were slow
+	peers   []contact     // the most recently heard first
+	sampled time.Duration // peers that take turns were in reach until then; 0 if that is not known
+	vouched time.Duration // the latest sampled time at which enough were prompt
+	lagged  time.Duration // the last time that most peers were slow
+}
+
+// contact is what a survey knows of one peer.
+type contact struct {
+	id     mesh.AuditorID
+	heard  time.Duration // its last frame
+	prompt bool          // it is linked, and its ping is not overdue
 }
 
 // roundOf returns in how many heartbeats each of so many peers gets one ping.
+// Nobody takes turns where news is needed sooner than a sample can give it.
 func (n *Network) roundOf(peers int) int {
+	if n.cfg.Heartbeat < sampleTime {
+		return 1
+	}
 	return min(max(int(time.Duration(peers)*time.Second/(calmPings*n.cfg.Heartbeat)), 1), maxBeats)
 }
 
@@ -66,14 +76,14 @@ type slowness struct {
 func (n *Network) resurvey(s *survey, now time.Duration) {
 	var slow []slowness
 	var overdue []time.Duration
-	s.heard = s.heard[:0]
+	s.peers = s.peers[:0]
 	connected, slowNow := 0, 0
 	n.mu.RLock()
-	for _, r := range n.remotes {
-		s.heard = append(s.heard, time.Duration(r.heard.Load()))
+	for id, r := range n.remotes {
 		r.pulse.mu.Lock()
 		last, due, linked := r.pulse.lastSlow(now), r.pulse.due, r.pulse.linked
 		r.pulse.mu.Unlock()
+		s.peers = append(s.peers, contact{id, time.Duration(r.heard.Load()), linked && due >= now})
 		if last > 0 {
 			slow = append(slow, slowness{last, linked})
 		}
@@ -88,10 +98,10 @@ func (n *Network) resurvey(s *survey, now time.Duration) {
 		}
 	}
 	n.mu.RUnlock()
-	slices.Sort(s.heard)
-	s.lagged, s.prompt, s.sampled = lastLag(slow, connected, len(s.heard)), connected-len(overdue), 0
+	slices.SortFunc(s.peers, func(a, b contact) int { return cmp.Compare(b.heard, a.heard) })
+	s.lagged, s.sampled = lastLag(slow, connected, len(s.peers)), 0
 
-	takingTurns := n.roundOf(len(s.heard)) > 1
+	takingTurns := n.roundOf(len(s.peers)) > 1
 	switch {
 	case !takingTurns:
 		n.asking.Store(false)
@@ -125,21 +135,30 @@ func lastLag(slow []slowness, linked, peers int) time.Duration {
 	return math.MinInt64
 }
 
-// Silence returns the shortest time, up to now, in which count different peers
-// are known to have been in reach. Either so many were heard, or so many are
-// connected and the peers whose turn it was to ping did so. If fewer ever were,
-// it is the time since Start.
-func (n *Network) Silence(count int) time.Duration {
+// Silence returns the shortest time, up to now, in which enough peers on a roster
+// to make a quorum with this auditor are known to have been in reach. Either so many
+// were heard, or so many are connected and the peers whose turn it was to ping did
+// so. If fewer ever were, it is the time since Start.
+func (n *Network) Silence(roster mesh.Roster) time.Duration {
 	s := n.surveyed()
 	defer s.mu.Unlock()
-	if s.prompt >= count {
+	needed, seated, prompt := roster.Quorum()-1, 0, 0
+	var heard time.Duration
+	for _, peer := range s.peers {
+		if _, ok := roster.Seat(peer.id); !ok {
+			continue
+		}
+		if seated++; seated == needed {
+			heard = peer.heard
+		}
+		if peer.prompt {
+			prompt++
+		}
+	}
+	if prompt >= needed {
 		s.vouched = max(s.vouched, s.sampled)
 	}
-	reached := s.vouched
-	if count <= len(s.heard) {
-		reached = max(reached, s.heard[len(s.heard)-count])
-	}
-	return time.Since(n.began) - reached
+	return time.Since(n.began) - max(s.vouched, heard)
 }
 
 // Lagged reports whether, at some time since the given one, round trips took

@@ -14,11 +14,20 @@ import (
 )
 
 const (
-	starPeers  = 299
-	starOthers = 200 // a quorum, without the centre
-	starBeat   = 2500 * time.Millisecond
-	lost       = time.Hour
+	starPeers = 299
+	starBeat  = 2500 * time.Millisecond
+	lost      = time.Hour
 )
+
+// everyone is a star's peers, and then its centre.
+var everyone = rosterOf(starPeers + 1)
+
+func rosterOf(auditors int) (roster mesh.Roster) {
+	for id := range auditors {
+		roster = append(roster, mesh.Auditor{ID: mesh.AuditorID(id)})
+	}
+	return roster
+}
 
 // star is one auditor of 300 with real links that carry only pings. Its peers
 // are in no trouble of their own, so they take turns until it asks.
@@ -35,12 +44,15 @@ type wire struct {
 	count *atomic.Int64
 }
 
+// written adds a nanosecond to each frame, so that two sent at one instant keep their order, as over TCP.
+var written atomic.Int64
+
 func (wire) Read([]byte) (int, error) { panic("frames are handed over by Write") }
 
 func (w wire) Write(frame []byte) (int, error) {
 	p := ping{stamp: frame[1], echo: frame[2], beats: int(frame[0] & maxBeats), asks: frame[0]&pingAsks != 0}
 	if delay := time.Duration(w.delay.Load()); delay != lost {
-		time.AfterFunc(delay+40*time.Millisecond, func() {
+		time.AfterFunc(delay+40*time.Millisecond+time.Duration(written.Add(1)%1e6), func() {
 			if w.to.ctx.Err() == nil {
 				w.count.Add(1)
 				w.to.sock.heard.Store(true)
@@ -52,14 +64,16 @@ func (w wire) Write(frame []byte) (int, error) {
 	return len(frame), nil
 }
 
-func withStar(t *testing.T, test func(*star)) {
+func withStar(t *testing.T, test func(*star)) { withStarOf(t, starPeers, starBeat, test) }
+
+func withStarOf(t *testing.T, peers int, beat time.Duration, test func(*star)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var tasks sync.WaitGroup
 		defer tasks.Wait()
 		defer stop()
 		network := func() *Network {
-			return &Network{cfg: Config{Heartbeat: starBeat, MaxLag: time.Second}, began: time.Now(), ctx: ctx, remotes: map[mesh.AuditorID]*remote{}}
+			return &Network{cfg: Config{Heartbeat: beat, MaxLag: time.Second}, began: time.Now(), ctx: ctx, remotes: map[mesh.AuditorID]*remote{}}
 		}
 		end := func(n *Network, id mesh.AuditorID) *link {
 			r := &remote{Member: Member{ID: id}, network: n, pulse: pulse{network: n}}
@@ -71,7 +85,7 @@ func withStar(t *testing.T, test func(*star)) {
 			return l
 		}
 		s := &star{Network: network()}
-		for id := range mesh.AuditorID(starPeers) {
+		for id := range mesh.AuditorID(peers) {
 			far := network()
 			ours, theirs := end(s.Network, id), end(far, 0)
 			ours.conn, theirs.conn = wire{theirs, &s.delays[id][0], new(atomic.Int64)}, wire{ours, &s.delays[id][1], &s.received}
@@ -82,13 +96,13 @@ func withStar(t *testing.T, test func(*star)) {
 				})
 			}
 			tasks.Go(func() {
-				for time.Sleep(rand.N(starBeat)); ctx.Err() == nil; time.Sleep(starBeat) {
-					theirs.beat(far.roundOf(starPeers), silentBeats)
+				for time.Sleep(rand.N(beat)); ctx.Err() == nil; time.Sleep(beat) {
+					theirs.beat(far.roundOf(peers), max(silentBeats, int(minSilence/beat)))
 				}
 			})
 		}
 		tasks.Go(s.heartbeat)
-		s.watch(time.Minute+rand.N(starBeat), func() {})
+		s.watch(time.Minute+rand.N(beat), func() {})
 		test(s)
 	})
 }
@@ -104,7 +118,7 @@ func (s *star) slow(peers int, from, to time.Duration) {
 func (s *star) watch(span time.Duration, look func()) {
 	for range span / (100 * time.Millisecond) {
 		time.Sleep(100 * time.Millisecond)
-		s.Silence(starOthers)
+		s.Silence(everyone)
 		look()
 	}
 }
@@ -123,7 +137,7 @@ func TestPeersThatTakeTurnsCostLittleAndStayInReach(t *testing.T) {
 	withStar(t, func(s *star) {
 		before := s.received.Load()
 		s.watch(time.Minute, func() {
-			if silence := s.Silence(starOthers); silence > 1200*time.Millisecond || s.Lagged(s.began) {
+			if silence := s.Silence(everyone); silence > 1200*time.Millisecond || s.Lagged(s.began) {
 				t.Fatalf("on a healthy link, a silence of %v or a lag", silence)
 			}
 		})
@@ -131,6 +145,23 @@ func TestPeersThatTakeTurnsCostLittleAndStayInReach(t *testing.T) {
 			t.Errorf("%d pings in a minute, and %d peers left", pings, s.linked())
 		}
 	})
+}
+
+// Auditing takes any silence over the time to answer for a gap.
+func TestAHealthyMeshHasNoGaps(t *testing.T) {
+	for _, c := range []struct{ auditors, answerMillis int }{
+		{7, 200}, {10, 200}, {10, 400}, {10, 600}, {10, 700}, {31, 600}, {31, 800}, {31, 1000}, {31, 1200}, {61, 1000}, {61, 2000}, {300, 5000},
+	} {
+		answer, roster := time.Duration(c.answerMillis)*time.Millisecond, rosterOf(c.auditors)
+		withStarOf(t, c.auditors-1, answer/2, func(s *star) {
+			for range 1000 {
+				time.Sleep(23 * time.Millisecond)
+				if silence := s.Silence(roster); silence > answer {
+					t.Fatalf("%+v: a silence of %v", c, silence)
+				}
+			}
+		})
+	}
 }
 
 func TestAPartitionShowsThoughPeersTakeTurns(t *testing.T) {
@@ -152,7 +183,7 @@ func TestAPartitionShowsThoughPeersTakeTurns(t *testing.T) {
 				span = 20 * time.Second // each peer is still heard until it has missed our ping and hung up
 			}
 			s.watch(span, func() {
-				if after := time.Since(cut) - s.Silence(starOthers); after > c.within {
+				if after := time.Since(cut) - s.Silence(everyone); after > c.within {
 					t.Fatalf("%+v: a quorum seemed in reach %v after the cut", c, after)
 				}
 			})
@@ -199,7 +230,7 @@ func TestLiarsThatFallSilentFakeNoTrouble(t *testing.T) {
 		withStar(t, func(s *star) {
 			s.slow(99, delay, delay)
 			s.watch(time.Minute, func() {
-				if silence := s.Silence(starOthers); silence > starBeat+500*time.Millisecond || s.Lagged(s.began) {
+				if silence := s.Silence(everyone); silence > starBeat+500*time.Millisecond || s.Lagged(s.began) {
 					t.Fatalf("delay %v: a silence of %v or a lag", delay, silence)
 				}
 			})
