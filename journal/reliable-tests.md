@@ -20,6 +20,22 @@ Stretching gains less than its factor: `colluders` took 5 s of processor time an
 to 15 s at a twelfth of it. Each test therefore names its own number of cores, and `attacks` now runs at 12 too. The first row predates the change that starts
 challenges only as fast as they finish, and was not repeated.
 
+## Where the time goes
+
+`taskset -c 0,1 .ci/run` passed at `90e404c` in 53.5 minutes, with warm caches and other work on the remaining cores.
+
+| part | minutes |
+|---|---|
+| lint and `web` | 2.4 |
+| simulation and model | 2.0 |
+| unit tests, with `-race` | 6.7 |
+| `e2e` | 10.2 |
+| scenarios: `colluders`, `faults`, `attacks` | 11.7, 4.3, 12.9 |
+| the history checker's `minute` | 3.3 |
+
+The one-way split, added since, takes 2.4 more. Nothing was shortened. The scenarios' length is their factor, and the two long ones
+already keep 1.4 and 1.6 of the two cores busy, so they can neither run faster nor side by side.
+
 ## Faults in outside programs
 
 - **Go's runtime crashed** in the audit tests, twice in about 35 runs with `-race`, inside the detector. In
