@@ -70,6 +70,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 - [keys](keys.md): Three keys from one seed, ZIP 215, and a BLS library in pure Go.
 - [record-log](record-log.md): The auditor's records go in an append-only log.
 - [daemon-host](daemon-host.md): One queue holds effects behind a sync, and a failed write is handled like a crash.
+- [settings](settings.md): A setting is read as it was typed, never through a number.
 - [growth](growth.md): How an auditor's cost grows with the roster and the observations.
 
 ## Checking

@@ -66,6 +66,26 @@ and then prints it. `import` merges into the manifest, so its memory followed th
 20 to 55 s on the busy disk, with 3 to 7 s of CPU. Into a pipe it takes 3.3 s. Writing 256 KiB at a time there saved about a tenth of
 the CPU and no clear time, so we took that out again.
 
+## Timing them again
+
+The figures from `38ffeb3` were repeated on three threads of the shared machine. The last two columns ran the same program.
+
+| time (CPU) | `38ffeb3` | `90e404c` | `bfcf5a1` | `bfcf5a1` |
+|---|---|---|---|---|
+| `archive inventory`, 36 million rows | 86 s | 64 (62) s | 62 (65) s | 75 (79) s |
+| `archive place`, 150,000 copies | 80 s | 56 (23) s | 56 (26) s | 72 (30) s |
+| `repair`, about 25,000 copies | 10.8 s | 8.7 (4.1) s | 10.1 (4.7) s | 14.2 (5.7) s |
+| `provider hash`, 10 GB | 27 s | 25 (26) s | 28 (30) s | 33 (35) s |
+| `job run`, median | 26 ms | 13 ms | 15 (13) ms | 26 (23) ms |
+| `explain` of a copy at the largest provider | 0.99 s | **2.2** (2.0) s | 0.65 to 1.4 s | 0.83 to 1.9 s |
+
+We had taken processor time to be safe from neighbours. It is not: one program took up to 1.8 times as much in another run. So
+the slower `repair` and `hash` in the last column show no change in the code, and a change of a fifth would not show at all.
+
+`explain` did look like a regression, and our first suspect was the new coding of ended runs. But the benchmark timed one random item, and
+the command goes back epoch by epoch until it finds a check of it. At `ff967da`, seven items that needed one epoch took 0.62 to 0.75 s,
+and one that needed three took 2.3 s. The benchmark now times eight, and prints the epochs searched.
+
 ## What we left
 
 A provider daemon's challenge cost 155 µs in a profile on one core: half in system calls (accept, two opens, reads, write,
