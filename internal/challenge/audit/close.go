@@ -142,10 +142,11 @@ func (d *Desk) shutOutReports(t *term, limit int) batch.Set {
 }
 
 // idleSeats returns those found idle that the epoch's batches do not name yet.
+// Seats are those of the batch's own version, whose roster may not be the epoch's.
 func (d *Desk) idleSeats(t *term) batch.Set {
 	var seats []int
 	for _, id := range slices.Sorted(maps.Keys(d.idle)) {
-		if seat, ok := t.Charter.Roster.Seat(id); ok && !t.idle[id] {
+		if seat, ok := t.Catalog.Charter().Roster.Seat(id); ok && !t.idle[id] {
 			seats, t.idle[id] = append(seats, seat), true
 		}
 	}
