@@ -82,7 +82,7 @@ func (v *Verdict) spare(store *catalog.Store, table *Table, p ProviderID, items 
 	if err != nil {
 		return nil, err
 	}
-	audited, err := store.At(h.Terms.Catalog.Seq)
+	audited, err := store.At(h.Plan) // older than the epoch's own after a late verdict
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,8 @@ func (v *Verdict) spare(store *catalog.Store, table *Table, p ProviderID, items 
 		}
 		sound := func(other catalog.Holder) bool {
 			checked, _ := audited.Holds(other.Provider, id, v.Epoch) // false on an error
-			return checked && table.Providers[other.Provider].Standing.Passes() && !slices.Contains(doubted[id], other.Provider)
+			row := &table.Providers[other.Provider]
+			return checked && row.Standing.Passes() && !row.Unverified && !slices.Contains(doubted[id], other.Provider)
 		}
 		if !listed || slices.ContainsFunc(item.Holders, sound) {
 			spare = append(spare, id)

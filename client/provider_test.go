@@ -8,6 +8,9 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
 func TestACopyIsReleasedOnlyOnceNothingDependsOnIt(t *testing.T) {
@@ -45,5 +48,31 @@ func TestACopyIsReleasedOnlyOnceNothingDependsOnIt(t *testing.T) {
 	w.skew.Store(int64(2 * time.Hour))
 	if got, err := v.Released(t.Context(), 0, []client.ItemID{data}); err == nil {
 		t.Errorf("a late verdict released %v", got)
+	}
+}
+
+func TestACopyIsNotReleasedForOneThatNobodyAudited(t *testing.T) {
+	for name, epoch := range map[string]publishtest.Epoch{
+		"a late verdict kept auditors on the old version": {Edit: func(h *batch.Header, _ *batch.Body) { h.Catalog = 2 }},
+		"too few auditors reported":                       {Silent: []mesh.AuditorID{1, 2, 3}},
+	} {
+		w := newWorld(t)
+		moved := []client.ItemID{content.ID(w.data)}
+		dataOn := func(p mesh.ProviderID) catalog.Item {
+			return catalog.Item{ID: moved[0], Size: uint64(len(w.data)), Holders: []catalog.Holder{{Provider: p}}}
+		}
+		everyone := []catalog.Holder{{Provider: 0}, {Provider: 1}, {Provider: 2}, {Provider: 3}} // so the move shifts no runs
+		w.Change(t, catalog.Draft{Items: catalog.Sorted(dataOn(0), catalog.Item{ID: content.ID(w.small), Size: uint64(len(w.small)), Holders: everyone})})
+		w.pass(3)
+		w.Change(t, catalog.Draft{Items: catalog.Sorted(dataOn(3))})
+		w.pass(2)
+		w.Close(epoch)
+		if got := must(w.latest().Released(t.Context(), 0, moved)); len(got) > 0 {
+			t.Errorf("%s, and the only audited copy is released", name)
+		}
+		w.pass(1)
+		if got := must(w.latest().Released(t.Context(), 0, moved)); len(got) != 1 {
+			t.Errorf("%s, and the copy stays after the new one was audited", name)
+		}
 	}
 }
