@@ -197,7 +197,7 @@ func (u *user) makeMistakes() {
 	for line, want := range map[string]string{
 		"get abc": "64 hex digits", "export -o x.xls": "not csv, jsonl or parquet", "export items": `invalid argument "items"; the lists are: providers, auditors, findings`, "verdict --only": "needs at least one --server",
 		"verdict --server ftp://x": "http or https", "verdict --allow nonsense": "--allow", "show observation 0 99 0": "number of a slot",
-		"mirror m --keep 0": "positive", "get --json " + u.mesh.Item.String(): "needs --output",
+		"mirror m --keep 0": "positive", "mirror m --keep -1h": "--keep", "get --json " + u.mesh.Item.String(): "needs --output",
 	} {
 		u.run(2, want, "%s", line)
 	}

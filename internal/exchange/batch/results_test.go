@@ -74,7 +74,7 @@ func slowResults(r *wire.Reader) (runs, usual int, listed []stretch) {
 }
 
 // matchSlowReader reports whether data starts with valid results. A few bytes can
-// list millions of runs, so it compares only those at the edges of some stretches.
+// list millions of runs, so it reads ranges only at the edges of some stretches.
 func matchSlowReader(t *testing.T, data []byte) bool {
 	fast, slow := wire.NewReader("results", data), wire.NewReader("results", data)
 	rs := readResults(fast)
@@ -89,23 +89,37 @@ func matchSlowReader(t *testing.T, data []byte) bool {
 	if rs.write(&w); !bytes.Equal(w.Buf, data[:len(data)-fast.Left()]) {
 		t.Fatalf("%x encodes again as %x", data, w.Buf)
 	}
-	edges := []int{0, runs}
+	codeOf := func(run int) int {
+		if at, _ := slices.BinarySearchFunc(listed, run+1, func(s stretch, end int) int { return s.end - end }); run >= runs {
+			return 0
+		} else if at < len(listed) && listed[at].first <= run {
+			return listed[at].code
+		}
+		return usual
+	}
+	b, edges := &Batch{Body: Body{Results: rs}}, []int{0, runs}
 	for i := 0; i < len(listed); i += 1 + len(listed)/3 {
 		edges = append(edges, listed[i].first, listed[i].end)
 	}
 	for _, edge := range edges {
 		first := max(edge-100, 0)
+		again := ReadLast([]*Batch{b, b}, first, 200)
 		for i, got := range rs.Range(first, 200) {
-			run, want := first+i, usual
-			if at, _ := slices.BinarySearchFunc(listed, run+1, func(s stretch, end int) int { return s.end - end }); run >= runs {
-				want = 0
-			} else if at < len(listed) && listed[at].first <= run {
-				want = listed[at].code
-			}
-			if got.code() != want {
+			run := first + i
+			if want := codeOf(run); got.code() != want {
 				t.Fatalf("%x: run %d has the code %d, want %d", data, run, got.code(), want)
 			}
+			if again[i].End.Failed() && !got.End.Failed() {
+				t.Fatalf("%x: run %d fails in a series, and no group lists it", data, run)
+			}
 		}
+	}
+	seen := make([]uint64, (runs+63)/64)
+	for run, got := range rs.Unusual() {
+		if run < 0 || run >= runs || seen[run/64]>>(run%64)&1 == 1 || got.code() != codeOf(run) {
+			t.Fatalf("%x: run %d is out of range, or has two results or a wrong one", data, run)
+		}
+		seen[run/64] |= 1 << (run % 64)
 	}
 	return true
 }
