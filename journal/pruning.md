@@ -12,5 +12,9 @@ Two providers can share one folder. After a move from one to the other, the seco
 the first would have deleted the second's copy. The docs only warned of it. A lock held by each daemon would miss one that is stopped, so a daemon
 now leaves an empty file for its key and one for its mesh, and `prune` refuses a folder that has any other.
 
+"Audited for it" was first read from the epoch's own version. After a late verdict auditors keep to an older one, and an unverified
+provider keeps its standing with no reports at all. Either way a test moved an item's only copy and saw it released with nobody having
+asked the new holder. `prune` now reads the version that most auditors followed, and wants a verified row.
+
 Buckets are refused, and the message says why. S3 has no lock to order a deletion against an upload, and a conditional delete
 would not help: the same item uploaded again usually has the same ETag.
