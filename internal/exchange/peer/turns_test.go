@@ -42,25 +42,34 @@ type wire struct {
 	to    *link
 	delay *atomic.Int64
 	count *atomic.Int64
+
+	lastAt      time.Time     // when the latest frame arrives
+	lastArrived chan struct{} // closed once it has
 }
 
-// written adds a nanosecond to each frame, so that two sent at one instant keep their order, as over TCP.
-var written atomic.Int64
+func (*wire) Read([]byte) (int, error) { panic("frames are handed over by Write") }
 
-func (wire) Read([]byte) (int, error) { panic("frames are handed over by Write") }
-
-func (w wire) Write(frame []byte) (int, error) {
+func (w *wire) Write(frame []byte) (int, error) {
 	p := ping{stamp: frame[1], echo: frame[2], beats: int(frame[0] & maxBeats), asks: frame[0]&pingAsks != 0}
-	if delay := time.Duration(w.delay.Load()); delay != lost {
-		time.AfterFunc(delay+40*time.Millisecond+time.Duration(written.Add(1)%1e6), func() {
-			if w.to.ctx.Err() == nil {
-				w.count.Add(1)
-				w.to.sock.heard.Store(true)
-				w.to.remote.heard.Store(int64(time.Since(w.to.remote.network.began)))
-				w.to.hearPing(p)
-			}
-		})
+	delay := time.Duration(w.delay.Load())
+	if delay == lost {
+		return len(frame), nil
 	}
+	at, arrived, ahead := time.Now().Add(delay+40*time.Millisecond), make(chan struct{}), w.lastArrived
+	together := at.Equal(w.lastAt)
+	w.lastAt, w.lastArrived = at, arrived
+	time.AfterFunc(time.Until(at), func() {
+		defer close(arrived)
+		if together { // timers of one instant fire in any order, and TCP keeps that of the frames
+			<-ahead
+		}
+		if w.to.ctx.Err() == nil {
+			w.count.Add(1)
+			w.to.sock.heard.Store(true)
+			w.to.remote.heard.Store(int64(time.Since(w.to.remote.network.began)))
+			w.to.hearPing(p)
+		}
+	})
 	return len(frame), nil
 }
 
@@ -88,7 +97,8 @@ func withStarOf(t *testing.T, peers int, beat time.Duration, test func(*star)) {
 		for id := range mesh.AuditorID(peers) {
 			far := network()
 			ours, theirs := end(s.Network, id), end(far, 0)
-			ours.conn, theirs.conn = wire{theirs, &s.delays[id][0], new(atomic.Int64)}, wire{ours, &s.delays[id][1], &s.received}
+			ours.conn = &wire{to: theirs, delay: &s.delays[id][0], count: new(atomic.Int64)}
+			theirs.conn = &wire{to: ours, delay: &s.delays[id][1], count: &s.received}
 			for _, l := range []*link{ours, theirs} {
 				tasks.Go(func() {
 					_ = l.writeLoop()
