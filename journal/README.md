@@ -32,6 +32,7 @@ at the time. [Performance](../docs/performance.md) has the current ones.
 
 - [input-set-survey](input-set-survey.md): Survey of ways to agree on an input set. We take the union of seals.
 - [agreement](agreement.md): Tendermint's rules, with no proposer in the first round.
+- [failed-rounds](failed-rounds.md): Rounds start with a quorum, and proposers repeat what a quorum sought, so liars cannot keep failing rounds.
 - [cometbft](cometbft.md): Our own agreement stays, after a race with embedded CometBFT.
 - [votes](votes.md): All-to-all votes against collectors.
 - [recovery-and-clocks](recovery-and-clocks.md): What an auditor believes at start-up, and about its clock.

@@ -95,3 +95,5 @@ ticket five rounds running once in 243 epochs, and that takes the whole budget. 
 - *Hiding the winner until the values are fixed.* A liar that wins can still show its ticket to only some.
 - *Following the last round's majority.* It defeats the attack above, but liars that vote can keep honest auditors split for ever.
 - *Ending a wait once every seat has been heard.* Liars could then start some auditors' timers early, and fail honest proposers' rounds too.
+
+That attack was not the slowest, and a hidden quorum could outrun the proposers' question: see [failed-rounds.md](failed-rounds.md).

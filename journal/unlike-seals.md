@@ -82,3 +82,5 @@ rounds after the first, and now takes under 3.5 s and one. [Performance](../docs
 
 Unlike seals still cost each auditor a query and a listing for every peer before it can offer. When all the honest are needed, the
 slowest of them sets the pace.
+
+Liars could turn the lead against the honest, so it is [no longer proposed again](failed-rounds.md), and is waited for only in rounds 0 and 1.
