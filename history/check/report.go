@@ -103,10 +103,10 @@ func (r Report) Print(w io.Writer) {
 func (h *History) PrintEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tblank\tforks\tlost\tunjust\tunverified\tfailed\twhich\ttrouble")
+	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tblank\tforks\tlost\tunjust\tunverified\tlate\tfailed\twhich\ttrouble")
 	for _, v := range h.whole() {
 		var failed []int
-		of, unjust, unverified := h.conductsIn(v.Epoch), 0, 0
+		of, unjust, unverified, late := h.conductsIn(v.Epoch), 0, 0, 0
 		for _, p := range v.table.Providers {
 			if p.Failed() {
 				failed = append(failed, p.ID)
@@ -114,8 +114,10 @@ func (h *History) PrintEpochs(w io.Writer) {
 			if p.Unverified {
 				unverified++
 			}
-			if h.conduct && !h.run.Generated && of(p.ID).perfect() {
+			if c := of(p.ID); h.conduct && !h.run.Generated && c.perfect() {
 				unjust += p.Silences
+			} else if c.late && c.refused == 0 && p.Failed() && !p.Unverified {
+				late++ // a failure that goodProvidersPass excuses
 			}
 		}
 		lost := 0
@@ -124,8 +126,8 @@ func (h *History) PrintEpochs(w io.Writer) {
 				lost++
 			}
 		}
-		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
-			len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, len(failed), fmt.Sprint(failed),
+		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
+			len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, late, len(failed), fmt.Sprint(failed),
 			h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
 	}
 }
