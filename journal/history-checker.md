@@ -65,7 +65,7 @@ The margin was 600 ms. A heartbeat of 400 ms and a TCP timeout of about 260 ms a
 The same plan had passed at `f49e2c3`, with the same margin, so that pass was luck. At the default 5 s to answer, the margin leaves a calculated 1.25 s for TCP.
 
 The rig adds no delay, so `one-way.yaml` halves the time to answer instead. All six of its splits then failed perfect providers. Two drafts with
-24 providers on four cores overloaded them, and showed nothing. The [repair](own-trouble.md#a-margin-that-shrank-with-the-time-to-answer) needs a
+24 providers on four cores overloaded them, and showed nothing. The [repair](roll-call.md#the-end-of-a-slot) needs a
 longer grace than that scenario has, so it still breaks. With a grace of 2 s, 36 broken cases of 104 became none of 90.
 
 The wider margin looked likely to flatter droppers, since a silence late in a slot now voids it. With the acts of `machines.yaml` on one machine,
