@@ -11,12 +11,17 @@ import (
 type notice struct {
 	adopted, before uint64     // catalog versions
 	from            mesh.Epoch // the first to be audited under the adopted one
+	earlier         *notice    // of the adoption before, which may not have run out
 }
 
 // giveNotice must see a verdict before it becomes the latest.
 func (n *node) giveNotice(h *held) {
 	if adopted, before := h.table.After.Catalog.Seq, h.table.Next.Catalog.Seq; adopted != before {
-		n.notice.Store(&notice{adopted, before, n.schedule.Upcoming(n.now().Wall)})
+		given := notice{adopted: adopted, before: before, from: n.schedule.Upcoming(n.now().Wall)}
+		if last := n.notice.Load(); last != nil {
+			given.earlier = &notice{adopted: last.adopted, before: last.before, from: last.from}
+		}
+		n.notice.Store(&given)
 	}
 }
 
@@ -27,8 +32,10 @@ func (n *node) terms(h *held, e mesh.Epoch) (seq uint64, charter *mesh.Charter) 
 	if e <= h.table.Epoch+1 {
 		seq, charter = h.table.Next.Catalog.Seq, h.next
 	}
-	if given := n.notice.Load(); given != nil && seq == given.adopted && e < given.from {
-		seq = given.before
+	for given := n.notice.Load(); given != nil; given = given.earlier {
+		if seq == given.adopted && e < given.from {
+			seq = given.before
+		}
 	}
 	// A late verdict may yet seat a newcomer in this epoch, and its reports would be missed.
 	if pending := n.pending.charter(); e > h.table.Epoch+2 && pending != nil && !slices.ContainsFunc(charter.Roster, n.isSelf) {

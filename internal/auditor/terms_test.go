@@ -92,3 +92,20 @@ func TestProvidersGetHalfAnEpochsNoticeOfALateVerdict(t *testing.T) {
 		}
 	}
 }
+
+// Two epochs are sealed before the first has its verdict, so both can adopt a change.
+func TestASecondAdoptionDoesNotCutShortTheNoticeOfTheFirst(t *testing.T) {
+	g := meshtest.New(4).Genesis
+	now := g.Schedule.Start(9).Add(-g.Schedule.SlotLength())
+	n := newNode(Config{Genesis: g}, Seams{Now: func() time.Time { return now }}, nil)
+	h := origin(g)
+	for seq := range uint64(2) {
+		h.table.Epoch, h.table.Next.Catalog.Seq, h.table.After.Catalog.Seq = 3+mesh.Epoch(seq), 1+seq, 2+seq
+		n.giveNotice(h)
+	}
+	for e, want := range map[mesh.Epoch]uint64{9: 1, 10: 3} {
+		if got, _ := n.terms(h, e); got != want {
+			t.Errorf("epoch %d is audited under version %d, want %d", e, got, want)
+		}
+	}
+}
