@@ -65,8 +65,8 @@ The margin was 600 ms. A heartbeat of 400 ms and a TCP timeout of about 260 ms a
 The same plan had passed at `f49e2c3`, with the same margin, so that pass was luck. At the default 5 s to answer, the margin leaves a calculated 1.25 s for TCP.
 
 The rig adds no delay, so `one-way.yaml` halves the time to answer instead. All six of its splits then failed perfect providers. Two drafts with
-24 providers on four cores overloaded them, and showed nothing. The [repair](roll-call.md#the-end-of-a-slot) needs a
-longer grace than that scenario has, so it still breaks. With a grace of 2 s, 36 broken cases of 104 became none of 90.
+24 providers on four cores overloaded them, and showed nothing. The [repair](roll-call.md#the-end-of-a-slot) at first needed a
+longer grace than that scenario has: 33 broken cases of 104 became 28 of 96. With a grace of 2 s, 36 of 104 became none of 90. Roll calls replaced it.
 
 The wider margin looked likely to flatter droppers, since a silence late in a slot now voids it. With the acts of `machines.yaml` on one machine,
 the providers that drop 12% and 30% still failed in all 38 epochs.
@@ -93,6 +93,65 @@ since bad data stood while passes were dropped. It did not answer every challeng
 seed 1. Make-up challenges and contests raised the reads from 550 a second on one machine to 2,900, and the proxies answered most
 of those late. No rule broke, since a late answer is no answer, but providers need room for about five times their usual load.
 
+## Rules against doing nothing
+
+We listed the promises again and compared them with the rules. `good-providers-pass` does hold a repaired provider to account in a split, if
+anyone reports on it: `repaired.yaml` broke it in 18 cases of 108 at `90e404c`. But it skips unverified standings, so a mesh that discarded
+every slot would have satisfied it. That is the easiest wrong way to repair a split.
+
+| gap | now |
+|---|---|
+| a provider could stay unverified for ever | `reachable-are-judged` |
+| a healthy mesh could discard most slots | `challenges-are-made` |
+| one epoch of a split has too few challenges for `droppers-fail` | `splits-flatter-nobody` pools them |
+| nothing checked that scores have a memory, or that trust returns slowly | `scores-move-slowly` |
+| one slow read excuses a provider for a whole epoch | Kept, since a request that waits to be accepted is not timed, and a tighter rule would raise false alarms under load. The report now counts these failures. |
+
+None of the four has broken on a real run. Only doctored records show that they can.
+
+## Breaking the roll call
+
+No separate machines were to be had. We meant to build a second rig from network namespaces, believing that `local` only imitated loss.
+It already is that rig: its router's kernel discards packets, and a probe confirmed that connections just time out. So the faults
+that had been staged by hand on 12 machines went into `machines.yaml`. This kernel has no `netem`, so there is no delay. It can limit rates.
+
+The table gives broken cases of `good-providers-pass`, or of the rule named. Each cell is one run, and an empty one was not run.
+`c828aac` calls the roll after a slot, `3b3c047` and `c48bbcf` also while challenges are overdue, and `1ec2b05` has the [second reading's](roll-call.md#what-a-second-reading-found) repairs.
+
+| scenario | `90e404c` | `c828aac` | `3b3c047` or `c48bbcf` | `1ec2b05` | `c2b4a8f` |
+|---|---|---|---|---|---|
+| `one-way` | **36** | 0 | | 0 | 0 |
+| `offsets` | **68** | 0 | | | 0 |
+| the same with 0.8 s to answer | 0 | | | | |
+| `repaired` | **18** | 0 | 0 | 0 | 0 |
+| `flaky` | 0 | 0 | 0 | 0 | 0 |
+| `blips` | **38** | **18** | 0 | 0 | 0 |
+| `flap` | **64** | **36** | 0 | 0 | 0 |
+| `sides` | **3** | 0 | 0 | | 0 |
+| `slow-links` | **7** | 0 | | 0 | 0 |
+| `thirty-one` | | | 0 | | 0 |
+| 5 s to answer: three drafts, three more, then `real-timing` | | 0 | 0 | | 0 |
+| `machines` | 0 | | | | **1** |
+| `limits/blip-then-split` | | | **44** | | **37** |
+| `limits/drops-in-split`: `droppers-fail` | | | **3** | | **3** |
+
+Without delay, the fault of the 12 machines needs half their time to answer to show. So the copy of `one-way.yaml` that a two-core
+machine runs, at half speed, would probably have missed it. It guards against cruder faults there.
+
+**A shut-out got past a split, and is not repaired.** In the last run of `machines.yaml`, other work shared seven of its ten cores. Providers
+answered late, and epoch 13 failed all 24. The even split began in epoch 14. Silence from failed providers voids no slot, and is left out of it.
+But in epoch 15, seven providers had one to four reports of a shut-out, and four reports failed two of them. One had answered every request
+and had no accuser. We think that follow-ups of the earlier silences met the split, and that their slot stood. Six small scenarios
+with drops just before a split did not reproduce it.
+
+**The burst after a split fails providers that refused nothing.** With seed 2 of `long.yaml` at `aac7638`, a split ended mid-epoch. Make-up
+challenges and contests took the last slot, of 0.5 s, from about 1,000 reads a second to 6,800. A third came late, and 7 providers failed. Two epochs
+later 15 did. Four other runs on busy cores had such failures. One was a first draft of `thirty-one.yaml` with 0.8 s to
+answer, in which half of the cases were lost. No rule broke in any, which is why the report now has a column for them.
+
+A router that *refuses* packets was tried and dropped. Both of its runs held, but the kernel limits such replies: of eight
+connections in a row, two were refused and six timed out.
+
 ## Runs
 
 | setting | result |
@@ -101,6 +160,7 @@ of those late. No rule broke, since a late answer is no answer, but providers ne
 | the same plan at `f49e2c3`, with four cores for each providers' machine | 2,789 receipts included, 10,245 client commands in order, and 671 of 671 good providers passed. The clock faults above broke `auditing-goes-on` and `auditors-rejoin`. `clients-get-past` broke once, on a command that the signal ending the run had interrupted; the rule now excuses exactly that. The backlog was final 4.9 s after the last missed cutoff. |
 | the same plan at `d8c555d` | 3,437 receipts included, and 10,805 client commands in order. The clock faults were gone. `good-providers-pass` broke in 4 of 702 cases, in the one-way split. The backlog was final 5.0 s after the last missed cutoff. |
 | eleven runs on one machine, at `759323f` and again at `d8c555d` | every rule with cases held |
+| 25 runs on one machine at `c2b4a8f` | the three breaks above; every other rule with cases held |
 | `watch` on separate machines: 30 auditors once, and 300 three times | every rule with cases held. A power cut of all 300 at cutoff lost none of that epoch's 3,000 batches, and three slots of the next. |
 | random faults, seeds 3 to 5, before the repair | every rule held |
 | `meshlab`'s `faults`, `colluders` and `attacks` | every rule with cases held |
