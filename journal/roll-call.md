@@ -80,3 +80,10 @@ Calling whenever anything is overdue would have been simpler than two counts, bu
 
 Our replacement for the old margin's test had also been weaker than it: nothing failed when the answer to the call was ignored. And a test of
 pings had been failing in 3 runs of 150, because its imitation of a link could swap two frames sent at one instant.
+
+## Shut-outs
+
+The checker's next full run failed one provider of 686 as *shut out*, with no silence in its 150 challenges. An overload had just failed all 24, so all
+were ailing, and the split that followed voided no slot. Their silences were withheld, but follow-ups begun before the split found them
+unreachable, and only a discarded slot took such a finding back. Now any slot without a quorum does, and a shut-out that rests on silence brings a
+roll call. Six small scenarios on real processes had not reproduced it; `TestASplitIsNoShutOut` did, in one of its six timings.

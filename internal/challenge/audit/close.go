@@ -17,9 +17,14 @@ const (
 	ruinedPercent = 60
 )
 
-// Doubtful reports whether the slot's silence is so unusual that Close will not
-// report it all, unless a quorum answers a roll call.
+// Doubtful reports whether Close would keep something back, unless a quorum
+// answers a roll call: a shut-out that rests on silence, or unusually much silence.
 func (d *Desk) Doubtful(s *Sheet) bool {
+	for _, r := range d.shutOut {
+		if !r.certain {
+			return true
+		}
+	}
 	results := s.results()
 	return d.silence.unusual(s, results, sound) || d.silence.unusual(s, results, ailing)
 }
@@ -36,6 +41,9 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 		d.stats.DiscardedSlots++
 	} else {
 		d.silence.take(s, results, link)
+		if link.Lapsed || link.Unanswered { // a split may hide providers that voided nothing
+			d.doubtShutOuts(s, link.Lapsed)
+		}
 	}
 	body := batch.Body{Results: d.fit(results, batch.Limit(s.Charter)-batch.Reserved(s.Charter))}
 	for run, result := range results {

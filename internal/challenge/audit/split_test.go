@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -253,5 +254,31 @@ func TestASplitDoesNotFailARepairedProviderAgain(t *testing.T) {
 				r.expectFailed(1)
 			}
 		})
+	}
+}
+
+// A failed provider has been repaired, but drops one request of each auditor. The
+// split comes before those are followed up, and hides nobody else, so it voids no slot.
+func TestASplitIsNoShutOut(t *testing.T) {
+	for _, oneWay := range []bool{false, true} {
+		for _, from := range []float64{4, 4.3, 4.6} {
+			withRig(t, 4, 60, 30, func(r *rig) {
+				var dropped [7]atomic.Bool
+				r.heard.Store(oneWay)
+				r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+					broken, hidden := r.now().Before(r.at(2, 0)), r.cut.Load() && seat < 4
+					return outcomeIf(t.Provider == 0 && (broken || hidden || r.now().After(r.at(2, 3.6)) && !dropped[seat].Swap(true)), mesh.NoAnswer)
+				}
+				r.startAll()
+				r.verdict()
+				r.expectFailed(0)
+				r.until(2, from)
+				r.cut.Store(true)
+				for range 2 {
+					r.verdict()
+					r.expectFailed()
+				}
+			})
+		}
 	}
 }
