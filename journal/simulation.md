@@ -36,6 +36,7 @@ counts acknowledgements as they are sent, and adds every liar's, so it checks ea
 | `17e87da`, after changes to the exchange | from 1,000,000; stopped early, with 700,000 passed at the last count | 0 | | 24 minutes | |
 | `90e404c` | 2,100,000 to 2,299,999, on 4 cores | 0 | | 6 minutes | |
 | `1ec2b05`, after [changes to the rounds](failed-rounds.md) | 4,000,000 to 4,149,999, on 3 cores | 0 | | | |
+| `c2b4a8f` | 0 to 999,999, in ten parts | 0 | 3,194,855 | | 0.5 s, 2.3 s, 5.2 s |
 
 The first run had 3.2 million crashes, 375,000 power cuts, 1.1 million partitions and 259,000 spoiled disks. Rosters of 10,
 31 and 100 passed 2,000, 300 and 24 seeds, with a worst recovery of 3.6 s.
