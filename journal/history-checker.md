@@ -118,31 +118,33 @@ that had been staged by hand on 12 machines went into `machines.yaml`. This kern
 The table gives broken cases of `good-providers-pass`, or of the rule named. Each cell is one run, and an empty one was not run.
 `c828aac` calls the roll after a slot, `3b3c047` and `c48bbcf` also while challenges are overdue, and `1ec2b05` has the [second reading's](roll-call.md#what-a-second-reading-found) repairs.
 
-| scenario | `90e404c` | `c828aac` | `3b3c047` or `c48bbcf` | `1ec2b05` | `c2b4a8f` |
-|---|---|---|---|---|---|
-| `one-way` | **36** | 0 | | 0 | 0 |
-| `offsets` | **68** | 0 | | | 0 |
-| the same with 0.8 s to answer | 0 | | | | |
-| `repaired` | **18** | 0 | 0 | 0 | 0 |
-| `flaky` | 0 | 0 | 0 | 0 | 0 |
-| `blips` | **38** | **18** | 0 | 0 | 0 |
-| `flap` | **64** | **36** | 0 | 0 | 0 |
-| `sides` | **3** | 0 | 0 | | 0 |
-| `slow-links` | **7** | 0 | | 0 | 0 |
-| `thirty-one` | | | 0 | | 0 |
-| 5 s to answer: three drafts, three more, then `real-timing` | | 0 | 0 | | 0 |
-| `machines` | 0 | | | | **1** |
-| `limits/blip-then-split` | | | **44** | | **37** |
-| `limits/drops-in-split`: `droppers-fail` | | | **3** | | **3** |
+| scenario | `90e404c` | `c828aac` | `3b3c047` or `c48bbcf` | `1ec2b05` | `c2b4a8f` | `4c749d2` |
+|---|---|---|---|---|---|---|
+| `one-way` | **36** | 0 | | 0 | 0 | 0 |
+| `offsets` | **68** | 0 | | | 0 | 0 |
+| the same with 0.8 s to answer | 0 | | | | | |
+| `repaired` | **18** | 0 | 0 | 0 | 0 | 0 |
+| `flaky` | 0 | 0 | 0 | 0 | 0 | 0 |
+| `blips` | **38** | **18** | 0 | 0 | 0 | 0 |
+| `flap` | **64** | **36** | 0 | 0 | 0 | 0 |
+| `sides` | **3** | 0 | 0 | | 0 | 0 |
+| `slow-links` | **7** | 0 | | 0 | 0 | 0 |
+| `thirty-one` | | | 0 | | 0 | 0 |
+| 5 s to answer: three drafts, three more, then `real-timing` | | 0 | 0 | | 0 | 0 |
+| `machines` | 0 | | | | **1** | 0 |
+| `shut-out` | | | | | **6** | 0 |
+| `limits/blip-then-split` | | | **44** | | **37** | **44** |
+| `limits/drops-in-split`: `droppers-fail` | | | **3** | | **3** | **3** |
 
 Without delay, the fault of the 12 machines needs half their time to answer to show. So the copy of `one-way.yaml` that a two-core
 machine runs, at half speed, would probably have missed it. It guards against cruder faults there.
 
-**A shut-out got past a split, and is not repaired.** In the last run of `machines.yaml`, other work shared seven of its ten cores. Providers
+**A shut-out got past a split.** In the run of `machines.yaml` at `c2b4a8f`, other work shared seven of its ten cores. Providers
 answered late, and epoch 13 failed all 24. The even split began in epoch 14. Silence from failed providers voids no slot, and is left out of it.
 But in epoch 15, seven providers had one to four reports of a shut-out, and four reports failed two of them. One had answered every request
-and had no accuser. We think that follow-ups of the earlier silences met the split, and that their slot stood. Six small scenarios
-with drops just before a split did not reproduce it.
+and had no accuser. Follow-ups of the earlier silences had met the split, and their slot stood. Six scenarios with 8 providers
+did not reproduce it. `shut-out.yaml` has 24, and did so with no overload. Since `4c749d2` a shut-out found without a quorum is not reported.
+That scenario is the evidence for the repair: the next run of `machines.yaml` had no overload, and so never reached the fault.
 
 **The burst after a split fails providers that refused nothing.** With seed 2 of `long.yaml` at `aac7638`, a split ended mid-epoch. Make-up
 challenges and contests took the last slot, of 0.5 s, from about 1,000 reads a second to 6,800. A third came late, and 7 providers failed. Two epochs
@@ -160,7 +162,8 @@ connections in a row, two were refused and six timed out.
 | the same plan at `f49e2c3`, with four cores for each providers' machine | 2,789 receipts included, 10,245 client commands in order, and 671 of 671 good providers passed. The clock faults above broke `auditing-goes-on` and `auditors-rejoin`. `clients-get-past` broke once, on a command that the signal ending the run had interrupted; the rule now excuses exactly that. The backlog was final 4.9 s after the last missed cutoff. |
 | the same plan at `d8c555d` | 3,437 receipts included, and 10,805 client commands in order. The clock faults were gone. `good-providers-pass` broke in 4 of 702 cases, in the one-way split. The backlog was final 5.0 s after the last missed cutoff. |
 | eleven runs on one machine, at `759323f` and again at `d8c555d` | every rule with cases held |
-| 25 runs on one machine at `c2b4a8f` | the three breaks above; every other rule with cases held |
+| 25 runs on one machine at `c2b4a8f` | `machines.yaml` and the two in `limits/` broke as above; every other rule with cases held |
+| those and `shut-out.yaml` at `4c749d2` | only the two in `limits/` broke |
 | `watch` on separate machines: 30 auditors once, and 300 three times | every rule with cases held. A power cut of all 300 at cutoff lost none of that epoch's 3,000 batches, and three slots of the next. |
 | random faults, seeds 3 to 5, before the repair | every rule held |
 | `meshlab`'s `faults`, `colluders` and `attacks` | every rule with cases held |
