@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 )
 
 // TestInventory imports a whole catalog from a CSV file that is not in order.

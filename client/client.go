@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/remote"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // Errors that callers act on. Those that methods return wrap them.

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
+	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
 )
 
 // Prove returns an evidence file with the answers to the questions, absences

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
-	"github.com/auditmesh/auditmesh/internal/publish/remote"
 )
 
 // How many auditors a search hears, while none has the verdict that is due.

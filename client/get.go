@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
 // Attempt is one provider's part in a read or a job.

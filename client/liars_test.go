@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // readEverything checks that a client sees epoch 2, in which provider 1 failed.

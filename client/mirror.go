@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/publish/mirror"
-	"github.com/auditmesh/auditmesh/internal/publish/remote"
 )
 
 // MirrorResult says what one pass of Mirror copied.

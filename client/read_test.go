@@ -14,15 +14,14 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // eventful closes an epoch in which provider 1 goes silent in slot 6, provider
@@ -32,7 +31,7 @@ func (w *world) eventful() {
 		return []batch.Claim{{Kind: batch.Lost, Provider: p, Item: content.ID(w.data), Chunk: 2, Chunks: 1}}
 	}
 	w.Close(publishtest.Epoch{Confirmed: claim(0), Open: claim(2), Silent: []mesh.AuditorID{3},
-		Outcome: func(_ mesh.AuditorID, slot mesh.Slot, target challenge.Target) mesh.Outcome {
+		Outcome: func(_ mesh.AuditorID, slot mesh.Slot, target batch.Target) mesh.Outcome {
 			if target.Provider == 1 && slot >= 6 {
 				return mesh.NoAnswer
 			}
@@ -212,9 +211,9 @@ func TestExplainSaysWhoSawWhatAndWhenAndItsEvidenceHoldsOffline(t *testing.T) {
 
 func TestExplainFindsAnItemsLastCheckOrSaysThereWasNone(t *testing.T) {
 	w := newWorld(t)
-	var asked []challenge.Target
+	var asked []batch.Target
 	for _, outcome := range []mesh.Outcome{mesh.Pass, mesh.NotAsked, mesh.NotAsked} {
-		w.Close(publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target challenge.Target) mesh.Outcome {
+		w.Close(publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
 			if target.Provider != 0 || target.Item != content.ID(w.small) {
 				return mesh.Pass
 			}

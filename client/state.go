@@ -10,10 +10,10 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
-	"github.com/auditmesh/auditmesh/internal/publish/remote"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 func FuzzDecodeMark(f *testing.F) {

@@ -1,13 +1,12 @@
 package client
 
 import (
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // Identifiers.
@@ -48,9 +47,9 @@ type (
 	// CopyStatus says whether to read a copy, and if not, why.
 	CopyStatus = proof.CopyStatus
 	// Finding is a copy that is lost or suspect, with the range in question.
-	Finding = docket.PlacementRow
+	Finding = verdict.PlacementRow
 	// WrongJob is a job's result that auditors confirmed wrong.
-	WrongJob = docket.WrongJobRow
+	WrongJob = verdict.WrongJobRow
 	// Totals sums up a verdict's providers, copies and rewards.
 	Totals = verdict.Totals
 	// Report is what one auditor reported for one slot.

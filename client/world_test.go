@@ -14,16 +14,16 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 func must[T any](v T, err error) T {
@@ -138,7 +138,7 @@ func (w *world) pass(epochs int) {
 
 // failing is an epoch in which some providers serve bad data.
 func failing(providers ...mesh.ProviderID) publishtest.Epoch {
-	return publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target challenge.Target) mesh.Outcome {
+	return publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
 		if slices.Contains(providers, target.Provider) {
 			return mesh.BadData
 		}

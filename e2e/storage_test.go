@@ -18,11 +18,11 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/provider"
 )
 
 // storageLab is the program, and some data that a provider already has.
@@ -143,7 +143,7 @@ func TestABucketIsAProvider(t *testing.T) {
 
 		uploaded := bytes.Repeat([]byte("new "), 5<<20)
 		l.files["uploaded"] = uploaded
-		uploader := provider.Uploader{HTTP: l.fetcher.HTTPClient(), Secret: archive}
+		uploader := upload.Uploader{HTTP: l.fetcher.HTTPClient(), Secret: archive}
 		if err := uploader.Upload(t.Context(), from.URL, own.Public().Sign, content.ID(uploaded), uint64(len(uploaded)), bytes.NewReader(uploaded)); err != nil {
 			t.Fatal(err)
 		}

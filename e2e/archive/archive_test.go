@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {

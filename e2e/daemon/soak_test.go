@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/e2e/stage"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
 // site is a folder in which commands run.

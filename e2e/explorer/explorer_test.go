@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/e2e/stage"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
 )
 
 func TestThePageFollowsARunningMesh(t *testing.T) {

@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
@@ -53,7 +52,7 @@ func troubledMesh(t *testing.T) (*publishtest.Mesh, mesh.ItemID) {
 	lost := items[slices.IndexFunc(items, func(it catalog.Item) bool { return it.Holders[0].Provider == marked })]
 	random := rand.New(rand.NewPCG(1, 1))
 	for e := 1; e <= epochs; e++ {
-		epoch := publishtest.Epoch{Outcome: func(a mesh.AuditorID, slot mesh.Slot, target challenge.Target) mesh.Outcome {
+		epoch := publishtest.Epoch{Outcome: func(a mesh.AuditorID, slot mesh.Slot, target batch.Target) mesh.Outcome {
 			return troubles(e, a, slot, target.Provider, random)
 		}}
 		switch e {

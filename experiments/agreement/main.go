@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/experiments/internal/rig"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"

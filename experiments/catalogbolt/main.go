@@ -17,8 +17,8 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 )
 
 // itemsPerCommit bounds the dirty pages that a transaction holds in memory.

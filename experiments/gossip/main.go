@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/experiments/internal/rig"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

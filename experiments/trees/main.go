@@ -12,7 +12,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 const trials = 1000

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider"
 )
 
 const (
@@ -79,7 +79,7 @@ type copier struct {
 	known    []catalog.Provider
 	pool     *pool
 	files    map[mesh.ItemID][]string // of this round's items
-	uploader provider.Uploader
+	uploader upload.Uploader
 
 	mu      sync.Mutex
 	left    uint64 // of MaxBytes, after the copies that are made or under way
@@ -209,7 +209,7 @@ func looksUnchanged(f File) bool {
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
-	c.uploader = provider.Uploader{HTTP: how.Fetcher.HTTPClient(), Secret: a.secret}
+	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClient(), Secret: a.secret}
 	if t, ok := c.uploader.HTTP.Transport.(*http.Transport); ok {
 		t.MaxIdleConns = c.atOnce()
 	}

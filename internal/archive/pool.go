@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 	maxStrikes = 3
 	// uploadsEach is how many uploads one provider gets at once. It refuses more
 	// than its limit, which others may be using too.
-	uploadsEach = provider.MaxUploads / 2
+	uploadsEach = upload.MaxAtOnce / 2
 )
 
 // A pool chooses providers for new copies: the one that holds least among

@@ -5,10 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // DefaultPatience is how many epochs in a row a provider must fail before its
@@ -23,7 +22,7 @@ type Health struct {
 }
 
 // NewHealth takes a verdict's rows. A copy that is only suspect is not lost.
-func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []docket.PlacementRow) *Health {
+func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []verdict.PlacementRow) *Health {
 	h := &Health{epoch, providers, map[Placed]bool{}}
 	for _, row := range findings {
 		if row.Lost {

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

@@ -6,12 +6,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -71,7 +70,7 @@ var errLagging = errors.New("this auditor's own link is too slow")
 // probe makes a read, which is void if the auditor's link to its peers was slow
 // within the last time to answer. Passes go as silences do, and for as long, or
 // the lag would flatter a provider that drops requests.
-func (n *node) probe(ctx context.Context, view audit.View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+func (n *node) probe(ctx context.Context, view audit.View, t batch.Target) ([]byte, mesh.Outcome, error) {
 	data, outcome, err := n.providers.Probe(ctx, view, t)
 	if n.network.Lagged(time.Now().Add(-view.Charter.Params.AnswerTime())) {
 		return nil, mesh.NotAsked, errLagging

@@ -16,13 +16,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score"
 	"github.com/auditmesh/auditmesh/internal/system/wait"

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
 )
 
 func (c *cluster) seat(ids ...mesh.AuditorID) mesh.Hash {

@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/remote"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // lateCluster keeps every verdict lag epochs late, by losing root signatures

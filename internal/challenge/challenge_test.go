@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -82,7 +82,7 @@ func TestACopyIsNotAskedForBeforeItIsDue(t *testing.T) {
 }
 
 // slowDraw follows docs/challenges.md word for word.
-func slowDraw(items []catalog.Item, seed challenge.Seed, run, attempt int) challenge.Target {
+func slowDraw(items []catalog.Item, seed challenge.Seed, run, attempt int) batch.Target {
 	lot := sha256.Sum256(slices.Concat([]byte("auditmesh/challenge\x00"), seed[:],
 		[]byte{byte(run >> 24), byte(run >> 16), byte(run >> 8), byte(run), byte(attempt)}))
 	scale := func(at int, n uint64) uint64 {
@@ -105,7 +105,7 @@ func slowDraw(items []catalog.Item, seed challenge.Seed, run, attempt int) chall
 		}
 	}
 	offset := at / 1024 * 1024
-	return challenge.Target{Item: item.ID, Size: item.Size, Offset: offset, Length: min(uint64(lot[4]/2%4+1)*1024, item.Size-offset)}
+	return batch.Target{Item: item.ID, Size: item.Size, Offset: offset, Length: min(uint64(lot[4]/2%4+1)*1024, item.Size-offset)}
 }
 
 func TestDrawsFollowTheWrittenRule(t *testing.T) {

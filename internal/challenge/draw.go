@@ -6,21 +6,12 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Seed is an auditor's VRF output for one slot.
 type Seed = [32]byte
-
-// Target is one range of one placement.
-type Target struct {
-	Provider mesh.ProviderID `json:"provider"`
-	Item     mesh.ItemID     `json:"item"`
-	Size     uint64          `json:"size"` // of the whole item
-	Offset   uint64          `json:"offset"`
-	Length   uint64          `json:"length"`
-}
 
 // Lot is the randomness behind one challenge. Bytes 0 to 3 give its moment,
 // byte 4 its kind and length, 8 to 15 its item, and 16 to 23 its offset.
@@ -47,40 +38,32 @@ func (l Lot) below(at int, n uint64) uint64 {
 // Draw returns what a lot asks of a provider that has runs. Half of all lots
 // pick evenly among its items, so that small ones are visited, and half among
 // its bytes, which rewards follow. It fails only on a damaged catalog.
-func (p *Plan) Draw(id mesh.ProviderID, lot Lot) (Target, error) {
+func (p *Plan) Draw(id mesh.ProviderID, lot Lot) (batch.Target, error) {
 	if lot.byItem() {
 		return p.DrawItem(id, lot)
 	}
 	pl, at, err := p.Catalog.AtByte(id, p.Epoch, lot.below(8, p.held[id].Bytes))
 	if err != nil {
-		return Target{}, fmt.Errorf("drawing a byte of provider %d: %w", id, err)
+		return batch.Target{}, fmt.Errorf("drawing a byte of provider %d: %w", id, err)
 	}
-	return Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(at, lot.chunks()), nil
+	return batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(at, lot.chunks()), nil
 }
 
 // DrawItem is Draw for a lot that picks evenly among items whatever its kind.
-func (p *Plan) DrawItem(id mesh.ProviderID, lot Lot) (Target, error) {
+func (p *Plan) DrawItem(id mesh.ProviderID, lot Lot) (batch.Target, error) {
 	pl, err := p.Catalog.Nth(id, p.Epoch, lot.below(8, p.held[id].Placements))
 	if err != nil {
-		return Target{}, fmt.Errorf("drawing an item of provider %d: %w", id, err)
+		return batch.Target{}, fmt.Errorf("drawing an item of provider %d: %w", id, err)
 	}
-	return Target{Provider: id, Item: pl.Item, Size: pl.Size}.Elsewhere(lot), nil
+	return lot.Within(batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}), nil
 }
 
 func (l Lot) byItem() bool { return l[4]&1 == 0 }
 
 func (l Lot) chunks() uint64 { return 1 + uint64(l[4]>>1)%batch.MaxChunks }
 
-// Elsewhere returns the lot's range of the same placement.
-func (t Target) Elsewhere(lot Lot) Target { return t.Around(lot.below(16, t.Size), lot.chunks()) }
-
-// Around returns the range of the same placement that starts with the chunk
-// holding byte at, cut short at the item's end.
-func (t Target) Around(at, chunks uint64) Target {
-	t.Offset = at - at%batch.ChunkBytes
-	t.Length = min(chunks*batch.ChunkBytes, t.Size-t.Offset)
-	return t
-}
+// Within returns the lot's range of t's placement.
+func (l Lot) Within(t batch.Target) batch.Target { return t.Around(l.below(16, t.Size), l.chunks()) }
 
 // Hush returns when the pause in challenges begins and ends that follows the
 // cutoff of the epoch before e. It leaves the processor to agreement. It is

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -19,7 +19,7 @@ type Observation struct {
 	Slot    mesh.Slot      `json:"slot"`
 	Run     int            `json:"run"`
 	Attempt int            `json:"attempt"`
-	Target
+	batch.Target
 	Moment  time.Time    `json:"moment"` // when it was due, by the auditor's clock
 	Outcome mesh.Outcome `json:"outcome"`
 }

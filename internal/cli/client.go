@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

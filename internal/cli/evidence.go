@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
 )
 
 func addEvidenceFlag(cmd *cobra.Command) *string {

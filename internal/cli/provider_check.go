@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
 

@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 // answers buffer enough that a challenge is whole before its status is chosen.

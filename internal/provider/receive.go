@@ -6,7 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -21,7 +22,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 		return refuse(http.StatusLengthRequired, "an upload needs a Content-Length of at most %d", int64(content.MaxSize))
 	}
 	size := uint64(r.ContentLength)
-	if err := s.checkPermit(r.Header.Get(uploadHeader), id, size); err != nil {
+	if err := s.checkPermit(r.Header.Get(upload.Header), id, size); err != nil {
 		return err
 	}
 	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
@@ -44,18 +45,18 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) checkPermit(header string, id mesh.ItemID, size uint64) error {
-	p, err := decodePermit(header)
+	p, err := upload.DecodePermit(header)
 	if err != nil {
-		return refuse(http.StatusUnauthorized, "header %s: %w", uploadHeader, err)
+		return refuse(http.StatusUnauthorized, "header %s: %w", upload.Header, err)
 	}
-	if _, err := s.config.Authority.admit(p.key); err != nil {
+	if _, err := s.config.Authority.admit(p.Key); err != nil {
 		return err
 	}
 	own := s.config.Secret.Public().Sign
-	if !p.key.Verify(p.digest(own, id, size), p.signature) {
+	if !p.Key.Verify(p.Digest(own, id, size), p.Signature) {
 		return refuse(http.StatusForbidden, "the upload is not signed for this item and this provider, whose key is %x", own)
 	}
-	if p.expires < uint64(time.Now().Unix()) {
+	if p.Expires < uint64(time.Now().Unix()) {
 		return refuse(http.StatusForbidden, "the upload's permit has expired; check both clocks")
 	}
 	return nil
@@ -75,8 +76,8 @@ func (u *uploads) begin(dir string, need, minFree uint64) error {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.running == MaxUploads {
-		return refuse(http.StatusServiceUnavailable, "%d uploads are already running", MaxUploads)
+	if u.running == upload.MaxAtOnce {
+		return refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
 	}
 	if free < minFree || free-minFree < u.promised+need {
 		return refuse(http.StatusInsufficientStorage, "no room for %d more bytes", need)

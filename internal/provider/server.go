@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
@@ -23,8 +23,6 @@ import (
 const (
 	DefaultConnections = 2048
 	DefaultMinFree     = 1 << 30
-	// MaxUploads is how many uploads a provider takes at once.
-	MaxUploads = 16
 
 	maxHeader     = 8 << 10          // bytes in a request's header
 	stallLimit    = 30 * time.Second // for a request or answer that makes no progress

@@ -16,9 +16,10 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -84,7 +85,7 @@ func start(t *testing.T, change func(*Config)) *daemon {
 }
 
 func (d *daemon) send(as *keys.Secret, id mesh.ItemID, size int, data io.Reader) error {
-	return Uploader{fetcher.HTTPClient(), as}.Upload(d.t.Context(), d.source.URL, own.Public().Sign, id, uint64(size), data)
+	return upload.Uploader{HTTP: fetcher.HTTPClient(), Secret: as}.Upload(d.t.Context(), d.source.URL, own.Public().Sign, id, uint64(size), data)
 }
 
 func (d *daemon) add(data []byte) Listed {
@@ -141,12 +142,12 @@ func TestOnlyAuthorizedKeysUpload(t *testing.T) {
 		return d.send(as, content.ID(data), len(data), bytes.NewReader(data))
 	}
 	wantError(t, send(d, stranger), "not authorized")
-	wantError(t, Uploader{fetcher.HTTPClient(), client}.Upload(t.Context(), d.source.URL, stranger.Public().Sign,
+	wantError(t, upload.Uploader{HTTP: fetcher.HTTPClient(), Secret: client}.Upload(t.Context(), d.source.URL, stranger.Public().Sign,
 		content.ID(data), uint64(len(data)), bytes.NewReader(data)), "not signed for")
-	wantError(t, d.checkPermit("", content.ID(data), 1), uploadHeader)
-	old := permit{expires: uint64(time.Now().Unix() - 10), key: client.Public().Sign}
-	old.signature = client.Sign(old.digest(own.Public().Sign, mesh.ItemID{}, 1))
-	wantError(t, d.checkPermit(old.encode(), mesh.ItemID{}, 1), "expired")
+	wantError(t, d.checkPermit("", content.ID(data), 1), upload.Header)
+	old := upload.Permit{Expires: uint64(time.Now().Unix() - 10), Key: client.Public().Sign}
+	old.Signature = client.Sign(old.Digest(own.Public().Sign, mesh.ItemID{}, 1))
+	wantError(t, d.checkPermit(old.Encode(), mesh.ItemID{}, 1), "expired")
 	wantError(t, send(start(t, func(c *Config) { c.Authority, c.Secret = nil, nil }), d.Archive), "read-only")
 	wantError(t, send(start(t, func(c *Config) { c.MinFree = 1 << 62 }), d.Archive), "no room")
 	if d.serves(data) == mesh.Pass {
@@ -312,16 +313,5 @@ func TestAnOldFoundingCharterAdmitsNobodyUntilAVerdictIsSeen(t *testing.T) {
 		wantError(t, err, "not authorized")
 		_, err = a.admit(client.Public().Sign)
 		check(t, err)
-	})
-}
-
-func FuzzPermit(f *testing.F) {
-	f.Add(permit{expires: 5}.encode())
-	f.Fuzz(func(t *testing.T, header string) {
-		if p, err := decodePermit(header); err == nil {
-			if again, err := decodePermit(p.encode()); err != nil || again != p {
-				t.Fatalf("%+v came back as %+v: %v", p, again, err)
-			}
-		}
 	})
 }

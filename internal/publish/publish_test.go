@@ -17,15 +17,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 

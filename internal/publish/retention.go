@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
 )
 
 // Horizon returns the oldest epoch whose files are kept when latest is the

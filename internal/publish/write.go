@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/layout"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // accusation is one accusation in the fixed point of conduct's counts.

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // A chain closes one epoch after another on a real catalog.
@@ -76,7 +76,7 @@ func shorten(s *batch.Series, seq uint64, results []batch.Result) batch.Results 
 
 // audit returns the given seats' batches under a catalog version, from providers
 // that serve what served says.
-func (c *chain) audit(seq uint64, served func(challenge.Target) bool, seats ...int) (batches []*batch.Batch) {
+func (c *chain) audit(seq uint64, served func(batch.Target) bool, seats ...int) (batches []*batch.Batch) {
 	plan := c.plan(seq)
 	for _, seat := range seats {
 		ended, series := make([]bool, plan.Runs()), new(batch.Series)
@@ -99,7 +99,7 @@ func (c *chain) audit(seq uint64, served func(challenge.Target) bool, seats ...i
 
 var everyone = []int{0, 1, 2, 3, 4, 5, 6}
 
-func always(challenge.Target) bool { return true }
+func always(batch.Target) bool { return true }
 
 func (c *chain) input(batches []*batch.Batch, forks ...inputs.Fork) Input {
 	return Input{Genesis: c.Genesis, Prev: c.last, Set: inputs.New(c.last.Epoch+1, c.Version.Ref(), batches, forks), Catalogs: c.Store}
@@ -126,7 +126,7 @@ func standings(rows []verdict.ProviderRow) (all []verdict.Standing) {
 
 func TestAVerdictCarriesItsStateForward(t *testing.T) {
 	c := newChain(t)
-	notThird := func(target challenge.Target) bool { return target.Provider != 2 }
+	notThird := func(target batch.Target) bool { return target.Provider != 2 }
 	c.finish(c.audit(1, notThird, everyone...))
 	rows := c.finish(c.audit(1, notThird, everyone...))
 	if want := []verdict.Standing{verdict.Passing, verdict.Passing, verdict.FailedRate, verdict.Passing}; !slices.Equal(standings(rows), want) {
@@ -157,7 +157,7 @@ func TestAVerdictCarriesItsStateForward(t *testing.T) {
 
 func TestPromise3TheSameInputsGiveTheSameRoot(t *testing.T) {
 	c, r := newChain(t), rand.New(rand.NewPCG(1, 1))
-	batches := c.audit(1, func(challenge.Target) bool { return r.IntN(20) > 0 }, everyone...)
+	batches := c.audit(1, func(batch.Target) bool { return r.IntN(20) > 0 }, everyone...)
 	want := must(Compute(c.input(batches))).Root()
 	r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 	for i, b := range batches {
@@ -173,7 +173,7 @@ func TestPromise3TheSameInputsGiveTheSameRoot(t *testing.T) {
 
 func TestAForkCostsAllTrust(t *testing.T) {
 	c := newChain(t)
-	one, other := c.audit(1, always, 0), c.audit(1, func(challenge.Target) bool { return false }, 0)
+	one, other := c.audit(1, always, 0), c.audit(1, func(batch.Target) bool { return false }, 0)
 	rows := c.finish(append(c.audit(1, always, everyone[1:]...), other...), inputs.Fork{Proof: [2]batch.Signed{one[0].Signed, other[0].Signed}})
 	forked := c.last.Epoch
 	if a := must(c.last.AuditorRows())[0]; a.Doubt != verdict.Forked || a.Weight != 0 || rows[0].Accusers != 0 {
@@ -197,7 +197,7 @@ func TestAReleasedPlacementIsNotHeldAgainstItsProvider(t *testing.T) {
 		}
 	}
 	c.Change(t, catalog.Draft{Drop: released})
-	rows := c.finish(c.audit(1, func(target challenge.Target) bool { return !gone[target.Item] }, everyone...))
+	rows := c.finish(c.audit(1, func(target batch.Target) bool { return !gone[target.Item] }, everyone...))
 	if !rows[0].Standing.Passes() || rows[0].BadData != 0 || rows[0].Score != unit || !rows[1].Standing.Failed() {
 		t.Errorf("the providers have the rows %+v and %+v", rows[0], rows[1])
 	}
@@ -213,7 +213,7 @@ func TestReleasesAreStillExcusedAmidAFloodOfFailures(t *testing.T) {
 	}
 	c.Change(t, catalog.Draft{Drop: slices.Collect(maps.Keys(released))})
 	// Every provider deletes its released half, and the last also the rest.
-	rows := c.finish(c.audit(1, func(target challenge.Target) bool { return !released[target.Item] && target.Provider != 99 }, everyone...))
+	rows := c.finish(c.audit(1, func(target batch.Target) bool { return !released[target.Item] && target.Provider != 99 }, everyone...))
 	if 99*rows[0].PlannedRuns*9/10 <= examineAllUpTo {
 		t.Fatal("there are too few failures to be a flood")
 	}
@@ -231,7 +231,7 @@ func TestBatchesAreReadUnderTheVersionTheyName(t *testing.T) {
 	c.finish(c.audit(1, always, everyone...))
 	c.finish(c.audit(1, always, everyone...))
 
-	notThird := func(target challenge.Target) bool { return target.Provider != 2 }
+	notThird := func(target batch.Target) bool { return target.Provider != 2 }
 	unreadable := c.sign(6, 0, 99, batch.Compress(slices.Repeat([]batch.Result{{End: mesh.NoAnswer}}, 200)))
 	rows := c.finish(slices.Concat(c.audit(2, notThird, 0, 1, 2, 3), c.audit(1, notThird, 4, 5), []*batch.Batch{unreadable}))
 	if c.last.Plan != 2 || !rows[0].Unverified || rows[0].PassingBytes != 0 {
@@ -255,7 +255,7 @@ func TestRulesChangeAtTheEpochThatTheCharterDoes(t *testing.T) {
 	score := uint64(unit)
 	for _, memory := range []uint64{4, 4, 48} {
 		score -= (score + memory - 1) / memory
-		rows := c.finish(c.audit(c.last.Next.Catalog.Seq, func(challenge.Target) bool { return false }, everyone...))
+		rows := c.finish(c.audit(c.last.Next.Catalog.Seq, func(batch.Target) bool { return false }, everyone...))
 		if uint64(rows[0].Score) != score {
 			t.Fatalf("epoch %d: the score is %d, want %d", c.last.Epoch, rows[0].Score, score)
 		}
@@ -293,7 +293,7 @@ func TestAnotherCatalogWithTheSameNumberIsRefused(t *testing.T) {
 
 func TestExplainAddsUpToTheRow(t *testing.T) {
 	c, r := newChain(t), rand.New(rand.NewPCG(2, 2))
-	flaky := func(target challenge.Target) bool { return r.IntN(100) >= 4*int(target.Provider) }
+	flaky := func(target batch.Target) bool { return r.IntN(100) >= 4*int(target.Provider) }
 	for _, row := range c.finish(c.audit(1, flaky, everyone[1:]...)) {
 		b := Explain(c.set, &c.last.Header, &row, c.Genesis.Charter.Roster, slots)
 		var believed Tally

@@ -7,6 +7,6 @@
 // any processor gets the same root.
 package score
 
-import "github.com/auditmesh/auditmesh/internal/publish/verdict"
+import "github.com/auditmesh/auditmesh/internal/format/verdict"
 
 const unit = verdict.Unit

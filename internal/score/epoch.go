@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // An epoch is an input set together with the catalog versions it is read under.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // Seen counts the outcomes of challenges to one provider.

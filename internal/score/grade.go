@@ -3,8 +3,8 @@ package score
 import (
 	"math"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // Finding is what the catalog and the rechecks say about one provider.

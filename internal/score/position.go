@@ -1,6 +1,6 @@
 package score
 
-import "github.com/auditmesh/auditmesh/internal/publish/verdict"
+import "github.com/auditmesh/auditmesh/internal/format/verdict"
 
 const (
 	oneTolerance = 1 << 10

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // reward sets every provider's share and returns what the two parts came to. A

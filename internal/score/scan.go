@@ -1,8 +1,8 @@
 package score
 
 import (
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // A scanner reads some seats' cells from a sheet, provider by provider in order

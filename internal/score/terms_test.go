@@ -4,10 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // Auditors that ran ahead of late verdicts laid their runs out by the old charter.
@@ -16,7 +15,7 @@ func TestABatchIsReadUnderTheCharterThatItWasDrawnBy(t *testing.T) {
 	lighter := *c.Genesis.Charter
 	lighter.Params.MinRuns /= 4
 	c.Change(t, catalog.Draft{Charter: &lighter})
-	notFirst := func(target challenge.Target) bool { return target.Provider != 0 }
+	notFirst := func(target batch.Target) bool { return target.Provider != 0 }
 	want := []verdict.Standing{verdict.FailedRate, verdict.Passing, verdict.Passing, verdict.Passing}
 	for range 3 {
 		if got := standings(c.finish(c.audit(1, notFirst, everyone...))); !slices.Equal(got, want) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // updateTrust moves each auditor's row from the last epoch to this one. Trust

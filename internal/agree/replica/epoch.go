@@ -5,10 +5,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree"
 	"github.com/auditmesh/auditmesh/internal/exchange"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // epoch is the state of one open epoch. Without a seat, it has only its scope.

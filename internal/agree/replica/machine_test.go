@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // All times in these tests are virtual.

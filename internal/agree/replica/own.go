@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 )
 
 // ErrRefused is wrapped by the errors of Submit.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/auditmesh/auditmesh/internal/exchange"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
@@ -65,7 +65,7 @@ func BenchmarkRunner(b *testing.B) {
 		m.Genesis.Schedule = mesh.NewSchedule(time.Now().Add(time.Second), 5*time.Minute)
 		r := NewRunner(Config{
 			Setup: setup(m, 0), Quorum: present{}, Publish: func(*batch.Batch) error { return nil },
-			Probe: func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+			Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 				time.Sleep([10]time.Duration{5 * time.Second, 4500 * time.Millisecond}[t.Provider%10] + 50*time.Millisecond)
 				return data, outcomeIf(t.Provider%10 == 0, mesh.NoAnswer), nil
 			},

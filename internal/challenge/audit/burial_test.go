@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

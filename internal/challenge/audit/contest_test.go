@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score"
 )

@@ -2,9 +2,9 @@ package audit
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // With f liars ready to agree, one honest auditor in 201 being unlucky is enough
@@ -45,7 +45,7 @@ func (e *examiner) in(w World) *examiner {
 	return e
 }
 
-func (e *examiner) ask(t challenge.Target) mesh.Outcome {
+func (e *examiner) ask(t batch.Target) mesh.Outcome {
 	_, outcome := e.world.Read(e.view, t)
 	return outcome
 }
@@ -57,7 +57,7 @@ func (e *examiner) lot() challenge.Lot {
 
 // followUp looks into a failed challenge. A provider may stay silent on what it
 // has lost, so silence earns the same range again, never an easier one.
-func (e *examiner) followUp(t challenge.Target, first mesh.Outcome) finding {
+func (e *examiner) followUp(t batch.Target, first mesh.Outcome) finding {
 	if first == mesh.NoAnswer && !e.ask(t).Failed() {
 		return nothing
 	}
@@ -74,7 +74,7 @@ func (e *examiner) followUp(t challenge.Target, first mesh.Outcome) finding {
 
 // control asks for other items than t's until one does not fail. It gives bad
 // data only if all of them did.
-func (e *examiner) control(t challenge.Target) mesh.Outcome {
+func (e *examiner) control(t batch.Target) mesh.Outcome {
 	all := mesh.BadData
 	for range controlTries {
 		other, ok := e.otherThan(t)
@@ -92,7 +92,7 @@ func (e *examiner) control(t challenge.Target) mesh.Outcome {
 
 // otherThan draws a range of another item that is not known to be lost. Of a
 // provider that has next to none such, it draws any range.
-func (e *examiner) otherThan(t challenge.Target) (other challenge.Target, ok bool) {
+func (e *examiner) otherThan(t batch.Target) (other batch.Target, ok bool) {
 	for range 16 {
 		if other, e.err = e.plan.DrawItem(t.Provider, e.lot()); e.err != nil {
 			return other, false
@@ -121,7 +121,7 @@ func (e *examiner) recheck(c *batch.Claim) docket.Vote {
 
 // lost confirms bad data at once, and silence only if it persists while other
 // items are served: a provider that is down has not lost anything.
-func (e *examiner) lost(t challenge.Target) docket.Vote {
+func (e *examiner) lost(t batch.Target) docket.Vote {
 	for try := 0; ; try++ {
 		switch outcome := e.ask(t); {
 		case outcome == mesh.Pass:
@@ -136,10 +136,10 @@ func (e *examiner) lost(t challenge.Target) docket.Vote {
 
 // restored confirms that a copy serves the range it had lost, and ranges that
 // its provider could not have known to fetch.
-func (e *examiner) restored(t challenge.Target) docket.Vote {
-	targets := []challenge.Target{t, t.Around(t.Size-1, 1)}
+func (e *examiner) restored(t batch.Target) docket.Vote {
+	targets := []batch.Target{t, t.Around(t.Size-1, 1)}
 	for range freshRanges {
-		targets = append(targets, t.Elsewhere(e.lot()))
+		targets = append(targets, e.lot().Within(t))
 	}
 	for _, target := range targets {
 		if outcome := e.ask(target); outcome.Failed() {

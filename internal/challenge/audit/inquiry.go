@@ -7,17 +7,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // World is how inquiries reach providers. Its calls may block.
 type World interface {
 	// Read makes one verified read, and returns the bytes if it passed.
-	Read(view View, target challenge.Target) ([]byte, mesh.Outcome)
+	Read(view View, target batch.Target) ([]byte, mesh.Outcome)
 	// Rerun runs a job again. An error accuses nobody.
 	Rerun(view View, rec *job.Record) (job.Digest, error)
 }
@@ -132,7 +131,7 @@ func (d *Desk) examiner(t *term) *examiner {
 	return e
 }
 
-func (d *Desk) followUp(t *term, target challenge.Target, first mesh.Outcome, again bool, at time.Time) {
+func (d *Desk) followUp(t *term, target batch.Target, first mesh.Outcome, again bool, at time.Time) {
 	e := d.examiner(t)
 	q := &Inquiry{at: at, lane: followUpLane}
 	q.moot = func() bool {
@@ -164,7 +163,7 @@ func (d *Desk) followUp(t *term, target challenge.Target, first mesh.Outcome, ag
 // A refusal is the failure whose follow-up found the auditor shut out.
 type refusal struct {
 	epoch   mesh.Epoch
-	target  challenge.Target
+	target  batch.Target
 	outcome mesh.Outcome
 	certain bool // the provider answered, so the auditor's link played no part
 	again   bool // it was doubted once, and found a second time

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 func TestALostCopyFailsUntilItIsRepaired(t *testing.T) {
@@ -23,7 +23,7 @@ func TestALostCopyFailsUntilItIsRepaired(t *testing.T) {
 		withRig(t, 2, 60, 43, func(r *rig) {
 			var repaired atomic.Bool
 			lost := r.items[0]
-			r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
 				return outcomeIf(t.Item == lost.ID && !repaired.Load(), outcome)
 			}
 			r.startAll()
@@ -47,12 +47,12 @@ func TestAProviderThatAnswersAgainIsFollowedUpAgain(t *testing.T) {
 	d, shutOuts, claims := NewDesk(setup(m, 0)), 0, 0
 	for slot := range mesh.Slot(6) {
 		s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
-		var silentOn challenge.Target
+		var silentOn batch.Target
 		for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
 			s.Record(ask, outcomeIf(ask.Run == int(slot) && slot%3 == 0, mesh.NoAnswer), 0)
 		}
 		// The first follow-up meets an outage, and the second a lost copy.
-		w := readFunc(func(t challenge.Target) mesh.Outcome {
+		w := readFunc(func(t batch.Target) mesh.Outcome {
 			silentOn = cmp.Or(silentOn, t)
 			return outcomeIf(slot < 3 || t == silentOn, mesh.NoAnswer)
 		})
@@ -77,9 +77,9 @@ func TestASilenceInADiscardedSlotIsStillFollowedUp(t *testing.T) {
 			for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
 				s.Record(ask, outcomeIf(ask.Run == 0 && slot == 0, mesh.NoAnswer), 0)
 			}
-			var silentOn challenge.Target
+			var silentOn batch.Target
 			for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
-				q.Run(readFunc(func(t challenge.Target) mesh.Outcome {
+				q.Run(readFunc(func(t batch.Target) mesh.Outcome {
 					silentOn = cmp.Or(silentOn, t)
 					return outcomeIf(outage || t == silentOn, mesh.NoAnswer)
 				}))
@@ -105,7 +105,7 @@ func TestAShutOutFoundInADiscardedSlotIsCheckedAgain(t *testing.T) {
 				s.Record(ask, outcomeIf(slot < 2 && ask.Run == s.plan.First(mesh.ProviderID(slot)), mesh.NoAnswer), 0)
 			}
 			for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
-				q.Run(readFunc(func(t challenge.Target) mesh.Outcome {
+				q.Run(readFunc(func(t batch.Target) mesh.Outcome {
 					return outcomeIf(t.Provider == 0 && (slot == 1 || goesOn), mesh.NoAnswer)
 				}))
 				d.Finish(q)
@@ -119,17 +119,17 @@ func TestAShutOutFoundInADiscardedSlotIsCheckedAgain(t *testing.T) {
 }
 
 // readFunc is a World without jobs.
-type readFunc func(challenge.Target) mesh.Outcome
+type readFunc func(batch.Target) mesh.Outcome
 
-func (f readFunc) Read(_ View, t challenge.Target) ([]byte, mesh.Outcome) { return nil, f(t) }
+func (f readFunc) Read(_ View, t batch.Target) ([]byte, mesh.Outcome) { return nil, f(t) }
 func (readFunc) Rerun(View, *job.Record) (job.Digest, error) {
 	return job.Digest{}, errors.ErrUnsupported
 }
 
 func TestKeepingOnlyTheRecheckedRangeIsNoRepair(t *testing.T) {
 	withRig(t, 2, 60, 43, func(r *rig) {
-		var kept atomic.Pointer[challenge.Target]
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+		var kept atomic.Pointer[batch.Target]
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			return outcomeIf(t.Item == r.items[0].ID && (kept.Load() == nil || *kept.Load() != t), mesh.BadData)
 		}
 		r.startAll()
@@ -145,7 +145,7 @@ func TestKeepingOnlyTheRecheckedRangeIsNoRepair(t *testing.T) {
 
 func TestAnOutageLosesNoCopy(t *testing.T) {
 	withRig(t, 20, 10, 10, func(r *rig) {
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			return outcomeIf(t.Provider > 0 && r.now().Before(r.at(1, float64(t.Provider)/4)), mesh.NoAnswer)
 		}
 		r.startAll()
@@ -159,7 +159,7 @@ func TestAnOutageLosesNoCopy(t *testing.T) {
 
 func TestShuttingOutMoreThanFAuditorsFails(t *testing.T) {
 	withRig(t, 4, 10, 5, func(r *rig) {
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			late := r.now().After(r.at(1, 5)) // late enough to stay under both other rules
 			return outcomeIf(late && seat < []int{0, 2, 3, 3}[t.Provider], []mesh.Outcome{2: mesh.NoAnswer, 1: mesh.NoAnswer, 3: mesh.BadData}[t.Provider])
 		}
@@ -174,7 +174,7 @@ func TestShuttingOutMoreThanFAuditorsFails(t *testing.T) {
 
 func TestAuditorsThatDoNotReadAreFound(t *testing.T) {
 	withRig(t, 20, 10, 43, func(r *rig) {
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome { return outcomeIf(t.Provider == 19, mesh.BadData) }
+		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Provider == 19, mesh.BadData) }
 		r.adjust = func(seat int, c *Config) {
 			switch seat {
 			case 0: // makes its bytes up

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // How often a job is re-run, in tenths of the rerun_percent parameter. They come

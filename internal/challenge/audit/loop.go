@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -293,7 +293,7 @@ type world struct {
 	config *Config
 }
 
-func (w world) probe(view View, t challenge.Target) ([]byte, mesh.Outcome) {
+func (w world) probe(view View, t batch.Target) ([]byte, mesh.Outcome) {
 	data, outcome, err := w.config.Probe(w.ctx, view, t)
 	if err != nil {
 		w.config.Log.Debug("a read did not pass", "provider", t.Provider, "item", t.Item, "outcome", outcome, "error", err)
@@ -301,7 +301,7 @@ func (w world) probe(view View, t challenge.Target) ([]byte, mesh.Outcome) {
 	return data, outcome
 }
 
-func (w world) Read(view View, t challenge.Target) ([]byte, mesh.Outcome) {
+func (w world) Read(view View, t batch.Target) ([]byte, mesh.Outcome) {
 	time.Sleep(hushLeft(w.config.Genesis.Schedule, w.config.Now()))
 	if generate := w.config.Generate; generate != nil {
 		if outcome, generated := generate(t.Provider, w.config.Now()); generated {

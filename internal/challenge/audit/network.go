@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -43,7 +43,7 @@ func source(view View, p mesh.ProviderID) fetch.Source {
 }
 
 // Probe makes one challenge. It suits Config.Probe.
-func (n *Network) Probe(ctx context.Context, view View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+func (n *Network) Probe(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
 	return n.fetcher(view.Charter.Params.AnswerTime()).Challenge(ctx, source(view, t.Provider), t.Item, t.Size, t.Offset, t.Length)
 }
 

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
@@ -48,7 +48,7 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		Module: func(context.Context, mesh.Hash) ([]byte, error) { return module, nil },
 	}
 
-	target := challenge.Target{Item: item.ID, Size: item.Size}.Around(70_000, 3)
+	target := batch.Target{Item: item.ID, Size: item.Size}.Around(70_000, 3)
 	if got, outcome, err := n.Probe(t.Context(), view, target); outcome != mesh.Pass || !bytes.Equal(got, data[target.Offset:][:target.Length]) {
 		t.Fatalf("got %v, %v", outcome, err)
 	}

@@ -9,18 +9,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/score"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
@@ -45,7 +45,7 @@ type rig struct {
 	items    []catalog.Item // item i is with provider i%providers
 	schedule mesh.Schedule
 	// answer decides each read. Silence takes the whole time to answer.
-	answer func(seat int, t challenge.Target) mesh.Outcome
+	answer func(seat int, t batch.Target) mesh.Outcome
 	adjust func(seat int, c *Config)
 	offset atomic.Int64 // of every clock
 	cut    atomic.Bool  // no quorum is in reach
@@ -75,7 +75,7 @@ func withRig(t *testing.T, providers, itemsEach int, runs uint64, test func(*rig
 		r := &rig{
 			Mesh: found, t: t, items: items, schedule: m.Genesis.Schedule, table: verdict.Origin(m.Genesis),
 			runners: make([]*Runner, 7), stops: make([]func(), 7), published: map[batch.Origin]*batch.Batch{},
-			answer: func(int, challenge.Target) mesh.Outcome { return mesh.Pass }, adjust: func(int, *Config) {},
+			answer: func(int, batch.Target) mesh.Outcome { return mesh.Pass }, adjust: func(int, *Config) {},
 		}
 		defer func() {
 			for seat := range r.stops {
@@ -98,7 +98,7 @@ func (r *rig) startAll() {
 func (r *rig) start(seat int) {
 	config := Config{
 		Setup: setup(r.Mesh, seat), Publish: r.publish, Quorum: &rigQuorum{rig: r}, Seams: Seams{Now: r.now},
-		Probe: func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+		Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 			outcome := r.answer(seat, t)
 			if outcome == mesh.NoAnswer {
 				time.Sleep(rigAnswer)

@@ -8,9 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
@@ -78,7 +77,7 @@ func (c loneSilence) report(t *testing.T, times timing) (silences, passes int) {
 				from := cutFrom.Load()
 				return from != nil && !time.Now().Before(*from)
 			}},
-			Probe: func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+			Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 				if t != target || time.Now().Before(ask.Moment) || asked.Swap(true) {
 					return nil, mesh.Pass, nil
 				}
@@ -136,7 +135,7 @@ func TestAOneWaySplitThatComesAndGoesFailsNobodyThoughItsCallsArriveLate(t *test
 	for _, every := range []time.Duration{370 * time.Millisecond, 500 * time.Millisecond, 1100 * time.Millisecond} {
 		withRig(t, 8, 10, 30, func(r *rig) {
 			r.adjust = func(_ int, c *Config) { c.Quorum = &patientQuorum{cut: r.cut.Load, roundTrip: 20 * time.Millisecond} }
-			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
 			}
 			r.startAll()
@@ -166,7 +165,7 @@ func TestSlowProvidersBringFewCallsAndShieldNobody(t *testing.T) {
 			quorums[seat] = &patientQuorum{cut: never, roundTrip: 20 * time.Millisecond}
 			c.Quorum = quorums[seat]
 		}
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			if slots := r.now().Sub(r.at(1, 0)) / r.schedule.SlotLength(); t.Provider > 3 && slots%9 < 4 {
 				time.Sleep(rigAnswer - time.Millisecond)
 			}
@@ -191,7 +190,7 @@ func TestAHealthyMeshCallsNoRoll(t *testing.T) {
 	withRig(t, 8, 10, 30, func(r *rig) {
 		quorum := &patientQuorum{cut: never}
 		r.adjust = func(_ int, c *Config) { c.Quorum = quorum }
-		r.answer = func(int, challenge.Target) mesh.Outcome {
+		r.answer = func(int, batch.Target) mesh.Outcome {
 			time.Sleep(rigAnswer / 5)
 			return mesh.Pass
 		}
@@ -208,7 +207,7 @@ func TestAClockJumpDuringALostCallShieldsNobody(t *testing.T) {
 	for _, jump := range []time.Duration{30 * 24 * time.Hour, 1700 * time.Millisecond, -700 * time.Millisecond, -time.Hour} {
 		withRig(t, 4, 5, 5, func(r *rig) {
 			r.heard.Store(true)
-			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				dead := t.Provider == 0 && r.offset.Load() == 1 && r.now().After(r.at(3, 5))
 				return outcomeIf(dead || r.across(seat, t.Provider), mesh.NoAnswer)
 			}
@@ -242,7 +241,7 @@ func (r *rig) expectNoneFailedFrom(first mesh.ProviderID) {
 func TestAOneWaySplitThatComesAndGoesDoesNotFailARepairedProviderAgain(t *testing.T) {
 	withRig(t, 4, 5, 30, func(r *rig) {
 		r.heard.Store(true)
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			return outcomeIf(t.Provider == 0 && (r.now().Before(r.at(2, 0)) || r.cut.Load() && seat < 4), mesh.NoAnswer)
 		}
 		r.startAll()
@@ -267,7 +266,7 @@ func TestASplitThatRefusesConnectionsFailsNobody(t *testing.T) {
 			withRig(t, 8, 10, 30, func(r *rig) {
 				r.heard.Store(c.oneWay)
 				r.adjust = func(seat int, c *Config) {
-					c.Probe = func(_ context.Context, _ View, t challenge.Target) ([]byte, mesh.Outcome, error) {
+					c.Probe = func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 						return nil, outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer), nil
 					}
 				}
@@ -287,7 +286,7 @@ func TestASplitThatRefusesConnectionsFailsNobody(t *testing.T) {
 func TestSlowProvidersHideNoSplit(t *testing.T) {
 	withRig(t, 8, 10, 30, func(r *rig) {
 		r.adjust = func(_ int, c *Config) { c.Quorum = &patientQuorum{cut: r.cut.Load, roundTrip: 20 * time.Millisecond} }
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			if r.across(seat, t.Provider) {
 				return mesh.NoAnswer
 			}

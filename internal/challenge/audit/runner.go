@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 const (
@@ -53,7 +53,7 @@ type Config struct {
 	Quorum  Quorum
 	// Probe makes one verified read within the time to answer. It gives NotAsked
 	// for trouble of its own, such as a pause or a lack of sockets.
-	Probe func(context.Context, View, challenge.Target) ([]byte, mesh.Outcome, error)
+	Probe func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error)
 	// Rerun runs a job again.
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
 	// MaxInFlight caps the challenges that await an answer. 0 means the default.

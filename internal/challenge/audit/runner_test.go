@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -50,7 +50,7 @@ func TestEveryChallengeIsWhatTheRevealedSeedSays(t *testing.T) {
 func TestARunEndsAtItsFirstFailureAcrossARestart(t *testing.T) {
 	for _, newCatalog := range []bool{false, true} {
 		withRig(t, 3, 20, 20, func(r *rig) {
-			r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
 				return outcomeIf(t.Provider == 1 && r.now().Before(r.at(1, 3)), mesh.NoAnswer)
 			}
 			r.start(0)
@@ -64,7 +64,7 @@ func TestARunEndsAtItsFirstFailureAcrossARestart(t *testing.T) {
 				r.Change(r.t, catalog.Draft{Drop: drop})
 			}
 			var again atomic.Int64
-			r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
 				if t.Provider == 1 {
 					again.Add(1)
 				}
@@ -127,7 +127,7 @@ func TestAProviderOfflineForAnyTwelvePercentOfAnEpochFails(t *testing.T) {
 func TestDeadAndSlowProvidersStarveNobody(t *testing.T) {
 	withRig(t, 100, 5, 5, func(r *rig) {
 		r.adjust = func(_ int, c *Config) { c.MaxInFlight = 64 } // 40 are in flight on average
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			if t.Provider%10 == 0 {
 				time.Sleep(rigAnswer - time.Millisecond)
 			}
@@ -146,7 +146,7 @@ func TestDeadAndSlowProvidersStarveNobody(t *testing.T) {
 func TestOverloadIsNotAskedAndNeverAFailure(t *testing.T) {
 	withRig(t, 20, 5, 10, func(r *rig) {
 		r.adjust = func(_ int, c *Config) { c.MaxInFlight = 8 }
-		r.answer = func(int, challenge.Target) mesh.Outcome {
+		r.answer = func(int, batch.Target) mesh.Outcome {
 			time.Sleep(rigAnswer / 2)
 			return mesh.Pass
 		}
@@ -162,7 +162,7 @@ func TestOverloadIsNotAskedAndNeverAFailure(t *testing.T) {
 func TestAnEvenSplitOfTheWholeNetworkFailsNobody(t *testing.T) {
 	for _, from := range []float64{3.5, 3.95, 8.7, 10.1} {
 		withRig(t, 10, 5, 20, func(r *rig) {
-			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				return outcomeIf(t.Provider == 9 || r.cut.Load() && seat%2 != int(t.Provider%2), mesh.NoAnswer)
 			}
 			r.startAll()
@@ -188,7 +188,7 @@ func TestAnEvenSplitFailsNobodyWhereSomeSilenceIsUsual(t *testing.T) {
 	for _, from := range []float64{0.9, 3.5, 3.95, 8.7} {
 		withRig(t, 10, 5, 30, func(r *rig) {
 			var asked atomic.Int64
-			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				dropped := t.Provider < flaky && asked.Add(1)%50 == 0
 				return outcomeIf(dropped || r.cut.Load() && seat%2 != int(t.Provider%2), mesh.NoAnswer)
 			}
@@ -215,7 +215,7 @@ func TestAnEvenSplitFailsNobodyWhereSomeSilenceIsUsual(t *testing.T) {
 func TestAOneWaySplitFailsNobody(t *testing.T) {
 	withRig(t, 24, 5, 2, func(r *rig) {
 		var split atomic.Bool
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			return outcomeIf(split.Load() && seat%2 != int(t.Provider%2), mesh.NoAnswer)
 		}
 		r.startAll()
@@ -231,7 +231,7 @@ func TestAOneWaySplitFailsNobody(t *testing.T) {
 
 func TestAuditingGoesOnWithoutAQuorum(t *testing.T) {
 	withRig(t, 10, 5, 20, func(r *rig) {
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			if t.Provider == 8 && r.cut.Load() {
 				return mesh.BadData
 			}
@@ -251,7 +251,7 @@ func TestAuditingGoesOnWithoutAQuorum(t *testing.T) {
 
 func TestAnAuditorThatReachesNoProviderAccusesNobody(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(int, challenge.Target) mesh.Outcome { return mesh.NoAnswer }
+		r.answer = func(int, batch.Target) mesh.Outcome { return mesh.NoAnswer }
 		r.start(0)
 		r.until(2, 2)
 		batches := r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })
@@ -269,7 +269,7 @@ func TestAnAuditorThatReachesNoProviderAccusesNobody(t *testing.T) {
 func TestClockJumpsDoNoLastingHarm(t *testing.T) {
 	for _, jump := range []time.Duration{30 * 24 * time.Hour, 1700 * time.Millisecond, -700 * time.Millisecond, -4 * time.Second, -time.Hour} {
 		withRig(t, 4, 5, 5, func(r *rig) {
-			r.answer = func(_ int, t challenge.Target) mesh.Outcome { return outcomeIf(t.Provider == 3, mesh.BadData) }
+			r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Provider == 3, mesh.BadData) }
 			r.start(0)
 			r.until(2, 3.3)
 			r.offset.Store(int64(jump))
@@ -306,7 +306,7 @@ func TestASlotSignedByAnEarlierProcessIsNotRunAgain(t *testing.T) {
 func TestNothingIsAskedJustAfterACutoff(t *testing.T) {
 	withRig(t, 50, 5, 20, func(r *rig) {
 		from, to := challenge.Hush(r.schedule, 2)
-		r.answer = func(_ int, t challenge.Target) mesh.Outcome {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			if now := r.now(); now.After(from.Add(10*time.Millisecond)) && now.Before(to) {
 				r.t.Errorf("asked %v after cutoff", now.Sub(from))
 			}
@@ -344,7 +344,7 @@ func TestOversizedResultsAreCutToFit(t *testing.T) {
 			c.Generate = func(_ mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
 				return outcomeIf(at.UnixMicro()%2 == 0, mesh.NoAnswer), true
 			}
-			c.Probe = func(context.Context, View, challenge.Target) ([]byte, mesh.Outcome, error) { panic("not generated") }
+			c.Probe = func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error) { panic("not generated") }
 		}
 		r.start(0)
 		r.until(1, 1.5)
@@ -357,7 +357,7 @@ func TestOversizedResultsAreCutToFit(t *testing.T) {
 
 func TestASplitFailsNoGoodProviderWhereOthersDropRequests(t *testing.T) {
 	withRig(t, 8, 5, 75, func(r *rig) {
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			drops := t.Provider >= 4 && mesh.Sum("drop", t.Item[:], fmt.Append(nil, seat, r.now().UnixMilli()))[0] < 10
 			return outcomeIf(drops || r.cut.Load() && seat%2 != int(t.Provider%2), mesh.NoAnswer)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -92,7 +92,7 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 func (s *Sheet) Lot(a Ask) challenge.Lot { return challenge.Cast(s.seed, a.Run, a.Attempt) }
 
 // Target returns the range to ask for. It is safe for concurrent use.
-func (s *Sheet) Target(a Ask) (challenge.Target, error) { return s.plan.Draw(a.Provider, s.Lot(a)) }
+func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.plan.Draw(a.Provider, s.Lot(a)) }
 
 // Record notes what a challenge met, with the ticket of its bytes if it passed.
 func (s *Sheet) Record(a Ask, outcome mesh.Outcome, ticket challenge.Ticket) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -17,7 +17,7 @@ func (r *rig) across(seat int, p mesh.ProviderID) bool { return r.cut.Load() && 
 func TestInASplitALostCopyFailsAndItsProviderDoesNot(t *testing.T) {
 	withRig(t, 4, 60, 43, func(r *rig) {
 		lost := r.items[0]
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			if r.across(seat, t.Provider) {
 				return mesh.NoAnswer
 			}
@@ -38,7 +38,7 @@ func TestInASplitALostCopyFailsAndItsProviderDoesNot(t *testing.T) {
 
 func TestInASplitAProviderThatLosesEverythingFails(t *testing.T) {
 	withRig(t, 4, 60, 5, func(r *rig) {
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			if r.across(seat, t.Provider) {
 				return mesh.NoAnswer
 			}
@@ -59,7 +59,7 @@ func TestInASplitAProviderThatLosesEverythingFails(t *testing.T) {
 // void a slot, only the slots in which it did well would be left.
 func TestWithoutAQuorumAFlakyProviderStaysFailedAndARepairedOnePasses(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			drops := mesh.Sum("drop", t.Item[:], fmt.Append(nil, seat, r.now().UnixMilli()))[0] < 38 // 15%
 			return outcomeIf(t.Provider == 0 && drops || t.Provider == 1 && r.now().Before(r.at(2, 0)), mesh.NoAnswer)
 		}
@@ -81,7 +81,7 @@ func TestWhenEveryProviderIsSilentAllFail(t *testing.T) {
 				c.Generate = func(mesh.ProviderID, time.Time) (mesh.Outcome, bool) { return mesh.Pass, true }
 			}
 		}
-		r.answer = func(int, challenge.Target) mesh.Outcome {
+		r.answer = func(int, batch.Target) mesh.Outcome {
 			return outcomeIf(r.now().After(r.at(1, 6)) && r.now().Before(r.at(3, 0)), mesh.NoAnswer)
 		}
 		r.startAll()
@@ -97,7 +97,7 @@ func TestWhenEveryProviderIsSilentAllFail(t *testing.T) {
 func TestAuditorsShortOfAQuorumThatReachNoProviderFailNobody(t *testing.T) {
 	for _, cut := range []bool{false, true} {
 		withRig(t, 4, 5, 5, func(r *rig) {
-			r.answer = func(seat int, _ challenge.Target) mesh.Outcome {
+			r.answer = func(seat int, _ batch.Target) mesh.Outcome {
 				return outcomeIf(r.now().After(r.at(2, 0)) && (seat < 4 || cut), mesh.NoAnswer)
 			}
 			r.startAll()
@@ -124,7 +124,7 @@ func TestAShutOutIsReportedInItsEpochDespiteTwoDiscardedSlots(t *testing.T) {
 				s.Record(ask, outcomeIf(slot >= 7 && ask.Provider == 0 || doubtful && ask.Run == s.plan.First(1), mesh.NoAnswer), 0)
 			}
 			for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
-				q.Run(readFunc(func(t challenge.Target) mesh.Outcome { return outcomeIf(t.Provider == 0, mesh.NoAnswer) }))
+				q.Run(readFunc(func(t batch.Target) mesh.Outcome { return outcomeIf(t.Provider == 0, mesh.NoAnswer) }))
 				d.Finish(q)
 			}
 			shutOuts += d.Close(s, Link{Heard: end, Unanswered: doubtful}).ShutOut.Len()
@@ -150,7 +150,7 @@ func TestSlotsDiscardedInAnOutageAreNoSignThatTheProvidersAreGone(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 4, 5, 5, func(r *rig) {
-				r.answer = func(seat int, _ challenge.Target) mesh.Outcome {
+				r.answer = func(seat int, _ batch.Target) mesh.Outcome {
 					late := seat < c.deaf && r.now().After(r.at(2, 1.5)) && r.now().Before(r.at(2, c.providers))
 					return outcomeIf(r.cut.Load() || late, mesh.NoAnswer)
 				}
@@ -169,7 +169,7 @@ func TestSlotsDiscardedInAnOutageAreNoSignThatTheProvidersAreGone(t *testing.T) 
 
 func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(int, challenge.Target) mesh.Outcome { return outcomeIf(r.now().After(r.at(2, 1.5)), mesh.NoAnswer) }
+		r.answer = func(int, batch.Target) mesh.Outcome { return outcomeIf(r.now().After(r.at(2, 1.5)), mesh.NoAnswer) }
 		r.startAll()
 		r.until(2, 1.5)
 		r.cut.Store(true)
@@ -188,7 +188,7 @@ func TestPeersHeardAfterAOneWayCutVouchForNoSilence(t *testing.T) {
 	for _, from := range []float64{0.5, 0.7, 0.9, 0.98} {
 		for _, heardFor := range []time.Duration{260 * time.Millisecond, 950 * time.Millisecond, 3700 * time.Millisecond} {
 			withRig(t, 8, 10, 30, func(r *rig) {
-				r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+				r.answer = func(seat int, t batch.Target) mesh.Outcome {
 					return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
 				}
 				r.startAll()
@@ -212,7 +212,7 @@ func TestASplitThatComesAndGoesFailsNobody(t *testing.T) {
 		for _, oneWay := range []bool{false, true} {
 			withRig(t, 8, 10, 30, func(r *rig) {
 				r.heard.Store(oneWay)
-				r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+				r.answer = func(seat int, t batch.Target) mesh.Outcome {
 					return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
 				}
 				r.startAll()
@@ -240,7 +240,7 @@ func TestASplitThatComesAndGoesFailsNobody(t *testing.T) {
 func TestASplitDoesNotFailARepairedProviderAgain(t *testing.T) {
 	for _, from := range []float64{-0.5, 0.6, 0.95, 2.5, 8.7} {
 		withRig(t, 4, 5, 30, func(r *rig) {
-			r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				broken, hidden := r.now().Before(r.at(2, 0)), r.cut.Load() && seat < 4
 				return outcomeIf(t.Provider == 0 && (broken || hidden) || t.Provider == 1, mesh.NoAnswer)
 			}
@@ -265,7 +265,7 @@ func TestASplitIsNoShutOut(t *testing.T) {
 			withRig(t, 4, 60, 30, func(r *rig) {
 				var dropped [7]atomic.Bool
 				r.heard.Store(oneWay)
-				r.answer = func(seat int, t challenge.Target) mesh.Outcome {
+				r.answer = func(seat int, t batch.Target) mesh.Outcome {
 					broken, hidden := r.now().Before(r.at(2, 0)), r.cut.Load() && seat < 4
 					return outcomeIf(t.Provider == 0 && (broken || hidden || r.now().After(r.at(2, 3.6)) && !dropped[seat].Swap(true)), mesh.NoAnswer)
 				}

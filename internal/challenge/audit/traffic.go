@@ -1,6 +1,6 @@
 package audit
 
-import "github.com/auditmesh/auditmesh/internal/challenge/fetch"
+import "github.com/auditmesh/auditmesh/internal/access/fetch"
 
 // Traffic returns the bytes exchanged with providers so far.
 func (n *Network) Traffic() (received, sent uint64) {

@@ -12,8 +12,8 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/challenge/job/jobtest"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
 )
 
 func TestAnIsolatedJobGivesTheSameResult(t *testing.T) {

@@ -10,18 +10,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/score"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // caseMesh is a mesh without a network. Each honest auditor is the product's
@@ -143,7 +143,7 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 	}
 	start, end := m.Genesis.Schedule.SlotStart(m.epoch, slot), m.Genesis.Schedule.SlotStart(m.epoch, slot+1)
 	for ask, ok := sheet.Next(end); ok; ask, ok = sheet.Next(end) {
-		target := challenge.Target{Provider: ask.Provider}
+		target := batch.Target{Provider: ask.Provider}
 		p := m.providers[ask.Provider]
 		if len(p.losses) > 0 {
 			if target, err = sheet.Target(ask); err != nil {
@@ -171,7 +171,7 @@ func (a *caseAuditor) inquire(now time.Time) {
 }
 
 // Read implements audit.World. Items have no bytes here.
-func (a *caseAuditor) Read(_ audit.View, t challenge.Target) ([]byte, mesh.Outcome) {
+func (a *caseAuditor) Read(_ audit.View, t batch.Target) ([]byte, mesh.Outcome) {
 	a.reads++
 	outcome, _ := a.m.providers[t.Provider].answer(a, t)
 	return nil, outcome

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog"
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -69,7 +69,7 @@ func caseCatalog(r *rand.Rand, providers []*caseProvider) (listed []catalog.Prov
 }
 
 // answer returns what an honest auditor's read meets, and the loss if it is one.
-func (p *caseProvider) answer(a *caseAuditor, t challenge.Target) (mesh.Outcome, *caseLoss) {
+func (p *caseProvider) answer(a *caseAuditor, t batch.Target) (mesh.Outcome, *caseLoss) {
 	if a.seat < p.shutsOut && a.m.tick%a.m.Genesis.Schedule.Slots >= p.shutFrom {
 		return p.refusal, nil
 	}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // caseWave is the epochs from one wave of losses to the next, which repairs it.

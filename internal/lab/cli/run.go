@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/lab/grade"
 	"github.com/auditmesh/auditmesh/internal/lab/run"
 	"github.com/auditmesh/auditmesh/internal/lab/world"

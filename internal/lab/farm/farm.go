@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"

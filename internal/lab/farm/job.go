@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/job"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 )

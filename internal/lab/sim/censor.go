@@ -7,8 +7,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/agree"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/exchange"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

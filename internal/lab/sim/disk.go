@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 )
 
 // A disk is what a process has synced.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // forger lies about everything that is not checked at once. Its clock is a

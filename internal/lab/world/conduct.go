@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/content"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/synth"
 	"github.com/auditmesh/auditmesh/internal/mesh"

@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/score"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // Epoch is a verdict's header with its verified inputs.
@@ -36,9 +35,9 @@ type Explanation struct {
 	// The row may count them, but Slots and Auditors cannot.
 	OtherPlans int `json:"other_plans"`
 	// Exact reports whether Slots and Auditors add up to the row.
-	Exact     bool                 `json:"exact"`
-	WrongJobs []docket.WrongJobRow `json:"wrong_jobs,omitempty"`
-	Copy      *Copy                `json:"copy,omitempty"`
+	Exact     bool                  `json:"exact"`
+	WrongJobs []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
+	Copy      *Copy                 `json:"copy,omitempty"`
 }
 
 // Slot is what all auditors saw in one slot.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/proof"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 // shownAccusers bounds the list in the text. The Explanation has them all.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 )
 
 var names = []string{"plain", "007", "1e5", "true", `a "quoted", name`, "<b>ünï</b> 名前", "=1+1", " =cmd()", "+1", "-1", "@x", "＝1", "'=1"}

@@ -3,10 +3,9 @@ package export
 import (
 	"encoding/hex"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
-	"github.com/auditmesh/auditmesh/internal/score/docket"
 )
 
 // Provider is a provider's row, flattened to the types that every format has.
@@ -98,7 +97,7 @@ type Finding struct {
 }
 
 // Findings flattens an epoch's lost and suspect copies.
-func Findings(epoch mesh.Epoch, rows []docket.PlacementRow) []Finding {
+func Findings(epoch mesh.Epoch, rows []verdict.PlacementRow) []Finding {
 	flat := make([]Finding, len(rows))
 	for i, p := range rows {
 		flat[i] = Finding{uint64(epoch), p.Item.String(), uint32(p.Provider), p.Size, p.Lost, uint64(p.Since), p.Confirmers, p.Offset, p.Length}

@@ -12,15 +12,15 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/exchange/batch"
-	"github.com/auditmesh/auditmesh/internal/exchange/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
-	"github.com/auditmesh/auditmesh/internal/publish/verdict"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
@@ -61,7 +61,7 @@ func (m *Mesh) Handler() http.Handler {
 // Epoch says what happens in an epoch. By default every challenge passes.
 type Epoch struct {
 	// Outcome gives the result of a challenge.
-	Outcome func(mesh.AuditorID, mesh.Slot, challenge.Target) mesh.Outcome
+	Outcome func(mesh.AuditorID, mesh.Slot, batch.Target) mesh.Outcome
 	// Results, in place of Outcome, gives a whole slot's results with no draws.
 	Results func(a mesh.AuditorID, slot mesh.Slot, runs int) []batch.Result
 	// Confirmed and Open are claims that the first auditor makes in slot 0. All

@@ -1,0 +1,227 @@
+// Package fetch reads verified bytes from providers. Clients and auditors use
+// the same code and send the same requests, so a provider cannot tell a
+// challenge from any other read of that range.
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultTimeout    = 5 * time.Second
+	DefaultMaxPending = 8192
+)
+
+// Config sets up a Fetcher. The zero value is safe for production.
+type Config struct {
+	// Timeout is a provider's time to answer a challenge. In a long read it is
+	// the time allowed for each further group of bytes.
+	Timeout time.Duration
+	// MaxPending caps the challenges in flight. Further ones are NotAsked.
+	MaxPending int
+	// Allow lists loopback, private or link-local networks that providers may
+	// be in. All other such addresses are refused.
+	Allow []netip.Prefix
+	// Sources are local addresses to connect from, one at random each time, so
+	// that challenges need not come from an auditor's published address.
+	Sources []netip.Addr
+	// Dial replaces the system's dialer and Sources. It is given only literal
+	// addresses that passed the guard.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Resolve replaces the system's resolver.
+	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
+	// TLS replaces the default settings for https providers.
+	TLS *tls.Config
+}
+
+// Source says where a provider is and how it serves items.
+type Source struct {
+	// URL is the provider's base address, http or https, perhaps with a path.
+	URL string
+	// Stock marks a plain web server or bucket, read with Range requests.
+	Stock bool
+}
+
+// Fetcher makes verified reads. It is safe for concurrent use, and holds no
+// connection or goroutine between calls.
+type Fetcher struct {
+	config Config
+	dialer *dialer
+	pauses pauseMeter
+}
+
+// New returns a Fetcher.
+func New(config Config) *Fetcher {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
+	return &Fetcher{
+		config: config, dialer: newDialer(config),
+		pauses: pauseMeter{step: max(config.Timeout/20, leastStep), most: config.MaxPending, allowed: config.MaxPending},
+	}
+}
+
+// Challenge reads a short range once, on a new connection, within the time to
+// answer. It returns the verified bytes on Pass, and otherwise the cause. A
+// ctx that ends first gives NotAsked, so do not use it for the time to answer.
+func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, size, offset, length uint64) ([]byte, mesh.Outcome, error) {
+	before, ok := f.pauses.begin()
+	if !ok {
+		return nil, mesh.NotAsked, ErrBusy
+	}
+	data := collector{size: length}
+	began := time.Now()
+	err := f.read(ctx, &data, from, id, size, content.Range{Offset: offset, Length: length}, false)
+	paused, took := f.pauses.end()-before, time.Since(began)
+
+	outcome := OutcomeOf(err)
+	// A read that this process slowed down is void whatever it met: excusing only
+	// silences would flatter a provider that drops requests. One that left
+	// promptly stands either way, as a quick answer or as errIgnored.
+	if took > f.config.Timeout/5 && paused > took/5 && !errors.Is(err, errIgnored) {
+		outcome, err = mesh.NotAsked, local(fmt.Errorf("this process was kept waiting for %v of the read's %v", paused, took))
+	}
+	if outcome != mesh.Pass {
+		return nil, outcome, err
+	}
+	return data.bytes, mesh.Pass, nil
+}
+
+// Read streams a range of any length to w, each byte only after it has been
+// verified. It returns how many it wrote, so that after an error the caller
+// can go on from there at another provider. OutcomeOf says whose fault it was.
+//
+// A connection that breaks after giving some bytes is opened again: servers
+// give up on a reader whose w is slow.
+func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
+	out := countingWriter{w: w}
+	for {
+		had := out.n
+		err := f.read(ctx, &out, from, id, size, content.Range{Offset: offset + had, Length: length - had}, true)
+		if out.n == had || OutcomeOf(err) != mesh.NoAnswer || errors.Is(err, os.ErrDeadlineExceeded) {
+			return out.n, err
+		}
+	}
+}
+
+// read splits a range into requests on one connection. With renew, verified
+// progress restarts the time limit.
+func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, renew bool) error {
+	if size > content.MaxSize || !r.Within(size) {
+		return local(fmt.Errorf("%d bytes at %d are outside an item of %d", r.Length, r.Offset, size))
+	}
+	s, err := f.newSession(ctx, from.URL)
+	if err != nil {
+		return err
+	}
+	defer s.hangUp()
+	if renew {
+		w = renewingWriter{w, s}
+	}
+	readPart := s.readSlice
+	if from.Stock {
+		readPart = s.readStock
+	}
+	for part := range requests(r) {
+		if err := readPart(w, id, size, part); err != nil {
+			if ctx.Err() != nil {
+				return local(context.Cause(ctx))
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// requests cuts r at multiples of MaxRead, so that no group is sent twice.
+func requests(r content.Range) iter.Seq[content.Range] {
+	return func(yield func(content.Range) bool) {
+		for offset, end := r.Offset, r.Offset+r.Length; ; {
+			length := min(end-offset, content.MaxRead-offset%content.MaxRead)
+			part := content.Range{Offset: offset, Length: length, Grouped: r.Length > content.GroupSize}
+			if offset += length; !yield(part) || offset == end {
+				return
+			}
+		}
+	}
+}
+
+// HTTPClient returns a client for other calls to addresses from the catalog.
+// It has the same guard and sources, uses no proxy and follows no redirect.
+func (f *Fetcher) HTTPClient() *http.Client {
+	return &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
+				if err != nil {
+					return nil, err
+				}
+				return conn, nil
+			},
+			TLSClientConfig:        f.config.TLS,
+			TLSHandshakeTimeout:    f.config.Timeout,
+			ExpectContinueTimeout:  f.config.Timeout,
+			IdleConnTimeout:        30 * time.Second,
+			MaxIdleConns:           8,
+			MaxIdleConnsPerHost:    8,
+			MaxResponseHeaderBytes: maxHeaderBytes,
+			DisableCompression:     true,
+		},
+	}
+}
+
+// collector keeps the bytes of a challenge. It takes no memory while that waits.
+type collector struct {
+	size  uint64
+	bytes []byte
+}
+
+func (c *collector) Write(p []byte) (int, error) {
+	if c.bytes == nil {
+		c.bytes = make([]byte, 0, min(c.size, content.GroupSize))
+	}
+	c.bytes = append(c.bytes, p...)
+	return len(p), nil
+}
+
+// countingWriter counts bytes, and marks the writer's errors as our own.
+type countingWriter struct {
+	w io.Writer
+	n uint64
+}
+
+func (c *countingWriter) Write(p []byte) (int, error) {
+	n, err := c.w.Write(p)
+	c.n += uint64(n)
+	if err != nil {
+		return n, local(err)
+	}
+	return n, nil
+}
+
+// renewingWriter restarts the time limit after each write, so time spent in a
+// slow consumer is not the provider's either.
+type renewingWriter struct {
+	w io.Writer
+	s *session
+}
+
+func (r renewingWriter) Write(p []byte) (int, error) {
+	defer r.s.renew()
+	return r.w.Write(p)
+}

@@ -1,0 +1,147 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+)
+
+// dialled returns the addresses that a challenge and an HTTPClient call would
+// each connect to. The dialer and resolver are fakes: no socket is opened.
+func dialled(t *testing.T, url string, allow []netip.Prefix, names map[string][]string) (tried []string) {
+	f := New(Config{
+		Timeout: time.Hour,
+		Allow:   allow,
+		Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			tried = append(tried, address)
+			return nil, syscall.ECONNREFUSED
+		},
+		Resolve: func(_ context.Context, host string) (addrs []netip.Addr, _ error) {
+			for _, a := range names[host] {
+				addrs = append(addrs, netip.MustParseAddr(a))
+			}
+			return addrs, nil
+		},
+	})
+	_, outcome, err := f.Challenge(t.Context(), Source{URL: url}, mesh.ItemID{}, 9, 0, 9)
+	if outcome != mesh.NoAnswer || errors.Is(err, ErrForbidden) != (len(tried) == 0) {
+		t.Errorf("%s: %v, %v", url, outcome, err)
+	}
+	byChallenge := tried
+	tried = nil
+	if resp, err := f.HTTPClient().Get(url); err == nil {
+		resp.Body.Close()
+	}
+	if !slices.Equal(tried, byChallenge) {
+		t.Errorf("%s: a challenge tried %v, and HTTPClient %v", url, byChallenge, tried)
+	}
+	return tried
+}
+
+func TestTheCatalogCannotSteerReadsInward(t *testing.T) {
+	for _, addr := range []string{
+		"127.0.0.1", "127.9.9.9", "0.0.0.0", "0.1.2.3", "10.1.2.3", "172.16.0.1", "192.168.1.1", "169.254.7.7", "100.64.0.1",
+		"224.0.0.1", "255.255.255.255", "::", "::1", "fe80::1", "fc00::1", "fec0::1", "ff02::1",
+		"::ffff:127.0.0.1", "::ffff:10.0.0.1", "::10.0.0.1", "64:ff9b::10.0.0.1", "2002:a00:1::1",
+	} {
+		for _, url := range []string{"http://" + net.JoinHostPort(addr, "80"), "https://name.invalid"} {
+			if tried := dialled(t, url, nil, map[string][]string{"name.invalid": {addr}}); tried != nil {
+				t.Errorf("%s led to %v", url, tried)
+			}
+		}
+	}
+	if tried := dialled(t, "http://[fec0::1%25eth0]", nil, nil); tried != nil {
+		t.Errorf("a zone led to %v", tried)
+	}
+}
+
+func TestOnlyPublicAndAllowedAddressesOfANameAreTried(t *testing.T) {
+	names := map[string][]string{"name.invalid": {"2001:db8::1", "127.0.0.1", "10.0.0.1", "::ffff:203.0.113.1"}}
+	want := []string{"10.0.0.1:81", "203.0.113.1:81", "[2001:db8::1]:81"}
+	if tried := dialled(t, "http://name.invalid:81", prefixes("10.0.0.0/24"), names); !slices.Equal(tried, want) {
+		t.Errorf("tried %v, want %v", tried, want)
+	}
+}
+
+func TestSilenceDuringOurOwnPauseIsNotAsked(t *testing.T) {
+	for pause, want := range map[time.Duration]mesh.Outcome{0: mesh.NoAnswer, 3 * time.Second: mesh.NotAsked} {
+		bubble.Test(t, func(t *testing.T) {
+			var f *Fetcher
+			f = New(Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				f.pauses.mu.Lock() // what a stopped process finds on waking
+				f.pauses.seen = f.pauses.seen.Add(-pause)
+				f.pauses.mu.Unlock()
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}})
+			start := time.Now()
+			_, got, err := f.Challenge(t.Context(), Source{URL: "http://203.0.113.1"}, mesh.ItemID{}, 9, 0, 9)
+			if took := time.Since(start); got != want || took != DefaultTimeout {
+				t.Errorf("a pause of %v gave %v after %v: %v", pause, got, took, err)
+			}
+		})
+	}
+}
+
+func TestANameCannotDodgeChallengesByLeadingToIPv6(t *testing.T) {
+	for _, c := range []struct {
+		url, resolved string
+		cause         error
+		want          mesh.Outcome
+	}{
+		{"http://name.invalid", "2001:db8::1", syscall.EADDRNOTAVAIL, mesh.NoAnswer},
+		{"http://name.invalid", "2001:db8::1", local(syscall.ENETUNREACH), mesh.NoAnswer},
+		{"http://name.invalid", "2001:db8::1", syscall.EMFILE, mesh.NotAsked},
+		{"http://name.invalid", "203.0.113.1", local(syscall.ENETUNREACH), mesh.NotAsked},
+		{"http://[2001:db8::1]", "", local(syscall.ENETUNREACH), mesh.NotAsked}, // the archive signed that address
+	} {
+		f := New(Config{
+			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, c.cause },
+			Resolve: func(context.Context, string) ([]netip.Addr, error) {
+				return []netip.Addr{netip.MustParseAddr(c.resolved)}, nil
+			},
+		})
+		if _, got, err := f.Challenge(t.Context(), Source{URL: c.url}, mesh.ItemID{}, 9, 0, 9); got != c.want {
+			t.Errorf("%+v gave %v: %v", c, got, err)
+		}
+	}
+}
+
+// Excusing only the silences would flatter a provider that drops requests.
+func TestASlowPassDuringOurOwnPauseIsNotAskedEither(t *testing.T) {
+	data := []byte("nine byte")
+	id, _ := content.TreeOf(data)
+	for _, c := range []struct {
+		took, pause time.Duration
+		want        mesh.Outcome
+	}{{2 * time.Second, 0, mesh.Pass}, {2 * time.Second, 500 * time.Millisecond, mesh.NotAsked}, {600 * time.Millisecond, 500 * time.Millisecond, mesh.Pass}} {
+		synctest.Test(t, func(t *testing.T) {
+			var f *Fetcher
+			f = New(Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+				f.pauses.mu.Lock()
+				f.pauses.total += c.pause
+				f.pauses.mu.Unlock()
+				time.Sleep(c.took)
+				ours, theirs := net.Pipe()
+				go func() {
+					_, _ = theirs.Read(make([]byte, 1024))
+					_, _ = theirs.Write(append([]byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n"), data...))
+				}()
+				return ours, nil
+			}})
+			if _, got, err := f.Challenge(t.Context(), Source{URL: "http://203.0.113.1", Stock: true}, id, 9, 0, 9); got != c.want {
+				t.Errorf("%+v gave %v: %v", c, got, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package fetch
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"syscall"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+var (
+	// ErrMissing means that the provider says it lacks the item or the range.
+	ErrMissing = errors.New("provider does not have the item")
+	// ErrForbidden means that the guard refused the provider's address. It is
+	// NoAnswer: otherwise a provider could dodge audits by where its name points.
+	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")
+	// ErrBusy means that MaxPending challenges are already in flight, or as
+	// many as the process can keep up with.
+	ErrBusy = local(errors.New("too many challenges in flight"))
+)
+
+// localError marks trouble on this machine.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+func local(err error) error { return localError{err} }
+
+// OutcomeOf classifies an error from Read. Whatever a provider can cause is
+// held against it, so only causes known to be local are NotAsked.
+func OutcomeOf(err error) mesh.Outcome {
+	switch {
+	case err == nil:
+		return mesh.Pass
+	case errors.As(err, new(localError)) || exhausted(err):
+		return mesh.NotAsked
+	case errors.Is(err, content.ErrMismatch) || errors.Is(err, ErrMissing):
+		return mesh.BadData
+	}
+	return mesh.NoAnswer
+}
+
+// shortages are the errors of a machine that is out of descriptors, ports or
+// memory, or lacks an address or a protocol. No packet can cause them.
+var shortages = []syscall.Errno{
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.ENOSPC,
+	syscall.EADDRNOTAVAIL, syscall.EADDRINUSE, syscall.EAFNOSUPPORT, syscall.ENETDOWN,
+}
+
+func exhausted(err error) bool {
+	lookup, isLookup := errors.AsType[*net.DNSError](err)
+	for _, errno := range shortages {
+		// The resolver keeps only the text of its socket's error.
+		if errors.Is(err, errno) || isLookup && strings.HasSuffix(lookup.Err, errno.Error()) {
+			return true
+		}
+	}
+	return false
+}

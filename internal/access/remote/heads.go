@@ -1,0 +1,121 @@
+package remote
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+var (
+	// ErrNothingNewer means that the servers confirm the trusted verdict as their latest.
+	ErrNothingNewer = errors.New("there is no newer verdict")
+	// ErrStale means that a server's latest verdict is older than the trusted one.
+	ErrStale = errors.New("stale")
+)
+
+// Found is a verified head, and how it was reached.
+type Found struct {
+	Head *verdict.Head
+	*verdict.Path
+	// Attached is a proof that came with the head, if any. It is not verified.
+	Attached []byte
+}
+
+// Head returns the verdict of one epoch after trusted.
+func (p *Pool) Head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch) (*Found, error) {
+	found, err := Race(ctx, p, Small, func(ctx context.Context, s Server) (*Found, error) {
+		found, err := p.ask(ctx, s, layout.Head(e), trusted, patience)
+		if err == nil && found.Head.Epoch != e {
+			return nil, fmt.Errorf("it sent verdict %d instead", found.Head.Epoch)
+		}
+		return found, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("verdict %d: %w", e, err)
+	}
+	return found, nil
+}
+
+// ask fetches a head from one server, and follows it from trusted.
+func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.Header, wait time.Duration) (*Found, error) {
+	body, err := s.do(ctx, http.MethodGet, name, nil, nil, wait)
+	if err != nil {
+		return nil, err
+	}
+	data, err := body.readAll(verdict.MaxHeadBytes)
+	_ = body.Close() // all that matters has been read
+	if err != nil {
+		return nil, err
+	}
+	head, err := verdict.DecodeHead(data)
+	switch {
+	case err != nil:
+		return nil, err
+	case head.Certificate.Root == trusted.Root():
+		return nil, ErrNothingNewer
+	case head.Mesh == trusted.Mesh && head.Epoch < trusted.Epoch:
+		return nil, fmt.Errorf("%w: it offers verdict %d, and %d has been seen", ErrStale, head.Epoch, trusted.Epoch)
+	}
+	found, err := p.check(trusted, head, source{ctx, s})
+	if err != nil {
+		return nil, err
+	}
+	attached, _ := base64.StdEncoding.DecodeString(body.Header.Get(layout.ProofHeader)) // junk will not verify
+	return &Found{found.Head, found.Path, attached}, nil
+}
+
+// check follows a head. Several servers often send the same one at once, each
+// with its own certificate, so checks take turns and the last is remembered.
+func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src source) (*Found, error) {
+	c, from := &p.checked, trusted.Root()
+	c.Lock()
+	defer c.Unlock()
+	if c.found != nil && c.from == from && c.found.Head.Certificate.Root == head.Certificate.Root {
+		return c.found, nil
+	}
+	path, err := p.Follow(trusted, head, yielding{src, c})
+	if err != nil {
+		return nil, err
+	}
+	c.from, c.found = from, &Found{Head: head, Path: path}
+	return c.found, nil
+}
+
+type lastCheck struct {
+	sync.Mutex
+	from  mesh.Hash // the trusted root
+	found *Found
+}
+
+// yielding is a source that gives up its turn while it waits for the server.
+type yielding struct {
+	source
+	turn sync.Locker
+}
+
+func (y yielding) Head(e mesh.Epoch) ([]byte, error) {
+	y.turn.Unlock()
+	defer y.turn.Lock()
+	return y.source.Head(e)
+}
+
+func (y yielding) Charter(hash mesh.Hash) ([]byte, error) {
+	y.turn.Unlock()
+	defer y.turn.Lock()
+	return y.source.Charter(hash)
+}
+
+// PathTo returns how a head is reached from the genesis.
+func (p *Pool) PathTo(ctx context.Context, head *verdict.Head) (*verdict.Path, error) {
+	return Race(ctx, p, Small, func(ctx context.Context, s Server) (*verdict.Path, error) {
+		return p.Follow(p.Origin(), head, source{ctx, s})
+	})
+}

@@ -1,0 +1,106 @@
+// Package remote fetches published verdicts from auditors and mirrors, and
+// checks all that it fetches. It gets past servers that are dead, slow, stale
+// or lying. Clients, mirrors and auditors that catch up all use it.
+package remote
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Options says where a Pool looks.
+type Options struct {
+	// Servers are base URLs that the user chose. They are tried first.
+	Servers []string
+	// Only leaves out the auditors that the charter lists.
+	Only bool
+	// HTTP reaches Servers, and RosterHTTP the charter's URLs, which others
+	// chose and so need an address guard. Both are required.
+	HTTP, RosterHTTP *http.Client
+	// Now defaults to time.Now. It decides how long to look for a newer
+	// verdict, never what is valid.
+	Now func() time.Time
+}
+
+// Pool is the servers of one mesh, ranked by how they have behaved. It is safe
+// for concurrent use.
+type Pool struct {
+	*verdict.Follower
+	schedule mesh.Schedule
+	options  Options
+	mirror   atomic.Pointer[mirror] // the last that gave a proof
+	checked  lastCheck
+
+	mu      sync.Mutex
+	servers []Server // best first
+	faulty  int      // of the roster
+}
+
+// New returns a pool of the given servers and the genesis roster.
+func New(g *mesh.Genesis, o Options) *Pool {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	p := &Pool{Follower: verdict.NewFollower(g), schedule: g.Schedule, options: o}
+	p.SetRoster(g.Charter.Roster)
+	return p
+}
+
+// SetRoster replaces the auditors in the pool. Those that stay keep their
+// rank. New ones come in random order, which spreads clients over the mesh.
+func (p *Pool) SetRoster(roster mesh.Roster) {
+	var servers []Server
+	listed := map[string]bool{}
+	add := func(url string, client *http.Client) {
+		if url = strings.TrimRight(url, "/"); !listed[url] {
+			servers, listed[url] = append(servers, Server{url, client}), true
+		}
+	}
+	for _, url := range p.options.Servers {
+		add(url, p.options.HTTP)
+	}
+	if !p.options.Only {
+		for _, seat := range rand.Perm(len(roster)) {
+			add(roster[seat].URL, p.options.RosterHTTP)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rank := map[string]int{}
+	for i, s := range p.servers {
+		rank[s.URL] = i - len(p.servers)
+	}
+	slices.SortStableFunc(servers, func(a, b Server) int { return cmp.Compare(rank[a.URL], rank[b.URL]) })
+	p.servers, p.faulty = servers, roster.Faulty()
+}
+
+// Servers returns the servers, best first.
+func (p *Pool) Servers() []Server {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.servers)
+}
+
+// rank moves a server to the front if it served well, and else to the back.
+func (p *Pool) rank(s Server, good bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.servers, func(other Server) bool { return other.URL == s.URL })
+	if i < 0 || good && i == 0 {
+		return
+	}
+	to := len(p.servers) - 1
+	if good {
+		to = 0
+	}
+	p.servers = slices.Insert(slices.Delete(p.servers, i, i+1), to, s)
+}

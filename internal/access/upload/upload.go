@@ -1,0 +1,105 @@
+// Package upload sends items to provider daemons, each with a signed permit.
+package upload
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+const (
+	// MaxAtOnce is how many uploads a provider takes at once.
+	MaxAtOnce = 16
+	// Header is the request header that carries the permit.
+	Header        = "Auditmesh-Upload"
+	permitVersion = 1
+	// permitLife is how long after it is signed that an upload may begin. It
+	// only keeps old uploads from being replayed, so it allows for bad clocks.
+	permitLife = time.Hour
+)
+
+// Permit is a signed order to one provider to store one item. It names no
+// mesh, because an archive places its first copies before it has a genesis.
+type Permit struct {
+	Expires   uint64 // Unix seconds
+	Key       keys.SignKey
+	Signature keys.Signature
+}
+
+// Digest returns what the sender signs.
+func (p Permit) Digest(provider keys.SignKey, id mesh.ItemID, size uint64) mesh.Hash {
+	var w wire.Writer
+	w.Uint(size)
+	w.Uint(p.Expires)
+	return mesh.Sum("upload", provider[:], id[:], w.Buf)
+}
+
+// Encode returns the value of Header.
+func (p Permit) Encode() string {
+	var w wire.Writer
+	w.Uint(permitVersion)
+	w.Uint(p.Expires)
+	w.Fixed(p.Key[:])
+	w.Fixed(p.Signature[:])
+	return base64.StdEncoding.EncodeToString(w.Buf)
+}
+
+// DecodePermit is the inverse of Permit.Encode.
+func DecodePermit(header string) (p Permit, err error) {
+	data, err := base64.StdEncoding.DecodeString(header)
+	if err != nil {
+		return p, fmt.Errorf("upload permit: %w", err)
+	}
+	r := wire.NewReader("upload permit", data)
+	r.Version(permitVersion)
+	p.Expires = r.Uint()
+	r.Fixed(p.Key[:])
+	r.Fixed(p.Signature[:])
+	return p, r.Close()
+}
+
+// Uploader copies items to provider daemons.
+type Uploader struct {
+	HTTP   *http.Client // from fetch.Fetcher.HTTPClient
+	Secret *keys.Secret // the archive's, or an authorized client's
+}
+
+// Upload sends size bytes of data to the provider with the given address and
+// key. It returns nil once the provider says that they hash to id and are on
+// its disk. Any copy that it had is replaced, which repairs a damaged one.
+func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey, id mesh.ItemID, size uint64, data io.Reader) error {
+	var body io.Reader = http.NoBody
+	if size > 0 {
+		body = io.LimitReader(data, int64(size))
+	}
+	put, err := http.NewRequestWithContext(ctx, http.MethodPut, strings.TrimSuffix(url, "/")+"/"+content.ItemPath(id), body)
+	if err != nil {
+		return err
+	}
+	p := Permit{Expires: uint64(time.Now().Add(permitLife).Unix()), Key: u.Secret.Public().Sign}
+	p.Signature = u.Secret.Sign(p.Digest(provider, id, size))
+	put.Header.Set(Header, p.Encode())
+	if put.ContentLength = int64(size); size > 64<<10 {
+		put.Header.Set("Expect", "100-continue") // hear a refusal before sending it
+	}
+	resp, err := u.HTTP.Do(put)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusNoContent {
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
+		return fmt.Errorf("provider refused item %v (status %d): %q", id, resp.StatusCode, bytes.TrimSpace(reason))
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package docket
+
+import (
+	"iter"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// countReporters returns, for each position below size, how many auditors
+// listed it in any of their batches. A batch's list rises.
+func countReporters(authors [][]*batch.Batch, size int, listed func(*batch.Batch) iter.Seq[int]) []uint32 {
+	reporters, last := make([]uint32, size), make([]uint16, size)
+	for seat, batches := range authors {
+		for _, b := range batches {
+			for at := range listed(b) {
+				if at >= size {
+					break
+				}
+				if last[at] != uint16(seat+1) {
+					last[at] = uint16(seat + 1)
+					reporters[at]++
+				}
+			}
+		}
+	}
+	return reporters
+}
+
+func countShutOuts(authors [][]*batch.Batch, providers []ProviderFindings) {
+	for id, n := range countReporters(authors, len(providers), func(b *batch.Batch) iter.Seq[int] { return b.ShutOut.All() }) {
+		providers[id].ShutOutBy, providers[id].ShutOut = n, int(n) > mesh.Faulty(len(authors))
+	}
+}
+
+// findIdle returns, by seat, who listed false tickets according to more than f
+// peers, or listed too few for the passes that it reported.
+func findIdle(in Input, authors [][]*batch.Batch) []bool {
+	idle := make([]bool, len(authors))
+	for seat, n := range countReporters(authors, len(authors), in.idleSeats) {
+		idle[seat] = int(n) > mesh.Faulty(len(authors)) || tooFewTickets(authors[seat])
+	}
+	return idle
+}
+
+// idleSeats yields the epoch's seats for those that b calls idle. Its own are of
+// an older roster if its author ran ahead of late verdicts.
+func (in Input) idleSeats(b *batch.Batch) iter.Seq[int] {
+	known := in.Drawn[b.Catalog].Catalog.Charter().Roster
+	return func(yield func(int) bool) {
+		for named := range b.Idle.All() {
+			if named >= len(known) {
+				return
+			}
+			if seat, ok := in.Charter.Roster.Seat(known[named].ID); ok && !yield(seat) {
+				return
+			}
+		}
+	}
+}
+
+// tooFewTickets reports a shortfall of more than six standard deviations, which
+// an auditor that read all it reported meets in under one epoch in 10^9.
+func tooFewTickets(batches []*batch.Batch) bool {
+	expected, listed := 0, 0
+	for _, b := range batches {
+		passed := b.Results.PassedRuns()
+		expected += passed / challenge.Odds(passed)
+		listed += b.Tickets.Len()
+	}
+	short := expected - listed
+	return short > 0 && short*short > 36*expected
+}
+
+// countJobs counts each job that a client vouched for once. Honest auditors
+// check what they carry, so after one forgery its author's records are not read:
+// otherwise forgeries could cost seconds of signature checks.
+func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) {
+	clients, counted := job.ClientsOf(in.Charter), map[mesh.Hash]bool{}
+	for _, batches := range authors {
+		for _, b := range batches {
+			records, ok := in.Vouchers.Check(in.Mesh, clients, b)
+			if !ok {
+				break
+			}
+			for _, rec := range records {
+				if id := rec.ID(); !counted[id] && int(rec.Provider) < len(providers) {
+					counted[id] = true
+					providers[rec.Provider].Jobs++
+				}
+			}
+		}
+	}
+}

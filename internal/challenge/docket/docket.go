@@ -1,0 +1,127 @@
+// Package docket decides what single reports cannot: which copies are lost,
+// which job results are wrong, which providers shut auditors out, and which
+// auditors do no work.
+//
+// A copy is seen too rarely for honest reports to outvote liars. So a report is
+// only a claim. Every auditor rechecks it and votes, and it stands once more
+// than f confirm it, since one of those is honest. An Agenda is one auditor's
+// side of this, and Settle counts an epoch's votes for the verdict.
+package docket
+
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// Lifetime is the number of epochs, its own included, in which a claim can
+	// be decided. One that nobody could recheck by then expires.
+	Lifetime = 4
+	// NewcomerJobs is how many jobs a provider must have on record before its
+	// results are re-run at the ordinary rate.
+	NewcomerJobs = 10
+	// MaxFilings is how many batches of the whole mesh may make claims in an
+	// epoch. Every auditor rechecks and votes on each, so without it the votes
+	// would grow with the square of the roster.
+	MaxFilings = 3000
+)
+
+// Filing is the claims of one batch.
+type Filing struct {
+	batch.Origin
+	Batch  mesh.Hash
+	Claims []batch.Claim // those not in Open may be zero or missing
+	Open   uint32        // bit i is set while claim i awaits a decision
+}
+
+// members yields the indexes of the bits set in mask.
+func members(mask uint32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; mask != 0 && yield(bits.TrailingZeros32(mask)); mask &= mask - 1 {
+		}
+	}
+}
+
+// quota is what the cap per accuser and provider applies to.
+type quota struct {
+	kind     batch.ClaimKind
+	provider mesh.ProviderID
+}
+
+func quotaOf(c *batch.Claim) quota { return quota{c.Kind, c.Provider} }
+
+// allowance returns how many claims of one kind an accuser may make about a
+// provider in an epoch. A run ends at its first failure, so an honest auditor
+// needs one for each run, and one for a failure late in the epoch before.
+func allowance(plan *challenge.Plan, p mesh.ProviderID) int { return plan.RunsOf(p) + 1 }
+
+// turns returns each auditor's share of MaxFilings. Shares are equal and cannot
+// be passed on, so liars can use up only their own.
+func turns(auditors int) int { return MaxFilings / auditors }
+
+// file returns the claims of b, opening only those within the allowance that
+// its author's earlier filings of the epoch have left.
+func file(plan *challenge.Plan, b *batch.Batch, earlier []*Filing) Filing {
+	used := make(map[quota]int, batch.MaxClaims)
+	for i := range b.Claims {
+		used[quotaOf(&b.Claims[i])] = 0
+	}
+	countUsed(used, earlier)
+	f := Filing{Origin: b.Origin(), Batch: b.ID(), Claims: b.Claims}
+	for i := range b.Claims {
+		c := &b.Claims[i]
+		if used[quotaOf(c)]++; used[quotaOf(c)] <= allowance(plan, c.Provider) && timely(c, b.Epoch) {
+			f.Open |= 1 << i
+		}
+	}
+	return f
+}
+
+// countUsed adds the claims of filings to the quotas that are keys of used.
+func countUsed(used map[quota]int, filings []*Filing) {
+	for _, f := range filings {
+		for i := range f.Claims {
+			q := quotaOf(&f.Claims[i])
+			if n, ok := used[q]; ok {
+				used[q] = n + 1
+			}
+		}
+	}
+}
+
+// timely reports whether c may be made in an epoch. An old wrong result may
+// not, or anyone could bar its provider again and again.
+func timely(c *batch.Claim, epoch mesh.Epoch) bool {
+	return c.Kind != batch.WrongJob || c.Job.Due <= epoch+1 && epoch < c.Job.Due+Lifetime
+}
+
+// ClaimOn returns a claim about the range t.
+func ClaimOn(kind batch.ClaimKind, t batch.Target) batch.Claim {
+	return batch.Claim{
+		Kind: kind, Provider: t.Provider, Item: t.Item,
+		Chunk: t.Offset / batch.ChunkBytes, Chunks: uint8((t.Length + batch.ChunkBytes - 1) / batch.ChunkBytes),
+	}
+}
+
+// Locate returns the range that a claim about an item names. It reports false
+// if the provider does not owe that range: the copy is not in the catalog, is
+// still being copied or has been released. It fails only on a damaged catalog.
+func Locate(plan *challenge.Plan, c *batch.Claim) (batch.Target, bool, error) {
+	if plan.RunsOf(c.Provider) == 0 {
+		return batch.Target{}, false, nil
+	}
+	item, found, err := plan.Catalog.Item(c.Item)
+	if err != nil || !found {
+		return batch.Target{}, false, err
+	}
+	holder, held := item.Holder(c.Provider)
+	if !held || holder.Due > plan.Epoch || c.Chunk*batch.ChunkBytes >= item.Size {
+		return batch.Target{}, false, nil
+	}
+	whole := batch.Target{Provider: c.Provider, Item: c.Item, Size: item.Size}
+	return whole.Around(c.Chunk*batch.ChunkBytes, uint64(c.Chunks)), true, nil
+}

@@ -1,0 +1,44 @@
+package docket
+
+import (
+	"bytes"
+	"cmp"
+	"math/bits"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+const rowVersion = 1
+
+// encode returns the filing's value, which holds only its open claims.
+func (f *Filing) encode() []byte {
+	var w wire.Writer
+	for _, v := range [...]uint64{rowVersion, uint64(f.Epoch), uint64(f.Slot), uint64(f.Author), uint64(f.Open)} {
+		w.Uint(v)
+	}
+	w.Fixed(f.Batch[:])
+	for i := range members(f.Open) {
+		f.Claims[i].Write(&w)
+	}
+	return w.Buf
+}
+
+func decodeFiling(value []byte) (f Filing, err error) {
+	r := wire.NewReader("open claims", value)
+	r.Version(rowVersion)
+	f.Epoch, f.Slot = mesh.Epoch(r.Uint()), mesh.Slot(r.UintUpTo(mesh.MaxSlots-1))
+	f.Author, f.Open = mesh.AuditorID(r.Uint32()), r.Uint32()
+	r.Fixed(f.Batch[:])
+	f.Claims = make([]batch.Claim, bits.Len32(f.Open))
+	for i := range members(f.Open) {
+		f.Claims[i] = batch.ReadClaim(r)
+	}
+	return f, r.Close()
+}
+
+// comparePlacements orders copies as their keys are ordered.
+func comparePlacements(a, b *batch.Target) int {
+	return cmp.Or(bytes.Compare(a.Item[:], b.Item[:]), cmp.Compare(a.Provider, b.Provider))
+}

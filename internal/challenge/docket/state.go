@@ -1,0 +1,134 @@
+package docket
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// State is what one verdict hands to the next. The zero value stands before
+// the first. It is immutable once made.
+type State struct {
+	Catalog    uint64                 // the version that the rows were last checked against
+	Placements []verdict.PlacementRow // in key order
+	WrongJobs  []verdict.WrongJobRow  // in key order
+	Filings    []Filing               // with open claims, oldest first
+	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
+}
+
+// The first byte of a key in verdict.Cases says what its row holds.
+const (
+	catalogRow = iota
+	filingRow  // then the origin
+	jobsRow    // then the first of jobsPerRow providers
+)
+
+const jobsPerRow = 4096
+
+// Loss returns the row of a copy that is confirmed lost, or nil.
+func (s *State) Loss(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	want := batch.Target{Provider: p, Item: item}
+	i, found := sort.Find(len(s.Placements), func(i int) int { return comparePlacements(&want, &s.Placements[i].Target) })
+	if !found || !s.Placements[i].Lost {
+		return nil
+	}
+	return &s.Placements[i]
+}
+
+// Barred reports whether a wrong result keeps the provider from jobs in an epoch.
+func (s *State) Barred(p mesh.ProviderID, epoch mesh.Epoch) bool {
+	i := sort.Search(len(s.WrongJobs), func(i int) bool { return s.WrongJobs[i].Record.Provider >= p })
+	for ; i < len(s.WrongJobs) && s.WrongJobs[i].Record.Provider == p; i++ {
+		if s.WrongJobs[i].OutUntil >= epoch {
+			return true
+		}
+	}
+	return false
+}
+
+// JobsOnRecord returns the provider's jobs since it joined or last cheated,
+// counting no further than NewcomerJobs.
+func (s *State) JobsOnRecord(p mesh.ProviderID) int {
+	if int(p) >= len(s.Jobs) {
+		return 0
+	}
+	return int(s.Jobs[p])
+}
+
+// Sections returns the state as sections of a verdict.
+func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
+	var placements, wrongJobs, cases merkle.Builder
+	for i := range s.Placements {
+		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
+	}
+	for i := range s.WrongJobs {
+		wrongJobs.Add(s.WrongJobs[i].Key(), s.WrongJobs[i].Encode())
+	}
+	cases.Add([]byte{catalogRow}, binary.AppendUvarint([]byte{rowVersion}, s.Catalog))
+	for i := range s.Filings {
+		f := &s.Filings[i]
+		key := append(binary.BigEndian.AppendUint64([]byte{filingRow}, uint64(f.Epoch)), byte(f.Slot))
+		cases.Add(binary.BigEndian.AppendUint32(key, uint32(f.Author)), f.encode())
+	}
+	for first := 0; first < len(s.Jobs); first += jobsPerRow {
+		counts := s.Jobs[first:min(first+jobsPerRow, len(s.Jobs))]
+		cases.Add(binary.BigEndian.AppendUint32([]byte{jobsRow}, uint32(first)), slices.Concat([]byte{rowVersion}, counts))
+	}
+	return map[verdict.SectionName]*merkle.Map{
+		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(),
+	}
+}
+
+// Load returns the state that a verdict carries.
+func Load(t *verdict.Table) (*State, error) {
+	s := &State{Placements: make([]verdict.PlacementRow, 0, t.Section(verdict.Placements).Len())}
+	for _, section := range []struct {
+		name verdict.SectionName
+		add  func(key, value []byte) error
+	}{{verdict.Placements, s.addPlacement}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}} {
+		for key, value := range t.Section(section.name).All() {
+			if err := section.add(key, value); err != nil {
+				return nil, fmt.Errorf("verdict %d, section %q: %w", t.Epoch, section.name, err)
+			}
+		}
+	}
+	return s, nil
+}
+
+func (s *State) addPlacement(key, value []byte) error {
+	row, err := verdict.DecodePlacementRow(key, value)
+	s.Placements = append(s.Placements, row)
+	return err
+}
+
+func (s *State) addWrongJob(_, value []byte) error {
+	row, err := verdict.DecodeWrongJobRow(value)
+	s.WrongJobs = append(s.WrongJobs, row)
+	return err
+}
+
+func (s *State) addCase(key, value []byte) error {
+	if len(key) > 0 && key[0] == filingRow {
+		f, err := decodeFiling(value)
+		s.Filings = append(s.Filings, f)
+		return err
+	}
+	r := wire.NewReader("docket row", value)
+	r.Version(rowVersion)
+	switch {
+	case len(key) == 1 && key[0] == catalogRow:
+		s.Catalog = r.Uint()
+	case len(key) == 5 && key[0] == jobsRow && int(binary.BigEndian.Uint32(key[1:])) == len(s.Jobs):
+		s.Jobs = append(s.Jobs, r.Take(min(r.Left(), jobsPerRow))...)
+	default:
+		r.Failf("key %x is unknown or out of place", key)
+	}
+	return r.Close()
+}

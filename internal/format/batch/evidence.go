@@ -1,0 +1,114 @@
+package batch
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// Limits on a batch's evidence.
+const (
+	// MaxClaims is the cap per accuser: all that the mesh may claim in a slot
+	// can be rechecked in the next, so no flood crowds a true claim out.
+	MaxClaims  = 32
+	MaxJobs    = 256
+	MaxTickets = 128
+)
+
+// A challenge reads 1 to MaxChunks chunks.
+const (
+	ChunkBytes = 1024
+	MaxChunks  = 4
+)
+
+// Evidence is what a slot reports about items, jobs and other auditors.
+type Evidence struct {
+	Claims  []Claim  // at most one is of a WrongJob
+	Votes   VoteList // on the claims of earlier batches
+	ShutOut Set      // providers that would not serve even a control item
+	Jobs    JobList  // carried for clients
+	Tickets Set      // runs whose planned challenge won; see challenge.Ticket
+	Idle    Set      // seats of auditors that listed a false ticket
+}
+
+// ClaimKind says what a claim asserts.
+type ClaimKind uint8
+
+// The kinds of claim.
+const (
+	Lost     ClaimKind = iota // a placement does not serve this range
+	Restored                  // a lost placement serves this range, and others, again
+	WrongJob                  // a job's signed result is wrong
+)
+
+// Claim is one auditor's word, which counts once more than f have confirmed it.
+type Claim struct {
+	Kind     ClaimKind
+	Chunks   uint8 // with Item and Chunk, the range of a claim about an item
+	Provider mesh.ProviderID
+	Item     mesh.ItemID
+	Chunk    uint64
+	Job      *job.Record // of a WrongJob
+}
+
+// Write appends the claim to w.
+func (c *Claim) Write(w *wire.Writer) {
+	w.Uint(uint64(c.Kind))
+	if c.Kind == WrongJob {
+		job.AppendRecords(w, []job.Record{*c.Job})
+		return
+	}
+	w.Uint(uint64(c.Provider))
+	w.Fixed(c.Item[:])
+	w.Uint(c.Chunk*MaxChunks + uint64(c.Chunks-1))
+}
+
+// ReadClaim is the inverse of Claim.Write.
+func ReadClaim(r *wire.Reader) Claim {
+	c := Claim{Kind: ClaimKind(r.UintUpTo(uint64(WrongJob)))}
+	if c.Kind == WrongJob {
+		if records := job.ReadRecords(r, 1); len(records) == 1 {
+			c.Job, c.Provider = &records[0], records[0].Provider
+		} else {
+			r.Failf("a claim of a wrong job has no record")
+		}
+		return c
+	}
+	c.Provider = mesh.ProviderID(r.Uint32())
+	r.Fixed(c.Item[:])
+	span := r.UintUpTo(1 << 54)
+	c.Chunk, c.Chunks = span/MaxChunks, uint8(span%MaxChunks)+1
+	return c
+}
+
+func (e *Evidence) write(w *wire.Writer) {
+	w.Count(len(e.Claims))
+	for i := range e.Claims {
+		e.Claims[i].Write(w)
+	}
+	e.Votes.write(w)
+	e.ShutOut.Write(w)
+	e.Jobs.write(w)
+	e.Tickets.Write(w)
+	e.Idle.Write(w)
+}
+
+func readEvidence(r *wire.Reader) (e Evidence) {
+	wrongJobs := 0
+	for range r.Count(MaxClaims) {
+		c := ReadClaim(r)
+		if c.Kind == WrongJob {
+			wrongJobs++
+		}
+		e.Claims = append(e.Claims, c)
+	}
+	e.Votes = readVotes(r)
+	e.ShutOut = ReadSet(r, MaxRuns)
+	e.Jobs = readJobs(r)
+	e.Tickets = ReadSet(r, MaxRuns)
+	e.Idle = ReadSet(r, mesh.MaxAuditors)
+	if wrongJobs > 1 || e.Tickets.Len() > MaxTickets {
+		r.Failf("%d claims of wrong jobs and %d tickets; the limits are 1 and %d", wrongJobs, e.Tickets.Len(), MaxTickets)
+	}
+	return e
+}

@@ -1,0 +1,94 @@
+package batch
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+var someVotes = []Votes{
+	{Origin{4, 9, 0}, 1, 2, Tag{1}},
+	{Origin{4, 9, 299}, 0, 1 << 31, Tag{}},
+	{Origin{5, 0, 1<<32 - 1}, 1<<32 - 1, 0, Tag{2}},
+}
+
+func someEvidence() Evidence {
+	rec := job.Record{Job: job.Job{Epoch: 4, Provider: 8, Args: []string{"a"}}, Due: 5}
+	return Evidence{
+		Claims: []Claim{
+			{Kind: Lost, Provider: 39_999, Item: mesh.ItemID{1}, Chunk: 1 << 30, Chunks: 4},
+			{Kind: Restored, Item: mesh.ItemID{2}, Chunks: 1},
+			{Kind: WrongJob, Provider: 8, Job: &rec},
+		},
+		Votes: NewVoteList(someVotes), Jobs: NewJobList(rec),
+		ShutOut: NewSet([]int{3, 9000}), Tickets: NewSet([]int{0, 57_000}), Idle: NewSet([]int{299}),
+	}
+}
+
+func encodeEvidence(e Evidence) []byte {
+	var w wire.Writer
+	e.write(&w)
+	return w.Buf
+}
+
+func decodeEvidence(data []byte) (Evidence, error) {
+	r := wire.NewReader("evidence", data)
+	e := readEvidence(r)
+	return e, r.Close()
+}
+
+func TestEvidenceSurvivesEncoding(t *testing.T) {
+	got, err := decodeEvidence(encodeEvidence(someEvidence()))
+	if err != nil || !reflect.DeepEqual(got, someEvidence()) || !slices.Equal(slices.Collect(got.Votes.All()), someVotes) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestEvidencePastItsLimitsIsRefused(t *testing.T) {
+	count := func(n int) (all []int) {
+		for i := range n {
+			all = append(all, i)
+		}
+		return all
+	}
+	var manyVotes []Votes
+	for i := range MaxVotes + 1 {
+		manyVotes = append(manyVotes, Votes{Origin: Origin{Epoch: mesh.Epoch(i)}, Refuted: 1})
+	}
+	some := someEvidence()
+	for name, e := range map[string]Evidence{
+		"claims":              {Claims: slices.Repeat(some.Claims[:1], MaxClaims+1)},
+		"wrong jobs":          {Claims: slices.Repeat(some.Claims[2:], 2)},
+		"jobs":                {Jobs: NewJobList(slices.Repeat(some.Jobs.Records(), MaxJobs+1)...)},
+		"tickets":             {Tickets: NewSet(count(MaxTickets + 1))},
+		"votes":               {Votes: NewVoteList(manyVotes)},
+		"votes out of order":  {Votes: NewVoteList([]Votes{someVotes[2], someVotes[0]})},
+		"votes repeated":      {Votes: NewVoteList([]Votes{someVotes[0], someVotes[0]})},
+		"votes both ways":     {Votes: NewVoteList([]Votes{{Confirmed: 3, Refuted: 1}})},
+		"votes on no claim":   {Votes: NewVoteList([]Votes{{}})},
+		"seat past any limit": {Idle: NewSet([]int{mesh.MaxAuditors})},
+	} {
+		if _, err := decodeEvidence(encodeEvidence(e)); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func FuzzEvidence(f *testing.F) {
+	f.Add(encodeEvidence(someEvidence()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		e, err := decodeEvidence(data)
+		if err != nil {
+			return
+		}
+		e.Votes = NewVoteList(slices.Collect(e.Votes.All()))
+		if again := encodeEvidence(e); !bytes.Equal(again, data) {
+			t.Fatalf("%x encodes again as %x", data, again)
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// load reads a version from disk. The caller holds s.mu.
+func (s *Store) load(seq uint64) (*Version, error) {
+	header, err := s.readHeader(seq)
+	if err != nil {
+		return nil, err
+	}
+	v := &Version{ref: header.Ref(), header: *header}
+	defer runtime.KeepAlive(v)
+	if err := s.readHead(indexDir, seq, &v.index); errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrPruned
+	} else if err != nil {
+		return nil, err
+	}
+	if err := s.readHead(treesDir, seq, &v.tree); err != nil {
+		return nil, err
+	}
+	if v.tree.root() != v.ref.Root || v.index.Root != v.ref.Root {
+		return nil, fmt.Errorf("%w: the version's files belong to different chains", ErrDamaged)
+	}
+	s.share(v)
+	if v.charter == nil {
+		v.charter, err = s.readCharter(v.index.CharterSeq, header.Charter)
+	}
+	if v.providers == nil && err == nil {
+		v.providers, err = readProviders(v.trees, v.tree.Providers, v.index.Providers)
+	}
+	if err == nil {
+		v.directory, err = holdings.LoadDirectory(v.indexes, v.index.Directory)
+	}
+	return v, err
+}
+
+// share gives v whatever it has in common with versions already loaded, which
+// is most of the time and memory that a version costs.
+func (s *Store) share(v *Version) {
+	for _, other := range s.recent {
+		if other.tree.Base == v.tree.Base {
+			v.trees, v.indexes = other.trees, other.indexes
+		}
+		if other.header.Charter == v.header.Charter {
+			v.charter = other.charter
+		}
+		if other.header.Providers == v.header.Providers {
+			v.providers = other.providers
+		}
+	}
+	if v.trees == nil {
+		v.trees, v.indexes = s.mapped(treesDir, v.tree.Base), s.mapped(indexDir, v.tree.Base)
+	}
+}
+
+func (s *Store) mapped(sub string, base uint64) *pack.Mapped {
+	return pack.NewMapped(func(number int) string { return s.path(sub, base+uint64(number)) })
+}
+
+func (s *Store) readHead(sub string, seq uint64, head any) error {
+	f, err := os.Open(s.path(sub, seq))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return readPackHead(f, head)
+}
+
+// openChange returns a stored change, positioned at its body.
+func (s *Store) openChange(seq uint64) (*os.File, *Header, error) {
+	f, err := os.Open(s.path(changesDir, seq))
+	if err != nil {
+		return nil, nil, err
+	}
+	h, err := ReadHeader(f)
+	if err == nil && h.Seq != seq {
+		err = fmt.Errorf("it holds change %d", h.Seq)
+	}
+	if err != nil {
+		f.Close()
+		return nil, nil, fmt.Errorf("%s: %w", f.Name(), damaged(err))
+	}
+	return f, h, nil
+}
+
+func (s *Store) readHeader(seq uint64) (*Header, error) {
+	f, h, err := s.openChange(seq)
+	if err != nil {
+		return nil, err
+	}
+	return h, f.Close()
+}
+
+func (s *Store) readCharter(seq uint64, want mesh.Hash) (*mesh.Charter, error) {
+	f, h, err := s.openChange(seq)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, int64(h.CharterBytes)))
+	if err != nil {
+		return nil, err
+	}
+	charter, err := mesh.DecodeCharter(data)
+	if err != nil || charter.Hash() != want {
+		return nil, fmt.Errorf("%w: %s does not hold the charter", ErrDamaged, f.Name())
+	}
+	return charter, nil
+}
+
+func readProviders(src pack.Source, t trie.Tree, count uint64) ([]Provider, error) {
+	all := make([]Provider, 0, min(count, MaxProviders))
+	cursor := trie.Scan(src, t)
+	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
+		p, err := decodeProvider(r.Key, r.Value)
+		if err != nil {
+			return nil, damaged(err)
+		}
+		all = append(all, p)
+	}
+	return all, cursor.Err()
+}

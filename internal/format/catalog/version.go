@@ -1,0 +1,187 @@
+package catalog
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Version is the catalog and charter after one change. It never changes, is
+// safe for concurrent use, and needs no closing. Its reads fail only if a file
+// is damaged, or with ErrPastEnd.
+type Version struct {
+	ref       mesh.CatalogRef
+	header    Header
+	tree      treeHead
+	index     indexHead
+	charter   *mesh.Charter
+	providers []Provider
+	directory holdings.Directory
+	// Every method that reads through these keeps the Version alive until it
+	// has copied what it needs, since they are unmapped once they are garbage.
+	trees, indexes *pack.Mapped
+}
+
+// Holdings is how much a provider must hold in some epoch.
+type Holdings struct {
+	Placements uint64 `json:"placements"`
+	Bytes      uint64 `json:"bytes"`
+}
+
+// Placement is one of a provider's copies.
+type Placement struct {
+	Item mesh.ItemID
+	Size uint64
+	Due  mesh.Epoch
+}
+
+// Eventually is an epoch by which every placement is due.
+const Eventually mesh.Epoch = maxEpoch
+
+// Ref names the version.
+func (v *Version) Ref() mesh.CatalogRef { return v.ref }
+
+// NotBefore returns the first epoch that may run under the version.
+func (v *Version) NotBefore() mesh.Epoch { return v.header.NotBefore }
+
+// Charter returns the charter, which callers must not modify.
+func (v *Version) Charter() *mesh.Charter { return v.charter }
+
+// CharterHash returns Charter().Hash(), at no cost.
+func (v *Version) CharterHash() mesh.Hash { return v.header.Charter }
+
+// NextAuditor returns the least ID that a new auditor may have.
+func (v *Version) NextAuditor() mesh.AuditorID { return mesh.AuditorID(v.index.NextAuditor) }
+
+// Providers returns all providers, retired ones too, indexed by ID. Callers
+// must not modify the slice.
+func (v *Version) Providers() []Provider { return v.providers }
+
+// Totals counts the version's items, placements and bytes.
+func (v *Version) Totals() Totals { return v.index.Totals }
+
+// Base returns the first change of the version's generation. Its proofs are
+// read from the tree files numbered Base to Ref().Seq.
+func (v *Version) Base() uint64 { return v.tree.Base }
+
+// Holdings returns what provider p must hold in an epoch. It takes constant
+// time unless p has copies that are due later.
+func (v *Version) Holdings(p mesh.ProviderID, epoch mesh.Epoch) (Holdings, error) {
+	defer runtime.KeepAlive(v)
+	count, bytes, err := v.directory.Row(uint32(p)).DueBy(v.indexes, uint64(epoch))
+	return Holdings{count, bytes}, err
+}
+
+// Nth returns placement k of those that p must hold in an epoch, counting from
+// 0 in the order (due epoch, item ID).
+func (v *Version) Nth(p mesh.ProviderID, epoch mesh.Epoch, k uint64) (Placement, error) {
+	defer runtime.KeepAlive(v)
+	entry, err := v.directory.Row(uint32(p)).Nth(v.indexes, k)
+	if err != nil {
+		return Placement{}, err
+	}
+	return v.placement(entry, epoch)
+}
+
+// AtByte lays end to end, in Nth's order, the items that p must hold in an
+// epoch. It returns the one that covers offset, and the offset within it.
+func (v *Version) AtByte(p mesh.ProviderID, epoch mesh.Epoch, offset uint64) (Placement, uint64, error) {
+	defer runtime.KeepAlive(v)
+	entry, within, err := v.directory.Row(uint32(p)).AtByte(v.indexes, offset)
+	if err != nil {
+		return Placement{}, 0, err
+	}
+	placement, err := v.placement(entry, epoch)
+	return placement, within, err
+}
+
+func (v *Version) placement(e holdings.Entry, epoch mesh.Epoch) (Placement, error) {
+	if e.Due > uint64(epoch) {
+		return Placement{}, ErrPastEnd
+	}
+	id, err := trie.KeyAt(v.trees, e.Item)
+	return Placement{id, e.Size, mesh.Epoch(e.Due)}, err
+}
+
+// LastRelease returns the newest change, up to this one, that took a placement
+// away from p, or 0 if none did. It takes constant time.
+func (v *Version) LastRelease(p mesh.ProviderID) uint64 {
+	defer runtime.KeepAlive(v)
+	return v.directory.Row(uint32(p)).LastRelease
+}
+
+// ReleasedSince reports whether any change after seq took a placement away
+// from p. If not, p still holds all that it held in version seq.
+func (v *Version) ReleasedSince(p mesh.ProviderID, seq uint64) bool { return v.LastRelease(p) > seq }
+
+// Holds reports whether an item is placed on p and due by an epoch.
+func (v *Version) Holds(p mesh.ProviderID, id mesh.ItemID, epoch mesh.Epoch) (bool, error) {
+	it, _, err := v.Item(id)
+	h, placed := it.Holder(p)
+	return placed && h.Due <= epoch, err
+}
+
+// Item looks an item up, and reports whether the catalog lists it.
+func (v *Version) Item(id mesh.ItemID) (it Item, found bool, err error) {
+	defer runtime.KeepAlive(v)
+	value, _, err := trie.Get(v.trees, v.tree.Items, (*trie.Key)(&id))
+	if value == nil {
+		return Item{}, false, err
+	}
+	return it, true, damaged(it.decode(id, value))
+}
+
+// Items calls visit for each item by rising ID, until it returns an error. The
+// item's Holders are overwritten after each call.
+func (v *Version) Items(visit func(Item) error) error {
+	defer runtime.KeepAlive(v)
+	return scanItems(v.trees, v.tree.Items, func(it Item, _ trie.Loc) error { return visit(it) })
+}
+
+// HeldBy calls visit for each item placed on p, due or not, until it returns an error.
+func (v *Version) HeldBy(p mesh.ProviderID, visit func(Placement) error) error {
+	all, err := v.Holdings(p, Eventually)
+	if err != nil {
+		return err
+	}
+	for k := range all.Placements {
+		placement, err := v.Nth(p, Eventually, k)
+		if err == nil {
+			err = visit(placement)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	empty, _, err := v.Item(EmptyItem)
+	if h, placed := empty.Holder(p); placed && err == nil {
+		return visit(Placement{Item: EmptyItem, Due: h.Due})
+	}
+	return err
+}
+
+func scanItems(src pack.Source, t trie.Tree, visit func(Item, trie.Loc) error) error {
+	var it Item
+	cursor := trie.Scan(src, t)
+	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
+		if err := it.decode(*r.Key, r.Value); err != nil {
+			return damaged(err)
+		}
+		if err := visit(it, cursor.Loc()); err != nil {
+			return err
+		}
+	}
+	return cursor.Err()
+}
+
+// damaged marks a failure to decode what this package itself stored.
+func damaged(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // a stored change that fails to parse is not ErrRefused
+}

@@ -1,0 +1,119 @@
+package proof
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Answer is what a verified proof shows. A field that the question asks for
+// and that is nil or empty is proved absent.
+type Answer struct {
+	Question  Question              `json:"question"`
+	Provider  *verdict.ProviderRow  `json:"provider,omitempty"`
+	Auditor   *verdict.AuditorRow   `json:"auditor,omitempty"`
+	Item      *ItemVerdict          `json:"item,omitempty"`
+	WrongJobs []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
+	Totals    *verdict.Totals       `json:"totals,omitempty"`
+	Report    *Report               `json:"report,omitempty"`
+}
+
+// Absent reports whether what the question asks for is proved absent.
+func (a *Answer) Absent() bool {
+	if a.Question.Kind == Observation {
+		return a.Provider == nil || a.Report == nil
+	}
+	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Totals == nil && a.Report == nil && len(a.WrongJobs) == 0
+}
+
+// ItemVerdict is an item with the verdict on each of its copies.
+type ItemVerdict struct {
+	ID      mesh.ItemID `json:"id"`
+	Size    uint64      `json:"size"`
+	Holders []Holder    `json:"holders"` // by provider ID
+}
+
+// Holder is the verdict on one copy.
+type Holder struct {
+	Status   CopyStatus          `json:"status"`
+	Provider verdict.ProviderRow `json:"provider"`
+	Due      mesh.Epoch          `json:"due"` // the first epoch in which the copy is audited
+	// Finding is the range in question, if the copy is lost or suspect.
+	Finding *verdict.PlacementRow `json:"finding,omitempty"`
+}
+
+// CopyStatus says whether clients should read a copy, and if not, why.
+type CopyStatus string
+
+// The statuses. A copy has the first that applies.
+const (
+	Lost           CopyStatus = "lost"            // more than f auditors confirmed it
+	ProviderFailed CopyStatus = "provider-failed" // its provider failed the audit
+	Copying        CopyStatus = "copying"         // it is not due yet
+	Unproven       CopyStatus = "unproven"        // its provider has neither passed nor failed
+	Suspect        CopyStatus = "suspect"         // it passes, but a claim that it is lost is open
+	Passing        CopyStatus = "passing"
+)
+
+// Passes reports whether clients may read the copy.
+func (s CopyStatus) Passes() bool { return s == Passing || s == Suspect }
+
+func (h *Holder) status(epoch mesh.Epoch) CopyStatus {
+	switch {
+	case h.Finding != nil && h.Finding.Lost:
+		return Lost
+	case h.Provider.Standing.Failed():
+		return ProviderFailed
+	case h.Due > epoch:
+		return Copying
+	case !h.Provider.Standing.Passes():
+		return Unproven
+	case h.Finding != nil:
+		return Suspect
+	}
+	return Passing
+}
+
+// Passing returns the holders that clients may read from, best first: copies
+// above suspicion, then providers verified in this epoch, then by score.
+func (it *ItemVerdict) Passing() []Holder {
+	passing := slices.DeleteFunc(slices.Clone(it.Holders), func(h Holder) bool { return !h.Status.Passes() })
+	doubt := func(h Holder) (n int) {
+		if h.Status == Suspect {
+			n += 2
+		}
+		if h.Provider.Unverified {
+			n++
+		}
+		return n
+	}
+	slices.SortStableFunc(passing, func(a, b Holder) int {
+		return cmp.Or(cmp.Compare(doubt(a), doubt(b)), cmp.Compare(b.Provider.Score, a.Provider.Score))
+	})
+	return passing
+}
+
+// Report is what the input set has from one auditor for one slot.
+type Report struct {
+	Auditor mesh.AuditorID `json:"auditor"`
+	Slot    mesh.Slot      `json:"slot"`
+	// Forked means that the auditor signed two versions of a slot. None of its
+	// reports count in the epoch, and the fields below are empty.
+	Forked  bool      `json:"forked"`
+	Batch   mesh.Hash `json:"batch,omitzero"`
+	Catalog uint64    `json:"catalog"` // the version that it drew its challenges from
+	// OtherPlan means that this is not the version that most auditors used. The
+	// provider's row then does not say which runs are its own, and Runs is empty.
+	OtherPlan bool        `json:"other_plan"`
+	Runs      []RunResult `json:"runs"`
+}
+
+// RunResult is one run's observations in a slot: attempts 0 to Passes-1 passed,
+// and the next met End.
+type RunResult struct {
+	Run    uint32       `json:"run"`
+	Passes uint8        `json:"passes"`
+	End    mesh.Outcome `json:"end"`
+}
