@@ -28,6 +28,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
@@ -113,7 +114,10 @@ type node struct {
 	clock    clockGuard   // only the runner's goroutine touches it
 	vouchers docket.Vouchers
 	modules  modules
-	receipts chan *exchange.Receipt
+
+	records     *carry.Book
+	recordFiles recordFiles
+	receipts    chan *exchange.Receipt
 
 	// damaged is set from finding damaged records until a session has noted
 	// that on disk. Only keepSession's goroutine touches it.
@@ -133,11 +137,13 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 	return &node{
 		cfg: cfg, seams: seams, log: cfg.Log, mesh: cfg.Genesis.ID(), schedule: cfg.Genesis.Schedule, began: time.Now(),
 		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), replayed: make(chan struct{}),
-		own:      make(chan *batch.Batch, maxUnsavedBatches),
-		receipts: make(chan *exchange.Receipt, maxUnwrittenReceipts),
-		modules:  modules{dir: filepath.Join(cfg.DataDir, ModulesDir)},
-		download: semaphore.NewWeighted(1),
-		brake:    newBrake(), metrics: metrics,
+		own:         make(chan *batch.Batch, maxUnsavedBatches),
+		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
+		modules:     modules{dir: filepath.Join(cfg.DataDir, ModulesDir)},
+		records:     carry.New(cfg.Genesis.Schedule),
+		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir), open: map[mesh.Epoch]*os.File{}},
+		download:    semaphore.NewWeighted(1),
+		brake:       newBrake(), metrics: metrics,
 	}
 }
 
@@ -155,6 +161,7 @@ func (n *node) run(ctx context.Context) error {
 	defer n.network.Close()
 	n.openRunner()
 	n.advance(base)
+	n.restoreRecords()
 	n.refreshPool()
 
 	var tasks sync.WaitGroup

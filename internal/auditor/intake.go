@@ -2,17 +2,14 @@ package auditor
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -72,36 +69,6 @@ func (n *node) takeChange(w http.ResponseWriter, r *http.Request, uploads *semap
 		n.log.Warn("cannot import a change", "error", err)
 		n.checkCatalog(err)
 		answer(w, http.StatusInternalServerError, "this auditor could not store the change")
-	}
-}
-
-// takeRecord accepts the record of a job. Its rank is this auditor's place
-// among those that the client tells: 0 carries it at once, the rest as a fallback.
-func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
-	rank, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("rank"), "0"), 10, 8)
-	if err != nil || rank > maxRank {
-		answer(w, http.StatusBadRequest, fmt.Sprintf("rank must be a number from 0 to %d", maxRank))
-		return
-	}
-	data, ok := readUpload(w, r, job.MaxRecordBytes)
-	if !ok {
-		return
-	}
-	record, err := job.DecodeRecord(data)
-	if err != nil {
-		answer(w, http.StatusBadRequest, err.Error())
-		return
-	}
-	switch err := n.runner.Carry(record, int(rank)); {
-	case err == nil && n.modules.touch(record.Module):
-		w.WriteHeader(http.StatusNoContent)
-	case err == nil: // the client is to send the module
-		n.modules.invite(record.Module)
-		w.WriteHeader(http.StatusAccepted)
-	case errors.Is(err, audit.ErrBusy):
-		busy(w, err.Error())
-	default:
-		answer(w, http.StatusUnprocessableEntity, err.Error())
 	}
 }
 

@@ -79,6 +79,10 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 
 	count("batches_total", "Own batches signed.", s.Audit.Batches, nil)
 	count("discarded_slots_total", "Slots whose challenges were dropped as own trouble.", s.Audit.DiscardedSlots, nil)
+	records := n.records.Counts()
+	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed} {
+		count("job_records_total", "Job records accepted, refused for lack of room, and accepted but seen in no batch.", total, prometheus.Labels{"fate": fate})
+	}
 	count("reruns_total", "Jobs run again.", s.Audit.Reruns, nil)
 	count("refused_handshakes_total", "Connections to the peer port that were not from a member.", n.network.Stats().Refused, nil)
 	for outcome, total := range map[string]uint64{

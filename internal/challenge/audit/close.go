@@ -62,11 +62,11 @@ func (d *Desk) Close(s *Sheet, link Link) batch.Body {
 	body.Claims = d.agenda.Raise(s.plan, docket.Occasion{Origin: s.Origin, Auditors: n, Slots: d.Genesis.Schedule.Slots, Draw: d.rand.IntN(n)}, d.rank)
 	d.stats.Claims += uint64(len(body.Claims))
 
-	before := len(body.Encode())
-	room := max(0, batch.Limit(s.Charter)-batch.HeaderBytes-before-countBytes)
+	left := func() int { return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.Encode())-countBytes) }
+	body.Jobs = d.recordsFor(s, left()-batch.VoteBytes(s.Charter))
+	room := left()
 	body.Votes = d.agenda.Votes(s.Epoch, s.seed, room*3/4)
 	body.ShutOut = d.shutOutReports(s.term, room/4/3) // a position takes at most 3 bytes
-	body.Jobs = batch.NewJobList(d.recordsFor(s, room-(len(body.Encode())-before))...)
 	return body
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -49,6 +50,8 @@ type Setup struct {
 	View func(epoch mesh.Epoch, seq uint64) (View, error)
 	// Vouchers, if shared with scoring, spares that checking job records again.
 	Vouchers *docket.Vouchers
+	// Records holds the job records to carry. If it is nil, there are none.
+	Records *carry.Book
 	// ExtraPerSecond caps contests and make-up challenges. 0 means the default.
 	ExtraPerSecond int
 }
@@ -94,7 +97,6 @@ type Desk struct {
 	freshDue bool // the agenda may have claims to hand out
 	lanes    [laneCount]lane
 	silence  silence
-	carrying []carried
 	shutOut  map[mesh.ProviderID]*refusal // found, and not yet reported
 	idle     map[mesh.AuditorID]bool      // likewise
 }
@@ -102,6 +104,7 @@ type Desk struct {
 // NewDesk returns a desk that has heard nothing.
 func NewDesk(setup Setup) *Desk {
 	setup.ExtraPerSecond = cmp.Or(setup.ExtraPerSecond, DefaultExtraPerSecond)
+	setup.Records = cmp.Or(setup.Records, carry.New(setup.Genesis.Schedule))
 	return &Desk{
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},

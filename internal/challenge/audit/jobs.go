@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -21,42 +20,13 @@ const (
 // rerunTries is how often a sampled job is tried while it gives no result.
 const rerunTries = 3
 
-// carried is a job record that waits for a batch.
-type carried struct {
-	job.Record
-	id   mesh.Hash
-	from time.Time
-}
-
-// Carry takes a record whose client's signature has been verified. A client
-// hands it to several auditors, with ranks from 0. Each waits two slots for
-// every rank above it, and carries the record only if nobody else has.
-func (d *Desk) Carry(rec job.Record, rank int, now time.Time) {
-	schedule := d.Genesis.Schedule
-	if due := schedule.Start(rec.Due); now.Before(due) {
-		now = due
+// recordsFor returns the records for a slot's batch, within room bytes.
+func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
+	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[id] })
+	if missed > 0 {
+		d.note(fmt.Errorf("%d accepted job records missed their epoch here, and rest on their other witnesses", missed))
 	}
-	d.carrying = append(d.carrying, carried{rec, rec.ID(), now.Add(time.Duration(2*rank) * schedule.SlotLength())})
-}
-
-// recordsFor returns the records to put into a slot's batch, within room bytes.
-func (d *Desk) recordsFor(s *Sheet, room int) (records []job.Record) {
-	schedule, taken := d.Genesis.Schedule, map[mesh.Hash]bool{}
-	end := schedule.SlotStart(s.Epoch, s.Slot+1)
-	d.carrying = slices.DeleteFunc(d.carrying, func(c carried) bool {
-		if c.Due < s.Epoch || c.Due == s.Epoch && (s.jobs[c.id] || taken[c.id]) {
-			return true
-		}
-		if c.Due > s.Epoch || c.from.After(end) && int(s.Slot) < schedule.Slots-1 || len(records) == batch.MaxJobs {
-			return false
-		}
-		if room -= len(c.Encode()); room < 0 {
-			return false
-		}
-		records, taken[c.id] = append(records, c.Record), true
-		return true
-	})
-	return records
+	return batch.NewJobList(records...)
 }
 
 // sampleJobs picks records of a batch to re-run. The record is fixed by then,

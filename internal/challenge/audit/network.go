@@ -2,18 +2,12 @@ package audit
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -45,58 +39,4 @@ func source(view View, p mesh.ProviderID) fetch.Source {
 // Probe makes one challenge. It suits Config.Probe.
 func (n *Network) Probe(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
 	return n.fetcher(view.Charter.Params.AnswerTime()).Challenge(ctx, source(view, t.Provider), t.Item, t.Size, t.Offset, t.Length)
-}
-
-// Rerun runs a job on its input, streamed from the input's holders. It suits Config.Rerun.
-func (n *Network) Rerun(ctx context.Context, view View, rec *job.Record) (job.Digest, error) {
-	params := view.Charter.Params
-	if err := rec.Check(params); err != nil {
-		return job.Digest{}, err
-	}
-	module, err := n.Module(ctx, rec.Module)
-	if err != nil {
-		return job.Digest{}, fmt.Errorf("getting module %s: %w", rec.Module.Short(), err)
-	}
-	if err := rec.CheckModule(module, params); err != nil {
-		return job.Digest{}, err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	input, feed := io.Pipe()
-	var feeding sync.WaitGroup
-	feeding.Go(func() { feed.CloseWithError(n.stream(ctx, view, rec, feed)) })
-	result, err := sandbox.RunIsolated(ctx, params, rec.Job, module, input)
-	cancel()
-	_ = input.Close() // never fails
-	feeding.Wait()
-	return result.Digest(), err
-}
-
-// stream writes a job's verified input to w. The job's own provider is the last
-// resort: a cheat would stall, since a re-run that times out accuses nobody.
-func (n *Network) stream(ctx context.Context, view View, rec *job.Record, w io.Writer) error {
-	item, found, err := view.Catalog.Item(rec.Input)
-	if err != nil {
-		return err
-	}
-	if !found || item.Size != rec.InputSize {
-		return fmt.Errorf("the catalog has no item %s of %d bytes", rec.Input, rec.InputSize)
-	}
-	var holders []mesh.ProviderID
-	for _, i := range rand.Perm(len(item.Holders)) {
-		if p := item.Holders[i].Provider; p != rec.Provider {
-			holders = append(holders, p)
-		}
-	}
-	fetcher, done := n.fetcher(view.Charter.Params.AnswerTime()), uint64(0)
-	var failures error
-	for _, p := range append(holders, rec.Provider) {
-		if done < item.Size {
-			written, err := fetcher.Read(ctx, w, source(view, p), item.ID, item.Size, done, item.Size-done)
-			done, failures = done+written, errors.Join(failures, err)
-		}
-	}
-	if done < item.Size {
-		return fmt.Errorf("no holder served item %s: %w", item.ID, failures)
-	}
-	return nil
 }

@@ -3,8 +3,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -22,16 +20,6 @@ const (
 	// DefaultMaxInFlight allows for a third of 58,000 runs in a 30 s slot taking
 	// the full 5 s to answer.
 	DefaultMaxInFlight = 4096
-	// MaxCarried bounds the job records that wait for a batch.
-	MaxCarried = 8192
-	// carryEpochs is how far ahead a record may be due.
-	carryEpochs = 2
-)
-
-// Reasons for Carry to refuse a record.
-var (
-	ErrBusy   = errors.New("this auditor cannot take job records now")
-	ErrRecord = errors.New("job record refused")
 )
 
 // Quorum is the auditor's contact with the others on a roster. It counts towards a quorum itself.
@@ -84,12 +72,10 @@ type Runner struct {
 	config Config
 	mesh   mesh.Hash
 
-	mu       sync.Mutex
-	inbox    []func(*Desk)
-	table    *verdict.Table // the latest, until the desk has learnt it
-	clients  job.Clients
-	stats    Stats
-	carrying int
+	mu    sync.Mutex
+	inbox []func(*Desk)
+	table *verdict.Table // the latest, until the desk has learnt it
+	stats Stats
 }
 
 // NewRunner returns a runner. Before Run, give it the latest verdict and every
@@ -128,33 +114,6 @@ func (r *Runner) Learn(t *verdict.Table) {
 	}
 }
 
-// Carry takes a job record from a client, to put into a batch of the epoch in
-// which it is due. Rank is this auditor's place, from 0, among those that the
-// client hands it to. Records wait in memory, which is why there are several.
-func (r *Runner) Carry(rec job.Record, rank int) error {
-	now := r.config.Now()
-	if epoch, _, _ := r.config.Genesis.Schedule.At(now); rec.Due < epoch || rec.Due > epoch+carryEpochs {
-		return fmt.Errorf("%w: it is due in epoch %d, and this is epoch %d", ErrRecord, rec.Due, epoch)
-	}
-	r.mu.Lock()
-	clients := r.clients
-	r.mu.Unlock()
-	if clients == nil {
-		return fmt.Errorf("%w: it has not begun auditing", ErrBusy)
-	}
-	if !rec.VerifyClient(r.mesh, clients) {
-		return fmt.Errorf("%w: no authorized client has countersigned it", ErrRecord)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.carrying >= MaxCarried {
-		return fmt.Errorf("%w: %d are waiting", ErrBusy, MaxCarried)
-	}
-	r.carrying++
-	r.inbox = append(r.inbox, func(d *Desk) { d.Carry(rec, min(max(rank, 0), mesh.MaxSlots), now) })
-	return nil
-}
-
 // Stats returns the counts as of a moment ago.
 func (r *Runner) Stats() Stats {
 	r.mu.Lock()
@@ -166,10 +125,7 @@ func (r *Runner) Stats() Stats {
 func (r *Runner) exchange(d *Desk) {
 	r.mu.Lock()
 	inbox, table, errorsBefore := r.inbox, r.table, r.stats.Errors
-	r.inbox, r.table, r.stats, r.carrying = nil, nil, d.stats, len(d.carrying)
-	if d.now != nil {
-		r.clients = d.now.clients
-	}
+	r.inbox, r.table, r.stats = nil, nil, d.stats
 	r.mu.Unlock()
 
 	if n := d.stats.Errors - errorsBefore; n > 0 {

@@ -23,4 +23,7 @@ func Limit(c *mesh.Charter) int {
 
 // Reserved returns the part of Limit that an honest auditor keeps free of
 // results: 4 KiB for the header, claims and tickets, and a vote for each peer.
-func Reserved(c *mesh.Charter) int { return 4096 + 24*len(c.Roster) }
+func Reserved(c *mesh.Charter) int { return 4096 + VoteBytes(c) }
+
+// VoteBytes returns the part of Reserved that is for votes.
+func VoteBytes(c *mesh.Charter) int { return 24 * len(c.Roster) }

@@ -12,6 +12,8 @@ import (
 const (
 	// MaxDelay is how many epochs after its job a record may be due.
 	MaxDelay = 32
+	// MaxAhead is how many epochs before it is due that auditors take a record.
+	MaxAhead = 4
 	// MaxRecordBytes bounds one encoded record. A usual one has about 190
 	// bytes, and 47 more if it is the first in its list with its program.
 	MaxRecordBytes = 320 + 2*MaxArgBytes

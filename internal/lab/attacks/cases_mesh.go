@@ -201,7 +201,9 @@ func (m *caseMesh) runJob(p *caseProvider, result job.Digest) (job.Record, error
 	now := m.Genesis.Schedule.SlotStart(m.epoch, mesh.Slot(m.tick%m.Genesis.Schedule.Slots))
 	for rank := range 3 {
 		if seat := m.rand.IntN(len(m.Auditors)); seat < len(m.honest) {
-			m.honest[seat].desk.Carry(rec, rank, now)
+			if err := m.honest[seat].desk.Records.Accept(rec, rank, m.Genesis.Charter, now); err != nil {
+				return rec, err
+			}
 		}
 	}
 	if result == caseRightResult {

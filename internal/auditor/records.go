@@ -1,0 +1,181 @@
+package auditor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/carry"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// recordsDir holds the job records that were accepted, until their epoch's verdict.
+const recordsDir = "jobs"
+
+// takeRecord accepts the record of a job. Its rank is this auditor's place
+// among those that the client tells: 0 carries it at once, the rest as a fallback.
+// The client hears yes only once the record has room in a batch and is on disk.
+func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
+	rank, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("rank"), "0"), 10, 8)
+	if err != nil || rank > maxRank {
+		answer(w, http.StatusBadRequest, fmt.Sprintf("rank must be a number from 0 to %d", maxRank))
+		return
+	}
+	data, ok := readUpload(w, r, job.MaxRecordBytes)
+	if !ok {
+		return
+	}
+	record, err := job.DecodeRecord(data)
+	if err != nil {
+		answer(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	latest := n.latest.Load()
+	charter := latest.charterFor(record.Due)
+	if !record.VerifyClient(n.mesh, job.ClientsOf(charter)) {
+		answer(w, http.StatusUnprocessableEntity, "no authorized client has countersigned the job record")
+		return
+	}
+	if !slices.ContainsFunc(charter.Roster, n.isSelf) {
+		busy(w, fmt.Sprint("this auditor is not on the roster of epoch ", record.Due))
+		return
+	}
+	switch err := n.records.Accept(record, int(rank), charter, n.seams.Now()); {
+	case errors.Is(err, carry.ErrFull):
+		answer(w, http.StatusTooManyRequests, err.Error())
+	case err != nil:
+		answer(w, http.StatusUnprocessableEntity, err.Error())
+	case n.recordFiles.add(record.Due, latest.table.Epoch, data) != nil:
+		n.metrics.diskFailures.Inc()
+		busy(w, "this auditor cannot store the job record")
+	case n.modules.touch(record.Module):
+		w.WriteHeader(http.StatusNoContent)
+	default: // the client is to send the module
+		n.modules.invite(record.Module)
+		w.WriteHeader(http.StatusAccepted)
+	}
+}
+
+// charterFor returns the charter of an epoch after h's, or the newest known.
+func (h *held) charterFor(e mesh.Epoch) *mesh.Charter {
+	if e <= h.table.Epoch+1 {
+		return h.next
+	}
+	return h.after
+}
+
+// restoreRecords takes up the records that were accepted before this start.
+func (n *node) restoreRecords() {
+	latest, overdue := n.latest.Load(), 0
+	err := n.recordFiles.read(latest.table.Epoch, func(record job.Record) {
+		charter := latest.charterFor(record.Due)
+		// A forged record, which a torn write could make, would void the later ones.
+		if record.VerifyClient(n.mesh, job.ClientsOf(charter)) && n.records.Restore(record, charter, n.seams.Now()) != nil {
+			overdue++
+		}
+	})
+	if overdue > 0 || err != nil {
+		n.log.Warn("job records that were accepted before this start rest on their other witnesses", "overdue", overdue, "error", err)
+	}
+}
+
+// recordFiles appends records to a file for each due epoch. A file is never
+// appended to after a failure or a restart, so only its end can be torn.
+type recordFiles struct {
+	dir string
+
+	mu   sync.Mutex
+	open map[mesh.Epoch]*os.File
+}
+
+// add returns once an encoded record is on disk. final is the latest verdict's epoch.
+func (f *recordFiles) add(due, final mesh.Epoch, record []byte) error {
+	var w wire.Writer
+	w.Bytes(record)
+	f.mu.Lock()
+	file, err := f.file(due, final)
+	if err == nil {
+		if _, err = file.Write(w.Buf); err != nil {
+			err = errors.Join(err, file.Close())
+			delete(f.open, due)
+		}
+	}
+	f.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func (f *recordFiles) file(due, final mesh.Epoch) (*os.File, error) {
+	if file := f.open[due]; file != nil {
+		return file, nil
+	}
+	for e, file := range f.open {
+		if e <= final {
+			_ = file.Close() // every write was synced
+			delete(f.open, e)
+		}
+	}
+	if err := durable.MkdirAll(f.dir); err != nil {
+		return nil, err
+	}
+	if _, err := f.sweep(final); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(f.dir, fmt.Sprint(due, "-*"))
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.SyncDir(f.dir); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f.open[due] = file
+	return file, nil
+}
+
+// sweep deletes the files of epochs up to final, and returns the paths of the rest.
+func (f *recordFiles) sweep(final mesh.Epoch) (kept []string, err error) {
+	entries, err := os.ReadDir(f.dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		var due mesh.Epoch
+		path := filepath.Join(f.dir, entry.Name())
+		if _, notOurs := fmt.Sscanf(entry.Name(), "%d-", &due); notOurs != nil {
+			continue
+		} else if due <= final {
+			err = errors.Join(err, os.Remove(path))
+		} else {
+			kept = append(kept, path)
+		}
+	}
+	return kept, err
+}
+
+// read visits the records that are due after epoch final.
+func (f *recordFiles) read(final mesh.Epoch, visit func(job.Record)) error {
+	paths, err := f.sweep(final)
+	for _, path := range paths {
+		data, unread := os.ReadFile(path)
+		err = errors.Join(err, unread)
+		for r := wire.NewReader("job records", data); ; {
+			record, ended := job.DecodeRecord(r.Bytes(job.MaxRecordBytes))
+			if ended != nil {
+				break
+			}
+			visit(record)
+		}
+	}
+	return err
+}
