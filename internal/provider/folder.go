@@ -9,8 +9,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"strconv"
-	"sync"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -18,14 +16,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 // Folder is a Store on a local disk. Data hashed in place is a symbolic link.
 // Files are readable by all, so a stock web server can serve the same folder.
 type Folder struct {
 	root string
-	// making keeps an upload from using a subfolder that another has made and not yet synced.
-	making sync.Mutex
 }
 
 // OpenFolder opens the store in dir, creating it if need be.
@@ -90,17 +87,11 @@ func (f *Folder) has(_ context.Context, path string, size uint64) bool {
 	return err == nil && uint64(info.Size()) == size
 }
 
-func (f *Folder) makeParent(path string) error {
-	f.making.Lock()
-	defer f.making.Unlock()
-	return durable.MkdirAll(filepath.Dir(path))
-}
-
 // install renames over the old entry, so it never writes through a link into
 // the operator's own file.
 func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64) error {
 	path = f.path(path)
-	if err := errors.Join(file.Chmod(0o644), file.Sync(), f.makeParent(path)); err != nil {
+	if err := errors.Join(file.Chmod(0o644), file.Sync(), durable.MkdirAll(filepath.Dir(path))); err != nil {
 		return err
 	}
 	lock := f.lock()
@@ -116,7 +107,7 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 // link does not sync: every run of Hash checks and mends the links.
 func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
 	path := f.path(content.ItemPath(id))
-	if err := f.makeParent(path); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := os.Symlink(o.name, path); !errors.Is(err, fs.ErrExist) {
@@ -162,7 +153,7 @@ func describe(path string, stat func() (fs.FileInfo, error)) (original, error) {
 	if err != nil {
 		return original{name: path}, err
 	}
-	return original{path, uint64(info.Size()), strconv.FormatInt(info.ModTime().UnixNano(), 10)}, nil
+	return original{path, uint64(info.Size()), stamp.Of(info)}, nil
 }
 
 func (f *Folder) read(_ context.Context, o original) (io.ReadCloser, error) {

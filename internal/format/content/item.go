@@ -43,7 +43,19 @@ func (it Item) WriteSlice(w io.Writer, r Range) error {
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(src.scratch[:0], it.Size)); err != nil {
 		return err
 	}
-	return src.writeNode(w, span{0, it.Size}, r.leaves(it.Size, r.leafSize()), r.leafSize())
+	return sending{src, w}.walk(span{0, it.Size}, r.leaves(it.Size, r.leafSize()), r.leafSize())
+}
+
+// WriteCheckedSlice is WriteSlice that also verifies each node against id. It
+// stops with ErrMismatch after it has written the first wrong one, so the
+// reader sees the damage too.
+func (it Item) WriteCheckedSlice(w io.Writer, id mesh.ItemID, r Range) error {
+	src := it.open()
+	defer src.release()
+	if _, err := w.Write(binary.LittleEndian.AppendUint64(src.scratch[:0], it.Size)); err != nil {
+		return err
+	}
+	return verify(io.Discard, sending{src, w}, id, it.Size, r)
 }
 
 // Copy writes the bytes of r to w, each only after it has been verified
@@ -102,24 +114,40 @@ func (s *stored) parent(node span) (left, right cv, err error) {
 	return hashLeaf(data[:l.len()], l.start, 0), hashLeaf(data[l.len():], r.start, 0), nil
 }
 
-func (s *stored) writeNode(w io.Writer, node, leaves span, leaf uint64) error {
+// sending writes each node as it is asked for. A walk asks in a slice's order.
+type sending struct {
+	*stored
+	w io.Writer
+}
+
+func (s sending) leaf(node span) ([]byte, error) {
+	data, err := s.stored.leaf(node)
+	if err == nil {
+		_, err = s.w.Write(data)
+	}
+	return data, err
+}
+
+func (s sending) parent(node span) (left, right cv, err error) {
+	if left, right, err = s.stored.parent(node); err == nil {
+		_, err = s.w.Write(appendCV(appendCV(s.scratch[:0], left), right))
+	}
+	return left, right, err
+}
+
+// walk sends the nodes over leaves, unverified.
+func (s sending) walk(node, leaves span, leaf uint64) error {
 	if node.len() <= leaf {
-		data, err := s.leaf(node)
-		if err == nil {
-			_, err = w.Write(data)
-		}
+		_, err := s.leaf(node)
 		return err
 	}
-	left, right, err := s.parent(node)
-	if err == nil {
-		_, err = w.Write(appendCV(appendCV(s.scratch[:0], left), right))
-	}
+	_, _, err := s.parent(node)
 	l, r := node.split()
 	if err == nil && l.overlaps(leaves) {
-		err = s.writeNode(w, l, leaves, leaf)
+		err = s.walk(l, leaves, leaf)
 	}
 	if err == nil && r.overlaps(leaves) {
-		err = s.writeNode(w, r, leaves, leaf)
+		err = s.walk(r, leaves, leaf)
 	}
 	return err
 }

@@ -89,20 +89,18 @@ func CheckTree(tree io.ReaderAt, size uint64) error {
 
 // page is up to 64 stored hashes with the five levels above them.
 type page struct {
-	at    span // in the file; empty until loaded
-	nodes [2 * pageWidth]cv
+	at     span // in the file; empty until loaded
+	filled bool // whether the levels above have been computed
+	nodes  [2 * pageWidth]cv
 }
 
 // row returns the page's hashes at a height above the stored ones.
 func (p *page) row(height int) []cv { return p.nodes[pageWidth>>height:] }
 
-// fill sets the stored hashes and computes the rest, up to the page's two
+// fill computes the levels above the stored hashes, up to the page's two
 // halves. A hash with no partner moves up unchanged, which is BLAKE3's shape.
-func (p *page) fill(stored []byte) {
-	n := len(stored) / cvSize
-	for i := range n {
-		p.row(0)[i] = readCV(stored[i*cvSize:])
-	}
+func (p *page) fill() {
+	n := int(p.at.len() / cvSize)
 	for height := 1; height < pageHeight; height++ {
 		below, row := p.row(height-1), p.row(height)
 		for i := range n / 2 {
@@ -113,6 +111,7 @@ func (p *page) fill(stored []byte) {
 		}
 		n = (n + 1) / 2
 	}
+	p.filled = true
 }
 
 // treeReader finds nodes in a tree file. Walks go left to right, so keeping
@@ -134,24 +133,49 @@ func (t *treeReader) reset(file io.ReaderAt, size uint64) {
 	}
 }
 
+// find loads the page that a node's hash comes from, given the node's start and
+// the width of its place, which is at least a group. It returns the node's
+// height above the stored hashes, and its index in that row.
+func (t *treeReader) find(start, width uint64) (p *page, height int, index uint64, err error) {
+	height = bits.TrailingZeros64(width / GroupSize)
+	level, height := height/pageHeight, height%pageHeight
+	index, perPage := start/width, uint64(pageWidth>>height)
+
+	p = t.pages[level]
+	if at := t.layout.pages(level, index/perPage, index/perPage); p.at != at {
+		stored := t.buf[:at.len()]
+		if err := readAt(t.file, stored, at.start); err != nil {
+			return nil, 0, 0, fmt.Errorf("tree file: %w", err)
+		}
+		p.at, p.filled = at, false
+		for i := range len(stored) / cvSize {
+			p.row(0)[i] = readCV(stored[i*cvSize:])
+		}
+	}
+	return p, height, index % perPage, nil
+}
+
 // children returns the hashes under a node that is larger than a group.
 func (t *treeReader) children(node span) (left, right cv, err error) {
 	half, _ := node.split()
-	height := bits.TrailingZeros64(half.len() / GroupSize)
-	level, inPage := height/pageHeight, height%pageHeight
-	index, width := node.start/half.len(), uint64(pageWidth>>inPage)
-
-	p := t.pages[level]
-	if at := t.layout.pages(level, index/width, index/width); p.at != at {
-		stored := t.buf[:at.len()]
-		if err := readAt(t.file, stored, at.start); err != nil {
-			return left, right, fmt.Errorf("tree file: %w", err)
-		}
-		p.at = at
-		p.fill(stored)
+	p, height, index, err := t.find(node.start, half.len())
+	if err != nil {
+		return left, right, err
 	}
-	pair := p.row(inPage)[index%width:]
+	if !p.filled {
+		p.fill()
+	}
+	pair := p.row(height)[index:]
 	return pair[0], pair[1], nil
+}
+
+// subtree is stored.subtree for a place of at least a group.
+func (t *treeReader) subtree(node span, width uint64) (cv, error) {
+	p, height, index, err := t.find(node.start, width)
+	if err != nil {
+		return cv{}, err
+	}
+	return merge(p.row(0)[index<<height:][:ceilDiv(node.len(), width>>height)], 0), nil
 }
 
 // readAt fills p, and calls a file that ends too soon damaged.

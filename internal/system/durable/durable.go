@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -81,13 +82,23 @@ func RemoveStale(dir, pattern string, age time.Duration) {
 	}
 }
 
+// making keeps a goroutine from using a folder that another has made and not yet synced.
+var making sync.Mutex
+
 // MkdirAll makes a folder and its missing parents, and syncs each new entry.
+// It is safe for concurrent use.
 func MkdirAll(dir string) error {
+	making.Lock()
+	defer making.Unlock()
+	return mkdirAll(dir)
+}
+
+func mkdirAll(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := MkdirAll(parent); err != nil {
+	if err := mkdirAll(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
