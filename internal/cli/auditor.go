@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/netip"
 
-	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -52,8 +51,7 @@ the data folder may start empty. It logs JSON lines to standard error.`,
 	flags.StringSliceVar(&c.Bootstrap, "bootstrap", nil, "`URL` of an auditor or mirror to catch up from, besides the roster's")
 	flags.StringSliceVar(&f.allow, "allow", nil, "a loopback or private `network` that providers and auditors may be in, such as 10.0.0.0/8")
 	flags.StringSliceVar(&f.sources, "source", nil, "a local `IP` address to challenge from, in place of the default one")
-	c.Keep = auditor.DefaultKeep
-	flags.Var((*model.Duration)(&c.Keep), "keep", "how long to keep verdicts and their inputs")
+	addKeepFlag(cmd, &c.Keep, auditor.DefaultKeep, "how long to keep verdicts and their inputs")
 	flags.IntVar(&c.MaxClients, "max-connections", auditor.DefaultMaxClients, "most client connections open at once; one with a large request or answer counts as several")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	offer(cmd, "log-level", "debug", "info", "warn", "error")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -52,8 +51,7 @@ Running it again copies only what is new, and drops what is older than --keep.`,
 			return showMirrored(cmd, result)
 		},
 	}
-	options.Keep = publish.DefaultKeep
-	cmd.Flags().Var((*model.Duration)(&options.Keep), "keep", "how much history to copy and keep")
+	addKeepFlag(cmd, &options.Keep, publish.DefaultKeep, "how much history to copy and keep")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and copy each new verdict as it comes")
 	return f.add(cmd)
 }
