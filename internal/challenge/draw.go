@@ -14,7 +14,7 @@ import (
 type Seed = [32]byte
 
 // Lot is the randomness behind one challenge. Bytes 0 to 3 give its moment,
-// byte 4 its kind and length, 8 to 15 its item, and 16 to 23 its offset.
+// byte 4 its kind, 8 to 15 its item, 16 to 23 its offset, and 24 to 31 its ticket.
 type Lot mesh.Hash
 
 // Cast returns the lot of one attempt of a run. Attempt 0 is the planned
@@ -46,7 +46,7 @@ func (p *Plan) Draw(id mesh.ProviderID, lot Lot) (batch.Target, error) {
 	if err != nil {
 		return batch.Target{}, fmt.Errorf("drawing a byte of provider %d: %w", id, err)
 	}
-	return batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(at, lot.chunks()), nil
+	return batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(at, p.chunks(lot)), nil
 }
 
 // DrawItem is Draw for a lot that picks evenly among items whatever its kind.
@@ -55,15 +55,21 @@ func (p *Plan) DrawItem(id mesh.ProviderID, lot Lot) (batch.Target, error) {
 	if err != nil {
 		return batch.Target{}, fmt.Errorf("drawing an item of provider %d: %w", id, err)
 	}
-	return lot.Within(batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}), nil
+	return batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(lot.below(16, pl.Size), p.chunks(lot)), nil
 }
 
 func (l Lot) byItem() bool { return l[4]&1 == 0 }
 
-func (l Lot) chunks() uint64 { return 1 + uint64(l[4]>>1)%batch.MaxChunks }
+// chunks returns the length of a lot's range.
+func (p *Plan) chunks(l Lot) uint64 {
+	if p.version == batch.V1 {
+		return 1 + uint64(l[4]>>1)%batch.MaxChunks
+	}
+	return 1
+}
 
-// Within returns the lot's range of t's placement.
-func (l Lot) Within(t batch.Target) batch.Target { return t.Around(l.below(16, t.Size), l.chunks()) }
+// Within returns the lot's chunk of t's placement.
+func (l Lot) Within(t batch.Target) batch.Target { return t.Around(l.below(16, t.Size), 1) }
 
 // Hush returns when the pause in challenges begins and ends that follows the
 // cutoff of the epoch before e. It leaves the processor to agreement. It is

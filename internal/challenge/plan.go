@@ -31,9 +31,10 @@ type Plan struct {
 	Catalog Catalog
 	Epoch   mesh.Epoch
 
-	held  []catalog.Holdings
-	first []int32           // each provider's first run, and then the total
-	owner []mesh.ProviderID // by run
+	version batch.Version
+	held    []catalog.Holdings
+	first   []int32           // each provider's first run, and then the total
+	owner   []mesh.ProviderID // by run
 }
 
 // NewPlan plans an epoch. It fails only if the catalog's files are damaged.
@@ -42,7 +43,7 @@ type Plan struct {
 // after the epoch was audited, and must not move a result to another provider.
 func NewPlan(cat Catalog, epoch mesh.Epoch) (*Plan, error) {
 	providers, charter := cat.Providers(), cat.Charter()
-	p := &Plan{Catalog: cat, Epoch: epoch, held: make([]catalog.Holdings, len(providers))}
+	p := &Plan{Catalog: cat, Epoch: epoch, version: batch.VersionUnder(charter), held: make([]catalog.Holdings, len(providers))}
 	runs, total := make([]uint64, len(providers)), uint64(0)
 	for id := range providers {
 		if providers[id].Retired {
@@ -81,6 +82,9 @@ func RunsFor(placements uint64, c *mesh.Charter) uint64 {
 }
 
 func ceilDiv(a, b uint64) uint64 { return (a + b - 1) / b }
+
+// Version returns the version of the batches that report on the plan.
+func (p *Plan) Version() batch.Version { return p.version }
 
 // Runs returns the number of runs that each auditor makes.
 func (p *Plan) Runs() int { return len(p.owner) }

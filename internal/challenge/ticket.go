@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -16,8 +17,22 @@ const TicketsPerBatch = 16
 // auditor can neither skip its work nor copy another's.
 type Ticket uint32
 
-// NewTicket returns the ticket of a challenge that read data. The lot is the
-// salt: it is the auditor's own, and cannot be chosen.
+// ticketBytes is how much of a chunk goes into its ticket. The lot picks the
+// place, so knowing it takes the same read as knowing the whole chunk.
+const ticketBytes = 64
+
+// Ticket returns the ticket of a challenge that read data. The lot is the salt:
+// it is the auditor's own, and cannot be chosen.
+func (p *Plan) Ticket(lot Lot, data []byte) Ticket {
+	if p.version == batch.V1 {
+		return NewTicket(lot, data)
+	}
+	length := min(len(data), ticketBytes)
+	sum := mesh.Sum("ticket", lot[:], data[lot.below(24, uint64(len(data)-length+1)):][:length])
+	return Ticket(binary.BigEndian.Uint32(sum[:]))
+}
+
+// NewTicket is Plan.Ticket for version 1 of the batch.
 func NewTicket(lot Lot, data []byte) Ticket {
 	read := sha256.Sum256(data)
 	sum := mesh.Sum("ticket", lot[:], read[:])

@@ -238,7 +238,7 @@ func (a *Agenda) Votes(epoch mesh.Epoch, seed challenge.Seed, room int) batch.Vo
 		}
 		votes = append(votes, v)
 	}
-	votes = votes[:sort.Search(len(votes), func(last int) bool { return batch.NewVoteList(votes[:last+1]).Size() > room })]
+	votes = votes[:sort.Search(len(votes), func(last int) bool { return batch.NewVoteList(votes[:last+1]).SizeIn(batch.V1) > room })]
 	for _, v := range votes {
 		a.filed[v.Origin].unsaid = 0
 	}

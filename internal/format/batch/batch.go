@@ -13,7 +13,26 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-const version = 1
+// Version is a layout of the batch. Both stay readable for good.
+type Version uint8
+
+// The versions. Each is written as one more than its value.
+const (
+	V1 Version = iota
+	V2
+)
+
+// firstRulesOfV2 is the first version of the scoring rules that reads V2. The
+// rules change only once a quorum knows them, so auditors can upgrade in turn.
+const firstRulesOfV2 = 3
+
+// VersionUnder returns the newest version that is valid under a charter.
+func VersionUnder(c *mesh.Charter) Version {
+	if c.Params.Rules >= firstRulesOfV2 {
+		return V2
+	}
+	return V1
+}
 
 // ErrInvalid is wrapped by errors for a well-formed batch that does not verify.
 var ErrInvalid = errors.New("invalid batch")
@@ -21,6 +40,7 @@ var ErrInvalid = errors.New("invalid batch")
 // Header is the signed part of a batch. It stands for the body by its hash, so
 // two headers alone prove that an author signed two versions of a slot.
 type Header struct {
+	Version   Version
 	Epoch     mesh.Epoch
 	Slot      mesh.Slot
 	Author    mesh.AuditorID
@@ -37,7 +57,7 @@ func (h *Header) ID(meshID mesh.Hash) mesh.Hash {
 }
 
 func (h *Header) write(w *wire.Writer) {
-	w.Uint(version)
+	w.Uint(uint64(h.Version) + 1)
 	w.Uint(uint64(h.Epoch))
 	w.Uint(uint64(h.Slot))
 	w.Uint(uint64(h.Author))
@@ -60,7 +80,11 @@ func (s *Signed) Write(w *wire.Writer) {
 
 // ReadSigned is the inverse of Signed.Write.
 func ReadSigned(r *wire.Reader) (s Signed) {
-	r.Version(version)
+	if written := r.Uint(); written >= 1 && written <= uint64(V2)+1 {
+		s.Version = Version(written - 1)
+	} else {
+		r.Failf("format version is %d, and this build reads versions 1 and 2", written)
+	}
 	s.Epoch = mesh.Epoch(r.Uint())
 	s.Slot = mesh.Slot(r.UintUpTo(mesh.MaxSlots - 1))
 	s.Author = mesh.AuditorID(r.Uint32())
@@ -86,7 +110,7 @@ type Scope struct {
 	Charter *mesh.Charter // of the batch's epoch
 }
 
-// Verify checks the author, slot and signature of s, and returns its ID.
+// Verify checks the author, slot, version and signature of s, and returns its ID.
 func (sc Scope) Verify(s *Signed) (mesh.Hash, error) {
 	seat, ok := sc.Charter.Roster.Seat(s.Author)
 	if !ok {
@@ -94,6 +118,9 @@ func (sc Scope) Verify(s *Signed) (mesh.Hash, error) {
 	}
 	if int(s.Slot) >= sc.Slots {
 		return mesh.Hash{}, s.invalid("an epoch has no such slot")
+	}
+	if s.Version > VersionUnder(sc.Charter) {
+		return mesh.Hash{}, s.invalid("the epoch's rules do not read this version")
 	}
 	id := s.ID(sc.Mesh)
 	if !sc.Charter.Roster[seat].Keys.Sign.Verify(id, s.Signature) {
@@ -110,14 +137,61 @@ func (h *Header) invalid(why string) error {
 type Body struct {
 	Results Results
 	Evidence
+
+	// The rest is left out of a V1 batch.
+
+	// Newest is the latest catalog version that the author knew to be adopted.
+	// It drew no copy that had been released by then.
+	Newest     uint64
+	Redraws    RedrawList    // challenges whose first draw was known to be lost
+	Admissions AdmissionList // carried for providers
+	Suspects   Set           // providers that seem to refuse ordinary connections
 }
 
-// Encode returns the body's bytes. A decoded body gives those that it came from.
-func (b *Body) Encode() []byte {
+// MaxSuspects bounds Body.Suspects.
+const MaxSuspects = 64
+
+// Encode returns the body's bytes as V2.
+func (b *Body) Encode() []byte { return b.EncodeAs(V2) }
+
+// EncodeAs returns the body's bytes in a version.
+func (b *Body) EncodeAs(v Version) []byte {
 	var w wire.Writer
 	b.Results.write(&w)
-	b.Evidence.write(&w)
+	b.Evidence.write(&w, v)
+	if v >= V2 {
+		w.Uint(b.Newest)
+		w.Bytes(b.Redraws.data)
+		w.Bytes(b.Admissions.data)
+		b.Suspects.Write(&w)
+	}
 	return w.Buf
+}
+
+func readBody(r *wire.Reader, v Version) Body {
+	b := Body{Results: readResults(r), Evidence: readEvidence(r, v)}
+	if v >= V2 {
+		b.Newest, b.Redraws, b.Admissions, b.Suspects = r.Uint(), readRedraws(r), readAdmissions(r), ReadSet(r, MaxRuns)
+	}
+	if b.Suspects.Len() > MaxSuspects {
+		r.Failf("%d suspects; the limit is %d", b.Suspects.Len(), MaxSuspects)
+	}
+	return b
+}
+
+// readNested reads a byte string, which check must read to its end. An empty one is nil.
+func readNested(r *wire.Reader, what string, check func(*wire.Reader)) []byte {
+	data := r.Bytes(MaxBytes)
+	if len(data) == 0 {
+		return nil
+	}
+	inner := wire.NewReader(what, data)
+	check(inner)
+	if err := inner.Close(); err != nil {
+		r.Failf("%v", err)
+		return nil
+	}
+	return data
 }
 
 // Batch is a verified, immutable batch.
@@ -154,8 +228,11 @@ func seedInput(meshID mesh.Hash, epoch mesh.Epoch, slot mesh.Slot) mesh.Hash {
 // Sign returns the batch for body, filling in h.SeedProof and h.BodyHash. It
 // reveals the slot's seed. The caller keeps the size under Limit.
 func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
+	if h.Version == V1 {
+		body = Body{Results: body.Results, Evidence: body.Evidence}
+	}
 	b := &Batch{Body: body}
-	encoded := body.Encode()
+	encoded := body.EncodeAs(h.Version)
 	b.seed, h.SeedProof = secret.Prove(seedInput(meshID, h.Epoch, h.Slot))
 	h.BodyHash = mesh.Sum("batch body", encoded)
 	b.id = h.ID(meshID)
@@ -207,8 +284,7 @@ func decode(raw []byte) (*Batch, error) {
 	if r.Err() == nil && mesh.Sum("batch body", raw[len(raw)-r.Left():]) != b.BodyHash {
 		return nil, b.invalid("the body does not match its hash")
 	}
-	b.Results = readResults(r)
-	b.Evidence = readEvidence(r)
+	b.Body = readBody(r, b.Version)
 	if err := r.Close(); err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ const (
 	MaxTickets = 128
 )
 
-// A challenge reads 1 to MaxChunks chunks.
+// A challenge reads one chunk, or in a V1 batch up to MaxChunks.
 const (
 	ChunkBytes = 1024
 	MaxChunks  = 4
@@ -81,19 +81,19 @@ func ReadClaim(r *wire.Reader) Claim {
 	return c
 }
 
-func (e *Evidence) write(w *wire.Writer) {
+func (e *Evidence) write(w *wire.Writer, v Version) {
 	w.Count(len(e.Claims))
 	for i := range e.Claims {
 		e.Claims[i].Write(w)
 	}
-	e.Votes.write(w)
+	w.Bytes(e.Votes.in(v).data)
 	e.ShutOut.Write(w)
 	e.Jobs.write(w)
 	e.Tickets.Write(w)
 	e.Idle.Write(w)
 }
 
-func readEvidence(r *wire.Reader) (e Evidence) {
+func readEvidence(r *wire.Reader, v Version) (e Evidence) {
 	wrongJobs := 0
 	for range r.Count(MaxClaims) {
 		c := ReadClaim(r)
@@ -102,7 +102,7 @@ func readEvidence(r *wire.Reader) (e Evidence) {
 		}
 		e.Claims = append(e.Claims, c)
 	}
-	e.Votes = readVotes(r)
+	e.Votes = readVotes(r, v)
 	e.ShutOut = ReadSet(r, MaxRuns)
 	e.Jobs = readJobs(r)
 	e.Tickets = ReadSet(r, MaxRuns)

@@ -30,22 +30,39 @@ func someEvidence() Evidence {
 	}
 }
 
-func encodeEvidence(e Evidence) []byte {
+func encodeEvidence(e Evidence, v Version) []byte {
 	var w wire.Writer
-	e.write(&w)
+	e.write(&w, v)
 	return w.Buf
 }
 
-func decodeEvidence(data []byte) (Evidence, error) {
+func decodeEvidence(data []byte, v Version) (Evidence, error) {
 	r := wire.NewReader("evidence", data)
-	e := readEvidence(r)
+	e := readEvidence(r, v)
 	return e, r.Close()
 }
 
 func TestEvidenceSurvivesEncoding(t *testing.T) {
-	got, err := decodeEvidence(encodeEvidence(someEvidence()))
-	if err != nil || !reflect.DeepEqual(got, someEvidence()) || !slices.Equal(slices.Collect(got.Votes.All()), someVotes) {
-		t.Fatalf("got %+v, %v", got, err)
+	for _, v := range []Version{V1, V2} {
+		want := someEvidence()
+		want.Votes = want.Votes.in(v)
+		got, err := decodeEvidence(encodeEvidence(someEvidence(), v), v)
+		if err != nil || !reflect.DeepEqual(got, want) || !slices.Equal(slices.Collect(got.Votes.All()), someVotes) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+}
+
+func TestUnanimousVotesTakeOneByteAndATag(t *testing.T) {
+	var votes []Votes
+	for author := range mesh.AuditorID(99) {
+		votes = append(votes, Votes{Origin: Origin{1, 0, 3 * author}, Refuted: AllClaims},
+			Votes{Origin: Origin{1, 0, 3*author + 1}, Confirmed: AllClaims},
+			Votes{Origin: Origin{1, 0, 3*author + 2}, Confirmed: AllClaims, Tag: Tag{1}})
+	}
+	list := NewVoteList(votes)
+	if want := 3 + 99*(3+len(Tag{})); list.Size() != want || !slices.Equal(slices.Collect(list.All()), votes) {
+		t.Fatalf("%d bytes, want %d", list.Size(), want)
 	}
 }
 
@@ -61,33 +78,43 @@ func TestEvidencePastItsLimitsIsRefused(t *testing.T) {
 		manyVotes = append(manyVotes, Votes{Origin: Origin{Epoch: mesh.Epoch(i)}, Refuted: 1})
 	}
 	some := someEvidence()
+	votes := map[string][]Votes{
+		"votes":              manyVotes,
+		"votes out of order": {someVotes[2], someVotes[0]},
+		"votes repeated":     {someVotes[0], someVotes[0]},
+		"votes both ways":    {{Confirmed: 3, Refuted: 1}},
+		"votes on no claim":  {{}},
+	}
 	for name, e := range map[string]Evidence{
 		"claims":              {Claims: slices.Repeat(some.Claims[:1], MaxClaims+1)},
 		"wrong jobs":          {Claims: slices.Repeat(some.Claims[2:], 2)},
 		"jobs":                {Jobs: NewJobList(slices.Repeat(some.Jobs.Records(), MaxJobs+1)...)},
 		"tickets":             {Tickets: NewSet(count(MaxTickets + 1))},
-		"votes":               {Votes: NewVoteList(manyVotes)},
-		"votes out of order":  {Votes: NewVoteList([]Votes{someVotes[2], someVotes[0]})},
-		"votes repeated":      {Votes: NewVoteList([]Votes{someVotes[0], someVotes[0]})},
-		"votes both ways":     {Votes: NewVoteList([]Votes{{Confirmed: 3, Refuted: 1}})},
-		"votes on no claim":   {Votes: NewVoteList([]Votes{{}})},
+		"votes":               {},
+		"votes out of order":  {},
+		"votes repeated":      {},
+		"votes both ways":     {},
+		"votes on no claim":   {},
 		"seat past any limit": {Idle: NewSet([]int{mesh.MaxAuditors})},
 	} {
-		if _, err := decodeEvidence(encodeEvidence(e)); err == nil {
-			t.Errorf("%s: accepted", name)
+		for _, v := range []Version{V1, V2} {
+			e.Votes = packVotes(votes[name], v)
+			if _, err := decodeEvidence(encodeEvidence(e, v), v); err == nil {
+				t.Errorf("%s: accepted in version %d", name, v+1)
+			}
 		}
 	}
 }
 
 func FuzzEvidence(f *testing.F) {
-	f.Add(encodeEvidence(someEvidence()))
+	f.Add(encodeEvidence(someEvidence(), V1))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		e, err := decodeEvidence(data)
+		e, err := decodeEvidence(data, V1)
 		if err != nil {
 			return
 		}
 		e.Votes = NewVoteList(slices.Collect(e.Votes.All()))
-		if again := encodeEvidence(e); !bytes.Equal(again, data) {
+		if again := encodeEvidence(e, V1); !bytes.Equal(again, data) {
 			t.Fatalf("%x encodes again as %x", data, again)
 		}
 	})

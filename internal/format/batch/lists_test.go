@@ -18,7 +18,7 @@ func TestADecodedBatchTakesLittleBesidesItsBytes(t *testing.T) {
 		}
 	}
 	wordy := job.Record{Job: job.Job{Args: make([]string, job.MaxArgBytes)}}
-	body := Body{Compress(varied), Evidence{Jobs: NewJobList(slices.Repeat([]job.Record{wordy}, 64)...)}}
+	body := Body{Results: Compress(varied), Evidence: Evidence{Jobs: NewJobList(slices.Repeat([]job.Record{wordy}, 64)...)}}
 	raw := Sign(meshtest.Key("liar"), mesh.Hash{}, Header{}, body).Bytes()
 	live := func() int {
 		var m runtime.MemStats

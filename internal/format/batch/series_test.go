@@ -118,7 +118,7 @@ func TestMalformedResultsAreRefused(t *testing.T) {
 		"listed twice":     {4, Passed, 0, NewGroupList(Group{Result{}, NewStretches([]int{2})}, Group{silent, two})},
 		"a length too few": {4, Passed, 0, NewGroupList(Group{silent, Stretches{skips: two.skips}})},
 	} {
-		r := wire.NewReader("body", (&Body{Results: rs}).Encode())
+		r := wire.NewReader("body", (&Body{Results: rs}).EncodeAs(V1))
 		if readResults(r); r.Err() == nil {
 			t.Errorf("%s was accepted", name)
 		}

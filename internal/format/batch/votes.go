@@ -3,6 +3,7 @@ package batch
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -39,20 +40,42 @@ func NewTag(seed [32]byte, claims mesh.Hash) Tag {
 	return Tag(sum[:])
 }
 
+// AllClaims is the mask of a vote that is the same on every claim of a batch.
+const AllClaims = 1<<32 - 1
+
 // Votes is what rechecking the claims of one batch found. Bit i is claim i.
 type Votes struct {
 	Origin
 	Confirmed, Refuted uint32
-	Tag                Tag // only if some are confirmed
+	// Tag goes with confirmations. In V2 it is zero if they are of claims that
+	// a verdict carries, since those have only one version.
+	Tag Tag
 }
+
+// The shapes of a vote in V2, which are written in the low bits of its gap.
+const (
+	refutesAll = iota
+	confirmsAll
+	mixed          // the two masks follow
+	tagged     = 4 // added to the last two if a tag follows
+	voteShapes = 8
+)
 
 // VoteList is Votes by rising origin, kept in their encoded form: an epoch
 // under attack has a million of them.
-type VoteList struct{ data []byte }
+type VoteList struct {
+	data    []byte
+	version Version
+}
 
 // NewVoteList packs up to MaxVotes votes, whose origins must rise strictly.
 // Those on one slot form a group that names the slot once.
-func NewVoteList(votes []Votes) VoteList {
+func NewVoteList(votes []Votes) VoteList { return packVotes(votes, V2) }
+
+func packVotes(votes []Votes, version Version) VoteList {
+	if len(votes) == 0 {
+		return VoteList{}
+	}
 	var w wire.Writer
 	for len(votes) > 0 {
 		n := 1
@@ -63,28 +86,85 @@ func NewVoteList(votes []Votes) VoteList {
 		w.Count(n - 1)
 		next := uint64(0)
 		for _, v := range votes[:n] {
-			w.Uint(uint64(v.Author) - next)
+			v.write(&w, uint64(v.Author)-next, version)
 			next = uint64(v.Author) + 1
-			w.Uint(uint64(v.Confirmed))
-			w.Uint(uint64(v.Refuted))
-			if v.Confirmed != 0 {
-				w.Fixed(v.Tag[:])
-			}
 		}
 		votes = votes[n:]
 	}
-	return VoteList{w.Buf}
+	return VoteList{w.Buf, version}
+}
+
+func (v *Votes) write(w *wire.Writer, gap uint64, version Version) {
+	shape, hasTag := uint64(mixed), v.Confirmed != 0
+	if version == V1 {
+		w.Uint(gap)
+	} else {
+		if v.Confirmed == AllClaims && v.Refuted == 0 {
+			shape = confirmsAll
+		} else if v.Refuted == AllClaims && v.Confirmed == 0 {
+			shape = refutesAll
+		}
+		head := gap*voteShapes + shape
+		if hasTag = hasTag && v.Tag != (Tag{}); hasTag {
+			head += tagged
+		}
+		w.Uint(head)
+	}
+	if shape == mixed {
+		w.Uint(uint64(v.Confirmed))
+		w.Uint(uint64(v.Refuted))
+	}
+	if hasTag {
+		w.Fixed(v.Tag[:])
+	}
+}
+
+// read fills in all but the origin, and returns the gap before its author.
+func (v *Votes) read(r *wire.Reader, version Version) (gap uint64) {
+	shape := uint64(mixed)
+	if version == V1 {
+		gap = uint64(r.Uint32())
+	} else {
+		head := r.UintUpTo(voteShapes<<32 - 1)
+		gap, shape = head/voteShapes, head%voteShapes
+	}
+	switch shape &^ tagged {
+	case refutesAll:
+		v.Refuted = AllClaims
+	case confirmsAll:
+		v.Confirmed = AllClaims
+	case mixed:
+		v.Confirmed, v.Refuted = r.Uint32(), r.Uint32()
+	}
+	if shape&tagged != 0 || version == V1 && v.Confirmed != 0 {
+		r.Fixed(v.Tag[:])
+	}
+	if v.Confirmed&v.Refuted != 0 || v.Confirmed|v.Refuted == 0 || shape&tagged != 0 && v.Confirmed == 0 {
+		r.Failf("votes are empty or contradictory, or have a tag and confirm nothing")
+	}
+	return gap
+}
+
+// in returns the same votes as a version codes them.
+func (l VoteList) in(version Version) VoteList {
+	if l.version == version {
+		return l
+	}
+	return packVotes(slices.Collect(l.All()), version)
 }
 
 // Size returns the length of the encoded votes.
 func (l VoteList) Size() int { return len(l.data) }
 
+// SizeIn returns the length of the votes in a batch of a version.
+func (l VoteList) SizeIn(version Version) int { return len(l.in(version).data) }
+
 // All yields the votes in order.
 func (l VoteList) All() iter.Seq[Votes] {
-	return func(yield func(Votes) bool) { walkVotes(wire.NewReader("votes", l.data), yield) }
+	return func(yield func(Votes) bool) { walkVotes(wire.NewReader("votes", l.data), l.version, yield) }
 }
 
-func walkVotes(r *wire.Reader, yield func(Votes) bool) {
+func walkVotes(r *wire.Reader, version Version, yield func(Votes) bool) {
 	for least := uint64(0); r.Left() > 0; {
 		when := r.UintUpTo(1 << 60)
 		if when < least {
@@ -93,15 +173,12 @@ func walkVotes(r *wire.Reader, yield func(Votes) bool) {
 		least = when + 1
 		next := uint64(0)
 		for range r.Count(MaxVotes-1) + 1 {
-			author := next + uint64(r.Uint32())
-			next = author + 1
-			v := Votes{Origin: Origin{mesh.Epoch(when / mesh.MaxSlots), mesh.Slot(when % mesh.MaxSlots), mesh.AuditorID(author)}}
-			if v.Confirmed, v.Refuted = r.Uint32(), r.Uint32(); v.Confirmed != 0 {
-				r.Fixed(v.Tag[:])
+			var v Votes
+			author := next + v.read(r, version)
+			if next = author + 1; author >= 1<<32 {
+				r.Failf("auditor %d is out of range", author)
 			}
-			if author >= 1<<32 || v.Confirmed&v.Refuted != 0 || v.Confirmed|v.Refuted == 0 {
-				r.Failf("votes on auditor %d are empty, contradictory or out of range", author)
-			}
+			v.Origin = Origin{mesh.Epoch(when / mesh.MaxSlots), mesh.Slot(when % mesh.MaxSlots), mesh.AuditorID(author)}
 			if r.Err() != nil || !yield(v) {
 				return
 			}
@@ -109,19 +186,16 @@ func walkVotes(r *wire.Reader, yield func(Votes) bool) {
 	}
 }
 
-func (l VoteList) write(w *wire.Writer) { w.Bytes(l.data) }
-
-func readVotes(r *wire.Reader) VoteList {
-	data := r.Bytes(MaxBytes)
-	if len(data) == 0 {
+func readVotes(r *wire.Reader, version Version) VoteList {
+	data := readNested(r, "votes", func(r *wire.Reader) {
+		count := 0
+		walkVotes(r, version, func(Votes) bool { count++; return count <= MaxVotes })
+		if count > MaxVotes {
+			r.Failf("votes on more than %d batches", MaxVotes)
+		}
+	})
+	if data == nil {
 		return VoteList{}
 	}
-	inner, count := wire.NewReader("votes", data), 0
-	walkVotes(inner, func(Votes) bool { count++; return count <= MaxVotes })
-	if count > MaxVotes {
-		r.Failf("votes on more than %d batches", MaxVotes)
-	} else if err := inner.Close(); err != nil {
-		r.Failf("%v", err)
-	}
-	return VoteList{data}
+	return VoteList{data, version}
 }
