@@ -26,7 +26,7 @@ func (c *Client) hasCatalog() bool {
 }
 
 // withCatalog calls use with a local catalog that reaches at least to want,
-// downloading the changes that it lacks.
+// downloading the changes that it lacks. Afterwards it keeps only the versions that were used.
 func (c *Client) withCatalog(ctx context.Context, want mesh.CatalogRef, use func(*catalog.Store) error) error {
 	dir := c.catalogDir()
 	unlock, err := c.waitForLock(ctx, dir, "client.lock")
@@ -34,17 +34,47 @@ func (c *Client) withCatalog(ctx context.Context, want mesh.CatalogRef, use func
 		return err
 	}
 	defer unlock()
-	store, err := catalog.Open(dir)
+	store, err := catalog.OpenCache(dir)
 	if err == nil {
 		err = store.Bind(c.genesis)
 	}
 	if err != nil {
 		return fmt.Errorf("the catalog in %s: %w", dir, err)
 	}
-	if err := c.pool.Catalog(ctx, store, want, &catalogProgress{report: c.options.Progress}); err != nil {
+	goal := catalog.Goal{Ref: want}
+	ours, err := c.claimCatalog(store)
+	if err != nil {
 		return err
 	}
-	return use(store)
+	if ours {
+		goal.Keep = want.Seq - min(want.Seq, spareVersions)
+	}
+	if err := c.pool.CatalogTo(ctx, store, goal, &catalogProgress{report: c.options.Progress}); err != nil {
+		return err
+	}
+	if err := use(store); err != nil || !ours {
+		return err
+	}
+	return store.Trim()
+}
+
+const (
+	// spareVersions is how many versions before the wanted one outlast a download.
+	// A verdict reads up to five, and they are often consecutive. Any other is built again.
+	spareVersions = 4
+	// claimFile marks a catalog that no auditor or archive uses.
+	claimFile = "client-only"
+)
+
+// claimCatalog reports whether the client may delete the catalog's versions. It
+// may not if the user has pointed it at a folder that another program filled.
+func (c *Client) claimCatalog(store *catalog.Store) (bool, error) {
+	mark := filepath.Join(c.catalogDir(), claimFile)
+	if c.options.CatalogDir == "" || store.Head().Seq == 0 {
+		return true, durable.Ensure(mark, nil)
+	}
+	_, err := os.Stat(mark)
+	return err == nil, nil
 }
 
 // waitForLock is lock for work that may take long.

@@ -155,6 +155,18 @@ func TestALockSurvivesARestartAndYieldsOnlyToALaterQuorum(t *testing.T) {
 	}
 }
 
+func TestNoChoiceOfValueGetsAVoteAgainstTheLock(t *testing.T) {
+	for _, s := range []step{prevoted, precommitted} {
+		w, _ := lockedSeat(t, 1)
+		in, other := w.nodes[3].in, value(1)
+		w.nodes[3].held[other] = true
+		in.enter(in.at.round + 1)
+		if v := in.pass(s, &other); v != nil {
+			t.Errorf("it signed %v while locked on %s", v.claim, in.lock.value.Short())
+		}
+	}
+}
+
 func TestLiarsCannotStartOrAdvanceRounds(t *testing.T) {
 	w := newWorld(t, 1, 7, 2)
 	a := newAdversary(w)

@@ -36,7 +36,9 @@ type candidate struct {
 	rank  mesh.Hash
 	value mesh.Hash
 	from  int
-	fetch chase
+	// backing is the verified quorum of prevotes that came with it, if that matters.
+	backing *bundle
+	fetch   chase
 }
 
 func (in *Instance) lottery(round uint32) mesh.Hash { return in.digest("1/proposer", round, nil) }
@@ -89,7 +91,7 @@ func (in *Instance) hearProposal(from int, p *proposal) error {
 		return err
 	}
 	if in.mayPrevote(p.value, backing) {
-		in.nominate(&candidate{rank: rank, value: p.value, from: from})
+		in.nominate(&candidate{rank: rank, value: p.value, from: from, backing: backing})
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package agree
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -164,8 +165,28 @@ func (in *Instance) failed(s step) bool {
 	return in.cur.tallies[s].most+unheard < in.quorum
 }
 
-// pass moves on to a step, with a vote for value unless that is nil.
+// maySign is all that safety asks of a vote, however its value was chosen. A
+// prevote must be allowed by the lock. A precommit needs a quorum of prevotes in
+// this round, and the lock that goes with it.
+func (in *Instance) maySign(s step, value mesh.Hash) bool {
+	switch {
+	case s <= in.at.step || !in.cfg.Holds(value):
+		return false
+	case s == precommitted:
+		return in.backedThisRound() && in.backing.value == value && in.lock != nil && *in.lock == lock{in.at.round, value}
+	case in.backing != nil && in.backing.value == value:
+		return in.mayPrevote(value, in.backing)
+	}
+	i := slices.IndexFunc(in.cur.candidates, func(c *candidate) bool { return c.value == value && in.mayPrevote(value, c.backing) })
+	return i >= 0 || in.mayPrevote(value, nil)
+}
+
+// pass moves on to a step, with a vote for value unless that is nil or unsafe.
+// Nothing else signs a vote.
 func (in *Instance) pass(s step, value *mesh.Hash) *vote {
+	if value != nil && !in.maySign(s, *value) {
+		value = nil
+	}
 	in.count(in.at, -1)
 	in.at.step = s
 	in.count(in.at, +1)

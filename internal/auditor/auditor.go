@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -93,19 +94,27 @@ type node struct {
 	latest atomic.Pointer[held]
 	shelf  *shelf
 	gaps   chan struct{} // history may be missing
+	// historyTried is set once every kept verdict has been fetched or asked for.
+	historyTried atomic.Bool
+	decided      atomic.Pointer[mesh.Hash] // the root of the last input set agreed
 
 	catalog    *catalog.Store
 	pending    pendingChanges
+	probed     probedAuditors
 	notice     atomic.Pointer[notice] // of the last adoption
 	catalogDue chan struct{}
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte
 	prunedTo   uint64              // only keepCatalog touches these two
 	pooled     mesh.Roster
 
-	network   *peer.Network
-	pool      *remote.Pool
-	auditors  [2]*fetch.Fetcher // under the pool: the roster's URLs, the operator's
-	providers *audit.Network
+	network  *peer.Network
+	dialPeer peer.DialFunc
+	pool     *remote.Pool
+	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
+	pastPool   *remote.Pool
+	rosterHTTP *http.Client
+	auditors   [2]*fetch.Fetcher // under the pool: the roster's URLs, the operator's
+	providers  *audit.Network
 
 	runner   *audit.Runner
 	replayed chan struct{} // closed once the runner has the stored batches
@@ -178,7 +187,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	wait.Signal(n.gaps)
 	for _, task := range []func(context.Context){
-		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepReceipts,
+		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepReceipts, n.probeAuditors,
 	} {
 		start(task)
 	}
@@ -200,6 +209,9 @@ func (n *node) openDisk() (*held, error) {
 	if err := n.catalog.Bind(n.cfg.Genesis); err != nil {
 		return nil, err
 	}
+	if err := n.freeDisk(); err != nil {
+		n.log.Warn("cannot drop what is older than --keep", "error", err)
+	}
 	base, err := n.shelf.load()
 	if err != nil {
 		// The session sees that its records begin later, and recovers as after a loss.
@@ -212,6 +224,21 @@ func (n *node) openDisk() (*held, error) {
 	return base, nil
 }
 
+// freeDisk drops the receipts and catalog versions that no kept verdict needs.
+// It writes nothing, so it works on a full disk.
+func (n *node) freeDisk() error {
+	latest := n.shelf.Latest()
+	if latest == nil {
+		return nil
+	}
+	horizon := n.shelf.Horizon(latest.Epoch)
+	err := n.pruneReceipts(horizon)
+	if head, missing := n.shelf.Head(horizon); missing == nil {
+		err = errors.Join(err, n.catalog.Prune(head.Readable[0].Seq))
+	}
+	return err
+}
+
 // advance makes a published verdict the one that everything works from. Auditing
 // reads all its rows, so it gets it only when clients have had their turn.
 func (n *node) advance(h *held) {
@@ -221,6 +248,9 @@ func (n *node) advance(h *held) {
 		time.AfterFunc(min(quietAfterFinal, n.schedule.SlotLength()/4), func() { n.runner.Learn(h.table) })
 	}
 	wait.Signal(n.catalogDue)
+	if !n.historyTried.Load() {
+		wait.Signal(n.gaps)
+	}
 }
 
 func (n *node) now() replica.Now {

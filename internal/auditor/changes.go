@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -51,14 +53,15 @@ func (n *node) keepCatalog(ctx context.Context) {
 }
 
 func (n *node) syncCatalog(ctx context.Context) error {
-	if err := n.requireCatalog(ctx, n.latest.Load().table.After.Catalog); err != nil {
+	latest := n.latest.Load()
+	if err := n.requireCatalog(ctx, catalog.Goal{Ref: latest.table.After.Catalog, Displace: true}); err != nil {
 		return err
 	}
-	if err := n.pending.refresh(n.catalog, n.latest.Load(), n.schedule.Upcoming(n.now().Wall), n.supports); err != nil {
+	if err := n.pending.refresh(n.catalog, latest, n.schedule.Upcoming(n.now().Wall), n.supports); err != nil {
 		return err
 	}
 	n.refreshPool()
-	if oldest := n.shelf.OldestCatalog(); oldest > n.prunedTo {
+	if oldest := n.shelf.OldestCatalog(); oldest > n.prunedTo && n.historyTried.Load() {
 		if err := n.catalog.Prune(oldest); err != nil {
 			return err
 		}
@@ -69,22 +72,48 @@ func (n *node) syncCatalog(ctx context.Context) error {
 
 // requireCatalog imports up to a version that the genesis, a verdict or a
 // quorum of seals vouches for.
-func (n *node) requireCatalog(ctx context.Context, want mesh.CatalogRef) error {
-	if want.Seq > n.catalog.Head().Seq {
-		if err := n.download.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer n.download.Release(1)
-		return n.pool.Catalog(ctx, n.catalog, want, nil)
+func (n *node) requireCatalog(ctx context.Context, goal catalog.Goal) error {
+	err := n.catalog.Expect(goal.Ref)
+	if !errors.Is(err, catalog.ErrUnknown) && (!goal.Displace || !errors.Is(err, catalog.ErrConflict)) {
+		return err
 	}
-	// With nothing to fetch, this only compares the chains.
-	return n.catalog.Fetch(ctx, want, nil)
+	if err := n.download.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.download.Release(1)
+	before := n.catalog.Head()
+	if latest := n.shelf.Latest(); latest != nil && before.Seq < latest.Readable[0].Seq {
+		goal.Keep = n.oldestCatalogNeeded(ctx, latest)
+	}
+	err = n.pool.CatalogTo(ctx, n.catalog, goal, nil)
+	if before.Seq > 0 && n.catalog.Expect(before) != nil {
+		n.log.Error("the archive's key signed two chains of changes, and the mesh adopted the other; tell the archive",
+			"displaced", before.Seq, "root", before.Root.Short())
+		wait.Signal(n.catalogDue)
+	}
+	return err
+}
+
+// oldestCatalogNeeded returns the oldest version that the kept verdicts will
+// need once history is filled in. Peers may keep fewer, so it tries ever later ones.
+func (n *node) oldestCatalogNeeded(ctx context.Context, latest *verdict.Head) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	for e, stride := n.oldestKept(), mesh.Epoch(1); e < latest.Epoch; e, stride = e+stride, 2*stride {
+		if head, err := n.shelf.Head(e); err == nil {
+			return head.Readable[0].Seq
+		}
+		if found, err := n.pool.Head(ctx, n.pool.Origin(), e); err == nil {
+			return found.Head.Readable[0].Seq
+		}
+	}
+	return latest.Readable[0].Seq
 }
 
 // pullChanges follows the archive's chain beyond what is adopted. The archive
 // need reach only one auditor: each asks a random other, so a change spreads.
 func (n *node) pullChanges(ctx context.Context) {
-	pause := min(max(n.schedule.SlotLength(), minChangePause), maxChangePause)
+	pause := n.changePause()
 	for allowed, got := minPullTime, false; got || wait.For(ctx, pause); {
 		// Up to the adopted change, a verdict says which chain is the right one.
 		if got = false; n.catalog.Head().Seq < n.latest.Load().table.After.Catalog.Seq {
@@ -98,6 +127,10 @@ func (n *node) pullChanges(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+func (n *node) changePause() time.Duration {
+	return min(max(n.schedule.SlotLength(), minChangePause), maxChangePause)
 }
 
 // pullChange asks one server for the next change, and reports whether it got it.

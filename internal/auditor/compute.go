@@ -17,13 +17,19 @@ import (
 const computeRetry = 500 * time.Millisecond
 
 // startCompute works out the verdict after base, off the loop, and keeps
-// trying until it succeeds or a fetched verdict makes it needless.
+// trying until it succeeds, or another request or a fetched verdict makes it
+// needless. Computations take turns, so the last result is that of the last request.
 func (s *session) startCompute(base *held, set *inputs.Set) {
 	s.stopComputing()
 	ctx, stop := context.WithCancel(s.ctx)
-	s.stopComputing = stop
+	previous, ended := s.computingEnded, make(chan struct{})
+	s.stopComputing, s.computingEnded = stop, ended
 	s.tasks.Go(func() {
-		for {
+		defer close(ended)
+		if previous != nil {
+			<-previous
+		}
+		for ctx.Err() == nil {
 			h, err := s.compute(ctx, base, set)
 			if ctx.Err() != nil {
 				return
@@ -54,9 +60,11 @@ func (n *node) compute(ctx context.Context, base *held, set *inputs.Set) (*held,
 	if rules := base.next.Params.Rules; !n.supports(rules) {
 		return nil, fmt.Errorf("%w: epoch %d is scored under version %d; upgrade this program", score.ErrUnknownRules, set.Epoch, rules)
 	}
-	needed := base.table.After.Catalog
-	if set.Adopt.Seq > needed.Seq {
-		needed = set.Adopt
+	// A guess displaces no rival change: the rival may yet win, and we may be its only holder.
+	needed := catalog.Goal{Ref: base.table.After.Catalog, Displace: true}
+	if set.Adopt.Seq > needed.Ref.Seq {
+		decided := n.decided.Load()
+		needed = catalog.Goal{Ref: set.Adopt, Displace: decided != nil && *decided == set.Root()}
 	}
 	if err := n.requireCatalog(ctx, needed); err != nil {
 		return nil, err

@@ -68,6 +68,13 @@ func (c *Config) secrets() []*keys.Secret {
 	return []*keys.Secret{c.Secret, c.Former}
 }
 
+func (c *Config) signKeys() (public []keys.SignKey) {
+	for _, secret := range c.secrets() {
+		public = append(public, secret.Public().Sign)
+	}
+	return public
+}
+
 func (c *Config) complete() error {
 	if c.Genesis == nil || c.Secret == nil || c.DataDir == "" {
 		return errors.New("an auditor needs a genesis, a key and a data folder")

@@ -1,15 +1,25 @@
 package auditor
 
 import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 func (c *cluster) seat(ids ...mesh.AuditorID) mesh.Hash {
@@ -53,4 +63,110 @@ func TestAWholeRosterIsReplacedAtOnce(t *testing.T) {
 	}
 	charter := c.seat(4, 5, 6, 7)
 	c.eventually("the new roster signs", func() bool { return c.head(4).Terms.Charter == charter })
+}
+
+func TestARosterThatCouldNotCarryOnWaitsUntilItCan(t *testing.T) {
+	rekey := func(a *mesh.Auditor) { a.Keys = meshtest.Key("unused key of " + a.Name).Public() }
+	misaddress := func(a *mesh.Auditor) { a.Peer = label(a.ID, 9) }
+	for name, spoil := range map[string]func(*mesh.Auditor){"keys that nobody has": rekey, "wrong addresses": misaddress, "newcomers that do not run": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := running(t, nil)
+			charter := *c.Genesis.Charter
+			charter.Roster = slices.Clone(charter.Roster)
+			for seat := 2; seat < 4; seat++ {
+				if spoil == nil {
+					charter.Roster[seat] = testAuditor(mesh.AuditorID(seat + 2))
+				} else {
+					spoil(&charter.Roster[seat])
+				}
+			}
+			c.submit(0, c.Change(t, catalog.Draft{Charter: &charter}).Ref().Seq)
+			for id := range mesh.AuditorID(4) {
+				c.served(id, layout.Change(2))
+			}
+			c.await(0, Final, c.current()+3)
+			if s := c.status(0); s.Adopted != 1 || len(s.Problems) != 1 || !strings.Contains(s.Problems[0], "change 2 waits") {
+				t.Fatalf("change %d is adopted, and the problems are %q", s.Adopted, s.Problems)
+			}
+			if spoil == nil {
+				c.start(4)
+			} else {
+				c.seat(0, 1, 2, 3)
+			}
+			c.eventually("a change is adopted", func() bool { return c.head(0).Terms.Catalog == c.Store.Head() })
+		})
+	}
+}
+
+func TestARosterIsNotCutDownToTooFewThatRun(t *testing.T) {
+	c := running(t, nil)
+	c.start(4)
+	five := c.seat(0, 1, 2, 3, 4)
+	c.eventually("five sign", func() bool { return c.head(0).Terms.Charter == five })
+	c.stop(4)
+	c.seat(1, 2, 4, 5)
+	c.await(1, Final, c.current()+4)
+	if got := c.head(1).After.Charter; got != five {
+		t.Fatalf("charter %s was adopted", got.Short())
+	}
+}
+
+func TestAFullHandoverLosesNoEpoch(t *testing.T) {
+	c := running(t, nil)
+	c.await(0, Final, 2)
+	c.start(4, 5, 6, 7)
+	charter := c.seat(4, 5, 6, 7)
+	c.eventually("the new roster signs", func() bool { return c.head(4).Terms.Charter == charter })
+	for e := c.head(4).Epoch; e > 0; e-- {
+		for id := range mesh.AuditorID(4) {
+			c.served(id+4, layout.Inputs(e))
+		}
+	}
+}
+
+func TestRivalChangesStopNoVerdictAndOneChainIsLeft(t *testing.T) {
+	c := newCluster(t, nil)
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(c.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	chains := []*catalog.Store{c.Store, must(catalog.Open(dir))}
+	for i, chain := range chains {
+		for range 2 + i {
+			must(chain.Commit(c.Archive, catalog.Draft{NotBefore: mesh.Epoch(i)}))
+		}
+		for id := range mesh.AuditorID(2) {
+			if err := os.CopyFS(c.dataDir(2*mesh.AuditorID(i)+id, CatalogDir), os.DirFS([]string{c.Dir, dir}[i])); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	c.start(0, 1, 2, 3)
+	c.await(0, Final, 3)
+	for id := range mesh.AuditorID(4) {
+		c.await(id, RootSigned, c.current())
+		adopted := c.head(id).After.Catalog
+		if held := must(catalog.ReadHeader(bytes.NewReader(c.served(id, layout.Change(adopted.Seq))))); adopted.Seq < 3 || held.Ref() != adopted {
+			t.Errorf("auditor %d holds %v, and %v is adopted", id, held.Ref(), adopted)
+		}
+	}
+}
+
+func TestALowerKeepFreesTheDiskBeforeAnythingIsWritten(t *testing.T) {
+	var lowered atomic.Bool
+	c := running(t, func(_ mesh.AuditorID, cfg *Config, seams *Seams) {
+		if lowered.Load() {
+			cfg.Keep = time.Second
+			seams.OpenStore = func(string) (Store, store.Replay, error) { return nil, store.Replay{}, syscall.ENOSPC }
+		}
+	})
+	c.await(0, Final, 5)
+	c.stop(0)
+	lowered.Store(true)
+	c.start(0)
+	for _, old := range []string{c.dataDir(0, PublicDir, layout.Table(3)), c.dataDir(0, ReceiptsDir, "3")} {
+		if _, err := os.Stat(old); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s is still there", old)
+		}
+	}
 }

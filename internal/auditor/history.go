@@ -1,12 +1,15 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
@@ -19,6 +22,9 @@ import (
 // maxHistoryPause is the longest wait before history that no server had is
 // asked for again.
 const maxHistoryPause = time.Hour
+
+// maxHistoryGap is how many verdicts in a row may be missing before history is taken to end there.
+const maxHistoryGap = 8
 
 // keepHistory fills in the verdicts that this auditor missed, so that it can
 // serve them. Nothing waits for it.
@@ -41,41 +47,63 @@ func (n *node) keepHistory(ctx context.Context) {
 	}
 }
 
-// fillHistory works from the newest verdict back, and stops at the first that
-// nobody serves, since older ones are likelier still to be gone.
-func (n *node) fillHistory(ctx context.Context) error {
+// fillHistory works from the newest verdict back, and returns the first failure.
+// It stops after maxHistoryGap in a row, since older ones are likelier still to be gone.
+func (n *node) fillHistory(ctx context.Context) (failure error) {
 	latest := n.shelf.Latest()
 	if latest == nil {
 		return nil
 	}
-	for e := latest.Epoch; e >= n.oldestKept(); e-- {
+	for e, gap, pooled := latest.Epoch, 0, false; e >= n.oldestKept() && gap < maxHistoryGap; e-- {
 		if _, err := n.shelf.Head(e); err == nil && n.shelf.Has(layout.Table(e)) && n.shelf.Has(layout.Inputs(e)) {
+			gap = 0
 			continue
+		}
+		if !pooled {
+			if err := n.refreshPastPool(); err != nil {
+				return err
+			}
+			pooled = true
 		}
 		began := time.Now()
 		if err := n.fetchEpoch(ctx, e); err != nil {
-			return fmt.Errorf("epoch %d: %w", e, err)
+			failure, gap = cmp.Or(failure, fmt.Errorf("epoch %d: %w", e, err)), gap+1
+			continue
 		}
 		// Checking every signature is heavy, so most of the time is left to auditing.
-		if !wait.For(ctx, 2*time.Since(began)) {
+		if gap = 0; !wait.For(ctx, 2*time.Since(began)) {
 			return ctx.Err()
 		}
 	}
-	return nil
+	n.historyTried.Store(true)
+	return failure
+}
+
+// refreshPastPool lists every auditor that the mesh has ever had.
+func (n *node) refreshPastPool() error {
+	charters, err := n.shelf.Charters()
+	byURL := map[string]mesh.Auditor{}
+	for _, charter := range charters {
+		for _, a := range charter.Roster {
+			byURL[a.URL] = a
+		}
+	}
+	n.pastPool.SetRoster(slices.DeleteFunc(slices.Collect(maps.Values(byURL)), n.isSelf))
+	return err
 }
 
 func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
-	found, err := n.pool.Head(ctx, n.pool.Origin(), e)
+	found, err := n.pastPool.Head(ctx, n.pool.Origin(), e)
 	if err != nil {
 		return err
 	}
 	h := &held{certificate: &found.Head.Certificate}
 	if h.table, err = n.shelf.Table(e); err != nil {
-		if h.table, err = n.pool.Table(ctx, e, h.certificate.Root); err != nil {
+		if h.table, err = n.pastPool.Table(ctx, e, h.certificate.Root); err != nil {
 			return err
 		}
 	}
-	if h.set, err = n.pool.Inputs(ctx, &found.Head.Header, found.Charter()); err != nil {
+	if h.set, err = n.pastPool.Inputs(ctx, &found.Head.Header, found.Charter()); err != nil {
 		return err
 	}
 	if err := n.shelf.AddPath(found.Path); err != nil {

@@ -22,20 +22,18 @@ var anywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustPars
 func (n *node) openNetwork(ctx context.Context) error {
 	n.auditors[0] = fetch.New(fetch.Config{Allow: n.cfg.Allow, Dial: n.seams.DialAuditor})
 	n.auditors[1] = fetch.New(fetch.Config{Allow: anywhere, Dial: n.seams.DialAuditor})
-	n.pool = remote.New(n.cfg.Genesis, remote.Options{
-		Servers: n.cfg.Bootstrap, Now: n.seams.Now,
-		RosterHTTP: asPeer(n.auditors[0].HTTPClient()), HTTP: asPeer(n.auditors[1].HTTPClient()),
-	})
+	n.rosterHTTP = asPeer(n.auditors[0].HTTPClient())
+	options := remote.Options{Servers: n.cfg.Bootstrap, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: asPeer(n.auditors[1].HTTPClient())}
+	n.pool, n.pastPool = remote.New(n.cfg.Genesis, options), remote.New(n.cfg.Genesis, options)
 	listener, err := n.listen(ctx, n.cfg.PeerListen, peer.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)
 	}
-	dial := n.seams.DialPeer
-	if dial == nil {
-		dial = peer.Dialer(n.cfg.Allow)
+	if n.dialPeer = n.seams.DialPeer; n.dialPeer == nil {
+		n.dialPeer = peer.Dialer(n.cfg.Allow)
 	}
 	n.network, err = peer.Start(peer.Config{
-		Mesh: n.mesh, Secrets: n.cfg.secrets(), Listener: listener, Dial: dial,
+		Mesh: n.mesh, Secrets: n.cfg.secrets(), Listener: listener, Dial: n.dialPeer,
 		MaxMessage: replica.MaxMessage, Heartbeat: n.cfg.Heartbeat, Log: n.log,
 		// A challenge takes up to five round trips, with TLS and a stock server.
 		MaxLag: n.cfg.Genesis.Charter.Params.AnswerTime() / 5,

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -13,7 +14,9 @@ import (
 type pendingChanges struct {
 	mu      sync.Mutex
 	changes []pendingChange // rising, with no gap
-	roster  mesh.Roster     // the newest adopted
+	// adopted is the change that the list follows, and roster is its roster.
+	adopted mesh.CatalogRef
+	roster  mesh.Roster
 }
 
 type pendingChange struct {
@@ -32,6 +35,9 @@ type pendingChange struct {
 func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Epoch, supports func(rules uint64) bool) error {
 	adopted := h.table.After
 	changes := slices.DeleteFunc(slices.Clone(p.changes), func(c pendingChange) bool { return c.ref.Seq <= adopted.Catalog.Seq })
+	if len(changes) > 0 && store.Expect(changes[len(changes)-1].ref) != nil {
+		changes = nil // another chain has displaced them
+	}
 	last := pendingChange{ref: adopted.Catalog, charter: h.after, charterHash: adopted.Charter}
 	if len(changes) > 0 {
 		last = changes[len(changes)-1]
@@ -40,6 +46,9 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 		header, err := store.Header(seq)
 		if err != nil {
 			return err
+		}
+		if header.Prev != last.ref.Root {
+			return fmt.Errorf("%w: change %d was displaced while it was being listed", catalog.ErrConflict, seq-1)
 		}
 		if header.Charter != last.charterHash {
 			if last.charter, _, err = store.Charter(seq); err != nil {
@@ -52,7 +61,7 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.changes, p.roster = changes, h.after.Roster
+	p.changes, p.adopted, p.roster = changes, adopted.Catalog, h.after.Roster
 	return nil
 }
 
@@ -63,9 +72,17 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 //
 // A late seal names only what a timely one could have. So no epoch runs under a
 // change that was unheard of when it began, and newcomers have audited it.
-func (p *pendingChanges) adoptable(effective mesh.Epoch, late bool) (newest mesh.CatalogRef) {
+//
+// It also passes over a change with another roster, unless that could carry on.
+// It names none if the mesh has adopted a rival since the last refresh.
+func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, carriesOn func(old, next mesh.Roster) bool) (newest mesh.CatalogRef) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if adopted != p.adopted && !slices.ContainsFunc(p.changes, func(c pendingChange) bool { return c.ref == adopted }) {
+		return newest
+	}
+	var judged *mesh.Charter // consecutive changes mostly share one
+	viable := true
 	for _, c := range p.changes {
 		if c.notBefore > effective {
 			continue
@@ -73,7 +90,10 @@ func (p *pendingChanges) adoptable(effective mesh.Epoch, late bool) (newest mesh
 		if c.unsupported {
 			break
 		}
-		if !late || c.knownFrom <= effective && !voidsTooMany(p.roster, c.charter.Roster) {
+		if c.charter != judged {
+			judged, viable = c.charter, slices.Equal(c.charter.Roster, p.roster) || carriesOn(p.roster, c.charter.Roster)
+		}
+		if viable && (!late || c.knownFrom <= effective && !voidsTooMany(p.roster, c.charter.Roster)) {
 			newest = c.ref
 		}
 	}
@@ -100,6 +120,19 @@ func (p *pendingChanges) charter() *mesh.Charter {
 		return nil
 	}
 	return p.changes[len(p.changes)-1].charter
+}
+
+// rosters returns the adopted roster, and each other one that is pending with
+// the last change that has it.
+func (p *pendingChanges) rosters() (adopted mesh.Roster, others []pendingChange) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, c := range p.changes {
+		if last := i == len(p.changes)-1 || p.changes[i+1].charter != c.charter; last && !slices.Equal(c.charter.Roster, p.roster) {
+			others = append(others, c)
+		}
+	}
+	return p.roster, others
 }
 
 // firstUnsupported returns the first change whose rules this build lacks, or 0.

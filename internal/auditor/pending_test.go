@@ -9,6 +9,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
+// named returns the change that a seal names when every roster could carry on.
+func (p *pendingChanges) named(effective mesh.Epoch, late bool) uint64 {
+	return p.adoptable(p.adopted, effective, late, func(_, _ mesh.Roster) bool { return true }).Seq
+}
+
+func TestNoSealNamesAChangeThatFollowsADisplacedOne(t *testing.T) {
+	ours, rival := mesh.CatalogRef{Seq: 4, Root: mesh.Hash{1}}, mesh.CatalogRef{Seq: 4, Root: mesh.Hash{2}}
+	p := pendingChanges{changes: []pendingChange{{ref: ours}, {ref: mesh.CatalogRef{Seq: 5}}}}
+	if kept, displaced := p.adoptable(ours, 9, false, nil).Seq, p.adoptable(rival, 9, false, nil).Seq; kept != 5 || displaced != 0 {
+		t.Errorf("it names change %d after its own, and %d after the rival", kept, displaced)
+	}
+}
+
 func TestUnknownRulesHoldNothingBackUntilTheyAreDue(t *testing.T) {
 	p := pendingChanges{changes: []pendingChange{
 		{ref: mesh.CatalogRef{Seq: 4}},
@@ -16,7 +29,7 @@ func TestUnknownRulesHoldNothingBackUntilTheyAreDue(t *testing.T) {
 		{ref: mesh.CatalogRef{Seq: 6}},
 		{ref: mesh.CatalogRef{Seq: 7}, notBefore: 20, unsupported: true},
 	}}
-	if early, due := p.adoptable(19, false).Seq, p.adoptable(20, false).Seq; early != 6 || due != 4 {
+	if early, due := p.named(19, false), p.named(20, false); early != 6 || due != 4 {
 		t.Errorf("change %d is adoptable before the rules are due, and %d afterwards; want 6 and 4", early, due)
 	}
 }
@@ -36,7 +49,7 @@ func TestALateSealNamesOnlyWhatTheBacklogCanBear(t *testing.T) {
 		{ref: mesh.CatalogRef{Seq: 6}, knownFrom: 12, charter: rekeyed(2)},
 	}}
 	for e, want := range map[mesh.Epoch]uint64{9: 0, 10: 4, 11: 4, 12: 5} {
-		if late, timely := p.adoptable(e, true).Seq, p.adoptable(e, false).Seq; late != want || timely != 6 {
+		if late, timely := p.named(e, true), p.named(e, false); late != want || timely != 6 {
 			t.Errorf("for epoch %d a late seal names change %d and a timely one %d; want %d and 6", e, late, timely, want)
 		}
 	}

@@ -61,7 +61,8 @@ type session struct {
 	final, computed *held
 	results         chan *held
 	stopComputing   context.CancelFunc
-	fetched         chan *held // nil after a failure
+	computingEnded  <-chan struct{} // closed when the last computation has; nil before the first
+	fetched         chan *held      // nil after a failure
 	fetching        bool
 	announcedAt     time.Duration
 	// expected is the pending charter whose newcomers are let in, or nil.
@@ -122,7 +123,7 @@ func (n *node) openStore() (Store, store.Replay, error) {
 }
 
 func (s *session) resume(replay store.Replay) *replica.Machine {
-	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.pending.adoptable}
+	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	records := make([]replica.Record, len(replay.Records))
 	for i, r := range replay.Records {

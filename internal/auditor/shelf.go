@@ -27,7 +27,7 @@ func origin(g *mesh.Genesis) *held {
 
 func (h *held) summary() replica.Verdict {
 	return replica.Verdict{
-		Epoch: h.table.Epoch, Root: h.table.Root(), Inputs: h.table.Inputs, Adopted: h.table.After.Catalog.Seq,
+		Epoch: h.table.Epoch, Root: h.table.Root(), Inputs: h.table.Inputs, Adopted: h.table.After.Catalog,
 		Next: h.next, After: h.after, Certificate: h.certificate,
 	}
 }

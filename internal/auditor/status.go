@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // StatusPath is where an auditor serves its Status as JSON.
@@ -27,10 +28,15 @@ type Status struct {
 	Genesis mesh.Hash `json:"genesis"`
 	// Name is empty if the auditor is not on the roster.
 	Name string `json:"name"`
+	// Keys are the signing keys that it runs with.
+	Keys []keys.SignKey `json:"keys"`
 	// Ready says that the auditor takes part and serves clients.
 	Ready bool `json:"ready"`
 	replica.Status
 	Root mesh.Hash `json:"root,omitzero"` // of the final epoch
+
+	// FetchingHistory says that it has yet to ask for some of the verdicts that it should keep.
+	FetchingHistory bool `json:"fetching_history"`
 
 	// Imported and Adopted are numbers of the archive's changes.
 	Imported uint64 `json:"imported_change"`
@@ -70,7 +76,7 @@ func (n *node) name() string {
 func (n *node) status() Status {
 	latest := n.latest.Load()
 	s := Status{
-		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Ready: n.ready(),
+		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.historyTried.Load(),
 		Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
 		Problems: n.problems(), Audit: n.runner.Stats(), Traffic: n.Traffic(),
 	}
@@ -151,6 +157,9 @@ func (n *node) problems() []string {
 	}
 	if seq := n.pending.firstUnsupported(); seq != 0 {
 		problems = append(problems, fmt.Sprintf("change %d needs scoring rules that this program lacks; upgrade it", seq))
+	}
+	if why := n.heldUpRoster(); why != "" {
+		problems = append(problems, why)
 	}
 	return problems
 }

@@ -73,6 +73,8 @@ func (s *session) note(e replica.Event) {
 	switch {
 	case e.Kind.Trouble():
 		level = slog.LevelWarn
+	case e.Kind == replica.Decided:
+		s.decided.Store(&e.Hash)
 	case e.Kind == replica.Recovered:
 		level = slog.LevelInfo
 		s.watch()

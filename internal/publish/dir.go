@@ -74,6 +74,10 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 			continue
 		}
 		if !d.Uncertified(head) {
+			// Pruning comes before any write, so that a lower keep frees a full disk.
+			if err := d.prune(head.Epoch); err != nil {
+				return nil, err
+			}
 			return d, d.announce(head)
 		}
 		if err := os.Remove(d.path(layout.Head(e))); err != nil { // the gap is filled like any other
@@ -149,6 +153,21 @@ func (d *Dir) Charter(hash mesh.Hash) (*mesh.Charter, error) {
 		return nil, fmt.Errorf("%s is damaged", d.path(layout.Charter(hash)))
 	}
 	return charter, nil
+}
+
+// Charters returns every published charter that is intact.
+func (d *Dir) Charters() (charters []*mesh.Charter, err error) {
+	entries, err := os.ReadDir(d.path(layout.Charters))
+	for _, entry := range entries {
+		var hash mesh.Hash
+		if hash.UnmarshalText([]byte(entry.Name())) != nil {
+			continue // a temporary file
+		}
+		if charter, err := d.Charter(hash); err == nil {
+			charters = append(charters, charter)
+		}
+	}
+	return charters, err
 }
 
 // announce makes head the latest, unless a newer one is. Waiting clients hear

@@ -13,8 +13,8 @@ import (
 // newest: one more than is promised, since recomputing a verdict needs the one before.
 func (d *Dir) Horizon(latest mesh.Epoch) mesh.Epoch { return latest - min(d.keep, latest) }
 
-func (d *Dir) prune() error {
-	for horizon := d.Horizon(d.Latest().Epoch); len(d.epochs) > 0 && d.epochs[0] < horizon; d.epochs = d.epochs[1:] {
+func (d *Dir) prune(latest mesh.Epoch) error {
+	for horizon := d.Horizon(latest); len(d.epochs) > 0 && d.epochs[0] < horizon; d.epochs = d.epochs[1:] {
 		if err := d.drop(d.epochs[0]); err != nil {
 			return fmt.Errorf("dropping verdict %d: %w", d.epochs[0], err)
 		}

@@ -57,7 +57,8 @@ func (d *Dir) Publish(head *verdict.Head) error {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
 	d.mapped.forget(head.Epoch)
-	return errors.Join(d.announce(head), d.prune())
+	err := d.announce(head)
+	return errors.Join(err, d.prune(d.Latest().Epoch))
 }
 
 func (d *Dir) moveStaged(e mesh.Epoch) error {

@@ -39,11 +39,16 @@ var errTurnOver = errors.New("it was too slow")
 // Catalog imports the archive's changes into store, up to a trusted version.
 // If progress is not nil, every byte read is also written to it.
 func (p *Pool) Catalog(ctx context.Context, store *catalog.Store, want mesh.CatalogRef, progress io.Writer) error {
-	failures := new(Unserved)
+	return p.CatalogTo(ctx, store, catalog.Goal{Ref: want}, progress)
+}
+
+// CatalogTo is Catalog with a say in what the store drops on the way.
+func (p *Pool) CatalogTo(ctx context.Context, store *catalog.Store, goal catalog.Goal, progress io.Writer) error {
+	want, failures := goal.Ref, new(Unserved)
 	for waiting, cutOff := p.Servers(), 0; len(waiting) > 0; {
 		t := &turn{server: waiting[0], rate: firstRate >> (cutOff / 2), left: turnTime, progress: progress, small: map[uint64][]byte{}}
 		t.endless = len(waiting) == 1 || t.rate <= stallRate
-		err := t.fetch(ctx, store, want)
+		err := t.fetch(ctx, store, goal)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("catalog version %d: %w", want.Seq, context.Cause(ctx))
 		}
@@ -79,15 +84,15 @@ type turn struct {
 	end  context.CancelCauseFunc
 }
 
-func (t *turn) fetch(ctx context.Context, store *catalog.Store, want mesh.CatalogRef) error {
+func (t *turn) fetch(ctx context.Context, store *catalog.Store, goal catalog.Goal) error {
 	ctx, t.end = context.WithCancelCause(ctx)
 	defer t.end(nil)
 	have := store.Head().Seq
-	err := store.Fetch(ctx, want, func(ctx context.Context, seq uint64) (_ io.ReadCloser, err error) {
+	err := store.Fetch(ctx, goal, func(ctx context.Context, seq uint64) (_ io.ReadCloser, err error) {
 		t.earn(changeWorth)
 		defer t.waiting()()
 		if _, tried := t.small[seq]; !tried && t.kept < maxKeptBytes {
-			t.keepSmall(ctx, seq, min(seq-have, lookAhead))
+			t.keepSmall(ctx, seq, min(seq-min(have, seq-1), lookAhead))
 		}
 		if data := t.small[seq]; data != nil {
 			t.body = io.NopCloser(bytes.NewReader(data))

@@ -61,8 +61,8 @@ func (p *Pool) SetRoster(roster mesh.Roster) {
 	var servers []Server
 	listed := map[string]bool{}
 	add := func(url string, client *http.Client) {
-		if url = strings.TrimRight(url, "/"); !listed[url] {
-			servers, listed[url] = append(servers, Server{url, client}), true
+		if s := NewServer(url, client); !listed[s.URL] {
+			servers, listed[s.URL] = append(servers, s), true
 		}
 	}
 	for _, url := range p.options.Servers {
@@ -81,6 +81,11 @@ func (p *Pool) SetRoster(roster mesh.Roster) {
 	}
 	slices.SortStableFunc(servers, func(a, b Server) int { return cmp.Compare(rank[a.URL], rank[b.URL]) })
 	p.servers, p.faulty = servers, roster.Faulty()
+}
+
+// NewServer returns the server at a base URL.
+func NewServer(url string, client *http.Client) Server {
+	return Server{strings.TrimRight(url, "/"), client}
 }
 
 // Servers returns the servers, best first.

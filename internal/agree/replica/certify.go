@@ -31,19 +31,26 @@ type computation struct {
 	computed  *Verdict
 }
 
+// worksOn reports whether the host has computed, or is computing, the verdict on a value.
+func (c *computation) worksOn(value mesh.Hash) bool {
+	return c.computing != nil && *c.computing == value || c.computed != nil && c.computed.Inputs == value
+}
+
 // steerCompute has the host work on the likeliest input set, so that the
-// verdict is usually ready by the time that the set is agreed.
+// verdict is usually ready by the time that the set is agreed. The decision does
+// not wait for a guess, which may need a change that the host can never get.
 func (m *Machine) steerCompute(e *epoch) {
-	if !e.seated() || !m.recovered || e.computing != nil || e.basis == decision {
+	if !e.seated() || !m.recovered || e.basis == decision {
 		return
 	}
 	likely, known := e.likelyValue()
 	value, decided := e.agreement.Decision()
 	switch {
 	case decided:
-		if e.computed != nil && e.computed.Inputs == value || e.pool.Holds(value) {
+		if e.worksOn(value) || e.pool.Holds(value) {
 			m.computeValue(e, decision, value)
 		}
+	case e.computing != nil:
 	case known && e.basis < likelyValue:
 		m.computeValue(e, likelyValue, likely)
 	case e.basis < lastSlotIn && m.inGrace(e) && e.pool.Complete():
@@ -67,14 +74,14 @@ func (m *Machine) inGrace(e *epoch) bool {
 }
 
 func (m *Machine) computeValue(e *epoch, why basis, value mesh.Hash) {
-	if e.basis = why; e.computed == nil || e.computed.Inputs != value {
+	if e.basis = why; !e.worksOn(value) {
 		m.compute(e, why, e.pool.Set(value))
 	}
 }
 
 func (m *Machine) compute(e *epoch, why basis, set *inputs.Set) {
 	e.basis = why
-	if root := set.Root(); e.computed == nil || e.computed.Inputs != root {
+	if root := set.Root(); !e.worksOn(root) {
 		e.computing, e.computed, m.out.Compute = &root, nil, set
 	}
 }

@@ -24,7 +24,7 @@ type Verdict struct {
 	Root   mesh.Hash
 	Inputs mesh.Hash // the root of its input set
 	// Adopted is the newest change that it or an earlier verdict adopted.
-	Adopted uint64
+	Adopted mesh.CatalogRef
 	// Next and After are the charters of the two epochs that follow.
 	Next, After *mesh.Charter
 	// Certificate is nil until the verdict is final, and for the origin.
@@ -33,7 +33,7 @@ type Verdict struct {
 
 // Origin stands for the verdict before the first epoch.
 func Origin(g *mesh.Genesis) Verdict {
-	return Verdict{Epoch: g.Schedule.First - 1, Adopted: g.Catalog.Seq, Next: g.Charter, After: g.Charter}
+	return Verdict{Epoch: g.Schedule.First - 1, Adopted: g.Catalog, Next: g.Charter, After: g.Charter}
 }
 
 // Record is one entry of the machine's log. The host appends it, hands it back
@@ -70,9 +70,9 @@ type Effects struct {
 
 	// Compute asks for the verdict that follows the last final one on this
 	// input set, which may be a guess at the one that will be agreed. The host
-	// keeps trying until it can call Computed, or has called CaughtUp. It gets
-	// no other request until then, and need keep only the latest result. It
-	// may start before Save is durable.
+	// keeps trying until it can call Computed, or has called CaughtUp, or gets
+	// another request. It need keep only the latest result, and may start
+	// before Save is durable.
 	Compute *inputs.Set
 	// CatchUp lists servers that may have newer verdicts, likeliest first. The
 	// host fetches and checks the newest that it can, with its table, and calls

@@ -30,7 +30,7 @@ func (w *world) runToAdoption(seq uint64) (e mesh.Epoch) {
 	for deadline := w.now + 40*epochLength; w.now < deadline; w.runUntil(w.now + time.Second) {
 		behind := false
 		for _, n := range w.nodes {
-			behind = behind || n.base.Adopted < seq
+			behind = behind || n.base.Adopted.Seq < seq
 		}
 		if !behind {
 			for e = 1; w.sets[e].Adopt.Seq != seq; e++ {

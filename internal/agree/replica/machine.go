@@ -35,10 +35,10 @@ type Config struct {
 	// Nonce must differ from that of every earlier start, so that a delayed
 	// answer to an earlier start's question is not taken for a fresh one.
 	Nonce [16]byte
-	// Adoptable returns the newest change that is fully imported, has rules that
-	// this build supports, and may take effect in the given epoch. late says that
-	// the epoch has begun, or is about to. Nil means none.
-	Adoptable func(effective mesh.Epoch, late bool) mesh.CatalogRef
+	// Adoptable returns the newest change that follows adopted, is fully imported,
+	// has rules that this build supports, and may take effect in the given epoch.
+	// late says that the epoch has begun, or is about to. Nil means none.
+	Adoptable func(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef
 	Timing    agree.Timing
 }
 
@@ -286,7 +286,7 @@ func (m *Machine) proceed() Effects {
 
 // advanceTo makes v the last final verdict.
 func (m *Machine) advanceTo(v Verdict) {
-	if v.Adopted > m.final.Adopted {
+	if v.Adopted != m.final.Adopted {
 		m.lateFloor = 0
 	}
 	m.final = v

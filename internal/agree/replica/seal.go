@@ -110,7 +110,7 @@ func (m *Machine) adoptable(e *epoch) mesh.CatalogRef {
 	if m.cfg.Adoptable == nil || effective < m.lateFloor {
 		return mesh.CatalogRef{}
 	}
-	if change := m.cfg.Adoptable(effective, late); change.Seq > m.final.Adopted {
+	if change := m.cfg.Adoptable(m.final.Adopted, effective, late); change.Seq > m.final.Adopted.Seq {
 		return change
 	}
 	return mesh.CatalogRef{}

@@ -137,7 +137,7 @@ func (w *world) startAll() *world {
 func (w *world) start(n *node) {
 	w.serial++
 	cfg := Config{Genesis: w.genesis, Secrets: n.secrets, Nonce: [16]byte{byte(w.serial), byte(w.serial >> 8), byte(w.serial >> 16)}}
-	cfg.Adoptable = func(mesh.Epoch, bool) mesh.CatalogRef { return n.change }
+	cfg.Adoptable = func(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef { return n.change }
 	n.m, n.wake = New(cfg, n.base, n.log, false), -1
 	w.call(n, (*Machine).Tick)
 	for _, other := range w.nodes {
@@ -376,8 +376,11 @@ func (w *world) compute(n *node, set *inputs.Set) {
 	if set.Epoch != n.base.Epoch+1 {
 		return
 	}
-	v := Verdict{Epoch: set.Epoch, Inputs: set.Root(), Adopted: max(n.base.Adopted, set.Adopt.Seq), Next: n.base.After, After: n.base.After}
-	if charter := w.charters[v.Adopted]; charter != nil {
+	v := Verdict{Epoch: set.Epoch, Inputs: set.Root(), Adopted: n.base.Adopted, Next: n.base.After, After: n.base.After}
+	if set.Adopt.Seq > v.Adopted.Seq {
+		v.Adopted = set.Adopt
+	}
+	if charter := w.charters[v.Adopted.Seq]; charter != nil {
 		v.After = charter
 	}
 	v.Root, n.set = mesh.Sum("test verdict", n.base.Root[:], v.Inputs[:]), set

@@ -79,7 +79,7 @@ func (s *Store) Commit(signer *keys.Secret, d Draft) (*Version, error) {
 	if err := st.commit(h); err != nil {
 		return nil, err
 	}
-	return s.At(h.Seq)
+	return s.stored(h.Seq)
 }
 
 // writeBody writes the draft and records its lengths and hash in h.

@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -64,6 +62,14 @@ func (s *Store) importBody(h *Header, body io.Reader) error {
 	if prev == nil {
 		return err
 	}
+	if err := st.buildAs(prev, h); err != nil {
+		return err
+	}
+	return st.commit(h)
+}
+
+// buildAs is build for a change that is signed already.
+func (st *staging) buildAs(prev *Version, h *Header) error {
 	built := *h
 	if err := st.build(prev, &built); err != nil {
 		return err
@@ -71,7 +77,7 @@ func (s *Store) importBody(h *Header, body io.Reader) error {
 	if built != *h {
 		return refuse("it does not lead to the catalog and charter that its header names")
 	}
-	return st.commit(h)
+	return nil
 }
 
 // admit returns the version that h follows. It returns nil and no error if the
@@ -79,7 +85,7 @@ func (s *Store) importBody(h *Header, body io.Reader) error {
 func (s *Store) admit(h *Header) (*Version, error) {
 	head := s.Head().Seq
 	if h.Seq <= head {
-		return nil, s.expect(h.Ref())
+		return nil, s.Expect(h.Ref())
 	}
 	if g := s.genesis.Load(); g != nil && h.Seq == g.Catalog.Seq && h.Ref() != g.Catalog {
 		return nil, fmt.Errorf("%w: change %d is not the one that the genesis names", ErrConflict, h.Seq)
@@ -94,12 +100,12 @@ func (s *Store) admit(h *Header) (*Version, error) {
 	return prev, nil
 }
 
-// orEmpty is At, with a zero Version for the state before the first change.
+// orEmpty is stored, with a zero Version for the state before the first change.
 func (s *Store) orEmpty(seq uint64) (*Version, error) {
 	if seq == 0 {
 		return new(Version), nil
 	}
-	return s.At(seq)
+	return s.stored(seq)
 }
 
 func spool(to *os.File, h *Header, body io.Reader) error {
@@ -117,42 +123,4 @@ func spool(to *os.File, h *Header, body io.Reader) error {
 		return refuse("its body is not the one that was signed")
 	}
 	return nil
-}
-
-// Fetch brings the store up to want, a reference that the caller trusts (from
-// the genesis or a verdict), reading changes from a source that it need not
-// trust. It first walks the headers back from want, so the source cannot plant
-// another chain. What was imported before an error is kept.
-func (s *Store) Fetch(ctx context.Context, want mesh.CatalogRef, open func(ctx context.Context, seq uint64) (io.ReadCloser, error)) error {
-	read := func(ref mesh.CatalogRef, use func(*Header, io.Reader) error) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		r, err := open(ctx, ref.Seq)
-		if err != nil {
-			return fmt.Errorf("fetching change %d: %w", ref.Seq, err)
-		}
-		defer r.Close()
-		h, err := ReadHeader(r)
-		if err != nil {
-			return fmt.Errorf("fetching change %d: %w", ref.Seq, err)
-		}
-		if h.Ref() != ref {
-			return fmt.Errorf("%w: the source's change %d does not lead to root %s", ErrConflict, ref.Seq, want.Root.Short())
-		}
-		return use(h, r)
-	}
-	var missing []mesh.CatalogRef
-	for ref := want; ref.Seq > s.Head().Seq; ref.Seq-- {
-		missing = append(missing, ref)
-		if err := read(ref, func(h *Header, _ io.Reader) error { ref.Root = h.Prev; return nil }); err != nil {
-			return err
-		}
-	}
-	for _, ref := range slices.Backward(missing) {
-		if err := read(ref, s.importBody); err != nil {
-			return err
-		}
-	}
-	return s.expect(want)
 }

@@ -171,7 +171,7 @@ func TestAStrangerCannotPlantAChainInANewStore(t *testing.T) {
 		t.Errorf("Import: %v", err)
 	}
 	fetch := func(sources ...*catalogtest.Mesh) error {
-		return s.Fetch(t.Context(), m.Genesis.Catalog, func(_ context.Context, seq uint64) (io.ReadCloser, error) {
+		return s.Fetch(t.Context(), catalog.Goal{Ref: m.Genesis.Catalog}, func(_ context.Context, seq uint64) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(changeBytes(sources[seq-1].Store, seq))), nil
 		})
 	}

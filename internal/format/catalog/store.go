@@ -35,6 +35,7 @@ type Store struct {
 	genesis atomic.Pointer[mesh.Genesis]
 	vouched sync.Map // a set of mesh.CatalogRef; see Import
 	writing sync.Mutex
+	cache   *cache // nil unless made by OpenCache
 
 	mu     sync.Mutex
 	recent []*Version // most recently used first
@@ -69,7 +70,7 @@ func Open(dir string) (*Store, error) {
 // the mesh's schedule. Auditors and the archive bind before they import.
 func (s *Store) Bind(g *mesh.Genesis) error {
 	if g.Catalog.Seq <= s.Head().Seq {
-		if err := s.expect(g.Catalog); err != nil {
+		if err := s.Expect(g.Catalog); err != nil {
 			return fmt.Errorf("the catalog in %s is not that of mesh %q: %w", s.dir, g.Name, err)
 		}
 	}
@@ -77,8 +78,9 @@ func (s *Store) Bind(g *mesh.Genesis) error {
 	return nil
 }
 
-// expect checks that the store holds the change that ref names.
-func (s *Store) expect(ref mesh.CatalogRef) error {
+// Expect checks that the store holds the change that ref names. If not, it
+// returns ErrUnknown or ErrConflict.
+func (s *Store) Expect(ref mesh.CatalogRef) error {
 	h, err := s.Header(ref.Seq)
 	if err == nil && h.Ref() != ref {
 		err = fmt.Errorf("%w: change %d has root %s here, not %s", ErrConflict, ref.Seq, h.Ref().Root.Short(), ref.Root.Short())
@@ -94,11 +96,18 @@ func (s *Store) Latest() (*Version, error) { return s.At(s.Head().Seq) }
 
 // At returns the version after change seq, or ErrUnknown or ErrPruned.
 func (s *Store) At(seq uint64) (*Version, error) {
+	if s.cache != nil {
+		return s.cachedAt(seq)
+	}
+	return s.stored(seq)
+}
+
+func (s *Store) stored(seq uint64) (*Version, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if err := s.has(seq); err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if i := slices.IndexFunc(s.recent, func(v *Version) bool { return v.ref.Seq == seq }); i >= 0 {
 		v := s.recent[i]
 		copy(s.recent[1:], s.recent[:i])
@@ -157,26 +166,33 @@ func (s *Store) Prune(keep uint64) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // pruned already
 	}
-	for _, sub := range []string{indexDir, treesDir} {
-		if err == nil {
-			err = s.removeBelow(sub, oldest.Base)
-		}
+	if err != nil {
+		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.recent = slices.DeleteFunc(s.recent, func(v *Version) bool { return v.ref.Seq < oldest.Base })
-	return err
+	return s.remove(0, oldest.Base)
 }
 
-// removeBelow deletes newest first, so that a crash leaves only whole versions.
-func (s *Store) removeBelow(sub string, limit uint64) error {
-	seqs, err := s.list(sub)
-	for _, seq := range slices.Backward(seqs) {
-		if seq < limit && err == nil {
-			err = os.Remove(s.path(sub, seq))
+// remove deletes the versions from first to before limit, which are whole
+// generations. It goes newest first, so that a crash leaves only whole versions.
+func (s *Store) remove(first, limit uint64) error {
+	doomed := func(seq uint64) bool { return first <= seq && seq < limit }
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.recent = slices.DeleteFunc(s.recent, func(v *Version) bool { return doomed(v.ref.Seq) })
+	}()
+	for _, sub := range []string{indexDir, treesDir} {
+		seqs, err := s.list(sub)
+		for _, seq := range slices.Backward(seqs) {
+			if doomed(seq) && err == nil {
+				err = os.Remove(s.path(sub, seq))
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func (s *Store) has(seq uint64) error {

@@ -45,7 +45,7 @@ func (p *process) hand(b *batch.Batch) {
 	p.handle(fx)
 }
 
-func (p *process) adoptable(mesh.Epoch, bool) mesh.CatalogRef {
+func (p *process) adoptable(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef {
 	if !p.w.RosterChange || p.w.now < p.importsAt {
 		return mesh.CatalogRef{}
 	}
@@ -57,7 +57,7 @@ func (w *world) successor(prev replica.Verdict, set *inputs.Set) replica.Verdict
 	v := replica.Verdict{Epoch: set.Epoch, Inputs: set.Root(), Adopted: prev.Adopted, Next: prev.After, After: prev.After}
 	v.Root = mesh.Sum("simulated verdict", prev.Root[:], v.Inputs[:])
 	if set.Adopt == w.change {
-		v.Adopted, v.After = w.change.Seq, w.changed
+		v.Adopted, v.After = w.change, w.changed
 	}
 	return v
 }

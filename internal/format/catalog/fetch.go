@@ -1,0 +1,149 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// rivalsDir holds the changes that another chain has displaced, for the operator.
+const rivalsDir = "rivals"
+
+// Goal says where Fetch is to take a store.
+type Goal struct {
+	// Ref is trusted by the caller: it comes from the genesis, a verdict or a quorum of seals.
+	Ref mesh.CatalogRef
+	// Keep, unless zero, is the oldest version that the caller needs. Those before
+	// it are pruned along the way, so a long chain takes no more room than a short one.
+	Keep uint64
+	// Displace lets Ref's chain replace changes of another chain, which are moved
+	// to the folder "rivals". Without it they give ErrConflict. Set it only if the
+	// mesh has adopted Ref, and no version of the other chain is in use.
+	Displace bool
+}
+
+// Source opens a change. It need not be trusted.
+type Source func(ctx context.Context, seq uint64) (io.ReadCloser, error)
+
+// Fetch brings the store up to a goal. It first walks the headers back from the
+// goal to the store's own chain, so the source cannot plant another. What was
+// imported before an error is kept.
+func (s *Store) Fetch(ctx context.Context, goal Goal, open Source) error {
+	var missing []mesh.CatalogRef
+	shared := goal.Ref
+	for ; shared.Seq > 0; shared.Seq-- {
+		err := s.Expect(shared)
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, ErrUnknown) && (!goal.Displace || !errors.Is(err, ErrConflict)) {
+			return err
+		}
+		missing = append(missing, shared)
+		if err := open.read(ctx, shared, func(h *Header, _ io.Reader) error { shared.Root = h.Prev; return nil }); err != nil {
+			return err
+		}
+	}
+	for _, ref := range slices.Backward(missing) {
+		if goal.Displace {
+			if err := s.displace(ref); err != nil {
+				return err
+			}
+		}
+		if err := open.read(ctx, ref, s.importBody); err != nil {
+			return err
+		}
+		if err := s.pruneBehind(ref.Seq, goal.Keep); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read passes the change that ref names to use, positioned at its body.
+func (open Source) read(ctx context.Context, ref mesh.CatalogRef, use func(*Header, io.Reader) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	r, err := open(ctx, ref.Seq)
+	if err != nil {
+		return fmt.Errorf("fetching change %d: %w", ref.Seq, err)
+	}
+	defer r.Close()
+	h, err := ReadHeader(r)
+	if err != nil {
+		return fmt.Errorf("fetching change %d: %w", ref.Seq, err)
+	}
+	if h.Ref() != ref {
+		return fmt.Errorf("%w: the source's change %d does not have root %s", ErrConflict, ref.Seq, ref.Root.Short())
+	}
+	return use(h, r)
+}
+
+// pruneBehind prunes if version seq begins a generation and is no later than keep.
+func (s *Store) pruneBehind(seq, keep uint64) error {
+	if seq > keep {
+		return nil
+	}
+	var head treeHead
+	if err := s.readHead(treesDir, seq, &head); err != nil || head.Base != seq {
+		return err
+	}
+	return s.Prune(seq)
+}
+
+// displace makes room for the change that ref names, if the store holds a rival
+// to it. That and all later changes go, newest first, so that a crash leaves a
+// whole chain.
+func (s *Store) displace(ref mesh.CatalogRef) error {
+	unlock, err := s.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !errors.Is(s.Expect(ref), ErrConflict) {
+		return nil
+	}
+	if _, err := s.orEmpty(ref.Seq - 1); err != nil {
+		return fmt.Errorf("going back to change %d: %w", ref.Seq-1, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent = nil // they share mappings of files whose names are about to be used again
+	for s.Head().Seq >= ref.Seq {
+		if err := s.setHeadAside(); err != nil {
+			return fmt.Errorf("setting change %d aside: %w", s.Head().Seq, err)
+		}
+	}
+	return nil
+}
+
+// setHeadAside undoes the last commit, in the opposite order.
+func (s *Store) setHeadAside() error {
+	head := s.Head()
+	h, err := s.readHeader(head.Seq)
+	if err != nil {
+		return err
+	}
+	aside := filepath.Join(s.dir, rivalsDir, fmt.Sprintf("%d-%s", head.Seq, head.Root.Short()))
+	if err := durable.MkdirAll(filepath.Dir(aside)); err != nil {
+		return err
+	}
+	for _, sub := range []string{indexDir, treesDir} {
+		if err := errors.Join(os.RemoveAll(s.path(sub, head.Seq)), durable.SyncDir(filepath.Join(s.dir, sub))); err != nil {
+			return err
+		}
+	}
+	s.head.Store(&mesh.CatalogRef{Seq: head.Seq - 1, Root: h.Prev})
+	if err := os.Rename(s.path(changesDir, head.Seq), aside); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Join(s.dir, changesDir))
+}
