@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -72,6 +73,8 @@ type Client struct {
 
 	// refreshing has room for one search on behalf of reads and jobs.
 	refreshing chan struct{}
+	// fullThrough is the last epoch for which auditors had no room for job records.
+	fullThrough atomic.Uint64
 
 	mu           sync.Mutex
 	newest       *Verdict

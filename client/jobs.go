@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -20,9 +21,9 @@ const (
 	witnesses = 3
 	// leadSlots is the time that they get for that, before the record's epoch ends.
 	leadSlots = 5
-	// jobOverhead is allowed on top of a job's own time limit, for the provider
-	// to receive and compile the module and to read the input.
-	jobOverhead = time.Minute
+	// fullAuditors is how many must say that an epoch's batches are full for the
+	// client to believe it, and ask no others.
+	fullAuditors = 3 * witnesses
 	// uploadRate, in bytes a second, is the least at which a module goes to no further auditor.
 	uploadRate = 100 << 10
 )
@@ -33,6 +34,16 @@ var handOverPace = remote.Pace{Hedge: 600 * time.Millisecond, Width: remote.Smal
 // ErrUnaudited means that a job ran, but no auditor took its record. Nobody
 // will re-run it, and its provider will not be paid.
 var ErrUnaudited = errors.New("no auditor took the job's record")
+
+// ErrFull comes with ErrUnaudited if auditors have no more room for records in
+// any epoch that they take them for. Jobs can go on when the next epoch begins.
+var ErrFull = errors.New("auditors have no more room for job records")
+
+// ErrUnrunnable means that the module is invalid, or needs too much time, stack or memory.
+var ErrUnrunnable = job.ErrUnrunnable
+
+// ErrJobRefused means that the key may not submit jobs, or that the job is over a limit.
+var ErrJobRefused = errors.New("job refused")
 
 // Job is a WASI module to run on a stored item, which it reads as standard input.
 type Job struct {
@@ -51,23 +62,43 @@ type JobRun struct {
 }
 
 // Run sends a job to the best passing holder of its input that takes jobs,
-// moving on if one fails, and hands the signed record to auditors, who re-run
+// moving on if one fails by no fault of the module, and hands the signed record to auditors, who re-run
 // a secret sample. The archive must have authorized key.
 //
 // The result is signed, not verified: if its provider is later caught cheating,
 // Results lists what to redo. With ErrUnaudited the JobRun is still complete.
 func (c *Client) Run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
+	for {
+		// A refused record is not signed again for a later epoch: a lying auditor
+		// could carry the first too, and have one job paid twice.
+		run, err := c.run(ctx, key, j)
+		if !errors.Is(err, ErrFull) || c.JobsResume().After(c.options.Now()) {
+			return run, err
+		}
+	}
+}
+
+// JobsResume returns when auditors will have room for job records again. That
+// is in the past, unless Run has given ErrFull.
+func (c *Client) JobsResume() time.Time {
+	if first := Epoch(c.fullThrough.Load()) + 1; first > c.epochIn(0)+job.MaxAhead {
+		return c.genesis.Schedule.Start(first - job.MaxAhead)
+	}
+	return time.Time{}
+}
+
+func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	v, item, err := c.route(ctx, j.Input)
 	if err != nil {
 		return nil, err
 	}
 	if !v.charter.Authorizes(key.Public().Sign) {
-		return nil, fmt.Errorf("the archive has not authorized this key to submit jobs, as of epoch %d", v.Epoch)
+		return nil, fmt.Errorf("%w: the archive has not authorized this key to submit jobs, as of epoch %d", ErrJobRefused, v.Epoch)
 	}
 	params := v.charter.Params
 	order := job.NewProgram(key.Public().Sign, j.Module, params).On(c.epochIn(0), 0, item.ID, item.Size, j.Args...)
 	if err := errors.Join(order.Check(params), order.CheckModule(j.Module, params)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrJobRefused, err)
 	}
 	run := &JobRun{Epoch: v.Epoch}
 	var failures []error
@@ -84,7 +115,9 @@ func (c *Client) Run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", p.Name, err))
+		if failures = append(failures, fmt.Errorf("%s: %w", p.Name, err)); errors.Is(err, ErrUnrunnable) {
+			return nil, errors.Join(failures...)
+		}
 	}
 	if failures == nil {
 		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
@@ -100,7 +133,7 @@ func (c *Client) epochIn(slots time.Duration) Epoch {
 }
 
 func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Job, module []byte, params mesh.Params) (JobResult, JobRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(params.JobMillis)*time.Millisecond+jobOverhead)
+	ctx, cancel := context.WithTimeout(ctx, order.Patience(params))
 	defer cancel()
 	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module)
 }
@@ -108,7 +141,8 @@ func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Jo
 // handOver countersigns the record and gives it to auditors chosen at random.
 // One that refuses is replaced, and one that is silent is joined by others.
 func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []byte, roster mesh.Roster) error {
-	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, c.epochIn(leadSlots)); err != nil {
+	due := min(max(c.epochIn(leadSlots), Epoch(c.fullThrough.Load())+1), c.epochIn(0)+job.MaxAhead)
+	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, due); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
 	auditors := make([]remote.Server, len(roster))
@@ -116,15 +150,29 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 		auditors[i] = remote.Server{URL: strings.TrimRight(roster[seat].URL, "/"), HTTP: c.auditors}
 	}
 	record, moduleName := run.Record.Encode(), "v1/modules/"+run.Record.Module.String()
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var full atomic.Int32
 	var err error
 	run.Witnesses, err = remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
 		status, err := to.Send(ctx, http.MethodPost, fmt.Sprint("v1/jobs?rank=", to.Rank), record)
+		if refusal, ok := errors.AsType[*remote.StatusError](err); ok && refusal.Code == http.StatusTooManyRequests && full.Add(1) == fullAuditors {
+			enough()
+		}
 		if status == http.StatusAccepted { // it lacks the module
 			to.Extend(remote.Large.Hedge + time.Duration(len(module))*time.Second/uploadRate)
 			_, err = to.Send(ctx, http.MethodPut, moduleName, module)
 		}
 		return err
 	})
+	// Backups are refused first, so most records move on before any is refused altogether.
+	if refused := int(full.Load()); run.Witnesses < witnesses && refused >= min(fullAuditors, roster.Faulty()+1) {
+		for old := c.fullThrough.Load(); old < uint64(due) && !c.fullThrough.CompareAndSwap(old, uint64(due)); old = c.fullThrough.Load() {
+		}
+		if err != nil {
+			err = ErrFull
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}

@@ -7,16 +7,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/url"
-	"os"
 	"strconv"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
 const (
@@ -73,6 +72,11 @@ func (r Record) Fingerprint() string {
 func (r Record) Check() error {
 	if r.Keys.Sign == (keys.SignKey{}) && (r.Role != RoleProvider || r.Kind != catalog.Stock) {
 		return errors.New("it has no keys")
+	}
+	if r.Keys.Sign != (keys.SignKey{}) {
+		if err := r.Keys.CheckCurve(); err != nil {
+			return err
+		}
 	}
 	switch r.Role {
 	case RoleAuditor:
@@ -140,12 +144,8 @@ func ParseRecord(data []byte) (r Record, err error) {
 func LoadRecords(paths ...string) ([]Record, error) {
 	records := make([]Record, len(paths))
 	for i, path := range paths {
-		f, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		data, err := io.ReadAll(io.LimitReader(f, maxRecordBytes+1))
-		if err = errors.Join(err, f.Close()); err == nil {
+		data, err := userfile.ReadText(path, maxRecordBytes)
+		if err == nil {
 			records[i], err = ParseRecord(data)
 		}
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
 func addEvidenceFlag(cmd *cobra.Command) *string {
@@ -46,7 +47,7 @@ The exit code is 3 if the evidence does not hold.`,
 			if err != nil {
 				return err
 			}
-			file, err := readUpTo(args[0], proof.MaxEvidenceBytes)
+			file, err := userfile.ReadText(args[0], proof.MaxEvidenceBytes)
 			if err != nil {
 				return err
 			}

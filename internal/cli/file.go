@@ -42,21 +42,3 @@ func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) e
 }
 
 func toStdout(path string) bool { return path == "" || path == "-" }
-
-// readUpTo returns a file's contents, and refuses one over the limit.
-func readUpTo(path string, limit int64) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	var data []byte
-	info, err := file.Stat()
-	if err == nil && info.Size() <= limit {
-		data, err = io.ReadAll(io.LimitReader(file, limit+1))
-	}
-	if err == nil && max(info.Size(), int64(len(data))) > limit {
-		return nil, fmt.Errorf("%s is over the limit of %d bytes", path, limit)
-	}
-	return data, err
-}

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
 // maxModuleFile is the most that any charter lets a module have.
@@ -18,16 +20,48 @@ func newJobCommand() *cobra.Command {
 		Use:   "job",
 		Short: "Run a WASI module on a stored item, and list a provider's results",
 		Example: `  auditmesh job run count.wasm $ID --key client.key
+  auditmesh job batch count.wasm items.txt --out counts.jsonl
   auditmesh job results north-shelf`,
 	}
-	cmd.AddCommand(newJobRunCommand(), newJobResultsCommand())
+	cmd.AddCommand(newJobRunCommand(), newJobBatchCommand(), newJobResultsCommand())
 	return cmd
 }
 
+// jobFlags are shared by the commands that run jobs.
+type jobFlags struct {
+	clientFlags
+	keyPath string
+}
+
+func (f *jobFlags) add(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().StringVar(&f.keyPath, "key", "client.key", "secret key `file` of a client that the archive has authorized")
+	return f.clientFlags.add(cmd)
+}
+
+// jobArgs accepts a module and its input, and the job's own arguments only after "--".
+func jobArgs(cmd *cobra.Command, args []string) error {
+	if dash := cmd.ArgsLenAtDash(); dash != 2 && (dash >= 0 || len(args) != 2) {
+		return errors.New(`give a module and one input, and put the job's own arguments after "--"; "job batch" takes a list of items`)
+	}
+	return nil
+}
+
+// prepare returns all that a job needs but its input.
+func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client, key *client.Key, j client.Job, err error) {
+	if key, err = client.LoadKey(f.keyPath); err != nil {
+		return nil, nil, j, err
+	}
+	if j.Module, err = userfile.Read(args[0], maxModuleFile); err != nil {
+		return nil, nil, j, err
+	}
+	j.Args = args[2:]
+	c, err = f.open(cmd)
+	return c, key, j, err
+}
+
 func newJobRunCommand() *cobra.Command {
-	var f clientFlags
-	var j client.Job
-	var keyPath string
+	var f jobFlags
+	var input client.ItemID
 	cmd := &cobra.Command{
 		Use:   "run MODULE ID [-- ARG...]",
 		Short: "Run a job on a passing holder of its input, and hand the record to auditors",
@@ -37,20 +71,13 @@ record, and re-run a secret sample.
 
 The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
 		Example: "  auditmesh job run count.wasm $ID --key client.key -- --lines",
-		Args:    itemArg(1, &j.Input, cobra.MinimumNArgs(2)),
+		Args:    itemArg(1, &input, jobArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := client.LoadKey(keyPath)
+			c, key, j, err := f.prepare(cmd, args)
 			if err != nil {
 				return err
 			}
-			if j.Module, err = readUpTo(args[0], maxModuleFile); err != nil {
-				return err
-			}
-			c, err := f.open(cmd)
-			if err != nil {
-				return err
-			}
-			j.Args = args[2:]
+			j.Input = input
 			run, err := c.Run(cmd.Context(), key, j)
 			if run == nil {
 				return asAnswer(err)
@@ -58,7 +85,6 @@ The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
 			return errors.Join(err, showJobRun(cmd, run))
 		},
 	}
-	cmd.Flags().StringVar(&keyPath, "key", "client.key", "secret key `file` of a client that the archive has authorized")
 	return f.add(cmd)
 }
 
@@ -68,6 +94,9 @@ func showJobRun(cmd *cobra.Command, run *client.JobRun) (err error) {
 		err = show(cmd, run, nil)
 	} else {
 		_, err = cmd.OutOrStdout().Write(run.Result.Output) // as it is, tabs and all
+		for line := range strings.Lines(string(run.Result.Stderr)) {
+			cmd.PrintErrln("module:", printable(strings.TrimRight(line, "\r\n")))
+		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Job %s ran on %s. %d auditors took its record, for epoch %d.\n",
 			run.Record.ID().Short(), run.Attempts[len(run.Attempts)-1].Name, run.Witnesses, run.Record.Due)
 	}

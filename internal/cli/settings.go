@@ -12,7 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
+
+const maxConfigBytes = 1 << 20
 
 // applySettings fills the flags that were not given from the environment and
 // the config file, so that commands only ever read flags.
@@ -63,7 +67,7 @@ func readSettings(root *cobra.Command, path string) (file map[string]setting, er
 	if path == "" {
 		return nil, nil
 	}
-	data, err := os.ReadFile(path)
+	data, err := userfile.ReadText(path, maxConfigBytes)
 	if err != nil {
 		return nil, err
 	}

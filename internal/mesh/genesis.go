@@ -3,9 +3,9 @@ package mesh
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
 // GenesisVersion is the format version of the genesis file.
@@ -124,9 +124,12 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	return g, nil
 }
 
+// maxGenesisBytes leaves room for the largest charter, indented and in UTF-16.
+const maxGenesisBytes = 64 << 20
+
 // LoadGenesis reads the genesis file at path.
 func LoadGenesis(path string) (*Genesis, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.ReadText(path, maxGenesisBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reading genesis: %w", err)
 	}

@@ -54,7 +54,7 @@ func (p *Params) table() []param {
 		{"cheat_epochs", &p.CheatEpochs, 24, 1, 1 << 20},
 		{"job_ms", &p.JobMillis, 10_000, 100, 3_600_000},
 		{"job_memory_bytes", &p.JobMemoryBytes, 64 << 20, 1 << 20, 4 << 30},
-		{"job_input_bytes", &p.JobInputBytes, 64 << 20, 1 << 10, 4 << 30},
+		{"job_input_bytes", &p.JobInputBytes, 1 << 30, 1 << 10, 4 << 30},
 		{"job_output_bytes", &p.JobOutputBytes, 1 << 20, 1 << 10, 1 << 30},
 		{"job_module_bytes", &p.JobModuleBytes, 8 << 20, 1 << 10, 64 << 20},
 	}

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -63,6 +64,9 @@ func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Re
 		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
+	if len(result.Stderr) > 0 {
+		w.Header().Set(job.StderrHeader, base64.StdEncoding.EncodeToString(result.Stderr))
+	}
 	_, _ = (&patientWriter{w: w}).Write(job.Reply(s.config.Secret, s.config.Authority.meshID, asked, result))
 	return nil
 }
@@ -117,8 +121,11 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 		feed.CloseWithError(item.Copy(feed, asked.Input, whole))
 	}()
 	result, err := s.sandbox.Run(ctx, params, asked, module, input)
-	if errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack) ||
-		errors.Is(err, sandbox.ErrMemory) {
+	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
+	switch {
+	case tooLong && s.sandbox.Engine.Interprets():
+		err = refuse(http.StatusServiceUnavailable, "%w in this provider's interpreter", err)
+	case tooLong || errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrMemory):
 		err = refusal{http.StatusUnprocessableEntity, err}
 	}
 	return result, err

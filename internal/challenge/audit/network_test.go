@@ -59,7 +59,7 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 
 	params := m.Genesis.Charter.Params
 	rec := job.Record{Job: job.NewProgram(m.Genesis.Charter.Archive, module, params).On(1, 0, item.ID, item.Size)}
-	want := must(sandbox.New().Run(t.Context(), params, rec.Job, module, bytes.NewReader(data))).Digest()
+	want := must(sandbox.New(sandbox.Native).Run(t.Context(), params, rec.Job, module, bytes.NewReader(data))).Digest()
 	if got, err := n.Rerun(t.Context(), view, &rec); err != nil || got != want {
 		t.Fatalf("the re-run gave %x, %v; want %x", got, err, want)
 	}

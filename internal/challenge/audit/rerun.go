@@ -27,14 +27,14 @@ func (n *Network) Rerun(ctx context.Context, view View, rec *job.Record) (job.Di
 		return job.Digest{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	input, feed := io.Pipe()
 	var feeding sync.WaitGroup
-	feeding.Go(func() { feed.CloseWithError(n.stream(ctx, view, rec, feed)) })
-	result, err := sandbox.RunIsolated(ctx, params, rec.Job, module, input)
-	cancel()
-	_ = input.Close() // never fails
-	feeding.Wait()
-	return result.Digest(), err
+	defer feeding.Wait()
+	defer cancel()
+	return sandbox.Rerun(ctx, params, rec, module, func() io.ReadCloser {
+		input, feed := io.Pipe()
+		feeding.Go(func() { feed.CloseWithError(n.stream(ctx, view, rec, feed)) })
+		return input
+	})
 }
 
 // stream writes a job's verified input to w. The job's own provider is the last

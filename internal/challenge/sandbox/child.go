@@ -30,6 +30,7 @@ const (
 
 // An order starts a job. Only a process's first order has the module.
 type order struct {
+	Engine Engine
 	Params mesh.Params
 	Job    job.Job
 	Module []byte
@@ -68,15 +69,15 @@ func serveParent() error {
 	signal.Ignore(syscall.SIGTERM) // systemd sends it to a whole service, which still finishes its jobs
 	stdin := bufio.NewReaderSize(os.Stdin, 64<<10)
 	parent := &parent{pid: os.Getppid(), send: gob.NewEncoder(os.Stdout), receive: gob.NewDecoder(stdin), piece: io.LimitedReader{R: stdin}}
-	sandbox := New()
+	var sandbox *Sandbox
 	var module []byte
 	for {
 		var o order
 		if err := parent.receive.Decode(&o); err != nil {
 			return err
 		}
-		if module == nil {
-			module = o.Module
+		if sandbox == nil {
+			sandbox, module = New(o.Engine), o.Module
 		}
 		if err := parent.run(sandbox, o, module); err != nil {
 			return err

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// compileTime is what a job's process may take beyond the job's own time.
-	compileTime = time.Minute
 	// A Pool keeps this many processes between jobs, each for this long.
 	maxIdle  = 4
 	idleTime = time.Minute
@@ -29,14 +27,11 @@ const (
 // a run of jobs is compiled once. The zero value is ready. It is safe for
 // concurrent use; callers limit how many jobs run at once.
 type Pool struct {
+	Engine Engine
+
 	mu     sync.Mutex
 	idle   []*process // the most recently used last
 	closed bool
-}
-
-// RunIsolated is Pool.Run for a single job.
-func RunIsolated(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.Reader) (job.Result, error) {
-	return (&Pool{closed: true}).Run(ctx, params, j, module, input)
 }
 
 // Run is Sandbox.Run with limits on compiling too. If it fails, a read of input
@@ -45,9 +40,9 @@ func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, module []
 	if err := errors.Join(j.Check(params), j.CheckModule(module, params)); err != nil {
 		return job.Result{}, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, time.Duration(params.JobMillis)*time.Millisecond+compileTime, ErrTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, j.Patience(params), ErrTimeout)
 	defer cancel()
-	o := order{Params: params, Job: j}
+	o := order{Engine: p.Engine, Params: params, Job: j}
 	child := p.take(func(c *process) bool { return c.program == j.Program && c.params == params })
 	if child == nil {
 		if child, err = startProcess(params, j.Program); err != nil {

@@ -22,13 +22,13 @@ func TestAnIsolatedJobGivesTheSameResult(t *testing.T) {
 		input  string
 	}{{job.WordCount, strings.Repeat("two words\n", 50_000)}, {tricks, "m"}, {jobtest.Tangle(10), strings.Repeat("unread", 50_000)}} {
 		want, err := run(t, patient(), c.module, c.input)
-		got, failed := RunIsolated(t.Context(), patient(), jobOf(patient(), c.module, len(c.input)), c.module, strings.NewReader(c.input))
+		got, failed := (&Pool{closed: true}).Run(t.Context(), patient(), jobOf(patient(), c.module, len(c.input)), c.module, strings.NewReader(c.input))
 		if err != nil || failed != nil || got.Digest() != want.Digest() {
 			t.Errorf("got %+v, %v; want %+v, %v", got, failed, want, err)
 		}
 	}
 	broken := errors.New("disk on fire")
-	if _, err := RunIsolated(t.Context(), patient(), jobOf(patient(), job.WordCount, 9), job.WordCount, iotest.ErrReader(broken)); !errors.Is(err, broken) {
+	if _, err := (&Pool{closed: true}).Run(t.Context(), patient(), jobOf(patient(), job.WordCount, 9), job.WordCount, iotest.ErrReader(broken)); !errors.Is(err, broken) {
 		t.Errorf("an input that broke off gave %v", err)
 	}
 }
@@ -37,7 +37,7 @@ func TestAnIsolatedJobTakesNoMemoryFromItsHost(t *testing.T) {
 	for want, module := range map[string][]byte{"call stack": tricks, "MiB of memory": jobtest.Tangle(4000)} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := RunIsolated(t.Context(), patient(), jobOf(patient(), module, 1), module, bytes.NewReader([]byte("d")))
+		_, err := (&Pool{closed: true}).Run(t.Context(), patient(), jobOf(patient(), module, 1), module, bytes.NewReader([]byte("d")))
 		runtime.ReadMemStats(&after)
 		if took := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), want) || took > 8<<20 {
 			t.Errorf("want an error about %s, and got %v after allocating %d bytes", want, err, took)
@@ -90,14 +90,14 @@ func TestInputThatAJobLeavesUnreadHarmsNoJob(t *testing.T) {
 }
 
 func TestAnIsolatedJobSaysWhyItHasNoResult(t *testing.T) {
-	if _, err := RunIsolated(t.Context(), patient(), jobOf(patient(), []byte("junk"), 0), []byte("junk"), nil); !errors.Is(err, ErrModule) {
+	if _, err := (&Pool{closed: true}).Run(t.Context(), patient(), jobOf(patient(), []byte("junk"), 0), []byte("junk"), nil); !errors.Is(err, ErrModule) {
 		t.Errorf("junk gave %v", err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	stalled, feed := io.Pipe()
 	defer feed.Close()
 	go func() { _, _ = feed.Write([]byte("a")); cancel() }()
-	if _, err := RunIsolated(ctx, patient(), jobOf(patient(), job.WordCount, 9), job.WordCount, stalled); !errors.Is(err, context.Canceled) {
+	if _, err := (&Pool{closed: true}).Run(ctx, patient(), jobOf(patient(), job.WordCount, 9), job.WordCount, stalled); !errors.Is(err, context.Canceled) {
 		t.Errorf("giving up on a stalled input gave %v", err)
 	}
 }

@@ -49,9 +49,10 @@ func (w *rewriter) appendCheckpoint(b []byte, cost int) []byte {
 }
 
 // pauseBody returns the code of pause. Growing memory by nothing is its way
-// back to Go: an import would renumber every function.
+// back to Go: an import would renumber every function. The empty loop is where
+// the interpreter looks at its context.
 func (w *rewriter) pauseBody() []byte {
-	b := []byte{0 /* no locals */, opI32Const, 0, opMemoryGrow, 0, opDrop}
+	b := []byte{0 /* no locals */, opI32Const, 0, opMemoryGrow, 0, opDrop, opLoop, typeNone, opEnd}
 	b = append(appendOp(b, opGlobalGet, w.stopGlobal()), opIf, typeNone, opUnreachable, opEnd)
 	b = appendOp(appendConst(b, fullTank), opGlobalSet, w.fuelGlobal())
 	return append(b, opEnd)

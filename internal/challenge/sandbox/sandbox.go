@@ -37,13 +37,20 @@ var (
 type Sandbox struct {
 	runtime wazero.Runtime
 	modules *moduleCache
+	// watchesContext is set if the engine itself ends a job with its context.
+	watchesContext bool
 }
 
-// New returns a Sandbox.
-func New() *Sandbox {
+// New returns a Sandbox that uses engine.
+func New(engine Engine) *Sandbox {
+	s := newSandbox(engine.config())
+	s.watchesContext = engine.Interprets()
+	return s
+}
+
+func newSandbox(config wazero.RuntimeConfig) *Sandbox {
 	ctx := context.Background()
-	runtime := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().
-		WithCoreFeatures(api.CoreFeaturesV2&^api.CoreFeatureSIMD))
+	runtime := wazero.NewRuntimeWithConfig(ctx, config.WithCoreFeatures(api.CoreFeaturesV2&^api.CoreFeatureSIMD))
 	wasi_snapshot_preview1.MustInstantiate(ctx, runtime)
 	return &Sandbox{runtime: runtime, modules: newModuleCache(runtime)}
 }
@@ -60,7 +67,8 @@ func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module
 	if err := errors.Join(j.Check(params), j.CheckModule(module, params)); err != nil {
 		return job.Result{}, err
 	}
-	world := newWorld(input, j)
+	timed := &timedInput{input: input}
+	world := newWorld(timed, j)
 	instance, err := s.modules.instantiate(ctx, j.Program, module, world.config(j.Args))
 	if err != nil {
 		return job.Result{}, err
@@ -70,13 +78,22 @@ func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module
 	if start == nil || len(start.Definition().ParamTypes()) > 0 {
 		return job.Result{}, fmt.Errorf("%w: it must export a function _start with no parameters", ErrModule)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, time.Duration(params.JobMillis)*time.Millisecond, ErrTimeout)
-	defer cancel()
-	err = callUntil(ctx, instance, start)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer timed.start(time.Duration(params.JobMillis)*time.Millisecond, func() { cancel(ErrTimeout) })()
+	if s.watchesContext {
+		_, err = start.Call(ctx)
+	} else {
+		err = callUntil(ctx, instance, start)
+	}
 	if ctx.Err() != nil {
 		return job.Result{}, context.Cause(ctx)
 	}
-	return resultOf(err, world.output)
+	result, err := resultOf(err, world.output)
+	if result.Failed() {
+		result.Stderr = world.stderr
+	}
+	return result, err
 }
 
 // resultOf turns the way that _start ended into a result, if it is one.

@@ -27,7 +27,7 @@ import (
 //go:embed testdata/tricks.wasm
 var tricks []byte
 
-var shared = New()
+var shared = New(Native)
 
 // patient keeps a loaded machine from timing out jobs that should finish.
 func patient() mesh.Params {
@@ -183,6 +183,16 @@ func FuzzAnyModuleIsRefusedOrRunsTheSameTwice(f *testing.F) {
 			t.Fatalf("%+v, then %+v", first, again)
 		}
 	})
+}
+
+func BenchmarkInterpreter(b *testing.B) {
+	input, s := strings.Repeat("one two\n", 1<<17), New(Interpreter)
+	b.SetBytes(int64(len(input)))
+	for b.Loop() {
+		if _, err := s.Run(b.Context(), patient(), jobOf(patient(), job.WordCount, len(input)), job.WordCount, strings.NewReader(input)); err != nil {
+			b.Fatal(err)
+		}
+	}
 }
 
 func BenchmarkWordCount(b *testing.B) {

@@ -21,6 +21,7 @@ type world struct {
 	inputLeft   uint64
 	output      []byte
 	outputLimit uint64
+	stderr      stderrTail
 	clock       int64
 }
 
@@ -37,7 +38,7 @@ func newWorld(input io.Reader, j job.Job) *world {
 func (w *world) config(args []string) wazero.ModuleConfig {
 	return wazero.NewModuleConfig().WithName("").WithStartFunctions().
 		WithArgs(append([]string{"job"}, args...)...).
-		WithStdin(w).WithStdout(w).WithStderr(io.Discard).
+		WithStdin(w).WithStdout(w).WithStderr(&w.stderr).
 		WithRandSource(zeros{}).
 		WithNanotime(w.now, tick).
 		WithWalltime(func() (int64, int32) { t := w.now(); return t / 1e9, int32(t % 1e9) }, tick).
@@ -68,6 +69,15 @@ func (w *world) Write(p []byte) (int, error) {
 		panic(errOutputLimit)
 	}
 	w.output = append(w.output, p...)
+	return len(p), nil
+}
+
+// stderrTail keeps the end of what is written to it.
+type stderrTail []byte
+
+func (t *stderrTail) Write(p []byte) (int, error) {
+	*t = append(*t, p[max(0, len(p)-job.MaxStderrBytes):]...)
+	*t = (*t)[max(0, len(*t)-job.MaxStderrBytes):]
 	return len(p), nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -75,6 +76,18 @@ func (j Job) ID() mesh.Hash {
 	j.Program.write(&w)
 	j.write(&w)
 	return mesh.Sum("job", w.Buf)
+}
+
+const (
+	// compileTime is what a job may take to compile, beyond its own time.
+	compileTime = time.Minute
+	// leastInputRate is the slowest that a job's input may arrive, in bytes a second.
+	leastInputRate = 1 << 20
+)
+
+// Patience returns how long j may take in all: to compile, to wait for its input and to run.
+func (j Job) Patience(params mesh.Params) time.Duration {
+	return time.Duration(params.JobMillis)*time.Millisecond + compileTime + time.Duration(j.InputSize/leastInputRate)*time.Second
 }
 
 // Check returns the reason, if any, why j may not run under params.

@@ -21,7 +21,13 @@ import (
 const (
 	Path   = "/v1/jobs"
 	Header = "Auditmesh-Job"
+	// StderrHeader has the reply's Result.Stderr, in base64.
+	StderrHeader = "Auditmesh-Stderr"
 )
+
+// ErrUnrunnable means that a provider blames the module, which is invalid or
+// needs too much time, stack or memory. Another provider would fare the same.
+var ErrUnrunnable = errors.New("the module gave no result")
 
 // Request is a client's signed order to one provider.
 type Request struct {
@@ -127,8 +133,15 @@ func (c Caller) Submit(ctx context.Context, url string, provider keys.SignKey, j
 	if err != nil {
 		return Result{}, Record{}, fmt.Errorf("reading the job's result: %w", err)
 	}
+	if resp.StatusCode == http.StatusUnprocessableEntity {
+		return Result{}, Record{}, fmt.Errorf("%w (status %d): %.300q", ErrUnrunnable, resp.StatusCode, bytes.TrimSpace(body))
+	}
 	if resp.StatusCode != http.StatusOK {
 		return Result{}, Record{}, fmt.Errorf("provider refused the job (status %d): %.300q", resp.StatusCode, bytes.TrimSpace(body))
 	}
-	return OpenReply(body, c.Mesh, provider, j)
+	result, rec, err := OpenReply(body, c.Mesh, provider, j)
+	if stderr, garbled := base64.StdEncoding.DecodeString(resp.Header.Get(StderrHeader)); garbled == nil && result.Failed() && len(stderr) > 0 {
+		result.Stderr = stderr[max(0, len(stderr)-MaxStderrBytes):]
+	}
+	return result, rec, err
 }

@@ -29,7 +29,15 @@ type Result struct {
 	Status   Status `json:"status"`
 	ExitCode uint32 `json:"exit_code"`
 	Output   []byte `json:"output"` // standard output
+	// Stderr is the end of a failed module's standard error. It is not signed.
+	Stderr []byte `json:"stderr,omitempty"`
 }
+
+// MaxStderrBytes bounds Result.Stderr. It travels in a header, within what proxies allow.
+const MaxStderrBytes = 2048
+
+// Failed reports whether the module did anything but exit with 0.
+func (r Result) Failed() bool { return r.Status != Exited || r.ExitCode != 0 }
 
 // Digest stands for a Result in a Record. Half a hash is enough: the job fixes
 // the right result, so a cheat needs a second preimage, not a collision.
@@ -53,5 +61,5 @@ func (r Result) write(w *wire.Writer) {
 }
 
 func readResult(r *wire.Reader, outputLimit int) Result {
-	return Result{Status(r.UintUpTo(uint64(OutputLimit))), r.Uint32(), r.Bytes(outputLimit)}
+	return Result{Status: Status(r.UintUpTo(uint64(OutputLimit))), ExitCode: r.Uint32(), Output: r.Bytes(outputLimit)}
 }

@@ -30,7 +30,7 @@ type farm struct {
 
 // Run serves the providers of farm number index until ctx ends.
 func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *record.Log) error {
-	f := &farm{World: w, meshID: g.ID(), params: g.Charter.Params, sandbox: sandbox.New(), ledger: newLedger(w, index, log)}
+	f := &farm{World: w, meshID: g.ID(), params: g.Charter.Params, sandbox: sandbox.New(sandbox.Native), ledger: newLedger(w, index, log)}
 	f.numbers = make(map[uint64]uint32, w.Items)
 	for _, item := range w.Numbers() {
 		f.numbers[binary.LittleEndian.Uint64(item.ID[:])] = item.N

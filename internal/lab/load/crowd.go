@@ -47,7 +47,7 @@ type user struct {
 func Crowd(ctx context.Context, w *world.World, g *mesh.Genesis, index int, dataDir string, log *record.Log) error {
 	// Each collection scans the stacks of all the clients, which no real one pays for.
 	debug.SetGCPercent(400)
-	c := &crowd{World: w, index: index, params: g.Charter.Params, log: log, sandbox: sandbox.New()}
+	c := &crowd{World: w, index: index, params: g.Charter.Params, log: log, sandbox: sandbox.New(sandbox.Native)}
 	for number := index; number < w.Clients.Count; number += w.CrowdCount() {
 		cl, err := client.New(g, client.Options{StateDir: filepath.Join(dataDir, strconv.Itoa(number)), Allow: w.Hosts.Allow})
 		if err != nil {

@@ -10,9 +10,13 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
-const fileVersion = 1
+const (
+	fileVersion  = 1
+	maxFileBytes = 64 << 10
+)
 
 // secretFile repeats the public signing key, so that a damaged seed is
 // reported instead of silently becoming another identity.
@@ -39,7 +43,7 @@ func (s *Secret) Save(path string) error {
 
 // Load reads a file that Save wrote.
 func Load(path string) (*Secret, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.ReadText(path, maxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reading key: %w", err)
 	}

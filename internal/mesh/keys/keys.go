@@ -8,8 +8,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/big"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
@@ -77,6 +79,17 @@ func (p Public) Check() error {
 	}
 	if !verifyBLS(&key.g2, p.BLS[:], possessionSuite, p.Possession) {
 		return errors.New("the proof of possession does not match the BLS key")
+	}
+	return nil
+}
+
+// CheckCurve refuses a signing or VRF key that is no point of the curve, or one
+// of small order, for which anyone can sign.
+func (p Public) CheckCurve() error {
+	for _, key := range []curve.CompressedEdwardsY{curve.CompressedEdwardsY(p.Sign), curve.CompressedEdwardsY(p.VRF)} {
+		if point, err := curve.NewEdwardsPoint().SetCompressedY(&key); err != nil || point.IsSmallOrder() {
+			return fmt.Errorf("key %x is invalid or of small order; make keys with \"auditmesh keys\"", key[:])
+		}
 	}
 	return nil
 }

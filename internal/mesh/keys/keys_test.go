@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	edwards "github.com/oasisprotocol/curve25519-voi/curve"
+
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
@@ -126,6 +128,21 @@ func TestAKeyThatIsNoPointFailsOnlyItsOwnClaim(t *testing.T) {
 	for range 2 { // the second time, the good key is cached
 		if all, each := VerifyAll([]Claim{good, bad, good}); all || !each[0] || each[1] || !each[2] {
 			t.Errorf("got %t, %v", all, each)
+		}
+	}
+}
+
+func TestKeysOfSmallOrderAreRefused(t *testing.T) {
+	good := Generate().Public()
+	if err := good.CheckCurve(); err != nil {
+		t.Fatal(err)
+	}
+	for _, point := range edwards.EIGHT_TORSION {
+		weak := *edwards.NewCompressedEdwardsY().SetEdwardsPoint(point)
+		sign, vrf := good, good
+		sign.Sign, vrf.VRF = SignKey(weak), VRFKey(weak)
+		if sign.CheckCurve() == nil || vrf.CheckCurve() == nil {
+			t.Errorf("key %x is admitted", weak[:])
 		}
 	}
 }
