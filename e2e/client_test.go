@@ -112,6 +112,8 @@ func TestAClientsCommandsAgainstARunningMesh(t *testing.T) {
 	step("entries and their evidence", (*user).showEntries)
 	step("explain", (*user).explain)
 	step("get and jobs", (*user).getAndRun)
+	step("jobs in bulk", (*user).runBatch)
+	step("jobs that fail", (*user).runFaultyJobs)
 	step("export", (*user).export)
 	step("mistakes", (*user).makeMistakes)
 	step("the API is as described", (*user).followOpenAPI)
