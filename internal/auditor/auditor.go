@@ -169,6 +169,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer n.network.Close()
 	n.openRunner()
+	n.report("some providers cannot be read from this machine", fetch.Config{Sources: n.cfg.Sources}.Check())
 	n.advance(base)
 	n.restoreRecords()
 	n.refreshPool()

@@ -8,62 +8,79 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-const (
-	// maxAddresses is how many addresses of one name are tried.
-	maxAddresses = 3
-	// nameLifetime is how long a name's addresses are reused.
-	nameLifetime = time.Minute
-	// maxNames bounds the cache of names.
-	maxNames = 1 << 16
-)
+// headStarts is the time to answer, in units of the head start that one address
+// of a name has on the next: 250 ms by default, as RFC 8305 advises.
+const headStarts = 20
 
 // dialer connects to providers. It resolves names itself and dials only the
 // literal addresses that it checked, so a name cannot change in between.
 type dialer struct {
 	config  Config
+	names   *names
 	traffic traffic
-
-	mu    sync.Mutex
-	names map[string]resolved
 }
 
-type resolved struct {
-	addrs []netip.Addr
-	until time.Time
-}
-
-func newDialer(config Config) *dialer {
-	if config.Resolve == nil {
-		config.Resolve = func(ctx context.Context, host string) ([]netip.Addr, error) {
-			return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		}
-	}
-	return &dialer{config: config, names: make(map[string]resolved)}
-}
-
-// dial tries the permitted addresses of host:port in turn, each with a share
-// of the time left. If the provider failed at any, that is the error.
+// dial connects to one of the permitted addresses of host:port. If the provider
+// failed at any, that is the error.
 func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (*countedConn, error) {
 	targets, err := d.targets(ctx, address, deadline)
-	for i, target := range targets {
-		share := time.Until(deadline) / time.Duration(len(targets)-i)
-		conn, failure := d.attempt(ctx, target, share)
-		if failure == nil {
-			return &countedConn{conn, &d.traffic}, nil
-		}
-		if err == nil || OutcomeOf(err) == mesh.NotAsked {
-			err = failure
-		}
+	if err != nil {
+		return nil, err
+	}
+	conn, err := d.race(ctx, targets, deadline)
+	if err == nil {
+		return &countedConn{conn, &d.traffic}, nil
 	}
 	if OutcomeOf(err) == mesh.NotAsked && ctx.Err() == nil && evasive(address, targets, err) {
 		return nil, fmt.Errorf("%s has only IPv6 addresses, which this machine cannot reach: %s", address, err.Error())
+	}
+	return nil, err
+}
+
+// race returns the first connection that any target accepts. Each is tried once
+// the one before has failed or had its head start, so a dead one costs little.
+func (d *dialer) race(ctx context.Context, targets []netip.AddrPort, deadline time.Time) (_ net.Conn, err error) {
+	if len(targets) == 1 {
+		return d.attempt(ctx, targets[0], deadline)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results, running := make(chan result), 0
+	defer func() {
+		cancel()
+		for range running {
+			if loser := <-results; loser.err == nil {
+				_ = loser.conn.Close()
+			}
+		}
+	}()
+	for running > 0 || len(targets) > 0 {
+		var next <-chan time.Time
+		if len(targets) > 0 {
+			go func(target netip.AddrPort) {
+				conn, err := d.attempt(ctx, target, deadline)
+				results <- result{conn, err}
+			}(targets[0])
+			targets, running, next = targets[1:], running+1, time.After(d.config.Timeout/headStarts)
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			if running--; r.err == nil {
+				return r.conn, nil
+			} else if err == nil || OutcomeOf(err) == mesh.NotAsked {
+				err = r.err
+			}
+		}
 	}
 	return nil, err
 }
@@ -72,7 +89,7 @@ func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (
 // machine lacks. That is held against the provider: it can point its name there
 // whenever it is down, and would then go unasked and keep its standing.
 func evasive(address string, targets []netip.AddrPort, err error) bool {
-	if _, notLiteral := netip.ParseAddrPort(address); notLiteral == nil || len(targets) == 0 || targets[0].Addr().Is4() {
+	if _, notLiteral := netip.ParseAddrPort(address); notLiteral == nil || targets[0].Addr().Is4() {
 		return false
 	}
 	return slices.ContainsFunc([]error{errNoSource, syscall.ENETUNREACH, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT},
@@ -81,21 +98,28 @@ func evasive(address string, targets []netip.AddrPort, err error) bool {
 
 var errNoSource = errors.New("no source address can reach it")
 
-func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, limit time.Duration) (net.Conn, error) {
+func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, deadline time.Time) (conn net.Conn, err error) {
+	var source netip.AddrPort
 	if d.config.Dial != nil {
-		ctx, cancel := context.WithTimeout(ctx, limit)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		return d.config.Dial(ctx, "tcp", target.String())
+		conn, err = d.config.Dial(ctx, "tcp", target.String())
+	} else if source, err = d.source(target.Addr()); err == nil {
+		conn, err = connect(ctx, source, target, deadline)
 	}
-	source, err := d.source(target.Addr())
-	if err != nil {
-		return nil, err
-	}
-	conn, err := connect(ctx, source, target, time.Now().Add(limit))
-	if errors.Is(err, syscall.ENETUNREACH) && !routed(ctx, source, target) {
-		return nil, local(err)
+	// No packet gives these errors, except that an ICMPv6 message can give the second.
+	if errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EACCES) && target.Addr().Is4() {
+		err = refusedHere(err)
 	}
 	return conn, err
+}
+
+// refusedHere marks a connection that never left this machine.
+func refusedHere(err error) error {
+	if errors.As(err, new(localError)) {
+		return err
+	}
+	return local(fmt.Errorf("this machine's routes or firewall refuse it: %w", err))
 }
 
 // Socket is a TCP connection that a Fetcher can look into and reset.
@@ -109,13 +133,6 @@ type Socket interface {
 // Config.Dial that only changes the address.
 func Connect(ctx context.Context, target netip.AddrPort) (Socket, error) {
 	return connect(ctx, netip.AddrPort{}, target, time.Time{})
-}
-
-// routed tells a missing local route from a forged ICMP message, which gives
-// the same error. Connecting a UDP socket only consults the routing table.
-func routed(ctx context.Context, source, target netip.AddrPort) bool {
-	conn, err := new(net.Dialer).DialUDP(ctx, "udp", source, target)
-	return err == nil && conn.Close() == nil
 }
 
 // source picks a local address of the target's family. With sources set it
@@ -144,45 +161,18 @@ func (d *dialer) targets(ctx context.Context, address string, deadline time.Time
 	if err != nil {
 		return nil, err
 	}
-	addrs, err := d.lookup(ctx, host, deadline)
+	addrs, err := d.names.lookup(ctx, host, deadline)
 	if err != nil {
 		return nil, err
 	}
 	var targets []netip.AddrPort
 	for _, addr := range addrs {
 		if Permitted(addr, d.config.Allow) {
-			targets = append(targets, netip.AddrPortFrom(addr.Unmap(), uint16(port)))
+			targets = append(targets, netip.AddrPortFrom(addr, uint16(port)))
 		}
 	}
 	if len(targets) == 0 {
 		return nil, fmt.Errorf("%s: %w", host, ErrForbidden)
 	}
-	slices.SortStableFunc(targets, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
-	return targets[:min(len(targets), maxAddresses)], nil
-}
-
-func (d *dialer) lookup(ctx context.Context, host string, deadline time.Time) ([]netip.Addr, error) {
-	if addr, err := netip.ParseAddr(host); err == nil {
-		return []netip.Addr{addr}, nil
-	}
-	d.mu.Lock()
-	known := d.names[host]
-	d.mu.Unlock()
-	if time.Now().Before(known.until) {
-		return known.addrs, nil
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	addrs, err := d.config.Resolve(ctx, host)
-	if err != nil {
-		return nil, err
-	}
-	addrs = slices.Clone(addrs[:min(len(addrs), 4*maxAddresses)])
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.names) >= maxNames {
-		clear(d.names)
-	}
-	d.names[host] = resolved{addrs, time.Now().Add(nameLifetime)}
-	return addrs, nil
+	return targets, nil
 }

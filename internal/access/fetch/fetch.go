@@ -27,6 +27,10 @@ const (
 	DefaultMaxPending = 8192
 )
 
+// UserAgent is sent with every request. It has no version or role, which would
+// tell an auditor from a client.
+const UserAgent = "auditmesh"
+
 // Config sets up a Fetcher. The zero value is safe for production.
 type Config struct {
 	// Timeout is a provider's time to answer a challenge. In a long read it is
@@ -43,7 +47,7 @@ type Config struct {
 	// Dial replaces the system's dialer and Sources. It is given only literal
 	// addresses that passed the guard.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Resolve replaces the system's resolver.
+	// Resolve replaces the system's resolver. Its answers are not reused.
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
 	// TLS replaces the default settings for https providers.
 	TLS *tls.Config
@@ -70,7 +74,7 @@ func New(config Config) *Fetcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
 	return &Fetcher{
-		config: config, dialer: newDialer(config),
+		config: config, dialer: &dialer{config: config, names: newNames(config)},
 		pauses: pauseMeter{step: max(config.Timeout/20, leastStep), most: config.MaxPending, allowed: config.MaxPending},
 	}
 }
@@ -165,7 +169,7 @@ func requests(r content.Range) iter.Seq[content.Range] {
 func (f *Fetcher) HTTPClient() *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
+		Transport: introducing{&http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
 				if err != nil {
@@ -181,8 +185,17 @@ func (f *Fetcher) HTTPClient() *http.Client {
 			MaxIdleConnsPerHost:    8,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			DisableCompression:     true,
-		},
+		}},
 	}
+}
+
+// introducing gives requests the UserAgent.
+type introducing struct{ *http.Transport }
+
+func (t introducing) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	req.Header.Set("User-Agent", UserAgent)
+	return t.Transport.RoundTrip(req)
 }
 
 // collector keeps the bytes of a challenge. It takes no memory while that waits.

@@ -120,7 +120,7 @@ func TestAChallengeLooksLikeAnyRead(t *testing.T) {
 	if err := errors.Join(err1, err2); err != nil {
 		t.Fatal(err)
 	}
-	want := fmt.Sprintf("GET /base/v1/slices/%v?offset=1024&length=2048 map[]", it.id)
+	want := fmt.Sprintf("GET /base/v1/slices/%v?offset=1024&length=2048 map[User-Agent:[auditmesh]]", it.id)
 	if a, b := <-seen, <-seen; a != want || b != want {
 		t.Errorf("the provider saw %q and %q", a, b)
 	}
@@ -153,6 +153,7 @@ func (e endless) Read(p []byte) (int, error) { return copy(p, e), nil }
 func TestOutcomes(t *testing.T) {
 	it := newItem(50_000)
 	slice := string(it.slice(content.Range{Offset: 2048, Length: 1024}))
+	short := newItem(9000).slice(content.Range{Offset: 2048, Length: 1024})
 	ok := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", len(slice))
 	for name, c := range map[string]struct {
 		answer string
@@ -164,7 +165,10 @@ func TestOutcomes(t *testing.T) {
 		"endless tail":     {"HTTP/1.1 200 OK\r\n\r\n" + slice, "x", mesh.Pass},
 		"wrong byte":       {ok + slice[:len(slice)-1] + "?", "", mesh.BadData},
 		"replayed":         {ok + string(it.slice(content.Range{Offset: 4096, Length: 1024})), "", mesh.BadData},
-		"wrong length":     {"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi", "", mesh.BadData},
+		"shortened copy":   {fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(short), short), "", mesh.BadData},
+		"short page":       {"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi", "", mesh.NoAnswer},
+		"maintenance page": {"HTTP/1.1 200 OK\r\nContent-Length: 20\r\n\r\n<p>Back at noon.</p>", "", mesh.NoAnswer},
+		"unsized page":     {"HTTP/1.1 200 OK\r\n\r\n<p>Back at noon.</p>", " ", mesh.NoAnswer},
 		"not found":        {"HTTP/1.1 404 Not Found\r\n\r\n", "x", mesh.BadData},
 		"closed":           {"", "", mesh.NoAnswer},
 		"cut short":        {ok + slice[:500], "", mesh.NoAnswer},
@@ -190,6 +194,7 @@ func TestOwnTroubleIsNeverTheProvidersFault(t *testing.T) {
 		syscall.EMFILE: mesh.NotAsked, syscall.EADDRNOTAVAIL: mesh.NotAsked, syscall.ENOBUFS: mesh.NotAsked,
 		&net.DNSError{Err: "dial udp: socket: " + syscall.EMFILE.Error()}: mesh.NotAsked,
 		&net.DNSError{Err: "no such host", IsNotFound: true}:              mesh.NoAnswer,
+		syscall.EPERM: mesh.NotAsked, syscall.EACCES: mesh.NotAsked,
 		syscall.ECONNREFUSED: mesh.NoAnswer, syscall.EHOSTUNREACH: mesh.NoAnswer, os.ErrDeadlineExceeded: mesh.NoAnswer,
 	} {
 		config := patient()

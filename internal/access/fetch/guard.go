@@ -12,18 +12,23 @@ var Loopback = prefixes("127.0.0.0/8", "::1/128")
 // Anywhere turns the guard off, for an address that the user typed.
 var Anywhere = prefixes("0.0.0.0/0", "::/0")
 
+// public is all that the Internet routes. Every other IPv6 address is local,
+// reserved, or a wrapping of some IPv4 address.
+var public = prefixes("0.0.0.0/0", "2000::/3")
+
 // internal lists what netip counts as global unicast though it is not public.
 var internal = prefixes(
-	"0.0.0.0/8",      // this network
-	"100.64.0.0/10",  // carrier NAT, overlay networks, some clouds' own services
-	"192.0.0.0/24",   // protocol assignments
-	"198.18.0.0/15",  // benchmarking
-	"240.0.0.0/4",    // reserved
-	"::/96",          // IPv4-compatible
-	"64:ff9b:1::/48", // local NAT64
-	"2001::/32",      // Teredo, which wraps any IPv4 address
-	"2002::/16",      // 6to4, likewise
-	"fec0::/10",      // site-local
+	"0.0.0.0/8",        // this network
+	"100.64.0.0/10",    // carrier NAT, overlay networks, some clouds' own services
+	"161.26.0.0/16",    // IBM Cloud's services for its own machines
+	"166.8.0.0/14",     // likewise
+	"168.63.129.16/32", // Azure's endpoint for a machine's host
+	"192.0.0.0/24",     // protocol assignments
+	"192.88.99.0/24",   // 6to4 relays
+	"198.18.0.0/15",    // benchmarking
+	"240.0.0.0/4",      // reserved
+	"2001::/23",        // protocol assignments, and Teredo, which wraps any IPv4 address
+	"2002::/16",        // 6to4, likewise
 )
 
 // nat64 addresses end in the IPv4 address that they reach.
@@ -58,5 +63,5 @@ func Permitted(addr netip.Addr, allow []netip.Prefix) bool {
 	}
 	holds := func(p netip.Prefix) bool { return p.Contains(addr) }
 	return slices.ContainsFunc(allow, holds) ||
-		addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(internal, holds)
+		addr.IsGlobalUnicast() && !addr.IsPrivate() && slices.ContainsFunc(public, holds) && !slices.ContainsFunc(internal, holds)
 }

@@ -1,63 +1,148 @@
 package fetch
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// leastPart is the least that a stock server may send of a longer range. It
+// bounds the requests that one read can be made to take.
+const leastPart = 256
+
+// errOtherPage is an answer that is not about the item at all, such as a notice
+// of maintenance. It is NoAnswer: it says nothing of the provider's copy.
+var errOtherPage = errors.New("the answer is some other page")
+
 // readSlice reads from a daemon, which answers with a Bao slice.
 func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.Range) error {
-	slice, err := s.open(content.AppendRead(make([]byte, 0, 128), id, r), "", http.StatusOK, content.SliceSize(size, r))
+	resp, err := s.get(content.AppendRead(make([]byte, 0, 128), id, r), "") //nolint:bodyclose // closing would drain it; hangUp drops the socket
 	if err != nil {
 		return err
 	}
-	return content.ReadSlice(w, slice, id, size, r)
+	if resp.StatusCode != http.StatusOK {
+		return refusal(resp.StatusCode, http.StatusOK)
+	}
+	body := s.body(resp, content.SliceSize(size, r))
+	var stated [8]byte
+	if _, err := io.ReadFull(body, stated[:]); err != nil {
+		return fmt.Errorf("%w, or stops early: %w", errOtherPage, err)
+	}
+	// A slice starts with the size of the stored item, which fixes its own length.
+	if stored := binary.LittleEndian.Uint64(stated[:]); stored > content.MaxSize ||
+		resp.ContentLength >= 0 && uint64(resp.ContentLength) != content.SliceSize(stored, r) {
+		return errOtherPage
+	}
+	return content.ReadSlice(w, io.MultiReader(bytes.NewReader(stated[:]), body), id, size, r)
 }
 
 // readStock reads from a plain web server, and builds the proof on this side.
 // Each request has a single range, because S3 takes no more.
 func (s *session) readStock(w io.Writer, id mesh.ItemID, size uint64, r content.Range) error {
-	treeSize := content.TreeSize(size)
-	item, err := content.Remote(size, r, s.ranges(content.TreePath(id), treeSize), s.ranges(content.ItemPath(id), size))
+	tree := stockFile{session: s, path: "/" + content.TreePath(id), size: content.TreeSize(size)}
+	data := stockFile{session: s, path: "/" + content.ItemPath(id), size: size}
+	item, err := content.Remote(size, r, tree.open, data.open)
+	if err == nil {
+		err = item.Copy(w, id, r)
+	}
+	if (tree.unsized || data.unsized) && OutcomeOf(err) == mesh.BadData {
+		return fmt.Errorf("%w: %s", errOtherPage, err.Error())
+	}
+	return err
+}
+
+// stockFile reads a range of a file of a known size. A server may send less
+// than was asked for (RFC 9110, 15.3.7), and is then asked for the rest.
+type stockFile struct {
+	*session
+	path string
+	size uint64
+
+	at, partEnd, end uint64
+	part             io.Reader // has the bytes from at to partEnd
+	unsized          bool      // an answer gave no length, so nothing showed it to be this file
+}
+
+// open is a content.Opener.
+func (f *stockFile) open(offset, length uint64) (io.Reader, error) {
+	f.at, f.end = offset, offset+length
+	return f, f.ask()
+}
+
+func (f *stockFile) Read(p []byte) (int, error) {
+	if f.at == f.end {
+		return 0, io.EOF
+	}
+	if f.at == f.partEnd {
+		if err := f.ask(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.part.Read(p[:min(uint64(len(p)), f.partEnd-f.at)])
+	if f.at += uint64(n); f.at == f.partEnd {
+		err = nil
+	}
+	return n, err
+}
+
+// ask requests what is left of the range.
+func (f *stockFile) ask() error {
+	header := "Accept-Encoding: identity\r\n" // without it, a server may compress
+	if f.size > 0 {                           // an empty file has no range
+		header += fmt.Sprintf("Range: bytes=%d-%d\r\n", f.at, f.end-1)
+	}
+	resp, err := f.get([]byte(f.path), header) //nolint:bodyclose // as in readSlice
 	if err != nil {
 		return err
 	}
-	return item.Copy(w, id, r)
-}
-
-// ranges opens parts of a file of a known size. A whole file is asked for
-// plainly: an empty one has no range, and servers differ on the status.
-func (s *session) ranges(name string, size uint64) content.Opener {
-	const plain = "Accept-Encoding: identity\r\n" // without it, a server may compress
-	path := []byte("/" + name)
-	return func(offset, length uint64) (io.Reader, error) {
-		if length == size {
-			return s.open(path, plain, http.StatusOK, length)
+	f.partEnd = f.end
+	switch {
+	case resp.StatusCode == http.StatusPartialContent:
+		if f.partEnd, err = f.endOf(resp.Header); err != nil {
+			return err
 		}
-		header := fmt.Sprintf("Range: bytes=%d-%d\r\n", offset, offset+length-1)
-		return s.open(path, plain+header, http.StatusPartialContent, length)
+	case resp.StatusCode == http.StatusOK && f.end-f.at == f.size: // servers differ on a range that is the whole
+		f.unsized = resp.ContentLength < 0
+	default:
+		return refusal(resp.StatusCode, http.StatusPartialContent)
 	}
+	if resp.ContentLength >= 0 && uint64(resp.ContentLength) != f.partEnd-f.at {
+		return fmt.Errorf("%w: it has %d bytes, want %d", errOtherPage, resp.ContentLength, f.partEnd-f.at)
+	}
+	f.part = f.body(resp, f.partEnd-f.at)
+	return nil
 }
 
-// open makes a request whose answer must have the given status and length.
-func (s *session) open(path []byte, header string, status int, length uint64) (io.Reader, error) {
-	resp, err := s.get(path, header) //nolint:bodyclose // closing would drain it; hangUp drops the socket
-	if err != nil {
-		return nil, err
+// endOf returns where the bytes of a partial answer end.
+func (f *stockFile) endOf(header http.Header) (uint64, error) {
+	var first, last, total uint64
+	stated := header.Get("Content-Range")
+	fields, _ := fmt.Sscanf(stated, "bytes %d-%d/%d", &first, &last, &total) // the total may be "*"
+	switch {
+	case stated == "":
+		return f.end, nil
+	case fields == 3 && total != f.size && strings.HasPrefix(header.Get("Content-Type"), "text/html"):
+		return 0, errOtherPage
+	case fields == 3 && total < f.end:
+		return 0, fmt.Errorf("%w: the file has %d bytes, want %d", content.ErrMismatch, total, f.size)
+	case fields < 2 || first != f.at || last >= f.end || last+1 < min(f.end, f.at+leastPart):
+		return 0, fmt.Errorf("the answer has the range %.50q, want bytes %d-%d", stated, f.at, f.end-1)
 	}
-	switch resp.StatusCode {
-	case status:
+	return last + 1, nil
+}
+
+// refusal returns the error for a status other than the one wanted.
+func refusal(status, want int) error {
+	switch status {
 	case http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable:
-		return nil, fmt.Errorf("%w (status %d)", ErrMissing, resp.StatusCode)
-	default:
-		return nil, fmt.Errorf("status %d %s, want %d", resp.StatusCode, http.StatusText(resp.StatusCode), status)
+		return fmt.Errorf("%w (status %d)", ErrMissing, status)
 	}
-	if resp.ContentLength >= 0 && uint64(resp.ContentLength) != length {
-		return nil, fmt.Errorf("%w: answer has %d bytes, want %d", content.ErrMismatch, resp.ContentLength, length)
-	}
-	return s.body(resp, length), nil
+	return fmt.Errorf("status %d %s, want %d", status, http.StatusText(status), want)
 }

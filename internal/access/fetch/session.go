@@ -16,6 +16,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode"
+
+	"golang.org/x/net/idna"
 )
 
 // maxHeaderBytes bounds an answer's headers. Its body is bounded by the range.
@@ -40,11 +43,31 @@ type session struct {
 }
 
 func (f *Fetcher) newSession(ctx context.Context, address string) (*session, error) {
+	base, err := parseURL(address)
+	if err != nil {
+		return nil, err
+	}
+	if base.Scheme == "https" && !f.config.hasAuthorities() {
+		return nil, errNoAuthorities
+	}
+	return &session{ctx: ctx, fetcher: f, base: base, deadline: time.Now().Add(f.config.Timeout)}, nil
+}
+
+// parseURL reads a provider's address, and spells an internationalized host
+// name as name servers, certificates and the Host header have it.
+func parseURL(address string) (*url.URL, error) {
 	base, err := url.Parse(address)
 	if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Hostname() == "" {
 		return nil, fmt.Errorf("provider address %.100q is not an http or https URL", address)
 	}
-	return &session{ctx: ctx, fetcher: f, base: base, deadline: time.Now().Add(f.config.Timeout)}, nil
+	if name := base.Hostname(); strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+		ascii, err := idna.Lookup.ToASCII(name)
+		if err != nil {
+			return nil, fmt.Errorf("provider address %.100q: %w", address, err)
+		}
+		base.Host = strings.Replace(base.Host, name, ascii, 1)
+	}
+	return base, nil
 }
 
 // get asks for a path under the base address. The header is empty or whole
@@ -53,7 +76,7 @@ func (s *session) get(path []byte, header string) (*http.Response, error) {
 	request := append(make([]byte, 0, 256), "GET "...)
 	request = append(append(request, strings.TrimSuffix(s.base.EscapedPath(), "/")...), path...)
 	request = append(append(request, " HTTP/1.1\r\nHost: "...), s.base.Host...)
-	request = append(append(append(request, "\r\n"...), header...), "\r\n"...)
+	request = append(append(append(request, "\r\nUser-Agent: "+UserAgent+"\r\n"...), header...), "\r\n"...)
 	if s.reusable() {
 		// A server may close an idle connection at any moment, so a request that
 		// meets that is sent again on a new one, within the same time limit.

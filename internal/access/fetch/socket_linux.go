@@ -58,11 +58,34 @@ func tune(fd int, source netip.AddrPort) error {
 	return errors.Join(err, unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(fd, from))
 }
 
+// begin starts a handshake, and marks as this machine's own what stops it before
+// a packet could come back. The same errors later may be anyone's ICMP message.
+func begin(fd int, to unix.Sockaddr) error {
+	err := unix.Connect(fd, to)
+	if !errors.Is(err, unix.EINPROGRESS) {
+		if err == nil || exhausted(err) || errors.Is(err, unix.ECONNREFUSED) {
+			return err
+		}
+		return refusedHere(err)
+	}
+	pending, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	if pending == 0 {
+		return err
+	}
+	// A firewall here rejects with an ICMP message, which arrives during the call
+	// and so leaves the handshake going. Any refusal from elsewhere ends it.
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State == unix.BPF_TCP_SYN_SENT {
+		return refusedHere(unix.Errno(pending))
+	}
+	return unix.Errno(pending)
+}
+
 // handshake connects. Linux answers a repeated call with the result of the first.
 func (s *socket) handshake(ctx context.Context, to unix.Sockaddr) (err error) {
 	stop := context.AfterFunc(ctx, func() { _ = s.Close() })
+	step := begin
 	waited := s.raw.Write(func(fd uintptr) (done bool) {
-		err = unix.Connect(int(fd), to)
+		err, step = step(int(fd), to), unix.Connect
 		return !errors.Is(err, unix.EINPROGRESS) && !errors.Is(err, unix.EALREADY)
 	})
 	if !stop() {

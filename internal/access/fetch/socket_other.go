@@ -4,8 +4,10 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 )
 
@@ -16,8 +18,17 @@ func connect(ctx context.Context, source, target netip.AddrPort, deadline time.T
 		system.LocalAddr = net.TCPAddrFromAddrPort(source)
 	}
 	conn, err := system.DialContext(ctx, "tcp", target.String())
-	if err != nil {
+	if errors.Is(err, syscall.ENETUNREACH) && !routed(ctx, source, target) {
+		return nil, refusedHere(err)
+	} else if err != nil {
 		return nil, err
 	}
 	return conn.(*net.TCPConn), nil
+}
+
+// routed tells a missing local route from a forged ICMP message, which gives
+// the same error. Connecting a UDP socket only consults the routing table.
+func routed(ctx context.Context, source, target netip.AddrPort) bool {
+	conn, err := new(net.Dialer).DialUDP(ctx, "udp", source, target)
+	return err == nil && conn.Close() == nil
 }

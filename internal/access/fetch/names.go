@@ -1,0 +1,188 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+const (
+	// lookupsPerAnswer is how many lookups of one name may start, evenly spaced,
+	// within the time to answer. Go's resolver repeats a query only after 5 s.
+	lookupsPerAnswer = 8
+	// maxNameLifetime caps how long a record is reused, whatever its own lifetime.
+	maxNameLifetime = time.Hour
+	// maxNames bounds the cache of names.
+	maxNames = 1 << 16
+	// maxAddresses is how many addresses of each family are kept for one name.
+	maxAddresses = 6
+)
+
+// names resolves host names. It reuses a record only for the lifetime that the
+// name's owner gave it.
+type names struct {
+	// resolve makes one lookup. If patience is not zero, it gives each name
+	// server only that long before it turns to the next.
+	resolve func(ctx context.Context, host string, patience time.Duration) (record, error)
+	gap     time.Duration // between the lookups of one name
+
+	mu    sync.Mutex
+	known map[string]record
+}
+
+type record struct {
+	addrs []netip.Addr
+	until time.Time // zero if its lifetime is unknown
+}
+
+func newNames(config Config) *names {
+	n := &names{resolve: nameServers(new(net.Dialer).DialContext), gap: config.Timeout / lookupsPerAnswer, known: map[string]record{}}
+	if config.Resolve != nil {
+		n.resolve = func(ctx context.Context, host string, _ time.Duration) (record, error) {
+			addrs, err := config.Resolve(ctx, host)
+			return record{addrs: addrs}, err
+		}
+	}
+	return n
+}
+
+// lookup returns the addresses of a name or a literal address, IPv4 first.
+func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]netip.Addr, error) {
+	if addr, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{addr.Unmap()}, nil
+	}
+	n.mu.Lock()
+	known := n.known[host]
+	n.mu.Unlock()
+	if time.Now().Before(known.until) {
+		return known.addrs, nil
+	}
+	found, err := n.insist(ctx, host, deadline)
+	if err != nil {
+		return nil, err
+	}
+	found.addrs = firstOfEachFamily(found.addrs)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.known) >= maxNames {
+		clear(n.known)
+	}
+	n.known[host] = found
+	return found.addrs, nil
+}
+
+// insist starts a further lookup after every gap, until one finds the name, one
+// learns that there is none, or the deadline comes. The first is left running,
+// since a slow answer is still an answer.
+func (n *names) insist(ctx context.Context, host string, deadline time.Time) (record, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	type result struct {
+		record
+		err error
+	}
+	results := make(chan result)
+	start := func(patience time.Duration) {
+		found, err := n.resolve(ctx, host, patience)
+		select {
+		case results <- result{found, err}:
+		case <-ctx.Done():
+		}
+	}
+	go start(0)
+	again := time.NewTicker(n.gap)
+	defer again.Stop()
+	var failure error
+	for {
+		select {
+		case <-again.C:
+			go start(n.gap)
+		case r := <-results:
+			if dns, ok := errors.AsType[*net.DNSError](r.err); !ok || dns.IsNotFound || exhausted(r.err) {
+				return r.record, r.err
+			}
+			failure = r.err
+		case <-ctx.Done():
+			return record{}, errors.Join(&net.DNSError{Err: "no answer", Name: host, UnwrapErr: ctx.Err()}, failure)
+		}
+	}
+}
+
+func firstOfEachFamily(addrs []netip.Addr) []netip.Addr {
+	var v4, v6 []netip.Addr
+	for _, addr := range addrs {
+		if addr = addr.Unmap(); addr.Is4() {
+			v4 = append(v4, addr)
+		} else {
+			v6 = append(v6, addr)
+		}
+	}
+	return slices.Concat(v4[:min(len(v4), maxAddresses)], v6[:min(len(v6), maxAddresses)])
+}
+
+// nameServers resolves through the system's name servers, which it reaches with
+// dial. The resolver does not report lifetimes, so they are read off its socket.
+func nameServers(dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, string, time.Duration) (record, error) {
+	return func(ctx context.Context, host string, patience time.Duration) (record, error) {
+		var expiry expiry
+		resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if socket, ok := conn.(*net.UDPConn); ok {
+				return &nameSocket{socket, &expiry, patience}, nil
+			}
+			return conn, err
+		}}
+		addrs, err := resolver.LookupNetIP(ctx, "ip", host)
+		expiry.mu.Lock()
+		defer expiry.mu.Unlock()
+		return record{addrs, expiry.first}, err
+	}
+}
+
+// expiry is when the shortest-lived record of a lookup ends.
+type expiry struct {
+	mu    sync.Mutex
+	first time.Time
+}
+
+// note takes the lifetimes in a name server's answer.
+func (e *expiry) note(answer []byte) {
+	var message dnsmessage.Message
+	if message.Unpack(answer) != nil {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, r := range message.Answers {
+		until := time.Now().Add(min(time.Duration(r.Header.TTL)*time.Second, maxNameLifetime))
+		if e.first.IsZero() || until.Before(e.first) {
+			e.first = until
+		}
+	}
+}
+
+// nameSocket carries one query to one name server.
+type nameSocket struct {
+	*net.UDPConn
+	expiry   *expiry
+	patience time.Duration
+}
+
+func (s *nameSocket) SetDeadline(t time.Time) error {
+	if s.patience > 0 {
+		t = time.Now().Add(s.patience)
+	}
+	return s.UDPConn.SetDeadline(t)
+}
+
+func (s *nameSocket) Read(p []byte) (int, error) {
+	n, err := s.UDPConn.Read(p)
+	s.expiry.note(p[:n])
+	return n, err
+}
