@@ -24,7 +24,7 @@ func (n *node) openRunner() {
 	}
 	cfg := audit.Config{
 		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers, Records: n.records},
-		Publish: n.submit, Quorum: quorum{n}, Probe: n.probe, Rerun: n.providers.Rerun,
+		Publish: n.submit, Peers: pinger{n}, Probe: n.providers.Probe, Rerun: n.providers.Rerun,
 		Log: n.log, Seams: audit.Seams{Now: n.seams.Now},
 	}
 	if n.seams.Audit != nil {
@@ -65,25 +65,27 @@ func (n *node) submit(b *batch.Batch) error {
 	}
 }
 
-var errLagging = errors.New("this auditor's own link is too slow")
+// pinger reaches the peers through a network that opens after the runner.
+type pinger struct{ *node }
 
-// probe makes a read, which is void if the auditor's link to its peers was slow
-// within the last time to answer. Passes go as silences do, and for as long, or
-// the lag would flatter a provider that drops requests.
-func (n *node) probe(ctx context.Context, view audit.View, t batch.Target) ([]byte, mesh.Outcome, error) {
-	data, outcome, err := n.providers.Probe(ctx, view, t)
-	if n.network.Lagged(time.Now().Add(-view.Charter.Params.AnswerTime())) {
-		return nil, mesh.NotAsked, errLagging
+func (p pinger) Ping(round uint64) { p.network.Ping(round) }
+
+func (p pinger) Answers(round uint64, r mesh.Roster) int { return p.network.Answers(round, r) }
+
+// lagging reports whether the link has been down lately although a quorum is
+// connected. Then this auditor or the mesh is overloaded.
+func (n *node) lagging(since time.Time) bool {
+	if linked := n.runner.LinkedSince(); !linked.IsZero() && linked.Before(since) {
+		return false
 	}
-	return data, outcome, err
+	connected := 1
+	for _, state := range n.network.States() {
+		if state.Connected {
+			connected++
+		}
+	}
+	return connected >= n.latest.Load().next.Roster.Quorum()
 }
-
-// quorum is what auditing knows of the peers.
-type quorum struct{ *node }
-
-func (q quorum) Heard(r mesh.Roster) time.Time { return q.now().Wall.Add(-q.network.Silence(r)) }
-func (q quorum) Call()                         { q.network.Call() }
-func (q quorum) Answered(r mesh.Roster) bool   { return q.network.Answers(r) >= r.Quorum()-1 }
 
 // view returns what an epoch is audited under. While verdicts are late, that
 // is the newest that is known to be adopted.

@@ -94,9 +94,7 @@ func (c *Config) complete() error {
 		c.MaxClients = DefaultMaxClients
 	}
 	if c.Heartbeat == 0 {
-		// Faster beats find partitions sooner, but under overload every peer gets
-		// each one. Auditing needs two in a provider's time to answer, to tell
-		// whose silence it is.
+		// Pings carry the heartbeats while the auditor is auditing, so they cost no packets then.
 		charter := c.Genesis.Charter
 		c.Heartbeat = min(max(c.Genesis.Schedule.EpochLength()/120, time.Second, mesh.BroadcastGap(len(charter.Roster))), charter.Params.AnswerTime()/2)
 	}

@@ -32,7 +32,7 @@ func (s *session) closingComesFirst(e mesh.Epoch, now replica.Now) bool {
 		return false // the clock has gone back, and the machine parks such a batch
 	}
 	closing := e > s.final.table.Epoch+1
-	if closing && now.Wall.Before(s.schedule.Start(e+1)) && s.network.Lagged(time.Now().Add(-closingWindow)) {
+	if closing && now.Wall.Before(s.schedule.Start(e+1)) && s.lagging(now.Wall.Add(-closingWindow)) {
 		return true
 	}
 	return (closing || now.Mono < s.announcedAt+quietAfterFinal) &&

@@ -78,7 +78,10 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	gauge("problems", "Problems that the status command would list.", float64(len(s.Problems)))
 
 	count("batches_total", "Own batches signed.", s.Audit.Batches, nil)
-	count("discarded_slots_total", "Slots whose challenges were dropped as own trouble.", s.Audit.DiscardedSlots, nil)
+	count("voided_challenges_total", "Challenges that do not count, because the link to peers was not proven around them.", s.Audit.Voided, nil)
+	for kind, total := range s.Audit.Reads.All {
+		count("reads_total", "Reads from providers, by why they were made.", total, prometheus.Labels{"kind": kind})
+	}
 	records := n.records.Counts()
 	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed} {
 		count("job_records_total", "Job records accepted, refused for lack of room, and accepted but seen in no batch.", total, prometheus.Labels{"fate": fate})

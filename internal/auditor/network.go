@@ -35,8 +35,6 @@ func (n *node) openNetwork(ctx context.Context) error {
 	n.network, err = peer.Start(peer.Config{
 		Mesh: n.mesh, Secrets: n.cfg.secrets(), Listener: listener, Dial: n.dialPeer,
 		MaxMessage: replica.MaxMessage, Heartbeat: n.cfg.Heartbeat, Log: n.log,
-		// A challenge takes up to five round trips, with TLS and a stock server.
-		MaxLag: n.cfg.Genesis.Charter.Params.AnswerTime() / 5,
 	})
 	if err != nil {
 		_ = listener.Close()

@@ -39,20 +39,13 @@ func BenchmarkSlot(b *testing.B) {
 				s.Record(ask, mesh.Pass, challenge.NewTicket(s.Lot(ask), data))
 			}
 		}
-		signed, err := d.Sign(s, d.Close(s, Link{Heard: end}))
+		signed, err := d.Sign(s, d.Close(s))
 		if err != nil {
 			b.Fatal(err)
 		}
 		b.ReportMetric(float64(len(signed.Bytes())), "batch-bytes")
 	}
 }
-
-// present is a quorum that is always in reach.
-type present struct{}
-
-func (present) Heard(mesh.Roster) time.Time { return time.Now() }
-func (present) Call()                       {}
-func (present) Answered(mesh.Roster) bool   { return true }
 
 // BenchmarkRunner runs two slots of 30 s by the real clock, with 58,000 runs. A
 // tenth of the providers are dead, and a tenth take 4.5 s. It has no network and
@@ -64,7 +57,7 @@ func BenchmarkRunner(b *testing.B) {
 	for b.Loop() {
 		m.Genesis.Schedule = mesh.NewSchedule(time.Now().Add(time.Second), 5*time.Minute)
 		r := NewRunner(Config{
-			Setup: setup(m, 0), Quorum: present{}, Publish: func(*batch.Batch) error { return nil },
+			Setup: setup(m, 0), Peers: &rigPeers{cut: never}, Publish: func(*batch.Batch) error { return nil },
 			Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 				time.Sleep([10]time.Duration{5 * time.Second, 4500 * time.Millisecond}[t.Provider%10] + 50*time.Millisecond)
 				return data, outcomeIf(t.Provider%10 == 0, mesh.NoAnswer), nil

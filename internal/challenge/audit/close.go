@@ -17,43 +17,21 @@ const (
 	ruinedPercent = 60
 )
 
-// Doubtful reports whether Close would keep something back, unless a quorum
-// answers a roll call: a shut-out that rests on silence, or unusually much silence.
-func (d *Desk) Doubtful(s *Sheet) bool {
-	for _, r := range d.shutOut {
-		if !r.certain {
-			return true
-		}
-	}
-	results := s.results()
-	return d.silence.unusual(s, results, sound) || d.silence.unusual(s, results, ailing)
-}
-
 // Close ends a slot and returns what to report, within the size limit. What
 // does not fit waits for the next slot.
-func (d *Desk) Close(s *Sheet, link Link) batch.Body {
+func (d *Desk) Close(s *Sheet) batch.Body {
 	results := s.results()
-	if d.troubled(s, results, link) {
-		d.pursueDiscarded(s, results)
-		d.doubtShutOuts(s, link.Lapsed || deaf(s, results))
-		clear(results)
-		clear(s.peers) // their tickets were not unreadable by any fault of theirs
-		d.stats.DiscardedSlots++
-	} else {
-		d.silence.take(s, results, link)
-		if link.Lapsed || link.Unanswered { // a split may hide providers that voided nothing
-			d.doubtShutOuts(s, link.Lapsed)
-		}
-	}
 	body := batch.Body{Results: d.fit(results, batch.Limit(s.Charter)-batch.Reserved(s.Charter))}
 	for run, result := range results {
-		d.stats.count(result, s.marks[run].allotted > 0 && !s.runs.ended[run])
-		s.runs.report(run, s.marks[run].allotted, result)
+		m := &s.marks[run]
+		d.stats.count(result, m.challenges > 0 && s.runs.state[run] < failedExtra)
+		// Bad data is nobody's network fault, so it is pursued even if it does not count.
+		if result.End.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended {
+			d.pursue(s, s.failure(run), m.end)
+		}
+		s.runs.report(run, m.challenges, result)
 		if p := s.plan.Provider(run); result.Passes > 0 && s.shutOut[p] {
 			s.shutOut[p] = false // or one bad moment would end its follow-ups for the epoch
-		}
-		if result.End.Failed() {
-			d.pursue(s, s.failure(run, result), result.End)
 		}
 	}
 	body.Tickets = s.tickets(results, body.Results.PassedRuns())
@@ -99,24 +77,6 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 		d.agenda.Suspect(docket.ClaimOn(batch.Lost, target), s.Epoch)
 	}
 	d.followUp(s.term, target, outcome, false, a.Moment.Add(d.Genesis.Schedule.SlotLength()))
-}
-
-// pursueDiscarded follows up the failures of a slot that is about to be
-// discarded, since any of them may be a lost copy. No outage makes that finding:
-// it takes bad data, or a control item served. If over a fifth of the runs met
-// silence, following those up would only time out.
-func (d *Desk) pursueDiscarded(s *Sheet, results []batch.Result) {
-	silent := 0
-	for _, result := range results {
-		if result.End == mesh.NoAnswer {
-			silent++
-		}
-	}
-	for run, result := range results {
-		if result.End == mesh.BadData || result.End == mesh.NoAnswer && 5*silent <= len(results) {
-			d.pursue(s, s.failure(run, result), result.End)
-		}
-	}
 }
 
 // rank orders providers by how much has gone wrong with them, and is negative

@@ -10,52 +10,84 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// unheardSlots is how many slots are not yet reported when the last one begins:
-// itself, and the one before, whose answers are still coming in.
-const unheardSlots = 2
+const (
+	// unheardSlots is how many slots are not yet reported when one begins: itself,
+	// and the one before, whose answers are still coming in.
+	unheardSlots = 2
+	// leastContest is the fewest challenges that a contest adds to a run over the
+	// epoch. With fewer, a third of the roster can fail a provider that drops 1%.
+	leastContest = 8
+	// flawedPercent is the share of runs that a provider which drops 1% fails, with bad luck.
+	flawedPercent = 11
+	// faultyPercent is the share of the roster that may lie, rounded up.
+	faultyPercent = 34
+)
 
-// Prospect is what is known of a provider when an epoch's last slot begins.
+// Prospect is what is known of a provider when a slot begins.
 type Prospect struct {
 	Auditors, Slots int
+	Slot            int // the one that begins
 	Runs            int // from each auditor
 	Failed          int // runs reported as failed
+	InContest       int // of those, the ones that failed an extra challenge
+	// Withheld counts the runs of auditors that have not reported every slot that
+	// should have been heard by now.
+	Withheld int
 	// Missing counts planned passes that it lacks: those of a failed run from
-	// its failure to the epoch's end, and any other that is not reported for
-	// the slots before the last two.
+	// its failure to the epoch's end, and any other that should have been heard.
 	Missing int
 }
 
 // ContestNeed says how badly a provider needs a contest: not at all if the
 // result is negative, and the more the higher it is.
 //
-// It bounds rule 1's final sum from above. That starts at minus one for each
-// challenge of n-f auditors, and gains one for each missing pass and nine more
-// for each failure. Auditors that have not reported, or have so far reported
-// passes, may yet accuse; so all the liars' runs are assumed to fail, and as many
-// honest ones as would for a provider that drops 1%, with bad luck. Assuming more
-// would call contests for one that drops 5% unslandered, and those would fail it.
+// It foresees rule 1's final sum. That starts at minus one for each challenge of
+// n-f auditors, and gains one for each missing pass and nine more for each
+// failure. All the liars' runs are assumed to fail, and as many honest ones as
+// would for a provider that drops 1%. Assuming more would call contests for one
+// that drops 5% unslandered, and those would fail it.
+//
+// Auditors that withhold reports may accuse in any slot that they have not reported.
+// The others are assumed to accuse last: if they do so sooner, there is time to answer.
 func ContestNeed(p Prospect) int {
-	if p.Failed == 0 || 100*p.Failed > 45*p.Auditors*p.Runs {
+	const failure = mesh.FailLine - 1
+	if p.Failed == 0 || 100*(p.Failed-p.InContest) > mesh.EndedPercent*p.Auditors*p.Runs {
 		return -1 // it shows no flaw for slander to add to, or rule 2 fails it anyway
 	}
 	f := mesh.Faulty(p.Auditors)
 	believed := (p.Auditors - f) * p.Runs * p.Slots
-	honest := min(11*p.Auditors*p.Runs/100, 2*p.Failed+2)
+	honest := min(flawedPercent*p.Auditors*p.Runs/100, 2*p.Failed+2)
 	yetToFail := max(0, f*p.Runs+honest-p.Failed)
-	worst := p.Missing + 9*p.Failed + (9+unheardSlots)*yetToFail - believed
+	worst := p.Missing + failure*p.Failed + (failure+unheardSlots)*yetToFail +
+		(p.Slots-1-max(p.Slot, 1))*min(p.Withheld, yetToFail) - believed
 	if worst < 0 {
 		return -1
 	}
 	return worst / p.Runs
 }
 
+// contestLength returns how many challenges a contest of some need adds to each
+// clean run over the epoch. Each takes one from rule 1's sum for every clean run
+// that is believed, which is a good fifth of all.
+func contestLength(need, auditors int) int { return max(leastContest, leastContest/2+4*need/auditors) }
+
+// ContestExtras returns how many extra challenges a clean run makes in the slot,
+// if it has made so many in the earlier ones and no budget is short.
+func ContestExtras(p Prospect, made int) int {
+	need := ContestNeed(p)
+	if need < 0 {
+		return 0
+	}
+	return pace(contestLength(need, p.Auditors)-made, p.Slots-1-p.Slot)
+}
+
 // tally follows an epoch's batches closely enough to call contests and to spare
 // hopeless providers further questions. It decides nothing for the verdict.
 type tally struct {
-	plan            *challenge.Plan
-	slots           int
-	failed, missing []int32 // by provider; see Prospect
-	authors         []author
+	plan                       *challenge.Plan
+	slots                      int
+	failed, inContest, missing []int32 // by provider; see Prospect
+	authors                    []author
 }
 
 // author is what has been heard from one seat.
@@ -71,7 +103,7 @@ type author struct {
 func newTally(plan *challenge.Plan, auditors, slots int) *tally {
 	return &tally{
 		plan: plan, slots: slots, authors: make([]author, auditors),
-		failed: make([]int32, plan.Providers()), missing: make([]int32, plan.Providers()),
+		failed: make([]int32, plan.Providers()), inContest: make([]int32, plan.Providers()), missing: make([]int32, plan.Providers()),
 	}
 }
 
@@ -82,7 +114,7 @@ func (t *tally) hear(seat int, b *batch.Batch) {
 		return
 	}
 	a.gap = a.gap || int(b.Slot) > a.credited
-	credit := !a.gap && int(b.Slot) < t.slots-unheardSlots
+	credit := !a.gap
 	if a.ended == nil {
 		a.ended = make([]uint64, (t.plan.Runs()+63)/64)
 	}
@@ -95,6 +127,7 @@ func (t *tally) hear(seat int, b *batch.Batch) {
 			*word |= bit
 			a.failures++
 			t.failed[t.plan.Provider(run)]++
+			t.inContest[t.plan.Provider(run)] += int32(min(result.Passes, 1))
 			t.missing[t.plan.Provider(run)] += int32(t.slots - int(b.Slot))
 		case credit && result.Passes == 0:
 			t.missing[t.plan.Provider(run)]++
@@ -125,25 +158,35 @@ func (t *tally) failedPercent(p mesh.ProviderID) int {
 }
 
 // down reports whether rule 2 fails p even if a third of the reports are void.
-func (t *tally) down(p mesh.ProviderID) bool { return t.failedPercent(p) > 45+34 }
+func (t *tally) down(p mesh.ProviderID) bool {
+	return t.failedPercent(p) > mesh.EndedPercent+faultyPercent
+}
 
-// contested returns the providers that need a contest, neediest first.
-func (t *tally) contested() (providers []mesh.ProviderID) {
-	unreported := 0
+// contest is a provider whose clean runs are owed extra challenges.
+type contest struct {
+	provider     mesh.ProviderID
+	need, length int
+}
+
+// contests returns those that a slot needs, neediest first. None is longer than longest.
+func (t *tally) contests(slot mesh.Slot, longest int) (contests []contest) {
+	withholders, unreported := 0, 0
 	for _, a := range t.authors {
-		unreported += max(0, t.slots-unheardSlots-a.credited)
-	}
-	need := make([]int, len(t.failed))
-	for id := range mesh.ProviderID(len(need)) {
-		runs := t.plan.RunsOf(id)
-		need[id] = ContestNeed(Prospect{
-			Auditors: len(t.authors), Slots: t.slots, Runs: runs,
-			Failed: int(t.failed[id]), Missing: int(t.missing[id]) + unreported*runs,
-		})
-		if need[id] >= 0 {
-			providers = append(providers, id)
+		if behind := int(slot) + 1 - unheardSlots - a.credited; behind > 0 {
+			withholders, unreported = withholders+1, unreported+behind
 		}
 	}
-	slices.SortStableFunc(providers, func(a, b mesh.ProviderID) int { return cmp.Compare(need[b], need[a]) })
-	return providers
+	for id := range mesh.ProviderID(len(t.failed)) {
+		runs := t.plan.RunsOf(id)
+		need := ContestNeed(Prospect{
+			Auditors: len(t.authors), Slots: t.slots, Slot: int(slot), Runs: runs,
+			Failed: int(t.failed[id]), InContest: int(t.inContest[id]),
+			Withheld: withholders * runs, Missing: int(t.missing[id]) + unreported*runs,
+		})
+		if need >= 0 {
+			contests = append(contests, contest{id, need, min(contestLength(need, len(t.authors)), longest)})
+		}
+	}
+	slices.SortStableFunc(contests, func(a, b contest) int { return cmp.Compare(b.need, a.need) })
+	return contests
 }

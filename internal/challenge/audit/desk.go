@@ -1,8 +1,9 @@
 // Package audit is what an auditor does in a slot.
 //
-// A Desk makes every decision: what to ask and when, what to follow up, and
-// what to report. It has no clock, socket or goroutine, so simulations drive it
-// directly. A Runner drives one from a real clock against real providers.
+// A Desk decides what to ask, what to follow up and what to report. A Machine
+// runs its slots in time, and decides by the link which reads count. Neither has a
+// clock, socket or goroutine, so simulations drive them directly. A Runner drives
+// a Machine from a real clock against real providers.
 package audit
 
 import (
@@ -54,6 +55,8 @@ type Setup struct {
 	Records *carry.Book
 	// ExtraPerSecond caps contests and make-up challenges. 0 means the default.
 	ExtraPerSecond int
+	// MaxInFlight caps the reads that await an answer. 0 means the default.
+	MaxInFlight int
 }
 
 // term is the auditor's state for one epoch.
@@ -80,7 +83,7 @@ type Desk struct {
 	Setup
 	mesh  mesh.Hash
 	stats Stats
-	// generate is Seams.Generate, under a Runner.
+	// generate is Seams.Generate, under a Machine.
 	generate generator
 	rand     *rand.Rand // from a VRF output that is never revealed
 
@@ -93,12 +96,13 @@ type Desk struct {
 	receipted   map[batch.Origin]mesh.Hash    // own batches that a quorum acknowledged, by their IDs
 	early       []*batch.Batch                // of epochs that have not been opened
 
-	agenda   *docket.Agenda
-	freshDue bool // the agenda may have claims to hand out
-	lanes    [laneCount]lane
-	silence  silence
-	shutOut  map[mesh.ProviderID]*refusal // found, and not yet reported
-	idle     map[mesh.AuditorID]bool      // likewise
+	agenda    *docket.Agenda
+	freshDue  bool // the agenda may have claims to hand out
+	lanes     [laneCount]lane
+	allowance allowance
+	errands   errands
+	shutOut   map[mesh.ProviderID]*refusal // found, and not yet reported
+	idle      map[mesh.AuditorID]bool      // likewise
 }
 
 // NewDesk returns a desk that has heard nothing.
@@ -109,7 +113,7 @@ func NewDesk(setup Setup) *Desk {
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		silence:  newSilence(),
+		errands:  errands{all: map[*errand]bool{}},
 		shutOut:  map[mesh.ProviderID]*refusal{}, idle: map[mesh.AuditorID]bool{},
 	}
 }
@@ -120,7 +124,6 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 	if h.Epoch <= d.final {
 		return
 	}
-	d.note(d.silence.learnVerdict(t))
 	d.final, d.readable, d.freshDue = h.Epoch, h.Readable, true
 	d.agenda.Learn(h.Epoch, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
@@ -154,16 +157,12 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	}
 	d.probeLosses(schedule.SlotStart(epoch, slot))
 
-	// Contests wait for the last slot. An earlier one could end a run before
-	// its planned challenges, which would hide a later outage from rule 2.
-	makeUp, contested := 1, []mesh.ProviderID(nil)
-	if int(slot) == schedule.Slots-1 {
-		makeUp, contested = schedule.Slots, t.tally.contested()
-		d.stats.Contests += uint64(len(contested))
-	}
-	budget := int(schedule.SlotLength().Seconds() * float64(d.ExtraPerSecond))
-	quota := t.runs.allot(slot, contested, int(t.Charter.Params.ContestExtra), makeUp, budget)
-	return newSheet(origin, t, batch.Seed(t.secret, d.mesh, epoch, slot), challenge.NewWindow(schedule, epoch, slot), quota, d.generate), nil
+	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
+	d.stats.Contests += uint64(len(contests))
+	quotas := t.runs.allot(slot, schedule.Slots, contests, int(schedule.SlotLength().Seconds()*float64(d.ExtraPerSecond)))
+	d.allowance.reset(t.plan, quotas)
+	d.errands.ready, d.errands.parked = append(d.errands.parked, d.errands.ready...), nil
+	return d.newSheet(origin, quotas), nil
 }
 
 // begin plans an epoch.
@@ -242,7 +241,6 @@ func (d *Desk) take(t *term, b *batch.Batch) {
 	}
 	if seat, ok := t.Charter.Roster.Seat(b.Author); ok {
 		t.tally.hear(seat, b)
-		d.silence.hear(b, d.Genesis.Schedule.SlotStart(b.Epoch, b.Slot))
 		d.sampleJobs(t, b)
 		d.spotCheck(t, b)
 	}

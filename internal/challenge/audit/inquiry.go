@@ -3,7 +3,6 @@ package audit
 import (
 	"container/heap"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -175,23 +174,6 @@ func (d *Desk) backed(r *refusal) bool {
 	return r.certain || slices.ContainsFunc([]*term{d.now, d.termOf(r.epoch)}, func(t *term) bool {
 		return t != nil && t.runs.anyEnded(r.target.Provider)
 	})
-}
-
-// doubtShutOuts takes back the shut-outs that are not yet reported, if the
-// auditor's own link may have made them. It follows each up again in the next
-// slot, since the run has ended and nothing else would. One that is then found
-// again stands, unless the trouble has lasted for more than a slot's last moments.
-func (d *Desk) doubtShutOuts(s *Sheet, lasting bool) {
-	schedule := d.Genesis.Schedule
-	for _, p := range slices.Sorted(maps.Keys(d.shutOut)) {
-		r := d.shutOut[p]
-		if r.certain || r.again && !lasting {
-			continue
-		}
-		if delete(d.shutOut, p); d.termOf(r.epoch) != nil && d.backed(r) {
-			d.followUp(d.termOf(r.epoch), r.target, r.outcome, !lasting, d.within(schedule.SlotStart(s.Epoch, s.Slot+1), schedule.SlotLength()/2))
-		}
-	}
 }
 
 func (d *Desk) scheduleRechecks(now time.Time) {

@@ -60,61 +60,11 @@ func TestAProviderThatAnswersAgainIsFollowedUpAgain(t *testing.T) {
 			q.Run(w)
 			d.Finish(q)
 		}
-		body := d.Close(s, Link{Heard: end})
+		body := d.Close(s)
 		shutOuts, claims = shutOuts+body.ShutOut.Len(), claims+len(body.Claims)
 	}
 	if shutOuts != 1 || claims != 1 {
 		t.Fatalf("%d shut-out reports and %d claims, want one of each", shutOuts, claims)
-	}
-}
-
-func TestASilenceInADiscardedSlotIsStillFollowedUp(t *testing.T) {
-	for _, outage := range []bool{false, true} {
-		m := catalogtest.New(t, 7, catalogtest.Providers(2), catalogtest.Items(20, 2, 1))
-		d, shutOuts, claims := NewDesk(setup(m, 0)), 0, 0
-		for slot := range mesh.Slot(3) {
-			s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
-			for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
-				s.Record(ask, outcomeIf(ask.Run == 0 && slot == 0, mesh.NoAnswer), 0)
-			}
-			var silentOn batch.Target
-			for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
-				q.Run(readFunc(func(t batch.Target) mesh.Outcome {
-					silentOn = cmp.Or(silentOn, t)
-					return outcomeIf(outage || t == silentOn, mesh.NoAnswer)
-				}))
-				d.Finish(q)
-			}
-			body := d.Close(s, Link{Heard: end, Lapsed: slot == 0})
-			shutOuts, claims = shutOuts+body.ShutOut.Len(), claims+len(body.Claims)
-		}
-		if d.stats.DiscardedSlots != 1 || shutOuts != 0 || (claims == 0) != outage {
-			t.Errorf("outage %v: %d slots discarded, %d shut-out reports and %d claims", outage, d.stats.DiscardedSlots, shutOuts, claims)
-		}
-	}
-}
-
-func TestAShutOutFoundInADiscardedSlotIsCheckedAgain(t *testing.T) {
-	for _, goesOn := range []bool{false, true} {
-		m := catalogtest.New(t, 7, catalogtest.Providers(2), catalogtest.Items(20, 2, 1))
-		d, shutOuts := NewDesk(setup(m, 0)), 0
-		for slot := range mesh.Slot(4) {
-			s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
-			for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
-				// Provider 0 is reported silent, and then provider 1 makes the auditor doubt its link.
-				s.Record(ask, outcomeIf(slot < 2 && ask.Run == s.plan.First(mesh.ProviderID(slot)), mesh.NoAnswer), 0)
-			}
-			for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
-				q.Run(readFunc(func(t batch.Target) mesh.Outcome {
-					return outcomeIf(t.Provider == 0 && (slot == 1 || goesOn), mesh.NoAnswer)
-				}))
-				d.Finish(q)
-			}
-			shutOuts += d.Close(s, Link{Heard: end.Add(time.Minute), Lapsed: slot == 1}).ShutOut.Len()
-		}
-		if d.stats.DiscardedSlots != 1 || (shutOuts == 1) != goesOn {
-			t.Errorf("the refusal goes on: %v; %d slots discarded, and %d shut-out reports", goesOn, d.stats.DiscardedSlots, shutOuts)
-		}
 	}
 }
 

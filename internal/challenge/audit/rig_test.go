@@ -42,22 +42,19 @@ func setup(m *catalogtest.Mesh, seat int) Setup {
 // rig is a mesh of runners in virtual time, with the shortest epochs in use:
 // 5 s, and 200 ms to answer. Batches reach everyone at once.
 type rig struct {
-	*catalogtest.Mesh
+	rigged
 	t        *testing.T
-	items    []catalog.Item // item i is with provider i%providers
 	schedule mesh.Schedule
 	// answer decides each read. Silence takes the whole time to answer.
 	answer func(seat int, t batch.Target) mesh.Outcome
 	adjust func(seat int, c *Config)
 	offset atomic.Int64 // of every clock
-	cut    atomic.Bool  // no quorum is in reach
-	heard  atomic.Bool  // but one is still heard, as when only what the auditors send is lost
+	cut    atomic.Bool  // too few peers are in reach
 
 	mu        sync.Mutex
 	runners   []*Runner
 	stops     []func()
 	published map[batch.Origin]*batch.Batch
-	heardAt   time.Time
 	table     *verdict.Table
 	state     *docket.State
 	rows      []verdict.ProviderRow
@@ -67,15 +64,28 @@ const rigAnswer = 200 * time.Millisecond
 
 // withRig runs a test of 7 auditors, whose epoch 1 begins a second from now.
 func withRig(t *testing.T, providers, itemsEach int, runs uint64, test func(*rig)) {
+	onRig(t, rigMesh(t, providers, itemsEach, runs), test)
+}
+
+// rigged is a rig's mesh and its items.
+type rigged struct {
+	*catalogtest.Mesh
+	items []catalog.Item // item i is with provider i%providers
+}
+
+func rigMesh(t *testing.T, providers, itemsEach int, runs uint64) rigged {
 	m := meshtest.New(7)
 	m.Genesis.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), 5*time.Second)
 	params := &m.Genesis.Charter.Params
 	params.AnswerMillis, params.MinRuns, params.RerunPercent = uint64(rigAnswer.Milliseconds()), 7*runs, 100
 	items := catalogtest.Items(providers*itemsEach, providers, 1)
-	found := catalogtest.Found(t, m, catalogtest.WithJobs(catalogtest.Providers(providers)), items)
+	return rigged{catalogtest.Found(t, m, catalogtest.WithJobs(catalogtest.Providers(providers)), items), items}
+}
+
+func onRig(t *testing.T, m rigged, test func(*rig)) {
 	bubble.Test(t, func(t *testing.T) {
 		r := &rig{
-			Mesh: found, t: t, items: items, schedule: m.Genesis.Schedule, table: verdict.Origin(m.Genesis),
+			rigged: m, t: t, schedule: m.Genesis.Schedule, table: verdict.Origin(m.Genesis),
 			runners: make([]*Runner, 7), stops: make([]func(), 7), published: map[batch.Origin]*batch.Batch{},
 			answer: func(int, batch.Target) mesh.Outcome { return mesh.Pass }, adjust: func(int, *Config) {},
 		}
@@ -99,7 +109,7 @@ func (r *rig) startAll() {
 // start starts an auditor, with all that its disk would hold.
 func (r *rig) start(seat int) {
 	config := Config{
-		Setup: setup(r.Mesh, seat), Publish: r.publish, Quorum: &rigQuorum{rig: r}, Seams: Seams{Now: r.now},
+		Setup: setup(r.Mesh, seat), Publish: r.publish, Peers: &rigPeers{cut: r.cut.Load, roundTrip: 20 * time.Millisecond}, Seams: Seams{Now: r.now},
 		Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 			outcome := r.answer(seat, t)
 			if outcome == mesh.NoAnswer {
@@ -129,28 +139,28 @@ func (r *rig) stop(seat int) {
 	}
 }
 
-// rigQuorum answers a roll call in 20 ms, unless it is cut off by then.
-type rigQuorum struct {
-	*rig
-	answered *atomic.Bool
+// rigPeers answer pings as over TCP: one that is sent during a cut arrives as that ends.
+type rigPeers struct {
+	cut       func() bool
+	roundTrip time.Duration
+
+	sent     []time.Time // of the rounds that have not been answered
+	answered uint64
 }
 
-func (q *rigQuorum) Heard(mesh.Roster) time.Time {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !q.cut.Load() || q.heard.Load() {
-		q.heardAt = time.Now().Truncate(rigAnswer / 2)
+func (p *rigPeers) Ping(uint64) { p.sent = append(p.sent, time.Now()) }
+
+func (p *rigPeers) Answers(round uint64, roster mesh.Roster) int {
+	for len(p.sent) > 0 && !p.cut() && time.Since(p.sent[0]) >= p.roundTrip {
+		p.sent, p.answered = p.sent[1:], p.answered+1
 	}
-	return q.heardAt.Add(time.Duration(q.offset.Load()))
+	if p.answered < round {
+		return mesh.LinkSize(len(roster)) - 2 // one too few
+	}
+	return len(roster) - 1
 }
 
-func (q *rigQuorum) Call() {
-	answered := new(atomic.Bool)
-	q.answered = answered
-	time.AfterFunc(20*time.Millisecond, func() { answered.Store(!q.cut.Load()) })
-}
-
-func (q *rigQuorum) Answered(mesh.Roster) bool { return q.answered.Load() }
+func never() bool { return false }
 
 func (r *rig) publish(b *batch.Batch) error {
 	scope := batch.Scope{Mesh: r.Genesis.ID(), Slots: r.schedule.Slots, Charter: r.Genesis.Charter}

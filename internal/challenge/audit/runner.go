@@ -16,21 +16,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-const (
-	// DefaultMaxInFlight allows for a third of 58,000 runs in a 30 s slot taking
-	// the full 5 s to answer.
-	DefaultMaxInFlight = 4096
-)
-
-// Quorum is the auditor's contact with the others on a roster. It counts towards a quorum itself.
-type Quorum interface {
-	// Heard returns the latest time, on the clock Now, since which a quorum has
-	// been heard from. Peers must be heard about twice in each time to answer.
-	Heard(mesh.Roster) time.Time
-	// Call makes a roll call: every peer is asked to answer at once.
-	Call()
-	// Answered reports whether a quorum has answered the latest Call.
-	Answered(mesh.Roster) bool
+// Pinger reaches the other auditors.
+type Pinger interface {
+	Peers
+	// Ping asks every peer to answer at once. It does not wait.
+	Ping(round uint64)
 }
 
 // Config sets up a Runner.
@@ -38,15 +28,13 @@ type Config struct {
 	Setup
 	// Publish stores a batch durably and then sends it. Calls come in order, one at a time.
 	Publish func(*batch.Batch) error
-	Quorum  Quorum
-	// Probe makes one verified read within the time to answer. It gives NotAsked
-	// for trouble of its own, such as a pause or a lack of sockets.
-	Probe func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error)
+	Peers   Pinger
+	// Transport makes the reads. If it is nil, each has a goroutine that calls Probe.
+	Transport Transport
+	Probe     Probe
 	// Rerun runs a job again.
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
-	// MaxInFlight caps the challenges that await an answer. 0 means the default.
-	MaxInFlight int
-	Log         *slog.Logger
+	Log   *slog.Logger
 	Seams
 }
 
@@ -54,56 +42,53 @@ type Config struct {
 type Seams struct {
 	// Now replaces the wall clock. It may jump.
 	Now func() time.Time
-	// Generate gives a read's outcome, at no cost in goroutines or catalog
-	// lookups, or false to leave it to Probe. It is called concurrently, and for
-	// all of a slot's challenges as that opens. Every auditor must generate for
-	// the same providers, or their tickets disagree.
+	// Generate gives a read's outcome, at no cost in sockets or catalog lookups,
+	// or false to have it really made. It is called for all of a slot's challenges
+	// as that opens. Every auditor must generate for the same providers, or their
+	// tickets disagree.
 	Generate func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool)
 	// Edit may change a slot's body before it is signed.
 	Edit func(origin batch.Origin, plan *challenge.Plan, body *batch.Body)
-	// Observe is told of each challenge of a run that went to Probe, before any
-	// is discarded as the auditor's own trouble. It is called concurrently.
+	// Observe is told of each challenge that was really made, whether or not the
+	// link lets it count.
 	Observe func(challenge.Observation)
 }
 
-// Runner runs slots by the clock and publishes one batch for each. Its methods
-// are safe for concurrent use, and only Run blocks.
+// Runner drives a Machine by the clock, against real peers and providers. Its
+// methods are safe for concurrent use, and only Run blocks.
 type Runner struct {
 	config Config
-	mesh   mesh.Hash
 
 	mu    sync.Mutex
 	inbox []func(*Desk)
 	table *verdict.Table // the latest, until the desk has learnt it
 	stats Stats
+	since time.Time // of the link
 }
 
 // NewRunner returns a runner. Before Run, give it the latest verdict and every
 // stored batch of later epochs.
 func NewRunner(config Config) *Runner {
-	config.MaxInFlight = cmp.Or(config.MaxInFlight, DefaultMaxInFlight)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	return &Runner{config: config, mesh: config.Genesis.ID()}
+	return &Runner{config: config}
 }
 
 // Hear takes each valid batch once: peers', and the auditor's own from its disk
 // or from recovery. Those that the runner itself published may be left out.
-func (r *Runner) Hear(b *batch.Batch) {
+func (r *Runner) Hear(b *batch.Batch) { r.post(func(d *Desk) { d.Hear(b) }) }
+
+func (r *Runner) post(event func(*Desk)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.inbox = append(r.inbox, func(d *Desk) { d.Hear(b) })
+	r.inbox = append(r.inbox, event)
 }
 
 // Acknowledged takes the header of an own batch for which there is a receipt.
 // Later batches can then be shorter.
-func (r *Runner) Acknowledged(h batch.Header) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.inbox = append(r.inbox, func(d *Desk) { d.Acknowledged(&h) })
-}
+func (r *Runner) Acknowledged(h batch.Header) { r.post(func(d *Desk) { d.Acknowledged(&h) }) }
 
 // Learn takes a final verdict.
 func (r *Runner) Learn(t *verdict.Table) {
@@ -121,11 +106,19 @@ func (r *Runner) Stats() Stats {
 	return r.stats
 }
 
+// LinkedSince is Machine.LinkedSince as of a moment ago.
+func (r *Runner) LinkedSince() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.since
+}
+
 // exchange hands the desk what has come in, and takes what callers may ask for.
-func (r *Runner) exchange(d *Desk) {
+func (r *Runner) exchange(m *Machine) {
+	d := m.Desk
 	r.mu.Lock()
 	inbox, table, errorsBefore := r.inbox, r.table, r.stats.Errors
-	r.inbox, r.table, r.stats = nil, nil, d.stats
+	r.inbox, r.table, r.stats, r.since = nil, nil, d.stats, m.LinkedSince()
 	r.mu.Unlock()
 
 	if n := d.stats.Errors - errorsBefore; n > 0 {
@@ -137,8 +130,8 @@ func (r *Runner) exchange(d *Desk) {
 			d.Learn(table, state)
 		}
 	}
-	// A backlog must not cost a slot, but all stored batches come before the first.
-	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < longestPause); inbox = inbox[1:] {
+	// A backlog must not break the link, but all stored batches come before the first.
+	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < m.link.tolerance/2); inbox = inbox[1:] {
 		inbox[0](d)
 	}
 	if len(inbox) > 0 {
@@ -151,33 +144,71 @@ func (r *Runner) exchange(d *Desk) {
 // Run audits until ctx ends, and returns once its goroutines have. Slots that
 // are open then are not signed. Call it once.
 func (r *Runner) Run(ctx context.Context) {
-	l := &loop{
-		Config: r.config, desk: NewDesk(r.config.Setup), world: world{ctx, &r.config},
-		done: make(chan func(), 1024), outbox: make(chan *batch.Batch, 4*mesh.MaxSlots),
-		roll: roll{slow: map[mesh.ProviderID]bool{}},
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	c, outbox := &r.config, make(chan *batch.Batch, 4*mesh.MaxSlots)
+	workers.Go(func() { r.publish(ctx, outbox) })
+	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
+	defer m.Stop()
+	if transport == nil {
+		transport = &prober{c.Probe, c.Log, &workers, make(chan probed, m.MaxInFlight)}
 	}
-	defer l.workers.Wait()
-	l.workers.Go(func() { l.publish(ctx) })
-	l.desk.generate = l.Generate
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	answer := func(id ReadID, outcome mesh.Outcome, data []byte) { m.Answer(c.Now(), id, outcome, data) }
+	for ctx.Err() == nil {
+		if m.now == nil || !hushed(c.Genesis.Schedule, c.Now()) { // nothing may be opened before the stored batches are heard
+			r.exchange(m)
+		}
+		now := c.Now()
+		effects := m.Step(now, c.Peers)
+		if effects.Ping != 0 {
+			c.Peers.Ping(effects.Ping)
+		}
+		transport.Begin(ctx, effects.Reads)
+		for _, q := range effects.Jobs {
+			workers.Go(func() {
+				q.Run(rerunner{ctx, c})
+				r.post(func(d *Desk) { d.Finish(q) })
+			})
+		}
+		for _, b := range effects.Batches {
+			select {
+			case outbox <- b:
+			default:
+				c.Log.Error("dropping a batch: earlier ones are still not stored", "epoch", b.Epoch, "slot", b.Slot)
+			}
+		}
+		for _, warning := range effects.Warnings {
+			c.Log.Warn(warning.Error())
+		}
+		// The first bound holds if the clock has gone back.
+		transport.Wait(ctx, min(effects.Wake.Sub(now), effects.Wake.Sub(c.Now())), answer)
+	}
+}
+
+// publish keeps a slow disk from delaying challenges.
+func (r *Runner) publish(ctx context.Context, outbox <-chan *batch.Batch) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case apply := <-l.done:
-			apply()
-		case <-timer.C:
-			began := l.Now()
-			hushed := l.hushed(began)
-			if !hushed {
-				r.exchange(l.desk)
+		case b := <-outbox:
+			if err := r.config.Publish(b); err == nil {
+				r.Hear(b)
+			} else if ctx.Err() == nil {
+				r.config.Log.Error("could not publish a batch", "epoch", b.Epoch, "slot", b.Slot, "error", err)
 			}
-			if !hushed || l.desk.now != nil { // nothing may be opened before the stored batches are heard
-				l.step(l.Now())
-			}
-			pause := l.pause(began)
-			timer.Reset(min(pause, began.Add(pause).Sub(l.Now())))
 		}
 	}
+}
+
+// rerunner is the World of a Runner's jobs.
+type rerunner struct {
+	ctx    context.Context // that of Run
+	config *Config
+}
+
+func (rerunner) Read(View, batch.Target) ([]byte, mesh.Outcome) { return nil, mesh.NotAsked }
+
+func (w rerunner) Rerun(view View, rec *job.Record) (job.Digest, error) {
+	return w.config.Rerun(w.ctx, view, rec)
 }

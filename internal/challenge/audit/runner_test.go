@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -90,10 +91,10 @@ func TestARunEndsAtItsFirstFailureAcrossARestart(t *testing.T) {
 
 func TestMissedSlotsAreNeverSignedAndAreMadeUp(t *testing.T) {
 	withRig(t, 3, 20, 5, func(r *rig) {
-		r.until(1, 6.5)
+		r.until(1, 4.5)
 		r.start(0)
 		r.until(2, 2)
-		if first := r.batches(func(*batch.Batch) bool { return true })[0]; first.Slot != 6 {
+		if first := r.batches(func(*batch.Batch) bool { return true })[0]; first.Slot != 4 {
 			r.t.Errorf("the first batch is of slot %d", first.Slot)
 		}
 		for run := range 15 {
@@ -174,7 +175,7 @@ func TestAnEvenSplitOfTheWholeNetworkFailsNobody(t *testing.T) {
 				r.verdict()
 				r.expectFailed(9)
 			}
-			if len(r.state.Placements) != 0 || r.runners[0].Stats().DiscardedSlots == 0 {
+			if len(r.state.Placements) != 0 || r.runners[0].Stats().Voided == 0 {
 				r.t.Errorf("split from slot %v: rows %+v, stats %+v", from, r.state.Placements, r.runners[0].Stats())
 			}
 		})
@@ -229,10 +230,10 @@ func TestAOneWaySplitFailsNobody(t *testing.T) {
 	})
 }
 
-func TestAuditingGoesOnWithoutAQuorum(t *testing.T) {
+func TestWithoutALinkAuditingGoesOnAndNothingCounts(t *testing.T) {
 	withRig(t, 10, 5, 20, func(r *rig) {
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
-			if t.Provider == 8 && r.cut.Load() {
+			if t.Item == r.items[8].ID && r.cut.Load() {
 				return mesh.BadData
 			}
 			return outcomeIf(t.Provider == 9, mesh.NoAnswer)
@@ -242,26 +243,9 @@ func TestAuditingGoesOnWithoutAQuorum(t *testing.T) {
 		r.cut.Store(true)
 		r.verdict()
 		r.verdict()
-		r.expectFailed(8, 9)
-		if s := r.runners[0].Stats(); s.DiscardedSlots != 0 {
-			r.t.Fatalf("stats are %+v", s)
-		}
-	})
-}
-
-func TestAnAuditorThatReachesNoProviderAccusesNobody(t *testing.T) {
-	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(int, batch.Target) mesh.Outcome { return mesh.NoAnswer }
-		r.start(0)
-		r.until(2, 2)
-		batches := r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })
-		for _, b := range batches {
-			if b.Results.Usual != (batch.Result{}) || b.Results.Groups.Len()+b.ShutOut.Len()+len(b.Claims) != 0 {
-				r.t.Errorf("slot %d reports %+v", b.Slot, b.Body)
-			}
-		}
-		if len(batches) != 10 {
-			r.t.Fatalf("%d batches", len(batches))
+		r.expectFailed(9)
+		if slices.ContainsFunc(r.rows, func(row verdict.ProviderRow) bool { return !row.Unverified }) || r.state.Loss(8, r.items[8].ID) == nil {
+			r.t.Errorf("the split has rows %+v, and losses %+v", r.rows, r.state.Placements)
 		}
 	})
 }

@@ -8,74 +8,99 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// runState is how one of the auditor's own runs stands.
+type runState uint8
+
 const (
-	// maxAttempts bounds a run's challenges in one slot.
-	maxAttempts = 32
-	// leastContest is the fewest challenges that a contest adds to a run when
-	// the budget has to be shared. Fewer would not outweigh the slander.
-	leastContest = 8
+	unasked runState = iota // no challenge of it has counted yet
+	clean
+	// A run that failed an extra challenge is over for rule 1. It goes on with its
+	// planned ones, and reports their first failure for rule 2. Otherwise extras
+	// would end the runs that an outage should.
+	failedExtra
+	ended
 )
 
 // runs is the state of the auditor's own runs in one epoch.
 type runs struct {
 	plan  *challenge.Plan
-	ended []bool
+	state []runState
 	spent []uint8 // challenges reported, or allotted to a slot that is still open
 }
 
+// quota is a run's challenges in one slot: the planned one, then make-ups, then those of a contest.
+type quota struct{ challenges, makeUps uint8 }
+
+func (q quota) kind(attempt int) Kind {
+	switch {
+	case attempt == 0:
+		return Planned
+	case attempt <= int(q.makeUps):
+		return MakeUp
+	}
+	return Contest
+}
+
 func newRuns(plan *challenge.Plan) *runs {
-	return &runs{plan, make([]bool, plan.Runs()), make([]uint8, plan.Runs())}
+	return &runs{plan, make([]runState, plan.Runs()), make([]uint8, plan.Runs())}
 }
 
-// allot returns each run's number of challenges in a slot: the planned one, and
-// from a budget of extras first any contest and then up to makeUp for missed slots.
-func (r *runs) allot(slot mesh.Slot, contested []mesh.ProviderID, contestExtra, makeUp, budget int) []uint8 {
-	quota := make([]uint8, len(r.ended))
-	for run, ended := range r.ended {
-		if !ended {
-			quota[run] = 1
-		}
-	}
-	clean := r.cleanRuns(contested)
-	each := min(contestExtra, maxAttempts-1, max(leastContest, budget/max(1, len(clean))))
-	for _, run := range clean {
-		if budget >= each {
-			quota[run] += uint8(each)
-			budget -= each
-		}
-	}
-	for run := range quota {
-		if quota[run] > 0 {
-			extra := max(0, min(int(slot)-int(r.spent[run]), makeUp, budget, maxAttempts-int(quota[run])))
-			quota[run] += uint8(extra)
-			budget -= extra
-			r.spent[run] += quota[run]
-		}
-	}
-	return quota
+// pace returns how many of the extra challenges that a run is owed to make in a
+// slot: one, or as many as the load allows once the later slots are too few.
+func pace(owed, laterSlots int) int {
+	return max(0, min(owed, max(1, owed-laterSlots), LoadFactor-1))
 }
 
-// cleanRuns returns the providers' runs that have not ended, in their order.
-func (r *runs) cleanRuns(providers []mesh.ProviderID) (clean []int) {
-	for _, p := range providers {
-		for i := range r.plan.RunsOf(p) {
-			if run := r.plan.First(p) + i; !r.ended[run] {
-				clean = append(clean, run)
-			}
+// allot returns each run's quota in a slot. Extras come from one budget, first
+// for the contests in their order, and then to make up for missed slots.
+func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) []quota {
+	quotas := make([]quota, len(r.state))
+	grant := func(run, contested int) {
+		if r.state[run] == ended || quotas[run].challenges > 0 {
+			return
+		}
+		missed, extra := int(slot)-int(r.spent[run]), 0
+		if r.state[run] != failedExtra {
+			extra = min(pace(missed+contested, slots-1-int(slot)), budget)
+		}
+		quotas[run] = quota{uint8(1 + extra), uint8(max(0, min(missed, extra)))}
+		r.spent[run] += uint8(1 + extra)
+		budget -= extra
+	}
+	for _, c := range contests {
+		for i := range r.plan.RunsOf(c.provider) {
+			grant(r.plan.First(c.provider)+i, c.length)
 		}
 	}
-	return clean
+	for run := range quotas {
+		grant(run, 0)
+	}
+	return quotas
 }
 
-// anyEnded reports whether one of the provider's runs has ended.
+func (r *runs) of(p mesh.ProviderID) []runState { return r.state[r.plan.First(p):][:r.plan.RunsOf(p)] }
+
+// anyEnded reports whether one of the provider's runs has met a failure.
 func (r *runs) anyEnded(p mesh.ProviderID) bool {
-	return slices.Contains(r.ended[r.plan.First(p):][:r.plan.RunsOf(p)], true)
+	return slices.ContainsFunc(r.of(p), func(s runState) bool { return s >= failedExtra })
+}
+
+// served reports whether the provider has passed a challenge of this epoch, and failed none.
+func (r *runs) served(p mesh.ProviderID) bool {
+	return slices.Contains(r.of(p), clean) && !r.anyEnded(p)
 }
 
 // report settles a run's allotment against what its slot reported.
 func (r *runs) report(run int, allotted uint8, result batch.Result) {
 	r.spent[run] += uint8(result.Challenges()) - allotted
-	r.ended[run] = r.ended[run] || result.End.Failed()
+	switch {
+	case result.End.Failed() && result.Passes == 0:
+		r.state[run] = ended
+	case result.End.Failed():
+		r.state[run] = max(r.state[run], failedExtra)
+	case result.Passes > 0:
+		r.state[run] = max(r.state[run], clean)
+	}
 }
 
 // recall takes a batch that the auditor signed before it last started. Its

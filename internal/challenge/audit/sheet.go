@@ -14,20 +14,26 @@ import (
 type Sheet struct {
 	batch.Origin
 	*term
-	seed   challenge.Seed
-	window challenge.Window
+	seed     challenge.Seed
+	window   challenge.Window
+	start    time.Time
+	patience time.Duration // the time to answer
 
-	queue []uint64 // phase, run and attempt of each challenge, packed so as to sort by moment
-	marks []mark   // by run
+	queue     []uint64      // phase, run and attempt of each challenge, packed so as to sort by moment
+	marks     []mark        // by run
+	lastBegan time.Duration // from start
 }
 
 // mark is what one run has met in the slot.
 type mark struct {
-	passed   uint32 // a bit for each attempt
-	ticket   challenge.Ticket
-	allotted uint8
+	quota
+	made     uint8 // a bit for each attempt that has begun
+	passed   uint8 // likewise
+	voided   uint8 // likewise
 	failedAt uint8 // the least attempt that failed, if end says that one did
 	end      mesh.Outcome
+	ticket   challenge.Ticket
+	began    [LoadFactor]time.Duration // by attempt, from the slot's start
 }
 
 // Ask is one challenge to make.
@@ -40,17 +46,22 @@ type Ask struct {
 // A generator gives a challenge's outcome without making it, or false.
 type generator = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool)
 
-// newSheet queues the challenges that generate, which may be nil, does not settle.
-func newSheet(origin batch.Origin, t *term, seed challenge.Seed, window challenge.Window, quota []uint8, generate generator) *Sheet {
-	s := &Sheet{Origin: origin, term: t, seed: seed, window: window, marks: make([]mark, len(quota))}
-	if generate == nil {
-		s.queue = make([]uint64, 0, len(quota))
+// newSheet queues the challenges that the desk's generator does not settle.
+func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
+	t, schedule := d.now, d.Genesis.Schedule
+	s := &Sheet{
+		Origin: origin, term: t, seed: batch.Seed(t.secret, d.mesh, origin.Epoch, origin.Slot),
+		window: challenge.NewWindow(schedule, origin.Epoch, origin.Slot), start: schedule.SlotStart(origin.Epoch, origin.Slot),
+		patience: t.Charter.Params.AnswerTime(), marks: make([]mark, len(quotas)),
 	}
-	for run, n := range quota {
-		s.marks[run].allotted = n
-		for attempt := range int(n) {
-			lot := challenge.Cast(seed, run, attempt)
-			if generate == nil || !s.settle(Ask{run, attempt, t.plan.Provider(run), window.Moment(lot.Phase())}, lot, generate) {
+	if d.generate == nil {
+		s.queue = make([]uint64, 0, len(quotas))
+	}
+	for run, q := range quotas {
+		s.marks[run].quota = q
+		for attempt := range int(q.challenges) {
+			lot := challenge.Cast(s.seed, run, attempt)
+			if d.generate == nil || !d.settle(s, Ask{run, attempt, t.plan.Provider(run), s.window.Moment(lot.Phase())}, lot) {
 				s.queue = append(s.queue, uint64(lot.Phase())<<32|uint64(run)<<8|uint64(attempt))
 			}
 		}
@@ -59,9 +70,10 @@ func newSheet(origin batch.Origin, t *term, seed challenge.Seed, window challeng
 	return s
 }
 
-func (s *Sheet) settle(a Ask, lot challenge.Lot, generate generator) bool {
-	outcome, generated := generate(a.Provider, a.Moment)
+func (d *Desk) settle(s *Sheet, a Ask, lot challenge.Lot) bool {
+	outcome, generated := d.generate(a.Provider, a.Moment)
 	if generated {
+		*d.stats.Reads.of(s.began(a, a.Moment))++
 		s.Record(a, outcome, challenge.NewTicket(lot, nil))
 	}
 	return generated
@@ -81,7 +93,8 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 		}
 		s.queue = s.queue[1:]
 		run, attempt := int(uint32(packed)>>8), uint8(packed)
-		if m := &s.marks[run]; !s.runs.ended[run] && (!m.end.Failed() || attempt < m.failedAt) {
+		m, state := &s.marks[run], s.runs.state[run]
+		if (state < failedExtra || state == failedExtra && attempt == 0) && (!m.end.Failed() || attempt < m.failedAt) {
 			return Ask{run, int(attempt), s.plan.Provider(run), moment}, true
 		}
 	}
@@ -92,7 +105,37 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 func (s *Sheet) Lot(a Ask) challenge.Lot { return challenge.Cast(s.seed, a.Run, a.Attempt) }
 
 // Target returns the range to ask for. It is safe for concurrent use.
-func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.plan.Draw(a.Provider, s.Lot(a)) }
+func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.draw(a, s.Lot(a)) }
+
+func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
+	return s.plan.Draw(a.Provider, lot)
+}
+
+// began notes when a challenge began, and returns its kind.
+func (s *Sheet) began(a Ask, now time.Time) Kind {
+	m, after := &s.marks[a.Run], now.Sub(s.start)
+	m.made |= 1 << a.Attempt
+	m.began[a.Attempt], s.lastBegan = after, max(s.lastBegan, after)
+	return m.kind(a.Attempt)
+}
+
+// void marks the challenges around which the link was not proven, whatever they
+// met, and returns how many there are.
+func (s *Sheet) void(l *link) (voided int) {
+	if l.covers(s.start, l.until(s.start.Add(s.lastBegan), s.patience)) {
+		return 0
+	}
+	for run := range s.marks {
+		m := &s.marks[run]
+		for attempt, after := range m.began {
+			if began := s.start.Add(after); m.made&(1<<attempt) != 0 && !l.covers(began, l.until(began, s.patience)) {
+				m.voided |= 1 << attempt
+				voided++
+			}
+		}
+	}
+	return voided
+}
 
 // Record notes what a challenge met, with the ticket of its bytes if it passed.
 func (s *Sheet) Record(a Ask, outcome mesh.Outcome, ticket challenge.Ticket) {
@@ -108,24 +151,26 @@ func (s *Sheet) Record(a Ask, outcome mesh.Outcome, ticket challenge.Ticket) {
 }
 
 // results returns what each run may report: its attempts in order, up to the
-// first that did not pass. Slots overlap by the time to answer, so a run may
-// have been asked again before its last failure was known; that is left out.
+// first that is void or did not pass. Slots overlap by the time to answer, so a run
+// may have been asked again before its last failure was known; that is left out.
 func (s *Sheet) results() []batch.Result {
 	results := make([]batch.Result, len(s.marks))
-	for run, m := range s.marks {
-		if !s.runs.ended[run] {
-			results[run].Passes = uint8(bits.TrailingZeros32(^m.passed))
-			if m.failedAt == results[run].Passes {
-				results[run].End = m.end
-			}
+	for run := range s.marks {
+		m, state := &s.marks[run], s.runs.state[run]
+		result := batch.Result{Passes: uint8(bits.TrailingZeros8(^m.passed | m.voided))}
+		if m.failedAt == result.Passes && m.voided&(1<<m.failedAt) == 0 {
+			result.End = m.end
+		}
+		if state < failedExtra || state == failedExtra && result.Passes == 0 {
+			results[run] = result
 		}
 	}
 	return results
 }
 
-// failure returns the challenge that ended a run with this result.
-func (s *Sheet) failure(run int, result batch.Result) Ask {
-	a := Ask{Run: run, Attempt: int(result.Passes), Provider: s.plan.Provider(run)}
+// failure returns a run's first challenge in the slot that failed.
+func (s *Sheet) failure(run int) Ask {
+	a := Ask{Run: run, Attempt: int(s.marks[run].failedAt), Provider: s.plan.Provider(run)}
 	a.Moment = s.window.Moment(s.Lot(a).Phase())
 	return a
 }

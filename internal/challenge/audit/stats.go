@@ -11,8 +11,9 @@ var errTooLarge = errors.New("a slot's results do not fit in a batch, so some ar
 
 // Stats counts an auditor's work since it started.
 type Stats struct {
-	Batches        uint64 `json:"batches"`
-	DiscardedSlots uint64 `json:"discarded_slots"` // whose challenges were dropped as own trouble
+	Batches uint64 `json:"batches"`
+	Reads   Reads  `json:"reads"`
+	Voided  uint64 `json:"voided"` // challenges that were made while the link was not proven
 
 	// Challenges as reported.
 	Passed   uint64 `json:"passed"`
@@ -21,7 +22,7 @@ type Stats struct {
 	NotAsked uint64 `json:"not_asked"` // planned for a live run, and not made
 	Extra    uint64 `json:"extra"`     // of those made, contests and make-up challenges
 
-	Contests  uint64 `json:"contests"`  // providers contested
+	Contests  uint64 `json:"contests"`  // providers contested, summed over slots
 	Inquiries uint64 `json:"inquiries"` // follow-ups, rechecks, spot checks and re-runs
 	Reruns    uint64 `json:"reruns"`    // of jobs, that gave a result
 	Claims    uint64 `json:"claims"`
@@ -29,6 +30,32 @@ type Stats struct {
 
 	Errors    uint64 `json:"errors"` // such as a damaged catalog file, or a module that could not be had
 	LastError string `json:"last_error"`
+}
+
+// Reads counts the reads that have begun, by kind.
+type Reads struct {
+	Planned   uint64 `json:"planned"`
+	MakeUp    uint64 `json:"make_up"`
+	Contest   uint64 `json:"contest"`
+	FollowUp  uint64 `json:"follow_up"`
+	Recheck   uint64 `json:"recheck"`
+	SpotCheck uint64 `json:"spot_check"`
+	Sweep     uint64 `json:"sweep"`
+}
+
+var kindNames = [...]string{"planned", "make_up", "contest", "follow_up", "recheck", "spot_check", "sweep"}
+
+func (r *Reads) of(k Kind) *uint64 {
+	return [...]*uint64{&r.Planned, &r.MakeUp, &r.Contest, &r.FollowUp, &r.Recheck, &r.SpotCheck, &r.Sweep}[k]
+}
+
+// All yields each kind's name in JSON, and its count.
+func (r Reads) All(yield func(kind string, count uint64) bool) {
+	for kind, name := range kindNames {
+		if !yield(name, *r.of(Kind(kind))) {
+			return
+		}
+	}
 }
 
 // Stats returns the counts so far.

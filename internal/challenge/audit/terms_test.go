@@ -21,7 +21,7 @@ func TestIdleSeatsAreOfTheRosterThatTheBatchNames(t *testing.T) {
 	s := must(d.Open(1, 0))
 	d.idle[3] = true
 	var named []mesh.AuditorID
-	for seat := range d.Close(s, Link{}).Idle.All() {
+	for seat := range d.Close(s).Idle.All() {
 		named = append(named, old.Charter().Roster[seat].ID)
 	}
 	if !slices.Equal(named, []mesh.AuditorID{3}) {

@@ -20,29 +20,20 @@ const (
 )
 
 // A frame is a kind, a big-endian 16-bit length and that many bytes. The kind
-// is a lane, with more set unless the frame ends its message. A ping has its
-// beats in the kind, its stamp and echo in place of a length, and nothing more.
-// A roll call and its answer have the call's number there.
+// is a lane, with more set unless the frame ends its message. A ping and its
+// answer have their round in place of a length, and nothing more. A heartbeat is
+// any three bytes whose first two bits are 01.
 const (
-	headerSize = 3
-	more       = 0x80
-	kindCall   = 0x10
-	kindAnswer = 0x11
-	kindPing   = 0x40
-	pingAsks   = 0x20
-	maxBeats   = 0x1f
+	headerSize    = 3
+	more          = 0x80
+	kindPing      = 0x10
+	kindAnswer    = 0x11
+	kindHeartbeat = 0x40
+	heartbeat     = "\x42\xff\xff"
 )
 
-func appendPing(dst []byte, p ping) []byte {
-	kind := kindPing | byte(p.beats)
-	if p.asks {
-		kind |= pingAsks
-	}
-	return append(dst, kind, p.stamp, p.echo)
-}
-
-func appendRoll(dst []byte, kind byte, number uint16) []byte {
-	return binary.BigEndian.AppendUint16(append(dst, kind), number)
+func appendPing(dst []byte, kind byte, round uint16) []byte {
+	return binary.BigEndian.AppendUint16(append(dst, kind), round)
 }
 
 // appendFrame appends as much of msg as one frame holds, and returns the rest.
@@ -60,8 +51,7 @@ func appendFrame(dst []byte, lane Lane, msg []byte) (out, rest []byte) {
 type frameReader struct {
 	r          io.Reader
 	maxMessage int
-	pinged     func(ping)
-	rolled     func(kind byte, number uint16)
+	pinged     func(kind byte, round uint16)
 	header     [headerSize]byte
 	partial    [lanes][][]byte // whole chunks
 	size       int             // of the last frame
@@ -74,12 +64,11 @@ func (f *frameReader) next() (lane Lane, msg []byte, err error) {
 		return 0, nil, err
 	}
 	kind, size := f.header[0], int(binary.BigEndian.Uint16(f.header[1:]))
-	if kind&(more|kindPing) == kindPing {
-		f.pinged(ping{stamp: f.header[1], echo: f.header[2], beats: int(kind & maxBeats), asks: kind&pingAsks != 0})
+	if kind&(more|kindHeartbeat) == kindHeartbeat {
 		return 0, nil, nil
 	}
-	if kind == kindCall || kind == kindAnswer {
-		f.rolled(kind, uint16(size))
+	if kind == kindPing || kind == kindAnswer {
+		f.pinged(kind, uint16(size))
 		return 0, nil, nil
 	}
 	lane = Lane(kind &^ more)

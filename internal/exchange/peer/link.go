@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -28,8 +27,8 @@ type link struct {
 
 	mu      sync.Mutex
 	backlog backlog
-	pingDue bool
-	roll    roll
+	pings   pings
+	beatDue bool // a heartbeat waits for the next frames to leave
 }
 
 func newLink(r *remote, sock *socket, conn io.ReadWriter) *link {
@@ -48,33 +47,22 @@ func (l *link) close(why error) {
 	l.account()
 }
 
-// beat is called once a heartbeat, and allows patience silent ones in a row
-// once a ping is overdue.
-func (l *link) beat(round, patience int) {
-	send, overdue := l.remote.pulse.beat(round)
-	if l.sock.heard.Swap(false) || l.stalled.Load() {
+// beat is called once a heartbeat, and allows patience silent ones in a row.
+// A heartbeat travels with other frames, and alone only if a whole beat had none.
+func (l *link) beat(patience int) {
+	if l.silence++; l.sock.heard.Swap(false) || l.stalled.Load() {
 		l.silence = 0
-	} else if overdue {
-		l.silence++
 	}
 	if l.silence >= patience {
 		l.close(errSilent)
-	} else if send {
-		l.sendPing()
+		return
 	}
-}
-
-func (l *link) hearPing(p ping) {
-	if l.remote.pulse.hear(p) {
-		l.sendPing()
-	}
-}
-
-func (l *link) sendPing() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pingDue = true
-	wait.Signal(l.wake)
+	if l.beatDue {
+		wait.Signal(l.wake)
+	}
+	l.beatDue = true
 }
 
 // writeBuffers are shared, so that an idle link holds none.
@@ -111,10 +99,10 @@ func (l *link) flush() error {
 func (l *link) takeFrames(dst []byte) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pingDue {
-		dst, l.pingDue = appendPing(dst, l.remote.pulse.next()), false
+	if l.beatDue {
+		dst, l.beatDue = append(dst, heartbeat...), false
 	}
-	dst = l.roll.takeFrames(dst, l.remote.network.calls.Load())
+	dst = l.pings.takeFrames(dst, l.remote.network.round.Load())
 	for lane := range lanes {
 		for len(l.backlog.queues[lane]) > 0 && len(dst) < chunkSize {
 			dst = l.backlog.takeFrame(dst, lane)
@@ -126,7 +114,7 @@ func (l *link) takeFrames(dst []byte) []byte {
 
 func (l *link) readLoop() error {
 	network := l.remote.network
-	frames := frameReader{r: l.conn, pinged: l.hearPing, rolled: l.hearRoll}
+	frames := frameReader{r: l.conn, pinged: l.hearPing}
 	undelivered := 0
 	defer func() { network.inbox.lose(l.remote.ID, undelivered) }()
 	for {
@@ -135,7 +123,6 @@ func (l *link) readLoop() error {
 		if undelivered += frames.size; err != nil {
 			return err
 		}
-		l.remote.heard.Store(int64(time.Since(network.began)))
 		l.stalled.Store(true)
 		err = l.remote.budget.WaitN(l.ctx, frames.size+messageCost)
 		if err == nil && msg != nil {

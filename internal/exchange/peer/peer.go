@@ -21,7 +21,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // Member is one auditor as the transport sees it.
@@ -52,20 +51,15 @@ type Config struct {
 	Dial DialFunc
 	// MaxMessage is the largest message, in bytes, that is sent or accepted.
 	MaxMessage int
-	// Heartbeat is how often each peer is sent a sign of life. In a large roster
-	// peers take turns, until a few are late. All members must have the same.
+	// Heartbeat is how often each peer is sent a sign of life. All members must have the same.
 	Heartbeat time.Duration
-	// MaxLag is the longest round trip that Lagged takes for healthy, and at
-	// least a second. All members must have the same.
-	MaxLag time.Duration
-	Log    *slog.Logger
+	Log       *slog.Logger
 }
 
 // Network is one auditor's connections. Its methods are safe for concurrent use.
 type Network struct {
 	cfg     Config
 	certs   map[keys.SignKey]*tls.Certificate
-	began   time.Time
 	ctx     context.Context
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
@@ -78,11 +72,7 @@ type Network struct {
 
 	turnstile  *crowd.Turnstile
 	maxMessage atomic.Int64
-	calls      atomic.Uint64 // roll calls made
-	survey     survey
-	asking     atomic.Bool // all peers are asked for a ping at every heartbeat
-	// alarmedUntil is how long they are asked even if few are slow, as time from began.
-	alarmedUntil atomic.Int64
+	round      atomic.Uint64 // of the latest ping
 
 	mu      sync.RWMutex
 	cert    *tls.Certificate // nil while this auditor is not a member
@@ -91,9 +81,8 @@ type Network struct {
 
 // Start begins to accept connections. Nobody gets in until SetMembers names them.
 func Start(cfg Config) (*Network, error) {
-	cfg.MaxLag = max(cfg.MaxLag, time.Second)
 	n := &Network{
-		cfg: cfg, began: time.Now(), inbox: newInbox(), lobby: crowd.NewRoom(maxHandshakes),
+		cfg: cfg, inbox: newInbox(), lobby: crowd.NewRoom(maxHandshakes),
 		turnstile: crowd.NewTurnstile(handshakeRate, handshakeBurst),
 		certs:     map[keys.SignKey]*tls.Certificate{}, remotes: map[mesh.AuditorID]*remote{},
 	}
@@ -181,25 +170,8 @@ func (n *Network) heartbeat() {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
-			s := n.surveyed()
-			round := n.roundOf(len(s.peers))
-			s.mu.Unlock()
-			n.beat(round, patience)
-		}
-	}
-}
-
-// beat gives every link one beat. Where peers take turns it goes in parts, so that
-// loss of what this auditor sends never has to wait a whole heartbeat to show.
-func (n *Network) beat(round, patience int) {
-	parts := min(round, beatParts)
-	for part := range parts {
-		if part > 0 && !wait.For(n.ctx, n.cfg.Heartbeat/time.Duration(parts)) {
-			return
-		}
-		for _, l := range n.links() {
-			if int(l.remote.ID)%parts == part {
-				l.beat(round, patience)
+			for _, l := range n.links() {
+				l.beat(patience)
 			}
 		}
 	}

@@ -372,15 +372,8 @@ func TestABrokenOffMessageIsChargedAtTheNextConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	// A ping after the frames shows when they have been read.
-	pulse := &b.links()[0].remote.pulse
-	if _, err := l.conn.Write(appendPing(nil, ping{echo: noStamp, asks: true})); err != nil {
-		t.Fatal(err)
-	}
-	eventually(t, "the frames are read", func() bool {
-		pulse.mu.Lock()
-		defer pulse.mu.Unlock()
-		return pulse.askedUntil > 0
-	})
+	a.Ping(1)
+	eventually(t, "the frames are read", func() bool { return a.Answers(1, everyone) == 1 })
 	l.close(errSilent)
 	eventually(t, "the loss is noted", func() bool {
 		b.inbox.mu.Lock()
@@ -451,10 +444,10 @@ func TestAFullMailboxPushesBack(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	frame, _ := appendFrame(nil, Bulk, []byte("hello"))
-	f.Add(append(frame, kindPing, 0, 0))
-	f.Add(append(appendRoll(nil, kindCall, 7), frame...))
+	f.Add(append(frame, heartbeat...))
+	f.Add(append(appendPing(nil, kindPing, 7), frame...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(ping) {}, rolled: func(byte, uint16) {}}
+		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(byte, uint16) {}}
 		for {
 			lane, msg, err := frames.next()
 			if err != nil {

@@ -25,16 +25,14 @@ type remote struct {
 	stop     context.CancelFunc
 	budget   *rate.Limiter
 	link     atomic.Pointer[link]
-	heard    atomic.Int64  // time from the network's start to the last frame
-	answered atomic.Uint64 // the last of our roll calls that it answered
-	pulse    pulse
+	answered atomic.Uint64 // the latest round of our pings that it has answered
 	trouble  atomic.Pointer[string]
 	swap     sync.Mutex // orders changes of link with their reports to the inbox
 }
 
 func (n *Network) startRemote(self mesh.AuditorID, m Member, peers int) *remote {
 	share := max(totalRate/peers, minPeerRate)
-	r := &remote{Member: m, self: self, network: n, pulse: pulse{network: n}, budget: rate.NewLimiter(rate.Limit(share), peerBurst)}
+	r := &remote{Member: m, self: self, network: n, budget: rate.NewLimiter(rate.Limit(share), peerBurst)}
 	ctx, cancel := context.WithCancel(n.ctx)
 	r.ctx = ctx
 	r.stop = func() {
@@ -91,8 +89,7 @@ func (r *remote) attach(l *link) bool {
 	if old := r.link.Swap(l); old != nil {
 		old.close(errors.New("peer connected again"))
 	}
-	r.pulse.setLinked(true)
-	l.sendCall()
+	l.sendPing()
 	r.network.inbox.connected(r.ID, l)
 	return true
 }
@@ -109,7 +106,6 @@ func (r *remote) detach(l *link, why error) {
 	l.close(why)
 	if r.link.CompareAndSwap(l, nil) {
 		r.note(context.Cause(l.ctx))
-		r.pulse.setLinked(false)
 		r.network.inbox.connected(r.ID, nil)
 	}
 }

@@ -160,7 +160,7 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 	d.Learn(m.table, m.state)
 	a.inquire(start)
 	a.inquire(end)
-	return d.Sign(sheet, d.Close(sheet, audit.Link{Heard: end}))
+	return d.Sign(sheet, d.Close(sheet))
 }
 
 func (a *caseAuditor) inquire(now time.Time) {

@@ -110,7 +110,7 @@ func (t *trial) challenge(p int) (contest bool) {
 	first, runs := t.layout.Span(mesh.ProviderID(p))
 	chances := t.chances(c.behaviour)
 	const seen = slots - 2
-	prospect := audit.Prospect{Auditors: auditors, Runs: runs, Slots: slots}
+	prospect := audit.Prospect{Auditors: auditors, Runs: runs, Slots: slots, Slot: slots - 1}
 	for seat := range auditors {
 		liar := t.liar(seat)
 		for run := first; run < first+runs; run++ {

@@ -1,0 +1,349 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// DefaultMaxInFlight bounds the sockets that silent providers can hold open. It
+	// allows for a third of 58,000 runs in a 12 s slot taking the full 5 s to answer.
+	DefaultMaxInFlight = 8192
+	// readsPerStep bounds the work between two steps, so that a process which is
+	// short of processor time keeps its link, and drops what it cannot start.
+	readsPerStep = 64
+	// longestDelay is how long after its moment a challenge may still begin, or
+	// half a slot if that is less. Catching up in a burst would only bring timeouts.
+	longestDelay = time.Second
+	// longestPause is the most time between two steps.
+	longestPause = 250 * time.Millisecond
+)
+
+// Effects is the work that one step leaves to its driver. It is valid until the next step.
+type Effects struct {
+	// Ping, unless 0, is a round of pings to send to every peer.
+	Ping uint64
+	// Reads are to begin now. Give each one's outcome to Machine.Answer.
+	Reads []Read
+	// Jobs are to run, on any goroutine. Give each to Desk.Finish afterwards.
+	Jobs []*Inquiry
+	// Batches are to be stored, then sent, and then given to Desk.Hear.
+	Batches []*batch.Batch
+	// Warnings are for the operator.
+	Warnings []error
+	// Wake is when the next step is due.
+	Wake time.Time
+}
+
+// Machine runs a desk's slots by the times that it is told. It has no clock,
+// socket or goroutine, and allocates nothing for a challenge. It is not safe for
+// concurrent use.
+type Machine struct {
+	*Desk
+	seams Seams
+	link  link
+	out   Effects
+
+	stepped  time.Time
+	open     []*openSlot  // oldest first; two while the older one's answers come in
+	tried    batch.Origin // the slot that was last opened, or given up on
+	refused  batch.Origin // the slot that last could not be opened
+	retry    time.Time
+	flights  []flight // by ReadID
+	free     []ReadID
+	silences []flight // of inquiries, until the link around them is judged
+}
+
+// openSlot is a sheet with its deadlines.
+type openSlot struct {
+	*Sheet
+	end time.Time
+	// latest is when it is signed at the latest. That leaves three quarters of
+	// the grace beyond the time to answer for acknowledgements.
+	latest    time.Time
+	lastStart time.Time // for a challenge that is to be answered by then
+	inFlight  int
+}
+
+// flight is a read that has begun.
+type flight struct {
+	Read
+	began time.Time
+	took  time.Duration
+	// The rest is set for a challenge.
+	slot *openSlot
+	ask  Ask
+	lot  challenge.Lot
+}
+
+// NewMachine returns a machine that has heard nothing. It does not use seams.Now.
+func NewMachine(setup Setup, seams Seams) *Machine {
+	setup.MaxInFlight = cmp.Or(setup.MaxInFlight, DefaultMaxInFlight)
+	m := &Machine{Desk: NewDesk(setup), seams: seams}
+	m.generate = seams.Generate
+	m.link.follow(setup.Genesis.Charter)
+	return m
+}
+
+// LinkedSince returns from when the link has been proven without a break, or
+// the zero time if it is down.
+func (m *Machine) LinkedSince() time.Time { return m.link.since() }
+
+// Step does what is due. Call it at each Effects.Wake, after Answer has taken
+// the outcomes that have arrived. A step that comes late breaks the link.
+func (m *Machine) Step(now time.Time, peers Peers) *Effects {
+	now = now.Round(0) // slots go by the wall clock, so its jumps must show
+	out := &m.out
+	if now.Sub(out.Wake) > m.link.tolerance || now.Before(m.stepped) || !m.pinging(now) {
+		m.link.interrupt(now)
+	}
+	m.stepped = now
+	*out = Effects{Reads: out.Reads[:0]}
+
+	m.link.judge(now, peers)
+	m.settleSilences(now)
+	for len(m.open) > 0 && m.ripe(m.open[0], now) {
+		m.close(m.open[0])
+		m.open = slices.Delete(m.open, 0, 1)
+	}
+	m.begin(now)
+	for _, s := range m.open {
+		m.dispatch(s, now)
+	}
+	if len(m.open) > 0 && !hushed(m.Genesis.Schedule, now) {
+		m.inquire(now)
+	}
+	pause := m.pause(now)
+	if m.pinging(now) {
+		out.Ping = m.link.ping(now)
+		pause = min(pause, m.link.pause(now))
+	}
+	out.Wake = now.Add(pause)
+	return out
+}
+
+// pinging reports whether the link is needed: for an open slot, or for the mesh's first.
+func (m *Machine) pinging(now time.Time) bool {
+	if len(m.open) > 0 {
+		return true
+	}
+	first := m.Genesis.Schedule.Start(m.Genesis.Schedule.First)
+	return now.Sub(first).Abs() <= m.Genesis.Charter.Params.AnswerTime()+longestPause
+}
+
+// Answer takes what a read met, with its bytes if it passed.
+func (m *Machine) Answer(now time.Time, id ReadID, outcome mesh.Outcome, data []byte) {
+	f := &m.flights[id]
+	if s := f.slot; s != nil {
+		var ticket challenge.Ticket
+		if outcome == mesh.Pass && f.ask.Attempt == 0 {
+			ticket = challenge.NewTicket(f.lot, data)
+		}
+		s.inFlight--
+		s.Record(f.ask, outcome, ticket)
+		if m.seams.Observe != nil {
+			m.seams.Observe(challenge.Observation{
+				Auditor: s.Author, Epoch: s.Epoch, Slot: s.Slot, Run: f.ask.Run, Attempt: f.ask.Attempt,
+				Target: f.Target, Moment: f.ask.Moment, Outcome: outcome,
+			})
+		}
+	} else {
+		m.answerInquiry(f, Answer{outcome, data, now.Sub(f.began)})
+	}
+	f.slot, f.View, f.Tag = nil, nil, nil
+	m.free = append(m.free, id)
+}
+
+func (m *Machine) inFlight() int { return len(m.flights) - len(m.free) }
+
+// crowded reports whether only planned challenges may still begin.
+func (m *Machine) crowded() bool { return m.inFlight() > m.MaxInFlight*3/4 }
+
+// launch hands a read to the driver.
+func (m *Machine) launch(r Read, now time.Time) *flight {
+	if last := len(m.free) - 1; last >= 0 {
+		r.ID, m.free = m.free[last], m.free[:last]
+	} else {
+		r.ID, m.flights = ReadID(len(m.flights)), append(m.flights, flight{})
+	}
+	*m.stats.Reads.of(r.Kind)++
+	m.out.Reads = append(m.out.Reads, r)
+	f := &m.flights[r.ID]
+	f.Read, f.began = r, now
+	return f
+}
+
+// begin opens the slot that the clock shows. Slots that it has skipped are
+// never signed. One joined midway is run from there: no earlier process can
+// have signed it, since a batch is signed only after its slot.
+func (m *Machine) begin(now time.Time) {
+	schedule := m.Genesis.Schedule
+	epoch, slot, begun := schedule.At(now)
+	at := batch.Origin{Epoch: epoch, Slot: slot}
+	if !begun || at == m.tried || at == m.refused && now.Before(m.retry) ||
+		slices.ContainsFunc(m.open, func(s *openSlot) bool { return s.Epoch == epoch && s.Slot >= slot }) {
+		return
+	}
+	sheet, err := m.Open(epoch, slot)
+	if err != nil {
+		if at != m.refused && (slot == 0 || !errors.Is(err, ErrNoSeat)) {
+			m.warn("not auditing slot %d of epoch %d: %w", slot, epoch, err)
+		}
+		m.refused, m.retry = at, now.Add(schedule.SlotLength()/10)
+		return
+	}
+	m.tried = at
+	s := &openSlot{Sheet: sheet, end: schedule.SlotStart(epoch, slot+1)}
+	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / 4)
+	s.latest = s.lastStart.Add(s.patience)
+	m.open = append(m.open, s)
+	m.link.follow(s.Charter)
+	m.link.forget(now.Add(-schedule.EpochLength()))
+}
+
+// dispatch starts the challenges whose moment has come. Planned ones begin even
+// while the link is down, since the bad data that they meet still raises a claim.
+func (m *Machine) dispatch(s *openSlot, now time.Time) {
+	tooLate := now.Add(-min(m.Genesis.Schedule.SlotLength()/2, longestDelay))
+	for m.inFlight() < m.MaxInFlight && len(m.out.Reads) < readsPerStep && !now.After(s.lastStart) {
+		ask, ok := s.Next(now)
+		if !ok {
+			return
+		}
+		if ask.Moment.Before(tooLate) || ask.Attempt > 0 && (m.crowded() || !m.link.up) {
+			continue
+		}
+		lot := s.Lot(ask)
+		target, err := s.draw(ask, lot)
+		if err != nil {
+			m.note(err)
+			continue
+		}
+		f := m.launch(Read{Kind: s.began(ask, now), View: &s.View, Target: target, Patience: s.patience}, now)
+		f.slot, f.ask, f.lot = s, ask, lot
+		s.inFlight++
+	}
+}
+
+// inquire starts the desk's other work.
+func (m *Machine) inquire(now time.Time) {
+	for q := m.nextJob(now); q != nil; q = m.nextJob(now) {
+		m.out.Jobs = append(m.out.Jobs, q)
+	}
+	for !m.crowded() && len(m.out.Reads) < readsPerStep {
+		r, ok := m.NextRead(now)
+		if !ok {
+			return
+		}
+		if m.generate != nil {
+			if outcome, generated := m.generate(r.Provider, now); generated {
+				*m.stats.Reads.of(r.Kind)++
+				m.answerInquiry(&flight{Read: r, began: now}, Answer{Outcome: outcome})
+				continue
+			}
+		}
+		m.launch(r, now)
+	}
+}
+
+// answerInquiry holds a silence until the link around it is judged. Bytes, right
+// or wrong, are the provider's own doing, and no rate is made from an inquiry's reads.
+func (m *Machine) answerInquiry(f *flight, a Answer) {
+	if a.Outcome != mesh.NoAnswer {
+		m.FinishRead(f.Read, a)
+		return
+	}
+	f.took = a.Took
+	m.silences = append(m.silences, *f)
+}
+
+func (m *Machine) settleSilences(now time.Time) {
+	m.silences = slices.DeleteFunc(m.silences, func(f flight) bool {
+		until, outcome := m.link.until(f.began, f.Patience), mesh.NotAsked
+		if m.link.covers(f.began, until) {
+			outcome = mesh.NoAnswer
+		} else if m.link.judged.Before(until) && !now.Before(f.began) {
+			return false
+		}
+		m.FinishRead(f.Read, Answer{Outcome: outcome, Took: f.took})
+		return true
+	})
+}
+
+// ripe reports whether a slot should be closed now: its challenges have been
+// answered, and the link around them judged.
+func (m *Machine) ripe(s *openSlot, now time.Time) bool {
+	switch {
+	case now.After(s.latest), now.Before(s.start.Add(-m.Genesis.Schedule.SlotLength())): // or the clock went back
+		return true
+	case now.Before(s.end), s.Left() > 0 && !now.After(s.lastStart):
+		return false
+	}
+	until := m.link.until(s.start.Add(s.lastBegan), s.patience)
+	m.link.want(until)
+	return s.inFlight == 0 && !m.link.judged.Before(until)
+}
+
+func (m *Machine) close(s *openSlot) {
+	if voided := s.void(&m.link); voided > 0 {
+		m.stats.Voided += uint64(voided)
+		m.warn("%d challenges of slot %d of epoch %d count as not asked: this auditor was late, or too few peers answered its pings in time",
+			voided, s.Slot, s.Epoch)
+	}
+	body := m.Close(s.Sheet)
+	if m.seams.Edit != nil {
+		m.seams.Edit(s.Origin, s.plan, &body)
+	}
+	if b, err := m.Sign(s.Sheet, body); err != nil {
+		m.warn("not signing: %w", err)
+	} else {
+		m.out.Batches = append(m.out.Batches, b)
+	}
+}
+
+func (m *Machine) warn(format string, args ...any) {
+	m.out.Warnings = append(m.out.Warnings, fmt.Errorf(format, args...))
+}
+
+// tick returns the mean time between steps while reads are under way. They cost
+// less in bursts, so a long slot has a longer one.
+func tick(s mesh.Schedule) time.Duration {
+	const least, usual, most = time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond
+	return min(max(s.SlotLength()/50, least), max(s.SlotLength()/300, usual), most)
+}
+
+// pause returns the time until the next step. With no read to start or to wait
+// for, only inquiries and the next slot need one.
+func (m *Machine) pause(now time.Time) time.Duration {
+	schedule := m.Genesis.Schedule
+	epoch, slot, begun := schedule.At(now)
+	pause := tick(schedule)
+	switch {
+	case len(m.out.Reads) >= readsPerStep:
+		return 0
+	case !begun:
+		return min(longestPause, schedule.Start(schedule.First).Sub(now))
+	case m.inFlight() > 0 || slices.ContainsFunc(m.open, func(s *openSlot) bool { return s.Left() > 0 }):
+		pause = pause/2 + time.Duration(m.rand.Int64N(int64(pause))) // or all auditors' bursts would reach a provider together
+		if hush, _ := challenge.Hush(schedule, epoch); hush.After(now) {
+			pause = min(pause, hush.Sub(now)) // what is due before it must not begin in it
+		}
+	default:
+		pause = max(pause, min(schedule.SlotLength()/25, longestPause))
+	}
+	return min(pause, schedule.SlotStart(epoch, slot+1).Sub(now))
+}
+
+// hushed reports whether the processor is left to agreement.
+func hushed(s mesh.Schedule, now time.Time) bool {
+	epoch, _, begun := s.At(now)
+	from, to := challenge.Hush(s, epoch)
+	return begun && !now.Before(from) && now.Before(to)
+}

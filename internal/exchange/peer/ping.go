@@ -1,0 +1,72 @@
+package peer
+
+import (
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// pings is what one link has to send for pings, ours and the peer's. Hearing a
+// peer does not show that it hears us: its TCP goes on delivering for a while
+// after ours is cut. An answer does.
+type pings struct {
+	pingDue, answerDue bool
+	asked              uint16 // the round of the peer's latest ping
+}
+
+// Ping asks every peer to answer at once, or as soon as it connects. Rounds
+// count up from 1.
+func (n *Network) Ping(round uint64) {
+	n.round.Store(round)
+	for _, l := range n.links() {
+		l.sendPing()
+	}
+}
+
+// Answers returns how many peers on a roster have answered the given round or a
+// later one. Each was in reach, both ways, at some time after that round's Ping.
+func (n *Network) Answers(round uint64, roster mesh.Roster) (count int) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for i := range roster {
+		if r := n.remotes[roster[i].ID]; r != nil && r.answered.Load() >= round {
+			count++
+		}
+	}
+	return count
+}
+
+// sendPing sends the latest round, unless the peer has answered it.
+func (l *link) sendPing() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pings.pingDue = l.remote.answered.Load() != l.remote.network.round.Load()
+	wait.Signal(l.wake)
+}
+
+// hearPing takes a peer's ping, or its answer to ours. Frames carry the low 16
+// bits of a round, and an answer is to the latest round that has them.
+func (l *link) hearPing(kind byte, low uint16) {
+	if kind == kindAnswer {
+		latest := l.remote.network.round.Load()
+		if behind := uint64(uint16(latest) - low); behind < latest-l.remote.answered.Load() {
+			l.remote.answered.Store(latest - behind)
+		}
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pings.asked, l.pings.answerDue = low, true
+	wait.Signal(l.wake)
+}
+
+// takeFrames appends what is due. Latest is our own latest round.
+func (p *pings) takeFrames(dst []byte, latest uint64) []byte {
+	if p.answerDue {
+		dst = appendPing(dst, kindAnswer, p.asked)
+	}
+	if p.pingDue {
+		dst = appendPing(dst, kindPing, uint16(latest))
+	}
+	p.pingDue, p.answerDue = false, false
+	return dst
+}
