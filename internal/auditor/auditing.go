@@ -103,7 +103,10 @@ func (n *node) view(e mesh.Epoch, seq uint64) (audit.View, error) {
 	if n.checkCatalog(err); err != nil {
 		return audit.View{}, err
 	}
-	return audit.View{Catalog: watchedCatalog{version, n}, Charter: withAnswerTime(charter, version.Charter())}, nil
+	return audit.View{
+		Catalog: watchedCatalog{version, n}, Charter: withAnswerTime(charter, version.Charter()),
+		Listings: func(p mesh.ProviderID) []catalog.Provider { return n.listings(e, p) },
+	}, nil
 }
 
 // watchedCatalog reports damage that drawing a challenge comes upon.

@@ -102,6 +102,7 @@ type node struct {
 	pending    pendingChanges
 	probed     probedAuditors
 	notice     atomic.Pointer[notice] // of the last adoption
+	moves      moves
 	catalogDue chan struct{}
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte
 	prunedTo   uint64              // only keepCatalog touches these two
@@ -243,6 +244,7 @@ func (n *node) freeDisk() error {
 // advance makes a published verdict the one that everything works from. Auditing
 // reads all its rows, so it gets it only when clients have had their turn.
 func (n *node) advance(h *held) {
+	n.noteMoves(h)
 	if n.latest.Swap(h) == nil {
 		n.runner.Learn(h.table)
 	} else {

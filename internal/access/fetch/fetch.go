@@ -59,6 +59,9 @@ type Source struct {
 	URL string
 	// Stock marks a plain web server or bucket, read with Range requests.
 	Stock bool
+	// Else is where a provider that is moving is read if URL takes no connection.
+	// A request is never sent to both, so one that is dropped still fails.
+	Else *Source
 }
 
 // Fetcher makes verified reads. It is safe for concurrent use, and holds no
@@ -128,10 +131,15 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	if size > content.MaxSize || !r.Within(size) {
 		return local(fmt.Errorf("%d bytes at %d are outside an item of %d", r.Length, r.Offset, size))
 	}
+	deadline := time.Now().Add(f.config.Timeout)
+	for from.Else != nil && !f.accepts(ctx, from.URL) {
+		from = *from.Else
+	}
 	s, err := f.newSession(ctx, from.URL)
 	if err != nil {
 		return err
 	}
+	s.deadline = deadline
 	defer s.hangUp()
 	if renew {
 		w = renewingWriter{w, s}
@@ -149,6 +157,17 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 		}
 	}
 	return nil
+}
+
+// accepts reports whether an address takes a connection in a quarter of the time to answer.
+func (f *Fetcher) accepts(ctx context.Context, address string) bool {
+	s, err := f.newSession(ctx, address)
+	if err != nil {
+		return false
+	}
+	defer s.hangUp()
+	s.deadline = time.Now().Add(f.config.Timeout / 4)
+	return s.connect() == nil
 }
 
 // requests cuts r at multiples of MaxRead, so that no group is sent twice.

@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -38,6 +39,9 @@ var (
 type View struct {
 	Catalog challenge.Catalog
 	Charter *mesh.Charter
+	// Listings, if not nil, gives the addresses of a provider that is moving, which
+	// are tried if the catalog's takes no connection. It is safe for concurrent use.
+	Listings func(mesh.ProviderID) []catalog.Provider
 }
 
 // Setup is what a Desk needs.

@@ -33,7 +33,17 @@ func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
 
 func source(view View, p mesh.ProviderID) fetch.Source {
 	provider := &view.Catalog.Providers()[p]
-	return fetch.Source{URL: provider.URL, Stock: provider.Kind == catalog.Stock}
+	from := fetch.Source{URL: provider.URL, Stock: provider.Kind == catalog.Stock}
+	if view.Listings != nil {
+		last := &from
+		for _, other := range view.Listings(p) {
+			if other.URL != provider.URL {
+				last.Else = &fetch.Source{URL: other.URL, Stock: other.Kind == catalog.Stock}
+				last = last.Else
+			}
+		}
+	}
+	return from
 }
 
 // Probe makes one challenge. It suits Config.Probe.

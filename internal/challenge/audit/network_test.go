@@ -30,6 +30,7 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	item := catalog.Item{Size: uint64(len(data)), Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 	item.ID = must(content.Hash(bytes.NewReader(data), item.Size, nil))
 	providers := catalogtest.Providers(2)
+	var servers [2]*httptest.Server
 	for p := range providers { // provider 1 has lost its copy
 		store := must(provider.OpenFolder(t.TempDir()))
 		if p == 0 {
@@ -39,10 +40,10 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		}
 		server := httptest.NewServer(provider.NewServer(provider.Config{Store: store}))
 		t.Cleanup(server.Close)
-		providers[p].URL = server.URL
+		providers[p].URL, servers[p] = server.URL, server
 	}
 	m := catalogtest.New(t, 4, providers, []catalog.Item{item})
-	view, module := View{m.Version, m.Genesis.Charter}, job.WordCount
+	view, module := View{Catalog: m.Version, Charter: m.Genesis.Charter}, job.WordCount
 	n := &Network{
 		Fetch:  fetch.Config{Allow: fetch.Loopback},
 		Module: func(context.Context, mesh.Hash) ([]byte, error) { return module, nil },
@@ -55,6 +56,19 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	target.Provider = 1
 	if _, outcome, err := n.Probe(t.Context(), view, target); outcome != mesh.BadData {
 		t.Fatalf("a lost copy gave %v, %v", outcome, err)
+	}
+
+	// A provider that is moving is read wherever it takes a connection, and only there.
+	closed := httptest.NewServer(nil)
+	closed.Close()
+	moving := view
+	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{{URL: closed.URL}, providers[0]} }
+	if _, outcome, err := n.Probe(t.Context(), moving, target); outcome != mesh.BadData {
+		t.Fatalf("a lost copy got a second chance at another address: %v, %v", outcome, err)
+	}
+	servers[1].Close()
+	if _, outcome, err := n.Probe(t.Context(), moving, target); outcome != mesh.Pass {
+		t.Fatalf("a provider that has closed its old address gave %v, %v", outcome, err)
 	}
 
 	params := m.Genesis.Charter.Params

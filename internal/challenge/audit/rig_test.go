@@ -31,10 +31,10 @@ func setup(m *catalogtest.Mesh, seat int) Setup {
 		Genesis: m.Genesis, Secrets: []*keys.Secret{m.Auditors[seat]},
 		View: func(_ mesh.Epoch, seq uint64) (View, error) {
 			if seq == 0 {
-				return View{m.Version, m.Genesis.Charter}, nil
+				return View{Catalog: m.Version, Charter: m.Genesis.Charter}, nil
 			}
 			v, err := m.Store.At(seq)
-			return View{v, m.Genesis.Charter}, err
+			return View{Catalog: v, Charter: m.Genesis.Charter}, err
 		},
 	}
 }

@@ -40,7 +40,7 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 	d.schedule(&Inquiry{
 		at: d.within(schedule.SlotStart(d.now.plan.Epoch, d.slot), schedule.SlotLength()), lane: recheckLane,
 		run: func(w World) func() {
-			outcome, wins, err := testTicket(w, View{plan.Catalog, t.Charter}, plan, b, runs[:min(len(runs), ticketTries)])
+			outcome, wins, err := testTicket(w, View{Catalog: plan.Catalog, Charter: t.Charter, Listings: t.Listings}, plan, b, runs[:min(len(runs), ticketTries)])
 			return func() {
 				d.note(err)
 				d.judgeTicket(t, b.Author, outcome, wins)

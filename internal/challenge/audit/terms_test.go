@@ -16,7 +16,7 @@ func TestIdleSeatsAreOfTheRosterThatTheBatchNames(t *testing.T) {
 	smaller.Roster = smaller.Roster[1:]
 	m.Change(t, catalog.Draft{Charter: &smaller})
 	config := setup(m, 6)
-	config.View = func(mesh.Epoch, uint64) (View, error) { return View{old, &smaller}, nil }
+	config.View = func(mesh.Epoch, uint64) (View, error) { return View{Catalog: old, Charter: &smaller}, nil }
 	d := NewDesk(config)
 	s := must(d.Open(1, 0))
 	d.idle[3] = true
