@@ -122,10 +122,9 @@ func refusedHere(err error) error {
 	return local(fmt.Errorf("this machine's routes or firewall refuse it: %w", err))
 }
 
-// Socket is a TCP connection that a Fetcher can look into and reset.
+// Socket is a TCP connection that a Fetcher can reset.
 type Socket interface {
 	net.Conn
-	syscall.Conn
 	SetLinger(seconds int) error
 }
 

@@ -21,11 +21,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Defaults for the zero values of Config.
-const (
-	DefaultTimeout    = 5 * time.Second
-	DefaultMaxPending = 8192
-)
+// DefaultTimeout stands for a zero Config.Timeout.
+const DefaultTimeout = 5 * time.Second
 
 // UserAgent is sent with every request. It has no version or role, which would
 // tell an auditor from a client.
@@ -36,8 +33,6 @@ type Config struct {
 	// Timeout is a provider's time to answer a challenge. In a long read it is
 	// the time allowed for each further group of bytes.
 	Timeout time.Duration
-	// MaxPending caps the challenges in flight. Further ones are NotAsked.
-	MaxPending int
 	// Allow lists loopback, private or link-local networks that providers may
 	// be in. All other such addresses are refused.
 	Allow []netip.Prefix
@@ -69,41 +64,21 @@ type Source struct {
 type Fetcher struct {
 	config Config
 	dialer *dialer
-	pauses pauseMeter
 }
 
 // New returns a Fetcher.
 func New(config Config) *Fetcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
-	return &Fetcher{
-		config: config, dialer: &dialer{config: config, names: newNames(config)},
-		pauses: pauseMeter{step: max(config.Timeout/20, leastStep), most: config.MaxPending, allowed: config.MaxPending},
-	}
+	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config)}}
 }
 
 // Challenge reads a short range once, on a new connection, within the time to
 // answer. It returns the verified bytes on Pass, and otherwise the cause. A
 // ctx that ends first gives NotAsked, so do not use it for the time to answer.
 func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, size, offset, length uint64) ([]byte, mesh.Outcome, error) {
-	before, ok := f.pauses.begin()
-	if !ok {
-		return nil, mesh.NotAsked, ErrBusy
-	}
 	data := collector{size: length}
-	began := time.Now()
-	err := f.read(ctx, &data, from, id, size, content.Range{Offset: offset, Length: length}, false)
-	paused, took := f.pauses.end()-before, time.Since(began)
-
-	outcome := OutcomeOf(err)
-	// A read that this process slowed down is void whatever it met: excusing only
-	// silences would flatter a provider that drops requests. One that left
-	// promptly stands either way, as a quick answer or as errIgnored.
-	if took > f.config.Timeout/5 && paused > took/5 && !errors.Is(err, errIgnored) {
-		outcome, err = mesh.NotAsked, local(fmt.Errorf("this process was kept waiting for %v of the read's %v", paused, took))
-	}
-	if outcome != mesh.Pass {
-		return nil, outcome, err
+	if err := f.read(ctx, &data, from, id, size, content.Range{Offset: offset, Length: length}, false); err != nil {
+		return nil, OutcomeOf(err), err
 	}
 	return data.bytes, mesh.Pass, nil
 }

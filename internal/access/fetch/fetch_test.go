@@ -220,7 +220,6 @@ func TestSilenceEndsAsNoAnswerOrOwnTrouble(t *testing.T) {
 		<-r.Context().Done()
 	}))}
 	config := patient()
-	config.MaxPending = 1
 	f := fetch.New(config)
 	ctx, cancel := context.WithCancel(t.Context())
 	var waiting sync.WaitGroup
@@ -230,9 +229,6 @@ func TestSilenceEndsAsNoAnswerOrOwnTrouble(t *testing.T) {
 		}
 	})
 	<-arrived
-	if _, got, err := f.Challenge(ctx, from, mesh.ItemID{}, 9, 0, 9); got != mesh.NotAsked || !errors.Is(err, fetch.ErrBusy) {
-		t.Errorf("a challenge past the cap gave %v, %v", got, err)
-	}
 	cancel()
 	waiting.Wait()
 

@@ -8,12 +8,9 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
 // dialled returns the addresses that a challenge and an HTTPClient call would
@@ -75,26 +72,6 @@ func TestOnlyPublicAndAllowedAddressesOfANameAreTried(t *testing.T) {
 	}
 }
 
-func TestSilenceDuringOurOwnPauseIsNotAsked(t *testing.T) {
-	for pause, want := range map[time.Duration]mesh.Outcome{0: mesh.NoAnswer, 3 * time.Second: mesh.NotAsked} {
-		bubble.Test(t, func(t *testing.T) {
-			var f *Fetcher
-			f = New(Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-				f.pauses.mu.Lock() // what a stopped process finds on waking
-				f.pauses.seen = f.pauses.seen.Add(-pause)
-				f.pauses.mu.Unlock()
-				<-ctx.Done()
-				return nil, ctx.Err()
-			}})
-			start := time.Now()
-			_, got, err := f.Challenge(t.Context(), Source{URL: "http://203.0.113.1"}, mesh.ItemID{}, 9, 0, 9)
-			if took := time.Since(start); got != want || took != DefaultTimeout {
-				t.Errorf("a pause of %v gave %v after %v: %v", pause, got, took, err)
-			}
-		})
-	}
-}
-
 func TestANameCannotDodgeChallengesByLeadingToIPv6(t *testing.T) {
 	for _, c := range []struct {
 		url, resolved string
@@ -116,34 +93,5 @@ func TestANameCannotDodgeChallengesByLeadingToIPv6(t *testing.T) {
 		if _, got, err := f.Challenge(t.Context(), Source{URL: c.url}, mesh.ItemID{}, 9, 0, 9); got != c.want {
 			t.Errorf("%+v gave %v: %v", c, got, err)
 		}
-	}
-}
-
-// Excusing only the silences would flatter a provider that drops requests.
-func TestASlowPassDuringOurOwnPauseIsNotAskedEither(t *testing.T) {
-	data := []byte("nine byte")
-	id, _ := content.TreeOf(data)
-	for _, c := range []struct {
-		took, pause time.Duration
-		want        mesh.Outcome
-	}{{2 * time.Second, 0, mesh.Pass}, {2 * time.Second, 500 * time.Millisecond, mesh.NotAsked}, {600 * time.Millisecond, 500 * time.Millisecond, mesh.Pass}} {
-		synctest.Test(t, func(t *testing.T) {
-			var f *Fetcher
-			f = New(Config{Dial: func(context.Context, string, string) (net.Conn, error) {
-				f.pauses.mu.Lock()
-				f.pauses.total += c.pause
-				f.pauses.mu.Unlock()
-				time.Sleep(c.took)
-				ours, theirs := net.Pipe()
-				go func() {
-					_, _ = theirs.Read(make([]byte, 1024))
-					_, _ = theirs.Write(append([]byte("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n"), data...))
-				}()
-				return ours, nil
-			}})
-			if _, got, err := f.Challenge(t.Context(), Source{URL: "http://203.0.113.1", Stock: true}, id, 9, 0, 9); got != c.want {
-				t.Errorf("%+v gave %v: %v", c, got, err)
-			}
-		})
 	}
 }

@@ -16,9 +16,6 @@ var (
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")
-	// ErrBusy means that MaxPending challenges are already in flight, or as
-	// many as the process can keep up with.
-	ErrBusy = local(errors.New("too many challenges in flight"))
 )
 
 // localError marks trouble on this machine.

@@ -14,7 +14,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 	"unicode"
 
@@ -109,10 +108,7 @@ func (s *session) send(request []byte) error {
 func (s *session) response() (resp *http.Response, err error) {
 	if s.reader == nil {
 		// Thousands of reads wait on silent providers, so take no buffer yet.
-		prompt := time.Until(s.deadline) >= s.fetcher.config.Timeout*4/5
-		if err := s.in.await(); prompt && errors.Is(err, os.ErrDeadlineExceeded) && nothingUnread(s.socket) {
-			return nil, fmt.Errorf("%w: %w", errIgnored, err)
-		} else if err != nil {
+		if err := s.in.await(); err != nil {
 			return nil, err
 		}
 		s.reader = readers.Get().(*bufio.Reader)
@@ -125,23 +121,6 @@ func (s *session) response() (resp *http.Response, err error) {
 	}
 	s.last = resp
 	return resp, nil
-}
-
-// errIgnored is a silence that no pause of this process explains: the request
-// left promptly, and the kernel would have kept any answer for us.
-var errIgnored = errors.New("nothing came back")
-
-// nothingUnread reports whether the kernel is known to hold no bytes from conn.
-func nothingUnread(conn net.Conn) (empty bool) {
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { // unlike Read, this runs after the deadline
-				_, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
-				empty = errors.Is(err, syscall.EAGAIN)
-			})
-		}
-	}
-	return empty
 }
 
 // body returns the answer's body, which must be length bytes.

@@ -41,7 +41,7 @@ func TestSocketsCarryBytesAndEndWithAReset(t *testing.T) {
 				t.Errorf("read %q, %v", got, err)
 			}
 			_ = ours.SetReadDeadline(time.Now())
-			if _, err := ours.Read(got); !errors.Is(err, os.ErrDeadlineExceeded) || !err.(net.Error).Timeout() || !nothingUnread(ours) { //nolint:errorlint // as net/http tests it
+			if _, err := ours.Read(got); !errors.Is(err, os.ErrDeadlineExceeded) || !err.(net.Error).Timeout() { //nolint:errorlint // as net/http tests it
 				t.Errorf("silence gave %v", err)
 			}
 			if err := errors.Join(ours.SetLinger(0), ours.Close()); err != nil {
