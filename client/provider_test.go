@@ -67,7 +67,7 @@ func TestACopyIsNotReleasedForOneThatNobodyAudited(t *testing.T) {
 		w.Change(t, catalog.Draft{Items: catalog.Sorted(dataOn(3))})
 		w.pass(2)
 		w.Close(epoch)
-		if got := must(w.latest().Released(t.Context(), 0, moved)); len(got) > 0 {
+		if got, _ := w.latest().Released(t.Context(), 0, moved); len(got) > 0 { // A thin verdict is refused.
 			t.Errorf("%s, and the only audited copy is released", name)
 		}
 		w.pass(1)

@@ -52,6 +52,10 @@ type (
 	WrongJob = verdict.WrongJobRow
 	// Totals sums up a verdict's providers, copies and rewards.
 	Totals = verdict.Totals
+	// Coverage says how much of its epoch's plan a verdict rests on.
+	Coverage = verdict.Coverage
+	// Account is a provider's held share, and its number of copies.
+	Account = verdict.Account
 	// Report is what one auditor reported for one slot.
 	Report = proof.Report
 	// RunResult is one run's observations in a Report.
@@ -93,6 +97,7 @@ const (
 const (
 	CopyPassing        = proof.Passing
 	CopySuspect        = proof.Suspect
+	CopyDisputed       = proof.Disputed
 	CopyUnproven       = proof.Unproven
 	CopyNotDue         = proof.Copying
 	CopyProviderFailed = proof.ProviderFailed
@@ -122,6 +127,8 @@ const (
 	AskItem        = proof.Item        // Item
 	AskWrongJobs   = proof.WrongJobs   // Provider
 	AskTotals      = proof.Totals      // none
+	AskCoverage    = proof.Coverage    // none
+	AskAccount     = proof.Account     // Provider
 	AskObservation = proof.Observation // Auditor, Slot, Provider
 	AskRun         = proof.Run         // Auditor, Slot, Run
 )

@@ -20,12 +20,16 @@ type Summary struct {
 	Signers       int       `json:"signers"` // of the roster
 	RosterSize    int       `json:"roster_size"`
 	ProviderCount int       `json:"provider_count"`
+	// Thin means that under half of the audited providers are verified, as when
+	// the auditors were split. Most standings are then older than the verdict.
+	Thin bool `json:"thin"`
 }
 
 func summarize(g *Genesis, head *verdict.Head, charter *mesh.Charter) Summary {
 	return Summary{
 		Epoch: head.Epoch, Root: head.Certificate.Root, Cutoff: g.Schedule.Cutoff(head.Epoch).UTC(),
 		Signers: len(head.Certificate.Seats()), RosterSize: len(charter.Roster), ProviderCount: head.Commitment(verdict.Providers).Count,
+		Thin: head.Thin(),
 	}
 }
 
@@ -49,10 +53,14 @@ func (c *Client) newVerdict(head *verdict.Head, charter *mesh.Charter) *Verdict 
 // Age returns the time since the verdict's cutoff.
 func (v *Verdict) Age() time.Duration { return v.client.options.Now().Sub(v.Cutoff) }
 
-// Late reports whether the next verdict is overdue: by a slot, or by ten
+// Late reports whether the verdict's standings may be out of date, because it is
+// Thin or the next is Overdue.
+func (v *Verdict) Late() bool { return v.Thin || v.Overdue() }
+
+// Overdue reports whether the next verdict should have come: a slot ago, or ten
 // seconds if that is longer. The mesh may lack a quorum, or the client may be
 // cut off from it.
-func (v *Verdict) Late() bool {
+func (v *Verdict) Overdue() bool {
 	return v.overdue() > max(v.client.genesis.Schedule.SlotLength(), closingTime)
 }
 
@@ -117,6 +125,26 @@ func (v *Verdict) Totals(ctx context.Context) (*Totals, error) {
 	return find(ctx, v, Question{Kind: AskTotals}, "a row of totals", func(a *Answer) *Totals { return a.Totals })
 }
 
+// Coverage returns how much of its epoch's plan the verdict rests on. It returns
+// nil under rules 1 and 2, which do not say.
+func (v *Verdict) Coverage(ctx context.Context) (*Coverage, error) {
+	answer, err := v.Ask(ctx, Question{Kind: AskCoverage})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Coverage, nil
+}
+
+// Account returns a provider's held share and its number of copies. It returns nil
+// under rules 1 and 2, which have neither.
+func (v *Verdict) Account(ctx context.Context, id ProviderID) (*Account, error) {
+	answer, err := v.Ask(ctx, Question{Kind: AskAccount, Provider: id})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Account, nil
+}
+
 // Observation returns what an auditor reported of a provider in one slot, or
 // ErrNotFound if there is no such provider, or no report by that auditor for that slot.
 func (v *Verdict) Observation(ctx context.Context, auditor AuditorID, slot Slot, provider ProviderID) (*Report, error) {
@@ -131,7 +159,9 @@ type Table struct {
 	Auditors    []Auditor  `json:"auditors"`
 	Findings    []Finding  `json:"findings"` // by item; any other copy passes if its provider does
 	WrongJobs   []WrongJob `json:"wrong_jobs"`
-	Unallocated uint64     `json:"unallocated"` // of Whole: the reward that nobody earned
+	Unallocated uint64     `json:"unallocated"` // of Whole: the reward that nobody has earned yet
+	// Held is, by provider ID, the part of Unallocated that waits for a later verdict.
+	Held []uint64 `json:"held"`
 }
 
 // Table downloads and checks the whole verdict, about 200 bytes a provider.
@@ -149,6 +179,9 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 		Findings: append([]Finding{}, state.Placements...), WrongJobs: append([]WrongJob{}, state.WrongJobs...),
 	}
 	if t.Providers, err = whole.ProviderRows(); err != nil {
+		return nil, err
+	}
+	if t.Held, err = whole.HeldShares(); err != nil {
 		return nil, err
 	}
 	if t.Auditors, err = whole.AuditorRows(); err != nil {

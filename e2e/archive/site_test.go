@@ -47,7 +47,7 @@ type site struct {
 
 // newSite goes from nothing to a mesh of auditors a0 to a3 and providers p0 to
 // p3, with two copies of each file, by the steps of docs/archive.md.
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T, foundFlags ...string) *site {
 	s := &site{T: t, dir: t.TempDir(), hosts: map[string]string{}, running: map[string]*exec.Cmd{}}
 	s.subnet, s.program = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), stage.Build(t, "auditmesh")
 	t.Cleanup(s.shutDown)
@@ -67,7 +67,7 @@ func newSite(t *testing.T) *site {
 	}
 	s.run("archive", "import", "files")
 	s.run("archive", "place", "--copies", "2", "--allow", "127.0.0.0/8")
-	s.found(nil, "a0", "a1", "a2", "a3")
+	s.found(foundFlags, "a0", "a1", "a2", "a3")
 	return s
 }
 

@@ -39,20 +39,20 @@ func (s *site) restartWith(program, auditor string) {
 
 func TestOperatorsUpgradeOneByOne(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
+	s := newSite(t, "--param", "rules=1")
 	older := s.olderBuild()
 	s.restartWith(older, "a2")
 	s.restartWith(older, "a3")
 	s.untilEveryItemHasTwoPassingCopies()
 
-	s.run("archive", "params", "rules=2", "--from-epoch", "5000")
+	s.run("archive", "params", "rules=3", "--from-epoch", "5000")
 	s.run("archive", "add", s.providerKeys("p4"))
 	s.until("a change has gone ahead of rules that half cannot compute", func(_ *client.Verdict, table *client.Table) bool { return len(table.Providers) == 5 })
 	if code, stdout, _ := s.try("status", "http://"+s.host("a3")+":7401"); code != 3 || !strings.Contains(stdout, "upgrade it") {
 		t.Errorf("an older build's status exits with %d:\n%s", code, stdout)
 	}
 
-	s.run("archive", "params", "rules=2")
+	s.run("archive", "params", "rules=3")
 	signed := must(s.client.Latest(t.Context())).Epoch
 	s.until("verdicts have gone on under the old rules", func(v *client.Verdict, _ *client.Table) bool {
 		if v.Charter().Params.Rules != 1 {
@@ -62,7 +62,7 @@ func TestOperatorsUpgradeOneByOne(t *testing.T) {
 	})
 
 	s.restartWith(s.program, "a2")
-	s.until("the new rules are in force", func(v *client.Verdict, _ *client.Table) bool { return v.Charter().Params.Rules == 2 })
+	s.until("the new rules are in force", func(v *client.Verdict, _ *client.Table) bool { return v.Charter().Params.Rules == 3 })
 	s.run("verify", "--genesis", "archive/genesis.json")
 
 	s.restartWith(s.program, "a3")

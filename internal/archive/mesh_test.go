@@ -114,7 +114,7 @@ func (f *fixture) inForce(epoch mesh.Epoch) *mesh.Charter {
 
 func TestScheduledParametersHoldNothingBack(t *testing.T) {
 	f := newFixture(t, 0)
-	g := must(f.Found(Founding{Name: "m"}))
+	g := must(f.Found(Founding{Name: "m", Params: map[string]uint64{"rules": 1}}))
 	want := func(epoch mesh.Epoch, rules, rerun uint64, auditors int) {
 		t.Helper()
 		if c := f.inForce(epoch); c.Params.Rules != rules || c.Params.RerunPercent != rerun || len(c.Roster) != auditors {

@@ -249,11 +249,11 @@ func TestRulesThatAQuorumLacksAreNotAdopted(t *testing.T) {
 	var upgraded atomic.Bool
 	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
 		if id >= 2 && !upgraded.Load() {
-			seams.NewestRules = 1
+			seams.NewestRules = 2
 		}
-	})
+	}, func(g *mesh.Genesis) { g.Charter.Params.Rules = 1 })
 	charter := *c.Genesis.Charter
-	charter.Params.Rules = 2
+	charter.Params.Rules = 3
 	c.Change(t, catalog.Draft{Charter: &charter})
 	c.submit(0, 2)
 	c.eventually("an old build says so", func() bool { return strings.Contains(strings.Join(c.status(3).Problems, ""), "upgrade") })

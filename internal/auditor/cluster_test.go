@@ -51,7 +51,7 @@ func testAuditor(id mesh.AuditorID) mesh.Auditor {
 
 func label(id mesh.AuditorID, port int) string { return fmt.Sprintf("127.0.0.%d:%d", id+1, port) }
 
-func newCluster(t *testing.T, edit func(mesh.AuditorID, *Config, *Seams)) *cluster {
+func newCluster(t *testing.T, edit func(mesh.AuditorID, *Config, *Seams), founding ...func(*mesh.Genesis)) *cluster {
 	t.Parallel()
 	m := meshtest.New(4)
 	for i := range m.Genesis.Charter.Roster {
@@ -60,6 +60,9 @@ func newCluster(t *testing.T, edit func(mesh.AuditorID, *Config, *Seams)) *clust
 	m.Genesis.Schedule = mesh.NewSchedule(time.Now(), time.Second)
 	m.Genesis.Schedule.GraceMillis, m.Genesis.Charter.Params.AnswerMillis = 330, 100
 	m.Genesis.Charter.Params.MinRuns = 4
+	for _, edit := range founding {
+		edit(m.Genesis)
+	}
 	providers := catalogtest.WithJobs(catalogtest.Providers(3))
 	for i := range providers {
 		providers[i].URL = fmt.Sprint("http://127.0.0.1:", i+1) // a name would be looked up before DialProvider is called
@@ -81,8 +84,8 @@ func newCluster(t *testing.T, edit func(mesh.AuditorID, *Config, *Seams)) *clust
 }
 
 // running returns a cluster of four that has the catalog. Only the first is sent it.
-func running(t *testing.T, edit func(mesh.AuditorID, *Config, *Seams)) *cluster {
-	c := newCluster(t, edit)
+func running(t *testing.T, edit func(mesh.AuditorID, *Config, *Seams), founding ...func(*mesh.Genesis)) *cluster {
+	c := newCluster(t, edit, founding...)
 	c.start(0, 1, 2, 3)
 	c.submit(0, 1)
 	return c

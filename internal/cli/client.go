@@ -89,7 +89,9 @@ func (f *clientFlags) choose(cmd *cobra.Command, c *client.Client) (*client.Verd
 	}
 	if v.Unconfirmed != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: using verdict %d from the client's own record, because %v\n", v.Epoch, v.Unconfirmed)
-	} else if v.Late() {
+	} else if v.Thin && !v.Overdue() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the latest verdict, of epoch %d, verifies under half of the providers; their standings may be out of date\n", v.Epoch)
+	} else if v.Overdue() {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the latest verdict, of epoch %d, is %v old; the next is late\n", v.Epoch, roundAge(v.Age()))
 	}
 	return v, nil

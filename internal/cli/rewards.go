@@ -26,7 +26,11 @@ func newRewardsCommand() *cobra.Command {
 		Short: "Split a budget among payees, by the verdicts of a range of epochs",
 		Long: `Checks the certificate and table of every epoch in the range, and refuses the range
 if any is missing. Each epoch gets an equal part of the budget. The decimals of
---budget set the smallest unit paid, and the amounts sum to the budget exactly.`,
+--budget set the smallest unit paid, and the amounts sum to the budget exactly.
+
+Pay for an epoch in which a provider was unverified or disputed is settled by the
+next verdict that verifies it, which may come after the range. Until then it is
+held: run the command again later, and pay the difference.`,
 		Example: "  auditmesh rewards --budget 2500.00 --from 1 --to 720",
 		Args:    cobra.NoArgs,
 		RunE:    f.run,
@@ -57,16 +61,16 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 	if _, err := c.At(cmd.Context(), client.Epoch(f.to)); err != nil {
 		return gapAt(client.Epoch(f.to), err)
 	}
-	var ledger reward.Ledger
-	for epoch := client.Epoch(f.from); epoch <= client.Epoch(f.to); epoch++ {
-		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", epoch, f.from, f.to))
-		if err := countEpoch(cmd.Context(), c, &ledger, epoch); err != nil {
-			return err
-		}
+	ledger, err := f.count(cmd.Context(), c)
+	if err != nil {
+		return err
 	}
 	payout, err := ledger.Split(budget)
 	if err != nil {
 		return err
+	}
+	if ledger.Waiting() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s is held for providers that no later verdict has verified yet; run this again later, and pay the difference\n", payout.Held)
 	}
 	return show(cmd, payout, func(w io.Writer) {
 		if f.csv {
@@ -88,16 +92,47 @@ func printPayoutCSV(w io.Writer, payout *reward.Payout) {
 	}
 }
 
-func countEpoch(ctx context.Context, c *client.Client, ledger *reward.Ledger, epoch client.Epoch) error {
+// count adds up the range, and reads on for as long as any of its pay is held.
+func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Ledger, error) {
+	ledger := new(reward.Ledger)
+	for epoch := client.Epoch(f.from); epoch <= client.Epoch(f.to); epoch++ {
+		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", epoch, f.from, f.to))
+		table, err := tableAt(ctx, c, epoch)
+		if err == nil {
+			err = ledger.Add(table.Epoch, table.Providers, table.Held, table.Unallocated)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !ledger.Waiting() {
+		return ledger, nil
+	}
+	latest, err := c.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for epoch := client.Epoch(f.to) + 1; epoch <= latest.Epoch && ledger.Waiting(); epoch++ {
+		f.options.Progress(fmt.Sprintf("epoch %d, to settle the pay that is held", epoch))
+		table, err := tableAt(ctx, c, epoch)
+		if err != nil {
+			return nil, err
+		}
+		ledger.Settle(table.Providers)
+	}
+	return ledger, nil
+}
+
+func tableAt(ctx context.Context, c *client.Client, epoch client.Epoch) (*client.Table, error) {
 	v, err := c.At(ctx, epoch)
 	if err != nil {
-		return gapAt(epoch, err)
+		return nil, gapAt(epoch, err)
 	}
 	table, err := v.Table(ctx)
 	if err != nil {
-		return gapAt(epoch, err)
+		return nil, gapAt(epoch, err)
 	}
-	return ledger.Add(table.Epoch, table.Providers, table.Unallocated)
+	return table, nil
 }
 
 func gapAt(epoch client.Epoch, cause error) error {

@@ -45,6 +45,18 @@ The exit code is 3 if the entry is proved absent.`,
 			func(*cobra.Command, *client.Verdict, []string) (client.Question, error) {
 				return client.Question{Kind: client.AskTotals}, nil
 			}),
+		f.entryCommand("coverage", "Show how much of the plan a verdict rests on", "--epoch 12", cobra.NoArgs,
+			func(*cobra.Command, *client.Verdict, []string) (client.Question, error) {
+				return client.Question{Kind: client.AskCoverage}, nil
+			}),
+		f.entryCommand("account PROVIDER", "Show a provider's held pay, and its number of copies", "north-shelf", cobra.ExactArgs(1),
+			func(cmd *cobra.Command, v *client.Verdict, args []string) (client.Question, error) {
+				p, err := findProvider(cmd.Context(), v, args[0])
+				if err != nil {
+					return client.Question{}, err
+				}
+				return client.Question{Kind: client.AskAccount, Provider: p.ID}, nil
+			}),
 		f.providersCommand(),
 		listCommand(f, "auditors", "List every auditor's trust", func(t *client.Table) []client.Auditor { return t.Auditors }, printAuditors),
 		listCommand(f, "findings", "List the copies that are lost or suspect", func(t *client.Table) []client.Finding { return t.Findings }, printFindings),

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -37,6 +38,10 @@ func printAnswer(w io.Writer, epoch client.Epoch, a *client.Answer) {
 		printItem(w, epoch, a.Item)
 	case a.Totals != nil:
 		printTotals(w, epoch, a.Totals)
+	case a.Coverage != nil:
+		printCoverage(w, epoch, a.Coverage)
+	case a.Account != nil:
+		fmt.Fprintf(w, "provider\t%d\nepoch\t%d\nreward held\t%s\ncopies\t%d\n", a.Question.Provider, epoch, percentOf(a.Account.Held, client.Whole), a.Account.Copies)
 	default:
 		printWrongJobs(w, a.WrongJobs)
 	}
@@ -54,10 +59,19 @@ func printTotals(w io.Writer, epoch client.Epoch, t *client.Totals) {
 	fmt.Fprintf(w, "reward\t%s for storage, %s for jobs\n", percentOf(t.StorageShare, client.Whole), percentOf(t.JobShare, client.Whole))
 }
 
+func printCoverage(w io.Writer, epoch client.Epoch, c *client.Coverage) {
+	fmt.Fprintf(w, "epoch\t%d\nproviders\t%d of %d verified\n", epoch, c.Verified, c.Providers)
+	fmt.Fprintf(w, "plan\t%d of %d challenges made, or needless after a failure\n", c.Made, c.Planned)
+	fmt.Fprintf(w, "reward held\t%s\n", percentOf(c.Held, client.Whole))
+	if len(c.CutOff) > 0 {
+		fmt.Fprintf(w, "auditors cut off\t%s\n", strings.Trim(fmt.Sprint(c.CutOff), "[]"))
+	}
+}
+
 func standingText(p *client.Provider) string {
 	words := []string{p.Standing.String()}
-	if p.Contested {
-		words = append(words, "contested")
+	if p.Disputed {
+		words = append(words, "disputed")
 	}
 	if p.Unverified {
 		words = append(words, "unverified")
@@ -84,8 +98,15 @@ func printProviders(w io.Writer, t *client.Table, rows []client.Provider) {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\n", p.ID, p.Name, standingText(&p),
 			percentOf(uint64(p.Score), client.Unit), percentOf(p.Share, client.Whole), p.Challenges, p.Silences, p.BadData, p.Lost)
 	}
-	if t.Unallocated > 0 {
-		fmt.Fprintf(w, "%s of the reward is unallocated: nobody qualified for it.\n", percentOf(t.Unallocated, client.Whole))
+	var held uint64
+	for _, share := range t.Held {
+		held += share
+	}
+	if held > 0 {
+		fmt.Fprintf(w, "%s of the reward is held for unverified and disputed providers, until a later verdict verifies them.\n", percentOf(held, client.Whole))
+	}
+	if t.Unallocated > held {
+		fmt.Fprintf(w, "%s of the reward is unallocated: nobody qualified for it.\n", percentOf(t.Unallocated-held, client.Whole))
 	}
 }
 
@@ -109,7 +130,8 @@ func printFindings(w io.Writer, t *client.Table, rows []client.Finding) {
 }
 
 func printItem(w io.Writer, epoch client.Epoch, item *client.Item) {
-	fmt.Fprintf(w, "Item %s has %d bytes. In epoch %d, %d of its %d copies pass.\n", item.ID, item.Size, epoch, len(item.Passing()), len(item.Holders))
+	passing := slices.DeleteFunc(item.Passing(), func(h client.Holder) bool { return h.Status == client.CopyDisputed })
+	fmt.Fprintf(w, "Item %s has %d bytes. In epoch %d, %d of its %d copies pass.\n", item.ID, item.Size, epoch, len(passing), len(item.Holders))
 	fmt.Fprintln(w, "PROVIDER\tCOPY\tSCORE\tURL")
 	for _, h := range item.Holders {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", h.Provider.Name, h.Status, percentOf(uint64(h.Provider.Score), client.Unit), printable(h.Provider.URL))

@@ -19,7 +19,8 @@ func newVerdictCommand() *cobra.Command {
 		Long: `Fetch the latest verdict, check its certificate from the genesis, and record its
 epoch, so that no later command accepts an older one.
 
-The exit code is 3 if the next verdict is late.`,
+The exit code is 3 if the next verdict is late, or if this one is thin: it
+verifies under half of the providers, as when the auditors were split.`,
 		Example: `  auditmesh verdict --genesis genesis.json
   auditmesh verdict --follow --json
   auditmesh verdict --server https://mirror.example.org --only`,
@@ -39,6 +40,9 @@ The exit code is 3 if the next verdict is late.`,
 			late := f.epoch == 0 && v.Late()
 			if err := showVerdict(cmd, v, late); err != nil || !late {
 				return err
+			}
+			if !v.Overdue() {
+				return negative(fmt.Errorf("the verdict of epoch %d verifies under half of the providers; see 'auditmesh show coverage'", v.Epoch))
 			}
 			return negative(fmt.Errorf("the verdict after epoch %d is late", v.Epoch))
 		},
@@ -81,11 +85,14 @@ func showVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
 	}{v.Summary, age.Round(time.Millisecond).Seconds(), late, v.Unconfirmed == nil}
 	return show(cmd, view, func(w io.Writer) {
 		printSummary(w, v.Summary)
-		fmt.Fprintf(w, "age\t%v%s\n", roundAge(age), map[bool]string{true: " (the next is LATE)"}[late])
+		fmt.Fprintf(w, "age\t%v%s\n", roundAge(age), map[bool]string{true: " (the next is LATE)"}[late && v.Overdue()])
 	})
 }
 
 func printSummary(w io.Writer, s client.Summary) {
 	fmt.Fprintf(w, "epoch\t%d\nroot\t%s\nsigned by\t%d of %d auditors\nproviders\t%d\ncutoff\t%s\n",
 		s.Epoch, s.Root, s.Signers, s.RosterSize, s.ProviderCount, s.Cutoff.Format(time.RFC3339))
+	if s.Thin {
+		fmt.Fprintln(w, "coverage\tTHIN: under half of the providers are verified")
+	}
 }

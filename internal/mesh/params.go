@@ -42,7 +42,7 @@ type param struct {
 // table lists the parameters in their encoded order.
 func (p *Params) table() []param {
 	return []param{
-		{"rules", &p.Rules, 1, 1, 1 << 16},
+		{"rules", &p.Rules, 3, 1, 1 << 16},
 		{"answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
 		{"min_runs", &p.MinRuns, 300, 1, 10_000},
 		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},

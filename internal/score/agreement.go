@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // accusation is one accusation in the fixed point of conduct's counts.
@@ -91,13 +92,31 @@ func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark, accu
 	c.noteDispute(row, accusers)
 }
 
-// median returns the middle value among the auditors that reported, of whom
+// present reports whether an auditor is among those that others are compared with.
+// Rules that wait leave out one whose batches are empty, as without a link.
+func (c *conduct) present(seat int) bool {
+	return c.reported[seat] > 0 && (!c.Waits || c.work[seat] > 0)
+}
+
+// comparable reports whether enough auditors are present for their median to be
+// a standard. With fewer than a quorum, it could be a liar's.
+func (c *conduct) comparable() bool {
+	present := 0
+	for seat := range c.seats {
+		if c.present(seat) {
+			present++
+		}
+	}
+	return present >= mesh.Quorum(c.seats) || present > 0 && !c.Waits
+}
+
+// median returns the middle value among the auditors that are present, of whom
 // there is at least one. While at most f lie or are missing, it lies between
 // two honest values.
 func (c *conduct) median(bySeat []uint64) uint64 {
 	var values []uint64
 	for seat, v := range bySeat {
-		if c.reported[seat] > 0 {
+		if c.present(seat) {
 			values = append(values, v)
 		}
 	}
@@ -135,7 +154,7 @@ func (c *conduct) agree(a *verdict.AuditorRow, seat int, usualWork uint64) {
 	if a.Doubt != verdict.NoDoubt {
 		return
 	}
-	if c.reported[seat] == 0 {
+	if !c.present(seat) {
 		a.Doubt = verdict.Absent
 		return
 	}

@@ -3,12 +3,12 @@ package score
 import (
 	"fmt"
 
-	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 )
 
 // Catalogs gives versions of the catalog by number, as a *catalog.Store does.
@@ -44,10 +44,6 @@ func compute(in Input) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	rules, err := RulesOf(e.charter.Params.Rules)
-	if err != nil {
-		return nil, err
-	}
 	sheet, err := e.sheet(in.Genesis.Schedule.Slots)
 	if err != nil {
 		return nil, err
@@ -66,13 +62,13 @@ func compute(in Input) (*verdict.Table, error) {
 
 	var rows Rows
 	var findings []Finding
-	if rows.Providers, findings, err = providerRows(in.Prev, e.newest, e.usual, settled); err != nil {
+	if rows.Providers, findings, err = e.providerRows(in.Prev, settled); err != nil {
 		return nil, err
 	}
 	if rows.Auditors, err = auditorRows(in, e.charter.Roster, settled); err != nil {
 		return nil, err
 	}
-	rules.Grade(sheet, &rows, findings, e.charter.Params.JobRewardPercent)
+	e.rules.Grade(sheet, &rows, findings, e.charter.Params.JobRewardPercent)
 
 	e.header.Plan, e.header.Unallocated = e.usual.Catalog.Ref().Seq, rows.Unallocated
 	sections := settled.State.Sections()
@@ -84,17 +80,41 @@ func compute(in Input) (*verdict.Table, error) {
 		totals.Add(&rows.Providers[i], e.newest.Holdings(mesh.ProviderID(i)).Placements)
 	}
 	sections[verdict.TotalsSection] = totals.Section()
+	if e.rules.Waits {
+		rows.Coverage.AddTo(sections)
+		sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
+		if sections[verdict.CopiesSection], err = e.copies(in.Prev); err != nil {
+			return nil, err
+		}
+	}
 	return verdict.NewTable(e.header, sections), nil
+}
+
+// copies returns the section that counts each provider's placements, which is the
+// last verdict's unless this one adopts a change.
+func (e *epoch) copies(prev *verdict.Table) (*merkle.Map, error) {
+	if last := prev.Section(verdict.CopiesSection); last != nil && prev.After.Catalog == e.header.After.Catalog {
+		return last, nil
+	}
+	copies := make([]uint64, e.newest.Providers())
+	for p := range copies {
+		held, err := e.newest.Catalog.Holdings(mesh.ProviderID(p), catalog.Eventually)
+		if err != nil {
+			return nil, err
+		}
+		copies[p] = held.Placements
+	}
+	return verdict.NumberSection(copies), nil
 }
 
 // providerRows returns the last verdict's rows, brought up to date with the
 // newest catalog and the docket, and what else those say about each provider.
-func providerRows(prev *verdict.Table, newest, audited *challenge.Plan, settled *docket.Findings) ([]verdict.ProviderRow, []Finding, error) {
+func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings) ([]verdict.ProviderRow, []Finding, error) {
 	rows, err := prev.ProviderRows()
 	if err != nil {
 		return nil, nil, err
 	}
-	providers := newest.Catalog.Providers()
+	providers := e.newest.Catalog.Providers()
 	rows = append(rows, make([]verdict.ProviderRow, len(providers)-len(rows))...) // IDs are never taken back.
 	findings := make([]Finding, len(providers))
 	for i := range providers {
@@ -105,8 +125,13 @@ func providerRows(prev *verdict.Table, newest, audited *challenge.Plan, settled 
 		row.Lost, row.Suspect, row.ShutOutBy = found.Lost, found.Suspect, found.ShutOutBy
 
 		// Bytes that the newest version adds were not audited yet, so are not paid.
-		due := newest.Holdings(p.ID).Bytes
-		intact := min(due-min(found.LostBytes, due), audited.Holdings(p.ID).Bytes)
+		due, audited := e.newest.Holdings(p.ID).Bytes, e.usual.Holdings(p.ID).Bytes
+		intact := min(due-min(found.LostBytes, due), audited)
+		if e.rules.Waits {
+			// Those that it releases are paid while they are still audited. A release
+			// also clears a loss, so that never comes to more than in the last epoch.
+			intact = max(intact, min(row.PassingBytes, audited-min(found.LostBytes, audited)))
+		}
 		findings[i] = Finding{Retired: p.Retired, ShutOut: found.ShutOut, IntactBytes: intact}
 	}
 	return rows, findings, nil

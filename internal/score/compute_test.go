@@ -2,7 +2,6 @@ package score
 
 import (
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // A chain closes one epoch after another on a real catalog.
@@ -26,9 +26,13 @@ type chain struct {
 }
 
 // newChain has 7 auditors, and 4 providers with 10 items each.
-func newChain(t *testing.T) *chain {
-	items := catalogtest.Items(40, 4, 1)
-	m := catalogtest.New(t, 7, catalogtest.Providers(4), items)
+func newChain(t *testing.T) *chain { return newChainWith(t, func(*mesh.Genesis) {}) }
+
+// newChainWith is newChain with an edited genesis.
+func newChainWith(t *testing.T, edit func(*mesh.Genesis)) *chain {
+	items, founders := catalogtest.Items(40, 4, 1), meshtest.New(7)
+	edit(founders.Genesis)
+	m := catalogtest.Found(t, founders, catalogtest.Providers(4), items)
 	return &chain{Mesh: m, tb: t, items: items, last: verdict.Origin(m.Genesis)}
 }
 
@@ -132,7 +136,7 @@ func TestAVerdictCarriesItsStateForward(t *testing.T) {
 	if want := []verdict.Standing{verdict.Passing, verdict.Passing, verdict.FailedRate, verdict.Passing}; !slices.Equal(standings(rows), want) {
 		t.Fatalf("the standings are %v", standings(rows))
 	}
-	if bad := rows[2]; bad.FailedEpochs != 2 || bad.Share != 0 || bad.BadData != 7*43 || bad.Contested || bad.URL != "http://provider-2.invalid" {
+	if bad := rows[2]; bad.FailedEpochs != 2 || bad.Share != 0 || bad.BadData != 7*43 || bad.Disputed || bad.URL != "http://provider-2.invalid" {
 		t.Errorf("the failed provider has the row %+v", bad)
 	}
 	if paid := rows[0].Share + rows[1].Share + rows[3].Share; paid != verdict.Whole*8/10 || c.last.Unallocated != verdict.Whole*2/10 {
@@ -185,45 +189,6 @@ func TestAForkCostsAllTrust(t *testing.T) {
 	}
 }
 
-func TestAReleasedPlacementIsNotHeldAgainstItsProvider(t *testing.T) {
-	c := newChain(t)
-	// Providers 0 and 1 each delete half their items. Only provider 0 may.
-	gone, released := map[mesh.ItemID]bool{}, []mesh.ItemID{}
-	for _, it := range c.items[:20] {
-		if p := it.Holders[0].Provider; p <= 1 {
-			if gone[it.ID] = true; p == 0 {
-				released = append(released, it.ID)
-			}
-		}
-	}
-	c.Change(t, catalog.Draft{Drop: released})
-	rows := c.finish(c.audit(1, func(target batch.Target) bool { return !gone[target.Item] }, everyone...))
-	if !rows[0].Standing.Passes() || rows[0].BadData != 0 || rows[0].Score != unit || !rows[1].Standing.Failed() {
-		t.Errorf("the providers have the rows %+v and %+v", rows[0], rows[1])
-	}
-}
-
-func TestReleasesAreStillExcusedAmidAFloodOfFailures(t *testing.T) {
-	items := catalogtest.Items(1000, 100, 1)
-	m := catalogtest.New(t, 7, catalogtest.Providers(100), items)
-	c := &chain{Mesh: m, tb: t, last: verdict.Origin(m.Genesis)}
-	released := map[mesh.ItemID]bool{}
-	for _, it := range items[:500] {
-		released[it.ID] = true
-	}
-	c.Change(t, catalog.Draft{Drop: slices.Collect(maps.Keys(released))})
-	// Every provider deletes its released half, and the last also the rest.
-	rows := c.finish(c.audit(1, func(target batch.Target) bool { return !released[target.Item] && target.Provider != 99 }, everyone...))
-	if 99*rows[0].PlannedRuns*9/10 <= examineAllUpTo {
-		t.Fatal("there are too few failures to be a flood")
-	}
-	for p, row := range rows {
-		if row.Standing.Passes() != (p != 99) {
-			t.Errorf("provider %d has the row %+v", p, row)
-		}
-	}
-}
-
 func TestBatchesAreReadUnderTheVersionTheyName(t *testing.T) {
 	c := newChain(t)
 	// Version 2 takes provider 0's runs away, which shifts everyone else's.
@@ -245,7 +210,7 @@ func TestBatchesAreReadUnderTheVersionTheyName(t *testing.T) {
 }
 
 func TestRulesChangeAtTheEpochThatTheCharterDoes(t *testing.T) {
-	c := newChain(t)
+	c := newChainWith(t, firstRules)
 	c.finish(c.audit(1, always, everyone...))
 	charter := *c.Genesis.Charter
 	charter.Params.Rules = 2
@@ -259,6 +224,16 @@ func TestRulesChangeAtTheEpochThatTheCharterDoes(t *testing.T) {
 		if uint64(rows[0].Score) != score {
 			t.Fatalf("epoch %d: the score is %d, want %d", c.last.Epoch, rows[0].Score, score)
 		}
+	}
+
+	// Rules 3 go on from those rows.
+	charter.Params.Rules = 3
+	c.Change(t, catalog.Draft{Charter: &charter})
+	c.finish(nil)
+	c.finish(nil)
+	row := c.finish(c.audit(c.last.Next.Catalog.Seq, always, everyone...))[0]
+	if uint64(row.Score) != approach(score, unit, 4) || must(verdict.FindCoverage(c.last)).Verified != 4 {
+		t.Fatalf("the first row under rules 3 is %+v", row)
 	}
 
 	charter.Params.Rules = NewestRules + 1

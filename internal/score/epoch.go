@@ -15,6 +15,7 @@ import (
 type epoch struct {
 	header  verdict.Header
 	charter *mesh.Charter
+	rules   Rules
 	batches []*batch.Batch // those that name a readable version, by author and slot
 
 	catalogs Catalogs
@@ -51,6 +52,10 @@ func openEpoch(in Input) (*epoch, error) {
 		return nil, err
 	}
 	e.charter = terms.Charter()
+	if e.rules, err = RulesOf(e.charter.Params.Rules); err != nil {
+		return nil, err
+	}
+	e.rules = e.rules.Paced(in.Genesis)
 	if e.newest, err = e.plan(e.header.After.Catalog); err != nil {
 		return nil, err
 	}
@@ -107,32 +112,50 @@ func (e *epoch) plan(ref mesh.CatalogRef) (*challenge.Plan, error) {
 	return e.plans[ref.Seq], nil
 }
 
-// record returns a sheet of every batch's results. It looks for released
-// placements among the failures of the providers to examine.
-func (e *epoch) record(slots int, examine map[mesh.ProviderID]bool) *Sheet {
-	usual := NewLayout(e.usual.Providers(), e.usual.RunsOf)
+// sheet returns the epoch's results as its rules count them.
+func (e *epoch) sheet(slots int) (*Sheet, error) {
+	if !e.rules.Waits {
+		return e.excusedSheet(slots)
+	}
+	sheet := e.newSheet(slots)
+	e.record(sheet, func(b *batch.Batch, r *Report) {
+		if b.Catalog >= e.usual.Catalog.Ref().Seq {
+			return
+		}
+		// A provider may delete a copy once most auditors have stopped drawing it.
+		// Which reads that concerns must not depend on what they met.
+		r.Ignored = func(p mesh.ProviderID) bool { return e.usual.Catalog.ReleasedSince(p, b.Catalog) }
+		if r.Layout == nil {
+			r.Layout = sheet.layout
+		}
+	})
+	return sheet, nil
+}
+
+func layoutOf(plan *challenge.Plan) Layout { return NewLayout(plan.Providers(), plan.RunsOf) }
+
+func (e *epoch) newSheet(slots int) *Sheet {
+	return e.rules.NewSheet(layoutOf(e.usual), len(e.charter.Roster), slots, int(e.charter.Params.ContestExtra))
+}
+
+// record enters every batch's results, once release has said in each report what
+// the archive's releases mean for it.
+func (e *epoch) record(sheet *Sheet, release func(*batch.Batch, *Report)) {
 	others := map[uint64]Layout{}
 	for seq, plan := range e.plans {
-		if layout := NewLayout(plan.Providers(), plan.RunsOf); !slices.Equal(layout, usual) {
+		if layout := layoutOf(plan); !slices.Equal(layout, sheet.layout) {
 			others[seq] = layout
-		}
-	}
-	sheet := NewSheet(usual, len(e.charter.Roster), slots, int(e.charter.Params.ContestExtra))
-	for p := range mesh.ProviderID(usual.Providers()) {
-		if examine[p] || e.newest.RunsOf(p) == 0 {
-			sheet.MayExcuse(p)
 		}
 	}
 	reports := make([][]Report, len(e.charter.Roster))
 	for _, b := range e.batches {
 		if seat, ok := e.charter.Roster.Seat(b.Author); ok {
-			reports[seat] = append(reports[seat], Report{
-				Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog], Excused: e.excuses(b),
-			})
+			r := Report{Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog]}
+			release(b, &r)
+			reports[seat] = append(reports[seat], r)
 		}
 	}
 	for seat := range reports {
 		sheet.Record(seat, reports[seat])
 	}
-	return sheet
 }

@@ -21,22 +21,38 @@ type Rows struct {
 	Auditors  []verdict.AuditorRow  // by seat; Doubt is already Forked, Idle or NoDoubt
 	// The parts of verdict.Whole.
 	StorageShare, JobShare, Unallocated uint64
+
+	// Only rules that wait give these.
+	Held     []uint64 // by provider ID; part of Unallocated
+	Coverage verdict.Coverage
 }
 
 // Grade decides who passes, then trust, scores and reward shares, in that
 // order: trust depends on who passed, and never the other way round. There is
 // one finding for each provider's row.
 func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64) {
-	conduct := newConduct(r, s)
+	conduct, reach := newConduct(r, s), newReach(s.seats)
 	all := s.scan(nil)
 	scored, surpluses := make([]bool, len(rows.Providers)), make([]surplus, len(rows.Providers))
 	for p := range rows.Providers {
 		row := &rows.Providers[p]
-		scored[p] = row.Standing != verdict.Unproven
+		scored[p] = r.hasScore(row)
 		lastBand := r.band(row)
 		surpluses[p] = all.count(row, mesh.ProviderID(p)).surplus
-		judge(row, findings[p], mesh.Faulty(s.seats))
+		if r.Waits {
+			judge(row, findings[p], s.seats, s.attended(mesh.ProviderID(p)))
+			reach.add(row, all.accusers)
+		} else {
+			judgeAtOnce(row, findings[p], mesh.Faulty(s.seats))
+		}
 		conduct.add(row, lastBand, all.marks, all.accusers)
+	}
+	if r.Waits {
+		cutOff := reach.dispute()
+		for p := range rows.Providers {
+			conclude(&rows.Providers[p], findings[p])
+		}
+		rows.Coverage = s.coverage(rows, cutOff)
 	}
 
 	r.updateTrust(rows.Auditors, conduct)
@@ -48,7 +64,7 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 	}
 	for p := range rows.Providers {
 		row := &rows.Providers[p]
-		if row.Unverified || row.Standing == verdict.Retired {
+		if row.Unverified || r.Waits && row.Disputed || row.Standing == verdict.Retired {
 			continue
 		}
 		now := uint64(unit)
@@ -61,42 +77,15 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 		row.Score = uint32(now)
 	}
 
-	rows.StorageShare, rows.JobShare = reward(rows.Providers, jobPercent)
-	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
+	r.reward(rows, jobPercent)
 }
 
-// judge sets the provider's standing from the counts in its row.
-func judge(row *verdict.ProviderRow, found Finding, f int) {
-	row.Unverified = false
-	switch {
-	case found.Retired:
-		row.Standing = verdict.Retired
-	case Tally{int64(row.HarshChallenges), int64(row.HarshFailures)}.Fails():
-		row.Standing = verdict.FailedRate
-	case tooManyEnded(int64(row.EndedRuns), int64(row.PlannedRuns)):
-		row.Standing = verdict.FailedRuns
-	case found.ShutOut:
-		row.Standing = verdict.FailedShutOut
-	case int(row.Reporters) > f:
-		row.Standing = verdict.Passing
-	default:
-		// Every report may be a liar's, so none of them changes anything.
-		row.Unverified = true
-		if row.Standing == verdict.Retired {
-			row.Standing, row.Score = verdict.Unproven, 0
-		}
+// hasScore reports whether any epoch has given the provider a score.
+func (r Rules) hasScore(row *verdict.ProviderRow) bool {
+	if r.Waits {
+		return row.Score > 0 || row.FailedEpochs > 0
 	}
-
-	if !row.Unverified {
-		row.Contested = row.Standing.Failed() && !found.ShutOut && int(row.Accusers) <= f
-		if row.FailedEpochs++; !row.Standing.Failed() {
-			row.FailedEpochs = 0
-		}
-	}
-	row.PassingBytes = 0
-	if row.Standing.Passes() {
-		row.PassingBytes = found.IntactBytes
-	}
+	return row.Standing != verdict.Unproven
 }
 
 // passRate returns weighted passes over weighted challenges, of unit. Passes

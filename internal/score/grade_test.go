@@ -2,8 +2,10 @@ package score
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -11,14 +13,15 @@ import (
 // slowCount is what one auditor saw of a provider, challenge by challenge.
 type slowCount struct {
 	Seen
-	ended int64
+	ended, missed int64
 }
 
-func countSlowly(s said, first, count int, excused func(run, attempt int) bool) (c slowCount) {
+func countSlowly(rules Rules, s said, first, count int, excused func(run, attempt int) bool) (c slowCount) {
 	for run := first; run < first+count; run++ {
 		passes := 0
 		for slot, results := range s {
-			if run >= len(results) {
+			if run >= len(results) || results[run].Challenges() == 0 {
+				c.missed++
 				continue
 			}
 			res := results[run]
@@ -27,7 +30,10 @@ func countSlowly(s said, first, count int, excused func(run, attempt int) bool) 
 			}
 			if !excused(run, int(res.Passes)) {
 				c.add(map[mesh.Outcome]Seen{mesh.NoAnswer: {Silences: 1}, mesh.BadData: {BadData: 1}}[res.End])
-				if slot < slots-1 || res.Passes == 0 {
+				planned := func(results []batch.Result) bool {
+					return run < len(results) && results[run].End.Failed() && results[run].Passes == 0
+				}
+				if rules.Waits && slices.ContainsFunc(s[slot:], planned) || !rules.Waits && (slot < slots-1 || res.Passes == 0) {
 					c.ended++
 				}
 			}
@@ -38,49 +44,66 @@ func countSlowly(s said, first, count int, excused func(run, attempt int) bool) 
 	return c
 }
 
-// Some auditors follow another plan, and some failures are excused.
+// Some auditors follow another plan, and some failures are excused or whole providers ignored.
 func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 	const providers = 50
 	demoted := 0
-	for seed := range uint64(300) {
-		r := rand.New(rand.NewPCG(seed, 4))
+	for seed := range uint64(600) {
+		r, rules := rand.New(rand.NewPCG(seed/2, 4)), versions[1+seed%2*2]
 		var layouts [2]Layout
 		for i := range layouts {
 			layouts[i] = NewLayout(providers, func(mesh.ProviderID) int { return r.IntN(5) })
 		}
 		n := 4 + r.IntN(1<<r.IntN(7))
-		sheet, counts := NewSheet(layouts[0], n, slots, extra), make([][providers]slowCount, n)
+		sheet, counts := rules.NewSheet(layouts[0], n, slots, extra), make([][providers]slowCount, n)
 		for p := mesh.ProviderID(0); p < providers; p += 2 {
 			sheet.MayExcuse(p)
 		}
-		released := func(run, attempt int) bool { return (run+attempt)%3 == 0 }
+		released := func(run, attempt int) bool { return !rules.Waits && (run+attempt)%3 == 0 }
+		ignored := func(p mesh.ProviderID) bool { return rules.Waits && p%3 == 0 }
 		for seat := range n {
 			seq := uint64(r.IntN(4) / 3)
 			s := honest(r, layouts[seq], func(p int) float64 { return float64(p%5) / 50 })
-			if r.IntN(5) < int(seed%4) {
+			if r.IntN(5) < int(seed/2%4) {
 				s = anything(r, layouts[seq])
 			}
 			reports := reportsOf(s)
 			for i := range reports {
 				reports[i].Catalog, reports[i].Layout, reports[i].Excused = seq, [2]Layout{1: layouts[1]}[seq], released
+				reports[i].Ignored = [2]func(mesh.ProviderID) bool{1: ignored}[seq]
 			}
 			sheet.Record(seat, reports)
 			for p := range mesh.ProviderID(providers) {
 				_, ours := layouts[0].Span(p)
 				first, theirs := layouts[seq].Span(p)
-				counts[seat][p] = countSlowly(s, first, min(ours, theirs), func(run, attempt int) bool { return p%2 == 0 && released(run, attempt) })
+				if seq == 1 && ignored(p) {
+					theirs = 0
+				}
+				counts[seat][p] = countSlowly(rules, s, first, min(ours, theirs), func(run, attempt int) bool { return p%2 == 0 && released(run, attempt) })
+				counts[seat][p].missed += int64(slots * max(ours-theirs, 0))
 			}
 		}
 		rows := freshRows(n, providers)
-		versions[1].Grade(sheet, rows, make([]Finding, providers), 20)
+		rules.Grade(sheet, rows, make([]Finding, providers), 20)
+		made := int64(n * slots * layouts[0].Total())
 		for p, got := range rows.Providers {
 			var seen []slowCount
+			attended := 0
 			for seat := range counts {
-				seen = append(seen, counts[seat][p])
+				c := counts[seat][p]
+				if seen, made = append(seen, c), made-c.missed; 10*c.missed <= int64(slots*got.Runs) {
+					attended++
+				}
 			}
-			if want := slowRow(got, seen, rows.Auditors); got != want {
+			if want := slowRow(rules, got, seen, rows.Auditors); got != want {
 				t.Fatalf("seed %d, provider %d:\n got %+v\nwant %+v", seed, p, got, want)
 			}
+			if counted := sheet.attended(mesh.ProviderID(p)); got.Runs > 0 && counted != attended {
+				t.Fatalf("seed %d, provider %d: %d auditors attended, want %d", seed, p, counted, attended)
+			}
+		}
+		if sheet.made != uint64(made) {
+			t.Fatalf("seed %d: %d planned challenges were made, want %d", seed, sheet.made, made)
 		}
 		for _, a := range rows.Auditors {
 			if a.Weight < unit {
@@ -94,7 +117,7 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 }
 
 // slowRow returns a new provider's row with its counts and score worked out again.
-func slowRow(row verdict.ProviderRow, seen []slowCount, auditors []verdict.AuditorRow) verdict.ProviderRow {
+func slowRow(rules Rules, row verdict.ProviderRow, seen []slowCount, auditors []verdict.AuditorRow) verdict.ProviderRow {
 	f, planned := mesh.Faulty(len(seen)), slots*int64(row.Runs)
 	var all slowCount
 	var reporters, accusers, contesters int64
@@ -130,7 +153,7 @@ func slowRow(row verdict.ProviderRow, seen []slowCount, auditors []verdict.Audit
 		weight := int64(auditors[seat].Weight)
 		passes, failures = passes+weight*c.Passes, failures+weight*c.Tally().Failures
 	}
-	if row.Score = 0; !row.Unverified && passes > 0 {
+	if row.Score = 0; !row.Unverified && !(rules.Waits && row.Disputed) && passes > 0 {
 		row.Score = uint32(passes * unit / (passes + failures))
 	}
 	return row

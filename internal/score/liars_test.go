@@ -81,7 +81,7 @@ func TestPromise6NoValidBatchStopsScoringOrHarmsAGoodProvider(t *testing.T) {
 			rows := c.finish(append(c.audit(c.last.Next.Catalog.Seq, always, everyone[liars:]...), c.lie(r, everyone[:liars]...)...))
 			paid := c.last.Unallocated
 			for _, row := range rows {
-				if paid += row.Share; liars == 2 && (!row.Standing.Passes() || row.Lost > 0 || row.BarredUntil > 0 || row.Jobs > 0) {
+				if paid += row.Share; liars == 2 && (row.Standing.Passes() != (row.Runs > 0) || row.Lost > 0 || row.BarredUntil > 0 || row.Jobs > 0) {
 					t.Fatalf("seed %d, epoch %d: a perfect provider has the row %+v", seed, epoch, row)
 				}
 			}

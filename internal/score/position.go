@@ -29,7 +29,7 @@ func (c *conduct) locate() {
 	c.measure(c.before, 0)
 	witness := make([]bool, len(c.positions))
 	for seat := range c.positions {
-		witness[seat] = c.reported[seat] > 0 && c.closeness(&c.positions[seat], usual) >= witnessCloseness
+		witness[seat] = c.present(seat) && c.closeness(&c.positions[seat], usual) >= witnessCloseness
 	}
 	c.measure(c.now, maxGroups+1)
 	for seat, herding := range c.herding(witness) {

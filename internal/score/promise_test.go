@@ -40,11 +40,11 @@ func reportsOf(s said) (reports []Report) {
 
 // grade closes one epoch on rows, in which every provider holds 1,000 bytes.
 func grade(rows *Rows, layout Layout, all []said) *Rows {
-	return gradeUnder(versions[1], rows, layout, all)
+	return gradeUnder(versions[NewestRules], rows, layout, all)
 }
 
 func gradeUnder(rules Rules, rows *Rows, layout Layout, all []said) *Rows {
-	sheet := NewSheet(layout, len(all), slots, extra)
+	sheet := rules.NewSheet(layout, len(all), slots, extra)
 	for seat, s := range all {
 		sheet.Record(seat, reportsOf(s))
 		rows.Auditors[seat].Doubt = verdict.NoDoubt
@@ -60,7 +60,7 @@ func gradeUnder(rules Rules, rows *Rows, layout Layout, all []said) *Rows {
 // slowTally walks one auditor's runs of a provider challenge by challenge. It
 // also counts the runs that rule 2 sees as ended.
 func slowTally(s said, first, count int) (t Tally, ended int64) {
-	c := countSlowly(s, first, count, func(int, int) bool { return false })
+	c := countSlowly(versions[NewestRules], s, first, count, func(int, int) bool { return false })
 	return c.Tally(), c.ended
 }
 
@@ -190,6 +190,33 @@ func TestPromise6HoldsAtEveryRosterSize(t *testing.T) {
 	}
 }
 
+// slowCutOff returns, by seat, who accuses over three-quarters of the providers
+// that more than f auditors asked without a failure, and at least two.
+func slowCutOff(layout Layout, all []said) []bool {
+	reached, accused := 0, make([]int, len(all))
+	for p := range layout.Providers() {
+		clean, accusers := 0, []int{}
+		for seat, s := range all {
+			if tally, _ := slowTally(s, layout[p], layout[p+1]-layout[p]); tally.Failures > 0 {
+				accusers = append(accusers, seat)
+			} else if tally.Challenges > 0 {
+				clean++
+			}
+		}
+		if clean > mesh.Faulty(len(all)) {
+			reached++
+			for _, seat := range accusers {
+				accused[seat]++
+			}
+		}
+	}
+	cutOff := make([]bool, len(all))
+	for seat, count := range accused {
+		cutOff[seat] = count >= 2 && float64(count) > 0.75*float64(reached)
+	}
+	return cutOff
+}
+
 func FuzzStandingMatchesBruteForce(f *testing.F) {
 	for seed := range uint64(500) {
 		f.Add(seed)
@@ -201,26 +228,31 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 			all[r.IntN(len(all))] = anything(r, layout)
 		}
 		faulty := mesh.Faulty(len(all))
-		for p, row := range grade(freshRows(len(all), 8), layout, all).Providers {
+		rows := grade(freshRows(len(all), 8), layout, all)
+		cutOff := slowCutOff(layout, all)
+		for p, row := range rows.Providers {
 			var tallies []Tally
 			var ended, challenges, failures, reporters, accusers int64
-			for _, s := range all {
+			for seat, s := range all {
 				tally, e := slowTally(s, layout[p], layout[p+1]-layout[p])
 				tallies = append(tallies, tally)
 				ended, challenges, failures = ended+e, challenges+tally.Challenges, failures+tally.Failures
-				reporters, accusers = reporters+min(tally.Challenges, 1), accusers+min(tally.Failures, 1)
+				if reporters += min(tally.Challenges, 1); !cutOff[seat] {
+					accusers += min(tally.Failures, 1)
+				}
 			}
 			want := verdict.Unproven
 			switch {
+			case int(reporters) <= faulty:
 			case slowRule1(tallies, faulty):
 				want = verdict.FailedRate
 			case float64(ended)/float64(len(all)*(layout[p+1]-layout[p])) > 0.45:
 				want = verdict.FailedRuns
-			case int(reporters) > faulty:
+			default:
 				want = verdict.Passing
 			}
 			if row.Standing != want || row.Challenges != uint64(challenges) || row.Silences+row.BadData != uint64(failures) ||
-				row.EndedRuns != uint64(ended) || row.Contested != (want.Failed() && int(accusers) <= faulty) {
+				row.EndedRuns != uint64(ended) || row.Disputed != (want.Failed() && int(accusers) <= faulty) {
 				t.Fatalf("provider %d: want %v from %v with %d runs ended, got %+v", p, want, tallies, ended, row)
 			}
 		}

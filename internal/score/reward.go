@@ -8,26 +8,40 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
-// reward sets every provider's share and returns what the two parts came to. A
-// claim is in proportion to bytes or jobs and rounds down, so a provider gains
-// nothing by splitting into many. A part that nobody qualifies for stays
-// unallocated, so that pay for storage does not depend on there being jobs.
-func reward(providers []verdict.ProviderRow, jobPercent uint64) (paidForStorage, paidForJobs uint64) {
+// reward sets every provider's share. A claim is in proportion to bytes or jobs
+// and rounds down, so a provider gains nothing by splitting into many. A part that
+// nobody qualifies for stays unallocated, so that pay for storage does not depend
+// on there being jobs.
+//
+// Under rules that wait, a provider that is unverified or disputed claims as if it
+// had passed, and its share is held. So no other share depends on how that ends.
+func (r Rules) reward(rows *Rows, jobPercent uint64) {
+	providers := rows.Providers
 	storage, jobs := make([]uint64, len(providers)), make([]uint64, len(providers))
 	for i := range providers {
 		p := &providers[i]
-		storage[i] = mulDiv(p.PassingBytes, uint64(p.Score), unit)
-		if p.Standing.Passes() && p.BarredUntil == 0 {
-			jobs[i] = uint64(p.Jobs) * uint64(p.Score)
+		score := uint64(p.Score)
+		if r.Waits && !p.Verified() && !r.hasScore(p) {
+			score = unit
+		}
+		storage[i] = mulDiv(p.PassingBytes, score, unit)
+		if (p.Standing.Passes() || r.Waits && p.Disputed) && p.BarredUntil == 0 {
+			jobs[i] = uint64(p.Jobs) * score
 		}
 	}
 	forJobs := verdict.Whole / 100 * jobPercent
 	storage, jobs = Apportion(verdict.Whole-forJobs, storage), Apportion(forJobs, jobs)
+	rows.StorageShare, rows.JobShare, rows.Held = 0, 0, make([]uint64, len(providers))
 	for i := range providers {
-		providers[i].Share = storage[i] + jobs[i]
-		paidForStorage, paidForJobs = paidForStorage+storage[i], paidForJobs+jobs[i]
+		if p := &providers[i]; r.Waits && !p.Verified() {
+			p.Share, rows.Held[i] = 0, storage[i]+jobs[i]
+			rows.Coverage.Held += rows.Held[i]
+		} else {
+			p.Share = storage[i] + jobs[i]
+			rows.StorageShare, rows.JobShare = rows.StorageShare+storage[i], rows.JobShare+jobs[i]
+		}
 	}
-	return paidForStorage, paidForJobs
+	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
 }
 
 // Apportion splits total in proportion to claims by largest remainder, with

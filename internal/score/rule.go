@@ -1,12 +1,6 @@
 package score
 
-// The two lines that a provider must stay under.
-const (
-	// failLine is rule 1: one failure in this many challenges fails a provider.
-	failLine = 10
-	// endedPercent is rule 2: more than this share of runs ending in failure does too.
-	endedPercent = 45
-)
+import "github.com/auditmesh/auditmesh/internal/mesh"
 
 // Tally counts challenges to one provider, and how many of them failed.
 type Tally struct {
@@ -16,7 +10,7 @@ type Tally struct {
 
 // Excess is positive above the 10% line and negative below it. Unlike a rate it
 // adds up over auditors, which is what makes rule 1 cheap to decide.
-func (t Tally) Excess() int64 { return failLine*t.Failures - t.Challenges }
+func (t Tally) Excess() int64 { return mesh.FailLine*t.Failures - t.Challenges }
 
 // Fails reports whether a tenth or more of the challenges failed.
 func (t Tally) Fails() bool { return t.Failures > 0 && t.Excess() >= 0 }
@@ -39,4 +33,4 @@ func Harshest(tallies []Tally, f int) Tally {
 // tooManyEnded is rule 2. Runs stop at their first failure, so an outage late
 // in the epoch costs each run one failure against many passes; rule 1 alone
 // would miss it.
-func tooManyEnded(ended, planned int64) bool { return 100*ended > endedPercent*planned }
+func tooManyEnded(ended, planned int64) bool { return 100*ended > mesh.EndedPercent*planned }

@@ -40,8 +40,11 @@ type Report struct {
 	// Layout is the plan that Results follows, or nil for the sheet's own. It is the
 	// same for all reports with the same Catalog.
 	Layout Layout
+	// Ignored, if not nil, names providers for which neither passes nor failures
+	// count. It needs a Layout, and like that it follows from Catalog.
+	Ignored func(mesh.ProviderID) bool
 	// Excused, if not nil, reports whether a failure is not to be held against
-	// the provider. Its run is a position in Results. It is asked only about
+	// the provider, as rules 1 and 2 allow. Its run is a position in Results. It is asked only about
 	// providers that Sheet.MayExcuse has named.
 	Excused func(run, attempt int) bool
 }
@@ -95,6 +98,7 @@ type sheetRow struct {
 // Sheet is an epoch's reports reduced to a cell for each auditor and run. It
 // keeps only the unusual ones, so 17 million usually take 3 MB.
 type Sheet struct {
+	waits     bool // as in Rules
 	layout    Layout
 	seats     int
 	slots     int
@@ -108,14 +112,16 @@ type Sheet struct {
 	reported []int    // slots
 	work     []uint64 // planned challenges that it made, or that a failure made needless
 
+	attendance
 	recorder recorder
 }
 
 // NewSheet returns an empty sheet for a roster of seats. A run counts for at
 // most slots + extra passes.
-func NewSheet(layout Layout, seats, slots, extra int) *Sheet {
+func (r Rules) NewSheet(layout Layout, seats, slots, extra int) *Sheet {
 	tiles := (layout.Total() + tileRuns - 1) / tileRuns
 	s := &Sheet{
+		waits: r.Waits, attendance: newAttendance(layout),
 		layout: layout, seats: seats, slots: slots, maxPasses: min(slots+extra, batch.MaxPasses),
 		columns: make([]column, layout.Total()), unusual: make([]uint64, tiles), excusable: make([]uint64, tiles),
 		rows: make([]sheetRow, seats), reported: make([]int, seats), work: make([]uint64, seats),

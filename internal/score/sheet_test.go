@@ -18,7 +18,7 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 			layouts[i] = NewLayout(60+r.IntN(9), func(mesh.ProviderID) int { return r.IntN(6) })
 		}
 		own, providers := layouts[0], layouts[0].Providers()
-		sheet, want := NewSheet(own, 5, slots, extra), make([]said, 5)
+		sheet, want := versions[1].NewSheet(own, 5, slots, extra), make([]said, 5)
 		for seat := range want {
 			var reports []Report
 			var written, read batch.Series
@@ -64,4 +64,4 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 	}
 }
 
-func (m mark) tally() Tally { return Tally{failLine*m.failures() - int64(m>>32), m.failures()} }
+func (m mark) tally() Tally { return Tally{mesh.FailLine*m.failures() - int64(m>>32), m.failures()} }

@@ -3,6 +3,8 @@ package score
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // A mark is a Tally in one word. Marks add as tallies do, and sort by excess
@@ -13,7 +15,7 @@ func (t Tally) mark() mark { return mark(t.Excess()<<32 | t.Failures) }
 
 func (m mark) failures() int64 { return int64(uint32(m)) }
 
-func (m mark) passes() int64 { return (failLine-1)*m.failures() - int64(m>>32) }
+func (m mark) passes() int64 { return (mesh.FailLine-1)*m.failures() - int64(m>>32) }
 
 // summary is all the auditors' marks for one provider, taken together.
 type summary struct {
@@ -72,7 +74,7 @@ func (z summarizer) summarize(marks []mark, f int, planned int64) (s summary) {
 		cleans = 0
 	}
 	excess, s.reporters = excess-cleans*planned, s.reporters+int(cleans)
-	s.all = Tally{failLine*failures - excess, failures}
+	s.all = Tally{mesh.FailLine*failures - excess, failures}
 
 	disbelieve := func(marks []mark) {
 		if len(marks) > f && f > 0 {
@@ -86,6 +88,6 @@ func (z summarizer) summarize(marks []mark, f int, planned int64) (s summary) {
 	cleans = min(cleans, int64(f))
 	excess, f = excess+cleans*planned, f-int(cleans)
 	disbelieve(scratch[worse:])
-	s.harsh = Tally{failLine*failures - excess, failures}
+	s.harsh = Tally{mesh.FailLine*failures - excess, failures}
 	return s
 }

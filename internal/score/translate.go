@@ -15,7 +15,8 @@ type translation struct {
 	moved, rest       []batch.Word // scratch
 }
 
-func newTranslation(report, sheet Layout) *translation {
+func newTranslation(r *Report, sheet Layout) *translation {
+	report := r.Layout
 	if report == nil {
 		return &translation{runs: sheet.Total()}
 	}
@@ -25,6 +26,9 @@ func newTranslation(report, sheet Layout) *translation {
 	}
 	for p := range mesh.ProviderID(sheet.Providers()) {
 		from, theirs := report.Span(p)
+		if r.Ignored != nil && r.Ignored(p) {
+			theirs = 0
+		}
 		first, ours := sheet.Span(p)
 		for k := range ours {
 			if k < theirs {

@@ -18,8 +18,9 @@ func (r Rules) updateTrust(auditors []verdict.AuditorRow, c *conduct) {
 		a.Slots, a.Accused = uint32(c.reported[seat]), c.accused[seat]
 		pre[seat] = uint64(a.Trust) + 1 // never all zeros
 	}
-	if slices.Max(c.reported) == 0 {
-		// With nothing to compare, trust stands as it was.
+	if !c.comparable() {
+		// Trust stands as it was.
+		c.positions = make([]position, c.seats)
 		for seat := range auditors {
 			c.agree(&auditors[seat], seat, 0)
 		}

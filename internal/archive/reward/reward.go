@@ -28,11 +28,13 @@ type Ledger struct {
 	first, last mesh.Epoch
 	shares      map[string]uint64
 	unallocated uint64
+	held        map[mesh.ProviderID]map[string]uint64 // by payee; part of unallocated
 }
 
 // Add counts the next verdict, which the caller has verified. A provider's
-// share goes to the payee that it had in that epoch.
-func (l *Ledger) Add(epoch mesh.Epoch, rows []verdict.ProviderRow, unallocated uint64) error {
+// share goes to the payee that it had in that epoch. The shares that the verdict
+// holds, by provider ID, are part of unallocated until a later verdict settles them.
+func (l *Ledger) Add(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64, unallocated uint64) error {
 	if l.last != 0 && epoch != l.last+1 {
 		return fmt.Errorf("%w: the verdict of epoch %d does not follow that of epoch %d", ErrGap, epoch, l.last)
 	}
@@ -43,19 +45,54 @@ func (l *Ledger) Add(epoch mesh.Epoch, rows []verdict.ProviderRow, unallocated u
 	for _, row := range rows {
 		total += min(row.Share, verdict.Whole+1)
 	}
-	if total != verdict.Whole {
+	var waiting uint64
+	for _, share := range held {
+		waiting += min(share, verdict.Whole+1)
+	}
+	if total != verdict.Whole || waiting > unallocated || len(held) > len(rows) {
 		return fmt.Errorf("the shares of epoch %d do not sum to one whole", epoch)
 	}
 	if l.last == 0 {
-		l.first, l.shares = epoch, map[string]uint64{}
+		l.first, l.shares, l.held = epoch, map[string]uint64{}, map[mesh.ProviderID]map[string]uint64{}
+	}
+	l.Settle(rows)
+	for i, share := range held {
+		if id := mesh.ProviderID(i); share > 0 {
+			if l.held[id] == nil {
+				l.held[id] = map[string]uint64{}
+			}
+			l.held[id][payee(&rows[id])] += share
+		}
 	}
 	for _, row := range rows {
 		if row.Share > 0 {
-			l.shares[cmp.Or(row.Payee, row.Name)] += row.Share
+			l.shares[payee(&row)] += row.Share
 		}
 	}
 	l.last, l.unallocated = epoch, l.unallocated+unallocated
 	return nil
+}
+
+func payee(row *verdict.ProviderRow) string { return cmp.Or(row.Payee, row.Name) }
+
+// Waiting reports whether any share is still held. The caller should then go on
+// through the verdicts after the range, in order, and give each to Settle.
+func (l *Ledger) Waiting() bool { return len(l.held) > 0 }
+
+// Settle decides on the held shares that a later verdict's rows settle: they are
+// paid if the provider passes, and otherwise stay unallocated for good.
+func (l *Ledger) Settle(rows []verdict.ProviderRow) {
+	for id, shares := range l.held {
+		if int(id) >= len(rows) || !rows[id].Settles() {
+			continue
+		}
+		if rows[id].Standing.Passes() && rows[id].Verified() {
+			for payee, share := range shares {
+				l.shares[payee], l.unallocated = l.shares[payee]+share, l.unallocated-share
+			}
+		}
+		delete(l.held, id)
+	}
 }
 
 // Payout is a budget, split. The payments and Unallocated sum to Budget.
@@ -67,6 +104,9 @@ type Payout struct {
 	// Unallocated is what nobody earned, such as the part for jobs in an epoch
 	// that had none.
 	Unallocated Amount `json:"unallocated"`
+	// Held is the part of Unallocated that no verdict has settled yet. Once one
+	// has, the same range pays it to those of the providers that passed.
+	Held Amount `json:"held"`
 }
 
 // Payment is one payee's part.
@@ -92,7 +132,14 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	for i, payee := range payees {
 		out.Payments[i] = Payment{payee, Amount{parts[i], budget.decimals}}
 	}
+	var held uint64
+	for _, shares := range l.held {
+		for _, share := range shares {
+			held += share
+		}
+	}
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
+	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, l.unallocated - held})[0], budget.decimals}
 	return out, nil
 }
 

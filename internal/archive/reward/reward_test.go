@@ -18,7 +18,7 @@ func add(t *testing.T, ledger *Ledger, epoch mesh.Epoch, rows []verdict.Provider
 	for _, row := range rows {
 		unallocated -= row.Share
 	}
-	if err := ledger.Add(epoch, rows, unallocated); err != nil {
+	if err := ledger.Add(epoch, rows, nil, unallocated); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -73,11 +73,11 @@ func TestARangeWithAGapIsRefused(t *testing.T) {
 	}
 	add(t, &ledger, 5, nil)
 	for _, epoch := range []mesh.Epoch{4, 5, 7} {
-		if err := ledger.Add(epoch, nil, verdict.Whole); !errors.Is(err, ErrGap) {
+		if err := ledger.Add(epoch, nil, nil, verdict.Whole); !errors.Is(err, ErrGap) {
 			t.Errorf("epoch %d after 5: %v", epoch, err)
 		}
 	}
-	if err := ledger.Add(6, []verdict.ProviderRow{{Share: 1}}, verdict.Whole); err == nil {
+	if err := ledger.Add(6, []verdict.ProviderRow{{Share: 1}}, nil, verdict.Whole); err == nil {
 		t.Error("shares above one whole were accepted")
 	}
 }

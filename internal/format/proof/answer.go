@@ -17,6 +17,8 @@ type Answer struct {
 	Item      *ItemVerdict          `json:"item,omitempty"`
 	WrongJobs []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
 	Totals    *verdict.Totals       `json:"totals,omitempty"`
+	Coverage  *verdict.Coverage     `json:"coverage,omitempty"`
+	Account   *verdict.Account      `json:"account,omitempty"`
 	Report    *Report               `json:"report,omitempty"`
 }
 
@@ -25,7 +27,8 @@ func (a *Answer) Absent() bool {
 	if a.Question.Kind == Observation {
 		return a.Provider == nil || a.Report == nil
 	}
-	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Totals == nil && a.Report == nil && len(a.WrongJobs) == 0
+	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Totals == nil &&
+		a.Coverage == nil && a.Account == nil && a.Report == nil && len(a.WrongJobs) == 0
 }
 
 // ItemVerdict is an item with the verdict on each of its copies.
@@ -49,7 +52,8 @@ type CopyStatus string
 
 // The statuses. A copy has the first that applies.
 const (
-	Lost           CopyStatus = "lost"            // more than f auditors confirmed it
+	Lost           CopyStatus = "lost"            // more than f auditors confirmed it, or its provider owned up
+	Disputed       CopyStatus = "disputed"        // its provider failed on the word of f auditors or fewer
 	ProviderFailed CopyStatus = "provider-failed" // its provider failed the audit
 	Copying        CopyStatus = "copying"         // it is not due yet
 	Unproven       CopyStatus = "unproven"        // its provider has neither passed nor failed
@@ -58,12 +62,14 @@ const (
 )
 
 // Passes reports whether clients may read the copy.
-func (s CopyStatus) Passes() bool { return s == Passing || s == Suspect }
+func (s CopyStatus) Passes() bool { return s == Passing || s == Suspect || s == Disputed }
 
 func (h *Holder) status(epoch mesh.Epoch) CopyStatus {
 	switch {
 	case h.Finding != nil && h.Finding.Lost:
 		return Lost
+	case h.Provider.Disputed:
+		return Disputed
 	case h.Provider.Standing.Failed():
 		return ProviderFailed
 	case h.Due > epoch:
@@ -76,21 +82,23 @@ func (h *Holder) status(epoch mesh.Epoch) CopyStatus {
 	return Passing
 }
 
-// Passing returns the holders that clients may read from, best first: copies
-// above suspicion, then providers verified in this epoch, then by score.
-func (it *ItemVerdict) Passing() []Holder {
-	passing := slices.DeleteFunc(slices.Clone(it.Holders), func(h Holder) bool { return !h.Status.Passes() })
-	doubt := func(h Holder) (n int) {
-		if h.Status == Suspect {
-			n += 2
-		}
-		if h.Provider.Unverified {
+// Doubt ranks the copies that clients may read: those with less go first.
+func (h *Holder) Doubt() (n int) {
+	for _, doubt := range [...]bool{h.Status == Disputed, h.Finding != nil, h.Provider.Unverified} {
+		if n *= 2; doubt {
 			n++
 		}
-		return n
 	}
+	return n
+}
+
+// Passing returns the holders that clients may read from, best first: those
+// that are not disputed, then copies above suspicion, then providers verified in
+// this epoch, then by score.
+func (it *ItemVerdict) Passing() []Holder {
+	passing := slices.DeleteFunc(slices.Clone(it.Holders), func(h Holder) bool { return !h.Status.Passes() })
 	slices.SortStableFunc(passing, func(a, b Holder) int {
-		return cmp.Or(cmp.Compare(doubt(a), doubt(b)), cmp.Compare(b.Provider.Score, a.Provider.Score))
+		return cmp.Or(cmp.Compare(a.Doubt(), b.Doubt()), cmp.Compare(b.Provider.Score, a.Provider.Score))
 	})
 	return passing
 }

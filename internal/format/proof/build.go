@@ -63,6 +63,10 @@ func (f Files) gather(q Question) (queries []verdict.Query, attached []byte, err
 		queries = append(queries, wrongJobsOf(q.Provider))
 	case Totals:
 		queries = append(queries, verdict.TotalsQuery())
+	case Coverage:
+		queries = append(queries, verdict.CoverageQuery())
+	case Account:
+		queries = verdict.AccountQueries(q.Provider)
 	case Observation:
 		queries = append(queries, verdict.ProviderQuery(q.Provider))
 		attached, err = f.batch(q)

@@ -4,7 +4,6 @@
 package proof
 
 import (
-	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -24,6 +23,8 @@ const (
 	Item        Kind = "item"        // Item's size, holders and their verdicts
 	WrongJobs   Kind = "wrong-jobs"  // Provider's results that are confirmed wrong
 	Totals      Kind = "totals"      // the sums over all providers
+	Coverage    Kind = "coverage"    // how much of the plan the verdict rests on
+	Account     Kind = "account"     // Provider's held share and number of copies
 	Observation Kind = "observation" // what Auditor saw of Provider in Slot
 	Run         Kind = "run"         // what Auditor reported at position Run in Slot
 )
@@ -43,7 +44,7 @@ type Question struct {
 func (q Question) String() string {
 	var value string
 	switch q.Kind {
-	case Provider, WrongJobs:
+	case Provider, WrongJobs, Account:
 		value = fmt.Sprint(q.Provider)
 	case Name:
 		value = url.QueryEscape(q.Name)
@@ -63,7 +64,7 @@ func (q Question) String() string {
 func ParseQuestion(text string) (q Question, err error) {
 	kind, value, _ := strings.Cut(text, "=")
 	switch q.Kind = Kind(kind); q.Kind {
-	case Provider, WrongJobs:
+	case Provider, WrongJobs, Account:
 		q.Provider, err = parseNumber[mesh.ProviderID](value)
 	case Name:
 		if q.Name, err = url.QueryUnescape(value); err == nil {
@@ -73,16 +74,16 @@ func ParseQuestion(text string) (q Question, err error) {
 		q.Auditor, err = parseNumber[mesh.AuditorID](value)
 	case Item:
 		q.Item, err = mesh.ParseItemID(value)
-	case Totals:
+	case Totals, Coverage:
 		if value != "" {
-			err = errors.New("totals takes no value")
+			err = fmt.Errorf("%s takes no value", kind)
 		}
 	case Observation:
 		q.Auditor, q.Slot, q.Provider, err = parsePosition[mesh.ProviderID](value)
 	case Run:
 		q.Auditor, q.Slot, q.Run, err = parsePosition[uint32](value)
 	default:
-		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, totals, observation and run", kind)
+		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, totals, coverage, account, observation and run", kind)
 	}
 	if err != nil {
 		return Question{}, fmt.Errorf("bad question: %w", err)

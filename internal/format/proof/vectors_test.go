@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -152,9 +153,13 @@ func load[T any](tb testing.TB, name string) (v T) {
 	return v
 }
 
+// undisputed is a field that the first release's answers had only as "contested".
+var undisputed = regexp.MustCompile(`"disputed":(false|0),`)
+
 func sameJSON(a []byte, v any) bool {
 	var compact bytes.Buffer
-	return json.Compact(&compact, a) == nil && bytes.Equal(compact.Bytes(), must(json.Marshal(v)))
+	return json.Compact(&compact, a) == nil &&
+		bytes.Equal(undisputed.ReplaceAll(compact.Bytes(), nil), undisputed.ReplaceAll(must(json.Marshal(v)), nil))
 }
 
 // The vectors pin the formats, not the scoring: they are checked as they are

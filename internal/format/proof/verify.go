@@ -47,6 +47,10 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 		a.WrongJobs, err = findWrongJobs(table, q.Provider)
 	case Totals:
 		a.Totals, err = verdict.FindTotals(table)
+	case Coverage:
+		a.Coverage, err = verdict.FindCoverage(table)
+	case Account:
+		a.Account, err = verdict.FindAccount(v.Header, table, q.Provider)
 	case Observation:
 		if a.Provider, err = verdict.FindProvider(table, q.Provider); err == nil {
 			a.Report, err = v.report(q, a.Provider, attached)

@@ -38,7 +38,8 @@ type Header struct {
 
 	// Plan is the catalog version under which most auditors planned their runs.
 	Plan uint64 `json:"plan"`
-	// Unallocated is the part of the reward that no provider earned.
+	// Unallocated is the part of the reward that no provider earned, or has
+	// earned yet: it includes the shares that are held.
 	Unallocated uint64 `json:"unallocated"`
 
 	Sections []Section `json:"sections"` // by name; NewTable fills them in

@@ -11,11 +11,11 @@ type Standing uint8
 
 // The standings. A provider that fails for several reasons gets the first.
 const (
-	Unproven       Standing = iota // too few auditors have ever reported on it
+	Unproven       Standing = iota // nothing is due from it, or too few auditors have reported on it yet
 	Passing                        // clients may use it
 	FailedRate                     // rule 1: 10% or more of credible challenges failed
 	FailedRuns                     // rule 2: more than 45% of planned runs ended in failure
-	FailedShutOut                  // more than f auditors got no answer, even for a control item
+	FailedShutOut                  // more than f auditors were served nothing, not even a control item
 	Retired                        // the archive has taken it out of service
 	standingsCount = iota
 )
@@ -49,24 +49,29 @@ type ProviderRow struct {
 	RunsJobs bool            `json:"runs_jobs"` // see TakesJobs
 
 	Standing Standing `json:"standing"`
-	// Contested marks a failure with f accusers or fewer, which may be unjust
-	// if more than f auditors lied or were missing.
+	// Disputed marks a failure with f accusers or fewer, who may all be liars. It
+	// starts no repair, and clients try the provider after those that pass.
+	Disputed bool `json:"disputed"`
+	// Contested is set by decoding, to the same as Disputed.
+	//
+	// Deprecated: Use Disputed.
 	Contested bool `json:"contested"`
-	// Unverified marks a standing kept from the last epoch, because f auditors
-	// or fewer reported on the provider.
+	// Unverified marks a standing that rests on too few reports: a pass that too
+	// few auditors saw through the epoch, or the last standing, kept because f
+	// auditors or fewer reported at all.
 	Unverified   bool       `json:"unverified"`
-	FailedEpochs uint32     `json:"failed_epochs"` // in a row; unverified epochs neither add nor reset
+	FailedEpochs uint32     `json:"failed_epochs"` // in a row; epochs that are not Verified neither add nor reset
 	BarredUntil  mesh.Epoch `json:"barred_until"`  // last epoch without jobs after a wrong result, or 0 if not barred
 
-	Score        uint32 `json:"score"`         // of Unit; 0 while Unproven
-	Share        uint64 `json:"share"`         // of Whole
-	PassingBytes uint64 `json:"passing_bytes"` // due and not lost; 0 unless Passing
+	Score        uint32 `json:"score"`         // of Unit; 0 until it is first Verified
+	Share        uint64 `json:"share"`         // of Whole; 0 unless Verified, since the pay is then held
+	PassingBytes uint64 `json:"passing_bytes"` // due and not lost; 0 unless Passing or Disputed
 	Jobs         uint32 `json:"jobs"`          // recorded in this epoch's input set
 
 	// What rechecks have shown.
 	Lost      uint32 `json:"lost"`        // copies confirmed lost
 	Suspect   uint32 `json:"suspect"`     // copies awaiting a recheck
-	ShutOutBy uint32 `json:"shut_out_by"` // auditors that got no answer to their follow-ups
+	ShutOutBy uint32 `json:"shut_out_by"` // auditors whose follow-ups were served nothing
 
 	// What scoring counted in this epoch.
 	Reporters  uint32 `json:"reporters"` // auditors with a challenge
@@ -86,6 +91,18 @@ type ProviderRow struct {
 	Runs     uint32 `json:"runs"`
 }
 
+// Verified reports whether the standing rests on this epoch's reports, and on
+// more than f liars could have said.
+func (p *ProviderRow) Verified() bool { return !p.Unverified && !p.Disputed }
+
+// ProvenFailed reports a failure that is not disputed. Only that calls for repair.
+func (p *ProviderRow) ProvenFailed() bool { return p.Standing.Failed() && !p.Disputed }
+
+// Settles reports whether the row decides on the pay that earlier verdicts held
+// for the provider, which it then gets if it passes. A provider that is no
+// longer audited can never be verified, so its row settles too.
+func (p *ProviderRow) Settles() bool { return p.Verified() || p.Runs == 0 }
+
 // TakesJobs reports whether clients may send the provider a job.
 func (p *ProviderRow) TakesJobs() bool {
 	return p.RunsJobs && p.Standing.Passes() && p.BarredUntil == 0
@@ -93,7 +110,9 @@ func (p *ProviderRow) TakesJobs() bool {
 
 // Margin is the distance to rule 1's line, in challenges: a provider with a
 // failure fails at 0 or below, and each further failure costs about ten.
-func (p *ProviderRow) Margin() int64 { return int64(p.HarshChallenges) - 10*int64(p.HarshFailures) }
+func (p *ProviderRow) Margin() int64 {
+	return int64(p.HarshChallenges) - mesh.FailLine*int64(p.HarshFailures)
+}
 
 // Encode returns the row's canonical bytes: about 80, plus its three strings.
 func (p *ProviderRow) Encode() []byte { return p.Append(nil) }
@@ -108,7 +127,7 @@ func (p *ProviderRow) Append(dst []byte) []byte {
 	w.Text(p.Payee)
 	w.Fixed(p.Key[:])
 	var flags uint64
-	for bit, set := range [...]bool{p.Stock, p.RunsJobs, p.Contested, p.Unverified} {
+	for bit, set := range [...]bool{p.Stock, p.RunsJobs, p.Disputed, p.Unverified} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -134,7 +153,8 @@ func DecodeProviderRow(value []byte) (p ProviderRow, err error) {
 	p.Name, p.URL, p.Payee = r.Text(mesh.MaxName), r.Text(mesh.MaxAddress), r.Text(mesh.MaxAddress)
 	r.Fixed(p.Key[:])
 	flags := r.UintUpTo(1<<4 - 1)
-	p.Stock, p.RunsJobs, p.Contested, p.Unverified = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	p.Stock, p.RunsJobs, p.Disputed, p.Unverified = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	p.Contested = p.Disputed
 	p.Standing, p.FailedEpochs, p.BarredUntil = Standing(r.UintUpTo(standingsCount-1)), r.Uint32(), mesh.Epoch(r.Uint())
 	p.Score, p.Share, p.PassingBytes, p.Jobs = readUnits(r), r.UintUpTo(Whole), r.Uint(), r.Uint32()
 	p.Lost, p.Suspect, p.ShutOutBy = r.Uint32(), r.Uint32(), r.Uint32()

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Every field differs from the others, so a codec that swaps two is caught.
 var (
 	fullProviderRow = ProviderRow{
-		ID: 1, Name: "näme", URL: "https://p.example", Payee: "payee", Key: [32]byte{2}, Stock: true, Contested: true,
+		ID: 1, Name: "näme", URL: "https://p.example", Payee: "payee", Key: [32]byte{2}, Stock: true, Disputed: true, Contested: true,
 		Standing: FailedRuns, FailedEpochs: 4, BarredUntil: 5, Score: 6, Share: Whole, PassingBytes: 1 << 50, Jobs: 7,
 		Reporters: 8, Accusers: 9, Challenges: 10, Silences: 11, BadData: 12, HarshChallenges: 13, HarshFailures: 14,
 		EndedRuns: 15, PlannedRuns: 16, FirstRun: 17, Runs: 18, Lost: 19, Suspect: 20, ShutOutBy: 21,
@@ -45,8 +47,16 @@ func checkRowJSON[R comparable](t *testing.T, want R) {
 func FuzzRowsHaveOneEncoding(f *testing.F) {
 	f.Add(fullProviderRow.Encode())
 	f.Add(fullAuditorRow.Encode())
-	f.Add((&Totals{Contested: 1, JobShare: 2}).Encode())
+	f.Add((&Totals{Disputed: 1, JobShare: 2}).Encode())
+	f.Add((&Coverage{Providers: 1, Verified: 2, Planned: 3, Made: 4, Held: 5, CutOff: []mesh.AuditorID{6, 7}}).Encode())
+	f.Add(NumberSection([]uint64{8}).At(0).Value)
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if row, err := DecodeCoverage(data); err == nil && !bytes.Equal(row.Encode(), data) {
+			t.Errorf("the coverage %+v has a second encoding", row)
+		}
+		if n, err := decodeNumber(data); err == nil && n > 0 && !bytes.Equal(NumberSection([]uint64{n}).At(0).Value, data) {
+			t.Errorf("the number %d has a second encoding", n)
+		}
 		if row, err := DecodeTotals(data); err == nil && !bytes.Equal(row.Encode(), data) {
 			t.Errorf("totals %+v have a second encoding", row)
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 )
 
 // SectionName names one map of a table. Readers ignore sections that they do
@@ -24,12 +25,19 @@ const (
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements:
+	case Names, Placements, HeldSection, CopiesSection:
 		return 256
 	case Providers, Auditors:
 		return 1536
 	}
 	return 16 << 10
+}
+
+// only returns a section of one row, whose key is the section's name.
+func (name SectionName) only(value []byte) *merkle.Map {
+	var b merkle.Builder
+	b.Add([]byte(name), value)
+	return b.Map()
 }
 
 // ProviderKey returns the key of a provider's row.

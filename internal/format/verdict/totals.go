@@ -13,16 +13,20 @@ const ScoreBins = 20
 
 // Totals sums up a verdict, so that an overview needs one proof and not the table.
 type Totals struct {
-	Standings     [standingsCount]uint64 `json:"standings"` // providers, by Standing
-	Contested     uint64                 `json:"contested"`
-	Copies        uint64                 `json:"copies"`         // placements that are due
-	PassingCopies uint64                 `json:"passing_copies"` // on passing providers, and not lost
-	Lost          uint64                 `json:"lost"`
-	Suspect       uint64                 `json:"suspect"`
-	PassingBytes  uint64                 `json:"passing_bytes"`
-	Challenges    uint64                 `json:"challenges"`
-	Failures      uint64                 `json:"failures"`
-	Jobs          uint64                 `json:"jobs"`
+	Standings [standingsCount]uint64 `json:"standings"` // providers, by Standing
+	Disputed  uint64                 `json:"disputed"`
+	// Contested is set by decoding, to the same as Disputed.
+	//
+	// Deprecated: Use Disputed.
+	Contested     uint64 `json:"contested"`
+	Copies        uint64 `json:"copies"`         // placements that are due
+	PassingCopies uint64 `json:"passing_copies"` // on passing providers, and not lost
+	Lost          uint64 `json:"lost"`
+	Suspect       uint64 `json:"suspect"`
+	PassingBytes  uint64 `json:"passing_bytes"`
+	Challenges    uint64 `json:"challenges"`
+	Failures      uint64 `json:"failures"`
+	Jobs          uint64 `json:"jobs"`
 	// The two parts of the reward as paid. With the unallocated part they sum to Whole.
 	StorageShare uint64            `json:"storage_share"`
 	JobShare     uint64            `json:"job_share"`
@@ -32,11 +36,12 @@ type Totals struct {
 // Add counts a provider that has the given number of placements due.
 func (t *Totals) Add(p *ProviderRow, copies uint64) {
 	t.Standings[p.Standing]++
-	if p.Contested {
-		t.Contested++
+	if p.Disputed {
+		t.Disputed++
 	}
 	if p.Standing.Passes() {
 		t.PassingCopies += copies - min(uint64(p.Lost), copies)
+		t.PassingBytes += p.PassingBytes
 	}
 	if p.Standing != Unproven && p.Standing != Retired {
 		t.Scores[min(p.Score/(Unit/ScoreBins), ScoreBins-1)]++
@@ -44,7 +49,6 @@ func (t *Totals) Add(p *ProviderRow, copies uint64) {
 	t.Copies += copies
 	t.Lost += uint64(p.Lost)
 	t.Suspect += uint64(p.Suspect)
-	t.PassingBytes += p.PassingBytes
 	t.Challenges += p.Challenges
 	t.Failures += p.Silences + p.BadData
 	t.Jobs += uint64(p.Jobs)
@@ -53,7 +57,7 @@ func (t *Totals) Add(p *ProviderRow, copies uint64) {
 // numbers lists the fields between the two lists, in their encoded order.
 func (t *Totals) numbers() []*uint64 {
 	return []*uint64{
-		&t.Contested, &t.Copies, &t.PassingCopies, &t.Lost, &t.Suspect, &t.PassingBytes,
+		&t.Disputed, &t.Copies, &t.PassingCopies, &t.Lost, &t.Suspect, &t.PassingBytes,
 		&t.Challenges, &t.Failures, &t.Jobs, &t.StorageShare, &t.JobShare,
 	}
 }
@@ -93,12 +97,9 @@ func DecodeTotals(value []byte) (t Totals, err error) {
 		*n = r.Uint()
 	}
 	list(t.Scores[:])
+	t.Contested = t.Disputed
 	return t, r.Close()
 }
 
 // Section returns the totals as a table's TotalsSection.
-func (t *Totals) Section() *merkle.Map {
-	var b merkle.Builder
-	b.Add([]byte(TotalsSection), t.Encode())
-	return b.Map()
-}
+func (t *Totals) Section() *merkle.Map { return TotalsSection.only(t.Encode()) }

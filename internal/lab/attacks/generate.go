@@ -93,7 +93,7 @@ func (t *trial) play() {
 	for p := range t.cohortOf {
 		contested[p] = t.challenge(p)
 	}
-	sheet := score.NewSheet(t.layout, auditors, slots, int(t.params.ContestExtra))
+	sheet := t.rules.NewSheet(t.layout, auditors, slots, int(t.params.ContestExtra))
 	last := make([]batch.Result, t.layout.Total())
 	for seat := range auditors {
 		if t.rows.Auditors[seat].Doubt = verdict.NoDoubt; t.reports(seat) {

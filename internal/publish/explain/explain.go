@@ -65,7 +65,7 @@ type Witness struct {
 	Slots string `json:"slots"`
 	score.Seen
 	FirstFailure time.Time `json:"first_failure,omitzero"` // when that challenge was due
-	ShutOut      bool      `json:"shut_out"`               // it got no answer even for a control item
+	ShutOut      bool      `json:"shut_out"`               // it was served nothing, not even a control item
 	Forked       bool      `json:"forked"`                 // its reports count for nothing
 	Disbelieved  bool      `json:"disbelieved"`            // rule 1 leaves it out, as one of the most favourable
 }

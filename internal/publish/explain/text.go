@@ -18,9 +18,12 @@ const shownAccusers = 20
 // tabs, for a text/tabwriter.
 func (x *Explanation) WriteText(w io.Writer) {
 	p := &x.Provider
-	fmt.Fprintf(w, "%s (provider %d) %s in epoch %d, %s to %s.\n", p.Name, p.ID, outcome(p.Standing), x.Epoch, stamp(x.Start), stamp(x.End))
+	fmt.Fprintf(w, "%s (provider %d) %s in epoch %d, %s to %s.\n", p.Name, p.ID, outcome(p), x.Epoch, stamp(x.Start), stamp(x.End))
 	x.writeReason(w)
 	fmt.Fprintf(w, "Its score is %.1f%%, and its share of the reward %.4g%%.\n", percent(uint64(p.Score), verdict.Unit), percent(p.Share, verdict.Whole))
+	if !p.Verified() && p.Share == 0 && p.PassingBytes > 0 {
+		fmt.Fprintln(w, "Its pay for this epoch is held. It gets it if the next verdict that verifies it is a pass.")
+	}
 	if p.Challenges > 0 {
 		x.writeLines(w)
 		x.writeSlots(w)
@@ -32,14 +35,16 @@ func (x *Explanation) WriteText(w io.Writer) {
 	}
 }
 
-func outcome(s verdict.Standing) string {
+func outcome(p *verdict.ProviderRow) string {
 	switch {
-	case s.Passes():
+	case p.Standing.Passes():
 		return "passed"
-	case s.Failed():
+	case p.Disputed:
+		return "FAILED, disputed,"
+	case p.Standing.Failed():
 		return "FAILED"
 	}
-	return "was " + s.String()
+	return "was " + p.Standing.String()
 }
 
 func (x *Explanation) faulty() int { return mesh.Faulty(len(x.Auditors)) }
@@ -50,21 +55,23 @@ func (x *Explanation) writeReason(w io.Writer) {
 	case p.Standing == verdict.Retired:
 		fmt.Fprintln(w, "The archive has taken it out of service.")
 	case p.Runs == 0 && p.Challenges == 0:
-		fmt.Fprintln(w, "No copy was due from it, so nobody challenged it and its standing is as before.")
-	case p.Unverified || p.Standing == verdict.Unproven:
+		fmt.Fprintln(w, "No copy was due from it, so nobody challenged it.")
+	case p.Unverified && int(p.Reporters) <= f:
 		fmt.Fprintf(w, "Only %d auditors reported on it, and it takes more than %d, so its standing is as before.\n", p.Reporters, f)
+	case p.Unverified:
+		fmt.Fprintf(w, "The pass is unverified: fewer than %d auditors asked it through nearly all of the epoch.\n", mesh.LinkSize(len(x.Auditors)))
 	case p.Standing == verdict.FailedRate:
 		fmt.Fprintln(w, "It failed rule 1: a tenth or more of the credible challenges went wrong.")
 	case p.Standing == verdict.FailedRuns:
 		fmt.Fprintln(w, "It failed rule 2: more than 45% of the auditors' runs ended in a failure.")
 	case p.Standing == verdict.FailedShutOut:
-		fmt.Fprintf(w, "It shut out %d auditors, and the limit is %d: they got no answer, even for a control item.\n", p.ShutOutBy, f)
+		fmt.Fprintf(w, "It shut out %d auditors, and the limit is %d: it served them nothing, not even a control item.\n", p.ShutOutBy, f)
 	}
-	if p.Contested {
-		fmt.Fprintf(w, "The failure is contested: with only %d accusers, it is unjust if more than %d auditors lied or were missing.\n", p.Accusers, f)
+	if p.Disputed {
+		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and no more than that accuse it, apart from any that reached hardly any provider.\n", f)
 	}
 	if p.Lost > 0 || p.Suspect > 0 {
-		fmt.Fprintf(w, "Copies confirmed lost: %d. Copies being rechecked: %d.\n", p.Lost, p.Suspect)
+		fmt.Fprintf(w, "Copies known to be lost: %d. Copies being rechecked: %d.\n", p.Lost, p.Suspect)
 	}
 	if p.FailedEpochs > 1 {
 		fmt.Fprintf(w, "It has failed %d epochs in a row. One good epoch makes it pass again.\n", p.FailedEpochs)
@@ -91,7 +98,7 @@ func (x *Explanation) writeSlots(w io.Writer) {
 	if x.OtherPlans > 0 {
 		fmt.Fprintf(w, "  %d batches were drawn from another catalog version, and are not shown.\n", x.OtherPlans)
 	} else if !x.Exact {
-		fmt.Fprintln(w, "  The verdict did not count all of these: it ignores failures on released copies, and passes beyond the plan.")
+		fmt.Fprintln(w, "  The verdict did not count all of these: it ignores passes beyond the plan, and under rules 1 and 2 failures on released copies.")
 	}
 }
 
@@ -164,6 +171,8 @@ func describe(h *proof.Holder) string {
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
 	case proof.Suspect:
 		return fmt.Sprintf("passes here, but is suspect: since epoch %d auditors have been rechecking bytes %d to %d.", f.Since, f.Offset, f.Offset+f.Length-1)
+	case proof.Disputed:
+		return "is read here only after the copies that pass, because the provider's failure is disputed."
 	case proof.ProviderFailed:
 		return "fails here because the provider does. The copy itself is not confirmed lost."
 	case proof.Copying:

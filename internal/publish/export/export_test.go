@@ -22,9 +22,9 @@ var names = []string{"plain", "007", "1e5", "true", `a "quoted", name`, "<b>√ºn√
 func awkward() []Provider {
 	var rows []verdict.ProviderRow
 	for i, name := range names {
-		rows = append(rows, verdict.ProviderRow{ID: mesh.ProviderID(i), Name: name, Standing: verdict.FailedRate, PassingBytes: 1<<62 + 1, Contested: true})
+		rows = append(rows, verdict.ProviderRow{ID: mesh.ProviderID(i), Name: name, Standing: verdict.FailedRate, PassingBytes: 1<<62 + 1, Disputed: true})
 	}
-	return Providers(12, rows)
+	return Providers(12, rows, make([]uint64, len(rows)))
 }
 
 func written(t *testing.T, format Format, rows []Provider) []byte {
@@ -92,7 +92,11 @@ func TestEveryFieldOfARowIsExportedUnderItsOwnName(t *testing.T) {
 		}
 		return m
 	}
-	for _, pair := range [][2]any{{provider, Providers(1, []verdict.ProviderRow{provider})[0]}, {auditor, Auditors(1, []verdict.AuditorRow{auditor})[0]}} {
+	withHeld := struct {
+		verdict.ProviderRow
+		Held uint64 `json:"held"`
+	}{provider, 99}
+	for _, pair := range [][2]any{{withHeld, Providers(1, []verdict.ProviderRow{provider}, []uint64{99})[0]}, {auditor, Auditors(1, []verdict.AuditorRow{auditor})[0]}} {
 		if want, got := fields(pair[0]), fields(pair[1]); !reflect.DeepEqual(got, want) {
 			t.Errorf("got  %v\nwant %v", got, want)
 		}

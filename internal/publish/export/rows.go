@@ -19,7 +19,7 @@ type Provider struct {
 	Stock           bool   `json:"stock" parquet:"stock"`
 	RunsJobs        bool   `json:"runs_jobs" parquet:"runs_jobs"`
 	Standing        string `json:"standing" parquet:"standing"`
-	Contested       bool   `json:"contested" parquet:"contested"`
+	Contested       bool   `json:"contested" parquet:"contested"` // the earlier name of Disputed
 	Unverified      bool   `json:"unverified" parquet:"unverified"`
 	FailedEpochs    uint32 `json:"failed_epochs" parquet:"failed_epochs"`
 	BarredUntil     uint64 `json:"barred_until" parquet:"barred_until"`
@@ -39,10 +39,12 @@ type Provider struct {
 	HarshFailures   uint64 `json:"harsh_failures" parquet:"harsh_failures"`
 	EndedRuns       uint64 `json:"ended_runs" parquet:"ended_runs"`
 	PlannedRuns     uint64 `json:"planned_runs" parquet:"planned_runs"`
+	Disputed        bool   `json:"disputed" parquet:"disputed"`
+	Held            uint64 `json:"held" parquet:"held"`
 }
 
-// Providers flattens an epoch's provider rows.
-func Providers(epoch mesh.Epoch, rows []verdict.ProviderRow) []Provider {
+// Providers flattens an epoch's provider rows, each with its held share.
+func Providers(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64) []Provider {
 	flat := make([]Provider, len(rows))
 	for i, p := range rows {
 		key := ""
@@ -51,10 +53,10 @@ func Providers(epoch mesh.Epoch, rows []verdict.ProviderRow) []Provider {
 		}
 		flat[i] = Provider{
 			uint64(epoch), uint32(p.ID), p.Name, p.URL, p.Payee, key, p.Stock, p.RunsJobs,
-			p.Standing.String(), p.Contested, p.Unverified, p.FailedEpochs, uint64(p.BarredUntil),
+			p.Standing.String(), p.Disputed, p.Unverified, p.FailedEpochs, uint64(p.BarredUntil),
 			p.Score, p.Share, p.PassingBytes, p.Jobs, p.Lost, p.Suspect, p.ShutOutBy,
 			p.Reporters, p.Accusers, p.Challenges, p.Silences, p.BadData,
-			p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns,
+			p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns, p.Disputed, held[i],
 		}
 	}
 	return flat

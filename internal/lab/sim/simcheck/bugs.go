@@ -95,7 +95,7 @@ var bugs = []bug{
 	},
 	{
 		name:    "slanderers-believed",
-		edits:   []edit{{"internal/score/rule.go", "endedPercent = 45", "endedPercent = 30"}},
+		edits:   []edit{{"internal/mesh/lines.go", "EndedPercent = 45", "EndedPercent = 30"}},
 		tests:   []string{"./internal/score", "-run=Promise6"},
 		symptom: "a perfect provider has",
 	},

@@ -11,16 +11,53 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// This file is what only rules 1 and 2 do, and must never change: they judge on
+// any evidence at all, and excuse single failures on released placements.
+
+// judgeAtOnce sets the provider's standing from the counts in its row.
+func judgeAtOnce(row *verdict.ProviderRow, found Finding, f int) {
+	row.Unverified = false
+	switch failure := failureOf(row, found.ShutOut); {
+	case found.Retired:
+		row.Standing = verdict.Retired
+	case failure.Failed(), int(row.Reporters) > f:
+		row.Standing = failure
+	default:
+		row.Unverified = true
+		if row.Standing == verdict.Retired {
+			row.Standing, row.Score = verdict.Unproven, 0
+		}
+	}
+	if !row.Unverified {
+		row.Disputed = row.Standing.Failed() && !found.ShutOut && int(row.Accusers) <= f
+		countFailedEpochs(row)
+	}
+	row.PassingBytes = 0
+	if row.Standing.Passes() {
+		row.PassingBytes = found.IntactBytes
+	}
+}
+
 // examineAllUpTo is how many failures are all looked up in the catalog, at about
 // 5 µs each. Slanderers or a wide outage can report millions.
 const examineAllUpTo = 20_000
 
-// sheet records the epoch without the failures on placements that the archive
+// excusedSheet records the epoch without the failures on placements that the archive
 // has released since they were drawn.
-func (e *epoch) sheet(slots int) (*Sheet, error) {
-	sheet := e.record(slots, nil)
+func (e *epoch) excusedSheet(slots int) (*Sheet, error) {
+	record := func(examine map[mesh.ProviderID]bool) *Sheet {
+		sheet := e.newSheet(slots)
+		for p := range mesh.ProviderID(e.usual.Providers()) {
+			if examine[p] || e.newest.RunsOf(p) == 0 {
+				sheet.MayExcuse(p)
+			}
+		}
+		e.record(sheet, func(b *batch.Batch, r *Report) { r.Excused = e.excuses(b) })
+		return sheet
+	}
+	sheet := record(nil)
 	if examine := e.toExamine(sheet); len(examine) > 0 {
-		sheet = e.record(slots, examine)
+		sheet = record(examine)
 	}
 	return sheet, e.damage
 }
@@ -49,7 +86,7 @@ func (e *epoch) toExamine(s *Sheet) map[mesh.ProviderID]bool {
 		}
 		var row verdict.ProviderRow
 		if all.count(&row, p); row.Accusers > 0 {
-			judge(&row, Finding{}, mesh.Faulty(s.seats))
+			judgeAtOnce(&row, Finding{}, mesh.Faulty(s.seats))
 			u := urgency(&row)
 			providers[u], failures[u] = append(providers[u], p), failures[u]+row.Silences+row.BadData
 		}

@@ -1,0 +1,90 @@
+package verdict
+
+import (
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// Two sections that give a number for each ProviderKey, and have no row where it
+// is 0. Verdicts under rules 1 and 2 have neither.
+const (
+	HeldSection   SectionName = "held"   // Account.Held
+	CopiesSection SectionName = "copies" // Account.Copies
+)
+
+// Account is what a verdict says of a provider beside its row.
+type Account struct {
+	// Held is what an unverified or disputed provider would have earned in this
+	// epoch, of Whole. It is paid if the next row that Settles passes.
+	Held uint64 `json:"held"`
+	// Copies counts its placements in the newest adopted catalog, due or not,
+	// apart from that of the empty item.
+	Copies uint64 `json:"copies"`
+}
+
+// NumberSection returns a HeldSection or CopiesSection of numbers by provider ID.
+func NumberSection(numbers []uint64) *merkle.Map {
+	var b merkle.Builder
+	var w wire.Writer
+	for id, n := range numbers {
+		if n > 0 {
+			w.Buf = w.Buf[:0]
+			w.Uint(rowVersion)
+			w.Uint(n)
+			b.Add(ProviderKey(mesh.ProviderID(id)), w.Buf)
+		}
+	}
+	return b.Map()
+}
+
+func decodeNumber(value []byte) (uint64, error) {
+	r := wire.NewReader("provider's number", value)
+	r.Version(rowVersion)
+	n := r.Uint()
+	return n, r.Close()
+}
+
+// HeldShares returns every provider's held share, by ID.
+func (t *Table) HeldShares() ([]uint64, error) {
+	shares := make([]uint64, t.Section(Providers).Len())
+	for key, value := range t.Section(HeldSection).All() {
+		id, err := decodeProviderKey(key)
+		if err != nil {
+			return nil, err
+		}
+		if int(id) >= len(shares) {
+			return nil, fmt.Errorf("%w verdict: a share is held for provider %d, which has no row", wire.ErrMalformed, id)
+		}
+		if shares[id], err = decodeNumber(value); err != nil {
+			return nil, err
+		}
+	}
+	return shares, nil
+}
+
+// AccountQueries returns the queries for a provider's account.
+func AccountQueries(id mesh.ProviderID) []Query {
+	return []Query{Exact(HeldSection, ProviderKey(id)), Exact(CopiesSection, ProviderKey(id))}
+}
+
+// FindAccount returns a provider's account, or nil under rules 1 and 2. That of
+// an unknown provider is all zeros.
+func FindAccount(h *Header, r Reader, id mesh.ProviderID) (*Account, error) {
+	if h.sectionIndex(CoverageSection) < 0 {
+		return nil, nil
+	}
+	a, queries := new(Account), AccountQueries(id)
+	for i, field := range []*uint64{&a.Held, &a.Copies} {
+		n, err := findOne(r, queries[i], decodeNumber)
+		if err != nil {
+			return nil, err
+		}
+		if n != nil {
+			*field = *n
+		}
+	}
+	return a, nil
+}

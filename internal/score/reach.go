@@ -1,0 +1,69 @@
+package score
+
+import (
+	"math/bits"
+
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// An auditor is cut off if it accuses more than cutOffPercent of the providers
+// that others reached, and at least cutOffLeast of them: one provider alone must
+// not be able to discount the auditors that it shuts out.
+const (
+	cutOffPercent = 75
+	cutOffLeast   = 2
+)
+
+// reach finds the auditors that had their peers and hardly any provider, which
+// no auditor can tell for itself. Their reports still count, since voiding reads
+// by their outcome would break promise 4. But they are no accusers, so a failure
+// that rests on them and on f liars is disputed.
+//
+// A provider was reached if more than f auditors, and so an honest one, reported on
+// it without a failure. If every provider is down, nobody is cut off.
+type reach struct {
+	reached int
+	accused []int // by seat: of the providers that were reached
+
+	failed   []*verdict.ProviderRow // in this epoch
+	accusers []uint64               // for each of failed in turn, a bit for each seat
+}
+
+func newReach(seats int) *reach { return &reach{accused: make([]int, seats)} }
+
+// add enters a judged provider, with its accusers as a bit for each seat.
+func (c *reach) add(row *verdict.ProviderRow, accusers []uint64) {
+	if row.Standing.Failed() && !row.Unverified {
+		c.failed, c.accusers = append(c.failed, row), append(c.accusers, accusers...)
+	}
+	if int(row.Reporters-row.Accusers) <= mesh.Faulty(len(c.accused)) {
+		return
+	}
+	c.reached++
+	for i, seats := range accusers {
+		for ; seats != 0; seats &= seats - 1 {
+			c.accused[64*i+bits.TrailingZeros64(seats)]++
+		}
+	}
+}
+
+// dispute marks the failures that have f accusers or fewer, not counting the
+// auditors that were cut off. It returns their seats.
+func (c *reach) dispute() (cutOff []int) {
+	discounted := make([]uint64, (len(c.accused)+63)/64)
+	for seat, accused := range c.accused {
+		if accused >= cutOffLeast && 100*accused > cutOffPercent*c.reached {
+			cutOff = append(cutOff, seat)
+			discounted[seat/64] |= 1 << (seat % 64)
+		}
+	}
+	for k, row := range c.failed {
+		accusers := 0
+		for i, seats := range discounted {
+			accusers += bits.OnesCount64(c.accusers[k*len(discounted)+i] &^ seats)
+		}
+		row.Disputed = accusers <= mesh.Faulty(len(c.accused))
+	}
+	return cutOff
+}

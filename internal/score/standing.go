@@ -1,0 +1,58 @@
+package score
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// judge sets the standing of a provider from the counts in its row, and from how
+// many of the n auditors asked it through nearly all of the epoch. Whether a
+// failure is disputed is known only once every provider is judged: see reach.
+func judge(row *verdict.ProviderRow, found Finding, n, attended int) {
+	f := mesh.Faulty(n)
+	switch {
+	case found.Retired:
+		row.Standing, row.Disputed, row.Unverified = verdict.Retired, false, false
+	case row.Runs == 0:
+		// With nothing due it could never pass again, so it must not stay failed.
+		row.Standing, row.Disputed, row.Unverified, row.FailedEpochs = verdict.Unproven, false, true, 0
+	case int(row.Reporters) <= f:
+		// Every report may be a liar's, so none of them changes anything.
+		if row.Unverified = true; row.Standing == verdict.Retired {
+			row.Standing = verdict.Unproven
+		}
+	default:
+		row.Standing, row.Disputed = failureOf(row, found.ShutOut && int(row.Accusers) > f), false
+		row.Unverified = row.Standing.Passes() && attended < mesh.LinkSize(n)
+	}
+}
+
+// failureOf returns the first rule that the counts in a row break, or Passing.
+func failureOf(row *verdict.ProviderRow, shutOut bool) verdict.Standing {
+	switch {
+	case Tally{int64(row.HarshChallenges), int64(row.HarshFailures)}.Fails():
+		return verdict.FailedRate
+	case tooManyEnded(int64(row.EndedRuns), int64(row.PlannedRuns)):
+		return verdict.FailedRuns
+	case shutOut:
+		return verdict.FailedShutOut
+	}
+	return verdict.Passing
+}
+
+// conclude sets what follows from a row's standing and flags.
+func conclude(row *verdict.ProviderRow, found Finding) {
+	if row.Verified() {
+		countFailedEpochs(row)
+	}
+	row.PassingBytes = 0
+	if row.Standing.Passes() || row.Disputed {
+		row.PassingBytes = found.IntactBytes
+	}
+}
+
+func countFailedEpochs(row *verdict.ProviderRow) {
+	if row.FailedEpochs++; !row.Standing.Failed() {
+		row.FailedEpochs = 0
+	}
+}

@@ -1,0 +1,254 @@
+package score
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// steady is a report in which the given providers never answer, and the rest always do.
+func steady(layout Layout, silent ...int) said {
+	return honest(rand.New(rand.NewPCG(0, 0)), layout, func(p int) float64 {
+		if slices.Contains(silent, p) {
+			return 1
+		}
+		return 0
+	})
+}
+
+// evenly lays out providers with the same number of runs.
+func evenly(providers, runs int) Layout {
+	return NewLayout(providers, func(mesh.ProviderID) int { return runs })
+}
+
+// established returns the rows after an epoch in which all was well.
+func established(n int, layout Layout) *Rows {
+	return grade(freshRows(n, layout.Providers()), layout, slices.Repeat([]said{steady(layout)}, n))
+}
+
+func TestPromise6WhatFLiarsSayAloneChangesNothing(t *testing.T) {
+	layout := evenly(3, 2)
+	for n := 4; n <= 40; n++ {
+		rows, all := established(n, layout), make([]said, n)
+		for seat := range mesh.Faulty(n) {
+			all[seat] = steady(layout, 0, 1, 2)
+		}
+		for p, row := range grade(rows, layout, all).Providers {
+			if !row.Standing.Passes() || !row.Unverified || row.Score != unit || row.Share != 0 || rows.Held[p] == 0 {
+				t.Fatalf("%d auditors: %d is held for a provider with the row %+v", n, rows.Held[p], row)
+			}
+		}
+		if i := slices.IndexFunc(rows.Auditors, func(a verdict.AuditorRow) bool { return a.Trust != unit }); i >= 0 || !rows.Coverage.Thin() {
+			t.Fatalf("%d auditors: seat %d lost trust, or the coverage %+v is not thin", n, i, rows.Coverage)
+		}
+	}
+}
+
+// Any number of honest auditors miss any slots, or lose all their providers.
+func TestPromise6AGoodProviderIsAtWorstDisputedHoweverManyAreMissing(t *testing.T) {
+	disputed := 0
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 7))
+		n, layout := 4+r.IntN(20), evenly(4, 1+r.IntN(3))
+		f, all, away := mesh.Faulty(n), make([]said, n), r.Float64()
+		for seat := range all {
+			all[seat] = steady(layout)
+			switch {
+			case seat < f && seed%2 == 0:
+				all[seat] = anything(r, layout)
+			case seat < f:
+				all[seat] = steady(layout, 0)
+			case seat > 2*f && seed%3 == 0 && r.IntN(2) == 0:
+				all[seat] = steady(layout, 0, 1, 2, 3)
+			case seat > 2*f || seed%3 > 0:
+				for slot := range slots {
+					if r.Float64() < away {
+						all[seat][slot] = nil
+					}
+				}
+			}
+		}
+		if seed%3 == 0 && f > 0 { // Those that lost their providers are known by the f+1 that did not.
+			all[0] = all[f]
+		}
+		rows := established(n, layout)
+		row := grade(rows, layout, all).Providers[0]
+		if row.ProvenFailed() || row.FailedEpochs > 0 || row.Disputed && (row.Score != unit || row.Share != 0 || rows.Held[0] == 0) {
+			t.Fatalf("seed %d: %d is held for a perfect provider with the row %+v", seed, rows.Held[0], row)
+		}
+		if row.Disputed {
+			disputed++
+		}
+	}
+	if disputed < 500 {
+		t.Fatalf("only %d failures were disputed, so the test proves little", disputed)
+	}
+}
+
+// Accusers add most to the failure rate by failing every run at its first
+// challenge. Runs multiply both sides alike, and extra challenges only add passes.
+func TestPromise4AFailureThatAQuorumSawIsNeverDisputed(t *testing.T) {
+	for n := 4; n <= mesh.MaxAuditors; n++ {
+		for _, runs := range []int64{1, 2, 43, 75, batch.MaxRuns} {
+			f, clean := int64(mesh.Faulty(n)), int64(mesh.Quorum(n)-mesh.Faulty(n))
+			if (Tally{Challenges: runs * (f + clean*mesh.StandardSlots), Failures: runs * f}).Fails() {
+				t.Fatalf("%d auditors with %d runs: f accusers can fail a tenth of a quorum's challenges", n, runs)
+			}
+		}
+	}
+	layout := evenly(3, 1)
+	for _, n := range []int{4, 5, 6, 7, 10, 31, 300, 1000} {
+		// The fewest honest accusers that reach the line, with the liars covering.
+		q := mesh.Quorum(n)
+		accusers := (q*slots + slots + mesh.FailLine - 2) / (slots + mesh.FailLine - 1)
+		all := slices.Concat(slices.Repeat([]said{steady(layout, 0)}, accusers), slices.Repeat([]said{steady(layout)}, n-accusers))
+		if row := grade(established(n, layout), layout, all).Providers[0]; !row.ProvenFailed() || n == 300 && accusers != 106 {
+			t.Errorf("%d auditors, %d accusers: the row is %+v", n, accusers, row)
+		}
+	}
+}
+
+func TestAPassIsVerifiedOnlyIfALinkOfAuditorsAskedThroughTheEpoch(t *testing.T) {
+	layout, link := evenly(1, 2), mesh.LinkSize(7)
+	missing := func(slots ...int) said {
+		s := steady(layout)
+		for _, slot := range slots {
+			s[slot] = make([]batch.Result, 2)
+		}
+		s[len(s)-1] = slices.Repeat([]batch.Result{{Passes: 1 + uint8(len(slots))}}, 2) // made up for
+		return s
+	}
+	for name, c := range map[string]struct {
+		all      []said
+		verified bool
+	}{
+		"a link of them":          {slices.Repeat([]said{missing()}, link), true},
+		"one fewer":               {slices.Repeat([]said{missing()}, link-1), false},
+		"all missed one slot":     {slices.Repeat([]said{missing(4)}, 7), true},
+		"all missed two slots":    {slices.Repeat([]said{missing(4, 5)}, 7), false},
+		"each missed another two": {[]said{missing(0, 1), missing(2, 3), missing(4, 5), missing(), missing(), missing(), missing()}, false},
+	} {
+		rows := freshRows(7, 1)
+		row := grade(rows, layout, append(c.all, make([]said, 7-len(c.all))...)).Providers[0]
+		if !row.Standing.Passes() || row.Verified() != c.verified || (row.Share > 0) != c.verified || row.Share+rows.Held[0] != verdict.Whole*8/10 {
+			t.Errorf("%s: %d is held, and the row is %+v", name, rows.Held[0], row)
+		}
+	}
+}
+
+func TestAuditorsAreCutOffOnlyFromProvidersThatOthersReach(t *testing.T) {
+	four, one := evenly(4, 1), evenly(1, 1)
+	mixed := func(layout Layout, silent ...int) []said {
+		return append(slices.Repeat([]said{steady(layout, silent...)}, 4), slices.Repeat([]said{steady(layout)}, 3)...)
+	}
+	for name, c := range map[string]struct {
+		layout Layout
+		all    []said
+		cutOff int
+	}{
+		"four lose every provider":       {four, mixed(four, 0, 1, 2, 3), 4},
+		"three providers shut four out":  {four, mixed(four, 0, 1, 2), 0},
+		"a lone provider shuts four out": {one, mixed(one, 0), 0},
+		"every provider is down":         {four, slices.Repeat([]said{steady(four, 0, 1, 2, 3)}, 7), 0},
+	} {
+		rows := grade(established(7, c.layout), c.layout, c.all)
+		if row := rows.Providers[0]; !row.Standing.Failed() || row.Disputed != (c.cutOff > 0) || len(rows.Coverage.CutOff) != c.cutOff {
+			t.Errorf("%s: %v are cut off, and the row is %+v", name, rows.Coverage.CutOff, row)
+		}
+	}
+}
+
+func TestADisputedNewcomerStartsWithItsOwnScore(t *testing.T) {
+	layout, rows := evenly(3, 1), freshRows(7, 3)
+	grade(rows, layout, []said{steady(layout, 0), steady(layout, 0), steady(layout), {}, {}, {}, {}})
+	if row := rows.Providers[0]; !row.Disputed || rows.Held[0] < rows.Held[1] || rows.Held[0] == 0 {
+		t.Fatalf("%v is held, and the row is %+v", rows.Held, row)
+	}
+	if row := grade(rows, layout, slices.Repeat([]said{steady(layout)}, 7)).Providers[0]; row.Score != unit || !row.Verified() {
+		t.Errorf("an epoch later the row is %+v", row)
+	}
+}
+
+func TestReportsOfAShutOutNeedAsManyAccusers(t *testing.T) {
+	for accusers, want := range map[int]verdict.Standing{0: verdict.Passing, 2: verdict.Passing, 3: verdict.FailedShutOut} {
+		row := verdict.ProviderRow{Runs: 1, PlannedRuns: 7, Reporters: 7, Accusers: uint32(accusers), HarshChallenges: 100}
+		if judge(&row, Finding{ShutOut: true}, 7, 7); row.Standing != want {
+			t.Errorf("with %d accusers it is %v", accusers, row.Standing)
+		}
+	}
+}
+
+func TestPromise4AReleaseExcusesNoFailureWhileMostAuditorsDrawTheCopy(t *testing.T) {
+	c, r := newChain(t), rand.New(rand.NewPCG(8, 8))
+	flaky := func(target batch.Target) bool { return target.Provider != 0 || r.IntN(100) >= 30 }
+	c.Change(t, catalog.Draft{Drop: c.heldBy(0)[1:]})
+	for range 4 { // In the last two, late verdicts have kept everyone on the old version.
+		if row := c.finish(c.audit(1, flaky, everyone...))[0]; !row.ProvenFailed() || row.Share != 0 {
+			t.Fatalf("epoch %d: a provider that drops 30%% has the row %+v", c.last.Epoch, row)
+		}
+	}
+}
+
+func TestAReleaseInForceVoidsPassesAndFailuresTogether(t *testing.T) {
+	c := newChain(t)
+	gone := c.heldBy(0)[:5]
+	c.Change(t, catalog.Draft{Drop: gone})
+	c.finish(c.audit(1, always, everyone...))
+	c.finish(c.audit(1, always, everyone...))
+	// Provider 0 has deleted them, and two auditors still draw them. Provider 1 is down.
+	served := func(target batch.Target) bool { return !slices.Contains(gone, target.Item) && target.Provider != 1 }
+	rows := c.finish(append(c.audit(2, served, everyone[2:]...), c.audit(1, served, 0, 1)...))
+	if row := rows[0]; !row.Standing.Passes() || !row.Verified() || row.Challenges != 5*43*slots || row.Score != unit || rows[1].Accusers != 7 {
+		t.Errorf("the providers have the rows %+v and %+v", row, rows[1])
+	}
+}
+
+func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
+	c := newChain(t)
+	notSecond := func(target batch.Target) bool { return target.Provider != 1 }
+	before := c.finish(c.audit(1, notSecond, everyone...))[0].Share
+	c.Change(t, catalog.Draft{Drop: append(c.heldBy(0), c.heldBy(1)...)})
+	for range 2 {
+		if rows := c.finish(c.audit(1, notSecond, everyone...)); rows[0].Share != before || !rows[1].ProvenFailed() {
+			t.Fatalf("epoch %d: the providers have the rows %+v and %+v", c.last.Epoch, rows[0], rows[1])
+		}
+	}
+	for _, row := range c.finish(c.audit(2, always, everyone...))[:2] {
+		if row.Standing != verdict.Unproven || row.FailedEpochs != 0 || row.Share != 0 || !row.Settles() {
+			t.Errorf("an empty provider has the row %+v", row)
+		}
+	}
+	if a := must(verdict.FindAccount(&c.last.Header, c.last, 2)); a.Copies != 10 || c.last.Thin() {
+		t.Errorf("a provider with 10 copies has the account %+v, or the verdict is thin", a)
+	}
+}
+
+// Four honest auditors have not heard of a change that doubles the runs.
+func TestPromise6ALateChangeOfRunsCostsASlanderedProviderNothing(t *testing.T) {
+	c := newChain(t)
+	heavier := *c.Genesis.Charter
+	heavier.Params.MinRuns *= 4
+	c.Change(t, catalog.Draft{Charter: &heavier})
+	c.finish(c.audit(1, always, everyone...))
+	c.finish(c.audit(1, always, everyone...))
+	slander := c.audit(2, func(target batch.Target) bool { return target.Provider != 0 }, 0, 1)
+	row := c.finish(slices.Concat(slander, c.audit(2, always, 2, 3), c.audit(1, always, 4, 5, 6)))[0]
+	if held := must(c.last.HeldShares())[0]; !row.Disputed || row.Score != unit || row.FailedEpochs != 0 || held == 0 {
+		t.Errorf("%d is held, and the row is %+v", held, row)
+	}
+}
+
+func TestScoresAndTrustFollowTheClock(t *testing.T) {
+	for epoch, memory := range map[time.Duration]uint64{2 * time.Hour: 4, time.Hour: 4, 5 * time.Minute: 48, time.Minute: 240} {
+		g := &mesh.Genesis{Schedule: mesh.NewSchedule(time.Unix(0, 0), epoch)}
+		if r := versions[3].Paced(g); r.ScoreMemory != memory || r.TrustReturn != unit/2/memory || versions[1].Paced(g).ScoreMemory != 4 {
+			t.Errorf("epochs of %v have the rules %+v", epoch, r)
+		}
+	}
+}
