@@ -5,62 +5,94 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"os"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
+
+// ErrRange means that a range begins past the end of its item.
+var ErrRange = download.ErrRange
+
+// ToEnd is a length that reaches the end of any item.
+const ToEnd = math.MaxUint64
 
 // Attempt is one provider's part in a read or a job.
 type Attempt struct {
 	Provider ProviderID `json:"provider"`
 	Name     string     `json:"name"`
-	Bytes    uint64     `json:"bytes"`           // that it delivered, verified
-	Error    string     `json:"error,omitempty"` // why the client moved on
+	Status   CopyStatus `json:"status,omitempty"` // of its copy, in a read
+	Bytes    uint64     `json:"bytes"`            // that it delivered, verified
+	Slow     bool       `json:"slow,omitempty"`   // the client left it for a faster one
+	Error    string     `json:"error,omitempty"`  // why the client moved on
 }
 
 // Transfer says how an item was read.
 type Transfer struct {
 	Epoch    Epoch     `json:"epoch"` // of the verdict that routed it
-	Size     uint64    `json:"size"`
+	Size     uint64    `json:"size"`  // of the whole item
 	Attempts []Attempt `json:"attempts"`
 }
 
-// Get writes an item to w from the best holder that the latest verdict passes.
-// Each byte is verified before it is written. If a holder fails, the next one
-// goes on from there, and the one that failed is tried last for a while.
+// Get writes an item to w. Each byte is verified before it is written.
+//
+// It reads from the holders that the latest verdict passes, several at once if
+// the item is large, and leaves one that is slow or fails. What none of them can
+// serve is asked of all other holders; Attempt.Status shows when that happened.
 //
 // After an error, w holds a correct prefix of the item.
 func (c *Client) Get(ctx context.Context, id ItemID, w io.Writer) (*Transfer, error) {
+	return c.GetRange(ctx, id, 0, ToEnd, w)
+}
+
+// GetRange is Get for length bytes from offset, or fewer if the item ends first.
+func (c *Client) GetRange(ctx context.Context, id ItemID, offset, length uint64, w io.Writer) (*Transfer, error) {
+	return c.read(ctx, id, func(it download.Item) ([]download.Share, error) {
+		return download.Range(ctx, c.fetcher, it, offset, min(length, it.Size-min(offset, it.Size)), io.MultiWriter(w, c.readProgress()))
+	})
+}
+
+// Resume is Get into a file that may hold the start of the item, as an
+// interrupted call leaves it. If what it holds proves wrong, it is fetched again.
+// The file must be open for reading and writing, and not for appending.
+func (c *Client) Resume(ctx context.Context, id ItemID, file *os.File) (*Transfer, error) {
+	return c.read(ctx, id, func(it download.Item) ([]download.Share, error) {
+		return download.Resume(ctx, c.fetcher, it, file, c.readProgress())
+	})
+}
+
+// read routes a download by the latest verdict, and remembers how its holders did.
+func (c *Client) read(ctx context.Context, id ItemID, run func(download.Item) ([]download.Share, error)) (*Transfer, error) {
 	v, item, err := c.route(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	t := &Transfer{Epoch: v.Epoch, Size: item.Size, Attempts: []Attempt{}}
-	if id == catalog.EmptyItem {
-		return t, nil
+	record := c.loadFailures()
+	holders, it := record.rank(item.Holders), download.Item{ID: id, Size: item.Size}
+	for _, h := range holders {
+		p := &h.Provider
+		it.Holders = append(it.Holders, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Stock}, Name: p.Name, Tier: record.tier(h)})
 	}
-	var done uint64
-	var failures []error
-	for _, h := range c.ranked(item.Passing()) {
-		p := h.Provider
-		n, err := c.fetcher.Read(ctx, marked{w}, fetch.Source{URL: p.URL, Stock: p.Stock}, id, item.Size, done, item.Size-done)
-		done += n
-		t.Attempts = append(t.Attempts, attempt(&p, n, err))
-		if err == nil {
-			return t, nil
+	shares, err := run(it)
+	t := &Transfer{Epoch: v.Epoch, Size: item.Size, Attempts: make([]Attempt, len(shares))}
+	for i, s := range shares {
+		h := &holders[s.Holder]
+		t.Attempts[i] = attempt(&h.Provider, s.Bytes, s.Err)
+		t.Attempts[i].Status, t.Attempts[i].Slow = h.Status, s.Slow
+		if failed := fetch.OutcomeOf(s.Err).Failed(); failed || s.Slow {
+			c.remember(h.Provider.ID, failed)
 		}
-		if errors.Is(err, errWrite) || ctx.Err() != nil {
-			return t, err
-		}
-		if fetch.OutcomeOf(err).Failed() {
-			c.remember(p.ID)
-		}
-		failures = append(failures, fmt.Errorf("%s: %w", p.Name, err))
 	}
-	if failures == nil {
-		return t, fmt.Errorf("item %s has %w in verdict %d%s", id, ErrNoHolder, v.Epoch, statuses(item))
+	switch {
+	case errors.Is(err, download.ErrNoHolder):
+		return t, fmt.Errorf("item %s has %w in verdict %d, nor any other", id, ErrNoHolder, v.Epoch)
+	case err != nil && len(item.Passing()) == 0 && errors.Is(err, download.ErrUnreadable):
+		return t, fmt.Errorf("item %s has %w in verdict %d%s; and %w", id, ErrNoHolder, v.Epoch, statuses(item), err)
+	case err != nil:
+		return t, fmt.Errorf("item %s: %w", id, err)
 	}
-	return t, fmt.Errorf("every passing holder of item %s failed:\n%w", id, errors.Join(failures...))
+	return t, nil
 }
 
 func (c *Client) route(ctx context.Context, id ItemID) (*Verdict, *Item, error) {
@@ -85,18 +117,4 @@ func statuses(item *Item) (text string) {
 		text += fmt.Sprintf("; %s: %s", h.Provider.Name, h.Status)
 	}
 	return text
-}
-
-var errWrite = errors.New("writing the item")
-
-// marked tells the caller's writer's errors from a provider's. No other holder
-// can help with those.
-type marked struct{ io.Writer }
-
-func (m marked) Write(p []byte) (int, error) {
-	n, err := m.Writer.Write(p)
-	if err != nil {
-		err = fmt.Errorf("%w: %w", errWrite, err)
-	}
-	return n, err
 }

@@ -74,7 +74,7 @@ func TestGetMovesOnMidItemAndRemembersWhoFailed(t *testing.T) {
 	must(w.open(options).Get(t.Context(), content.ID(w.data), io.Discard)) // last is not never
 }
 
-func TestGetGoesOnlyToPassingHoldersBestFirst(t *testing.T) {
+func TestGetGoesToPassingHoldersBestFirstAndToTheOthersLast(t *testing.T) {
 	w := newWorld(t)
 	w.Close(failing(0, 1))
 	c := w.open(client.Options{})
@@ -82,28 +82,87 @@ func TestGetGoesOnlyToPassingHoldersBestFirst(t *testing.T) {
 	w.pass(1) // all pass again, but scores remember
 	must(c.Latest(t.Context()))
 	w.get(c, 2)
-	w.Close(failing(0, 1, 2))
-	must(c.Latest(t.Context()))
-	wantError(t, second(c.Get(t.Context(), content.ID(w.data), io.Discard)), client.ErrNoHolder)
-	wantError(t, second(c.Get(t.Context(), client.ItemID{1}, io.Discard)), client.ErrNotFound)
 	if n := w.providers[0].requests.Load() + w.providers[1].requests.Load(); n != 0 {
 		t.Errorf("worse holders got %d requests", n)
 	}
+	w.Close(failing(0, 1))
+	must(c.Latest(t.Context()))
+	w.providers[2].stop()
+	if last := w.get(c, 2, 0).Attempts[1]; last.Status != client.CopyProviderFailed {
+		t.Errorf("the transfer does not say that its holder fails: %+v", last)
+	}
+	w.Close(failing(0, 1, 2))
+	must(c.Latest(t.Context()))
+	w.get(c, 0)
+	w.providers[0].stop()
+	w.providers[1].stop()
+	wantError(t, second(c.Get(t.Context(), content.ID(w.data), io.Discard)), client.ErrNoHolder)
+	wantError(t, second(c.Get(t.Context(), client.ItemID{1}, io.Discard)), client.ErrNotFound)
 	if transfer := must(c.Get(t.Context(), catalog.EmptyItem, io.Discard)); transfer.Size != 0 {
 		t.Errorf("the empty item: %+v", transfer)
 	}
 }
 
-func TestGetSkipsACopyThatIsStillBeingMade(t *testing.T) {
+func TestGetTriesACopyThatIsStillBeingMadeLastOfAll(t *testing.T) {
 	w := newWorld(t)
 	w.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{
 		ID: content.ID(w.data), Size: uint64(len(w.data)), Holders: []catalog.Holder{{Provider: 0}, {Provider: 3, Due: 20}},
 	})})
 	w.Close(failing(0))
+	w.get(w.open(client.Options{}), 0)
+	w.providers[0].stop()
+	w.get(w.open(client.Options{}), 0, 3)
+	w.providers[3].stop()
 	_, err := w.open(client.Options{}).Get(t.Context(), content.ID(w.data), io.Discard)
 	if wantError(t, err, client.ErrNoHolder); !strings.Contains(err.Error(), "provider-3: copying") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestEqualHoldersShareTheReads(t *testing.T) {
+	client.RankByChance(t)
+	w := newWorld(t)
+	w.pass(1)
+	c, reads := w.open(client.Options{}), map[client.ProviderID]int{}
+	for range 150 {
+		reads[must(c.GetRange(t.Context(), content.ID(w.data), 0, 1, io.Discard)).Attempts[0].Provider]++
+	}
+	if min(reads[0], reads[1], reads[2]) < 15 { // by chance, once in 10^10 runs
+		t.Errorf("reads by provider: %v", reads)
+	}
+}
+
+func TestAHolderThatTricklesIsLeftAndThenRanksBehind(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.providers[0].serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		w.daemons[0].ServeHTTP(answer, r)
+		for answer.Body.Len() > 0 && wait.For(r.Context(), 200*time.Millisecond) {
+			_, _ = out.Write(answer.Body.Next(6000))
+		}
+	}))
+	options := client.Options{StateDir: t.TempDir()}
+	if first := must(w.open(options).Get(t.Context(), content.ID(w.data), io.Discard)).Attempts[0]; !first.Slow || first.Error != "" || first.Provider != 0 {
+		t.Errorf("the first holder: %+v", first)
+	}
+	if first := must(w.open(options).Get(t.Context(), content.ID(w.data), io.Discard)).Attempts[0]; first.Provider == 0 {
+		t.Error("the next read began at the slow holder again")
+	}
+}
+
+func TestARangeEndsWithItsItem(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	c, size := w.open(client.Options{}), uint64(len(w.data))
+	for _, r := range [][2]uint64{{0, 0}, {1, 1}, {16_383, 100_000}, {size - 5, 6}, {7, client.ToEnd}, {size, 1}} {
+		var got bytes.Buffer
+		must(c.GetRange(t.Context(), content.ID(w.data), r[0], r[1], &got))
+		if want := w.data[r[0]:][:min(r[1], size-r[0])]; !bytes.Equal(got.Bytes(), want) {
+			t.Errorf("%d bytes at %d: got %d", r[1], r[0], got.Len())
+		}
+	}
+	wantError(t, second(c.GetRange(t.Context(), content.ID(w.data), size+1, 1, io.Discard)), client.ErrRange)
 }
 
 type fullDisk struct{}

@@ -7,7 +7,7 @@
 //	archive.key     the secret that signs changes (it may be kept elsewhere)
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
-//	manifest.jsonl  which local file is which item
+//	manifest.jsonl  which path held which item
 //	owed.json       briefly, parameters that are still to be scheduled again
 package archive
 
@@ -49,6 +49,14 @@ type Archive struct {
 	// bytes are done so far. Progress is called from one goroutine at a time.
 	Now      func() time.Time
 	Progress func(items, bytes uint64)
+	// Wait is called while another command holds a lock, and reports whether to
+	// try again. By default it does not.
+	Wait func() bool
+	// Guard may forbid a change, given the roster that it leaves. By default it
+	// forbids none. A caller that can reach the auditors sets it to call Vet.
+	Guard func(mesh.Roster) error
+	// Signed reports whether this process has signed a change.
+	Signed bool
 
 	dir, keyPath string
 	secret       *keys.Secret
@@ -76,6 +84,7 @@ func open(dir, keyPath string) (*Archive, error) {
 		keyPath = filepath.Join(dir, KeyFile)
 	}
 	a := &Archive{dir: dir, keyPath: keyPath, Now: time.Now, Progress: func(_, _ uint64) {}}
+	a.Wait, a.Guard = func() bool { return false }, func(mesh.Roster) error { return nil }
 	return a, a.load()
 }
 
@@ -100,54 +109,13 @@ func (a *Archive) load() (err error) {
 // Path returns the path of one of the archive's files.
 func (a *Archive) Path(name string) string { return filepath.Join(a.dir, name) }
 
-// Close lets other processes change the archive.
-func (a *Archive) Close() error {
-	if a.lock == nil {
-		return nil
-	}
-	return a.lock.Close()
-}
-
-// exclude takes the archive for this process until Close. A change is worked
-// out from the version before it, so two at once could undo one another.
-func (a *Archive) exclude() error {
-	if a.lock != nil {
-		return nil
-	}
-	lock := flock.New(a.dir, flock.SetFlag(os.O_RDONLY))
-	if locked, err := lock.TryLock(); err != nil {
-		return fmt.Errorf("locking %s: %w", a.dir, err)
-	} else if !locked {
-		return fmt.Errorf("another command is changing the archive in %s", a.dir)
-	}
-	a.lock = lock
-	return a.load()
-}
-
-// begin starts every change: it takes the lock, loads the current key, and
-// signs what an interrupted command still owes.
-func (a *Archive) begin() (err error) {
-	if err := a.exclude(); err != nil {
-		return err
-	}
-	if a.secret == nil {
-		if a.secret, err = keys.Load(a.keyPath); err != nil {
-			return err
-		}
-	}
-	if a.Version != nil && a.secret.Public().Sign != a.Version.Charter().Archive {
-		return fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.keyPath, a.Version.Charter().Archive)
-	}
-	return a.settle()
-}
-
 // sign commits the next change. Old versions are of no use to the archive.
 func (a *Archive) sign(d catalog.Draft) error {
 	v, err := a.Store.Commit(a.secret, d)
 	if err != nil {
 		return err
 	}
-	a.Version = v
+	a.Version, a.Signed = v, true
 	return a.Store.Prune(v.Ref().Seq)
 }
 

@@ -3,8 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +27,10 @@ const (
 	// itemsPerChange and timePerChange bound the work that a crash can waste.
 	itemsPerChange = 20_000
 	timePerChange  = 10 * time.Minute
+	// Even once interrupted, a copier waits signPatience for another command to
+	// finish its change, trying every signRetry.
+	signPatience = 5 * time.Minute
+	signRetry    = 50 * time.Millisecond
 	// maxPaths is how many local files are tried for one item. Past half of
 	// these, only files that look unchanged are.
 	maxPaths = 8
@@ -39,6 +45,8 @@ type Copying struct {
 	Fetcher *fetch.Fetcher
 	// Targets admits providers for new copies. Nil admits all.
 	Targets func(mesh.ProviderID) bool
+	// Trials admits further providers, if they hold nothing, for a few spare copies each.
+	Trials func(mesh.ProviderID) bool
 	// MaxBytes caps the bytes uploaded, unless it is 0. An item that does not fit
 	// is left for later, and smaller ones after it still go.
 	MaxBytes uint64
@@ -46,6 +54,8 @@ type Copying struct {
 	DryRun bool
 	// Made, unless nil, hears of each copy, from one goroutine at a time.
 	Made func(Copy)
+	// Listed, unless nil, is called after each change, and may submit it.
+	Listed func()
 	// Parallel is how many items are copied at once. The default goes by their size.
 	Parallel int
 	// Stall is how long an upload may make no progress before the provider is
@@ -60,6 +70,8 @@ type Copied struct {
 	Released uint64           `json:"released"` // old placements that new copies replaced
 	Deferred uint64           `json:"deferred"` // items left for later by MaxBytes
 	Failed   Listing[Problem] `json:"failed"`   // items that are still short of copies
+	// Outdated counts the items that were replaced before they got any copy.
+	Outdated uint64 `json:"outdated"`
 	// StruckOut is the providers that were given up on, each with its last error.
 	StruckOut Listing[Problem] `json:"struck_out"`
 }
@@ -73,27 +85,37 @@ type Copy struct {
 
 // A copier runs tasks. The catalog names a copy only after its provider has
 // confirmed it, so a new copy is due at once.
+//
+// It holds the folder only to sign. Its tasks come from the version that it began
+// with, and what they did is then merged into whatever version is the newest.
 type copier struct {
 	Copying
 	archive  *Archive
-	known    []catalog.Provider
 	pool     *pool
 	files    map[mesh.ItemID][]string // of this round's items
+	outdated map[mesh.ItemID]bool     // of those, the ones that are only earlier versions
 	uploader upload.Uploader
 
-	mu      sync.Mutex
-	left    uint64 // of MaxBytes, after the copies that are made or under way
-	report  Copied
-	changed []catalog.Item // since signed
-	signed  time.Time
+	mu     sync.Mutex
+	known  []catalog.Provider
+	left   uint64 // of MaxBytes, after the copies that are made or under way
+	report Copied
+	done   []result // since signed
+	signed time.Time
 }
 
-// beginCopying is begin, except that a dry run needs neither lock nor key.
+// A result is the new holders of an item, and those that they may replace.
+type result struct {
+	item           catalog.Item // as the task found it
+	added, replace []mesh.ProviderID
+}
+
+// beginCopying checks that changes can be signed. A dry run needs neither lock nor key.
 func (a *Archive) beginCopying(how Copying) error {
 	if how.DryRun {
 		return nil
 	}
-	return a.begin()
+	return a.ready()
 }
 
 // work does the task that plan gives each item of todo, in order, and signs what
@@ -103,9 +125,10 @@ func (a *Archive) work(ctx context.Context, todo *backlog, how Copying, plan fun
 	if err != nil {
 		return nil, err
 	}
+	began := a.Version
 	var tasks []task
 	err = todo.each(func(id mesh.ItemID) error {
-		it, err := a.listed(id) // only its own task changes it
+		it, _, err := began.Item(id)
 		if err != nil {
 			return err
 		}
@@ -173,29 +196,83 @@ func (c *copier) launch(ctx context.Context, tasks []task, workers *sync.WaitGro
 func (c *copier) changeIsDue() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.changed) >= itemsPerChange || c.archive.Now().Sub(c.signed) >= timePerChange
+	return len(c.done) >= itemsPerChange || c.archive.Now().Sub(c.signed) >= timePerChange
 }
 
 // sign lists the copies that are confirmed so far. Other tasks go on meanwhile.
 func (c *copier) sign() error {
 	c.mu.Lock()
-	changed := c.changed
-	c.changed, c.signed = nil, c.archive.Now()
+	done, a := c.done, c.archive
+	c.done, c.signed = nil, a.Now()
 	c.mu.Unlock()
-	if len(changed) == 0 || c.DryRun {
+	if len(done) == 0 || c.DryRun {
+		return nil
+	}
+	err := a.begin()
+	for limit := time.Now().Add(signPatience); errors.Is(err, ErrBusy) && time.Now().Before(limit); err = a.begin() {
+		time.Sleep(signRetry)
+	}
+	if err == nil {
+		err = c.merge(done)
+	}
+	if err = errors.Join(err, a.Close()); err == nil && c.Listed != nil {
+		c.Listed()
+	}
+	return err
+}
+
+// merge signs results into the newest version. It releases one old copy for each
+// that is new to that version, so commands that overlap never leave an item fewer.
+func (c *copier) merge(done []result) error {
+	v := c.archive.Version
+	var changed []catalog.Item
+	for _, r := range done {
+		it, listed, err := v.Item(r.item.ID)
+		if err != nil {
+			return err
+		}
+		had := len(it.Holders)
+		for _, p := range r.added {
+			if _, holds := it.Holder(p); !holds && !v.Providers()[p].Retired {
+				it.Holders = append(it.Holders, catalog.Holder{Provider: p})
+			}
+		}
+		if !listed || len(it.Holders) == had {
+			continue
+		}
+		for _, p := range r.replace {
+			if len(it.Holders) > had {
+				it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return h.Provider == p })
+			}
+		}
+		changed = append(changed, it)
+	}
+	c.mu.Lock()
+	c.known = v.Providers()
+	c.mu.Unlock()
+	if len(changed) == 0 {
 		return nil
 	}
 	return c.archive.commit(catalog.Draft{Items: catalog.Sorted(changed...)})
 }
 
+// provider returns a provider's record, as of the last change signed.
+func (c *copier) provider(id mesh.ProviderID) *catalog.Provider {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &c.known[id]
+}
+
 func (c *copier) findFiles(tasks []task) error {
-	c.files = make(map[mesh.ItemID][]string, len(tasks))
+	c.files, c.outdated = make(map[mesh.ItemID][]string, len(tasks)), map[mesh.ItemID]bool{}
 	for _, t := range tasks {
 		c.files[t.item.ID] = nil
 	}
 	wanted := func(id mesh.ItemID) bool { paths, asked := c.files[id]; return asked && len(paths) < maxPaths }
 	return c.archive.filesOf(wanted, func(f File) error {
-		if paths := c.files[f.ID]; len(paths) < maxPaths/2 || looksUnchanged(f) {
+		if paths := c.files[f.ID]; f.Earlier {
+			c.outdated[f.ID] = true
+		} else if len(paths) < maxPaths/2 || looksUnchanged(f) {
 			c.files[f.ID] = append(paths, f.Path)
 		}
 		return nil
@@ -213,7 +290,7 @@ func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	if t, ok := c.uploader.HTTP.Transport.(*http.Transport); ok {
 		t.MaxIdleConns = c.atOnce()
 	}
-	c.pool, err = newPool(a.Version, how.Targets)
+	c.pool, err = newPool(a.Version, how.Targets, how.Trials)
 	return c, err
 }
 
@@ -226,7 +303,11 @@ func (c *copier) admit(t task, underWay *sync.WaitGroup) int {
 	defer c.mu.Unlock()
 	size := t.item.Size
 	if len(t.sources)+len(c.files[t.item.ID]) == 0 && size > 0 {
-		c.report.Failed.add(Problem{t.item.ID.String(), "no local file or holder is left to read it from"})
+		if c.outdated[t.item.ID] && len(t.item.Holders) == 0 {
+			c.report.Outdated++
+		} else {
+			c.report.Failed.add(Problem{t.item.ID.String(), "no local file or holder is left to read it from"})
+		}
 		return 0
 	}
 	if c.MaxBytes == 0 || size == 0 {

@@ -25,21 +25,53 @@ const (
 	slowestPerByte = time.Second / (256 << 10)
 )
 
+// auditorClient reaches the auditors, at addresses that the archive itself chose.
+var auditorClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+var (
+	errAhead    = errors.New("it holds a newer change")
+	errWithheld = errors.New("nothing is sent until a quorum answers")
+)
+
 // A courier brings one auditor up to date.
 type courier struct {
-	client  *http.Client
 	url     string
 	store   *catalog.Store
 	genesis *mesh.Genesis
 }
 
-func (c courier) deliver(ctx context.Context) error {
+func (a *Archive) courier(url string) courier {
+	return courier{strings.TrimSuffix(url, "/"), a.Store, a.Genesis}
+}
+
+// deliver sends the changes up to a number. It returns nil if the auditor then has them all.
+func (c courier) deliver(ctx context.Context, upTo uint64) error {
 	held, err := c.newestHeld(ctx)
 	if err == nil {
 		err = c.vouch(ctx, held+1)
 	}
-	for seq := held + 1; seq <= c.store.Head().Seq && err == nil; seq++ {
-		err = c.send(ctx, seq, catalog.MaxChangeBytes+int64(catalog.HeaderSize))
+	for ; held < upTo && err == nil; held++ {
+		err = c.send(ctx, held+1, catalog.MaxChangeBytes+int64(catalog.HeaderSize))
+	}
+	if err == nil && held < c.store.Head().Seq {
+		return errWithheld
+	}
+	return err
+}
+
+// compare returns nil if the auditor answers, and holds no change that we lack.
+func (c courier) compare(ctx context.Context) error {
+	head := c.store.Head()
+	if held, err := c.newestHeld(ctx); err != nil || held < head.Seq {
+		return err
+	}
+	next, err := c.header(ctx, head.Seq+1)
+	if next == nil {
+		return err
+	}
+	ours, _, err := c.store.Charter(head.Seq)
+	if err == nil && next.Prev == head.Root && next.Signer == ours.Archive { // so no auditor can make one up
+		err = fmt.Errorf("%w, number %d", errAhead, next.Seq)
 	}
 	return err
 }
@@ -85,36 +117,45 @@ func (c courier) vouch(ctx context.Context, from uint64) error {
 	return nil
 }
 
-// has asks for the header of a change, and compares it with ours.
+// has reports whether the auditor holds a change. Holding a rival is an error.
 func (c courier) has(ctx context.Context, seq uint64) (bool, error) {
+	theirs, err := c.header(ctx, seq)
+	if theirs == nil {
+		return false, err
+	}
+	ours, err := c.store.Header(seq)
+	if err == nil && ours.Ref() != theirs.Ref() {
+		err = fmt.Errorf("%w: it holds another change %d; a folder was restored from a backup, or someone else has the archive's key", catalog.ErrConflict, seq)
+	}
+	return err == nil, err
+}
+
+// header returns the auditor's header of a change, or nil if it has none.
+func (c courier) header(ctx context.Context, seq uint64) (*catalog.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/"+layout.Change(seq), nil)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	req.Header.Set("Range", fmt.Sprintf("bytes=0-%d", catalog.HeaderSize-1))
-	resp, err := c.client.Do(req)
+	resp, err := auditorClient.Do(req)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	// An auditor that serves nothing yet may be waiting for these very changes.
 	if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusServiceUnavailable {
-		return false, nil
+		return nil, nil
 	}
 	if err := statusError(resp); err != nil {
-		return false, err
+		return nil, err
 	}
-	theirs, err := catalog.ReadHeader(resp.Body)
+	h, err := catalog.ReadHeader(resp.Body)
 	if err != nil {
-		return false, fmt.Errorf("its copy of change %d: %w", seq, err)
+		return nil, fmt.Errorf("its copy of change %d: %w", seq, err)
 	}
-	ours, err := c.store.Header(seq)
-	if err == nil && ours.Ref() != theirs.Ref() {
-		err = fmt.Errorf("%w: it holds another change %d; this folder is out of date, or someone else has the archive's key", catalog.ErrConflict, seq)
-	}
-	return err == nil, err
+	return h, nil
 }
 
 // send posts at most limit bytes of a change, waiting if the auditor is busy.
@@ -156,7 +197,7 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 	}
 	req.ContentLength = size
 	req.Header.Set("Content-Type", "application/octet-stream")
-	resp, err := c.client.Do(req)
+	resp, err := auditorClient.Do(req)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,30 +30,40 @@ type Imported struct {
 	Files    uint64 `json:"files"`
 	Bytes    uint64 `json:"bytes"`
 	NewItems uint64 `json:"new_items"` // the other files repeat an item, or were imported before
-	// Skipped are links, devices and the archive's own files. Unreadable are
+	// Replaced are the files that had other bytes before. Those stay, as earlier versions.
+	Replaced Listing[string] `json:"replaced"`
+	// Skipped are devices and the archive's own files. Unreadable are
 	// files and folders that should have been imported.
 	Skipped    Listing[Problem] `json:"skipped"`
 	Unreadable Listing[Problem] `json:"unreadable"`
 }
 
-// ImportFolder hashes every regular file under root into the manifest, and
-// adds the items that are new to the catalog, with no holders yet. A file whose
-// size and time are unchanged is not read again, so an interrupted import resumes.
+// ImportFolder records every file, link and folder under root in the manifest, and
+// adds the items that are new to the catalog, with no holders yet. It takes no name
+// away. A file whose stamp is unchanged is not read again, so an interrupted import resumes.
 //
 // The folder and the old manifest are merged as two streams, and the new items
 // are sorted on disk, so memory does not grow with the number of files.
 func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, error) {
-	if err := a.begin(); err != nil {
+	lock, err := a.lockManifest()
+	if err != nil {
 		return nil, err
 	}
-	im := &importer{archive: a, items: inventory.NewSorter(a.dir)}
+	defer lock.Close()
+	if err := a.ready(); err != nil {
+		return nil, err
+	}
+	im := &importer{archive: a, items: inventory.NewSorter(a.dir), began: a.Now().UnixNano()}
 	defer im.items.Close()
-	files, err := im.walk(root)
+	files, err := im.walk(ctx, root)
 	if err != nil {
 		return nil, err
 	}
 	err = a.replaceManifest(func(write func(File) error) error { return im.merge(ctx, files, write) })
 	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	if err := a.begin(); err != nil {
 		return nil, err
 	}
 	err = a.commitStream(catalog.Draft{}, func(add func(catalog.Item) error) error {
@@ -72,13 +84,15 @@ func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, err
 type importer struct {
 	archive *Archive
 	items   *inventory.Sorter
+	root    string
+	began   int64
 
 	mu     sync.Mutex
 	report Imported
 }
 
-// walk lists the files under root, which may itself be a link.
-func (im *importer) walk(root string) (iter.Seq[File], error) {
+// walk lists what is under root, which may itself be a link, until ctx ends.
+func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]File], error) {
 	root, err := filepath.Abs(root)
 	if err != nil {
 		return nil, err
@@ -87,6 +101,7 @@ func (im *importer) walk(root string) (iter.Seq[File], error) {
 	if err != nil {
 		return nil, err
 	}
+	im.root = root
 	w := walk{
 		skipped:    func(path, why string) { im.leaveOut(&im.report.Skipped, path, why) },
 		unreadable: func(path, why string) { im.leaveOut(&im.report.Unreadable, path, why) },
@@ -96,18 +111,20 @@ func (im *importer) walk(root string) (iter.Seq[File], error) {
 			w.private = append(w.private, info)
 		}
 	}
-	return func(yield func(File) bool) { w.files(root, info, yield) }, nil
+	return func(yield func([]File) bool) {
+		w.files(root, info, func(f File) bool { return ctx.Err() == nil && yield([]File{f}) })
+	}, nil
 }
 
-// An entry is one path's line of the new manifest.
+// An entry is one path of the new manifest.
 type entry struct {
-	old, found *File // by the old manifest and by this import; either may be nil
-	hashing    sync.WaitGroup
+	old     []File // its versions in the old manifest
+	found   *File  // by this import, if it did
+	hashing sync.WaitGroup
 }
 
-// merge writes the old manifest with files in their places. When ctx ends it
-// takes no more files, but still writes the rest.
-func (im *importer) merge(ctx context.Context, files iter.Seq[File], write func(File) error) error {
+// merge writes the old manifest with files in their places.
+func (im *importer) merge(ctx context.Context, files iter.Seq[[]File], write func(File) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	entries := make(chan *entry, importAhead)
@@ -117,11 +134,8 @@ func (im *importer) merge(ctx context.Context, files iter.Seq[File], write func(
 		readErr = im.pair(ctx, files, entries)
 	}()
 	for e := range entries {
-		if e.hashing.Wait(); e.found != nil && writeErr == nil {
-			writeErr = im.items.Add(inventory.Row{ID: e.found.ID, Size: e.found.Size}, 0)
-		}
-		if f := cmp.Or(e.found, e.old); f != nil && writeErr == nil {
-			writeErr = write(*f)
+		if e.hashing.Wait(); writeErr == nil {
+			writeErr = im.record(e, write)
 		}
 		if writeErr != nil {
 			cancel()
@@ -130,40 +144,71 @@ func (im *importer) merge(ctx context.Context, files iter.Seq[File], write func(
 	return cmp.Or(writeErr, readErr)
 }
 
+// record writes a path's versions, with what was found as the newest.
+func (im *importer) record(e *entry, write func(File) error) error {
+	versions := e.old
+	if f := e.found; f != nil {
+		if f.Imported = im.began; len(e.old) > 0 && !e.old[0].Earlier {
+			if e.old[0].Earlier = true; e.old[0].sameContent(*f) {
+				f.Imported = e.old[0].Imported
+			} else {
+				im.report.Replaced.add(f.Path)
+			}
+		}
+		if versions = mergeVersions(append(e.old, *f)); f.IsRegular() {
+			if err := im.items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0); err != nil {
+				return err
+			}
+		}
+	}
+	for _, v := range versions {
+		if err := write(v); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // pair sends an entry for each path in order, and has new and changed files hashed.
-func (im *importer) pair(ctx context.Context, files iter.Seq[File], entries chan<- *entry) error {
+// When ctx ends it takes no more files, but still sends the rest of the old manifest.
+func (im *importer) pair(ctx context.Context, files iter.Seq[[]File], entries chan<- *entry) (err error) {
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
-	take := func(f File, old *File) {
+	for old, found := range pairPaths(byPath(im.archive.Entries, &err), files) {
 		e := &entry{old: old}
-		if old != nil && old.Size == f.Size && old.Modified == f.Modified {
-			e.found = im.count(old)
-		} else {
+		switch {
+		case err != nil:
+			return err
+		case ctx.Err() != nil:
+		case found == nil:
+			old[0].Earlier = old[0].Earlier || im.displaced(old[0])
+		case !found[0].IsRegular():
+			e.found = &found[0]
+		case old != nil && old[0].Stamp == found[0].Stamp && old[0].Size == found[0].Size:
+			found[0].ID = old[0].ID
+			e.found = im.count(&found[0])
+		default:
 			e.hashing.Add(1)
-			hashers.Go(func() error { defer e.hashing.Done(); e.found = im.hash(ctx, f); return nil })
+			hashers.Go(func() error { defer e.hashing.Done(); e.found = im.hash(ctx, found[0]); return nil })
 		}
 		entries <- e
 	}
-	next, stop := iter.Pull(files)
-	defer stop()
-	f, more := next()
-	err := im.archive.Files(func(old File) error {
-		for ; more && f.Path < old.Path && ctx.Err() == nil; f, more = next() {
-			take(f, nil)
-		}
-		if more && f.Path == old.Path {
-			take(f, &old)
-			f, more = next()
-		} else {
-			entries <- &entry{old: &old}
-		}
-		more = more && ctx.Err() == nil
-		return nil
-	})
-	for ; more && err == nil && ctx.Err() == nil; f, more = next() {
-		take(f, nil)
-	}
 	return err
+}
+
+// displaced reports whether a folder now stands where f was, or a file where f or
+// a folder above it was. The two could not both be restored.
+func (im *importer) displaced(f File) bool {
+	if !within(f.Path, im.root) {
+		return false
+	}
+	info, err := os.Lstat(strings.TrimSuffix(f.Path, "/"))
+	return errors.Is(err, syscall.ENOTDIR) || err == nil && (f.IsFolder() && info.Mode().IsRegular() || !f.IsFolder() && info.IsDir())
+}
+
+// within reports whether path is folder, or lies under it.
+func within(path, folder string) bool {
+	return path == folder || strings.HasPrefix(path, strings.TrimSuffix(folder, "/")+"/")
 }
 
 // hash returns f with its ID, or nil if it cannot be read.

@@ -38,7 +38,7 @@ type Listed struct {
 // all of them, or none if any line is wrong. It removes nothing.
 func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventory) (*Listed, error) {
 	if !how.DryRun {
-		if err := a.begin(); err != nil {
+		if err := a.ready(); err != nil {
 			return nil, err
 		}
 	}
@@ -47,6 +47,11 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	listed := new(Listed)
 	if err := a.readInventory(ctx, r, how.Provider, sorter, listed); err != nil {
 		return nil, err
+	}
+	if !how.DryRun {
+		if err := a.begin(); err != nil {
+			return nil, err
+		}
 	}
 	var d catalog.Draft
 	if how.Copying {

@@ -47,9 +47,8 @@ func (a *Archive) Move(ctx context.Context, from string, ids []mesh.ItemID, how 
 		return nil, err
 	}
 	return a.work(ctx, todo, how, func(it catalog.Item) task {
-		others := slices.DeleteFunc(holderIDs(it), func(id mesh.ProviderID) bool { return id == p })
 		// The provider that is leaving is the likeliest to be down, so it is asked last.
-		return task{item: it, need: 1, sources: append(others, p), replace: []mesh.ProviderID{p}}
+		return task{item: it, need: 1, sources: holderIDs(it), doubtful: []mesh.ProviderID{p}, replace: []mesh.ProviderID{p}}
 	})
 }
 
@@ -124,14 +123,6 @@ func (a *Archive) Release(provider string, ids []mesh.ItemID, force bool) error 
 		it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return h.Provider == p })
 		return true
 	})
-}
-
-// Drop takes items out of the catalog, releasing all their copies.
-func (a *Archive) Drop(ids []mesh.ItemID) error {
-	if err := a.begin(); err != nil {
-		return err
-	}
-	return a.commit(catalog.Draft{Drop: ids})
 }
 
 // editItems signs a change to those items for which edit reports one.

@@ -34,7 +34,7 @@ func TestImportTakesEmptyLargeDuplicateAndOddlyNamedFiles(t *testing.T) {
 	check(t, os.Symlink("..", filepath.Join(f.data, "loop")))
 	check(t, os.Link(f.Path(KeyFile), filepath.Join(f.data, "stray key")))
 	got := must(f.ImportFolder(t.Context(), f.data))
-	if got.Files != 9 || got.NewItems != 8 || got.Skipped.Count != 2 || got.Unreadable.Count != 0 {
+	if got.Files != 9 || got.NewItems != 8 || got.Skipped.Count != 1 || got.Unreadable.Count != 0 {
 		t.Errorf("%+v", got)
 	}
 	must(f.Place(t.Context(), 2, f.how))
@@ -334,7 +334,7 @@ func FuzzManifest(f *testing.F) {
 		a := &Archive{dir: t.TempDir()}
 		check(t, os.WriteFile(a.Path(ManifestFile), []byte(text), 0o600))
 		files, err := a.allFiles()
-		if (a.replaceManifest(a.Files) == nil) != (err == nil) || err == nil && !slices.Equal(must(a.allFiles()), files) {
+		if (a.replaceManifest(a.Entries) == nil) != (err == nil) || err == nil && !slices.Equal(must(a.allFiles()), files) {
 			t.Errorf("rewriting changed the manifest; reading it gave %v", err)
 		}
 		for i := 0; i < len(files) && err == nil; i++ {
@@ -369,4 +369,37 @@ func TestAProviderThatIsGivenUpOnIsReportedOnceWithItsError(t *testing.T) {
 	if out := got.StruckOut; got.Failed.Count != 0 || out.Count != 1 || out.First[0].What != "p1" || !strings.Contains(out.First[0].Why, "status 500") {
 		t.Errorf("struck out: %+v; failed: %+v", out, got.Failed)
 	}
+}
+
+func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
+	f := newFixture(t, 3)
+	ids := f.importFiles(4)
+	check(t, f.Close())
+	other := must(Open(f.dir, ""))
+	var dropped mesh.ItemID
+	f.how.Parallel, f.how.Made = 1, func(c Copy) {
+		if dropped == (mesh.ItemID{}) {
+			dropped = c.Item
+			must(other.Drop(dropped.String()))
+			check(t, other.EditProvider("p0", func(p *catalog.Provider) { p.Payee = "new" }))
+			how := Copying{Fetcher: f.how.Fetcher, Targets: func(p mesh.ProviderID) bool { return p == 2 }}
+			must(other.Place(t.Context(), 1, how))
+		}
+	}
+	f.how.Targets = func(p mesh.ProviderID) bool { return p != 2 }
+	must(f.Place(t.Context(), 1, f.how))
+	f.wantCopies(2, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return id == dropped })...)
+	if f.Version.Totals().Items != 3 || f.Version.Providers()[0].Payee != "new" {
+		t.Errorf("the other command's changes were undone: %+v", f.Version.Totals())
+	}
+}
+
+func TestTwoMovesToOneProviderDoNotMakeTwoCopiesOne(t *testing.T) {
+	f := newFixture(t, 3)
+	ids := f.importFiles(1)
+	must(f.Place(t.Context(), 2, f.how))
+	plain := f.how
+	f.how.Made = func(Copy) { must(must(Open(f.dir, "")).Move(t.Context(), "p1", nil, plain)) }
+	must(f.Move(t.Context(), "p0", nil, f.how))
+	f.wantCopies(2, ids...)
 }

@@ -3,52 +3,109 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
-	"path/filepath"
+	"slices"
+	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// The manifest says which item each path held when it was last imported. It is
-// private to the archive: the catalog has no names. It has a line of JSON for
-// each file, by rising path, and is never held in memory.
+// The manifest says what each path held when it was imported. It is private to
+// the archive: the catalog has no names. It has a line of JSON for each version
+// of each path, by rising path and then newest first, and is never held in
+// memory. Version 1 had only the newest, only files, and no mode or stamp.
 const (
-	manifestVersion = 1
+	manifestVersion = 2
 	maxManifestLine = 1 << 20
 )
 
-// File is a local file that was imported as an item.
+// File is one version of an imported file, link or folder.
 type File struct {
-	Path string      `json:"path"` // absolute
-	ID   mesh.ItemID `json:"id"`
+	Path string      `json:"path"`        // absolute; a folder's ends in a slash
+	ID   mesh.ItemID `json:"id,omitzero"` // only a file has one
 	Size uint64      `json:"size"`
-	// Modified, in nanoseconds since 1970, spares hashing the file again.
+	Link string      `json:"link,omitempty"` // where a symbolic link leads
+	// Mode is the Unix mode, with its type bits, or 0 if it was not recorded.
+	Mode uint32 `json:"mode,omitempty"`
+	// Modified and Imported are in nanoseconds since 1970.
 	Modified int64 `json:"modified"`
+	Imported int64 `json:"imported,omitempty"`
+	// Stamp spares hashing the file again. Hard links have the same, and Linked set.
+	Stamp  string `json:"stamp,omitempty"`
+	Linked bool   `json:"hard_link,omitempty"`
+	// Earlier marks a version that a later import found replaced.
+	Earlier bool `json:"earlier,omitempty"`
+}
+
+// IsFolder reports whether f is a folder.
+func (f File) IsFolder() bool { return strings.HasSuffix(f.Path, "/") }
+
+// IsRegular reports whether f is a file, and so an item.
+func (f File) IsRegular() bool { return f.Link == "" && !f.IsFolder() }
+
+func (f File) sameContent(other File) bool { return f.ID == other.ID && f.Link == other.Link }
+
+// mergeVersions returns the versions of one path with each content once: first
+// the newest that is not Earlier, if there is one, and all others as Earlier.
+func mergeVersions(versions []File) (merged []File) {
+	versions = slices.Clone(versions)
+	slices.SortStableFunc(versions, func(a, b File) int {
+		switch {
+		case a.Earlier == b.Earlier:
+			return cmp.Compare(b.Imported, a.Imported)
+		case a.Earlier:
+			return 1
+		}
+		return -1
+	})
+	for _, v := range versions {
+		if !slices.ContainsFunc(merged, v.sameContent) {
+			v.Earlier = v.Earlier || len(merged) > 0
+			merged = append(merged, v)
+		}
+	}
+	return merged
 }
 
 // manifestLine is a File as stored. JSON cannot carry a name that is not UTF-8,
-// so the exact bytes of such a path are kept beside it.
+// so the exact bytes of such a name are kept beside it.
 type manifestLine struct {
 	File
-	Exact []byte `json:"path_bytes,omitempty"`
+	ExactPath []byte `json:"path_bytes,omitempty"`
+	ExactLink []byte `json:"link_bytes,omitempty"`
 }
 
 type manifestHead struct {
 	Version int `json:"manifest_version"`
 }
 
-// Files calls visit for each imported file by rising path, until it returns an error.
-func (a *Archive) Files(visit func(File) error) error { return a.filesOf(nil, visit) }
+// Entries calls visit for each line of the manifest, until it returns an error.
+func (a *Archive) Entries(visit func(File) error) error { return a.filesOf(nil, visit) }
 
-// filesOf is Files for the items that wanted admits, or all if it is nil. It
+// Files is Entries for the newest version of each file.
+func (a *Archive) Files(visit func(File) error) error {
+	return a.Entries(func(f File) error {
+		if f.Earlier || !f.IsRegular() {
+			return nil
+		}
+		return visit(f)
+	})
+}
+
+// filesOf is Entries for the items that wanted admits, or all if it is nil. It
 // passes over the others many times faster than it could decode them.
 func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error) error {
 	f, err := os.Open(a.Path(ManifestFile))
@@ -58,11 +115,15 @@ func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error)
 		return err
 	}
 	defer f.Close()
-	lines := bufio.NewScanner(f)
+	return readManifest(f.Name(), f, wanted, visit)
+}
+
+func readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit func(File) error) error {
+	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, maxManifestLine), maxManifestLine)
 	lines.Scan()
 	if err := errors.Join(lines.Err(), checkManifestHead(lines.Bytes())); err != nil {
-		return fmt.Errorf("%s: line 1: %w", f.Name(), err)
+		return fmt.Errorf("%s: line 1: %w", name, err)
 	}
 	for number := 2; lines.Scan(); number++ {
 		text := bytes.TrimSpace(lines.Bytes())
@@ -71,11 +132,9 @@ func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error)
 		}
 		var line manifestLine
 		if err := json.Unmarshal(text, &line); err != nil {
-			return fmt.Errorf("%s: line %d: %w", f.Name(), number, err)
+			return fmt.Errorf("%s: line %d: %w", name, number, err)
 		}
-		if line.Exact != nil {
-			line.Path = string(line.Exact)
-		}
+		line.Path, line.Link = cmp.Or(string(line.ExactPath), line.Path), cmp.Or(string(line.ExactLink), line.Link)
 		if wanted == nil || wanted(line.ID) {
 			if err := visit(line.File); err != nil {
 				return err
@@ -83,16 +142,68 @@ func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error)
 		}
 	}
 	if err := lines.Err(); err != nil {
-		return fmt.Errorf("%s: %w", f.Name(), err)
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
+}
+
+// byPath groups the entries that read visits into the versions of each path. If
+// read fails, the sequence ends and *failure says why.
+func byPath(read func(visit func(File) error) error, failure *error) iter.Seq[[]File] {
+	return func(yield func([]File) bool) {
+		var versions []File
+		stopped := errors.New("stopped")
+		err := read(func(f File) error {
+			if len(versions) > 0 && versions[0].Path != f.Path {
+				if !yield(versions) {
+					return stopped
+				}
+				versions = nil
+			}
+			versions = append(versions, f)
+			return nil
+		})
+		if err == nil && len(versions) > 0 {
+			yield(versions)
+		} else if !errors.Is(err, stopped) {
+			*failure = err
+		}
+	}
+}
+
+// pairPaths joins two sequences that go by rising path. Either of a pair is nil
+// if its sequence lacks the path.
+func pairPaths(left, right iter.Seq[[]File]) iter.Seq2[[]File, []File] {
+	return func(yield func(l, r []File) bool) {
+		next, stop := iter.Pull(right)
+		defer stop()
+		r, more := next()
+		for l := range left {
+			for ; more && r[0].Path < l[0].Path; r, more = next() {
+				if !yield(nil, r) {
+					return
+				}
+			}
+			var same []File
+			if more && r[0].Path == l[0].Path {
+				same = r
+				r, more = next()
+			}
+			if !yield(l, same) {
+				return
+			}
+		}
+		for more && yield(nil, r) {
+			r, more = next()
+		}
+	}
 }
 
 func checkManifestHead(line []byte) error {
 	var head manifestHead
 	err := json.Unmarshal(line, &head)
-	if err == nil && head.Version != manifestVersion {
-		err = fmt.Errorf("format version is %d, and this build reads version %d", head.Version, manifestVersion)
+	if err == nil && (head.Version < 1 || head.Version > manifestVersion) {
+		err = fmt.Errorf("format version is %d, and this build reads versions 1 to %d", head.Version, manifestVersion)
 	}
 	return err
 }
@@ -106,7 +217,7 @@ func glimpseID(line []byte) (id mesh.ItemID, found bool) {
 }
 
 // replaceManifest stores the files that fill writes, which must be by rising
-// path. If it fails, the old manifest stays. The caller holds the lock.
+// path. If it fails, the old manifest stays. The caller holds its lock.
 func (a *Archive) replaceManifest(fill func(write func(File) error) error) error {
 	durable.RemoveStale(a.dir, "."+ManifestFile+"*", 0) // left by an import that was killed
 	return durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return writeManifest(f, fill) })
@@ -122,7 +233,10 @@ func writeManifest(out io.Writer, fill func(write func(File) error) error) error
 	err := fill(func(file File) error {
 		line := manifestLine{File: file}
 		if !utf8.ValidString(file.Path) {
-			line.Exact = []byte(file.Path)
+			line.ExactPath = []byte(file.Path)
+		}
+		if !utf8.ValidString(file.Link) {
+			line.ExactLink = []byte(file.Link)
 		}
 		return enc.Encode(line)
 	})
@@ -130,41 +244,4 @@ func writeManifest(out io.Writer, fill func(write func(File) error) error) error
 		return err
 	}
 	return w.Flush()
-}
-
-// Resolve turns item IDs, and paths of imported files, into distinct IDs.
-func (a *Archive) Resolve(names ...string) (ids []mesh.ItemID, err error) {
-	paths, found := make([]string, len(names)), map[string]*mesh.ItemID{}
-	for i, name := range names {
-		if _, notID := mesh.ParseItemID(name); notID != nil {
-			if paths[i], err = filepath.Abs(name); err != nil {
-				return nil, err
-			}
-			found[paths[i]] = nil
-		}
-	}
-	if len(found) > 0 {
-		err = a.Files(func(f File) error {
-			if _, named := found[f.Path]; named {
-				found[f.Path] = new(f.ID)
-			}
-			return nil
-		})
-	}
-	if err != nil {
-		return nil, err
-	}
-	seen := map[mesh.ItemID]bool{}
-	for i, name := range names {
-		id, notID := mesh.ParseItemID(name)
-		if known := found[paths[i]]; known != nil {
-			id = *known
-		} else if notID != nil {
-			return nil, fmt.Errorf("%q is neither an item ID nor the path of an imported file", name)
-		}
-		if !seen[id] {
-			ids, seen[id] = append(ids, id), true
-		}
-	}
-	return ids, nil
 }

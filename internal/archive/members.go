@@ -50,6 +50,11 @@ func (a *Archive) editMembers(edit func(*members) error) error {
 	} else if len(d.Providers) == 0 {
 		return ErrNoChange
 	}
+	if !slices.Equal(m.charter.Roster, o.Charter.Roster) {
+		if err := a.Guard(m.charter.Roster); err != nil {
+			return err
+		}
+	}
 	return a.commitBefore(o.Scheduled, o, d, cmp.Or(m.nextKey, a.secret))
 }
 

@@ -19,6 +19,9 @@ const (
 	lookForOtherPayee = 64
 	// maxStrikes is how many uploads in a row may fail before a provider is left alone.
 	maxStrikes = 3
+	// trialCopies is how many copies a provider on trial gets: enough to be audited
+	// again, and few to make anew if it fails.
+	trialCopies = 16
 	// uploadsEach is how many uploads one provider gets at once. It refuses more
 	// than its limit, which others may be using too.
 	uploadsEach = upload.MaxAtOnce / 2
@@ -42,6 +45,8 @@ type seat struct {
 	*catalog.Provider
 	used    uint64
 	strikes int
+	trial   bool
+	given   int    // copies reserved
 	in      *queue // nil once struck out
 	index   int
 }
@@ -53,21 +58,27 @@ func (s *seat) room() uint64 {
 	return s.Capacity - min(s.used, s.Capacity)
 }
 
-// newPool takes the providers that can accept uploads and that allow admits.
-func newPool(v *catalog.Version, allow func(mesh.ProviderID) bool) (*pool, error) {
+// newPool takes the providers that can accept uploads and that allow admits, or
+// that hold nothing and trial admits.
+func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool, error) {
 	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}, uploading: map[mesh.ProviderID]chan struct{}{}}
 	p.open.less = func(a, b *seat) bool { return cmp.Or(cmp.Compare(a.used, b.used), cmp.Compare(a.ID, b.ID)) < 0 }
 	p.full.less = func(a, b *seat) bool { return a.room() > b.room() }
 	for i := range p.providers {
 		host := &p.providers[i]
-		if host.Retired || host.Kind != catalog.Daemon || (allow != nil && !allow(host.ID)) {
+		if host.Retired || host.Kind != catalog.Daemon {
 			continue
 		}
 		held, err := v.Holdings(host.ID, catalog.Eventually)
 		if err != nil {
 			return nil, err
 		}
-		p.seats[host.ID] = &seat{Provider: host, used: held.Bytes}
+		allowed := allow == nil || allow(host.ID)
+		onTrial := trial != nil && held.Placements == 0 && trial(host.ID)
+		if !allowed && !onTrial {
+			continue
+		}
+		p.seats[host.ID] = &seat{Provider: host, used: held.Bytes, trial: !allowed}
 		heap.Push(&p.open, p.seats[host.ID])
 	}
 	return p, nil
@@ -75,7 +86,8 @@ func newPool(v *catalog.Version, allow func(mesh.ProviderID) bool) (*pool, error
 
 // reserve picks a provider for a copy of it, other than its holders and those
 // tried, and counts the bytes against it. It returns nil if there is none.
-func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID) *catalog.Provider {
+// Only a spare copy may go to a provider on trial.
+func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *catalog.Provider {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.full.Len() > 0 && p.full.seats[0].room() >= it.Size {
@@ -85,12 +97,15 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID) *catalog.Provid
 	var seen []*seat
 	for p.open.Len() > 0 && (best == nil || len(seen) < lookForOtherPayee) {
 		s := heap.Pop(&p.open).(*seat)
+		if s.trial && s.given == trialCopies {
+			continue // and stays out
+		}
 		if s.room() < it.Size {
 			heap.Push(&p.full, s)
 			continue
 		}
 		seen = append(seen, s)
-		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) {
+		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) || s.trial && !spare {
 			continue
 		}
 		samePayee := func(h catalog.Holder) bool { return payee(&p.providers[h.Provider]) == payee(s.Provider) }
@@ -101,7 +116,7 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID) *catalog.Provid
 		best = cmp.Or(best, s)
 	}
 	if best != nil {
-		best.used += it.Size
+		best.used, best.given = best.used+it.Size, best.given+1
 	}
 	for _, s := range seen {
 		heap.Push(&p.open, s)

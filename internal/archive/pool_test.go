@@ -13,7 +13,7 @@ func TestThePoolPicksTheEmptiestProviderWithRoom(t *testing.T) {
 	for i := range providers {
 		providers[i].Capacity = 1 + r.Uint64N(20_000)
 	}
-	p := must(newPool(catalogtest.New(t, 4, providers, nil).Version, nil))
+	p := must(newPool(catalogtest.New(t, 4, providers, nil).Version, nil, nil))
 	used, refused := make([]uint64, len(providers)), 0
 	for range 5000 {
 		size, want := 1+r.Uint64N(1<<r.IntN(13)), -1
@@ -22,7 +22,7 @@ func TestThePoolPicksTheEmptiestProviderWithRoom(t *testing.T) {
 				want = i
 			}
 		}
-		switch got := p.reserve(catalog.Item{Size: size}, nil); {
+		switch got := p.reserve(catalog.Item{Size: size}, nil, true); {
 		case got == nil && want < 0:
 			refused++
 		case got == nil || int(got.ID) != want:

@@ -50,6 +50,18 @@ func (h *Health) row(p mesh.ProviderID) *verdict.ProviderRow {
 // passes, or it is new. One that holds nothing has had no chance to pass.
 func (h *Health) Usable(p mesh.ProviderID) bool { return !h.row(p).Standing.Failed() }
 
+// Untested reports whether a provider's failure is only remembered. One that has
+// been emptied cannot be audited, so it would never pass again unless it got copies.
+func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.row(p).Unverified }
+
+// gone reports whether a provider has failed for so long that its copies should be
+// made anew. A standing that is disputed, or that this verdict did not verify, may
+// be the auditors' fault.
+func (h *Health) gone(p mesh.ProviderID, policy Policy) bool {
+	row := h.row(p)
+	return row.Standing.Failed() && !row.Contested && !row.Unverified && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience)
+}
+
 // Policy says which items need repair. Zero values take the defaults.
 type Policy struct {
 	// Copies is the least number of copies of any item. Whatever it is, an item
@@ -103,8 +115,8 @@ func (h *Health) eachNeed(v *catalog.Version, policy Policy, visit func(Need) er
 func (h *Health) assess(it catalog.Item, policy Policy) Need {
 	need := Need{Item: it, Missing: max(policy.Copies-len(it.Holders), 0)}
 	for _, holder := range it.Holders {
-		switch p, row := holder.Provider, h.row(holder.Provider); {
-		case row.Standing.Failed() && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience):
+		switch p := holder.Provider; {
+		case h.gone(p, policy):
 			need.Failed = append(need.Failed, p)
 			need.Missing++
 		case len(h.Lost) > 0 && h.Lost[Placed{it.ID, p}]:
@@ -133,26 +145,22 @@ func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copy
 	if err != nil {
 		return nil, err
 	}
-	how.Targets = h.Usable
+	how.Targets, how.Trials = h.Usable, h.Untested
 	return a.work(ctx, todo, how, func(it catalog.Item) task { return h.repairTask(h.assess(it, policy), a.Version.Providers()) })
 }
 
 func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
-	t := task{item: need.Item, need: need.Missing, replace: slices.Concat(need.Failed, need.Lost)}
-	var doubtful []mesh.ProviderID
-	for _, p := range holderIDs(need.Item) {
+	t := task{item: need.Item, need: need.Missing, sources: holderIDs(need.Item), replace: slices.Concat(need.Failed, need.Lost)}
+	for _, p := range t.sources {
+		// Every byte read is verified, so a failing holder is worth a try when it is
+		// the last hope. So is a lost copy, which may lack only what another has.
 		lost := slices.Contains(need.Lost, p)
-		if h.Usable(p) && !lost {
-			t.sources = append(t.sources, p)
-		} else if !lost || len(need.Item.Holders) > 1 {
-			doubtful = append(doubtful, p)
+		if lost || !h.Usable(p) {
+			t.doubtful = append(t.doubtful, p)
 		}
-		if h.Usable(p) && lost && providers[p].Kind == catalog.Daemon {
+		if lost && h.Usable(p) && providers[p].Kind == catalog.Daemon {
 			t.rewrite = append(t.rewrite, p)
 		}
 	}
-	// Every byte read is verified, so a failing holder is worth a try when it is
-	// the last hope. So is a lost copy, which may lack only what another has.
-	t.sources = append(t.sources, doubtful...)
 	return t
 }

@@ -182,3 +182,25 @@ func TestRepairInRoundsIsStillWorstFirst(t *testing.T) {
 	}
 	f.wantCopies(2, want...)
 }
+
+func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
+	items := []catalog.Item{{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}, {Provider: 2}}}}
+	h := health(9, 9, 9)
+	h.Providers[0].Contested, h.Providers[1].Unverified = true, true
+	needs := must(RepairList(catalogtest.New(t, 4, catalogtest.Providers(3), items).Version, h, Policy{}))
+	if len(needs) != 1 || needs[0].Missing != 1 || !slices.Equal(needs[0].Failed, []mesh.ProviderID{2}) {
+		t.Errorf("%+v", needs)
+	}
+}
+
+func TestAnEmptiedProviderGetsAFewSpareCopiesToBeAuditedOn(t *testing.T) {
+	f := newFixture(t, 2)
+	f.importFiles(trialCopies + 4)
+	h := health(0, 5)
+	h.Providers[1].Unverified = true
+	for copies, want := range []uint64{0, 0, trialCopies, trialCopies} {
+		if must(f.Repair(t.Context(), h, Policy{Copies: min(copies, 2)}, f.how)); f.held(1) != want {
+			t.Errorf("step %d: it holds %d, want %d", copies, f.held(1), want)
+		}
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -33,7 +35,7 @@ func (s *source) find(ctx context.Context) (err error) {
 	for _, path := range s.copier.files[it.ID] {
 		id, err := hashFile(ctx, path, it.Size)
 		if err == nil && id != it.ID {
-			err = errors.New("it has changed since it was imported")
+			err = errors.New("it has changed since it was imported; import it again, or drop it")
 		}
 		if err == nil {
 			s.file, err = os.Open(path)
@@ -50,29 +52,21 @@ func (s *source) find(ctx context.Context) (err error) {
 	return nil
 }
 
-// download asks the holders in turn, each from where the last one stopped, until
-// all have failed at one place. So copies with different damage make a whole one.
 func (s *source) download(ctx context.Context) error {
-	it, holders := s.task.item, s.task.sources
-	if len(holders) == 0 && it.Size > 0 {
-		return errors.New("no holder is left")
+	it := download.Item{ID: s.task.item.ID, Size: s.task.item.Size}
+	for _, p := range s.task.sources {
+		tier := download.Preferred
+		if slices.Contains(s.task.doubtful, p) {
+			tier = download.LastResort
+		}
+		it.Holders = append(it.Holders, holder(s.copier.provider(p), tier))
 	}
-	var failures []error // at have
-	for turn, have := 0, uint64(0); have < it.Size; turn++ {
-		p := s.copier.known[holders[turn%len(holders)]]
-		from := fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}
-		n, err := s.copier.Fetcher.Read(ctx, s.file, from, it.ID, it.Size, have, it.Size-have)
-		if n > 0 {
-			have, failures = have+n, nil
-		}
-		if err == nil {
-			break
-		}
-		if failures = append(failures, fmt.Errorf("holder %q: %w", p.Name, err)); len(failures) == len(holders) {
-			return errors.Join(failures...)
-		}
-	}
-	return nil
+	_, err := download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, s.file)
+	return err
+}
+
+func holder(p *catalog.Provider, tier download.Tier) download.Holder {
+	return download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name, Tier: tier}
 }
 
 func (s *source) close() {

@@ -3,9 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,39 +22,47 @@ type Delivery struct {
 }
 
 // Submit sends each auditor the changes that it lacks. It is safe to repeat.
+//
+// Changes after the founding go out only if a quorum answers, and is on this
+// folder's chain. Otherwise a folder restored from a backup could hand a rival
+// change to some auditors while those that have the real one are down.
 func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 	if a.Genesis == nil {
 		return nil, errors.New("the mesh is not founded yet")
 	}
-	rosters, err := a.rosters()
+	s, err := a.survey(ctx, a.Version.Charter().Roster)
 	if err != nil {
 		return nil, err
 	}
-	// Auditors may have been re-addressed, so an ID can have two URLs.
-	targets := slices.Concat(rosters...)
-	slices.SortFunc(targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
-	targets = slices.CompactFunc(targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL })
-
-	client := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	errs := make([]error, len(targets))
+	upTo := a.Store.Head().Seq
+	if !s.quorum(s.rosters[0]) {
+		upTo = a.Genesis.Catalog.Seq
+	}
 	var senders errgroup.Group
 	senders.SetLimit(parallelAuditors)
-	for i, target := range targets {
-		senders.Go(func() error {
-			errs[i] = courier{client, strings.TrimSuffix(target.URL, "/"), a.Store, a.Genesis}.deliver(ctx)
-			return nil
-		})
+	for i, target := range s.targets {
+		senders.Go(func() error { s.errs[i] = a.courier(target.URL).deliver(ctx, upTo); return nil })
 	}
 	if err := errors.Join(senders.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return tally(a.Store.Head().Seq, rosters, targets, errs), nil
+	return s.tally(a.Store.Head().Seq), nil
 }
 
-// rosters returns the newest roster and the one before it, since a change of
-// roster is adopted by the auditors that it replaces.
-func (a *Archive) rosters() ([]mesh.Roster, error) {
-	newest := a.Version.Charter().Roster
+func (s *survey) tally(seq uint64) *Delivery {
+	holds := s.auditors(func(err error) bool { return err == nil })
+	d := &Delivery{Change: seq, Accepted: len(holds), Enough: slices.ContainsFunc(s.rosters, s.quorum)}
+	for i, target := range s.targets {
+		if _, sitting := s.rosters[0].Seat(target.ID); sitting && !holds[target.ID] {
+			d.Failed = append(d.Failed, Problem{target.Name, s.errs[i].Error()})
+		}
+	}
+	return d
+}
+
+// rosters returns newest and the roster before it, since a change of roster is
+// adopted by the auditors that it replaces.
+func (a *Archive) rosters(newest mesh.Roster) ([]mesh.Roster, error) {
 	for seq := a.Store.Head().Seq; seq >= a.Genesis.Catalog.Seq; seq-- {
 		charter, since, err := a.Store.Charter(seq)
 		if err != nil {
@@ -68,24 +74,4 @@ func (a *Archive) rosters() ([]mesh.Roster, error) {
 		seq = since
 	}
 	return []mesh.Roster{newest}, nil
-}
-
-func tally(seq uint64, rosters []mesh.Roster, targets []mesh.Auditor, errs []error) *Delivery {
-	d := &Delivery{Change: seq}
-	holds := map[mesh.AuditorID]bool{}
-	for i, target := range targets {
-		if errs[i] == nil {
-			holds[target.ID] = true
-		}
-	}
-	d.Accepted = len(holds)
-	for i, target := range targets {
-		if _, sitting := rosters[0].Seat(target.ID); sitting && !holds[target.ID] {
-			d.Failed = append(d.Failed, Problem{target.Name, errs[i].Error()})
-		}
-	}
-	d.Enough = slices.ContainsFunc(rosters, func(r mesh.Roster) bool {
-		return len(slices.DeleteFunc(slices.Clone(r), func(a mesh.Auditor) bool { return !holds[a.ID] })) >= r.Quorum()
-	})
-	return d
 }

@@ -26,6 +26,8 @@ type task struct {
 	item    catalog.Item
 	need    int
 	sources []mesh.ProviderID // holders to read from, if no local file has it
+	// doubtful lists the sources that are asked last.
+	doubtful []mesh.ProviderID
 	// replace lists holders, one of which is released for each copy made. A copy
 	// is thus never given up before its replacement is on disk.
 	replace []mesh.ProviderID
@@ -41,10 +43,9 @@ func (c *copier) run(ctx context.Context, t task) {
 	it.Holders = slices.Clone(it.Holders)
 	added, err := c.addCopies(ctx, source, &it, t.need)
 	released := t.replace[:min(len(added), len(t.replace))]
-	it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return slices.Contains(released, h.Provider) })
-	made := added
+	made := slices.Clone(added)
 	for _, id := range t.rewrite {
-		if len(made) < t.need && !slices.Contains(released, id) && c.upload(ctx, source, &c.known[id]) == nil {
+		if len(made) < t.need && !slices.Contains(released, id) && c.upload(ctx, source, id) == nil {
 			made = append(made, id)
 		}
 	}
@@ -52,7 +53,7 @@ func (c *copier) run(ctx context.Context, t task) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(added) > 0 {
-		c.changed = append(c.changed, it)
+		c.done = append(c.done, result{t.item, added, t.replace})
 	}
 	for _, id := range made {
 		upload := Copy{it.ID, it.Size, c.known[id].Name}
@@ -75,12 +76,12 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 	var tried []mesh.ProviderID
 	why := errors.New("no other provider has room and takes uploads, of those that pass or are new")
 	for len(added) < need {
-		target := c.pool.reserve(*it, tried)
+		target := c.pool.reserve(*it, tried, len(it.Holders) > len(source.task.replace))
 		if target == nil {
 			return added, why
 		}
 		tried = append(tried, target.ID)
-		err := c.upload(ctx, source, target)
+		err := c.upload(ctx, source, target.ID)
 		if err == nil {
 			added, it.Holders = append(added, target.ID), append(it.Holders, catalog.Holder{Provider: target.ID})
 		} else {
@@ -94,11 +95,11 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 	return added, nil
 }
 
-func (c *copier) upload(ctx context.Context, source *source, to *catalog.Provider) error {
+func (c *copier) upload(ctx context.Context, source *source, target mesh.ProviderID) error {
 	if c.DryRun {
 		return nil
 	}
-	it := source.task.item
+	it, to := source.task.item, c.provider(target)
 	file, err := source.open(ctx)
 	if err != nil {
 		return err

@@ -7,27 +7,40 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
+
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
-// A walk lists the regular files under a folder by rising path, which is not
-// quite filepath.WalkDir's order: "a.txt" comes before "a/b". It holds only the
-// names in the folders that it is inside.
+// A walk lists the files, links and folders under a folder by rising path, which
+// is not quite filepath.WalkDir's order: "a.txt" comes before "a/". It holds only
+// the names in the folders that it is inside.
 type walk struct {
 	private             []fs.FileInfo // the archive's folder and key, which must not be published
 	skipped, unreadable func(path, why string)
 }
 
-// files yields path if it is a file, or all under it. It reports whether to go on.
+// files yields path, and all under it. It reports whether to go on.
 func (w *walk) files(path string, info fs.FileInfo, yield func(File) bool) bool {
+	stat := info.Sys().(*syscall.Stat_t)
+	f := File{Path: path, Mode: uint32(stat.Mode), Modified: info.ModTime().UnixNano()} //nolint:unconvert // it is shorter on macOS
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skipped(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		return yield(File{Path: path, Size: uint64(info.Size()), Modified: info.ModTime().UnixNano()})
+		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(info), stat.Nlink > 1
+		return yield(f)
 	case info.IsDir():
-		return w.folder(path, yield)
+		f.Path = strings.TrimSuffix(path, "/") + "/"
+		return yield(f) && w.folder(path, yield)
+	case info.Mode().Type() == fs.ModeSymlink:
+		var err error
+		if f.Link, err = os.Readlink(path); err == nil {
+			return yield(f)
+		}
+		w.unreadable(path, err.Error())
 	default:
-		w.skipped(path, "it is a link or special file")
+		w.skipped(path, "it is a device, pipe or socket")
 	}
 	return true
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -13,10 +15,14 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // problemsShown is how many problems are printed as text; --json has more.
 const problemsShown = 10
+
+// lockRetry is how often a command looks whether another has finished.
+const lockRetry = 50 * time.Millisecond
 
 func newArchiveCommand() *cobra.Command {
 	f := new(archiveFlags)
@@ -74,6 +80,14 @@ func (f *archiveFlags) open(cmd *cobra.Command) (*archive.Archive, error) {
 	a.Progress = func(items, bytes uint64) {
 		progress.Do(func() { cmd.PrintErrf("%s done so far, %s\n", humanize.Comma(int64(items)), humanize.IBytes(bytes)) })
 	}
+	var waiting sync.Once
+	a.Wait = func() bool {
+		waiting.Do(func() { cmd.PrintErrf("waiting for another command that is changing %s\n", f.dir) })
+		return wait.For(cmd.Context(), lockRetry)
+	}
+	if !f.noSubmit {
+		a.Guard = func(roster mesh.Roster) error { return a.Vet(cmd.Context(), roster) }
+	}
 	return a, nil
 }
 
@@ -93,9 +107,9 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 			return err
 		}
 		defer a.Close()
-		before := a.Version.Ref()
 		out, err := change(cmd, a, args)
-		signed := a.Version.Ref() != before
+		signed := a.Signed
+		a.Close() // delivery can be slow
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted, and safe to run again")
 		}
@@ -150,7 +164,9 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 
 func deliver(cmd *cobra.Command, a *archive.Archive) (*archive.Delivery, error) {
 	d, err := a.Submit(cmd.Context())
-	if err != nil || !d.Enough {
+	if errors.Is(err, archive.ErrStale) {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	} else if err != nil || !d.Enough {
 		err = fmt.Errorf("change %d is signed, but %w; run 'archive submit' to try again",
 			a.Version.Ref().Seq, cmp.Or(err, errors.New("too few auditors have it")))
 	}
@@ -169,10 +185,15 @@ func printDelivery(w io.Writer, a *archive.Archive, d *archive.Delivery) {
 }
 
 func printProblems(w io.Writer, verb string, problems archive.Listing[archive.Problem]) {
-	for _, p := range problems.First[:min(problems.Count, problemsShown)] {
-		fmt.Fprintf(w, "%s %q: %s\n", verb, p.What, printable(p.Why))
+	printFirst(w, problems, func(p archive.Problem) string { return fmt.Sprintf("%s %q: %s", verb, p.What, printable(p.Why)) })
+}
+
+// printFirst prints a line for each of the first few entries.
+func printFirst[T any](w io.Writer, list archive.Listing[T], line func(T) string) {
+	for _, entry := range list.First[:min(list.Count, problemsShown)] {
+		fmt.Fprintln(w, line(entry))
 	}
-	if more := problems.Count - problemsShown; more > 0 {
+	if more := list.Count - problemsShown; more > 0 {
 		fmt.Fprintf(w, "and %d more; --json lists up to %d\n", more, archive.MaxListed)
 	}
 }

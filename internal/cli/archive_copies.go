@@ -63,7 +63,7 @@ func (f *copyFlags) avoidFailed(cmd *cobra.Command, a *archive.Archive) {
 	if health, err := f.health(cmd, a); err != nil {
 		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", err)
 	} else {
-		f.Targets = health.Usable
+		f.Targets, f.Trials = health.Usable, health.Untested
 	}
 }
 
@@ -107,6 +107,9 @@ func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
 	printProblems(w, "short of copies:", got.Failed)
 	printProblems(w, "gave up on provider", got.StruckOut)
 	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)
+	if got.Outdated > 0 {
+		fmt.Fprintf(w, "%d earlier versions of files were replaced before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
+	}
 	if got.Deferred > 0 {
 		fmt.Fprintf(w, "--max-bytes leaves %d items for later.\n", got.Deferred)
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -23,9 +24,10 @@ func (f *archiveFlags) importCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "import FOLDER",
 		Short: "Hash a folder's files and list them in the catalog",
-		Long: `Names stay in the archive's manifest; the catalog has only IDs and sizes. Links are
-skipped. Run it again after an interruption or a change, and it reads only new
-and changed files. 'archive place' then uploads them.`,
+		Long: `Names stay in the archive's manifest; the catalog has only IDs and sizes. Run it
+again after an interruption or a change, and it reads only new and changed files.
+What a changed file held before stays, as an earlier version. 'archive place'
+then uploads the files and their names.`,
 		Example: "  auditmesh archive import /data/films",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
@@ -37,6 +39,9 @@ and changed files. 'archive place' then uploads them.`,
 				printProblems(w, "skipped", got.Skipped)
 				printProblems(w, "could not read", got.Unreadable)
 				fmt.Fprintf(w, "%d files (%s) gave %d new items.\n", got.Files, humanize.IBytes(got.Bytes), got.NewItems)
+				if got.Replaced.Count > 0 {
+					fmt.Fprintf(w, "%d had changed, such as %q. Their earlier versions are kept; 'archive files --all' lists them.\n", got.Replaced.Count, got.Replaced.First[0])
+				}
 			}}
 			if got.Unreadable.Count > 0 {
 				out.shortfall = fmt.Errorf("%d files or folders could not be read", got.Unreadable.Count)
@@ -47,7 +52,8 @@ and changed files. 'archive place' then uploads them.`,
 }
 
 func (f *archiveFlags) filesCommand() *cobra.Command {
-	return &cobra.Command{
+	var all bool
+	cmd := &cobra.Command{
 		Use:     "files",
 		Short:   "List the imported files with their item IDs",
 		Example: "  auditmesh archive files | grep trailer",
@@ -57,30 +63,49 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			w, list := bufio.NewWriter(cmd.OutOrStdout()), listFiles
+			w, list, each := bufio.NewWriter(cmd.OutOrStdout()), listFiles, a.Files
 			if wantsJSON(cmd) {
 				list = listFilesAsJSON
 			}
-			return cmp.Or(list(w, a), w.Flush())
+			if all {
+				each = a.Entries
+			}
+			return cmp.Or(list(w, each), w.Flush())
 		},
 	}
+	cmd.Flags().BoolVar(&all, "all", false, "list earlier versions, links and folders too")
+	return cmd
 }
 
-func listFiles(w io.Writer, a *archive.Archive) error {
-	return a.Files(func(file archive.File) error {
-		if printable(file.Path) != file.Path {
-			file.Path = strconv.Quote(file.Path)
-		}
-		_, err := fmt.Fprintf(w, "%s  %12d  %s\n", file.ID, file.Size, file.Path)
+func listFiles(w io.Writer, each func(visit func(archive.File) error) error) error {
+	return each(func(file archive.File) error {
+		_, err := fmt.Fprintln(w, describeFile(file))
 		return err
 	})
 }
 
+func describeFile(file archive.File) string {
+	id, name := file.ID.String(), file.Path
+	if printable(name) != name {
+		name = strconv.Quote(name)
+	}
+	if !file.IsRegular() {
+		id = ""
+	}
+	if file.Link != "" {
+		name += " -> " + strconv.Quote(file.Link)
+	}
+	if file.Earlier {
+		name += "  (earlier version, modified " + time.Unix(0, file.Modified).UTC().Format(time.RFC3339) + ")"
+	}
+	return fmt.Sprintf("%64s  %12d  %s", id, file.Size, name)
+}
+
 // listFilesAsJSON writes an array that would not fit in memory.
-func listFilesAsJSON(w io.Writer, a *archive.Archive) error {
+func listFilesAsJSON(w io.Writer, each func(visit func(archive.File) error) error) error {
 	fmt.Fprint(w, "[")
 	separator := ""
-	err := a.Files(func(file archive.File) error {
+	err := each(func(file archive.File) error {
 		line, err := json.Marshal(file)
 		if err == nil {
 			_, err = fmt.Fprintf(w, "%s\n  %s", separator, line)
@@ -221,17 +246,19 @@ func (f *archiveFlags) releaseCommand() *cobra.Command {
 
 func (f *archiveFlags) dropCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "drop ITEM...",
-		Short:   "Take items out of the catalog, releasing all their copies",
-		Long:    itemsHelp + " Files with the same bytes are one item.",
+		Use:   "drop ITEM...",
+		Short: "Give up files or items, releasing all their copies",
+		Long: `The path of an imported file gives up that name. Its item goes too, unless another
+file has the same bytes. An ID gives up the item, with all its names.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: f.simply(func(a *archive.Archive, args []string) error {
-			ids, err := a.Resolve(args...)
-			if err != nil {
-				return err
-			}
-			return a.Drop(ids)
+		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			got, err := a.Drop(args...)
+			return outcome{details: got, text: func(w io.Writer) {
+				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
+				printFirst(w, got.Kept, func(file archive.File) string { return "kept " + describeFile(file) })
+				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
+			}}, err
 		}),
 	}
 }

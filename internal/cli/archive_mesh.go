@@ -88,6 +88,7 @@ func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding) erro
 		return err
 	}
 	defer a.Close()
+	a.Guard = func(mesh.Roster) error { return nil } // a new mesh does not depend on the old one's auditors
 	if founding.Anew && a.Genesis != nil {
 		keepSchedule(cmd.Flags(), &founding, a.Genesis.Schedule)
 	}

@@ -4,77 +4,140 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-func newGetCommand() *cobra.Command {
-	var f clientFlags
-	var id client.ItemID
-	var out string
-	cmd := &cobra.Command{
-		Use:   "get ID",
-		Short: "Read an item, verified, from the best holder that passes",
-		Long: `Read an item from the best holder that the latest verdict passes. Every byte is
-checked against the ID before it is written. If a holder fails, the next goes
-on from there, and the one that failed is tried last for a day.
+type getFlags struct {
+	mesh           clientFlags
+	out, archive   string
+	offset, length byteCount
+}
 
-The exit code is 3 if the item is not listed or has no passing holder.`,
+func newGetCommand() *cobra.Command {
+	f := new(getFlags)
+	cmd := &cobra.Command{
+		Use:   "get ID|PATH",
+		Short: "Read an item, verified, from its best holders",
+		Long: `Read an item from the holders that the latest verdict passes, leaving any that is
+slow or fails. The other holders are tried last, with a warning. Every byte is
+checked against the ID before it is written. If a read into a file is interrupted,
+the same command goes on from where it stopped.
+
+A PATH is that of an imported file, and is looked up in the archive's folder.
+
+The exit code is 3 if the item is not listed, or if no holder passes and no other serves it.`,
 		Example: `  auditmesh get $ID -o report.pdf
-  auditmesh get $ID | tar x`,
-		Args: itemArg(0, &id, cobra.ExactArgs(1)),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if wantsJSON(cmd) && toStdout(out) {
-				return usageError(errors.New("--json needs --output, since the item would go to standard output too"))
-			}
-			c, err := f.open(cmd)
-			if err != nil {
-				return err
-			}
-			var transfer *client.Transfer
-			err = writeOutput(cmd, out, func(w io.Writer) (err error) {
-				transfer, err = c.Get(cmd.Context(), id, &meter{Writer: w, report: f.options.Progress})
-				return err
-			})
-			if err != nil {
-				return asAnswer(err)
-			}
-			if warnOfAttempts(cmd, transfer.Attempts); toStdout(out) {
-				return nil
-			}
-			return show(cmd, transfer, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %d verified bytes to %s, by the verdict of epoch %d.\n", transfer.Size, out, transfer.Epoch)
-				for _, a := range transfer.Attempts {
-					fmt.Fprintf(w, "  %s\t%d bytes\n", a.Name, a.Bytes)
-				}
-			})
-		},
+  auditmesh get $ID | tar x
+  auditmesh get /data/films/trailer.mkv --offset 1MiB --length 512 | xxd`,
+		Args: cobra.ExactArgs(1),
+		RunE: f.get,
 	}
-	cmd.Flags().StringVarP(&out, "output", "o", "", "`file` to write, which appears only when complete (default: standard output)")
-	return f.add(cmd)
+	cmd.Flags().StringVarP(&f.out, "output", "o", "", "`file` to write, which appears only when complete (default: standard output)")
+	cmd.Flags().Var(&f.offset, "offset", "first byte to read, counting from 0")
+	cmd.Flags().Var(&f.length, "length", "read at most this much (default: to the end)")
+	cmd.Flags().StringVar(&f.archive, "archive", "archive", "the archive's `folder`, for a PATH")
+	return f.mesh.add(cmd)
+}
+
+func (f *getFlags) get(cmd *cobra.Command, args []string) error {
+	if wantsJSON(cmd) && toStdout(f.out) {
+		return usageError(errors.New("--json needs --output, since the item would go to standard output too"))
+	}
+	id, err := f.resolve(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	c, err := f.mesh.open(cmd)
+	if err != nil {
+		return err
+	}
+	if !cmd.Flags().Changed("length") {
+		f.length = client.ToEnd
+	}
+	transfer, err := f.read(cmd, c, id)
+	if err != nil {
+		return asAnswer(err)
+	}
+	if warnOfAttempts(cmd, transfer.Attempts); toStdout(f.out) {
+		return nil
+	}
+	return show(cmd, transfer, func(w io.Writer) {
+		written := min(transfer.Size-uint64(f.offset), uint64(f.length))
+		fmt.Fprintf(w, "Wrote %d verified bytes to %s, by the verdict of epoch %d.\n", written, f.out, transfer.Epoch)
+		for _, a := range transfer.Attempts {
+			fmt.Fprintf(w, "  %s\t%d bytes\n", a.Name, a.Bytes)
+		}
+	})
+}
+
+// resolve returns the item that an ID or a path names. A path brings its archive's genesis.
+func (f *getFlags) resolve(cmd *cobra.Command, name string) (client.ItemID, error) {
+	id, notID := client.ParseItemID(name)
+	if notID == nil {
+		return id, nil
+	}
+	a, err := archive.Open(f.archive, "")
+	if err != nil {
+		return id, usageError(fmt.Errorf("%w; to read by path, give --archive: %w", notID, err))
+	}
+	if !cmd.Flags().Changed("genesis") {
+		f.mesh.genesis = a.Path(archive.GenesisFile)
+	}
+	ids, err := a.Resolve(name)
+	if err != nil {
+		return id, err
+	}
+	return ids[0], nil
+}
+
+func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) (transfer *client.Transfer, err error) {
+	path := f.out
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	old, absent := os.Stat(path)
+	if toStdout(f.out) || f.offset != 0 || f.length != client.ToEnd || absent == nil && !old.Mode().IsRegular() {
+		err = writeOutput(cmd, f.out, func(w io.Writer) (err error) {
+			transfer, err = c.GetRange(cmd.Context(), id, uint64(f.offset), uint64(f.length), w)
+			return err
+		})
+		return transfer, err
+	}
+	folder, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("cannot write %s: %w", f.out, errors.Unwrap(err))
+	}
+	defer folder.Close()
+	perm := os.FileMode(0o666)
+	if absent == nil {
+		perm = old.Mode().Perm() | 0o600
+	}
+	err = durable.Resume(folder, filepath.Base(path), id[:], perm, func(part *os.File) (err error) {
+		if transfer, err = c.Resume(cmd.Context(), id, part); err == nil && absent == nil {
+			err = part.Chmod(old.Mode().Perm())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return transfer, durable.SyncDir(filepath.Dir(path))
 }
 
 func warnOfAttempts(cmd *cobra.Command, attempts []client.Attempt) {
 	for _, a := range attempts {
 		if a.Error != "" {
-			fmt.Fprintf(cmd.ErrOrStderr(), "warning: moved on from %s: %s\n", a.Name, printable(a.Error))
+			cmd.PrintErrf("warning: moved on from %s: %s\n", a.Name, printable(a.Error))
+		}
+		if a.Status != "" && a.Status != client.CopyPassing && a.Status != client.CopySuspect && a.Bytes > 0 {
+			cmd.PrintErrf("warning: no passing holder served it, so %d bytes came from %s (%s); they are verified all the same\n", a.Bytes, a.Name, a.Status)
 		}
 	}
-}
-
-// meter reports each further MiB that is written.
-type meter struct {
-	io.Writer
-	report func(string)
-	total  int64
-}
-
-func (m *meter) Write(p []byte) (int, error) {
-	before := m.total
-	if m.total += int64(len(p)); m.total>>20 > before>>20 {
-		m.report(fmt.Sprintf("%d MiB so far", m.total>>20))
-	}
-	return m.Writer.Write(p)
 }

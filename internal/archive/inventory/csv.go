@@ -18,7 +18,8 @@ type sheet struct {
 	comma     rune
 	at        [columns]int
 	header    []string // nil if there is none
-	firstLine int      // what comes before it is a title or the header
+	algorithm []algorithmColumn
+	firstLine int // what comes before it is a title or the header
 }
 
 func newCSVReader(r io.Reader, comma rune) *csv.Reader {
@@ -43,11 +44,17 @@ func findSheet(start string) (sheet, error) {
 				return sheet{}, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			if at[hashColumn] >= 0 && at[sizeColumn] >= 0 {
-				return sheet{comma, at, cells, i + 2}, nil
+				if err := checkTitle(strings.Join(lines[:i], " ") + " " + cells[at[hashColumn]]); err != nil {
+					return sheet{}, fmt.Errorf("the title: %w", err)
+				}
+				return sheet{comma, at, cells, findAlgorithmColumns(cells), i + 2}, nil
+			}
+			if err := checkTitle(line); at[sizeColumn] >= 0 && err != nil {
+				return sheet{}, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			// With no header, nothing above is taken for a title: it could be a row with a typo.
 			if _, err := mesh.ParseItemID(strings.TrimSpace(cells[0])); err == nil {
-				return sheet{comma, [columns]int{0, 1, 2}, nil, 1}, nil
+				return sheet{comma, [columns]int{0, 1, 2}, nil, nil, 1}, nil
 			}
 		}
 	}
@@ -60,9 +67,14 @@ func (p *parser) readCSV(r io.Reader, start string) error {
 		return err
 	}
 	p.sizes.commaGroups = s.comma == ','
-	rows := newCSVReader(r, s.comma)
-	for {
+	record := &io.LimitedReader{R: r}
+	rows := newCSVReader(record, s.comma)
+	for line := 0; ; {
+		record.N = maxRecord
 		cells, err := rows.Read()
+		if record.N == 0 {
+			return fmt.Errorf("line %d: a quote is never closed, or a row is over the limit of %d bytes", line+1, maxRecord)
+		}
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok && bad.Line < s.firstLine {
 			continue
 		} else if ok {
@@ -72,7 +84,7 @@ func (p *parser) readCSV(r io.Reader, start string) error {
 		} else if err != nil {
 			return err
 		}
-		line, _ := rows.FieldPos(0)
+		line, _ = rows.FieldPos(0)
 		if line < s.firstLine || blank(cells) || slices.Equal(cells, s.header) {
 			continue
 		}
@@ -86,6 +98,13 @@ func (p *parser) sheetRow(s sheet, line int, cells []string) error {
 	// An unquoted "1,024" would otherwise be read as a size of 1.
 	if width := cmp.Or(len(s.header), columns); len(cells) > width && !blank(cells[width:]) {
 		return p.fail(line, fmt.Errorf("it has %d cells, more than there are columns", len(cells)))
+	}
+	for _, column := range s.algorithm {
+		if column.at < len(cells) {
+			if err := column.check(cells[column.at]); err != nil {
+				return p.fail(line, err)
+			}
+		}
 	}
 	cell := func(column int) string {
 		if i := s.at[column]; i >= 0 && i < len(cells) {

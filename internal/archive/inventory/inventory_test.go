@@ -3,6 +3,7 @@ package inventory
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -144,4 +145,40 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("read %v, and after writing it %v (%v)", first, second, err)
 		}
 	})
+}
+
+func TestHashesOfAnotherAlgorithmAreRefused(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"hash,size,algorithm\nHA,1,sha256\n":           true,
+		"Hash Type;hash;size\nwhirlpool;HA;1\n":        true,
+		"hash,size,type\nHA,1,Sha-256\n":               true,
+		"# made with sha256sum\nhash,size\nHA,1\n":     true,
+		"Hash (Sha3-256),size\nHA,1\n":                 true,
+		`{"hash":"HA","size":1,"alg":"blake2b"}`:       true,
+		"hash,size,algorithm\nHA,1,BLAKE3\nHB,2,\n":    false,
+		"hash,sha256,size,type\nHA,HB,1,video\n":       false,
+		"Moved from MD5\nblake3,size\nHA,1\n":          false,
+		"Natasha 2030\nhash,size,name\nHA,1,md5.txt\n": false,
+	} {
+		if _, err := readAll(hashes.Replace(text)); (err != nil) != refused || refused && !strings.Contains(err.Error(), "its BLAKE3 hash") {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+// endless repeats one byte.
+type endless byte
+
+func (e endless) Read(b []byte) (int, error) {
+	for i := range b {
+		b[i] = byte(e)
+	}
+	return len(b), nil
+}
+
+func TestAQuoteThatIsNeverClosedEndsTheReading(t *testing.T) {
+	err := Read(io.MultiReader(strings.NewReader("hash,size\n\""), endless('\n')), func(Row) error { return nil })
+	if !strings.Contains(fmt.Sprint(err), "line 2: a quote is never closed") {
+		t.Errorf("got %v", err)
+	}
 }

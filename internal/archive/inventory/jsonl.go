@@ -34,9 +34,10 @@ func (p *parser) readJSON(r io.Reader) error {
 
 // A jsonObject decodes lines, remembering which keys were which columns.
 type jsonObject struct {
-	fields map[string]json.RawMessage
-	keys   []string
-	at     [columns]int
+	fields    map[string]json.RawMessage
+	keys      []string
+	at        [columns]int
+	algorithm []algorithmColumn
 }
 
 func (o *jsonObject) cells(line []byte) (cells [columns]string, err error) {
@@ -50,7 +51,13 @@ func (o *jsonObject) cells(line []byte) (cells [columns]string, err error) {
 		if err != nil {
 			return cells, err
 		}
-		o.keys, o.at = keys, at
+		o.keys, o.at, o.algorithm = keys, at, findAlgorithmColumns(keys)
+	}
+	for _, column := range o.algorithm {
+		text, _ := jsonText(o.fields[o.keys[column.at]]) // other values name nothing
+		if err := column.check(text); err != nil {
+			return cells, err
+		}
 	}
 	if len(o.keys) == 0 || o.at[hashColumn] < 0 || o.at[sizeColumn] < 0 {
 		return cells, errors.New(`the object needs the keys "hash" and "size"`)

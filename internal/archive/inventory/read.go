@@ -20,6 +20,8 @@ import (
 const (
 	// MaxLine is the longest line that is read.
 	MaxLine = 64 << 10
+	// maxRecord is the longest row of a CSV file, whose quoted cells may have many lines.
+	maxRecord = 4 << 20
 	// maxErrors is how many bad lines are reported before reading stops.
 	maxErrors = 10
 )
@@ -115,7 +117,7 @@ var headings = [columns][]string{
 func findColumns(names []string) (at [columns]int, err error) {
 	plain := make([]string, len(names))
 	for i, name := range names {
-		plain[i] = strings.Map(lettersAndDigits, strings.ToLower(name))
+		plain[i] = plainWord(name)
 	}
 	for column, wanted := range headings {
 		at[column] = -1
@@ -134,6 +136,8 @@ func findColumns(names []string) (at [columns]int, err error) {
 	}
 	return at, nil
 }
+
+func plainWord(text string) string { return strings.Map(lettersAndDigits, strings.ToLower(text)) }
 
 func lettersAndDigits(r rune) rune {
 	if 'a' <= r && r <= 'z' || '0' <= r && r <= '9' {

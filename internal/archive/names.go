@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// lookUp returns what each name stands for: an ID as a File with no path, and a
+// path as the newest file or link that was imported there.
+func (a *Archive) lookUp(names []string) ([]File, error) {
+	files, wanted := make([]File, len(names)), map[string][]int{}
+	for i, name := range names {
+		var notID error
+		if files[i].ID, notID = mesh.ParseItemID(name); notID != nil {
+			path, err := filepath.Abs(name)
+			if err != nil {
+				return nil, err
+			}
+			files[i].ID, wanted[path] = mesh.ItemID{}, append(wanted[path], i)
+		}
+	}
+	if len(wanted) == 0 {
+		return files, nil
+	}
+	err := a.Entries(func(f File) error {
+		if indexes := wanted[f.Path]; indexes != nil && !f.Earlier {
+			for _, i := range indexes {
+				files[i] = f
+			}
+			delete(wanted, f.Path)
+		}
+		return nil
+	})
+	for _, missing := range wanted {
+		if err == nil {
+			err = fmt.Errorf("%q is neither an item ID nor the path of an imported file; 'auditmesh archive files --all' lists them", names[missing[0]])
+		}
+	}
+	return files, err
+}
+
+// Resolve turns item IDs, and paths of imported files, into distinct IDs.
+func (a *Archive) Resolve(names ...string) (ids []mesh.ItemID, err error) {
+	files, err := a.lookUp(names)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[mesh.ItemID]bool{}
+	for _, f := range files {
+		if !f.IsRegular() {
+			return nil, fmt.Errorf("%q is a link to %q, and no item", f.Path, f.Link)
+		}
+		if !seen[f.ID] {
+			ids, seen[f.ID] = append(ids, f.ID), true
+		}
+	}
+	return ids, nil
+}
+
+// Dropped says what Drop did.
+type Dropped struct {
+	Items int             `json:"items"` // taken out of the catalog
+	Names Listing[string] `json:"names"` // taken out of the manifest
+	// Kept are the other names of those paths' bytes, and the earlier versions of
+	// those paths. Their items stay.
+	Kept Listing[File] `json:"kept"`
+}
+
+// Drop gives up items and files. An ID takes the item out of the catalog, with all
+// its names. A path takes that name away, and the item only if it has no other.
+func (a *Archive) Drop(names ...string) (*Dropped, error) {
+	lock, err := a.lockManifest()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := a.begin(); err != nil {
+		return nil, err
+	}
+	files, err := a.lookUp(names)
+	if err != nil {
+		return nil, err
+	}
+	paths, byID, items := map[string]bool{}, map[mesh.ItemID]bool{}, map[mesh.ItemID]bool{}
+	for _, f := range files {
+		if items[f.ID] = f.IsRegular(); f.Path != "" {
+			paths[f.Path] = true
+		} else {
+			byID[f.ID] = true
+		}
+	}
+	goes := func(f File) bool { return f.IsRegular() && byID[f.ID] || paths[f.Path] && !f.Earlier }
+	report, named := new(Dropped), map[mesh.ItemID]bool{}
+	err = a.Entries(func(f File) error {
+		if _, shared := items[f.ID]; goes(f) {
+			report.Names.add(f.Path)
+			named[f.ID] = true
+		} else if f.IsRegular() && (shared || paths[f.Path]) {
+			report.Kept.add(f)
+			items[f.ID] = false
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The catalog goes first. If a crash leaves the names, the same command removes them.
+	var ids []mesh.ItemID
+	for id, unnamed := range items {
+		if _, err := a.listed(id); unnamed && err == nil {
+			ids = append(ids, id)
+		} else if unnamed && !named[id] {
+			return nil, err
+		}
+	}
+	if report.Items = len(ids); len(ids) > 0 {
+		if err := a.commit(catalog.Draft{Drop: ids}); err != nil {
+			return nil, err
+		}
+	}
+	if report.Names.Count == 0 {
+		return report, nil
+	}
+	return report, a.replaceManifest(func(write func(File) error) error {
+		return a.Entries(func(f File) error {
+			if goes(f) {
+				return nil
+			}
+			return write(f)
+		})
+	})
+}

@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// stragglerWait is how long a survey goes on once a quorum has answered.
+const stragglerWait = 300 * time.Millisecond
+
+// ErrStale means that auditors hold changes that the archive's folder lacks.
+var ErrStale = errors.New("this folder is out of date")
+
+// A survey is what the auditors said when asked about the archive's chain.
+type survey struct {
+	rosters []mesh.Roster  // the newest first
+	targets []mesh.Auditor // one that is being re-addressed is here twice
+	errs    []error        // by target; nil if it holds nothing that the folder lacks
+}
+
+// Vet returns the reason, if any, why a change that leaves the mesh with the given
+// roster must not be signed: the folder is stale, or the roster is a new one of
+// which no quorum runs. Auditors that do not answer are no reason otherwise.
+func (a *Archive) Vet(ctx context.Context, roster mesh.Roster) error {
+	if a.Genesis == nil {
+		return nil
+	}
+	s, err := a.survey(ctx, roster)
+	if err != nil || s.quorum(roster) || slices.Equal(roster, a.Version.Charter().Roster) {
+		return err
+	}
+	up, down := s.auditors(func(err error) bool { return err == nil }), []string{}
+	for _, auditor := range roster {
+		if !up[auditor.ID] {
+			down = append(down, auditor.Name)
+		}
+	}
+	return fmt.Errorf("verdicts would stop: the new roster needs %d of its %d auditors, and only %d answer; start %.300s, or remove those that are down first",
+		roster.Quorum(), len(roster), len(roster)-len(down), strings.Join(down, ", "))
+}
+
+// survey asks the auditors of a roster, and of the one before. It fails with ErrStale.
+func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, error) {
+	rosters, err := a.rosters(roster)
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{rosters: rosters, targets: slices.Concat(rosters...)}
+	slices.SortFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
+	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL && x.ID == y.ID })
+	s.ask(ctx, a)
+	stale := s.stale()
+	if stale == nil {
+		return s, nil
+	}
+	// Another command may have signed in this very folder since it was read.
+	head := a.Store.Head()
+	if err := a.load(); err != nil {
+		return nil, err
+	} else if a.Store.Head() != head {
+		return a.survey(ctx, a.Version.Charter().Roster)
+	}
+	return nil, fmt.Errorf("%w: %w; unless a thief signed it, 'auditmesh archive recover' brings the folder up to date", ErrStale, stale)
+}
+
+func (s *survey) ask(ctx context.Context, a *Archive) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	type answer struct {
+		target int
+		err    error
+	}
+	answers := make(chan answer)
+	for i, target := range s.targets {
+		s.errs = append(s.errs, context.Canceled)
+		go func() { answers <- answer{i, a.courier(target.URL).compare(ctx)} }()
+	}
+	var ending *time.Timer
+	for range s.targets {
+		got := <-answers
+		if s.errs[got.target] = got.err; ending == nil && s.quorum(s.rosters[0]) {
+			ending = time.AfterFunc(stragglerWait, stop)
+		}
+	}
+}
+
+// stale returns a change that shows the folder to be behind: one that follows its
+// newest, or a rival that so many hold that the folder's cannot reach a quorum.
+func (s *survey) stale() error {
+	rivals := s.auditors(func(err error) bool { return errors.Is(err, catalog.ErrConflict) })
+	outvoted := slices.ContainsFunc(s.rosters, func(r mesh.Roster) bool { return len(r)-seated(r, rivals) < r.Quorum() })
+	for i, err := range s.errs {
+		if errors.Is(err, errAhead) || outvoted && errors.Is(err, catalog.ErrConflict) {
+			return fmt.Errorf("auditor %q: %w", s.targets[i].Name, err)
+		}
+	}
+	return nil
+}
+
+// quorum reports whether a quorum of r answered with no error.
+func (s *survey) quorum(r mesh.Roster) bool {
+	return seated(r, s.auditors(func(err error) bool { return err == nil })) >= r.Quorum()
+}
+
+func (s *survey) auditors(answered func(error) bool) map[mesh.AuditorID]bool {
+	ids := map[mesh.AuditorID]bool{}
+	for i, target := range s.targets {
+		if answered(s.errs[i]) {
+			ids[target.ID] = true
+		}
+	}
+	return ids
+}
+
+func seated(r mesh.Roster, ids map[mesh.AuditorID]bool) (count int) {
+	for _, auditor := range r {
+		if ids[auditor.ID] {
+			count++
+		}
+	}
+	return count
+}
