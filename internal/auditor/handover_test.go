@@ -170,3 +170,16 @@ func TestALowerKeepFreesTheDiskBeforeAnythingIsWritten(t *testing.T) {
 		}
 	}
 }
+
+// Auditor 3 is down, so both that come back are needed under their old IDs and under their new.
+func TestAuditorsThatAreRemovedAndAddedAgainMissNoEpoch(t *testing.T) {
+	c := running(t, nil)
+	c.progress(0, 1, 2, 3)
+	c.stop(3)
+	charter := *c.Genesis.Charter
+	charter.Roster = slices.Concat(charter.Roster[2:], charter.Roster[:2])
+	charter.Roster[2].ID, charter.Roster[3].ID = 4, 5
+	c.submit(0, c.Change(t, catalog.Draft{Charter: &charter}).Ref().Seq)
+	c.eventually("the new roster signs", func() bool { return c.head(0).Terms.Charter == charter.Hash() })
+	c.progress(0, 1, 2)
+}

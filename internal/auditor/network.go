@@ -67,7 +67,8 @@ func (t peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 // lets in two kinds of auditor that have no seat in them.
 func (s *session) connect() {
 	h := s.latest.Load()
-	members := h.members()
+	s.rename(renamingOf(h.next.Roster, h.after.Roster))
+	members := slices.DeleteFunc(h.members(), func(m peer.Member) bool { _, older := s.renamed.newer[m.ID]; return older })
 	// Those that have just left may be the only ones with the certificate.
 	if h.table.HandsOver() {
 		if last, err := s.shelf.Charter(h.table.Terms.Charter); err == nil {

@@ -157,6 +157,7 @@ func (s *session) release(st *step) {
 }
 
 func (s *session) send(e replica.Envelope) {
+	e.To = s.renamed.connections(e.To)
 	lane := peer.Urgent
 	if e.Bulk {
 		lane = peer.Bulk

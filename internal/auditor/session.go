@@ -67,6 +67,7 @@ type session struct {
 	announcedAt     time.Duration
 	// expected is the pending charter whose newcomers are let in, or nil.
 	expected *mesh.Charter
+	renamed  renaming
 
 	watcher
 	complaints rate.Sometimes
@@ -172,6 +173,7 @@ func (s *session) loop() error {
 		case <-watch.C:
 			s.watch()
 			s.submitDeferred()
+			s.forgetOlderIDs()
 			if s.pending.charter() != s.expected {
 				s.connect()
 			}
@@ -179,24 +181,38 @@ func (s *session) loop() error {
 	}
 }
 
+// hear gives the machine an event of the peer network, under each ID that the peer has.
 func (s *session) hear(e peer.Event) {
+	if _, stale := s.renamed.newer[e.Peer]; stale {
+		return
+	}
+	if e.Kind == peer.Message && s.seams.Incoming != nil && !s.seams.Incoming(e.Peer, e.Data) {
+		return
+	}
+	rest := s.hearAs(e.Peer, e)
+	if older, ok := s.renamed.older[e.Peer]; ok {
+		rest = min(rest, s.hearAs(older, e)) // most messages are of use under only one
+	}
+	if rest > 0 || e.Kind == peer.Up {
+		s.network.Rest(e.Peer, rest)
+	}
+}
+
+// hearAs returns how long the peer should be left unread.
+func (s *session) hearAs(id mesh.AuditorID, e peer.Event) (rest time.Duration) {
 	switch e.Kind {
 	case peer.Up:
-		s.network.Rest(e.Peer, s.machine.Charge(s.now(), e.Peer, e.Overhead))
-		s.apply(s.machine.PeerUp(s.now(), e.Peer))
+		rest = s.machine.Charge(s.now(), id, e.Overhead)
+		s.apply(s.machine.PeerUp(s.now(), id))
 	case peer.Down:
-		s.apply(s.machine.PeerDown(s.now(), e.Peer))
+		s.apply(s.machine.PeerDown(s.now(), id))
 	case peer.Message:
-		if s.seams.Incoming != nil && !s.seams.Incoming(e.Peer, e.Data) {
-			return
-		}
-		effects, err := s.machine.Receive(s.now(), e.Peer, e.Data)
-		if effects.Rest > 0 {
-			s.network.Rest(e.Peer, effects.Rest)
-		}
+		effects, err := s.machine.Receive(s.now(), id, e.Data)
+		rest = effects.Rest
 		if s.apply(effects); err != nil {
 			s.metrics.badMessages.Inc()
 			s.complaints.Do(func() { s.log.Warn("refused a message", "error", err) })
 		}
 	}
+	return rest
 }
