@@ -27,7 +27,7 @@ const (
 	slotsPerRank = 2
 	// backupPercent is how full an epoch may be and still take backups, so that
 	// they never crowd out the only copy of a record.
-	backupPercent = 75
+	backupPercent = 90
 	// leastWeight is about the size of a usual record in a list. A record weighs
 	// its bytes but no less, so that weight bounds their number too.
 	leastWeight = 192
