@@ -57,7 +57,7 @@ test("a mistyped epoch is not taken for the latest", async (t) => {
 test("lost copies name their providers", async (t) => {
   const page = await visitor(t);
   await page.goto(`${PAGE}#/items`);
-  const named = card(page, "Lost and suspect copies").getByRole("link", { name: /^provider-/ });
+  const named = card(page, "Lost and suspect copies").locator("a[href*=providers]").filter({ hasNotText: /^ID / });
   const name = await named.first().innerText();
   await named.first().click();
   await card(page, "Details").waitFor();
