@@ -161,7 +161,7 @@ func (b *Book) Take(epoch mesh.Epoch, slot mesh.Slot, c *mesh.Charter, room int,
 			b.remove(e)
 		}
 	}
-	later := (b.schedule.Slots-1-int(slot))*usable(c)
+	later := (b.schedule.Slots - 1 - int(slot)) * usable(c)
 	for _, e := range slices.SortedFunc(maps.Values(b.waiting[epoch]), byTurn) {
 		if e.weight > room || len(records) == batch.MaxJobs || e.ripe > int(slot) && b.weight[epoch] <= later {
 			break
