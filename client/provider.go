@@ -22,6 +22,9 @@ type (
 // mesh's lists lead to.
 func (c *Client) Allowed() []netip.Prefix { return c.options.Allow }
 
+// Genesis returns the genesis that the client trusts. It must not be changed.
+func (c *Client) Genesis() *Genesis { return c.genesis }
+
 // Charter returns the charter of the verdict's epoch. It must not be changed.
 func (v *Verdict) Charter() *Charter { return v.charter }
 
@@ -41,10 +44,14 @@ func (v *Verdict) Placements(ctx context.Context, id ProviderID, visit func(Plac
 	})
 }
 
-// Released returns those of a provider's stored items that it can safely
-// delete: the catalog placed them on it and no longer does, in the verdict's epoch
-// or the next two, and each has a passing copy elsewhere or has been dropped.
+// Released returns those of a provider's stored items that the mesh no longer
+// needs from it: the catalog does not place them on it, in the verdict's epoch or
+// the next two, and each has a passing copy elsewhere or has been dropped.
 // It refuses a verdict that may not be the latest, and downloads the catalog.
+//
+// A passing copy may never have been read, and its holder may be deleting it
+// too. So before deleting its own, a provider must stop serving it and then
+// read the whole item from another, as `auditmesh provider prune` does.
 func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) (released []ItemID, err error) {
 	if v.Unconfirmed != nil || v.Late() {
 		return nil, fmt.Errorf("verdict %d may not be the latest, so it cannot say what is released", v.Epoch)
@@ -57,86 +64,68 @@ func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) 
 		return nil, v.notFound(fmt.Sprint("provider ", id))
 	}
 	err = v.client.withCatalog(ctx, v.head.After.Catalog, func(store *catalog.Store) error {
-		spare, err := v.spare(store, table, id, stored)
+		spare, unlisted, err := v.spare(store, table, id, stored)
 		if err == nil {
-			released, err = onceHeld(store, v.head.After.Catalog.Seq, id, spare)
+			unlisted, err = store.Dropped(v.head.After.Catalog.Seq, unlisted)
 		}
+		released = append(spare, unlisted...)
 		return err
 	})
 	return released, err
 }
 
-// spare returns the items that p need not hold, and whose safety does not rest on it.
-func (v *Verdict) spare(store *catalog.Store, table *Table, p ProviderID, items []ItemID) ([]ItemID, error) {
+// spare sorts the items that p need not hold into those with a passing copy
+// elsewhere and those that the catalog does not list. It leaves out the rest.
+func (v *Verdict) spare(store *catalog.Store, table *Table, p ProviderID, items []ItemID) (spare, unlisted []ItemID, err error) {
 	h := v.head
-	for _, ref := range []mesh.CatalogRef{h.Terms.Catalog, h.Next.Catalog, h.After.Catalog} {
-		version, err := store.At(ref.Seq)
+	for _, seq := range []uint64{h.Plan, h.Terms.Catalog.Seq, h.Next.Catalog.Seq, h.After.Catalog.Seq} {
+		version, err := store.At(seq)
 		if err == nil {
-			_, items, err = splitHeld(version, p, items)
+			items, err = notHeld(version, p, items)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	newest, err := store.At(h.After.Catalog.Seq)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	audited, err := store.At(h.Plan) // older than the epoch's own after a late verdict
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	doubted := map[ItemID][]ProviderID{}
 	for _, f := range table.Findings {
 		doubted[f.Item] = append(doubted[f.Item], f.Provider)
 	}
-	var spare []ItemID
 	for _, id := range items {
 		item, listed, err := newest.Item(id)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		sound := func(other catalog.Holder) bool {
 			checked, _ := audited.Holds(other.Provider, id, v.Epoch) // false on an error
 			row := &table.Providers[other.Provider]
 			return checked && row.Standing.Passes() && !row.Unverified && !slices.Contains(doubted[id], other.Provider)
 		}
-		if !listed || slices.ContainsFunc(item.Holders, sound) {
+		if !listed {
+			unlisted = append(unlisted, id)
+		} else if slices.ContainsFunc(item.Holders, sound) {
 			spare = append(spare, id)
 		}
 	}
-	return spare, nil
+	return spare, unlisted, nil
 }
 
-// onceHeld returns the items that p held before some release, up to change seq.
-func onceHeld(store *catalog.Store, seq uint64, p ProviderID, items []ItemID) (found []ItemID, err error) {
-	for seq > 0 && len(items) > 0 {
-		version, err := store.At(seq)
-		if err != nil {
-			return nil, err
-		}
-		var held []ItemID
-		if held, items, err = splitHeld(version, p, items); err != nil {
-			return nil, err
-		}
-		if found, seq = append(found, held...), 0; int(p) < len(version.Providers()) {
-			seq = max(version.LastRelease(p), 1) - 1
-		}
-	}
-	return found, nil
-}
-
-// splitHeld divides items by whether a version places them on p, due or not.
-func splitHeld(version *catalog.Version, p ProviderID, items []ItemID) (held, others []ItemID, err error) {
+// notHeld returns the items that a version does not place on p, due or not.
+func notHeld(version *catalog.Version, p ProviderID, items []ItemID) (others []ItemID, err error) {
 	for _, id := range items {
-		switch holds, err := version.Holds(p, id, catalog.Eventually); {
-		case err != nil:
-			return nil, nil, err
-		case holds:
-			held = append(held, id)
-		default:
+		if holds, err := version.Holds(p, id, catalog.Eventually); err != nil {
+			return nil, err
+		} else if !holds {
 			others = append(others, id)
 		}
 	}
-	return held, others, nil
+	return others, nil
 }

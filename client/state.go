@@ -22,19 +22,15 @@ const stateVersion = 1
 // defaultStateDir goes by the mesh's name, so that a mesh founded anew
 // inherits the old one's highest epoch. Test meshes are unrelated to each other.
 func defaultStateDir(g *Genesis) (string, error) {
-	base := os.Getenv("XDG_STATE_HOME")
-	if base == "" {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return "", fmt.Errorf("no folder for the client's state: %w", err)
-		}
-		base = filepath.Join(home, ".local", "state")
+	base, err := durable.StateHome()
+	if err != nil {
+		return "", fmt.Errorf("no folder for the client's state: %w", err)
 	}
 	name := "mesh-" + mesh.Sum("state folder", []byte(g.Name)).Short()
 	if g.Test {
 		name = "test-" + g.ID().Short()
 	}
-	return filepath.Join(base, "auditmesh", name), nil
+	return filepath.Join(base, name), nil
 }
 
 // A mark is the highest verdict seen. Its charter says where the auditors are

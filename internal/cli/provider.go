@@ -4,16 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 func newProviderCommand() *cobra.Command {
@@ -23,7 +24,8 @@ func newProviderCommand() *cobra.Command {
 		Example: `  auditmesh provider serve --dir /srv/items --key provider.key --genesis genesis.json
   auditmesh provider check attic`,
 	}
-	cmd.AddCommand(newProviderServeCommand(), newProviderHashCommand(), newProviderCheckCommand(), newProviderPruneCommand())
+	cmd.AddCommand(newProviderServeCommand(), newProviderHashCommand(), newProviderCheckCommand(), newProviderPruneCommand(),
+		newProviderAcceptLossCommand())
 	return cmd
 }
 
@@ -36,7 +38,7 @@ type providerStoreFlags struct {
 func (f *providerStoreFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.dir, "dir", "", "`folder` that holds the store")
 	cmd.Flags().StringVar(&f.bucket.URL, "bucket", "",
-		"S3 store, as `https://HOST/BUCKET[/PREFIX]`; keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		"S3 store, as `https://HOST/BUCKET[/PREFIX]`; keys come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN")
 	cmd.Flags().StringVar(&f.bucket.Region, "region", "", "the bucket's `region` (default: ask the server)")
 	cmd.MarkFlagsOneRequired("dir", "bucket")
 	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
@@ -47,6 +49,7 @@ func (f *providerStoreFlags) open(ctx context.Context) (provider.Store, error) {
 		return provider.OpenFolder(f.dir)
 	}
 	f.bucket.AccessKey, f.bucket.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	f.bucket.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 	return provider.OpenBucket(ctx, f.bucket)
 }
 
@@ -75,7 +78,7 @@ genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
 	}
 	f.store.add(cmd)
 	f.mesh.add(cmd)
-	cmd.Flag("state").Usage = "`folder` that records the latest verdict (default: inside --dir, or under ~/.local/state/auditmesh)"
+	cmd.Flag("state").Usage = "`folder` for the latest verdict and the daemon's notes (default: inside --dir, and under ~/.local/state/auditmesh)"
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", ":7500", "`address` for reads, uploads and jobs")
 	flags.StringVar(&f.admin, "metrics", "", "`address` for /metrics, /healthz and /readyz (default: off)")
@@ -85,6 +88,8 @@ genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
 	flags.IntVar(&f.config.Connections, "max-connections", provider.DefaultConnections, "most connections open at once")
 	f.config.MinFree = provider.DefaultMinFree
 	flags.Var((*byteCount)(&f.config.MinFree), "min-free", "disk space that uploads must leave")
+	flags.Var((*byteCount)(&f.config.DownloadRate), "download-rate", "most bytes a second for all downloads together, such as 2MB (default: what the link has to spare)")
+	flags.Var((*byteCount)(&f.config.MonthlyDownloads), "monthly-downloads", "refuse downloads after this many bytes in a calendar month (default: no limit)")
 	cmd.MarkFlagsMutuallyExclusive("genesis", "archive-key")
 	return cmd
 }
@@ -135,12 +140,13 @@ func (f *providerServeFlags) check(cmd *cobra.Command) error {
 
 func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 	if f.key == "" {
-		return nil
+		return f.findNotes(keys.SignKey{})
 	}
 	if f.config.Secret, err = keys.Load(f.key); err != nil {
 		return err
 	}
-	if err := f.note(provider.KeyUser(f.config.Secret.Public().Sign)); err != nil {
+	key := f.config.Secret.Public().Sign
+	if err := errors.Join(f.findNotes(key), f.note(provider.KeyUser(key))); err != nil {
 		return err
 	}
 	if f.archiveKey == "" {
@@ -162,29 +168,22 @@ func (f *providerServeFlags) note(user provider.User) error {
 	return nil
 }
 
-func (f *providerServeFlags) follow(cmd *cobra.Command) error {
-	genesis, err := mesh.LoadGenesis(f.mesh.genesis)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; until the mesh is founded, give --archive-key in place of --genesis", err)
-	} else if err != nil {
-		return err
-	}
-	if err := f.note(provider.MeshUser(genesis.Name)); err != nil {
-		return err
-	}
-	if folder, ok := f.config.Store.(*provider.Folder); ok && f.mesh.options.StateDir == "" {
-		f.mesh.options.StateDir = folder.StateDir()
-	}
-	c, err := f.mesh.open(cmd)
-	if err != nil {
-		return err
-	}
-	f.config.Authority = provider.Follow(cmd.Context(), genesis, f.config.Log, func(ctx context.Context) (*mesh.Charter, error) {
-		v, err := c.Latest(ctx)
-		if err != nil {
-			return nil, err
+// findNotes chooses a folder for the daemon's notes on this store and key. It
+// is outside the store unless --state says otherwise, to outlast its disk.
+func (f *providerServeFlags) findNotes(key keys.SignKey) (err error) {
+	base, store := f.mesh.options.StateDir, f.store.bucket.URL
+	if store == "" {
+		if store, err = filepath.Abs(f.store.dir); err != nil {
+			return err
 		}
-		return v.Charter(), nil
-	})
+	}
+	if base == "" {
+		base, err = durable.StateHome()
+	}
+	if err == nil {
+		f.config.Notes = filepath.Join(base, "store-"+mesh.Sum("store notes", key[:], []byte(store)).Short())
+	} else if f.config.MonthlyDownloads > 0 {
+		return fmt.Errorf("--monthly-downloads needs --state for its count: %w", err)
+	}
 	return nil
 }

@@ -32,7 +32,8 @@ a link for each item. Everything that is hashed becomes readable by anyone who
 knows its ID. Send the inventory (hash, size, provider) to the archive.
 
 Progress is kept in INVENTORY.progress. Run the command again after an
-interruption or a change, and it reads only new and changed files.`,
+interruption or a change, and it reads only new and changed files. If it cannot
+read some, it leaves an earlier inventory as it is and writes INVENTORY.partial.`,
 		Example: `  auditmesh provider hash /data/films --dir /srv/items --name north --inventory north.csv
   auditmesh provider hash films/ --bucket https://s3.example.org/data --name north`,
 		Args: cobra.ExactArgs(1),
@@ -65,7 +66,7 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	totals, err := provider.Hash(cmd.Context(), provider.HashConfig{
 		Store: store, Under: under, Workers: f.workers,
 		Ledger: f.inventory + ".progress",
-		Ignore: []string{f.inventory, file.Name()},
+		Ignore: []string{f.inventory, f.inventory + partialSuffix, file.Name()},
 		Item:   func(id mesh.ItemID, size uint64) error { return rows.Write(id, size, f.name) },
 		Failed: func(name string, err error) { cmd.PrintErrf("left out %q: %v\n", name, err) },
 		Progress: func(t provider.HashTotals) {
@@ -78,17 +79,34 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	if err := errors.Join(err, rows.Flush(), file.Sync()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	if err := os.Rename(file.Name(), f.inventory); err != nil {
+	written := f.destination(totals)
+	if err := os.Rename(file.Name(), written); err != nil {
 		return fmt.Errorf("writing the inventory: %w", err)
 	}
 	err = show(cmd, totals, func(w io.Writer) {
 		fmt.Fprintf(w, "%s lists %d items (%s) from %d files; %s had to be read.\n",
-			f.inventory, totals.Items, humanize.IBytes(totals.Bytes), totals.Files, humanize.IBytes(totals.BytesHashed))
+			written, totals.Items, humanize.IBytes(totals.Bytes), totals.Files, humanize.IBytes(totals.BytesHashed))
 	})
-	if err == nil && totals.Failed > 0 {
+	switch {
+	case err != nil:
+	case written != f.inventory:
+		err = fmt.Errorf("%s was not replaced, since %d files were found and %d files or folders were left out", f.inventory, totals.Files, totals.Failed)
+	case totals.Failed > 0:
 		err = fmt.Errorf("%d files were left out", totals.Failed)
 	}
 	return err
+}
+
+// partialSuffix marks an inventory that may lack items which an earlier one lists.
+const partialSuffix = ".partial"
+
+// destination keeps a run that could not see everything, or saw nothing as on
+// an unmounted disk, from replacing an earlier inventory.
+func (f *providerHashFlags) destination(totals provider.HashTotals) string {
+	if _, err := os.Stat(f.inventory); err == nil && (totals.Failed > 0 || totals.Files == 0) {
+		return f.inventory + partialSuffix
+	}
+	return f.inventory
 }
 
 // createAlone empties a file and locks it until it is closed. Under a random

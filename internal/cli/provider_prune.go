@@ -2,17 +2,21 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
@@ -24,10 +28,20 @@ type providerPruneFlags struct {
 	dryRun           bool
 }
 
+// pruneAtOnce is how many items are read from other holders at once.
+const pruneAtOnce = 4
+
 // pruned says what was deleted, or in a dry run what would be.
 type pruned struct {
 	Items []client.ItemID `json:"items"`
 	Bytes uint64          `json:"bytes"` // freed
+	Kept  []keptCopy      `json:"kept"`
+}
+
+// keptCopy is a released copy that could not be shown to be spare.
+type keptCopy struct {
+	Item client.ItemID `json:"item"`
+	Why  string        `json:"why"`
 }
 
 func newProviderPruneCommand() *cobra.Command {
@@ -35,14 +49,17 @@ func newProviderPruneCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "prune NAME",
 		Short: "Delete the copies that the archive has released",
-		Long: `Deletes a copy only if the archive placed it on this provider and has released it,
-the release is in force, and another holder passes or the item has been dropped.
+		Long: `Deletes the copies that the catalog does not place on this provider: those that
+the archive has released, and uploads that it never listed. Unless the item has
+been dropped, each is first taken out of service and downloaded whole from a
+passing holder, so the last copy is never deleted.
+
 Data that was hashed in place is never touched. The daemon can keep running.
 It works on a folder, and not on a bucket.`,
 		Example: "  auditmesh provider prune north --dir /srv/items --key provider.key --genesis genesis.json --dry-run",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: f.check,
-		RunE:    f.mesh.withVerdict(f.prune),
+		RunE:    func(cmd *cobra.Command, args []string) error { return asAnswer(f.prune(cmd, args[0])) },
 	}
 	f.mesh.add(cmd)
 	f.mesh.addCatalogFlag(cmd)
@@ -65,68 +82,154 @@ func (f *providerPruneFlags) check(*cobra.Command, []string) error {
 	return nil
 }
 
-func (f *providerPruneFlags) prune(cmd *cobra.Command, v *client.Verdict, args []string) error {
-	_, dirErr := os.Stat(f.dir) // opening a store would make one
-	secret, keyErr := keys.Load(f.key)
-	row, err := v.ProviderNamed(cmd.Context(), args[0])
-	if err := cmp.Or(dirErr, keyErr, err); err != nil {
-		return err
-	}
-	if row.Key != secret.Public().Sign {
-		return fmt.Errorf("%s is not the key of provider %q", f.key, row.Name)
-	}
-	store, err := provider.OpenFolder(f.dir)
+func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
+	c, err := f.mesh.open(cmd)
 	if err != nil {
 		return err
 	}
-	genesis, err := client.LoadGenesis(f.mesh.genesis)
-	if err == nil {
-		err = store.OnlyFor(provider.KeyUser(row.Key), provider.MeshUser(genesis.Name))
-	}
+	defer c.Close()
+	v, err := f.mesh.choose(cmd, c)
 	if err != nil {
 		return err
 	}
-	before := time.Now().Add(-f.keep)
-	ids, err := store.Copies(before)
+	row, err := v.ProviderNamed(cmd.Context(), name)
+	if err != nil {
+		return err
+	}
+	store, err := f.openStore(c.Genesis(), row)
+	if err != nil {
+		return err
+	}
+	run := pruning{client: c, verdict: v, own: row.ID, before: time.Now().Add(-f.keep), done: pruned{Items: []client.ItemID{}, Kept: []keptCopy{}}}
+	ids, err := store.Copies(run.before)
 	if err == nil {
 		ids, err = v.Released(cmd.Context(), row.ID, ids)
 	}
 	if err != nil {
 		return err
 	}
-	done := pruned{Items: []client.ItemID{}}
 	if f.dryRun {
-		done.Items = append(done.Items, ids...)
-	} else if err := done.remove(store, ids, before); err != nil {
-		return fmt.Errorf("after deleting %d copies: %w", len(done.Items), err)
+		run.done.Items = append(run.done.Items, ids...)
+	} else if err := run.remove(cmd.Context(), store, ids, slowProgress(cmd)); err != nil {
+		return fmt.Errorf("after deleting %d copies: %w", len(run.done.Items), err)
 	}
-	return show(cmd, done, func(w io.Writer) {
-		if done.print(w, f.dryRun); f.keep > 0 {
+	return show(cmd, run.done, func(w io.Writer) {
+		if run.done.print(w, f.dryRun); f.keep > 0 {
 			fmt.Fprintf(w, "Any written in the last %v stay (--keep).\n", model.Duration(f.keep))
 		}
 	})
 }
 
-func (p *pruned) remove(store *provider.Folder, ids []client.ItemID, before time.Time) error {
-	for _, id := range ids {
-		size, removed, err := store.Remove(id, before)
-		if removed {
-			p.Items, p.Bytes = append(p.Items, id), p.Bytes+size
-		}
-		if err != nil {
-			return err
-		}
+// openStore opens the folder, if it is this provider's alone.
+func (f *providerPruneFlags) openStore(genesis *client.Genesis, row *client.Provider) (*provider.Folder, error) {
+	secret, err := keys.Load(f.key)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if row.Key != secret.Public().Sign {
+		return nil, fmt.Errorf("%s is not the key of provider %q", f.key, row.Name)
+	}
+	store, err := openExistingFolder(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	return store, store.OnlyFor(provider.KeyUser(row.Key), provider.MeshUser(genesis.Name))
+}
+
+// pruning is one run of the command.
+type pruning struct {
+	client *client.Client
+	own    client.ProviderID
+	before time.Time
+
+	mu      sync.Mutex
+	verdict *client.Verdict
+	done    pruned
+}
+
+func (p *pruning) remove(ctx context.Context, store *provider.Folder, ids []client.ItemID, progress func(string)) (err error) {
+	pruner, err := store.Pruner(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pruner.Close()) }()
+	fetcher := fetch.New(fetch.Config{Allow: p.client.Allowed()})
+	workers, running := errgroup.WithContext(ctx)
+	workers.SetLimit(pruneAtOnce)
+	for i := 0; i < len(ids) && running.Err() == nil; i++ {
+		workers.Go(func() error {
+			var doubt error
+			size, removed, err := pruner.Remove(ids[i], p.before, func() bool {
+				doubt = p.readElsewhere(running, fetcher, ids[i])
+				return doubt == nil
+			})
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if removed {
+				p.done.Items, p.done.Bytes = append(p.done.Items, ids[i]), p.done.Bytes+size
+			} else if doubt != nil {
+				p.done.Kept = append(p.done.Kept, keptCopy{ids[i], doubt.Error()})
+			}
+			progress(fmt.Sprintf("%d of %d copies deleted", len(p.done.Items), len(ids)))
+			return err
+		})
+	}
+	return cmp.Or(workers.Wait(), ctx.Err())
+}
+
+// readElsewhere returns nil if a released item has been dropped, or if one other
+// holder has just served all of it.
+func (p *pruning) readElsewhere(ctx context.Context, fetcher *fetch.Fetcher, id client.ItemID) error {
+	v, err := p.latest(ctx)
+	if err != nil {
+		return err
+	}
+	item, err := v.Item(ctx, id)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil // it was listed once, or it would not be released
+	} else if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(item.Holders, func(h client.Holder) bool { return h.Provider.ID == p.own }) {
+		return errors.New("the archive has listed it here again")
+	}
+	err = errors.New("no other holder passes")
+	for _, holder := range item.Passing() {
+		from := fetch.Source{URL: holder.Provider.URL, Stock: holder.Provider.Stock}
+		if _, err = fetcher.Read(ctx, io.Discard, from, id, item.Size, 0, item.Size); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
+	}
+	return err
+}
+
+// latest keeps the verdict current through a run, which can take days.
+func (p *pruning) latest(ctx context.Context) (*client.Verdict, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.verdict.Late() {
+		v, err := p.client.Latest(ctx)
+		if err != nil {
+			return nil, err
+		} else if v.Late() {
+			return nil, fmt.Errorf("the verdict after %d is late", v.Epoch)
+		}
+		p.verdict = v
+	}
+	return p.verdict, nil
 }
 
 func (p *pruned) print(w io.Writer, dryRun bool) {
 	if !dryRun {
 		fmt.Fprintf(w, "Deleted %d copies (%s).\n", len(p.Items), humanize.IBytes(p.Bytes))
+		for _, kept := range p.Kept {
+			fmt.Fprintf(w, "Kept %v: %s\n", kept.Item, printable(kept.Why))
+		}
 		return
 	}
 	for _, id := range p.Items {
 		fmt.Fprintln(w, id)
 	}
-	fmt.Fprintf(w, "Would delete %d copies.\n", len(p.Items))
+	fmt.Fprintf(w, "Would delete %d copies, after reading each from another holder.\n", len(p.Items))
 }

@@ -7,16 +7,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// Authority knows who may upload and submit jobs. It is safe for concurrent use.
+// Authority knows what the mesh says: who may upload and submit jobs, and how
+// this provider stands. It is safe for concurrent use.
 type Authority struct {
-	genesis *mesh.Genesis // nil before the mesh is founded
-	meshID  mesh.Hash
-	charter atomic.Pointer[mesh.Charter]
+	genesis  *mesh.Genesis // nil before the mesh is founded
+	meshID   mesh.Hash
+	charter  atomic.Pointer[mesh.Charter]
+	standing atomic.Pointer[Standing]
+}
+
+// Standing is what a verdict says of this provider.
+type Standing struct {
+	Epoch mesh.Epoch
+	Row   *verdict.ProviderRow // nil if no provider has this one's key
 }
 
 // NewAuthority starts from the founding charter. Update keeps it current.
@@ -26,11 +35,12 @@ func NewAuthority(genesis *mesh.Genesis) *Authority {
 	return a
 }
 
-// Follow returns an Authority that asks latest for the verified charter once a
-// slot, until ctx ends. While the auditors cannot be reached, the last stays in
+// Follow returns an Authority that asks latest for the verified charter and
+// standing once a slot, until ctx ends. A charter may come with an error, and
+// then has no standing. While the auditors cannot be reached, the last stays in
 // force. The founding charter is used only while it cannot yet have changed: a
 // restart must not bring back a client that the archive has removed.
-func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest func(context.Context) (*mesh.Charter, error)) *Authority {
+func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest func(context.Context) (*mesh.Charter, Standing, error)) *Authority {
 	a, schedule := NewAuthority(genesis), genesis.Schedule
 	mayHaveChanged := func() bool { return time.Now().After(schedule.Start(schedule.First + 2)) }
 	if mayHaveChanged() {
@@ -39,13 +49,17 @@ func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest
 	go func() {
 		for ctx.Err() == nil {
 			asking, cancel := context.WithTimeout(ctx, time.Minute)
-			charter, err := latest(asking)
+			charter, standing, err := latest(asking)
 			cancel()
 			pause := max(schedule.SlotLength(), time.Second)
-			if err == nil {
+			if charter != nil {
+				if err == nil {
+					a.standing.Store(&standing)
+				}
 				a.Update(charter)
-			} else if ctx.Err() == nil && mayHaveChanged() {
-				log.Warn("cannot learn who is authorized; reads are not affected", "error", err)
+			}
+			if err != nil && ctx.Err() == nil && mayHaveChanged() {
+				log.Warn("cannot follow the mesh's verdicts; reads are not affected", "error", err)
 				pause = min(pause, 30*time.Second)
 			}
 			wait.For(ctx, pause)
@@ -64,6 +78,18 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 
 // Update replaces the charter with a later one that has been verified.
 func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(charter) }
+
+// expectsNothing returns an error unless an empty store may be all that the
+// mesh expects of this provider.
+func (a *Authority) expectsNothing() error {
+	switch standing := a.standing.Load(); {
+	case standing == nil && a.charter.Load() == nil:
+		return unavailable("the store is empty, and no verdict has said yet whether it should be")
+	case standing != nil && standing.Row != nil && standing.Row.Runs > 0:
+		return unavailable("the store is empty, and verdict %d audits copies here: %s", standing.Epoch, acceptHint)
+	}
+	return nil
+}
 
 // admit returns the charter under which key may act.
 func (a *Authority) admit(key keys.SignKey) (*mesh.Charter, error) {

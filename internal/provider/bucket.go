@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -27,8 +28,9 @@ type BucketConfig struct {
 	URL string
 	// Region may be empty, and is then asked of the server.
 	Region string
-	// AccessKey and SecretKey are empty for anonymous access.
-	AccessKey, SecretKey string
+	// AccessKey and SecretKey are empty for anonymous access. Temporary keys
+	// come with a SessionToken.
+	AccessKey, SecretKey, SessionToken string
 	// Copy makes Hash copy objects into the store. A bucket that is read
 	// with no daemon needs this, since S3 has no links.
 	Copy bool
@@ -55,8 +57,13 @@ func OpenBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 	if prefix != "" {
 		prefix += "/"
 	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, fmt.Errorf("bucket: %w", err)
+	}
 	s3, err := minio.NewCore(u.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
+		Creds:      credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
+		Transport:  newBucketTransport(transport),
 		Secure:     u.Scheme == "https",
 		Region:     config.Region,
 		MaxRetries: 3,
@@ -80,6 +87,39 @@ func (b *Bucket) health(ctx context.Context) error {
 	return nil
 }
 
+// firstKey returns the least key that starts with prefix, or "" if none does.
+func (b *Bucket) firstKey(ctx context.Context, prefix string) (string, error) {
+	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, MaxKeys: 1}) {
+		return object.Key, object.Err
+	}
+	return "", ctx.Err()
+}
+
+func (b *Bucket) used(ctx context.Context) (bool, error) {
+	key, err := b.firstKey(ctx, b.prefix+"v1/")
+	return key != "", err
+}
+
+// explainAbsence returns err, from opening an item, unless it calls an object
+// missing and a listing does not agree. A gateway says 404 to everything while
+// its backend restarts.
+func (b *Bucket) explainAbsence(ctx context.Context, id mesh.ItemID, err error) error {
+	absent, ok := errors.AsType[*fs.PathError](err)
+	if !ok {
+		return err
+	}
+	keys := []string{absent.Path}
+	if absent.Path == b.linkKey(id) { // it was asked for because the item's own object was said to be missing
+		keys = append(keys, b.prefix+content.ItemPath(id))
+	}
+	for _, key := range keys {
+		if first, err := b.firstKey(ctx, key); err != nil || first == key {
+			return unavailable("the bucket calls %s missing, and its listing does not confirm that (%v)", key, err)
+		}
+	}
+	return err
+}
+
 func (b *Bucket) scratch() string { return os.TempDir() }
 
 func (b *Bucket) linkKey(id mesh.ItemID) string { return b.prefix + content.Path("links", id) }
@@ -88,7 +128,7 @@ func (b *Bucket) linkKey(id mesh.ItemID) string { return b.prefix + content.Path
 func asFileError(key string, err error) error {
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
-		return fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+		return &fs.PathError{Op: "get", Path: key, Err: fs.ErrNotExist}
 	case "InvalidRange":
 		return fmt.Errorf("%s is too short: %w", key, content.ErrMismatch)
 	}
@@ -103,6 +143,11 @@ func (b *Bucket) size(ctx context.Context, key string) (uint64, error) {
 func (b *Bucket) has(ctx context.Context, path string, size uint64) bool {
 	got, err := b.size(ctx, b.prefix+path)
 	return err == nil && got == size
+}
+
+func (b *Bucket) openTree(ctx context.Context, id mesh.ItemID) (io.ReadCloser, error) {
+	body, _, _, err := b.s3.GetObject(ctx, b.name, b.prefix+content.TreePath(id), minio.GetObjectOptions{})
+	return body, err
 }
 
 // locate returns the key and size of the object that holds an item.
@@ -131,13 +176,13 @@ func (b *Bucket) readLink(ctx context.Context, id mesh.ItemID) (string, error) {
 func (b *Bucket) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
 	key, size, err := b.locate(ctx, id)
 	if err != nil {
-		return content.Item{}, nil, err
+		return content.Item{}, nil, b.explainAbsence(ctx, id, err)
 	}
 	reads := &objectReads{ctx: ctx, bucket: b}
 	item, err := content.Remote(size, r, reads.ranges(b.prefix+content.TreePath(id)), reads.ranges(key))
 	if err != nil {
 		reads.release()
-		return content.Item{}, nil, err
+		return content.Item{}, nil, b.explainAbsence(ctx, id, err)
 	}
 	return item, reads.release, nil
 }

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -23,7 +24,19 @@ import (
 // Files are readable by all, so a stock web server can serve the same folder.
 type Folder struct {
 	root string
+	disk *disk
+	// away is a link that led into an unmounted disk, if one has been met.
+	away atomic.Pointer[string]
+	// mustWait is set once the system has shown that it cannot read without waiting.
+	mustWait atomic.Bool
 }
+
+// Folders of a store.
+const (
+	itemsDir = "v1/items"
+	treesDir = "v1/trees"
+	asideDir = "v1/aside" // copies that prune has taken out of service
+)
 
 // OpenFolder opens the store in dir, creating it if need be.
 func OpenFolder(dir string) (*Folder, error) {
@@ -34,8 +47,9 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root}
+	f := &Folder{root: root, disk: newDisk()}
 	sweepScratch(f)
+	_ = durable.MkdirAll(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
 }
 
@@ -57,34 +71,28 @@ func (f *Folder) scratch() string { return f.path("v1/scratch") }
 // lock is shared while a file is installed, and held alone while one is pruned.
 func (f *Folder) lock() *flock.Flock { return flock.New(f.scratch(), flock.SetFlag(os.O_RDONLY)) }
 
-func (f *Folder) health(context.Context) error {
-	_, err := os.Stat(f.scratch())
-	return err
-}
+func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(asideDir + "/" + id.String()) }
 
-func (f *Folder) open(_ context.Context, id mesh.ItemID, _ content.Range) (content.Item, func(), error) {
-	data, err := os.Open(f.path(content.ItemPath(id)))
-	if err != nil {
+func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	lane := f.disk.laneFor(r)
+	var files itemFiles
+	if err := lane.do(ctx, func() (err error) {
+		files, err = f.openFiles(id, false)
+		return f.explainAbsence(id, err)
+	}); err != nil {
 		return content.Item{}, nil, err
 	}
-	var tree *os.File
-	release := func() { _, _ = data.Close(), tree.Close() }
-	info, err := data.Stat()
-	if err == nil && info.Size() > content.GroupSize {
-		if tree, err = os.Open(f.path(content.TreePath(id))); err == nil {
-			err = content.CheckTree(tree, uint64(info.Size()))
-		}
+	item := content.Item{Size: files.size, Data: queuedFile{ctx, lane, files.data}, Tree: queuedFile{ctx, lane, files.tree}}
+	if !isDownload(r) {
+		return item, files.close, nil
 	}
-	if err != nil {
-		release()
-		return content.Item{}, nil, err
-	}
-	return content.Item{Size: uint64(info.Size()), Data: data, Tree: tree}, release, nil
+	data, release := f.disk.readAhead(item.Data, min(r.Offset+r.Length, files.size))
+	item.Data = data
+	return item, func() { release(); files.close() }, nil
 }
 
-func (f *Folder) has(_ context.Context, path string, size uint64) bool {
-	info, err := os.Stat(f.path(path))
-	return err == nil && uint64(info.Size()) == size
+func (f *Folder) openTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {
+	return os.Open(f.path(content.TreePath(id)))
 }
 
 // install renames over the old entry, so it never writes through a link into
@@ -128,7 +136,7 @@ func (f *Folder) existing(_ context.Context, under string) iter.Seq2[original, e
 			yield(original{name: under}, err)
 			return
 		}
-		own := map[string]bool{f.path("v1/items"): true, f.path("v1/trees"): true, f.scratch(): true, f.StateDir(): true}
+		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(asideDir): true, f.scratch(): true, f.StateDir(): true}
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			o := original{name: path}
 			switch {

@@ -58,8 +58,12 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 	}
 	workers, running := errgroup.WithContext(ctx)
 	workers.SetLimit(max(config.Workers, 1))
+	var unlisted error
 	for o, err := range config.Store.existing(running, config.Under) {
 		if running.Err() != nil {
+			break
+		} else if err != nil && o.name == "" {
+			unlisted = fmt.Errorf("listing %q: %w", config.Under, err)
 			break
 		} else if err != nil {
 			h.fail(o, err)
@@ -67,7 +71,7 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 			workers.Go(func() error { return h.file(running, o) })
 		}
 	}
-	err = errors.Join(workers.Wait(), ledger.close())
+	err = errors.Join(unlisted, workers.Wait(), ledger.close())
 	if ctx.Err() != nil {
 		err = fmt.Errorf("interrupted; run it again to go on: %w", ctx.Err())
 	}
@@ -87,10 +91,7 @@ type hasher struct {
 // trouble writing the store ends the run.
 func (h *hasher) file(ctx context.Context, o original) error {
 	id, known := h.ledger.find(o)
-	if treeSize := content.TreeSize(o.size); known && treeSize > 0 {
-		known = h.Store.has(ctx, content.TreePath(id), treeSize)
-	}
-	if known {
+	if known && h.treeIsRight(ctx, id, o.size) {
 		return h.serve(ctx, id, o, 0)
 	}
 	id, tree, err := h.hash(ctx, o)
@@ -108,6 +109,19 @@ func (h *hasher) file(ctx context.Context, o original) error {
 		return err
 	}
 	return h.serve(ctx, id, o, o.size)
+}
+
+// treeIsRight reports whether the store has the whole tree file of an item, if it needs one.
+func (h *hasher) treeIsRight(ctx context.Context, id mesh.ItemID, size uint64) bool {
+	if content.TreeSize(size) == 0 {
+		return true
+	}
+	tree, err := h.Store.openTree(ctx, id)
+	if err != nil {
+		return false
+	}
+	defer tree.Close()
+	return content.VerifyTree(tree, id, size) == nil
 }
 
 func (h *hasher) hash(ctx context.Context, o original) (mesh.ItemID, scratchFile, error) {

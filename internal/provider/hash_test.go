@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -85,4 +88,55 @@ func TestHashingAndUploadsNeverHarmEachOthersFiles(t *testing.T) {
 	if got, _ := os.ReadFile(filepath.Join(dir, "mine")); !bytes.Equal(got, []byte("edited")) {
 		t.Error("an upload wrote through a link")
 	}
+}
+
+func TestHashingNoticesWhatItsNotesCannotShow(t *testing.T) {
+	d, dir := start(t, nil), t.TempDir()
+	old, replaced := randomBytes(1, 3<<20), randomBytes(2, 3<<20)
+	path, read := filepath.Join(dir, "film"), HashTotals{Files: 1, Items: 1, Bytes: 3 << 20, BytesHashed: 3 << 20}
+	var ids []mesh.ItemID
+	for _, data := range [][]byte{old, replaced} {
+		writeFiles(t, dir, map[string][]byte{"film": data})
+		check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+		if d.hash(dir, read); d.serves(data) != mesh.Pass {
+			t.Fatal("a file that was replaced with the same size and time is not served")
+		}
+		ids = append(ids, content.ID(data))
+	}
+	for _, at := range []int64{0, 9, 20, 3000, int64(content.TreeSize(3<<20)) - 1, int64(content.TreeSize(3 << 20))} {
+		d.overwrite(content.TreePath(ids[1]), at)
+		if d.hash(dir, read); d.serves(replaced) != mesh.Pass {
+			t.Errorf("damage at byte %d of the tree file was not mended", at)
+		}
+	}
+}
+
+func TestADamagedProgressFileCostsOnlyTime(t *testing.T) {
+	d, dir := start(t, nil), t.TempDir()
+	files := map[string][]byte{}
+	for i := range byte(5) {
+		files[string('a'+i)] = randomBytes(i, 100)
+	}
+	writeFiles(t, dir, files)
+	d.hash(dir, HashTotals{Files: 5, Items: 5, Bytes: 500, BytesHashed: 500})
+	config := d.hashConfig(dir)
+	intact, err := os.ReadFile(config.Ledger)
+	check(t, err)
+	for at := 0; at < len(intact); at += 11 {
+		flipped := slices.Clone(intact)
+		flipped[at] ^= 0x10
+		for _, damaged := range [][]byte{flipped, intact[:at]} {
+			check(t, os.WriteFile(config.Ledger, damaged, 0o600))
+			config.Item = func(id mesh.ItemID, _ uint64) error {
+				if !slices.ContainsFunc(slices.Collect(maps.Values(files)), func(data []byte) bool { return content.ID(data) == id }) {
+					t.Errorf("damage at byte %d gave the false ID %v", at, id)
+				}
+				return nil
+			}
+			if got, err := Hash(t.Context(), config); err != nil || got.Items != 5 {
+				t.Fatalf("damage at byte %d: %+v, %v", at, got, err)
+			}
+		}
+	}
+	d.hash(dir, HashTotals{Files: 5, Items: 5, Bytes: 500})
 }

@@ -1,83 +1,108 @@
 package provider
 
 import (
+	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
 	"sync"
-	"time"
-
-	"go.etcd.io/bbolt"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// ledgerBucket carries the format's version. In it, an original's name leads
-// to its size and stamp when it was hashed, and then its ID.
-var ledgerBucket = []byte("hashed/1")
+// A progress file is ledgerTag and then records of one size: the key of an
+// original, its ID, and a CRC-32 of both. It only saves time, so a record that
+// is damaged, or a file of another format, counts as nothing.
+const (
+	ledgerTag  = "auditmesh progress 2\n"
+	recordSize = len(ledgerKey{}) + len(mesh.ItemID{}) + crc32.Size
+)
 
-// commitEvery bounds the finished work that a crash can lose.
-const commitEvery = time.Second
+// A ledgerKey stands for an original's name, size and stamp.
+type ledgerKey [16]byte
 
-// ledger remembers the IDs of originals.
+func (o original) key() ledgerKey {
+	sum := mesh.Sum("hashed original", fmt.Appendf(nil, "%q %d %q", o.name, o.size, o.stamp))
+	return ledgerKey(sum[:])
+}
+
+// ledger remembers the IDs of originals, in about 100 bytes of memory each.
 type ledger struct {
-	db *bbolt.DB
+	known map[ledgerKey]mesh.ItemID // from earlier runs
 
-	mu        sync.Mutex
-	waiting   map[string][]byte
-	committed time.Time
+	mu   sync.Mutex
+	file *os.File
 }
 
+// openLedger reads a progress file, and writes it anew without what is damaged.
 func openLedger(path string) (*ledger, error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
-	if err != nil {
-		return nil, fmt.Errorf("progress file %s is in use or damaged (deleting it costs only time): %w", path, err)
+	l := &ledger{known: map[ledgerKey]mesh.ItemID{}}
+	old, err := os.Open(path)
+	if err == nil {
+		l.load(bufio.NewReader(old))
+		err = old.Close()
 	}
-	return &ledger{db: db, waiting: make(map[string][]byte), committed: time.Now()}, nil
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = durable.Replace(path, 0o600, l.save)
+	}
+	if err == nil {
+		l.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("progress file: %w", err)
+	}
+	return l, nil
 }
 
-func (o original) state() []byte { return fmt.Appendf(nil, "%d %q ", o.size, o.stamp) }
-
-// find returns the ID of an original that has not changed since it was added.
-func (l *ledger) find(o original) (id mesh.ItemID, found bool) {
-	_ = l.db.View(func(tx *bbolt.Tx) error { // fails only once closed
-		if b := tx.Bucket(ledgerBucket); b != nil {
-			rest, same := bytes.CutPrefix(b.Get([]byte(o.name)), o.state())
-			found = same && copy(id[:], rest) == len(id)
+func (l *ledger) load(in io.Reader) {
+	record := make([]byte, recordSize)
+	if _, err := io.ReadFull(in, record[:len(ledgerTag)]); err != nil || !bytes.HasPrefix(record, []byte(ledgerTag)) {
+		return
+	}
+	for {
+		if _, err := io.ReadFull(in, record); err != nil {
+			return
 		}
-		return nil
-	})
+		key, id := ledgerKey(record), mesh.ItemID(record[len(ledgerKey{}):])
+		if bytes.Equal(record, encodeRecord(key, id)) {
+			l.known[key] = id
+		}
+	}
+}
+
+func (l *ledger) save(file *os.File) error {
+	out := bufio.NewWriter(file)
+	_, _ = out.WriteString(ledgerTag) // Flush reports any error
+	for key, id := range l.known {
+		_, _ = out.Write(encodeRecord(key, id))
+	}
+	return out.Flush()
+}
+
+func encodeRecord(key ledgerKey, id mesh.ItemID) []byte {
+	record := append(key[:], id[:]...)
+	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
+}
+
+// find returns the ID of an original that has not changed since an earlier run added it.
+func (l *ledger) find(o original) (mesh.ItemID, bool) {
+	id, found := l.known[o.key()]
 	return id, found
 }
 
 func (l *ledger) add(o original, id mesh.ItemID) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting[o.name] = append(o.state(), id[:]...)
-	if time.Since(l.committed) < commitEvery {
-		return nil
-	}
-	return l.commit()
-}
-
-func (l *ledger) commit() error {
-	err := l.db.Update(func(tx *bbolt.Tx) error {
-		b, err := tx.CreateBucketIfNotExists(ledgerBucket)
-		for _, name := range slices.Sorted(maps.Keys(l.waiting)) {
-			if err == nil {
-				err = b.Put([]byte(name), l.waiting[name])
-			}
-		}
-		return err
-	})
-	if err != nil {
+	if _, err := l.file.Write(encodeRecord(o.key(), id)); err != nil {
 		return fmt.Errorf("saving progress: %w", err)
 	}
-	clear(l.waiting)
-	l.committed = time.Now()
 	return nil
 }
 
-func (l *ledger) close() error { return errors.Join(l.commit(), l.db.Close()) }
+func (l *ledger) close() error { return errors.Join(l.file.Sync(), l.file.Close()) }

@@ -3,39 +3,98 @@ package provider
 import (
 	"fmt"
 	"net/http"
-
-	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+)
+
+const (
+	metricPrefix = "auditmesh_provider_"
+	// chunkKind labels the requests for chunk proofs.
+	chunkKind = "chunk"
 )
 
 type metrics struct {
-	registry     *prometheus.Registry
-	requests     *prometheus.CounterVec
-	seconds      *prometheus.HistogramVec
-	sent, stored prometheus.Counter
+	registry             *prometheus.Registry
+	requests             *prometheus.CounterVec
+	seconds              *prometheus.HistogramVec
+	chunks, sent, stored prometheus.Counter
+	free, ready          prometheus.Gauge
 }
 
-func newMetrics(store Store) *metrics {
+func newMetrics(authority *Authority, downloads *traffic) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	add := promauto.With(prometheus.WrapRegistererWithPrefix("auditmesh_provider_", registry))
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the disk that takes uploads."},
-		func() float64 {
-			free, _ := durable.FreeBytes(store.scratch())
-			return float64(free)
-		})
-	return &metrics{
+	own := prometheus.WrapRegistererWithPrefix(metricPrefix, registry)
+	if authority != nil {
+		own.MustRegister(standingMetrics{authority})
+	}
+	add := promauto.With(own)
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "month_download_bytes", Help: "Bytes that downloads took in this calendar month."},
+		func() float64 { return float64(downloads.used(time.Now())) })
+	m := &metrics{
 		registry: registry,
 		requests: add.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Requests by kind and result."},
 			[]string{"kind", "result"}),
 		seconds: add.NewHistogramVec(prometheus.HistogramOpts{Name: "request_seconds", Help: "Time to answer."},
 			[]string{"kind"}),
-		sent:   add.NewCounter(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Bytes of slices sent."}),
+		sent:   add.NewCounter(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Bytes of slices and chunk proofs sent."}),
 		stored: add.NewCounter(prometheus.CounterOpts{Name: "stored_bytes_total", Help: "Bytes of items uploaded."}),
+		free:   add.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the disk that takes uploads."}),
+		ready:  add.NewGauge(prometheus.GaugeOpts{Name: "ready", Help: "1 while the store is mounted and answers."}),
+	}
+	m.chunks = m.requests.WithLabelValues(chunkKind, "ok")
+	return m
+}
+
+func (m *metrics) countChunk(bytes int) {
+	m.chunks.Inc()
+	m.sent.Add(float64(bytes))
+}
+
+func oneIf(is bool) float64 {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// standingMetrics gives what the latest verdict says of this provider, and
+// nothing until one lists it.
+type standingMetrics struct{ authority *Authority }
+
+var (
+	standingMetric = prometheus.NewDesc("standing", "1 for this provider's standing in the latest verdict.", []string{"standing"}, nil)
+	rowMetrics     = map[*prometheus.Desc]func(*Standing) float64{
+		gauge("failed", "1 if the latest verdict fails this provider."):    func(s *Standing) float64 { return oneIf(s.Row.Standing.Failed()) },
+		gauge("score", "This provider's score, from 0 to 1."):              func(s *Standing) float64 { return float64(s.Row.Score) / verdict.Unit },
+		gauge("lost_copies", "Copies that the latest verdict marks lost."): func(s *Standing) float64 { return float64(s.Row.Lost) },
+		gauge("verdict_epoch", "The epoch of the latest verdict seen."):    func(s *Standing) float64 { return float64(s.Epoch) },
+	}
+)
+
+func gauge(name, help string) *prometheus.Desc { return prometheus.NewDesc(name, help, nil, nil) }
+
+func (standingMetrics) Describe(out chan<- *prometheus.Desc) {
+	out <- standingMetric
+	for desc := range rowMetrics {
+		out <- desc
+	}
+}
+
+func (m standingMetrics) Collect(out chan<- prometheus.Metric) {
+	standing := m.authority.standing.Load()
+	if standing == nil || standing.Row == nil {
+		return
+	}
+	out <- prometheus.MustNewConstMetric(standingMetric, prometheus.GaugeValue, 1, standing.Row.Standing.String())
+	for desc, value := range rowMetrics {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value(standing))
 	}
 }
 
@@ -45,7 +104,7 @@ func (s *Server) adminRoutes() http.Handler {
 	routes.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
 	routes.Handle("GET /healthz", s.routes)
 	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if err := s.config.Store.health(r.Context()); err != nil {
+		if err := s.health(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -1,15 +1,33 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
+
+// Pruning never deletes an item's last copy. Each deletion has three steps:
+//
+//  1. Set the copy aside, where no server finds it.
+//  2. Read the whole item, verified, from another provider.
+//  3. Delete the copy, or put it back if that read failed.
+//
+// Of all the copies of an item that were deleted, take the one that was set
+// aside last. Its step 2 read a copy that was still in service after that. Had
+// that one been deleted too, it would have been set aside later, so it was not.
+//
+// The argument uses no catalog, verdict or clock, so it holds under any order of
+// changes and prunes. A crash leaves a copy set aside, and whoever next holds
+// the lock puts it back. No copy is put back between another's steps 1 and 3.
 
 // DefaultKeep is how long a copy is safe from pruning after it was written. An
 // upload comes before the change that lists it, which an offline key may delay.
@@ -18,7 +36,7 @@ const DefaultKeep = 7 * 24 * time.Hour
 // Copies returns the items that the store has files of its own for, last
 // written before the given time. Links to the operator's data are left out.
 func (f *Folder) Copies(before time.Time) (ids []mesh.ItemID, err error) {
-	err = filepath.WalkDir(f.path("v1/items"), func(_ string, entry fs.DirEntry, err error) error {
+	err = filepath.WalkDir(f.path(itemsDir)+"/", func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return ignoreMissing(err)
 		}
@@ -32,32 +50,124 @@ func (f *Folder) Copies(before time.Time) (ids []mesh.ItemID, err error) {
 	return ids, err
 }
 
-// oldCopy also looks at the tree file, since an upload installs that first.
 func (f *Folder) oldCopy(id mesh.ItemID, before time.Time) (size uint64, old bool) {
 	item, err := os.Lstat(f.path(content.ItemPath(id)))
 	if err != nil || !item.Mode().IsRegular() || !item.ModTime().Before(before) {
 		return 0, false
 	}
-	tree, err := os.Lstat(f.path(content.TreePath(id)))
-	return uint64(item.Size()), isMissing(err) || err == nil && tree.ModTime().Before(before)
+	return uint64(item.Size()), f.oldTree(id, before)
 }
 
-// Remove deletes one of Copies, unless it has been uploaded again since. It is
-// safe beside a running daemon.
-func (f *Folder) Remove(id mesh.ItemID, before time.Time) (size uint64, removed bool, err error) {
+// oldTree reports whether an item has no tree file from after the given time.
+// An upload installs that first, so a new one means that the item is on its way.
+func (f *Folder) oldTree(id mesh.ItemID, before time.Time) bool {
+	tree, err := os.Lstat(f.path(content.TreePath(id)))
+	return isMissing(err) || err == nil && tree.ModTime().Before(before)
+}
+
+// A Pruner deletes copies from a folder. Only one exists for a folder at a
+// time, in any process. It is safe for concurrent use, and beside a daemon.
+type Pruner struct {
+	folder *Folder
+	lock   *flock.Flock
+}
+
+func (f *Folder) newPruner() *Pruner {
+	return &Pruner{f, flock.New(f.path(asideDir), flock.SetFlag(os.O_RDONLY))}
+}
+
+// Pruner waits for any other to end, and puts back what a crash left aside.
+// The result must be closed.
+func (f *Folder) Pruner(ctx context.Context) (*Pruner, error) {
+	const retry = 100 * time.Millisecond
+	if err := durable.MkdirAll(f.path(asideDir)); err != nil {
+		return nil, err
+	}
+	p := f.newPruner()
+	if _, err := p.lock.TryLockContext(ctx, retry); err != nil {
+		return nil, err
+	}
+	if err := p.putAllBack(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Close lets another Pruner begin.
+func (p *Pruner) Close() error { return p.lock.Unlock() }
+
+// recoverPrune puts back what a crash left aside, unless a Pruner is at work.
+func (f *Folder) recoverPrune() error {
+	if names, err := someNames(f.path(asideDir), 1); len(names) == 0 {
+		return err
+	}
+	p := f.newPruner()
+	if locked, err := p.lock.TryLock(); !locked {
+		return err
+	}
+	return errors.Join(p.putAllBack(), p.Close())
+}
+
+func (p *Pruner) putAllBack() error {
+	names, err := someNames(p.folder.path(asideDir), -1)
+	for _, name := range names {
+		if id, notID := mesh.ParseItemID(name); notID == nil {
+			err = errors.Join(err, p.putBack(id))
+		}
+	}
+	return err
+}
+
+// Remove deletes one of Copies, unless it has been uploaded again since.
+// elsewhere is step 2, and is called with the copy set aside: it reports whether
+// another provider has just served the whole item, or the archive has dropped it.
+func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool) (size uint64, removed bool, err error) {
+	f, old := p.folder, false
+	err = f.alone(func() error {
+		if size, old = f.oldCopy(id, before); !old {
+			return nil
+		}
+		return os.Rename(f.path(content.ItemPath(id)), f.asidePath(id))
+	})
+	if err != nil || !old {
+		return 0, false, err
+	}
+	if !elsewhere() {
+		return 0, false, p.putBack(id)
+	}
+	if err := os.Remove(f.asidePath(id)); err != nil {
+		return 0, false, err
+	}
+	return size, true, f.alone(func() error {
+		if _, err := os.Lstat(f.path(content.ItemPath(id))); !isMissing(err) || !f.oldTree(id, before) {
+			return nil // it has been uploaded or linked again
+		}
+		return ignoreMissing(os.Remove(f.path(content.TreePath(id))))
+	})
+}
+
+// putBack returns a copy to service, unless an upload has taken its place.
+func (p *Pruner) putBack(id mesh.ItemID) error {
+	f := p.folder
+	return f.alone(func() error {
+		path := f.path(content.ItemPath(id))
+		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+			if err := durable.SyncDir(filepath.Dir(path)); err != nil { // the upload may not have yet
+				return err
+			}
+			return os.Remove(f.asidePath(id))
+		}
+		return os.Rename(f.asidePath(id), path)
+	})
+}
+
+// alone runs change while no upload is being installed.
+func (f *Folder) alone(change func() error) error {
 	lock := f.lock()
 	if err := lock.Lock(); err != nil {
-		return 0, false, err
+		return err
 	}
-	defer func() { err = errors.Join(err, lock.Unlock()) }()
-	size, old := f.oldCopy(id, before)
-	if !old {
-		return 0, false, nil
-	}
-	if err := os.Remove(f.path(content.ItemPath(id))); err != nil {
-		return 0, false, err
-	}
-	return size, true, ignoreMissing(os.Remove(f.path(content.TreePath(id))))
+	return errors.Join(change(), lock.Unlock())
 }
 
 func ignoreMissing(err error) error {

@@ -2,24 +2,55 @@ package provider
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // answers buffer enough that a challenge is whole before its status is chosen.
 var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
 
-// read answers with a Bao slice.
+// open is Store.open, except that a store that has never held an item calls
+// none missing. It may be the folder that an unmounted disk leaves behind.
+func (s *Server) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	item, release, err := s.config.Store.open(ctx, id, r)
+	if isMissing(err) {
+		if used, unknown := s.config.Store.used(ctx); unknown != nil {
+			err = unavailable("cannot tell whether item %v is missing: %v", id, unknown)
+		} else if !used {
+			err = unavailable("the store is empty")
+		}
+	}
+	return item, release, err
+}
+
+// read answers with a Bao slice, which it verifies on the way.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	id, want, err := content.ParseRead(r.URL.Path, r.URL.RawQuery)
 	if err != nil {
 		return refusal{http.StatusBadRequest, err}
 	}
-	item, release, err := s.config.Store.open(r.Context(), id, want)
+	return s.suspects.note(id, want, s.sendSlice(w, r, id, want))
+}
+
+func (s *Server) sendSlice(w http.ResponseWriter, r *http.Request, id mesh.ItemID, want content.Range) error {
+	patient := &patientWriter{w: w}
+	out := io.Writer(patient)
+	if isDownload(want) {
+		if err := s.traffic.admit(w.Header(), time.Now()); err != nil {
+			return err
+		}
+		out = s.uplink.download(r.Context(), patient, s.traffic)
+	}
+	item, release, err := s.open(r.Context(), id, want)
 	if err != nil {
 		return err
 	}
@@ -33,15 +64,17 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 
-	out, buffer := patientWriter{w: w}, answers.Get().(*bufio.Writer)
-	buffer.Reset(&out)
-	if err = item.WriteSlice(buffer, want); err == nil {
-		err = buffer.Flush()
+	buffer := answers.Get().(*bufio.Writer)
+	buffer.Reset(out)
+	// A wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
+	if err = item.WriteCheckedSlice(buffer, id, want); err == nil || errors.As(err, new(content.Damage)) {
+		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)
 	answers.Put(buffer)
-	s.metrics.sent.Add(float64(out.sent))
-	if err != nil && out.sent > 0 {
+	s.metrics.sent.Add(float64(patient.sent))
+	if err != nil && patient.sent > 0 {
+		_ = http.NewResponseController(w).Flush()
 		return fmt.Errorf("%w: %w", errCutOff, err)
 	}
 	return err

@@ -25,6 +25,9 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkPermit(r.Header.Get(upload.Header), id, size); err != nil {
 		return err
 	}
+	if err := s.checkEmpty(r.Context()); err != nil {
+		return err // an upload would land on the wrong disk
+	}
 	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
 	need := size + content.TreeSize(size)
 	if err := s.uploads.begin(s.config.Store.scratch(), need, s.config.MinFree); err != nil {
@@ -39,6 +42,8 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return err
 	}
+	s.noteUsed()
+	s.suspects.clear(id)
 	s.metrics.stored.Add(float64(size))
 	w.WriteHeader(http.StatusNoContent)
 	return nil

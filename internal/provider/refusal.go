@@ -20,6 +20,14 @@ func refuse(status int, format string, args ...any) error {
 	return refusal{status, fmt.Errorf(format, args...)}
 }
 
+// errUnavailable marks trouble with the store that says nothing about any item.
+var errUnavailable = errors.New("the store is unavailable")
+
+// unavailable wraps no other error, so that none can pass for a missing item.
+func unavailable(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", errUnavailable, fmt.Sprintf(format, args...))
+}
+
 // errCutOff marks an answer that failed after its status had gone out.
 var errCutOff = errors.New("answer cut off")
 
@@ -31,6 +39,8 @@ func explain(err error) (status int, result, message string) {
 		return r.status, "refused", r.Error()
 	}
 	switch {
+	case errors.Is(err, errUnavailable):
+		return http.StatusServiceUnavailable, "unavailable", "the provider's store is unavailable; its log says why"
 	case isMissing(err):
 		return http.StatusNotFound, "missing", "no such item"
 	case errors.Is(err, content.ErrMismatch):

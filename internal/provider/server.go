@@ -8,8 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
@@ -44,7 +47,13 @@ type Config struct {
 	MinFree uint64
 	// Connections caps open connections. Zero means DefaultConnections.
 	Connections int
-	Log         *slog.Logger
+	// DownloadRate caps all downloads together, in bytes a second, and
+	// MonthlyDownloads their bytes in a calendar month. Zero means no limit.
+	DownloadRate, MonthlyDownloads uint64
+	// Notes is a folder outside the store for what the daemon must remember
+	// about it. With none, a restart forgets.
+	Notes string
+	Log   *slog.Logger
 }
 
 // Server answers reads, uploads and jobs. It is an http.Handler.
@@ -57,6 +66,12 @@ type Server struct {
 	sweeps  rate.Sometimes // of scratch files, which are too new to go at a prompt restart
 	turns   *turns
 	sandbox sandbox.Pool
+
+	uplink   *uplink
+	traffic  *traffic
+	suspects *suspects
+	checking singleflight.Group // of health
+	wasUsed  atomic.Bool        // whether the store is known to have held items
 }
 
 // NewServer returns a Server, which must be closed.
@@ -66,11 +81,17 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config:  config,
 		routes:  http.NewServeMux(),
-		metrics: newMetrics(config.Store),
 		logRate: rate.NewLimiter(1, 20),
 		sweeps:  rate.Sometimes{Interval: time.Minute},
 		turns:   newTurns(config.Jobs),
+
+		uplink:   newUplink(config.DownloadRate),
+		traffic:  &traffic{limit: config.MonthlyDownloads},
+		suspects: newSuspects(),
 	}
+	s.metrics = newMetrics(config.Authority, s.traffic)
+	s.recallUsed()
+	s.recallTraffic()
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
@@ -91,6 +112,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	start := func(l net.Listener, handler http.Handler) {
 		server := &http.Server{
 			Handler:           handler,
+			ConnContext:       withConnection,
 			MaxHeaderBytes:    maxHeader,
 			ReadHeaderTimeout: headerLimit,
 			IdleTimeout:       headerLimit,
@@ -105,6 +127,10 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	if admin != nil {
 		start(admin, s.adminRoutes())
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { s.watch(watching) })
+	defer func() { stopWatching(); watcher.Wait(); s.saveTraffic() }()
 	var err error
 	select {
 	case err = <-stopped:
@@ -132,17 +158,23 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 			succeeded.Inc()
 			return
 		}
-		status, result, message := explain(err)
-		if r.Context().Err() != nil {
-			result = "abandoned"
-		} else if s.logRate.Allow() {
-			s.config.Log.Warn(kind+" failed", "result", result, "path", r.URL.Path, "from", r.RemoteAddr, "error", err)
-		}
-		s.metrics.requests.WithLabelValues(kind, result).Inc()
+		status, message := s.failed(r.Context(), kind, err, "path", r.URL.Path, "from", r.RemoteAddr)
 		if errors.Is(err, errCutOff) {
 			panic(http.ErrAbortHandler)
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit))
 		http.Error(w, message, status)
 	})
+}
+
+// failed counts and logs a request's error, and returns what the caller is told.
+func (s *Server) failed(ctx context.Context, kind string, err error, details ...any) (status int, message string) {
+	status, result, message := explain(err)
+	if ctx.Err() != nil {
+		result = "abandoned"
+	} else if s.logRate.Allow() {
+		s.config.Log.Warn(kind+" failed", append([]any{"result", result, "error", err}, details...)...)
+	}
+	s.metrics.requests.WithLabelValues(kind, result).Inc()
+	return status, message
 }

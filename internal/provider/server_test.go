@@ -110,6 +110,7 @@ func (d *daemon) overwrite(path string, at int64) {
 
 func TestUploadedItemsAreServed(t *testing.T) {
 	d := start(t, nil)
+	d.add([]byte("an empty store calls nothing missing"))
 	for _, size := range []int{0, 1, content.GroupSize, content.GroupSize + 1, 3 << 20} {
 		data := randomBytes(1, size)
 		if got := d.serves(data); got != mesh.BadData {
@@ -250,7 +251,7 @@ func TestShutdownLetsAnUploadFinish(t *testing.T) {
 	d.stop()
 	_, _ = feed.Write(data[100_000:])
 	check(t, <-done)
-	if !d.folder.has(t.Context(), content.ItemPath(content.ID(data)), uint64(len(data))) {
+	if stored, _ := os.ReadFile(d.folder.path(content.ItemPath(content.ID(data)))); !bytes.Equal(stored, data) {
 		t.Error("the item is not stored")
 	}
 }
@@ -296,12 +297,12 @@ func TestAnOldFoundingCharterAdmitsNobodyUntilAVerdictIsSeen(t *testing.T) {
 		genesis.Schedule = mesh.NewSchedule(time.Now().Add(-100*time.Hour), time.Hour)
 		genesis.Charter.Clients = []mesh.Client{{Key: stranger.Public().Sign}}
 		charters := make(chan *mesh.Charter)
-		a := Follow(t.Context(), genesis, slog.New(slog.DiscardHandler), func(ctx context.Context) (*mesh.Charter, error) {
+		a := Follow(t.Context(), genesis, slog.New(slog.DiscardHandler), func(ctx context.Context) (*mesh.Charter, Standing, error) {
 			select {
 			case c := <-charters:
-				return c, nil
+				return c, Standing{}, nil
 			case <-ctx.Done():
-				return nil, ctx.Err()
+				return nil, Standing{}, ctx.Err()
 			}
 		})
 		_, err := a.admit(stranger.Public().Sign)

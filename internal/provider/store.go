@@ -18,19 +18,23 @@ import (
 // Store holds items and tree files at content.ItemPath and content.TreePath.
 // It is a Folder or a Bucket.
 type Store interface {
-	// open returns an item for one read of r. A missing one is fs.ErrNotExist.
+	// open returns an item for one read of r. A missing one is fs.ErrNotExist,
+	// and one that may only be out of reach is not.
 	open(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
 	// scratch returns a local folder for files that are about to be installed.
 	scratch() string
 	// install durably puts a finished scratch file at a path in the store.
 	install(ctx context.Context, path string, file *os.File, size uint64) error
-	// has reports whether a file of that size is at a path in the store.
-	has(ctx context.Context, path string, size uint64) bool
+	// openTree opens an item's tree file, to be read from start to end.
+	openTree(ctx context.Context, id mesh.ItemID) (io.ReadCloser, error)
 	// health returns why the store cannot be reached, if it cannot.
 	health(ctx context.Context) error
+	// used reports whether the store holds items, or shows that it once did.
+	used(ctx context.Context) (bool, error)
 
 	// existing lists data that was there before us: the files under a folder,
-	// or the objects under a prefix. It leaves out the store's own files.
+	// or the objects under a prefix. It leaves out the store's own files. An
+	// error with no name means that there is no telling what else was missed.
 	existing(ctx context.Context, under string) iter.Seq2[original, error]
 	// read opens an original. Reading or closing fails if it has changed.
 	read(ctx context.Context, o original) (io.ReadCloser, error)

@@ -33,10 +33,9 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	var servers [2]*httptest.Server
 	for p := range providers { // provider 1 has lost its copy
 		store := must(provider.OpenFolder(t.TempDir()))
-		if p == 0 {
-			if err := provider.Put(t.Context(), store, item.ID, item.Size, bytes.NewReader(data)); err != nil {
-				t.Fatal(err)
-			}
+		held := [][]byte{data, []byte("another item")}[p] // an empty store may be an unmounted one
+		if err := provider.Put(t.Context(), store, content.ID(held), uint64(len(held)), bytes.NewReader(held)); err != nil {
+			t.Fatal(err)
 		}
 		server := httptest.NewServer(provider.NewServer(provider.Config{Store: store}))
 		t.Cleanup(server.Close)

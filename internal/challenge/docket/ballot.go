@@ -23,10 +23,11 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 		ballots = append(ballots, &ballot{Filing: f})
 	}
 	for _, batches := range authors {
-		account := NewAccount(len(authors))
+		var earlier []*Filing
 		for _, b := range batches {
-			if f, ok := account.File(in.Drawn[b.Catalog], b); ok {
-				ballots = append(ballots, &ballot{Filing: f})
+			if len(b.Claims) > 0 && len(earlier) < turns(len(authors)) {
+				filed := &ballot{Filing: file(in.Drawn[b.Catalog], b, earlier)}
+				ballots, earlier = append(ballots, filed), append(earlier, &filed.Filing)
 			}
 		}
 	}
@@ -50,29 +51,21 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 	return ballots
 }
 
-// cast records votes from the batch by.
+// cast records votes from the batch by. Refutations carry no tag: one meant for
+// another version can only cost an accuser that signed two its own claim.
 func (b *ballot) cast(by *batch.Batch, v batch.Votes) {
 	b.refuted |= v.Refuted
-	b.confirmed |= b.Confirmed(by, v)
-}
-
-// Confirmed returns the claims that votes in the batch by confirm: none, unless
-// they are tied to this version of the filing. Refutations need no such tie. One
-// meant for another version can only cost an accuser that signed two its own claim.
-func (f *Filing) Confirmed(by *batch.Batch, v batch.Votes) uint32 {
-	pinned := by.Version >= batch.V2 && by.Epoch > f.Epoch && v.Tag == batch.Tag{}
-	if v.Confirmed == 0 || pinned || v.Tag == batch.NewTag(by.Seed(), f.Batch) {
-		return v.Confirmed
+	if v.Confirmed != 0 && v.Tag == batch.NewTag(by.Seed(), b.Batch) {
+		b.confirmed |= v.Confirmed
 	}
-	return 0
 }
 
 // count adds up one auditor's votes, and makes way for the next one's.
 func (b *ballot) count() {
-	for i := range Members(b.confirmed) {
+	for i := range members(b.confirmed) {
 		b.confirmers[i]++
 	}
-	for i := range Members(b.refuted &^ b.confirmed) {
+	for i := range members(b.refuted &^ b.confirmed) {
 		b.refuters[i]++
 	}
 	b.confirmed, b.refuted = 0, 0

@@ -1,11 +1,19 @@
 package content
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
+
+	"lukechampine.com/blake3/guts"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // A tree file is a header and then every sixth level of the item's hash tree,
@@ -78,11 +86,52 @@ func CheckTree(tree io.ReaderAt, size uint64) error {
 	if err := readAt(tree, header, 0); err != nil {
 		return fmt.Errorf("tree file: %w", err)
 	}
-	if !bytes.HasPrefix(header, []byte(treeMagic)) {
+	if !bytes.HasPrefix(header[1:], []byte(treeMagic[1:])) {
+		return fmt.Errorf("%w: the tree file's header is damaged", ErrMismatch)
+	}
+	if header[0] != treeMagic[0] {
 		return fmt.Errorf("not a tree file of version %d", treeMagic[0])
 	}
 	if was := binary.LittleEndian.Uint64(header[len(treeMagic):]); was != size {
 		return fmt.Errorf("%w: hashed at %d bytes, now %d", ErrMismatch, was, size)
+	}
+	return nil
+}
+
+// VerifyTree reads a whole tree file, and returns ErrMismatch unless it is the
+// one of the given item. It needs none of the item's bytes, and memory for a
+// 64th of the file.
+func VerifyTree(tree io.Reader, id mesh.ItemID, size uint64) error {
+	in, l := bufio.NewReader(tree), layoutOf(size)
+	stored := make([]byte, treeHeaderSize, pageSize)
+	if _, err := io.ReadFull(in, stored); err != nil {
+		return unexpected(err)
+	} else if !bytes.Equal(stored, treeHeader(size)) {
+		return fmt.Errorf("%w: the tree file's header is wrong", ErrMismatch)
+	}
+	roots, flags := []cv{readCV(id[:])}, uint32(guts.FlagRoot) // of this level's pages
+	for level := l.depth - 1; level >= 0; level, flags = level-1, 0 {
+		var hashes []cv
+		for index, root := range roots {
+			stored = stored[:l.pages(level, uint64(index), uint64(index)).len()]
+			if _, err := io.ReadFull(in, stored); err != nil {
+				return unexpected(err)
+			}
+			if level == 0 {
+				hashes = hashes[:0] // nothing lies below them
+			}
+			first := len(hashes)
+			for hash := range slices.Chunk(stored, cvSize) {
+				hashes = append(hashes, readCV(hash))
+			}
+			if merge(hashes[first:], flags) != root {
+				return fmt.Errorf("%w: page %d of level %d of the tree file is wrong", ErrMismatch, index, level)
+			}
+		}
+		roots = hashes
+	}
+	if _, err := in.ReadByte(); !errors.Is(err, io.EOF) {
+		return cmp.Or(err, fmt.Errorf("%w: the tree file is too long", ErrMismatch))
 	}
 	return nil
 }

@@ -11,6 +11,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// Damage is an ErrMismatch that says where. Every read of byte Start meets it.
+type Damage struct {
+	Start, End uint64
+	what       string
+}
+
+func (d Damage) Error() string {
+	return fmt.Sprintf("%v: wrong %s bytes %d to %d", ErrMismatch, d.what, d.Start, d.End)
+}
+
+func (Damage) Unwrap() error { return ErrMismatch }
+
 // ReadSlice reads the Bao slice for r of an item, and writes the bytes of r to
 // w, each only after it has been verified. It reads at most SliceSize bytes.
 // Wrong bytes are ErrMismatch, and a slice that stops is io.ErrUnexpectedEOF.
@@ -55,7 +67,7 @@ func (v *verifier) node(node span, want cv, flags uint32) error {
 			return err
 		}
 		if hashParent(left, right, flags) != want {
-			return fmt.Errorf("%w: wrong path above bytes %d to %d", ErrMismatch, node.start, node.end)
+			return Damage{node.start, node.end, "path above"}
 		}
 		l, r := node.split()
 		if !r.overlaps(v.leaves) {
@@ -78,7 +90,7 @@ func (v *verifier) leafNode(node span, want cv, flags uint32) error {
 		return err
 	}
 	if hashLeaf(data, node.start, flags) != want {
-		return fmt.Errorf("%w: wrong data in bytes %d to %d", ErrMismatch, node.start, node.end)
+		return Damage{node.start, node.end, "data in"}
 	}
 	if start, end := max(node.start, v.wanted.start), min(node.end, v.wanted.end); start < end {
 		_, err = v.w.Write(data[start-node.start : end-node.start])

@@ -3,7 +3,6 @@ package attacks
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -41,7 +40,7 @@ var steadyNames = [steadyCounts]string{
 	steadyPerfect:   "perfect providers failed by false shut-out reports",
 	steadyRightJobs: "right job results failed",
 	steadyShutOut:   "providers that shut out f+1 auditors, yet passed",
-	steadyHit:       "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
+	steadyHit:       "lost copies hit, yet not failed in that verdict (or the next, from the last two slots)",
 	steadyStays:     "confirmed losses that passed again without repair",
 	steadyRepaired:  "repaired copies still failed after two epochs",
 	steadyIdle:      "idle or copying auditors not found in an epoch",
@@ -129,9 +128,6 @@ func (c *steadyCase) grade() error {
 	for _, loss := range slices.Concat(c.whole, c.tails) {
 		c.gradeLoss(loss)
 	}
-	for _, p := range c.losers {
-		c.gradeFirstLoss(p)
-	}
 	auditors, err := c.table.AuditorRows()
 	for seat, row := range auditors {
 		if seat < len(c.honest) {
@@ -144,7 +140,7 @@ func (c *steadyCase) grade() error {
 }
 
 func (c *steadyCase) gradeLoss(loss *caseLoss) {
-	listed := c.state.Loss(loss.provider, loss.item) != nil
+	listed, slots := c.state.Loss(loss.provider, loss.item) != nil, c.Genesis.Schedule.Slots
 	if loss.repaired != 0 {
 		if c.epoch == loss.repaired+1 {
 			c.count(steadyRepaired, listed)
@@ -156,19 +152,8 @@ func (c *steadyCase) gradeLoss(loss *caseLoss) {
 	} else if listed {
 		loss.listed = c.epoch
 	}
-}
-
-// gradeFirstLoss checks that a provider's losses of the first wave have begun to
-// show in time.
-func (c *steadyCase) gradeFirstLoss(p *caseProvider) {
-	due, slots := math.MaxInt, c.Genesis.Schedule.Slots
-	for _, loss := range p.losses {
-		if hit := int(loss.hit.Load()) - 1; hit >= 0 {
-			due = min(due, (hit+2)/slots+1)
-		}
-	}
-	if int(c.epoch) == due {
-		c.count(steadyHit, c.rows[p.id].Lost == 0 && !c.rows[p.id].Standing.Failed())
+	if hit := int(loss.hit.Load()) - 1; hit >= 0 && int(c.epoch) == (hit+2)/slots+1 {
+		c.count(steadyHit, !c.failed(loss))
 	}
 }
 

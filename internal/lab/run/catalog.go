@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 )
 
@@ -32,8 +31,8 @@ func prepare(w *world.World, work string) (catalogs, error) {
 	if err := linkTree(c.founding, c.complete); err != nil {
 		return c, err
 	}
-	if len(w.ActsOf(scenario.Join, scenario.Leave)) > 0 {
-		if err := commit(c.complete, w.Joining(draft.Charter)); err != nil {
+	if w.Founders < w.Providers {
+		if err := commit(c.complete, w.Joining()); err != nil {
 			return c, err
 		}
 	}

@@ -2,7 +2,9 @@ package crowd
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 )
 
 // Listen returns a listener whose open connections share a Room of limit places.
@@ -33,6 +35,14 @@ func (s *seated) Close() error {
 
 // CloseWrite lets net/http finish a refusal before it drops an unread body.
 func (s *seated) CloseWrite() error { return closeWrite(s.Conn) }
+
+// SyscallConn lets a server ask the system about the connection.
+func (s *seated) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := s.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
 
 func closeWrite(conn net.Conn) error {
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {

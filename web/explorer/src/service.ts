@@ -11,7 +11,6 @@ import {
   Verifier,
 } from "../../verifier/src/index.js";
 import { toColumns } from "./columns.js";
-import { Recent } from "./recent.js";
 
 /** How many epochs a history shows. */
 const HISTORY = 24;
@@ -54,13 +53,21 @@ export async function openService(server: string, onBytes: (count: number) => vo
   const genesis = parseGenesis(await new Site(new URL("..", location.href)).genesis());
   const verifier = new Verifier(genesis, site, browserMemory(genesis.id));
 
-  const verdicts = new Recent<Verdict>(4 * HISTORY);
-  const keep = (fresh: Verdict) => verdicts.keep(fresh.header.root, fresh);
+  /** By root, least recently used first. */
+  const verdicts = new Map<string, Verdict>();
+  function keep(fresh: Verdict): Verdict {
+    const { root } = fresh.header;
+    const verdict = verdicts.get(root) ?? fresh;
+    verdicts.delete(root);
+    verdicts.set(root, verdict);
+    for (const old of [...verdicts.keys()].slice(0, -4 * HISTORY)) verdicts.delete(old);
+    return verdict;
+  }
 
   function under(root: string): Verdict {
     const verdict = verdicts.get(root);
     if (!verdict) throw new Error("this verdict is no longer in memory; reload the page");
-    return verdict;
+    return keep(verdict);
   }
 
   function describe(verdict: Certified) {
@@ -70,7 +77,6 @@ export async function openService(server: string, onBytes: (count: number) => vo
       epoch,
       root,
       unallocated,
-      thin: verdict.isThin,
       charterSince: terms.charterSince,
       auditors: verdict.charter.roster.length,
       signers: verdict.signers.length,
@@ -81,7 +87,7 @@ export async function openService(server: string, onBytes: (count: number) => vo
   async function overTime<T>(root: string, read: (verdict: Verdict) => Promise<T | undefined>) {
     let oldest = under(root);
     const chain = [oldest];
-    while (chain.length < HISTORY && verdicts.get(oldest.header.prev)) chain.push((oldest = under(oldest.header.prev)));
+    while (chain.length < HISTORY && verdicts.has(oldest.header.prev)) chain.push((oldest = under(oldest.header.prev)));
     chain.push(...(await verifier.before(oldest, HISTORY - chain.length)).map(keep));
     const points = chain.reverse().map(async (verdict) => {
       const value = await read(verdict).catch((error: unknown) => {
@@ -102,11 +108,7 @@ export async function openService(server: string, onBytes: (count: number) => vo
   return {
     mesh: () => ({ id: genesis.id, name: genesis.name, test: genesis.test, schedule: genesis.schedule }),
     latest: async (after?: number) => describe(await verifier.latest(after)),
-    async at(epoch: number) {
-      const verdict = await verifier.at(epoch);
-      verdicts.hold(verdict.header.root);
-      return describe(verdict);
-    },
+    at: async (epoch: number) => describe(await verifier.at(epoch)),
 
     totals: (root: string) => totalsOf(under(root)),
     totalsHistory: (root: string) => overTime(root, totalsOf),

@@ -11,7 +11,6 @@ export { type Answer, type CopyStatus, type Item, parseQuestion, type Question, 
 export type { RunResult } from "./results.js";
 export {
   type AuditorRow,
-  type Coverage,
   type Finding,
   hasFailed,
   type ProviderRow,

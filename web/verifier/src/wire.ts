@@ -129,10 +129,9 @@ export class Reader {
     return at(values, this.uint(), what);
   }
 
-  /** Versions count from 1. */
-  version(newest = VERSION): void {
+  version(): void {
     const version = this.uint();
-    if (version < 1 || version > newest) throw new Refused(`format version ${version} is unknown to this verifier`);
+    if (version !== VERSION) throw new Refused(`format version ${version} is unknown to this verifier`);
   }
 
   bytes(max = Infinity): Uint8Array {

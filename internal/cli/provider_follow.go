@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider"
+)
+
+// searchEvery is how often a daemon that the mesh does not list looks for its
+// key again, unless providers have joined. Each search takes a whole verdict.
+const searchEvery = time.Hour
+
+// follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
+func (f *providerServeFlags) follow(cmd *cobra.Command) error {
+	if folder, ok := f.config.Store.(*provider.Folder); ok && f.mesh.options.StateDir == "" {
+		f.mesh.options.StateDir = folder.StateDir()
+	}
+	c, err := f.mesh.open(cmd)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; until the mesh is founded, give --archive-key in place of --genesis", err)
+	} else if err != nil {
+		return err
+	}
+	if err := f.note(provider.MeshUser(c.Genesis().Name)); err != nil {
+		return err
+	}
+	own := ownRow{key: f.config.Secret.Public().Sign}
+	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charter, provider.Standing, error) {
+		v, err := c.Latest(ctx)
+		if err != nil {
+			return nil, own.Standing, err
+		}
+		if v.Epoch > own.Epoch {
+			if err = own.update(ctx, v); err == nil {
+				f.onVerdict(v, own.Row)
+			}
+		}
+		return v.Charter(), own.Standing, err
+	})
+	return nil
+}
+
+// onVerdict hears of each new verdict, with this provider's row if it has one. It must not block.
+func (f *providerServeFlags) onVerdict(v *client.Verdict, row *client.Provider) {
+	if row != nil && row.Standing.Failed() {
+		f.config.Log.Warn("this provider is failed; `auditmesh explain` says why", "name", row.Name, "epoch", v.Epoch, "standing", row.Standing)
+	}
+}
+
+// ownRow finds a provider in each verdict by its key, since a daemon is not told its name.
+type ownRow struct {
+	provider.Standing
+	key keys.SignKey
+	// When the whole verdict was last searched, and how many providers it had.
+	searched time.Time
+	among    int
+}
+
+func (o *ownRow) is(row client.Provider) bool {
+	return row.Key == o.key && row.Standing != client.Retired
+}
+
+func (o *ownRow) update(ctx context.Context, v *client.Verdict) (err error) {
+	var row *client.Provider
+	if o.Row != nil {
+		row, err = v.Provider(ctx, o.Row.ID)
+	}
+	if err == nil && (row == nil || !o.is(*row)) {
+		row, err = o.search(ctx, v)
+	}
+	if err == nil {
+		o.Standing = provider.Standing{Epoch: v.Epoch, Row: row}
+	}
+	return err
+}
+
+func (o *ownRow) search(ctx context.Context, v *client.Verdict) (*client.Provider, error) {
+	if o.Row == nil && v.ProviderCount == o.among && time.Since(o.searched) < searchEvery {
+		return nil, nil
+	}
+	table, err := v.Table(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o.searched, o.among = time.Now(), v.ProviderCount
+	if i := slices.IndexFunc(table.Providers, o.is); i >= 0 {
+		return new(table.Providers[i]), nil
+	}
+	return nil, nil
+}

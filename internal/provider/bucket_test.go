@@ -1,0 +1,152 @@
+package provider
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	sessionToken = "made-up-token"
+	keysPerPage  = 3
+)
+
+// fakeS3 is a read-only bucket "data" that wants a session token, and marks every object as expired.
+type fakeS3 struct {
+	objects map[string][]byte
+
+	mu      sync.Mutex
+	meddler func(http.ResponseWriter, *http.Request) (answered bool)
+}
+
+func (s *fakeS3) meddle(meddler func(http.ResponseWriter, *http.Request) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.meddler = meddler
+}
+
+func (s *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	meddler := s.meddler
+	s.mu.Unlock()
+	key := strings.TrimPrefix(r.URL.Path, "/data/")
+	data, found := s.objects[key]
+	switch {
+	case r.Header.Get("X-Amz-Security-Token") != sessionToken:
+		w.WriteHeader(http.StatusForbidden)
+	case meddler != nil && meddler(w, r):
+	case r.Method == http.MethodPut:
+		_, _ = io.Copy(io.Discard, r.Body)
+	case key == "":
+		s.list(w, r.URL.Query().Get("prefix"), r.URL.Query().Get("continuation-token"))
+	case found:
+		w.Header().Set("Expires", "0")
+		w.Header().Set("ETag", `"tag"`)
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
+	default:
+		w.WriteHeader(http.StatusNotFound)
+	}
+}
+
+func (s *fakeS3) list(w io.Writer, prefix, after string) {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(key string) bool { return !strings.HasPrefix(key, prefix) || key <= after })
+	fmt.Fprint(w, "<ListBucketResult>")
+	if len(keys) > keysPerPage {
+		keys = keys[:keysPerPage]
+		fmt.Fprintf(w, "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>", keys[keysPerPage-1])
+	}
+	for _, key := range keys {
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><ETag>tag</ETag></Contents>", key, len(s.objects[key]))
+	}
+	fmt.Fprint(w, "</ListBucketResult>")
+}
+
+// startBucket serves a bucket that holds data as an item, and seven other objects.
+func startBucket(t *testing.T, data []byte) (*fakeS3, *daemon) {
+	id, tree := content.TreeOf(data)
+	s3 := &fakeS3{objects: map[string][]byte{content.ItemPath(id): data, content.TreePath(id): tree}}
+	for i := range byte(7) {
+		s3.objects[fmt.Sprint("films/", i)] = randomBytes(i, 100)
+	}
+	server := httptest.NewServer(s3)
+	t.Cleanup(server.Close)
+	bucket, err := OpenBucket(t.Context(), BucketConfig{URL: server.URL + "/data", Region: "test", AccessKey: "a", SecretKey: "s", SessionToken: sessionToken})
+	check(t, err)
+	return s3, start(t, func(c *Config) { c.Store = bucket })
+}
+
+func TestAStalledRequestToTheBucketLosesNoChallenge(t *testing.T) {
+	data := randomBytes(1, 100_000)
+	for name, stall := range map[string]func(http.ResponseWriter){
+		"before its header": func(http.ResponseWriter) {},
+		"in its body": func(w http.ResponseWriter) {
+			w.Header().Set("Content-Length", "100")
+			w.WriteHeader(http.StatusPartialContent)
+			_ = http.NewResponseController(w).Flush()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s3, d := startBucket(t, data)
+			s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
+				if r.Header.Get("Range") == "" {
+					return false
+				}
+				s3.meddle(nil)
+				stall(w)
+				<-r.Context().Done() // for as long as the daemon waits
+				return true
+			})
+			_, err := d.AwaitChunkProof(t.Context(), nil, content.ID(data), 50)
+			check(t, err)
+		})
+	}
+}
+
+func TestABucketsItemIsMissingOnlyIfItsListingAgrees(t *testing.T) {
+	data, absent := randomBytes(1, 100_000), randomBytes(2, 100)
+	s3, d := startBucket(t, data)
+	if d.serves(data) != mesh.Pass || d.serves(absent) != mesh.BadData || d.lost(data) != "intact" || d.lost(absent) != "lost" {
+		t.Fatal("a healthy bucket gives wrong answers")
+	}
+	for name, refused := range map[string]string{"everything": "/data/", "objects": "/data/v1/", "tree files": "/data/v1/trees/"} {
+		s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
+			if strings.HasPrefix(r.URL.Path, refused) {
+				http.NotFound(w, r)
+			}
+			return strings.HasPrefix(r.URL.Path, refused)
+		})
+		if got := d.serves(data); got != mesh.NoAnswer || d.lost(data) != "unknown" {
+			t.Errorf("a gateway says 404 to %s: a read gives %v, and the copy is %s", name, got, d.lost(data))
+		}
+	}
+}
+
+func TestAFailedPageOfAListingFailsTheHashing(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(1, 100_000))
+	config := d.hashConfig("films/")
+	config.Store, config.Ledger = d.config.Store, filepath.Join(t.TempDir(), "progress")
+	if got, err := Hash(t.Context(), config); err != nil || got.Items != 7 {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("continuation-token") {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.URL.Query().Has("continuation-token")
+	})
+	_, err := Hash(t.Context(), config)
+	wantError(t, err, "listing")
+}

@@ -1,0 +1,64 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// AppendChunkProof appends the verified proof of one chunk of an item to dst,
+// if memory has all that it takes. Otherwise it returns dst and
+// content.ErrWouldBlock, and the caller should turn to AwaitChunkProof.
+func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	folder, ok := s.config.Store.(*Folder)
+	if !ok || folder.mustWait.Load() {
+		return dst, content.ErrWouldBlock
+	}
+	proof := dst
+	files, err := folder.openFiles(id, true)
+	if err == nil {
+		proof, err = appendVerified(dst, content.Item{Size: files.size, Data: files.data, Tree: files.tree}, id, chunk)
+		files.close()
+	}
+	if err != nil { // telling one trouble from another can take the disk too
+		if errors.Is(err, errors.ErrUnsupported) {
+			folder.mustWait.Store(true)
+		}
+		return dst, content.ErrWouldBlock
+	}
+	s.metrics.countChunk(len(proof) - len(dst))
+	return proof, nil
+}
+
+// AwaitChunkProof is AppendChunkProof that waits for the store. A missing item
+// is fs.ErrNotExist. A damaged one, or a chunk past its end, is
+// content.ErrMismatch. Any other error says nothing about the item.
+func (s *Server) AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	proof, r := dst, content.Range{Offset: min(chunk, content.MaxSize/content.ChunkSize) * content.ChunkSize, Length: 1}
+	item, release, err := s.open(ctx, id, r)
+	if err == nil {
+		defer release()
+		if content.ChunkProofSize(item.Size, chunk) == 0 { // the asker's mistake, for all we know
+			s.metrics.requests.WithLabelValues(chunkKind, "refused").Inc()
+			return dst, fmt.Errorf("%w: the item has %d bytes", content.ErrMismatch, item.Size)
+		}
+		proof, err = appendVerified(dst, item, id, chunk)
+	}
+	if s.suspects.note(id, r, err) != nil {
+		s.failed(ctx, chunkKind, err, "item", id)
+		return dst, err
+	}
+	s.metrics.countChunk(len(proof) - len(dst))
+	return proof, nil
+}
+
+func appendVerified(dst []byte, item content.Item, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	proof, err := item.AppendChunkProof(dst, chunk)
+	if err == nil {
+		_, err = content.VerifyChunkProof(proof[len(dst):], id, item.Size, chunk)
+	}
+	return proof, err
+}

@@ -1,0 +1,148 @@
+package provider
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+// A disk serves its queue in turn, so a small read waits behind every large one
+// that was sent first. The daemon therefore queues downloads itself, and sends
+// the disk only a few blocks at a time: 40 ms of work for a hard disk.
+const (
+	smallAtOnce    = 32
+	downloadAtOnce = 4
+	// downloadBlock is how much a download reads in one turn.
+	downloadBlock = 256 << 10
+	// maxBlocks bounds the memory in blocks. Further downloads read by groups.
+	maxBlocks = 256
+	// hungAfter is how long one call may take before the disk counts as hung.
+	hungAfter = 10 * time.Second
+)
+
+// isDownload reports whether r is more than a small read. Only downloads are
+// slowed or refused, and nothing but the length decides.
+func isDownload(r content.Range) bool { return r.Length > content.GroupSize }
+
+// disk admits the calls that may wait for a disk. A call that hangs keeps its
+// thread, so the lanes also bound the threads that a dead disk can take.
+type disk struct {
+	small, downloads *lane
+	blocks           *semaphore.Weighted
+}
+
+func newDisk() *disk {
+	return &disk{newLane(smallAtOnce), newLane(downloadAtOnce), semaphore.NewWeighted(maxBlocks)}
+}
+
+func (d *disk) laneFor(r content.Range) *lane {
+	if isDownload(r) {
+		return d.downloads
+	}
+	return d.small
+}
+
+// hung returns an error if some call has been waiting for the disk too long.
+func (d *disk) hung() error {
+	if wait := max(d.small.longest(), d.downloads.longest()); wait > hungAfter {
+		return unavailable("the disk has not answered a read for %v", wait.Round(time.Second))
+	}
+	return nil
+}
+
+// A lane runs a fixed number of calls at once, in the order of their arrival.
+type lane struct {
+	free  chan *atomic.Int64
+	began []atomic.Int64 // for each place: Unix nanoseconds, or 0 while it is free
+}
+
+func newLane(places int) *lane {
+	l := &lane{free: make(chan *atomic.Int64, places), began: make([]atomic.Int64, places)}
+	for i := range l.began {
+		l.free <- &l.began[i]
+	}
+	return l
+}
+
+// do runs call when a place is free. It gives up if none is for too long.
+func (l *lane) do(ctx context.Context, call func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var place *atomic.Int64
+	select {
+	case place = <-l.free:
+	default:
+		select {
+		case place = <-l.free:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(stallLimit):
+			return unavailable("the disk had no time for this read in %v", stallLimit)
+		}
+	}
+	place.Store(time.Now().UnixNano())
+	defer func() { place.Store(0); l.free <- place }()
+	return call()
+}
+
+// longest returns how long the oldest running call has taken so far.
+func (l *lane) longest() (wait time.Duration) {
+	for i := range l.began {
+		if began := l.began[i].Load(); began != 0 {
+			wait = max(wait, time.Since(time.Unix(0, began)))
+		}
+	}
+	return wait
+}
+
+// queuedFile reads a file through a lane.
+type queuedFile struct {
+	ctx  context.Context
+	lane *lane
+	file io.ReaderAt
+}
+
+func (q queuedFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = q.lane.do(q.ctx, func() (err error) {
+		n, err = q.file.ReadAt(p, offset)
+		return err
+	})
+	return n, err
+}
+
+var blockPool = sync.Pool{New: func() any { return new([downloadBlock]byte) }}
+
+// readAhead returns a reader of file that fetches whole blocks, up to byte end.
+// It stands in for the system's readahead, which would bypass the lane.
+func (d *disk) readAhead(file io.ReaderAt, end uint64) (_ io.ReaderAt, release func()) {
+	if !d.blocks.TryAcquire(1) {
+		return file, func() {}
+	}
+	b := &blockReader{file: file, end: int64(end), block: blockPool.Get().(*[downloadBlock]byte)}
+	return b, func() { blockPool.Put(b.block); d.blocks.Release(1) }
+}
+
+type blockReader struct {
+	file       io.ReaderAt
+	start, end int64
+	block      *[downloadBlock]byte
+	held       []byte // the file's bytes from start
+}
+
+// ReadAt takes reads of at most a block.
+func (b *blockReader) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < b.start || offset+int64(len(p)) > b.start+int64(len(b.held)) {
+		n, err := b.file.ReadAt(b.block[:max(min(downloadBlock, b.end-offset), int64(len(p)))], offset)
+		if b.start, b.held = offset, b.block[:n]; n < len(p) {
+			return copy(p, b.held), err
+		}
+	}
+	return copy(p, b.held[offset-b.start:]), nil
+}

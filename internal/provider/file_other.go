@@ -1,0 +1,18 @@
+//go:build !linux
+
+package provider
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+func openForReads(path string, cached bool) (int, error) {
+	if cached {
+		return -1, errors.ErrUnsupported
+	}
+	return unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
+func (f file) pread(p []byte, offset int64) (int, error) { return unix.Pread(f.fd, p, offset) }

@@ -1,0 +1,232 @@
+package provider
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+)
+
+// lost puts what Lost says of data into a word.
+func (d *daemon) lost(data []byte) string {
+	lost, err := d.Lost(d.t.Context(), content.ID(data), uint64(len(data)))
+	if err != nil {
+		return "unknown"
+	}
+	return map[bool]string{true: "lost", false: "intact"}[lost]
+}
+
+func (d *daemon) admin(path string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	d.adminRoutes().ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+	return w
+}
+
+// expect checks all that the daemon says about data and about itself.
+func (d *daemon) expect(when string, data []byte, read mesh.Outcome, lost string, ready bool) {
+	d.t.Helper()
+	_, err := d.AwaitChunkProof(d.t.Context(), nil, content.ID(data), 0)
+	got, readiness := d.serves(data), d.admin("/readyz")
+	if got != read || isMissing(err) != (read == mesh.BadData) || d.lost(data) != lost || (readiness.Code == http.StatusOK) != ready {
+		d.t.Errorf("%s: a read gives %v, a chunk %v, the copy is %s, and /readyz says %q", when, got, err, d.lost(data), readiness.Body)
+	}
+}
+
+func TestAStoreOnAnUnmountedDiskIsNotReadyAndHasLostNothing(t *testing.T) {
+	data, notes := randomBytes(1, 50_000), t.TempDir()
+	mounted := start(t, func(c *Config) { c.Notes = notes })
+	mounted.expect("a new store", data, mesh.NoAnswer, "unknown", true)
+	mounted.add(data)
+	for name, witness := range map[string]func(*Config){
+		"its notes say that it held items": func(c *Config) { c.Notes = notes },
+		"the verdict audits it":            func(c *Config) { c.Authority.standing.Store(&Standing{Row: &verdict.ProviderRow{Runs: 1}}) },
+		"no verdict has been seen":         func(c *Config) { c.Authority.charter.Store(nil) },
+		"nothing could fill it":            func(c *Config) { c.Authority = nil },
+	} {
+		d := start(t, witness)
+		d.expect(name, data, mesh.NoAnswer, "unknown", false)
+		if d.send(d.Archive, content.ID(data), len(data), bytes.NewReader(data)) == nil {
+			t.Errorf("%s, and an upload went to the wrong disk", name)
+		}
+		link := d.folder.path(itemsDir)
+		check(t, os.Symlink(mounted.folder.path(itemsDir), link))
+		check(t, os.Symlink(mounted.folder.path(treesDir), d.folder.path(treesDir)))
+		d.expect(name+", and it is mounted", data, mesh.Pass, "intact", true)
+		check(t, os.Remove(link))
+		d.expect(name+", and it is unmounted again", data, mesh.NoAnswer, "unknown", false)
+		_, err := d.folder.AcceptLoss()
+		check(t, err)
+		d.expect(name+", and the loss is accepted", data, mesh.BadData, "lost", true)
+	}
+}
+
+func TestLinksIntoAnUnmountedDiskAreNotLosses(t *testing.T) {
+	d, disk := start(t, nil), filepath.Join(t.TempDir(), "disk")
+	deleted, away, uploaded := randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 100)
+	writeFiles(t, disk, map[string][]byte{"films/deleted": deleted, "films/away": away})
+	d.hash(disk, HashTotals{Files: 2, Items: 2, Bytes: 100_000, BytesHashed: 100_000})
+	d.add(uploaded)
+	check(t, os.Remove(filepath.Join(disk, "films/deleted")))
+	d.expect("a file is deleted", deleted, mesh.BadData, "lost", true)
+
+	unmount := func() { check(t, errors.Join(os.Rename(disk, disk+".device"), os.Mkdir(disk, 0o755))) }
+	unmount()
+	if d.admin("/readyz").Code == http.StatusOK {
+		t.Error("the daemon is ready until a read meets the missing disk")
+	}
+	d.expect("the disk is unmounted", away, mesh.NoAnswer, "unknown", false)
+	d.expect("another disk is unmounted", uploaded, mesh.Pass, "intact", false)
+	check(t, errors.Join(os.Remove(disk), os.Rename(disk+".device", disk)))
+	d.expect("the disk is back", away, mesh.Pass, "intact", true)
+	unmount()
+	if links, err := d.folder.AcceptLoss(); links != 2 || err != nil {
+		t.Errorf("removed %d links: %v", links, err)
+	}
+	d.expect("the loss is accepted", away, mesh.BadData, "lost", true)
+	d.expect("another loss is accepted", uploaded, mesh.Pass, "intact", true)
+}
+
+func TestAHungDiskIsNoticedAndTakesFewThreads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk, back := newDisk(), make(chan struct{})
+		var inDisk, refused atomic.Int32
+		var readers sync.WaitGroup
+		for i := range 1000 {
+			readers.Go(func() {
+				lane := disk.laneFor(content.Range{Length: uint64(i) * 32})
+				if err := lane.do(context.Background(), func() error { inDisk.Add(1); <-back; return nil }); errors.Is(err, errUnavailable) {
+					refused.Add(1)
+				}
+			})
+		}
+		time.Sleep(hungAfter / 2)
+		check(t, disk.hung())
+		time.Sleep(stallLimit)
+		wantError(t, disk.hung(), "has not answered")
+		if want := int32(smallAtOnce + downloadAtOnce); inDisk.Load() != want || refused.Load() != 1000-want {
+			t.Errorf("%d readers are in the disk, and %d were refused", inDisk.Load(), refused.Load())
+		}
+		close(back)
+		readers.Wait()
+		check(t, disk.hung())
+	})
+}
+
+// fifoDisk serves one read at a time, as a hard disk does.
+type fifoDisk chan struct{}
+
+func (d fifoDisk) ReadAt(p []byte, _ int64) (int, error) {
+	d <- struct{}{}
+	time.Sleep(8*time.Millisecond + time.Duration(len(p))*time.Second/150e6)
+	<-d
+	return len(p), nil
+}
+
+func TestDownloadsLeaveRoomOnTheDisk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk, hardDisk := newDisk(), make(fifoDisk, 1)
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); time.Sleep(time.Second) }()
+		for range 500 {
+			go func() {
+				file, release := disk.readAhead(queuedFile{ctx, disk.downloads, hardDisk}, 1<<30)
+				defer release()
+				_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(file, 0, 1<<30), make([]byte, content.GroupSize))
+			}()
+		}
+		synctest.Wait()
+		for range 20 {
+			began := time.Now()
+			_, err := queuedFile{ctx, disk.small, hardDisk}.ReadAt(make([]byte, content.GroupSize), 0)
+			if check(t, err); time.Since(began) > 50*time.Millisecond {
+				t.Fatalf("a small read took %v beside 500 downloads", time.Since(began))
+			}
+		}
+	})
+}
+
+func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
+	data := randomBytes(1, 1<<20)
+	const damagedChunk = 700
+	for name, read := range map[string]func(d *daemon){
+		"download": func(d *daemon) { d.serves(data) },
+		"small read": func(d *daemon) {
+			_, _ = fetcher.Read(t.Context(), io.Discard, d.source, content.ID(data), 1<<20, damagedChunk<<10, 100)
+		},
+		"chunk": func(d *daemon) {
+			if _, err := d.AppendChunkProof(nil, content.ID(data), damagedChunk); errors.Is(err, content.ErrWouldBlock) {
+				_, _ = d.AwaitChunkProof(t.Context(), nil, content.ID(data), damagedChunk)
+			}
+		},
+	} {
+		d := start(t, nil)
+		id := d.add(data).ID
+		if read(d); len(d.Suspects()) > 0 || d.lost(data) != "intact" {
+			t.Errorf("%s: an intact copy is suspected", name)
+		}
+		d.overwrite(content.ItemPath(id), damagedChunk<<10)
+		if read(d); !slices.Equal(d.Suspects(), []mesh.ItemID{id}) || d.lost(data) != "lost" {
+			t.Errorf("%s: the damage went unnoticed", name)
+		}
+		check(t, os.WriteFile(d.folder.path(content.ItemPath(id)), data, 0o644)) // restored from a backup
+		if d.lost(data) != "intact" || len(d.Suspects()) > 0 {
+			t.Errorf("%s: a mended copy is still suspected", name)
+		}
+		if check(t, os.Truncate(d.folder.path(content.ItemPath(id)), 100)); d.lost(data) != "lost" {
+			t.Errorf("%s: a short copy is not lost", name)
+		}
+	}
+}
+
+func TestChunkProofsComeFromMemoryOrSayThatTheyWouldWait(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 3<<20)
+	id := d.add(data).ID
+	for _, chunk := range []uint64{0, 1500, 3071} {
+		awaited, err := d.AwaitChunkProof(t.Context(), []byte("head"), id, chunk)
+		check(t, err)
+		_, err = content.VerifyChunkProof(bytes.TrimPrefix(awaited, []byte("head")), id, 3<<20, chunk)
+		check(t, err)
+		if prompt, err := d.AppendChunkProof([]byte("head"), id, chunk); !bytes.Equal(prompt, awaited) && !d.folder.mustWait.Load() {
+			t.Errorf("chunk %d is not served from memory: %v", chunk, err)
+		}
+	}
+	for cause, asked := range map[error]mesh.ItemID{content.ErrMismatch: id, fs.ErrNotExist: {1}} {
+		_, prompt := d.AppendChunkProof(nil, asked, 3072)
+		if _, err := d.AwaitChunkProof(t.Context(), nil, asked, 3072); !errors.Is(prompt, content.ErrWouldBlock) || !errors.Is(err, cause) {
+			t.Errorf("got %v and then %v, want %v", prompt, err, cause)
+		}
+	}
+	if d.lost(data) != "intact" {
+		t.Error("asking past the end lost the copy")
+	}
+}
+
+func TestMetricsShowTheProvidersOwnStanding(t *testing.T) {
+	d := start(t, nil)
+	if body := d.admin("/metrics").Body.String(); strings.Contains(body, "auditmesh_provider_failed") {
+		t.Error("there is a standing before any verdict")
+	}
+	d.config.Authority.standing.Store(&Standing{Epoch: 7, Row: &verdict.ProviderRow{Standing: verdict.FailedRate, Lost: 3, Score: verdict.Unit / 2}})
+	for _, want := range []string{"failed 1", "lost_copies 3", "score 0.5", "verdict_epoch 7", `standing{standing="` + verdict.FailedRate.String() + `"} 1`} {
+		if !strings.Contains(d.admin("/metrics").Body.String(), "\n"+metricPrefix+want+"\n") {
+			t.Errorf("metrics lack %s", want)
+		}
+	}
+}

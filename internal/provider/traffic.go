@@ -1,0 +1,97 @@
+package provider
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+const (
+	// trafficNote, in Config.Notes, holds a monthCount.
+	trafficNote = "downloads.json"
+	monthLayout = "2006-01"
+)
+
+// monthCount is the bytes that downloads took in one calendar month, in UTC.
+type monthCount struct {
+	Month string `json:"month"`
+	Bytes uint64 `json:"bytes"`
+}
+
+// traffic counts downloads against a monthly limit. It is safe for concurrent use.
+type traffic struct {
+	limit uint64 // 0 for none
+
+	mu           sync.Mutex
+	count, saved monthCount
+}
+
+// used returns the bytes that count against the limit at a time.
+func (t *traffic) used(now time.Time) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if month := now.UTC().Format(monthLayout); month != t.count.Month {
+		t.count = monthCount{Month: month}
+	}
+	return t.count.Bytes
+}
+
+func (t *traffic) add(bytes int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.count.Bytes += uint64(bytes)
+}
+
+// admit refuses a download once the month's traffic is used up, and says in
+// the answer's header when to come back. Requests under way finish.
+func (t *traffic) admit(answer http.Header, now time.Time) error {
+	if used := t.used(now); t.limit == 0 || used < t.limit {
+		return nil
+	}
+	year, month, _ := now.UTC().Date()
+	next := time.Date(year, month+1, 1, 0, 0, 0, 0, time.UTC)
+	answer.Set("Retry-After", strconv.Itoa(int(next.Sub(now)/time.Second)+1))
+	return refuse(http.StatusTooManyRequests, "this provider has used up its traffic for downloads until %s", next.Format(time.DateOnly))
+}
+
+// recallTraffic goes on from the count that the last run saved.
+func (s *Server) recallTraffic() {
+	if s.config.Notes == "" {
+		return
+	}
+	path := filepath.Join(s.config.Notes, trafficNote)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &s.traffic.count)
+	}
+	if ignoreMissing(err) != nil {
+		s.config.Log.Warn("counting this month's downloads from zero", "error", fmt.Errorf("%s: %w", path, err))
+	}
+	s.traffic.saved = s.traffic.count
+}
+
+// saveTraffic saves the count if there is a limit. A crash loses what came since.
+func (s *Server) saveTraffic() {
+	t := s.traffic
+	t.mu.Lock()
+	count, changed := t.count, t.count != t.saved
+	t.saved = count
+	t.mu.Unlock()
+	if !changed || t.limit == 0 || s.config.Notes == "" {
+		return
+	}
+	data, err := json.Marshal(count)
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(s.config.Notes, trafficNote), data)
+	}
+	if err != nil && s.logRate.Allow() {
+		s.config.Log.Warn("cannot save the count of this month's downloads", "error", err)
+	}
+}

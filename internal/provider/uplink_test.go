@@ -1,0 +1,122 @@
+package provider
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A simulatedDownload never loses a packet, so only its window holds it back.
+type simulatedDownload struct {
+	window
+	sendState
+	roundTrip, begins time.Duration
+}
+
+// simulateUplink sends downloads through one queue of unlimited length. For the
+// second half of the time, it returns the longest wait in that queue and the
+// share of the link that was used.
+func simulateUplink(bytesPerSecond int, length time.Duration, downloads []*simulatedDownload) (longest time.Duration, used float64) {
+	const segment, tick = 1448, time.Millisecond
+	type packet struct {
+		of   *simulatedDownload
+		sent time.Duration
+	}
+	link, start := new(routerQueue), time.Unix(1e9, 0)
+	acknowledgements, idleFrom := map[time.Duration][]packet{}, time.Duration(0)
+	for now := time.Duration(0); now < length; now += tick {
+		for _, p := range acknowledgements[now] {
+			took := now - p.sent
+			p.of.acknowledged, p.of.underWay = p.of.acknowledged+segment, p.of.underWay-segment
+			p.of.least, p.of.recent = min(p.of.least, took), p.of.recent+(took-p.of.recent)/8
+			if now > length/2 {
+				used += segment / (float64(bytesPerSecond) * (length / 2).Seconds())
+			}
+		}
+		delete(acknowledgements, now)
+		for _, d := range downloads {
+			if now <= d.begins { // the handshake waits in the queue too
+				d.segment, d.least = segment, d.roundTrip+max(idleFrom-now, 0)
+				d.recent = d.least
+				continue
+			}
+			if now%pollEvery != 0 {
+				continue
+			}
+			for range link.room(start.Add(now), &d.window, d.sendState) / segment {
+				idleFrom = max(idleFrom, now) + segment*time.Second/time.Duration(bytesPerSecond)
+				arrives := (idleFrom + d.roundTrip + tick).Truncate(tick)
+				acknowledgements[arrives], d.underWay = append(acknowledgements[arrives], packet{d, now}), d.underWay+segment
+			}
+		}
+		if now > length/2 {
+			longest = max(longest, idleFrom-now)
+		}
+	}
+	return longest, used
+}
+
+func TestDownloadsFillTheUplinkAndKeepItsQueueShort(t *testing.T) {
+	for _, mbit := range []int{2, 20, 100} {
+		for _, count := range []int{1, 4, 16} {
+			for _, roundTrip := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+				var downloads []*simulatedDownload
+				for i := range count { // each joins behind the others' queue
+					downloads = append(downloads, &simulatedDownload{roundTrip: roundTrip, begins: time.Duration(i) * 3 * time.Second})
+				}
+				longest, used := simulateUplink(mbit*125_000, time.Minute, downloads)
+				outcome := fmt.Sprintf("%d downloads from %v away on %d Mbit/s: a queue of %v, and %.2f of the link used", count, roundTrip, mbit, longest, used)
+				// A challenge on a new connection waits in the queue twice, or with TLS three times, and has 5 s.
+				if t.Log(outcome); longest > time.Second || used < 0.85 {
+					t.Error(outcome)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLimitOnRateSlowsDownloadsAndNoSmallRead(t *testing.T) {
+	d, data := start(t, func(c *Config) { c.DownloadRate = 1 }), randomBytes(1, 100_000)
+	id := d.add(data).ID
+	resp, err := http.Get(d.source.URL + string(content.AppendRead(nil, id, content.Range{Length: 100_000, Grouped: true})))
+	check(t, err)
+	defer resp.Body.Close()
+	_, err = io.CopyN(io.Discard, resp.Body, 1)
+	check(t, err)
+	for range 20 {
+		_, err := fetcher.Read(t.Context(), io.Discard, d.source, id, 100_000, 5, content.GroupSize)
+		check(t, err)
+	}
+	if sent := d.traffic.used(time.Now()); sent > ratePiece {
+		t.Errorf("%d bytes went out at a byte a second", sent)
+	}
+}
+
+func TestTheMonthlyLimitRefusesDownloadsAndNoSmallReadAcrossRestarts(t *testing.T) {
+	notes, data := t.TempDir(), randomBytes(1, 100_000)
+	limited := func(c *Config) { c.MonthlyDownloads, c.Notes = 150_000, notes }
+	d := start(t, limited)
+	id := d.add(data).ID
+	for i, want := range []mesh.Outcome{mesh.Pass, mesh.Pass, mesh.NoAnswer} {
+		if got := d.serves(data); got != want {
+			t.Errorf("download %d: %v", i, got)
+		}
+	}
+	d.saveTraffic()
+	restarted := start(t, func(c *Config) { limited(c); c.Store = d.folder })
+	var part bytes.Buffer
+	if _, err := fetcher.Read(t.Context(), &part, restarted.source, id, 100_000, 5, content.GroupSize); err != nil || restarted.serves(data) != mesh.NoAnswer {
+		t.Errorf("after a restart, a small read gives %v and a download %v", err, restarted.serves(data))
+	}
+	header := http.Header{}
+	if wantError(t, restarted.traffic.admit(header, time.Now()), "used up"); header.Get("Retry-After") == "" {
+		t.Error("the refusal does not say when to come back")
+	}
+	check(t, restarted.traffic.admit(header, time.Now().AddDate(0, 0, 31)))
+}

@@ -1,0 +1,16 @@
+package durable
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// StateHome returns the folder for what this user's commands remember between
+// runs: $XDG_STATE_HOME/auditmesh, or ~/.local/state/auditmesh.
+func StateHome() (string, error) {
+	if base := os.Getenv("XDG_STATE_HOME"); base != "" {
+		return filepath.Join(base, "auditmesh"), nil
+	}
+	home, err := os.UserHomeDir()
+	return filepath.Join(home, ".local", "state", "auditmesh"), err
+}
