@@ -319,24 +319,30 @@ func tick(s mesh.Schedule) time.Duration {
 	return min(max(s.SlotLength()/50, least), max(s.SlotLength()/300, usual), most)
 }
 
-// pause returns the time until the next step. With no read to start or to wait
-// for, only inquiries and the next slot need one.
+// pause returns the time until the next step.
 func (m *Machine) pause(now time.Time) time.Duration {
 	schedule := m.Genesis.Schedule
 	epoch, slot, begun := schedule.At(now)
-	pause := tick(schedule)
-	switch {
-	case len(m.out.Reads) >= readsPerStep:
-		return 0
-	case !begun:
+	if !begun {
 		return min(longestPause, schedule.Start(schedule.First).Sub(now))
-	case m.inFlight() > 0 || slices.ContainsFunc(m.open, func(s *openSlot) bool { return s.Left() > 0 }):
-		pause = pause/2 + time.Duration(m.rand.Int64N(int64(pause))) // or all auditors' bursts would reach a provider together
+	} else if len(m.out.Reads) >= readsPerStep {
+		return 0
+	}
+	// With nothing to start or to wait for, only new inquiries and the next slot need a step.
+	tick, ofInquiries := tick(schedule), m.inFlight()
+	pause := max(tick, min(schedule.SlotLength()/25, longestPause))
+	for _, s := range m.open {
+		if ofInquiries -= s.inFlight; s.Left() > 0 {
+			pause = min(pause, s.nextMoment().Sub(now))
+		} else if s.inFlight > 0 && now.After(s.end) {
+			pause = 0
+		}
+	}
+	if pause < tick || ofInquiries > 0 {
+		pause = tick/2 + time.Duration(m.rand.Int64N(int64(tick))) // or all auditors' bursts would reach a provider together
 		if hush, _ := challenge.Hush(schedule, epoch); hush.After(now) {
 			pause = min(pause, hush.Sub(now)) // what is due before it must not begin in it
 		}
-	default:
-		pause = max(pause, min(schedule.SlotLength()/25, longestPause))
 	}
 	return min(pause, schedule.SlotStart(epoch, slot+1).Sub(now))
 }

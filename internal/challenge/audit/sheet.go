@@ -82,12 +82,14 @@ func (d *Desk) settle(s *Sheet, a Ask, lot challenge.Lot) bool {
 // Left returns how many challenges Next has not reached.
 func (s *Sheet) Left() int { return len(s.queue) }
 
+func (s *Sheet) nextMoment() time.Time { return s.window.Moment(uint32(s.queue[0] >> 32)) }
+
 // Next returns the next challenge whose moment has come. One that is never
 // recorded is reported as not asked.
 func (s *Sheet) Next(now time.Time) (Ask, bool) {
 	for len(s.queue) > 0 {
 		packed := s.queue[0]
-		moment := s.window.Moment(uint32(packed >> 32))
+		moment := s.nextMoment()
 		if moment.After(now) {
 			break
 		}

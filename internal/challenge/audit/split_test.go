@@ -93,6 +93,88 @@ func TestWhenEveryProviderIsSilentAllFail(t *testing.T) {
 	})
 }
 
+// expectNoneProvenFailed allows failures that are disputed, which cost nothing in the end.
+func (r *rig) expectNoneProvenFailed() {
+	r.t.Helper()
+	for _, row := range r.rows {
+		if row.ProvenFailed() {
+			r.t.Errorf("verdict %d: provider %d is %v", r.table.Epoch, row.ID, row.Standing)
+		}
+	}
+}
+
+func TestAuditorsShortOfAQuorumThatReachNoProviderProveNoFailure(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.answer = func(seat int, _ batch.Target) mesh.Outcome {
+				return outcomeIf(r.now().After(r.at(2, 0)) && (seat < 4 || cut), mesh.NoAnswer)
+			}
+			r.startAll()
+			r.until(2, 0)
+			r.cut.Store(cut)
+			for range 3 {
+				r.verdict()
+				r.expectNoneProvenFailed()
+			}
+		})
+	}
+}
+
+func TestPeersThatReturnBeforeProvidersProveNoFailure(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaf             int     // auditors that get the providers back late
+		peers, providers float64 // when they come back, in slots
+	}{
+		"short of a quorum stay deaf":   {4, 4.5, 9},
+		"peers return as a slot begins": {4, 4.95, 9},
+		"the outage is brief":           {4, 2.5, 9},
+		"a few get them back mid-slot":  {4, 4.5, 7.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 4, 5, 5, func(r *rig) {
+				r.answer = func(seat int, _ batch.Target) mesh.Outcome {
+					late := seat < c.deaf && r.now().After(r.at(2, 1.5)) && r.now().Before(r.at(2, c.providers))
+					return outcomeIf(r.cut.Load() || late, mesh.NoAnswer)
+				}
+				r.startAll()
+				r.until(2, 1.5)
+				r.cut.Store(true)
+				r.verdict()
+				r.until(2, c.peers)
+				r.cut.Store(false)
+				r.verdict()
+				r.expectNoneProvenFailed()
+			})
+		})
+	}
+}
+
+func TestALiarDecidesNothingInASplitOfAWholeEpoch(t *testing.T) {
+	withRig(t, 8, 5, 43, func(r *rig) {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
+		}
+		r.adjust = func(seat int, c *Config) {
+			if seat < 2 {
+				c.Peers = &rigPeers{cut: never}
+				c.Generate = func(_ mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
+					return outcomeIf(!at.Before(r.at(2, 0)), mesh.NoAnswer), true
+				}
+			}
+		}
+		r.startAll()
+		r.until(1, 9.99)
+		r.cut.Store(true)
+		for range 2 {
+			r.verdict()
+			r.expectFailed()
+		}
+		if row := r.rows[0]; !row.Unverified || row.Accusers != 2 || row.Share != 0 {
+			r.t.Errorf("the split has the row %+v", row)
+		}
+	})
+}
+
 func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(int, batch.Target) mesh.Outcome { return outcomeIf(r.now().After(r.at(2, 1.5)), mesh.NoAnswer) }

@@ -45,7 +45,7 @@ func standInKeys() (overlay, error) {
 	var edits []edit
 	for file, functions := range map[string][]string{
 		"keys.go": {"(s *Secret) Sign", "(k SignKey) Verify", "VerifyAll", "(s *Secret) Prove", "(k VRFKey) Verify", "(p VRFProof) Output"},
-		"bls.go":  {"(k BLSKey) Point", "(s *Secret) SignBLS", "Aggregate", "VerifyBLS"},
+		"bls.go":  {"(k BLSKey) Point", "(s *Secret) SignBLS", "Aggregate", "VerifyBLS", "verifyBLS"},
 	} {
 		for _, f := range functions {
 			edits = append(edits, edit{"internal/mesh/keys/" + file, "func " + f + "(", "func " + f + "Unused("})

@@ -1,0 +1,213 @@
+package auditsim
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+const (
+	roundTrip = 50 * time.Millisecond
+	// retryTime is for how long a read is tried again while its path is cut.
+	retryTime = answerTime * 3 / 4
+)
+
+// auditor drives one machine.
+type auditor struct {
+	w      *world
+	id     mesh.AuditorID
+	secret *keys.Secret
+	seams  audit.Seams
+	offset time.Duration // of its clock
+
+	machine          *audit.Machine // nil while it is down
+	again            func()         // steps it
+	haltedAt, halted time.Duration  // when it last stopped, and until when
+	pinged           []time.Duration
+	known            *final
+	load             map[loadKey]int
+	runs             map[mesh.Epoch]int // that its plan gives every provider
+
+	answering read // for Seams.Observe
+	made      map[position]read
+}
+
+// read is what really happened to a read.
+type read struct {
+	began time.Duration
+	// unlinked is set if the auditor was stopped, or reached too few peers, for much
+	// of the time to answer.
+	unlinked bool
+}
+
+// position names one of an auditor's challenges.
+type position struct {
+	epoch        mesh.Epoch
+	slot         mesh.Slot
+	run, attempt int
+}
+
+func (w *world) pickAuditors() {
+	n := len(w.Genesis.Charter.Roster)
+	for id := range mesh.AuditorID(n + changes) {
+		_, secret := meshtest.Auditor(id)
+		a := &auditor{w: w, id: id, secret: secret, offset: w.between(-roundTrip, roundTrip), known: w.verdicts[0], made: map[position]read{}}
+		a.seams.Observe = func(o challenge.Observation) {
+			a.made[position{o.Epoch, o.Slot, o.Run, o.Attempt}] = a.answering
+			a.count(o.Provider, o.Epoch, o.Slot, audit.Planned)
+		}
+		w.auditors = append(w.auditors, a)
+		w.at(-2*answerTime, a.start)
+	}
+	if w.chance(0.7) {
+		w.pickLiars(n)
+	}
+}
+
+func (a *auditor) clock() time.Time { return a.w.wall(a.w.now + a.offset) }
+
+// start starts a machine with all that the disk holds.
+func (a *auditor) start() {
+	w := a.w
+	a.machine = audit.NewMachine(audit.Setup{Genesis: w.Genesis, Secrets: []*keys.Secret{a.secret}, View: a.view}, a.seams)
+	a.pinged, a.load, a.runs = nil, map[loadKey]int{}, map[mesh.Epoch]int{}
+	if a.known.Epoch > 0 {
+		a.machine.Learn(a.known.Table, a.known.state)
+	}
+	for _, r := range w.reports {
+		if r.holders.has(a.id) {
+			a.machine.Hear(r.Batch)
+		}
+	}
+	m := a.machine
+	a.again = func() { a.step(m) }
+	a.step(m)
+}
+
+func (a *auditor) crash() {
+	if a.machine != nil {
+		a.machine.Stop()
+	}
+	a.machine = nil
+}
+
+// halt stops the process until a time, or ends it and starts another then.
+func (a *auditor) halt(until time.Duration, crash bool) {
+	if a.w.now > a.halted {
+		a.haltedAt = a.w.now
+	}
+	if a.halted = max(a.halted, until); crash {
+		a.crash()
+	}
+	a.w.at(a.halted, func() {
+		if a.machine == nil && a.w.now >= a.halted {
+			a.start()
+		}
+	})
+}
+
+// view gives the terms that the latest known verdict sets for an epoch.
+func (a *auditor) view(e mesh.Epoch, seq uint64) (audit.View, error) {
+	terms := a.known.After
+	if e <= a.known.Epoch+1 {
+		terms = a.known.Next
+	}
+	version := a.w.version(terms.Catalog.Seq)
+	view := audit.View{Catalog: version, Charter: version.Charter()}
+	if seq != 0 {
+		view.Catalog = a.w.version(seq)
+	} else if n := len(view.Charter.Roster); a.runs[e] == 0 && seats(view.Charter.Roster).has(a.id) {
+		a.runs[e] = (int(view.Charter.Params.MinRuns) + n - 1) / n
+	}
+	return view, nil
+}
+
+// step steps m, unless its process has ended, and carries out the effects.
+func (a *auditor) step(m *audit.Machine) {
+	w, again := a.w, a.again
+	if m != a.machine {
+		return
+	}
+	if w.now < a.halted {
+		w.at(a.halted+1, again) // after the reads that timed out meanwhile
+		return
+	}
+	effects := m.Step(a.clock(), a)
+	if effects.Ping != 0 {
+		a.pinged = append(a.pinged, w.now)
+	}
+	for _, r := range effects.Reads {
+		a.begin(r)
+	}
+	for _, b := range effects.Batches {
+		w.publish(a, b)
+	}
+	w.at(w.now+effects.Wake.Sub(a.clock()), again)
+}
+
+// Answers implements audit.Peers. A ping that is sent during a cut arrives as that ends.
+func (a *auditor) Answers(round uint64, roster mesh.Roster) int {
+	w, sent := a.w, a.pinged[round-1]
+	switch {
+	case w.liars.has(a.id):
+		return len(roster)
+	case w.now < sent+roundTrip:
+		return 0
+	}
+	return (w.answerers(a.id, sent, w.now-roundTrip) & seats(roster)).size()
+}
+
+// begin decides what a read will meet, and when.
+func (a *auditor) begin(r audit.Read) {
+	w, m := a.w, a.machine
+	if !r.Kind.Challenge() {
+		epoch, slot, _ := w.schedule.At(a.clock())
+		if a.runs[epoch] == 0 { // it has lost its seat, and its last slot is still open
+			epoch, slot = epoch-1, mesh.Slot(w.schedule.Slots-1)
+		}
+		a.count(r.Provider, epoch, slot, r.Kind)
+	}
+	roster := r.View.Charter.Roster
+	made := read{began: w.now, unlinked: 1+(w.answerers(a.id, w.now, w.now+retryTime)&seats(roster)).size() < mesh.LinkSize(len(roster))}
+	outcome, takes := w.serve(a.id, r.Target), w.providers[r.Provider].latency
+	switch target := one(r.Provider); {
+	case w.net.during(a.id, w.now, w.now).providers&target != 0:
+	case w.net.during(a.id, w.now, w.now+retryTime).providers&target != 0:
+		takes += retryTime
+	case w.net.refuses:
+		outcome, takes = mesh.NoAnswer, 0
+	default:
+		outcome = mesh.NoAnswer
+	}
+	if outcome == mesh.NoAnswer && takes > 0 {
+		takes = r.Patience
+	}
+	var end func()
+	end = func() {
+		switch {
+		case m != a.machine:
+		case w.now < a.halted:
+			if a.halted > made.began+r.Patience {
+				outcome, made.unlinked = mesh.NoAnswer, made.unlinked || a.haltedAt < made.began+retryTime
+			}
+			w.at(a.halted, end)
+		default:
+			a.answering = made
+			w.witness(a, r, made, outcome)
+			m.Answer(a.clock(), r.ID, outcome, nil)
+		}
+	}
+	w.at(w.now+takes, end)
+}
+
+// hear gives the auditor a batch, or has its disk keep it.
+func (a *auditor) hear(b *batch.Batch) {
+	if a.machine != nil {
+		a.machine.Hear(b)
+	}
+}

@@ -1,0 +1,157 @@
+package auditsim
+
+import (
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// The checks restate the numbers that they need, so that a wrong one in the product is noticed.
+
+// loadKey is one provider in one slot.
+type loadKey struct {
+	provider mesh.ProviderID
+	epoch    mesh.Epoch
+	slot     mesh.Slot
+}
+
+// count checks the load that one more read brings.
+func (a *auditor) count(p mesh.ProviderID, epoch mesh.Epoch, slot mesh.Slot, kind audit.Kind) {
+	w, key := a.w, loadKey{p, epoch, slot}
+	w.counts.Reads++
+	if a.load[key]++; a.load[key] > 3*a.runs[epoch] {
+		w.fail("load: auditor %d made %d reads of provider %d in slot %d of epoch %d, which has %d runs", a.id, a.load[key], p, slot, epoch, a.runs[epoch])
+	}
+}
+
+// witness notes a provider that an honest auditor has met a failure from while its link held.
+func (w *world) witness(a *auditor, r audit.Read, made read, outcome mesh.Outcome) {
+	if outcome == mesh.BadData || outcome == mesh.NoAnswer && !made.unlinked {
+		w.blemished |= one(r.Provider)
+	}
+}
+
+// evidence is what the honest auditors' batches of an epoch say of one provider.
+type evidence struct {
+	challenges, failures int
+	reporters            set
+	thorough             set  // those that made as many challenges as were planned
+	mixed                bool // some of them followed another plan than most
+}
+
+// gather reads the honest batches, and checks that each challenge in them may count.
+func (w *world) gather(f *final, roster mesh.Roster, batches []*batch.Batch) (found [providerCount]evidence) {
+	for _, seat := range roster {
+		a, series := w.auditors[seat.ID], batch.Series{}
+		var asked [providerCount]int
+		ended := map[[2]int]bool{}
+		for _, b := range batches {
+			if b.Author != a.id || w.liars.has(a.id) {
+				continue
+			}
+			plan, err := challenge.NewPlan(w.version(b.Catalog), b.Epoch)
+			if err != nil {
+				w.fail("planning: %w", err)
+				return found
+			}
+			for run, result := range series.Read(b, 0, plan.Runs()) {
+				p := plan.Provider(run)
+				w.checkCounted(a, b, run, result)
+				e, nth := &found[p], [2]int{int(p), run - plan.First(p)}
+				if e.mixed = e.mixed || b.Catalog != f.Plan; ended[nth] || result.Challenges() == 0 {
+					continue
+				}
+				e.challenges, asked[p], e.reporters = e.challenges+result.Challenges(), asked[p]+result.Challenges(), e.reporters|one(a.id)
+				if ended[nth] = result.End.Failed(); ended[nth] {
+					e.failures++
+				}
+			}
+		}
+		for p := range found {
+			if asked[p] >= w.schedule.Slots*int(f.rows[p].Runs) {
+				found[p].thorough |= one(a.id)
+			}
+		}
+	}
+	return found
+}
+
+// checkCounted checks the link rule, which holds for passes as for failures.
+func (w *world) checkCounted(a *auditor, b *batch.Batch, run int, result batch.Result) {
+	for attempt := range result.Challenges() {
+		if made, ok := a.made[position{b.Epoch, b.Slot, run, attempt}]; !ok || made.unlinked {
+			w.fail("link: auditor %d reports %v for a read of slot %d in epoch %d that it made %v: %+v",
+				a.id, result.Outcome(attempt), b.Slot, b.Epoch, ok, made)
+		}
+	}
+}
+
+// check holds a verdict to the promises.
+func (w *world) check(f *final, roster mesh.Roster, batches []*batch.Batch) {
+	for p, e := range w.gather(f, roster, batches) {
+		row := &f.rows[p]
+		w.trace("verdict %d: provider %d is %v, disputed %v, unverified %v; %d reporters, %d accusers; honest auditors met %+v",
+			f.Epoch, p, row.Standing, row.Disputed, row.Unverified, row.Reporters, row.Accusers, e)
+		w.checkStanding(f, row, e, len(roster))
+		w.tell(f.Epoch, row)
+	}
+	for _, row := range f.state.Placements {
+		if row.Lost && w.blemished&one(row.Provider) == 0 {
+			w.fail("promise 6: verdict %d marks an intact copy of provider %d lost", f.Epoch, row.Provider)
+		}
+	}
+	auditors, err := f.AuditorRows()
+	if err != nil {
+		w.fail("scoring: %w", err)
+	}
+	for _, row := range auditors {
+		if row.Doubt == verdict.Idle && !w.liars.has(row.ID) {
+			w.fail("trust: verdict %d finds honest auditor %d idle", f.Epoch, row.ID)
+		}
+	}
+}
+
+func (w *world) checkStanding(f *final, row *verdict.ProviderRow, e evidence, n int) {
+	faulty, judged := (n-1)/3, row.Standing.Failed() && !row.Unverified
+	switch last := w.verdicts[f.Epoch-1].rows; {
+	case e.failures == 0 && judged && (!row.Disputed || n-e.thorough.size() <= faulty && !e.mixed):
+		w.fail("promise 6: verdict %d fails provider %d, which answered every counted honest read", f.Epoch, row.ID)
+	case e.failures > 0 && 10*e.failures >= e.challenges && !e.mixed && !judged && (e.reporters.size() > faulty || !row.Unverified):
+		w.fail("promise 4: verdict %d does not fail provider %d, which failed %d of %d honest challenges", f.Epoch, row.ID, e.failures, e.challenges)
+	case e.reporters == 0 && last != nil && (!row.Unverified || row.Standing != last[row.ID].Standing):
+		w.fail("promise 6: in verdict %d liars alone decide on provider %d", f.Epoch, row.ID)
+	case row.Share > 0 && (row.Unverified || row.Standing.Failed() || e.reporters.size()+faulty <= n/2):
+		w.fail("pay: verdict %d pays provider %d, on which %d honest auditors reported", f.Epoch, row.ID, e.reporters.size())
+	}
+}
+
+// tell counts how a provider that is plainly good or bad was judged. After a whole
+// epoch without faults, that must be right.
+func (w *world) tell(epoch mesh.Epoch, row *verdict.ProviderRow) {
+	p, c := &w.providers[row.ID], &w.counts
+	good, bad := p.good(), p.drops == 1 && p.from <= w.start(epoch) && p.to >= w.start(epoch+1)
+	right := false
+	switch {
+	case good && row.Verified() && row.Standing.Passes():
+		c.GoodVerified, right = c.GoodVerified+1, true
+	case good && row.Verified():
+		c.GoodFailed++
+	case good && row.Disputed:
+		c.GoodDisputed++
+	case bad && row.Verified() && row.Standing.Failed():
+		c.BadFailed, right = c.BadFailed+1, true
+	}
+	if good {
+		c.Good++
+	} else if bad {
+		c.Bad++
+	}
+	if (good || bad) && !right && epoch == epochs && w.steady() {
+		w.fail("recovery: after a calm epoch provider %d is %v, disputed %v, unverified %v", row.ID, row.Standing, row.Disputed, row.Unverified)
+	}
+}
+
+// steady reports whether every auditor knew the last epoch's terms as it began.
+func (w *world) steady() bool { return w.verdicts[epochs-2].at < w.start(epochs)-answerTime }

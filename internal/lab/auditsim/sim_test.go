@@ -1,0 +1,58 @@
+package auditsim
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds    = flag.Uint64("seeds", 24, "how many seeds to run")
+	first    = flag.Uint64("first", 1, "the first seed")
+	auditors = flag.Int("auditors", 0, "the size of the roster, up to 61, or 0 to leave it to the seed")
+	steps    = flag.Bool("steps", false, "print what each seed picked, and its verdicts")
+	failures = flag.Int64("failures", 10, "stop after this many seeds have failed")
+)
+
+func TestPromisesHoldOnEverySeed(t *testing.T) {
+	archives, options := &Archives{Dir: t.TempDir()}, Options{Auditors: *auditors}
+	if *steps {
+		options.Trace = os.Stdout
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var next atomic.Uint64
+	var failed atomic.Int64
+	var workers sync.WaitGroup
+	counts := make([]Counts, runtime.GOMAXPROCS(0))
+	for worker := range counts {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seeds && failed.Load() < *failures; i = next.Add(1) - 1 {
+				c, err := Run(archives, *first+i, options)
+				if counts[worker].Add(c); err != nil {
+					t.Errorf("seed %d: %v", *first+i, err)
+					failed.Add(1)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	var total Counts
+	for _, c := range counts {
+		total.Add(c)
+	}
+	t.Logf("%+v", total)
+}
+
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	archives := &Archives{Dir: t.TempDir()}
+	for seed := range uint64(2) {
+		once, _ := Run(archives, seed, Options{})
+		if again, _ := Run(archives, seed, Options{}); once != again || once.Reads == 0 {
+			t.Errorf("seed %d gave %+v, and then %+v", seed, once, again)
+		}
+	}
+}
