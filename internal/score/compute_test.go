@@ -57,16 +57,19 @@ func (c *chain) heldBy(p mesh.ProviderID) (held []mesh.ItemID) {
 	return held
 }
 
-// sign returns a batch for the next epoch, with as many tickets as a working
-// auditor would have.
-func (c *chain) sign(seat, slot int, seq uint64, results batch.Results) *batch.Batch {
-	body := batch.Body{Results: results}
-	passed := body.Results.PassedRuns()
+// ticketsFor returns as many tickets as a working auditor would have.
+func ticketsFor(results batch.Results) batch.Set {
+	passed := results.PassedRuns()
 	tickets := make([]int, passed/challenge.Odds(passed))
 	for i := range tickets {
 		tickets[i] = i
 	}
-	body.Tickets = batch.NewSet(tickets)
+	return batch.NewSet(tickets)
+}
+
+// sign returns a batch for the next epoch.
+func (c *chain) sign(seat, slot int, seq uint64, results batch.Results) *batch.Batch {
+	body := batch.Body{Results: results, Evidence: batch.Evidence{Tickets: ticketsFor(results)}}
 	h := batch.Header{Epoch: c.last.Epoch + 1, Slot: mesh.Slot(slot), Author: mesh.AuditorID(seat), Catalog: seq}
 	return batch.Sign(c.Auditors[seat], c.last.Mesh, h, body)
 }
