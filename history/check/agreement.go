@@ -24,15 +24,15 @@ func oneRoot(h *History, r *Result) {
 func signsOnce(h *History, r *Result) {
 	var twice []string
 	culprits, versions := map[int]bool{}, map[string]string{}
-	note := func(seat int, what, version string) {
-		key := fmt.Sprintf("auditor %d has two versions of %s", seat, what)
+	note := func(machine int, what, version string) {
+		key := fmt.Sprintf("auditor %d has two versions of %s", machine, what)
 		if r.Cases++; versions[key] != "" && versions[key] != version {
-			twice, culprits[seat] = append(twice, key), true
+			twice, culprits[machine] = append(twice, key), true
 		}
 		versions[key] = version
 	}
 	noteBatch := func(b format.Signed) {
-		note(b.Seat, fmt.Sprintf("slot %d of epoch %d", b.Slot, b.Epoch), b.ID.String())
+		note(h.machines(h.charter(b.Epoch))[b.Seat], fmt.Sprintf("slot %d of epoch %d", b.Slot, b.Epoch), b.ID.String())
 	}
 	for _, receipt := range h.receipts {
 		noteBatch(receipt.Signed)
@@ -42,7 +42,8 @@ func signsOnce(h *History, r *Result) {
 			noteBatch(b.Signed)
 		}
 		for seat := range v.inputs.Forks {
-			twice, culprits[seat] = append(twice, fmt.Sprintf("auditor %d forked in epoch %d", seat, v.Epoch)), true
+			machine := h.machines(v.Charter)[seat]
+			twice, culprits[machine] = append(twice, fmt.Sprintf("auditor %d forked in epoch %d", machine, v.Epoch)), true
 		}
 	}
 	for _, e := range h.events {

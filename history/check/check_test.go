@@ -131,14 +131,14 @@ var doctorings = []struct {
 	{"final-with-quorum", "a stall", func(h *History) { h.verdicts[3].seen = h.g.Cutoff(6) }},
 	{"auditors-rejoin", "one stops auditing", func(h *History) { dropBatches(h.verdicts[6], 0) }},
 	{"auditors-rejoin", "one stops serving", func(h *History) {
-		h.heads = slices.DeleteFunc(h.heads, func(s sighting) bool { return s.seat == 0 && s.Epoch > 1 })
+		h.heads = slices.DeleteFunc(h.heads, func(s sighting) bool { return s.machine == 0 && s.Epoch > 1 })
 	}},
 	{"auditors-rejoin", "one exits", func(h *History) { h.add(record.Event{Launch: &record.Launch{Died: "panic"}}) }},
 	{"auditors-never-back", "an older latest", func(h *History) { h.lastLatest().Head = h.verdicts[1].Head }},
 	{"auditors-never-back", "an old disk serves before it catches up", func(h *History) {
 		s := h.lastLatest()
 		s.Head, s.asked = h.verdicts[1].Head, s.got
-		h.add(record.Event{Time: s.got.Add(-time.Nanosecond), Machine: s.seat, Launch: &record.Launch{LostDisk: true}})
+		h.add(record.Event{Time: s.got.Add(-time.Nanosecond), Machine: s.machine, Launch: &record.Launch{LostDisk: true}})
 	}},
 	{"clients-never-back", "a forgotten epoch", func(h *History) { h.lastCall("verdict").answer.Epoch = 1 }},
 	{"clients-right", "a false root", func(h *History) { h.lastCall("verdict").answer.Root = "00" }},
@@ -193,7 +193,7 @@ var doctorings = []struct {
 	}},
 	{"flood-starves-nobody", "the victim left out", func(h *History) { dropBatches(h.verdicts[5], 1) }},
 	{"flood-delays-nothing", "the victim serves late", func(h *History) {
-		h.heads = slices.DeleteFunc(h.heads, func(s sighting) bool { return s.seat == 1 && s.Epoch == 5 })
+		h.heads = slices.DeleteFunc(h.heads, func(s sighting) bool { return s.machine == 1 && s.Epoch == 5 })
 	}},
 	{"flood-stays-outside", "a stranger let in", func(h *History) {
 		h.add(record.Event{Flood: &record.Flood{Handshakes: 1, Admitted: 1}})
@@ -241,7 +241,7 @@ func TestAbstractsGiveTheSameReport(t *testing.T) {
 			continue
 		}
 		v := h.verdicts[s.Epoch]
-		table, inputs, err := record.Abstracts(h.g, v.table, v.inputs)
+		table, inputs, err := record.Abstracts(h.g, v.Head, v.table, v.inputs)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -305,7 +305,8 @@ func TestNoByteOfAFileIsUnchecked(t *testing.T) {
 func TestReceiptOneSignatureShort(t *testing.T) {
 	files, open := openers(t)
 	const acknowledgement, quorum = 65, 3
-	receipt, err := decode(t, load(t)).g.OpenReceipt(files[1])
+	g := decode(t, load(t)).g
+	receipt, err := g.OpenReceipt(g.Charter, files[1])
 	if err != nil {
 		t.Fatal(err)
 	}

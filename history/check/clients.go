@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,7 +57,7 @@ func (h *History) matches(c call, v *verdict) bool {
 		n, _ := strconv.Atoi(c.Args[i]) // the recorder wrote it
 		return n
 	}
-	if (c.Op == "show item" || c.Op == "get") && v.After != h.g.Catalog.Seq {
+	if (c.Op == "show item" || c.Op == "get") && h.catalogs[v.After.Catalog] == nil {
 		return true // the record has only the first holders
 	}
 	switch c.Op {
@@ -65,11 +66,11 @@ func (h *History) matches(c call, v *verdict) bool {
 	case "show provider":
 		return a.Found == (number(0) < len(providers)) && (!a.Found || a.Provider == providers[number(0)])
 	case "show auditor":
-		return a.Auditor.ID == number(0) && slices.Contains(v.table.Auditors, a.Auditor)
+		return a.Found == (v.Seat(number(0)) >= 0) && (!a.Found || a.Auditor.ID == number(0) && slices.Contains(v.table.Auditors, a.Auditor))
 	case "show item":
 		return slices.Equal(a.Item.Holders, h.holders(v, c.Args[0]))
 	case "show observation":
-		return observed(a, v, number(0), number(1))
+		return observed(a, v, v.Seat(number(0)), number(1))
 	case "get":
 		return !slices.ContainsFunc(a.Attempts, func(attempt struct{ Provider int }) bool {
 			return !slices.ContainsFunc(h.holders(v, c.Args[0]), func(held holder) bool {
@@ -88,13 +89,16 @@ func (h *History) ageIsRight(c call) bool {
 }
 
 func (h *History) holders(v *verdict, item string) (holders []holder) {
-	for _, id := range slices.Sorted(slices.Values(h.run.Items[item].Holders)) {
+	due := h.catalogs[v.After.Catalog].Items[item].Due
+	for _, id := range slices.Sorted(maps.Keys(due)) {
 		p, status := v.table.Providers[id], "passing"
 		switch lost, found := v.table.Lost[format.Copy{Item: item, Provider: id}]; {
 		case lost:
 			status = "lost"
 		case p.Failed():
 			status = "provider-failed"
+		case due[id] > v.Epoch:
+			status = "copying"
 		case p.Standing != "passing":
 			status = "unproven"
 		case found:
@@ -130,7 +134,8 @@ func clientsGetPast(h *History, r *Result) {
 	for _, c := range h.calls {
 		lookup := c.Op != "get" && c.Op != "job run" && c.Op != "verify"
 		from := c.Began.Add(-record.Settle)
-		if lookup && !c.Only && !h.stopped(c) && first != nil && from.After(first.seen) && h.sound(from, c.ended.Add(slack)) == h.g.N() {
+		roster := h.charter(h.g.EpochAt(from))
+		if lookup && !c.Only && !h.stopped(c) && first != nil && from.After(first.seen) && h.sound(roster, from, c.ended.Add(slack)) == roster.N() {
 			r.expect(c.Output != nil, "%s failed in a sound mesh: %s", h.describe(c), c.Error)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
@@ -20,6 +21,7 @@ type History struct {
 	run      *record.Run
 	events   []record.Event // in order of time
 	verdicts map[int]*verdict
+	catalogs map[format.Ref]*format.Catalog
 	heads    []sighting
 	receipts []*format.Receipt
 	calls    []call
@@ -40,7 +42,7 @@ type verdict struct {
 // sighting is a certified head that an auditor served.
 type sighting struct {
 	*format.Head
-	seat       int
+	machine    int
 	latest     bool
 	asked, got time.Time
 }
@@ -70,6 +72,8 @@ type answer struct {
 	}
 	Attempts   []struct{ Provider int }
 	Recomputed string
+	Record     struct{ Provider, Due int }
+	Witnesses  int
 }
 
 type holder struct {
@@ -109,21 +113,60 @@ func Decode(events []record.Event) (*History, error) {
 	if h.g, err = format.ParseGenesis(h.run.Genesis); err != nil {
 		return nil, err
 	}
+	h.openTerms(blobs)
 	h.openFiles(blobs)
 	return h, nil
+}
+
+// openTerms opens the charters and the changes, which are true if a certified head names them.
+// Without changes, the record's items stand for the first catalog.
+func (h *History) openTerms(blobs map[string][]byte) {
+	changes := map[int][]string{}
+	for _, e := range h.events {
+		if s := e.Served; s != nil && s.File == record.Changed && !slices.Contains(changes[s.Epoch], s.Digest) {
+			changes[s.Epoch] = append(changes[s.Epoch], s.Digest)
+		} else if s != nil && s.File == record.Charter {
+			h.served(e, h.g.Learn(blobs[s.Digest]))
+		}
+	}
+	first := &format.Catalog{Ref: h.g.FirstTerms().Catalog, Items: map[string]format.Item{}}
+	for id, item := range h.run.Items {
+		first.Items[id] = format.Item{Due: map[int]int{}}
+		for _, holder := range item.Holders {
+			first.Items[id].Due[holder] = 0
+		}
+	}
+	h.catalogs = map[format.Ref]*format.Catalog{first.Ref: first}
+	for versions := []*format.Catalog{{}}; len(versions) > 0; versions = versions[1:] {
+		for _, digest := range changes[versions[0].Seq+1] {
+			next, err := versions[0].Apply(blobs[digest])
+			if h.files++; err != nil {
+				h.invalid = append(h.invalid, fmt.Sprintf("change %d was served false: %v", versions[0].Seq+1, err))
+				continue
+			}
+			h.catalogs[next.Ref], versions = next, append(versions, next)
+		}
+	}
+}
+
+// served counts a file, and notes why it did not verify.
+func (h *History) served(e record.Event, err error) {
+	if h.files++; err != nil {
+		h.invalid = append(h.invalid, fmt.Sprintf("auditor %d served a bad %s (epoch %d) at %s: %v", e.Machine, e.Served.File, e.Served.Epoch, h.when(e.Time), err))
+	}
 }
 
 // openFiles opens heads first, since tables and input sets are checked against them.
 func (h *History) openFiles(blobs map[string][]byte) {
 	heads, opened := map[string]*format.Head{}, map[string]bool{}
-	for _, wantHeads := range []bool{true, false} {
+	for pass, files := range [][]string{{record.Latest, record.Head}, {record.Table, record.Inputs, record.Receipt}} {
 		for _, e := range h.events {
 			s := e.Served
-			if s == nil || s.Status != http.StatusOK || s.File == record.Offer || wantHeads != (s.File == record.Latest || s.File == record.Head) {
+			if s == nil || s.Status != http.StatusOK || !slices.Contains(files, s.File) {
 				continue
 			}
 			var err error
-			if key := fmt.Sprint(s.File, s.Epoch, s.Digest); wantHeads {
+			if key := fmt.Sprint(s.File, s.Epoch, s.Digest); pass == 0 {
 				err = h.openHead(e, blobs[s.Digest], heads)
 			} else if s.Verified {
 				err = h.restore(s)
@@ -131,9 +174,7 @@ func (h *History) openFiles(blobs map[string][]byte) {
 				err = h.openFile(s, blobs[s.Digest])
 				opened[key] = err == nil
 			}
-			if h.files++; err != nil {
-				h.invalid = append(h.invalid, fmt.Sprintf("auditor %d served a bad %s (epoch %d) at %s: %v", e.Machine, s.File, s.Epoch, h.when(e.Time), err))
-			}
+			h.served(e, err)
 		}
 	}
 }
@@ -161,7 +202,7 @@ func (h *History) openFile(s *record.Served, data []byte) error {
 	v := h.verdicts[s.Epoch]
 	switch {
 	case s.File == record.Receipt:
-		receipt, err := h.g.OpenReceipt(data)
+		receipt, err := h.g.OpenReceipt(h.charter(s.Epoch), data)
 		if err == nil {
 			h.receipts = append(h.receipts, receipt)
 		}

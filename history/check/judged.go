@@ -17,16 +17,16 @@ import (
 func reachableAreJudged(h *History, r *Result) {
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), h.g.Cutoff(v.Epoch)
-		if h.inReach(from, to) < h.g.Quorum() {
+		if h.inReach(v.Charter, from, to) < v.Quorum() {
 			continue
 		}
 		of, lately := h.conductsIn(v.Epoch), h.conducts(from, to)
 		surprises := func(p format.Provider) bool { return !lately(p.ID).perfect() && !h.knownBad(p.ID, from) }
-		if h.sound(from, to) < h.g.Quorum() && slices.ContainsFunc(v.table.Providers, surprises) {
+		if h.sound(v.Charter, from, to) < v.Quorum() && slices.ContainsFunc(v.table.Providers, surprises) {
 			continue
 		}
 		for _, p := range v.table.Providers {
-			if of(p.ID).perfect() {
+			if of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
 				r.expect(!p.Unverified, "epoch %d leaves provider %d %s and unverified, though a quorum could reach it", v.Epoch, p.ID, p.Standing)
 			}
 		}
@@ -38,13 +38,13 @@ func reachableAreJudged(h *History, r *Result) {
 func challengesAreMade(h *History, r *Result) {
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), h.g.Cutoff(v.Epoch)
-		if h.inReach(from, to) < h.g.N() || h.sound(from, v.seen) < h.g.N() {
+		if h.inReach(v.Charter, from, to) < v.N() || h.sound(v.Charter, from, v.seen) < v.N() {
 			continue
 		}
 		of := h.conductsIn(v.Epoch)
 		for _, p := range v.table.Providers {
-			if runs := h.g.N() * p.Runs; of(p.ID).perfect() {
-				r.expect(runs >= h.g.Charter.Params["min_runs"] && 2*p.Challenges >= runs*h.g.Schedule.Slots,
+			if runs := v.N() * p.Runs; of(p.ID).perfect() && runs > 0 && !h.releases(v, p.ID) {
+				r.expect(runs >= min(v.Params["min_runs"], h.charter(v.Epoch - 2).Params["min_runs"]) && 2*p.Challenges >= runs*h.g.Schedule.Slots,
 					"epoch %d had no trouble, and only %d challenges in %d runs to provider %d", v.Epoch, p.Challenges, runs, p.ID)
 			}
 		}
@@ -62,7 +62,7 @@ func splitsFlatterNobody(h *History, r *Result) {
 	pools := map[int]pool{}
 	for _, v := range h.whole() {
 		from := h.g.Start(v.Epoch)
-		if len(h.pulses) == 0 || h.sound(from, h.g.Cutoff(v.Epoch)) >= h.g.Quorum() {
+		if len(h.pulses) == 0 || h.sound(v.Charter, from, h.g.Cutoff(v.Epoch)) >= v.Quorum() {
 			continue
 		}
 		dropped := h.steadyDrops(v.Epoch)
@@ -96,12 +96,12 @@ func (h *History) knownBad(provider int, at time.Time) (failed bool) {
 }
 
 // inReach counts the healthy auditors that heard both machines of providers, and were heard by them.
-func (h *History) inReach(from, to time.Time) (count int) {
-	for seat := range h.g.N() {
+func (h *History) inReach(c *format.Charter, from, to time.Time) (count int) {
+	for _, machine := range h.machines(c) {
 		linked := func(farm int) bool {
-			return h.steadily(seat, from, to, gap, hears(farm)) && h.steadily(farm, from, to, gap, hears(seat))
+			return h.steadily(machine, from, to, gap, hears(farm)) && h.steadily(farm, from, to, gap, hears(machine))
 		}
-		if h.healthy(seat, from, to) && linked(h.g.N()) && linked(h.g.N()+1) {
+		if h.healthy(machine, from, to) && linked(h.farm(0)) && linked(h.farm(1)) {
 			count++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/record"
@@ -32,7 +33,7 @@ func (h *History) floods() (floods []flood) {
 			floods = append(floods, flood{e.Machine, e.Flood.Since, e.Time})
 		}
 	}
-	for seat := 0; h.run.OnlyFloods && seat < h.g.N(); seat++ {
+	for seat := 0; h.run.OnlyFloods && seat < h.hosts(); seat++ {
 		floods = append(floods, flood{seat, h.g.Start(h.g.Schedule.FirstEpoch), h.g.Cutoff(h.run.Epochs).Add(patience)})
 	}
 	return floods
@@ -45,7 +46,7 @@ func (h *History) flooded() []*verdict {
 		cutoff := h.g.Cutoff(v.Epoch)
 		during := func(f flood) bool { return f.from.Before(cutoff) && f.to.After(cutoff) }
 		ailed := slices.ContainsFunc(h.between(h.g.Start(v.Epoch).Add(-record.Settle), v.seen), func(e record.Event) bool {
-			return e.Fault != nil || e.Pulse != nil && e.Machine < h.g.N() && ailing(e.Pulse)
+			return e.Fault != nil || e.Pulse != nil && e.Machine < h.hosts() && ailing(e.Pulse)
 		})
 		return ailed || !slices.ContainsFunc(floods, during)
 	})
@@ -108,9 +109,9 @@ func (h *History) waitForAll(v *verdict) (wait time.Duration, all bool) {
 	served := map[int]bool{}
 	for _, s := range h.heads {
 		if s.Epoch >= v.Epoch {
-			served[s.seat], wait = true, s.got.Sub(h.g.Cutoff(v.Epoch))
+			served[s.machine], wait = true, s.got.Sub(h.g.Cutoff(v.Epoch))
 		}
-		if len(served) >= h.g.N()-h.run.Liars {
+		if len(served) >= v.N()-h.run.Liars {
 			return wait, true
 		}
 	}
@@ -125,12 +126,14 @@ func floodStaysOutside(h *History, r *Result) {
 	}
 }
 
-// PrintLoad writes what each flood sent and cost, and the most memory that an auditor took.
+// PrintLoad writes what each flood sent and cost, the archive's commands that failed, and the most memory that an auditor took.
 func (h *History) PrintLoad(w io.Writer) {
 	memory, growth := 0, 0
 	for _, e := range h.events {
 		if f := e.Flood; f != nil {
 			fmt.Fprintf(w, "auditor %d was flooded with %d connections, %d MB and %d handshakes\n", e.Machine, f.Connections, f.Sent/1e6, f.Handshakes)
+		} else if c := e.Change; c != nil && c.Exit != 0 {
+			fmt.Fprintf(w, "at %s, %.50s exited with %d: %.200q\n", h.when(e.Time), strings.Join(c.Args, " "), c.Exit, c.Output)
 		} else if e.Gauge != nil {
 			memory = max(memory, e.Gauge.Memory)
 		}

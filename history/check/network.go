@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
@@ -54,8 +55,8 @@ func ailing(p *record.Pulse) bool  { return !p.Running || p.Full || p.Starved ||
 
 // quorumPossible reports whether a quorum of auditors could have exchanged any
 // word between two times, even through others or one after another.
-func (h *History) quorumPossible(from, to time.Time) bool {
-	n := h.g.N()
+func (h *History) quorumPossible(c *format.Charter, from, to time.Time) bool {
+	n, seated := h.hosts(), h.machines(c)
 	reaches := make([][]bool, n)
 	for a := range n {
 		reaches[a] = make([]bool, n)
@@ -72,12 +73,12 @@ func (h *History) quorumPossible(from, to time.Time) bool {
 	}
 	for a := range n {
 		group := 0
-		for b := range n {
+		for _, b := range seated {
 			if reaches[a][b] && reaches[b][a] {
 				group++
 			}
 		}
-		if group >= h.g.Quorum() {
+		if group >= c.Quorum() {
 			return true
 		}
 	}
@@ -85,19 +86,14 @@ func (h *History) quorumPossible(from, to time.Time) bool {
 }
 
 // healthy reports whether an auditor had no trouble of its own between two times.
-func (h *History) healthy(seat int, from, to time.Time) bool {
-	return h.steadily(seat, from, to, gap, running) && !h.ever(seat, from, to, ailing) && !h.launched(seat, from, to)
+func (h *History) healthy(machine int, from, to time.Time) bool {
+	return h.steadily(machine, from, to, gap, running) && !h.ever(machine, from, to, ailing) && !h.launched(machine, from, to)
 }
 
 // sound counts auditors that had no trouble between two times and all heard
 // each other throughout. It may miss the largest such group.
-func (h *History) sound(from, to time.Time) int {
-	var group []int
-	for seat := range h.g.N() {
-		if h.healthy(seat, from, to) {
-			group = append(group, seat)
-		}
-	}
+func (h *History) sound(c *format.Charter, from, to time.Time) int {
+	group := slices.DeleteFunc(h.machines(c), func(machine int) bool { return !h.healthy(machine, from, to) })
 	for {
 		cuts := make([]int, len(group))
 		for i, a := range group {
@@ -124,8 +120,8 @@ func (h *History) between(from, to time.Time) []record.Event {
 	return h.events[index(from):max(index(from), index(to))]
 }
 
-func (h *History) launched(seat int, from, to time.Time) bool {
-	return slices.ContainsFunc(h.between(from, to), func(e record.Event) bool { return e.Machine == seat && e.Launch != nil })
+func (h *History) launched(machine int, from, to time.Time) bool {
+	return slices.ContainsFunc(h.between(from, to), func(e record.Event) bool { return e.Machine == machine && e.Launch != nil })
 }
 
 // trouble says in a few words what the pulses show between two times.
@@ -133,32 +129,36 @@ func (h *History) trouble(from, to time.Time) string {
 	alive := func(*record.Pulse) bool { return true }
 	signs := []struct {
 		name string
-		has  func(seat int) bool
+		has  func(machine int) bool
 	}{
-		{"down", func(seat int) bool {
-			return !h.steadily(seat, from, to, gap, alive) || h.ever(seat, from, to, func(p *record.Pulse) bool { return !p.Running })
+		{"down", func(machine int) bool {
+			return !h.steadily(machine, from, to, gap, alive) || h.ever(machine, from, to, func(p *record.Pulse) bool { return !p.Running })
 		}},
-		{"restarted", func(seat int) bool { return h.launched(seat, from, to) }},
-		{"cut off", func(seat int) bool {
-			return h.ever(seat, from, to, func(p *record.Pulse) bool { return len(p.Heard) <= h.g.Quorum() })
+		{"restarted", func(machine int) bool { return h.launched(machine, from, to) }},
+		{"cut off", func(machine int) bool {
+			return h.ever(machine, from, to, func(p *record.Pulse) bool { return len(p.Heard) <= h.g.Charter.Quorum() })
 		}},
-		{"full", func(seat int) bool { return h.ever(seat, from, to, func(p *record.Pulse) bool { return p.Full }) }},
-		{"starved", func(seat int) bool { return h.ever(seat, from, to, func(p *record.Pulse) bool { return p.Starved }) }},
-		{"throttled", func(seat int) bool { return h.ever(seat, from, to, func(p *record.Pulse) bool { return p.Choked }) }},
-		{"clock", func(seat int) bool { return h.ever(seat, from, to, skewed) }},
+		{"full", func(machine int) bool { return h.ever(machine, from, to, func(p *record.Pulse) bool { return p.Full }) }},
+		{"starved", func(machine int) bool {
+			return h.ever(machine, from, to, func(p *record.Pulse) bool { return p.Starved })
+		}},
+		{"throttled", func(machine int) bool {
+			return h.ever(machine, from, to, func(p *record.Pulse) bool { return p.Choked })
+		}},
+		{"clock", func(machine int) bool { return h.ever(machine, from, to, skewed) }},
 	}
 	var words []string
 	for _, sign := range signs {
-		var seats []int
-		for seat := range h.g.N() {
-			if h.pulses[seat] != nil && sign.has(seat) {
-				seats = append(seats, seat)
+		var machines []int
+		for machine := range h.hosts() {
+			if h.pulses[machine] != nil && sign.has(machine) {
+				machines = append(machines, machine)
 			}
 		}
-		if len(seats) == h.g.N() {
+		if len(machines) == h.hosts() {
 			words = append(words, sign.name+" all")
-		} else if seats != nil {
-			words = append(words, fmt.Sprint(sign.name, " ", seats))
+		} else if machines != nil {
+			words = append(words, fmt.Sprint(sign.name, " ", machines))
 		}
 	}
 	return strings.Join(words, ", ")

@@ -1,10 +1,12 @@
 package check
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
@@ -35,8 +37,8 @@ func neverEarly(h *History, r *Result) {
 func noneWithoutQuorum(h *History, r *Result) {
 	for _, v := range h.verdicts {
 		from := h.g.Cutoff(v.Epoch).Add(-slack)
-		if len(h.pulses) > 0 && !h.quorumPossible(from, from.Add(2*slack)) {
-			r.expect(h.quorumPossible(from, v.seen.Add(slack)), "epoch %d was final at %s, before any quorum could connect", v.Epoch, h.when(v.seen))
+		if len(h.pulses) > 0 && !h.quorumPossible(v.Charter, from, from.Add(2*slack)) {
+			r.expect(h.quorumPossible(v.Charter, from, v.seen.Add(slack)), "epoch %d was final at %s, before any quorum could connect", v.Epoch, h.when(v.seen))
 		}
 	}
 }
@@ -53,7 +55,7 @@ func neverPartial(h *History, r *Result) {
 			shares += p.Share
 		}
 		providers = max(providers, len(v.table.Providers))
-		r.expect(shares == 1e12 && len(v.table.Auditors) == h.g.N() && len(v.table.Providers) == providers,
+		r.expect(shares == 1e12 && len(v.table.Auditors) == v.N() && len(v.table.Providers) == providers,
 			"epoch %d has %d auditors, %d providers and shares of %d", v.Epoch, len(v.table.Auditors), len(v.table.Providers), shares)
 	}
 	for _, e := range h.events {
@@ -71,10 +73,11 @@ func finalWithQuorum(h *History, r *Result) {
 	var before time.Time
 	for epoch := h.g.Schedule.FirstEpoch; h.verdicts[epoch] != nil; epoch++ {
 		from, seen := h.g.Cutoff(epoch), h.verdicts[epoch].seen
+		roster := h.verdicts[epoch].Charter
 		if from.Before(before) {
 			from = before
 		}
-		for from.Add(patience).Before(seen) && h.sound(from, from.Add(patience)) < h.g.Quorum() {
+		for from.Add(patience).Before(seen) && h.sound(roster, from, from.Add(patience)) < roster.Quorum() {
 			from = from.Add(slack)
 		}
 		r.expect(!from.Add(patience).Before(seen), "epoch %d was final only at %s, though a quorum was sound from %s", epoch, h.when(seen), h.when(from))
@@ -89,13 +92,13 @@ func auditingGoesOn(h *History, r *Result) {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), v.seen
 		slots := h.slots(v)
 		var short []int
-		for seat := range h.g.N() {
-			if slots[seat] < h.g.Schedule.Slots-1 && (len(h.pulses) == 0 || h.healthy(seat, from, to)) {
-				short = append(short, seat)
+		for seat, machine := range h.machines(v.Charter) {
+			if slots[seat] < h.g.Schedule.Slots-1 && (len(h.pulses) == 0 || h.healthy(machine, from, to)) && !h.seatedLate(v, seat) {
+				short = append(short, machine)
 			}
 		}
-		excused := h.g.N() - h.g.Quorum()
-		if h.sound(from, to) == h.g.N() {
+		excused := v.N() - v.Quorum()
+		if h.sound(v.Charter, from, to) == v.N() {
 			excused = 0
 		}
 		if troubled, planned := h.run.Troubled[v.Epoch]; planned {
@@ -104,6 +107,17 @@ func auditingGoesOn(h *History, r *Result) {
 			r.expect(len(short) <= excused, "epoch %d lacks slots of the healthy auditors %v", v.Epoch, short)
 		}
 	}
+}
+
+// seatedLate reports whether a seat's key came with a verdict that was late, so that its auditor could not know of it in time.
+func (h *History) seatedLate(v *verdict, seat int) bool {
+	fixed := h.verdicts[v.Terms.Since-2]
+	if fixed == nil || fixed.seen.Add(record.Settle).Before(h.g.Start(v.Epoch)) {
+		return false
+	}
+	return !slices.ContainsFunc(fixed.Roster, func(a format.Auditor) bool {
+		return bytes.Equal(a.Keys.Sign, v.Roster[seat].Keys.Sign) && a.ID == v.Roster[seat].ID
+	})
 }
 
 // auditorsRejoin relies on scenarios ending with a calm epoch.
@@ -116,11 +130,11 @@ func auditorsRejoin(h *History, r *Result) {
 	for _, b := range last.inputs.Batches {
 		reported[b.Seat] = true
 	}
-	for seat := range h.g.N() {
+	for seat, machine := range h.machines(last.Charter) {
 		_, forked := last.inputs.Forks[seat]
-		r.expect(reported[seat] || forked, "the last epoch has no batch of auditor %d", seat)
-		r.expect(slices.ContainsFunc(h.heads, func(s sighting) bool { return s.seat == seat && s.Epoch >= last.Epoch }),
-			"auditor %d never served the last epoch", seat)
+		r.expect(reported[seat] || forked, "the last epoch has no batch of auditor %d", machine)
+		r.expect(slices.ContainsFunc(h.heads, func(s sighting) bool { return s.machine == machine && s.Epoch >= last.Epoch }),
+			"auditor %d never served the last epoch", machine)
 	}
 	for _, e := range h.events {
 		if e.Launch != nil {
@@ -142,23 +156,28 @@ func auditorsNeverBack(h *History, r *Result) {
 		}
 		var started, lostDisk time.Time
 		for _, e := range h.between(time.Time{}, s.got) {
-			if e.Machine == s.seat && e.Launch != nil {
+			if e.Machine == s.machine && e.Launch != nil {
 				if started = e.Time; e.Launch.LostDisk {
 					lostDisk = e.Time
 				}
 			}
 		}
-		own, others := 0, make([]int, h.g.N())
+		own, known := 0, map[int]int{}
 		for _, earlier := range h.heads {
-			if earlier.seat == s.seat && earlier.latest && earlier.got.After(lostDisk) && earlier.got.Before(s.asked) {
+			if earlier.machine == s.machine && earlier.latest && earlier.got.After(lostDisk) && earlier.got.Before(s.asked) {
 				own = max(own, earlier.Epoch)
-			} else if earlier.seat != s.seat && earlier.latest && earlier.got.Before(started.Add(-slack)) {
-				others[earlier.seat] = max(others[earlier.seat], earlier.Epoch)
+			} else if earlier.machine != s.machine && earlier.latest && earlier.got.Before(started.Add(-slack)) {
+				known[earlier.machine] = max(known[earlier.machine], earlier.Epoch)
 			}
 		}
+		roster := h.charter(h.g.EpochAt(started))
+		var others []int
+		for _, machine := range h.machines(roster) {
+			others = append(others, known[machine])
+		}
 		slices.Sort(others)
-		floor := max(own, others[h.g.Quorum()-1])
-		r.expect(s.Epoch >= floor, "auditor %d served epoch %d as the latest at %s, and should have known %d", s.seat, s.Epoch, h.when(s.got), floor)
+		floor := max(own, others[roster.Quorum()-1])
+		r.expect(s.Epoch >= floor, "auditor %d served epoch %d as the latest at %s, and should have known %d", s.machine, s.Epoch, h.when(s.got), floor)
 	}
 }
 
@@ -166,21 +185,21 @@ func auditorsNeverBack(h *History, r *Result) {
 // a quorum had done so would learn of it again at any later start, whatever its disk.
 func neverBackFromOutside(h *History, r *Result) {
 	servedBy, common := map[int]map[int]bool{}, map[int]time.Time{}
-	floors := make([]int, h.g.N())
+	floors := map[int]int{}
 	for _, s := range h.heads {
 		if !s.latest {
 			continue
 		}
-		if floors[s.seat] > 0 {
-			r.expect(s.Epoch >= floors[s.seat], "auditor %d served epoch %d as the latest at %s, after %d", s.seat, s.Epoch, h.when(s.got), floors[s.seat])
+		if floors[s.machine] > 0 {
+			r.expect(s.Epoch >= floors[s.machine], "auditor %d served epoch %d as the latest at %s, after %d", s.machine, s.Epoch, h.when(s.got), floors[s.machine])
 		}
 		if since, is := common[s.Epoch]; is && since.Before(s.got.Add(-slack)) {
-			floors[s.seat] = max(floors[s.seat], s.Epoch)
+			floors[s.machine] = max(floors[s.machine], s.Epoch)
 		}
 		if servedBy[s.Epoch] == nil {
 			servedBy[s.Epoch] = map[int]bool{}
 		}
-		if servedBy[s.Epoch][s.seat] = true; len(servedBy[s.Epoch]) == h.g.Quorum() && common[s.Epoch].IsZero() {
+		if servedBy[s.Epoch][s.machine] = true; len(servedBy[s.Epoch]) == s.Quorum() && common[s.Epoch].IsZero() {
 			common[s.Epoch] = s.got
 		}
 	}

@@ -45,8 +45,8 @@ func (h *History) conducts(from, to time.Time) func(provider int) conduct {
 	}
 	stalled := map[int]bool{}
 	for side := range 2 {
-		machine, always := h.g.N()+side, func(*record.Pulse) bool { return true }
-		stalled[side] = len(h.pulses) > 0 && !h.steadily(machine, from, to, record.Tick+h.g.AnswerTime()/2, always)
+		machine, always := h.farm(side), func(*record.Pulse) bool { return true }
+		stalled[side] = len(h.pulses) > 0 && !h.steadily(machine, from, to, record.Tick+h.g.Charter.AnswerTime()/2, always)
 	}
 	return func(provider int) conduct {
 		c := all[provider]
@@ -60,7 +60,7 @@ func (h *History) conductsIn(epoch int) func(provider int) conduct {
 	if len(h.pulses) == 0 { // the laboratory's farms log by whole epochs
 		return h.conducts(h.g.Start(epoch), h.g.Start(epoch+1))
 	}
-	return h.conducts(h.g.Start(epoch).Add(-record.Tick), h.g.Start(epoch+1).Add(h.g.AnswerTime()))
+	return h.conducts(h.g.Start(epoch).Add(-record.Tick), h.g.Start(epoch+1).Add(h.g.Charter.AnswerTime()))
 }
 
 // passesWereServed catches an auditor that signs for challenges it did not make.
@@ -69,12 +69,12 @@ func passesWereServed(h *History, r *Result) {
 		return
 	}
 	for _, v := range h.readable() {
-		of, tallies := h.conductsIn(v.Epoch), h.g.Tallies(v.table, v.inputs)
+		of, tallies := h.conductsIn(v.Epoch), h.g.Tallies(v.Head, v.table, v.inputs)
 		for _, p := range v.table.Providers {
-			for seat, t := range tallies[p.ID] {
-				c := of(p.ID)
-				r.expect(t.Passes <= c.servedTo[seat] && t.BadData <= len(c.missing) || h.ever(seat, h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+2), skewed),
-					"in epoch %d auditor %d reports %+v of provider %d, which served it %d times", v.Epoch, seat, t, p.ID, c.servedTo[seat])
+			for seat, machine := range h.machines(v.Charter) {
+				c, t := of(p.ID), tallies[p.ID][seat]
+				r.expect(t.Passes <= c.servedTo[machine] && t.BadData <= len(c.missing) || h.ever(machine, h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+2), skewed),
+					"in epoch %d auditor %d reports %+v of provider %d, which served it %d times", v.Epoch, machine, t, p.ID, c.servedTo[machine])
 			}
 		}
 	}
@@ -86,9 +86,9 @@ func badProvidersFail(h *History, r *Result) {
 	for _, v := range h.readable() {
 		start, end := h.g.Start(v.Epoch), h.g.Start(v.Epoch+1)
 		middle, of := start.Add(end.Sub(start)/2), h.conducts(start.Add(slack), end.Add(-slack))
-		audited := max(h.sound(start, middle), h.sound(middle, end)) >= h.g.Quorum()
+		audited := max(h.sound(v.Charter, start, middle), h.sound(v.Charter, middle, end)) >= v.Quorum()
 		for _, p := range v.table.Providers {
-			if c := of(p.ID); v.inputs.Readings[p.ID].TenPercent || audited && c.served == 0 && c.refused > 0 {
+			if c := of(p.ID); v.inputs.Readings[p.ID].TenPercent && !h.releases(v, p.ID) || audited && c.served == 0 && c.refused > 0 && h.keeps(v, p.ID) {
 				r.expect(p.Failed(), "epoch %d does not fail provider %d, which refused %d of %d", v.Epoch, p.ID, c.refused, c.refused+c.served)
 			}
 		}
@@ -152,7 +152,7 @@ func chanceOfAtMost(k, n int, hit float64) (chance float64) {
 func slanderFailsNobody(h *History, r *Result) {
 	for _, v := range h.readable() {
 		for _, p := range v.table.Providers {
-			if doubters := v.inputs.Readings[p.ID].Doubters; doubters <= h.g.F() && p.Runs > 0 && p.ShutOutBy <= h.g.F() {
+			if doubters := v.inputs.Readings[p.ID].Doubters; doubters <= v.F() && p.Runs > 0 && p.ShutOutBy <= v.F() {
 				r.expect(p.Standing == "passing", "epoch %d has provider %d %s on the word of %d auditors", v.Epoch, p.ID, p.Standing, doubters)
 			}
 		}
@@ -162,7 +162,7 @@ func slanderFailsNobody(h *History, r *Result) {
 // goodProvidersPass makes no allowance for faults in a run without liars.
 func goodProvidersPass(h *History, r *Result) {
 	for _, v := range h.whole() {
-		if !h.conduct || h.run.Generated || h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > h.g.F() {
+		if !h.conduct || h.run.Generated || h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > v.F() {
 			continue
 		}
 		of := h.conductsIn(v.Epoch)
@@ -187,7 +187,7 @@ func (h *History) incomplete(v *verdict) (count int) {
 
 // slots counts each seat's batches.
 func (h *History) slots(v *verdict) []int {
-	slots := make([]int, h.g.N())
+	slots := make([]int, v.N())
 	for _, b := range v.inputs.Batches {
 		slots[b.Seat]++
 	}
@@ -204,11 +204,14 @@ func lostCopiesFail(h *History, r *Result) {
 		}
 		start, end := h.g.Start(last.Epoch), h.g.Start(v.Epoch+1)
 		before, after := h.conducts(start, h.g.Start(v.Epoch)), h.conducts(end, h.g.Cutoff(h.run.Epochs))
-		sound := h.sound(start, v.seen) >= h.g.Quorum()
+		sound := h.sound(v.Charter, start, v.seen) >= v.Quorum()
 		for _, was := range last.table.Providers {
 			for _, item := range slices.Compact(slices.Sorted(slices.Values(after(was.ID).missing))) {
 				held := format.Copy{Item: item, Provider: was.ID}
 				met := sound && was.BadData > 0 && !was.Failed() && slices.Contains(before(was.ID).missing, item)
+				if catalog := h.catalogs[v.After.Catalog]; catalog == nil || !catalog.Holds(held) {
+					continue // a release clears a loss
+				}
 				if last.table.Lost[held] || met && !v.table.Providers[was.ID].Failed() {
 					r.expect(v.table.Lost[held], "epoch %d passes item %.12s on provider %d, which still lacks it", v.Epoch, item, was.ID)
 				}

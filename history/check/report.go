@@ -27,6 +27,8 @@ var rules = []struct {
 	{"splits-flatter-nobody", splitsFlatterNobody},
 	{"lost-copies-fail", lostCopiesFail},
 	{"in-order", inOrder},
+	{"terms-follow", termsFollow},
+	{"changes-take-force", changesTakeForce},
 	{"never-early", neverEarly},
 	{"none-without-quorum", noneWithoutQuorum},
 	{"never-partial", neverPartial},
@@ -44,6 +46,9 @@ var rules = []struct {
 	{"reachable-are-judged", reachableAreJudged},
 	{"intact-items-pass", intactItemsPass},
 	{"right-jobs-pass", rightJobsPass},
+	{"jobs-reach-verdict", jobsReachVerdict},
+	{"copies-stay", copiesStay},
+	{"load-is-bounded", loadIsBounded},
 	{"memory-bounded", memoryBounded},
 	{"flood-fills-no-disk", floodFillsNoDisk},
 	{"flood-starves-nobody", floodStarvesNobody},
@@ -103,7 +108,7 @@ func (r Report) Print(w io.Writer) {
 func (h *History) PrintEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "epoch\troot\twait\tbatches\tblank\tforks\tlost\tunjust\tunverified\tlate\tfailed\twhich\ttrouble")
+	fmt.Fprintln(table, "epoch\troot\twait\tseats\tplan\tload\tbatches\tblank\tforks\tlost\tunjust\tunverified\tlate\tfailed\twhich\ttrouble")
 	for _, v := range h.whole() {
 		var failed []int
 		of, unjust, unverified, late := h.conductsIn(v.Epoch), 0, 0, 0
@@ -126,15 +131,15 @@ func (h *History) PrintEpochs(w io.Writer) {
 				lost++
 			}
 		}
-		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
-			len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, late, len(failed), fmt.Sprint(failed),
+		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
+			v.N(), v.Plan, h.peakLoad(v), len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, late, len(failed), fmt.Sprint(failed),
 			h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
 	}
 }
 
 // blank counts the batches that report no challenge, as those of discarded slots do.
 func (h *History) blank(v *verdict) (count int) {
-	for seat := range h.g.N() {
+	for seat := range v.N() {
 		_, series := v.inputs.Series(seat)
 		for _, results := range series {
 			if len(results) > 0 && slices.Max(results) == 0 {

@@ -15,17 +15,19 @@ func (h *History) readable() []*verdict {
 		return slices.ContainsFunc(v.inputs.Batches, func(b *format.Batch) bool { return b.Catalog != v.Plan })
 	})
 	for _, v := range verdicts {
-		h.g.Read(v.table, v.inputs)
+		h.g.Read(v.Head, v.table, v.inputs)
 	}
 	return verdicts
 }
 
-// rowsFollowInputs works out each provider's counts and standing afresh.
+// rowsFollowInputs works out each provider's counts and standing afresh, unless
+// a release may have excused some of its reads.
 func rowsFollowInputs(h *History, r *Result) {
 	for _, v := range h.readable() {
 		for _, row := range v.table.Providers {
-			want := h.derive(v, row)
-			r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
+			if want := h.derive(v, row); !h.releases(v, row.ID) && row.Standing != "retired" {
+				r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
+			}
 		}
 	}
 }
@@ -37,11 +39,11 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	switch {
 	case read.TenPercent:
 		p.Standing = "failed-rate"
-	case 100*read.Ended > 45*h.g.N()*p.Runs:
+	case 100*read.Ended > 45*v.N()*p.Runs:
 		p.Standing = "failed-runs"
-	case p.ShutOutBy > h.g.F():
+	case p.ShutOutBy > v.F():
 		p.Standing = "failed-shut-out"
-	case p.Reporters > h.g.F():
+	case p.Reporters > v.F():
 		p.Standing = "passing"
 	default:
 		p.Standing, p.Unverified = "unproven", true
@@ -50,7 +52,7 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 		}
 	}
 	if !p.Unverified {
-		p.Contested = p.Failed() && p.Accusers <= h.g.F() && p.ShutOutBy <= h.g.F()
+		p.Contested = p.Failed() && p.Accusers <= v.F() && p.ShutOutBy <= v.F()
 	}
 	return p
 }
@@ -74,7 +76,7 @@ func payAndWeight(h *History, r *Result) {
 				demoted++
 			}
 		}
-		r.expect(demoted <= h.g.F(), "epoch %d demotes %d auditors, so that a few others could hold half of the weight", v.Epoch, demoted)
+		r.expect(demoted <= v.F(), "epoch %d demotes %d auditors, so that a few others could hold half of the weight", v.Epoch, demoted)
 	}
 }
 
@@ -83,7 +85,7 @@ func payAndWeight(h *History, r *Result) {
 func scoresMoveSlowly(h *History, r *Result) {
 	for _, v := range h.whole() {
 		last := h.verdicts[v.Epoch-1]
-		if last == nil || last.table == nil || len(v.table.Providers) < len(last.table.Providers) || len(v.table.Auditors) < len(last.table.Auditors) {
+		if last == nil || last.table == nil || len(v.table.Providers) < len(last.table.Providers) {
 			continue // neverPartial reports missing rows
 		}
 		for _, was := range last.table.Providers {
@@ -96,9 +98,11 @@ func scoresMoveSlowly(h *History, r *Result) {
 				r.expect(least <= p.Score && p.Score <= most, "epoch %d moves the score of provider %d from %d to %d", v.Epoch, p.ID, was.Score, p.Score)
 			}
 		}
-		for seat, was := range last.table.Auditors {
-			trust := v.table.Auditors[seat].Trust
-			r.expect(trust <= was.Trust+one/8, "epoch %d raises the trust of auditor %d from %d to %d", v.Epoch, was.ID, was.Trust, trust)
+		for _, was := range last.table.Auditors {
+			if seat := v.Seat(was.ID); seat >= 0 && seat < len(v.table.Auditors) {
+				trust := v.table.Auditors[seat].Trust
+				r.expect(trust <= was.Trust+one/8, "epoch %d raises the trust of auditor %d from %d to %d", v.Epoch, was.ID, was.Trust, trust)
+			}
 		}
 	}
 }

@@ -2,13 +2,12 @@ package format
 
 import (
 	"crypto/ed25519"
-	"slices"
 )
 
 // Signed is a batch header whose signature has been verified.
 type Signed struct {
 	ID                Hash
-	Epoch, Slot, Seat int
+	Epoch, Slot, Seat int // the seat is on the roster of that epoch
 	Catalog           int
 
 	body Hash
@@ -27,47 +26,43 @@ type Receipt struct {
 	Signers int
 }
 
-// OpenReceipt verifies a receipt against the roster's keys.
-func (g *Genesis) OpenReceipt(file []byte) (*Receipt, error) {
+// OpenReceipt verifies a receipt against the roster of its epoch.
+func (g *Genesis) OpenReceipt(c *Charter, file []byte) (*Receipt, error) {
 	r := &reader{data: file}
 	r.version()
-	receipt := &Receipt{Signed: g.signed(r)}
+	receipt := &Receipt{Signed: g.signed(c, r)}
 	message := Sum("1/ack", receipt.ID[:])
 	last := -1
-	receipt.Signers = r.upTo(g.N())
+	receipt.Signers = r.upTo(c.N())
 	for range receipt.Signers {
-		seat := r.upTo(g.N() - 1)
-		if seat <= last || !ed25519.Verify([]byte(g.Charter.Roster[seat].Keys.Sign), message[:], r.take(64)) {
+		seat := r.upTo(c.N() - 1)
+		if seat <= last || !ed25519.Verify([]byte(c.Roster[seat].Keys.Sign), message[:], r.take(64)) {
 			r.refuse("the acknowledgement of seat %d is false or out of order", seat)
 		}
 		last = seat
 	}
-	if receipt.Signers < g.Quorum() {
+	if receipt.Signers < c.Quorum() {
 		r.refuse("%d acknowledgements are no quorum", receipt.Signers)
 	}
 	return receipt, r.end()
 }
 
-func (g *Genesis) seat(id int) int {
-	return slices.IndexFunc(g.Charter.Roster, func(a Auditor) bool { return a.ID == id })
-}
-
-func (g *Genesis) signed(r *reader) (s Signed) {
+func (g *Genesis) signed(c *Charter, r *reader) (s Signed) {
 	start := r.at
 	r.version()
-	s.Epoch, s.Slot, s.Seat, s.Catalog = r.int(), r.upTo(g.Schedule.Slots-1), g.seat(r.int()), r.int()
+	s.Epoch, s.Slot, s.Seat, s.Catalog = r.int(), r.upTo(g.Schedule.Slots-1), c.Seat(r.int()), r.int()
 	r.take(80)
 	s.body = r.hash()
 	s.ID = Sum("batch", g.mesh[:], r.data[start:r.at])
-	if s.Seat < 0 || !ed25519.Verify([]byte(g.Charter.Roster[s.Seat].Keys.Sign), s.ID[:], r.take(64)) {
+	if s.Seat < 0 || !ed25519.Verify([]byte(c.Roster[s.Seat].Keys.Sign), s.ID[:], r.take(64)) {
 		r.refuse("a batch header is not signed by its author")
 	}
 	return s
 }
 
-func (g *Genesis) openBatch(file []byte) (*Batch, error) {
+func (g *Genesis) openBatch(c *Charter, file []byte) (*Batch, error) {
 	r := &reader{data: file}
-	b := &Batch{Signed: g.signed(r)}
+	b := &Batch{Signed: g.signed(c, r)}
 	if Sum("batch body", file[r.at:]) != b.body {
 		r.refuse("a batch has another body than its header names")
 	}

@@ -3,21 +3,36 @@ package format
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	bls "github.com/cloudflare/circl/ecc/bls12381"
 )
 
+// Ref names a version of the catalog.
+type Ref struct {
+	Seq  int
+	Root Hash
+}
+
+// Terms are what an epoch runs under.
+type Terms struct {
+	Catalog Ref
+	Charter Hash
+	Since   int // the epoch in which that charter took force
+}
+
 // Head is a verdict's header, with the seats that certified it.
 type Head struct {
+	*Charter           // of its epoch
 	Epoch              int
 	Root, Prev, Inputs Hash
-	Plan               int // the catalog version that numbers the runs
-	After              int // the catalog version under which items are proved
+	Terms, Next, After Terms // of its epoch and the next two; items are proved under the last
+	Plan               int   // the catalog version that numbers the runs
 	Unallocated        int
 	Signers            []int
 
-	mesh, charter Hash
-	sections      []section
+	mesh     Hash
+	sections []section
 }
 
 type section struct {
@@ -25,24 +40,14 @@ type section struct {
 	commitment
 }
 
-func (r *reader) catalogRef() (seq int) {
-	seq = r.int()
-	r.hash()
-	return seq
-}
+func (r *reader) catalogRef() Ref { return Ref{r.int(), r.hash()} }
 
-func (r *reader) terms() (catalog int, charter Hash) {
-	catalog, charter = r.catalogRef(), r.hash()
-	r.uint()
-	return catalog, charter
-}
+func (r *reader) terms() Terms { return Terms{r.catalogRef(), r.hash(), r.int()} }
 
 func (r *reader) header() *Head {
 	r.version()
 	h := &Head{mesh: r.hash(), Epoch: r.int(), Prev: r.hash(), Inputs: r.hash()}
-	_, h.charter = r.terms()
-	r.terms()
-	h.After, _ = r.terms()
+	h.Terms, h.Next, h.After = r.terms(), r.terms(), r.terms()
 	for range r.upTo(3) {
 		r.catalogRef()
 	}
@@ -54,7 +59,19 @@ func (r *reader) header() *Head {
 	return h
 }
 
-// OpenHead returns a head that a quorum of the genesis roster has signed.
+// Unknown returns the hashes of the charters that a head names, and that are still to be learnt.
+func (g *Genesis) Unknown(head []byte) (hashes []Hash) {
+	r := &reader{data: head}
+	h := r.header()
+	for _, terms := range []Terms{h.Terms, h.Next, h.After} {
+		if r.err == nil && g.Known(terms.Charter) == nil {
+			hashes = append(hashes, terms.Charter)
+		}
+	}
+	return slices.Compact(hashes)
+}
+
+// OpenHead returns a head that a quorum of the roster that it names has signed.
 func (g *Genesis) OpenHead(file []byte) (*Head, error) {
 	r := &reader{data: file}
 	h := r.header()
@@ -68,24 +85,24 @@ func (g *Genesis) OpenHead(file []byte) (*Head, error) {
 			h.Signers = append(h.Signers, seat)
 		}
 	}
-	switch {
-	case h.mesh != g.mesh || h.charter != g.charter:
-		return nil, errors.New("the head is of another mesh or charter")
+	switch h.Charter = g.Known(h.Terms.Charter); {
+	case h.mesh != g.mesh || h.Charter == nil:
+		return nil, errors.New("the head is of another mesh, or nobody served its charter")
 	case epoch != h.Epoch || root != h.Root:
 		return nil, errors.New("the certificate is of another header")
-	case len(h.Signers) < g.Quorum():
+	case len(h.Signers) < h.Quorum():
 		return nil, fmt.Errorf("%d signers are no quorum", len(h.Signers))
-	case len(signers) != (g.N()+7)/8 || h.Signers[len(h.Signers)-1] >= g.N():
+	case len(signers) != (h.N()+7)/8 || h.Signers[len(h.Signers)-1] >= h.N():
 		return nil, errors.New("the signers are not of this roster")
 	}
-	return h, g.verifyAggregate(h.Signers, g.certifies(root, epoch), signature)
+	return h, h.verifyAggregate(h.Signers, g.certifies(root, epoch), signature)
 }
 
-func (g *Genesis) verifyAggregate(seats []int, message Hash, signature []byte) error {
+func (c *Charter) verifyAggregate(seats []int, message Hash, signature []byte) error {
 	var sum bls.G2
 	sum.SetIdentity()
 	for _, seat := range seats {
-		sum.Add(&sum, &g.keys[seat])
+		sum.Add(&sum, &c.keys[seat])
 	}
 	var signed bls.G1
 	if signed.SetBytes(signature) != nil || sum.IsIdentity() ||

@@ -35,12 +35,12 @@ func (g *Genesis) OpenInputs(h *Head, file []byte) (*Inputs, error) {
 	}
 	in := &Inputs{Forks: map[int][]Hash{}}
 	for i, row := range forks {
-		if err := in.addFork(g, h.Epoch, row, bodies[len(batches)+i]); err != nil {
+		if err := in.addFork(g, h, row, bodies[len(batches)+i]); err != nil {
 			return nil, err
 		}
 	}
 	for i, row := range batches {
-		if err := in.addBatch(g, h.Epoch, row, bodies[i]); err != nil {
+		if err := in.addBatch(g, h, row, bodies[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -61,13 +61,13 @@ func split(offsets, data []byte, count int) (bodies [][]byte, err error) {
 	return bodies, nil
 }
 
-func (in *Inputs) addBatch(g *Genesis, epoch int, row row, body []byte) error {
-	b, err := g.openBatch(body)
+func (in *Inputs) addBatch(g *Genesis, h *Head, row row, body []byte) error {
+	b, err := g.openBatch(h.Charter, body)
 	if err != nil {
 		return err
 	}
 	key := &reader{data: row.key}
-	if g.seat(key.be32()) != b.Seat || int(key.take(1)[0]) != b.Slot || b.Epoch != epoch || string(row.value) != string(b.ID[:]) {
+	if h.Seat(key.be32()) != b.Seat || int(key.take(1)[0]) != b.Slot || b.Epoch != h.Epoch || string(row.value) != string(b.ID[:]) {
 		return errors.New("a batch is not the one that its row names")
 	}
 	if _, forked := in.Forks[b.Seat]; forked {
@@ -77,10 +77,10 @@ func (in *Inputs) addBatch(g *Genesis, epoch int, row row, body []byte) error {
 	return key.end()
 }
 
-func (in *Inputs) addFork(g *Genesis, epoch int, row row, body []byte) error {
+func (in *Inputs) addFork(g *Genesis, h *Head, row row, body []byte) error {
 	key, value, proof := &reader{data: row.key}, &reader{data: row.value}, &reader{data: body}
-	seat, a, b := g.seat(key.be32()), g.signed(proof), g.signed(proof)
-	if a.Seat != seat || b.Seat != seat || a.Epoch != epoch || b.Epoch != epoch || a.Slot != b.Slot || a.ID == b.ID {
+	seat, a, b := h.Seat(key.be32()), g.signed(h.Charter, proof), g.signed(h.Charter, proof)
+	if a.Seat != seat || b.Seat != seat || a.Epoch != h.Epoch || b.Epoch != h.Epoch || a.Slot != b.Slot || a.ID == b.ID {
 		proof.refuse("a fork proof does not hold")
 	}
 	in.Forks[seat] = nil

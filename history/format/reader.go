@@ -2,8 +2,7 @@
 // docs/protocol.md alone, and uses other cryptographic libraries than the
 // product, so that the two cannot share a mistake.
 //
-// It covers meshes whose roster never changes. It does not check seed proofs,
-// or read a batch's evidence.
+// It does not check seed proofs, or read a batch's evidence.
 package format
 
 import (

@@ -20,6 +20,7 @@ type Provider struct {
 	Unverified      bool   `json:"unverified"`
 	Score           int    `json:"score"`
 	Share           int    `json:"share"`
+	Jobs            int    `json:"jobs"`
 	BarredUntil     int    `json:"barred_until"`
 	ShutOutBy       int    `json:"shut_out_by"`
 	Reporters       int    `json:"reporters"`
@@ -122,7 +123,9 @@ func (r *reader) provider() (p Provider) {
 	p.Contested, p.Unverified, p.Standing = flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
 	r.skip(1)
 	p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int()
-	r.skip(4)
+	r.skip(1)
+	p.Jobs = r.int()
+	r.skip(2)
 	p.ShutOutBy, p.Reporters, p.Accusers = r.int(), r.int(), r.int()
 	p.Challenges, p.Silences, p.BadData = r.int(), r.int(), r.int()
 	p.HarshChallenges, p.HarshFailures = r.int(), r.int()

@@ -23,14 +23,14 @@ type Reading struct {
 
 // Tallies adds up each provider's runs as docs/scoring.md says, by provider and seat.
 // It takes every batch to number its runs as the table does.
-func (g *Genesis) Tallies(table *Table, in *Inputs) [][]Tally {
+func (g *Genesis) Tallies(h *Head, table *Table, in *Inputs) [][]Tally {
 	tallies := make([][]Tally, len(table.Providers))
 	for id := range tallies {
-		tallies[id] = make([]Tally, g.N())
+		tallies[id] = make([]Tally, h.N())
 	}
 	slots := g.Schedule.Slots
-	most := slots + g.Charter.Params["contest_extra"]
-	for seat := range g.N() {
+	most := slots + h.Params["contest_extra"]
+	for seat := range h.N() {
 		batches, results := in.Series(seat)
 		for id, p := range table.Providers {
 			for run := p.FirstRun; run < p.FirstRun+p.Runs && batches != nil; run++ {
@@ -61,11 +61,11 @@ func (t *Tally) addRun(passes, end int, inContest bool) {
 }
 
 // Read fills in an input set's readings, unless it has them.
-func (g *Genesis) Read(table *Table, in *Inputs) {
+func (g *Genesis) Read(h *Head, table *Table, in *Inputs) {
 	if in.Readings != nil {
 		return
 	}
-	for id, tallies := range g.Tallies(table, in) {
+	for id, tallies := range g.Tallies(h, table, in) {
 		var r Reading
 		for _, t := range tallies {
 			r.Tally = Tally{r.Passes + t.Passes, r.Silences + t.Silences, r.BadData + t.BadData, r.Ended + t.Ended}
@@ -74,7 +74,7 @@ func (g *Genesis) Read(table *Table, in *Inputs) {
 				r.Doubters++
 			}
 		}
-		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, g.F())
+		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, h.F())
 		in.Readings = append(in.Readings, r)
 	}
 }

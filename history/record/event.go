@@ -18,10 +18,13 @@ const Tick = 250 * time.Millisecond
 // Settle is how long a mesh gets to recover from a fault.
 const Settle = 3 * time.Second
 
+// LongestChallenge is the most bytes that a challenge asks for.
+const LongestChallenge = 4096
+
 // Event is one line. Exactly one of its pointers is set.
 type Event struct {
 	Time time.Time `json:"time"` // when it was complete, by a clock that never jumps
-	// Machine is an auditor's seat, or above the seats for a machine of providers.
+	// Machine is a place in Run.Auditors, or above those for a machine of providers.
 	Machine int `json:"machine"`
 
 	Run     *Run     `json:"run,omitempty"`
@@ -34,6 +37,8 @@ type Event struct {
 	Said    *Said    `json:"said,omitempty"`
 	Gauge   *Gauge   `json:"gauge,omitempty"`
 	Flood   *Flood   `json:"flood,omitempty"`
+	Change  *Change  `json:"change,omitempty"`
+	Store   *Store   `json:"store,omitempty"`
 }
 
 // Run says what was set up. Every recorder starts with it.
@@ -43,6 +48,8 @@ type Run struct {
 	Epochs  int             `json:"epochs"` // the last epoch that must become final
 	Liars   int             `json:"liars"`  // how many auditors lie; the record does not say which
 	Items   map[string]Item `json:"items,omitempty"`
+	// Auditors names the auditor of each machine, on the first roster or not. Without it, an auditor's machine is its ID.
+	Auditors []string `json:"auditors,omitempty"`
 	// Afar is set if one machine watched a mesh that ran on others, and outlived it.
 	Afar bool `json:"afar,omitempty"`
 	// Generated is set if auditors made up outcomes instead of challenging, so that providers saw none.
@@ -56,7 +63,7 @@ type Run struct {
 // Item is the truth about a stored item.
 type Item struct {
 	Job     string `json:"job,omitempty"` // SHA-256 of the right result of the job
-	Holders []int  `json:"holders"`
+	Holders []int  `json:"holders"`       // at the genesis
 }
 
 // The files that an auditor serves.
@@ -66,7 +73,9 @@ const (
 	Table   = "table"
 	Inputs  = "inputs"
 	Receipt = "receipt"
-	Offer   = "offer" // whether it has a table, which was not fetched
+	Charter = "charter"
+	Changed = "change" // one of the archive's changes; its number stands for the epoch
+	Offer   = "offer"  // whether it has a table, which was not fetched
 )
 
 // Served is a file that the machine's auditor gave over HTTP.
@@ -119,6 +128,8 @@ type Conduct struct {
 type Answers struct {
 	Provider  int `json:"p"`
 	From      int `json:"from"`
+	Slot      int `json:"slot,omitempty"`  // in which they arrived, counted from the first of the mesh
+	Small     int `json:"small,omitempty"` // reads that were no longer than a challenge, whatever became of them
 	Served    int `json:"served,omitempty"`
 	Slow      int `json:"slow,omitempty"` // served, but after half the time to answer
 	Refused   int `json:"refused,omitempty"`
@@ -160,4 +171,19 @@ type Flood struct {
 	Sent        int       `json:"sent"`       // bytes
 	Handshakes  int       `json:"handshakes"` // on the peer port, with a key that is not on the roster
 	Admitted    int       `json:"admitted"`   // those after which the auditor went on to talk
+}
+
+// Change is one run of a command of the archive.
+type Change struct {
+	Args   []string `json:"args"`
+	Exit   int      `json:"exit"`
+	Output string   `json:"output,omitempty"`
+	Signed int      `json:"signed"` // the newest change in the archive's folder afterwards
+}
+
+// Store is what a provider has on its disk.
+type Store struct {
+	Provider int      `json:"provider"`
+	Erased   []string `json:"erased,omitempty"` // the items that an act has just deleted
+	Has      []string `json:"has,omitempty"`    // otherwise all of its items, after the last verdict
 }

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -75,6 +76,14 @@ func (a *afar) learn(epoch int, data []byte) {
 	}
 }
 
+// charterOf returns an epoch's charter, or else the first. A receipt that does not hold under it is recorded whole.
+func (a *afar) charterOf(epoch int) *format.Charter {
+	if head, known := a.heads.Load(epoch - 2); known {
+		return cmp.Or(a.genesis.Known(head.(*format.Head).After.Charter), a.genesis.Charter)
+	}
+	return a.genesis.Charter
+}
+
 // collectReceipts asks for each receipt soon after its slot, while a crash could
 // still lose it. It asks once more when the auditor has that epoch's verdict.
 func (a *afar) collectReceipts(ctx context.Context, w *watcher) {
@@ -84,7 +93,7 @@ func (a *afar) collectReceipts(ctx context.Context, w *watcher) {
 	var missing []int // slots, counted from the first of the run
 	for sleep(ctx, pace/2+rand.N(pace)) {
 		latest := int(w.latest.Load())
-		due := min(a.Run.Epochs*slots, int(a.log.Now().Sub(a.genesis.Start(1).Add(a.genesis.AnswerTime()+time.Second))/slot))
+		due := min(a.Run.Epochs*slots, int(a.log.Now().Sub(a.genesis.Start(1).Add(a.genesis.Charter.AnswerTime()+time.Second))/slot))
 		missing = slices.DeleteFunc(missing, func(i int) bool {
 			return i/slots < latest && a.receipt(ctx, w, 1+i/slots, i%slots) != 0
 		})
@@ -105,7 +114,7 @@ func (a *afar) receipt(ctx context.Context, w *watcher, epoch, slot int) (status
 	defer cancel()
 	served.Status, served.Data = get(ctx, fmt.Sprintf("%s/v1/receipts/%d/%d", w.url, epoch, slot))
 	if served.Status == http.StatusOK {
-		if receipt, err := a.genesis.OpenReceipt(served.Data); err == nil {
+		if receipt, err := a.genesis.OpenReceipt(a.charterOf(epoch), served.Data); err == nil {
 			served.Verified, served.Receipt, served.Data = true, receipt, nil
 		}
 		a.log.Write(record.Event{Machine: w.seat, Served: served})
@@ -117,7 +126,7 @@ func (a *afar) receipt(ctx context.Context, w *watcher, epoch, slot int) (status
 func (a *afar) collectEpoch(ctx context.Context, epoch int) error {
 	for got := 0; got < sources && sleep(ctx, time.Second); {
 		w := a.watchers[rand.N(len(a.watchers))]
-		if int(w.latest.Load()) < epoch || !sleep(ctx, min(4*time.Second, a.genesis.AnswerTime())) {
+		if int(w.latest.Load()) < epoch || !sleep(ctx, min(4*time.Second, a.genesis.Charter.AnswerTime())) {
 			continue
 		}
 		a.learn(epoch, w.fetch(ctx, record.Head, epoch, fmt.Sprintf("epochs/%d/head", epoch)))
@@ -145,7 +154,7 @@ func (a *afar) collectFiles(ctx context.Context, w *watcher, head *format.Head, 
 	inputs, badInputs := a.genesis.OpenInputs(head, inputsFile.Data)
 	tableFile.Verified, inputsFile.Verified = badTable == nil, badInputs == nil
 	if verified = tableFile.Verified && inputsFile.Verified; verified && first {
-		tableFile.Abstract, inputsFile.Abstract, err = record.Abstracts(a.genesis, table, inputs)
+		tableFile.Abstract, inputsFile.Abstract, err = record.Abstracts(a.genesis, head, table, inputs)
 	}
 	for _, served := range []*record.Served{tableFile, inputsFile} {
 		if served.Verified {

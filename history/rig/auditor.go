@@ -27,7 +27,7 @@ type auditor struct {
 }
 
 func (m *Machine) startAuditor(start func(func(context.Context) error)) {
-	a := &auditor{Machine: m, watcher: &watcher{log: m.log, genesis: m.genesis, seat: m.Index, url: fmt.Sprint("http://127.0.0.1:", clientPort)}}
+	a := &auditor{Machine: m, watcher: &watcher{log: m.log, genesis: m.genesis, seat: m.Index, changes: true, url: fmt.Sprint("http://127.0.0.1:", clientPort)}}
 	start(a.live)
 	start(func(ctx context.Context) error {
 		return m.pulse(ctx, func(p *record.Pulse) {
@@ -85,7 +85,12 @@ func (a *auditor) launch(ctx context.Context, lostDisk bool) error {
 	if err != nil {
 		return err
 	}
-	cmd := a.command(ctx, "auditor", "--key", a.path("%s.key", auditorName(a.Index)), "--data-dir", a.folder(), "--log-level", "debug")
+	name := auditorName(a.Index)
+	keys := []string{"--key", a.path("%s.key", name)}
+	if a.Scenario.rekeys(a.Index) {
+		keys = []string{"--key", a.path("%s.key", name+newKey), "--former-key", a.path("%s.key", name)}
+	}
+	cmd := a.command(ctx, append([]string{"auditor", "--data-dir", a.folder(), "--log-level", "debug"}, keys...)...)
 	stderr, err := cmd.StderrPipe()
 	if err != nil {
 		return err
@@ -153,7 +158,7 @@ func (a *auditor) pause(ctx context.Context, act Act) error {
 func (a *auditor) starve(ctx context.Context, act Act) error {
 	a.starved.Store(true)
 	defer a.starved.Store(false)
-	stop := a.genesis.AnswerTime() / 8
+	stop := a.genesis.Charter.AnswerTime() / 8
 	for a.log.Now().Before(act.Until.In(a.genesis)) && sleep(ctx, stop/100) {
 		a.signal(syscall.SIGSTOP)
 		time.Sleep(stop)

@@ -87,10 +87,12 @@ func (m *Machine) call(ctx context.Context, c *record.Command, limit time.Durati
 	if data, err := os.ReadFile(download); err == nil {
 		c.Written = format.Hash(blake3.Sum256(data)).String()
 	}
-	if c.Op == "job run" && c.Exit == 0 {
-		c.Written = record.Digest(stdout.Bytes())
-	} else if json.Valid(stdout.Bytes()) {
+	var printed struct{ Result struct{ Output []byte } }
+	if json.Unmarshal(stdout.Bytes(), &printed) == nil {
 		c.Output = stdout.Bytes()
+	}
+	if c.Op == "job run" && c.Exit == 0 {
+		c.Written = record.Digest(printed.Result.Output)
 	}
 	m.write(record.Event{Command: c})
 	return nil
@@ -100,7 +102,7 @@ func (m *Machine) arguments(c *record.Command, download string) []string {
 	args := strings.Fields(c.Op)
 	switch c.Op {
 	case "job run":
-		args = append(args, "--key", m.path("client.key"), m.path("job.wasm"))
+		args = append(args, "--json", "--key", m.path("client.key"), m.path("job.wasm"))
 	case "get":
 		args = append(args, "--json", "--output", download)
 	case "verify":
@@ -126,8 +128,5 @@ func (m *Machine) recompute(ctx context.Context) error {
 			epoch++
 		}
 	}
-	if ctx.Err() != nil {
-		return nil
-	}
-	return m.done()
+	return nil
 }

@@ -70,6 +70,11 @@ func (s *Setup) Found(product, dir string, warmup time.Duration) error {
 	if err != nil {
 		return err
 	}
+	for id := range s.Scenario.Providers {
+		if err := os.Mkdir(s.path("files-%s", providerName(id)), 0o755); err != nil {
+			return err
+		}
+	}
 	if err := s.auditmesh(product, s.memberCommands()...); err != nil {
 		return err
 	}
@@ -113,19 +118,28 @@ func (s *Setup) auditmesh(product string, commands ...[]string) error {
 func auditorName(seat int) string { return fmt.Sprintf("a%03d", seat) }
 func providerName(id int) string  { return fmt.Sprintf("p%03d", id) }
 
+// newKey is added to an auditor's name for the files of its second key.
+const newKey = "-new"
+
 func (s *Setup) memberCommands() (commands [][]string) {
 	start := []string{"archive", "init"}
-	member := func(role, name string, args ...string) {
-		commands = append(commands, append([]string{"keys", role, "--name", name, "--out", name}, args...))
-		start = append(start, name+".json")
+	member := func(founder bool, role, name, file string, args ...string) {
+		if commands = append(commands, append([]string{"keys", role, "--name", name, "--out", file}, args...)); founder {
+			start = append(start, file+".json")
+		}
 	}
-	for seat, host := range s.Hosts[:s.Scenario.Auditors] {
-		member("auditor", auditorName(seat), "--peer", fmt.Sprint(host, ":", peerPort), "--url", fmt.Sprint("http://", host, ":", clientPort))
+	for i, host := range s.Hosts[:s.Scenario.Auditors] {
+		name, args := auditorName(i), []string{"--peer", fmt.Sprint(host, ":", peerPort), "--url", fmt.Sprint("http://", host, ":", clientPort)}
+		if member(i < s.Scenario.Auditors-s.Scenario.SpareAuditors, "auditor", name, name, args...); s.Scenario.rekeys(i) {
+			member(false, "auditor", name, name+newKey, args...)
+		}
+		s.Run.Auditors = append(s.Run.Auditors, name)
 	}
 	for id := range s.Scenario.Providers {
-		member("provider", providerName(id), "--runs-jobs", "--url", fmt.Sprint("http://", s.Hosts[s.Scenario.machineOf(id)], ":", providerPort+id))
+		name, url := providerName(id), fmt.Sprint("http://", s.Hosts[s.Scenario.machineOf(id)], ":", providerPort+id)
+		member(id < s.Scenario.Providers-s.Scenario.SpareProviders, "provider", name, name, "--runs-jobs", "--url", url)
 	}
-	member("client", "client")
+	member(true, "client", "client", "client")
 	return append(commands, start, []string{"provider", "hash", "files", "--dir", "hashed", "--name", "any", "--inventory", "hashes.csv"})
 }
 
@@ -141,7 +155,7 @@ func (s *Setup) makeFiles() (bySize map[string][]byte, err error) {
 	return bySize, err
 }
 
-// place writes an inventory with three holders for each item.
+// place gives each item to three holders, and writes the inventory.
 func (s *Setup) place(bySize map[string][]byte) error {
 	hashes, err := os.ReadFile(s.path("hashes.csv"))
 	if err != nil {
@@ -157,13 +171,16 @@ func (s *Setup) place(bySize map[string][]byte) error {
 		id, data := row[0], bySize[row[1]]
 		item := record.Item{Job: record.Digest(data[:jobBytes])}
 		for k := range 3 {
-			holder := (i + k) % s.Scenario.Providers
+			holder := (i + k) % (s.Scenario.Providers - s.Scenario.SpareProviders)
 			item.Holders = append(item.Holders, holder)
+			if err := os.WriteFile(s.path("files-%s/%s", providerName(holder), id), data, 0o644); err != nil {
+				return err
+			}
 			inventory = fmt.Appendf(inventory, "%s,%d,%s\n", id, len(data), providerName(holder))
 		}
 		s.Run.Items[id] = item
 	}
-	return errors.Join(os.WriteFile(s.path("inventory.csv"), inventory, 0o644), os.RemoveAll(s.path("hashed")))
+	return errors.Join(os.WriteFile(s.path("inventory.csv"), inventory, 0o644), os.RemoveAll(s.path("hashed")), os.RemoveAll(s.path("files")))
 }
 
 // jobModule is a WASI program that copies the first jobBytes of its input to its output.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -25,15 +26,16 @@ var (
 	askedItem = regexp.MustCompile(`(item(?:=|%3D))\w+`)
 )
 
-// secrets returns the seeds of the first seats, from the keys that the setup made.
-func (h hostile) secrets(count int) (seeds [][]byte) {
-	for seat := range count {
+// secrets returns the seeds of all the auditors' keys that the setup made.
+func (h hostile) secrets() (seeds [][]byte) {
+	paths, _ := filepath.Glob(h.path("a*.key")) // fails only for a bad pattern
+	for _, path := range paths {
 		var key struct {
 			Seed format.Hex `json:"secret_seed"`
 		}
-		file, err := os.ReadFile(h.path("%s.key", auditorName(seat)))
+		file, err := os.ReadFile(path)
 		if err = errors.Join(err, json.Unmarshal(file, &key)); err != nil {
-			log.Fatalf("reading the key of seat %d: %v", seat, err)
+			log.Fatalf("reading %s: %v", path, err)
 		}
 		seeds = append(seeds, key.Seed)
 	}
@@ -61,7 +63,7 @@ func (h hostile) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		body[rand.N(len(body))] ^= 1 << rand.N(8)
 	}
 	if way == "short" && status == http.StatusOK && strings.HasPrefix(path, "v1/latest") {
-		body = h.genesis.Forge(body, h.secrets(h.genesis.Quorum()-1))
+		body = h.genesis.Forge(body, h.secrets())
 	}
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // the client may have been killed

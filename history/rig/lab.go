@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -140,22 +141,25 @@ func (o *Outsider) begin(ctx context.Context, genesis string) (err error) {
 
 // sampleItems reads the first few hundred items of the catalog. IDs are hashes, so that is a fair sample.
 func (o *Outsider) sampleItems(ctx context.Context) map[string]record.Item {
-	url := o.genesis.Charter.Roster[rand.N(o.genesis.N())].URL + "/v1/changes/1"
+	url := o.genesis.Charter.Roster[rand.N(o.genesis.Charter.N())].URL + "/v1/changes/1"
 	_, header := getRange(ctx, url, 0, format.ChangeHeaderSize)
 	if len(header) != format.ChangeHeaderSize {
 		return nil
 	}
 	_, records := getRange(ctx, url, format.ItemsAt(header), 32<<10)
 	items := map[string]record.Item{}
-	for id, holders := range format.Holders(records) {
-		items[id] = record.Item{Holders: holders}
+	for id, item := range format.Items(records) {
+		holders := slices.Sorted(maps.Keys(item.Due))
+		if !slices.ContainsFunc(holders, func(holder int) bool { return item.Due[holder] > 0 }) {
+			items[id] = record.Item{Holders: holders}
+		}
 	}
 	return items
 }
 
 func (o *Outsider) watchers() (watchers []*watcher) {
-	for seat, a := range o.genesis.Charter.Roster {
-		watchers = append(watchers, &watcher{log: o.log, genesis: o.genesis, seat: seat, url: a.URL})
+	for _, a := range o.genesis.Charter.Roster {
+		watchers = append(watchers, &watcher{log: o.log, genesis: o.genesis, seat: a.ID, url: a.URL})
 	}
 	return watchers
 }

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,8 +10,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,11 +26,11 @@ type farm struct {
 
 	mu     sync.Mutex
 	since  time.Time
-	counts map[[2]int]*record.Answers // by provider and machine
+	counts map[[3]int]*record.Answers // by provider, machine and slot
 }
 
 func (m *Machine) startProviders(start func(func(context.Context) error)) {
-	f := &farm{Machine: m, since: m.log.Now(), counts: map[[2]int]*record.Answers{}}
+	f := &farm{Machine: m, since: m.log.Now(), counts: map[[3]int]*record.Answers{}}
 	for id := range m.Scenario.Providers {
 		if m.Scenario.machineOf(id) == m.Index {
 			start(func(ctx context.Context) error { return f.runDaemon(ctx, id) })
@@ -39,30 +38,18 @@ func (m *Machine) startProviders(start func(func(context.Context) error)) {
 		}
 	}
 	start(func(ctx context.Context) error { return m.pulse(ctx, func(*record.Pulse) { f.flush() }) })
-	start(m.recompute)
+	start(f.tendStores)
+	start(f.finish)
 	if m.Index == m.Scenario.Auditors {
-		start(m.submit)
+		start(m.runArchive)
 	}
-}
-
-// submit gives the auditors the catalog, from a copy of the archive's folder.
-func (m *Machine) submit(ctx context.Context) error {
-	archive := filepath.Join(m.Data, "archive")
-	if err := os.RemoveAll(archive); err != nil {
-		return err
-	}
-	err := os.CopyFS(archive, os.DirFS(m.path("archive")))
-	for err == nil && sleep(ctx, record.Tick) && m.command(ctx, "archive", "submit", "--archive", archive).Run() != nil {
-		continue // the auditors are still starting
-	}
-	return err
 }
 
 func (f *farm) runDaemon(ctx context.Context, id int) error {
 	name := providerName(id)
-	store := filepath.Join(f.Data, name)
+	store := f.store(id)
 	for _, args := range [][]string{
-		{"provider", "hash", f.path("files"), "--dir", store, "--name", name, "--inventory", store + ".csv"},
+		{"provider", "hash", f.path("files-%s", name), "--dir", store, "--name", name, "--inventory", store + ".csv"},
 		{"provider", "serve", "--dir", store, "--key", f.path("%s.key", name), "--jobs", "2", "--listen", fmt.Sprint("127.0.0.1:", daemonPort+id)},
 	} {
 		if output, err := f.command(ctx, args...).CombinedOutput(); err != nil {
@@ -80,7 +67,7 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 	daemon := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", daemonPort+id)}
 	others := httputil.NewSingleHostReverseProxy(daemon)
 	others.Transport = direct.Transport
-	loseable := f.firstItem(id)
+	held := f.itemsOf(id)
 	return serve(ctx, fmt.Sprint(":", providerPort+id), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		item, isRead := strings.CutPrefix(r.URL.Path, "/v1/slices/")
 		if !isRead {
@@ -89,32 +76,39 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 		}
 		host, _, _ := net.SplitHostPort(r.RemoteAddr)
 		from := slices.IndexFunc(machines, func(a *net.UDPAddr) bool { return a.IP.String() == host })
+		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= record.LongestChallenge {
+			f.count(id, from, func(a *record.Answers) { a.Small++ })
+		}
 		switch {
 		case f.acts("drop", id):
 			f.count(id, from, func(a *record.Answers) { a.Refused++ })
 			<-r.Context().Done()
-		case item == loseable && f.acts("lose", id):
+		case slices.Index(held, item) == 0 && f.acts("lose", id):
 			f.count(id, from, func(a *record.Answers) { a.Refused, a.Missing = a.Refused+1, append(a.Missing, item) })
 			http.NotFound(w, r)
 		default:
-			f.relay(ctx, w, daemon.String()+r.URL.RequestURI(), id, from)
+			f.relay(ctx, w, daemon.String()+r.URL.RequestURI(), item, id, from)
 		}
 	}))
 }
 
-func (f *farm) relay(ctx context.Context, w http.ResponseWriter, url string, id, from int) {
+func (f *farm) relay(ctx context.Context, w http.ResponseWriter, url, item string, id, from int) {
 	began := time.Now()
 	status, body := get(ctx, url)
 	if ctx.Err() != nil {
 		panic(http.ErrAbortHandler)
 	}
 	if status != http.StatusOK {
-		f.count(id, from, func(a *record.Answers) { a.Refused++ })
-		w.WriteHeader(http.StatusBadGateway)
+		f.count(id, from, func(a *record.Answers) {
+			if a.Refused++; status == http.StatusNotFound || status == http.StatusGone {
+				a.Missing = append(a.Missing, item)
+			}
+		})
+		w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
 		return
 	}
 	f.count(id, from, func(a *record.Answers) {
-		if a.Served++; time.Since(began) > f.genesis.AnswerTime()/2 {
+		if a.Served++; time.Since(began) > f.genesis.Charter.AnswerTime()/2 {
 			a.Slow++
 		}
 	})
@@ -122,10 +116,10 @@ func (f *farm) relay(ctx context.Context, w http.ResponseWriter, url string, id,
 	_, _ = w.Write(body) // a reader that has gone is no fault of the provider
 }
 
-// firstItem returns the item that "lose" loses.
-func (f *farm) firstItem(provider int) string {
-	ids := slices.Sorted(maps.Keys(f.Run.Items))
-	return ids[slices.IndexFunc(ids, func(id string) bool { return slices.Contains(f.Run.Items[id].Holders, provider) })]
+// itemsOf returns the items that the genesis gives a provider, in order of ID. "lose" loses the first.
+func (s *Setup) itemsOf(provider int) []string {
+	ids := slices.Sorted(maps.Keys(s.Run.Items))
+	return slices.DeleteFunc(ids, func(id string) bool { return !slices.Contains(s.Run.Items[id].Holders, provider) })
 }
 
 // acts reports whether a provider is to do a misdeed to the present request.
@@ -139,9 +133,10 @@ func (f *farm) acts(do string, provider int) bool {
 func (f *farm) count(provider, from int, add func(*record.Answers)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	key := [2]int{provider, from}
+	slot := f.genesis.SlotAt(f.log.Now())
+	key := [3]int{provider, from, slot}
 	if f.counts[key] == nil {
-		f.counts[key] = &record.Answers{Provider: provider, From: from}
+		f.counts[key] = &record.Answers{Provider: provider, From: from, Slot: slot}
 	}
 	add(f.counts[key])
 }

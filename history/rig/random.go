@@ -7,10 +7,10 @@ import (
 )
 
 // Shuffle replaces a scenario's faults with ones that follow from a seed, and
-// keeps the providers' misdeeds. Most begin or end within moments of a cutoff.
+// keeps the providers' misdeeds and the archive's changes. Most begin or end within moments of a cutoff.
 // The last two epochs are calm.
 func (s *Scenario) Shuffle(seed uint64) {
-	s.Acts = slices.DeleteFunc(s.Acts, func(a Act) bool { return a.Providers == nil })
+	s.Acts = slices.DeleteFunc(s.Acts, func(a Act) bool { return a.Providers == nil && a.Do != "archive" })
 	r := rand.New(rand.NewPCG(seed, 0))
 	moment := func(epoch int) Moment {
 		spread := []time.Duration{60 * time.Millisecond, 60 * time.Millisecond, s.Grace, s.Epoch / 2}[r.IntN(4)]

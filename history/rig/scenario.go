@@ -17,15 +17,18 @@ import (
 	"github.com/auditmesh/auditmesh/history/format"
 )
 
-// Scenario describes a run. Machine i runs the auditor of seat i and some
+// Scenario describes a run. Machine i runs auditor i and some
 // clients. Two further machines run the providers, the even and the odd ones.
 type Scenario struct {
 	Auditors, Providers, Items, Epochs int
-	Epoch, Grace                       time.Duration
-	Params                             map[string]int
-	Clients                            int           // processes at a time on each auditor's machine
-	Think                              time.Duration // their mean pause between commands
-	Acts                               []Act
+	// The last of the auditors and of the providers may be spare: they run, and wait for an act to add them.
+	SpareAuditors  int `yaml:"spare_auditors"`
+	SpareProviders int `yaml:"spare_providers"`
+	Epoch, Grace   time.Duration
+	Params         map[string]int
+	Clients        int           // processes at a time on each auditor's machine
+	Think          time.Duration // their mean pause between commands
+	Acts           []Act
 }
 
 // Act is one fault. docs/history-checker.md lists them.
@@ -39,8 +42,15 @@ type Act struct {
 	Providers   []int
 	Percent     int
 	Kbit        int
+	Run         string        // the command of an "archive" act
 	On, Off     time.Duration // if set, the fault comes and goes
 }
+
+// The kinds of act: those that last until a moment, and those that happen once.
+var (
+	lasting = []string{"kill", "pause", "starve", "full_disk", "crash", "partition", "throttle", "flood", "drop", "lose"}
+	sudden  = []string{"archive", "erase", "prune"}
+)
 
 func (a Act) covers(t time.Time, g *format.Genesis) bool {
 	return t.After(a.From.In(g)) && t.Before(a.Until.In(g))
@@ -120,12 +130,12 @@ func LoadScenario(path string) (*Scenario, error) {
 	if err := decoder.Decode(s); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if s.Auditors < 4 || s.Machines() > 250 || s.Providers < 4 || s.Items < s.Providers || s.Epochs < 1 || s.Think <= 0 {
+	if s.Auditors-s.SpareAuditors < 4 || s.Machines() > 250 || s.Providers-s.SpareProviders < 4 || s.Items < s.Providers || s.Epochs < 1 || s.Think <= 0 {
 		return nil, fmt.Errorf("%s needs 4 to 248 auditors, 4 providers, an item for each, an epoch and a think time", path)
 	}
 	for i, a := range s.Acts {
-		if !slices.Contains([]string{"kill", "pause", "starve", "full_disk", "crash", "partition", "throttle", "flood", "drop", "lose"}, a.Do) ||
-			!slices.Contains([]string{"", "empty", "old", "damaged"}, a.Disk) || a.From.Epoch == 0 || a.Until.Epoch == 0 ||
+		known := slices.Contains(lasting, a.Do) && a.Until.Epoch != 0 || slices.Contains(sudden, a.Do)
+		if !known || !slices.Contains([]string{"", "empty", "old", "damaged"}, a.Disk) || a.From.Epoch == 0 ||
 			slices.ContainsFunc(slices.Concat(a.Machines, a.Others), func(m int) bool { return m < 0 || m >= s.Machines() }) {
 			return nil, fmt.Errorf("%s: act %d has an unknown kind, disk or machine, or lacks from or until", path, i+1)
 		}

@@ -19,6 +19,7 @@ type watcher struct {
 	genesis *format.Genesis
 	seat    int
 	url     string
+	changes bool // whether to record the catalog, which must then be small
 
 	latest   atomic.Int64
 	restarts atomic.Int64 // a restarted auditor may serve other files, so all are fetched again
@@ -66,6 +67,11 @@ func (w *watcher) collect(ctx context.Context, have map[string]bool, latest int,
 	want := func(file string, epoch int, path string) {
 		have[path] = have[path] || w.fetch(ctx, file, epoch, path) != nil
 	}
+	for seq, more := 1, w.changes; more; seq++ {
+		path := fmt.Sprint("changes/", seq)
+		want(record.Changed, seq, path)
+		more = have[path]
+	}
 	first := w.genesis.Schedule.FirstEpoch
 	if !sweep {
 		first = max(first, latest)
@@ -95,6 +101,11 @@ func (w *watcher) fetch(ctx context.Context, file string, epoch int, path string
 	}
 	if served.Data = body; body != nil || file == record.Table && status == http.StatusNotFound {
 		w.log.Write(record.Event{Machine: w.seat, Served: served})
+	}
+	if file == record.Latest || file == record.Head {
+		for _, hash := range w.genesis.Unknown(body) {
+			_ = w.genesis.Learn(w.fetch(ctx, record.Charter, 0, fmt.Sprint("charters/", hash))) // the checker finds a false one in the record
+		}
 	}
 	return body
 }

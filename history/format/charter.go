@@ -1,0 +1,125 @@
+package format
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	bls "github.com/cloudflare/circl/ecc/bls12381"
+)
+
+// Auditor is one seat of a roster.
+type Auditor struct {
+	ID              int
+	Name, Peer, URL string
+	Keys            struct{ Sign, VRF, BLS, Possession Hex }
+}
+
+// Charter says who audits an epoch, and under which parameters.
+type Charter struct {
+	Archive Hex
+	Roster  []Auditor
+	Params  map[string]int
+	Clients []struct {
+		Name string
+		Key  Hex
+	}
+
+	hash Hash
+	keys []bls.G2
+}
+
+var paramOrder = []string{
+	"rules", "answer_ms", "min_runs", "placements_per_run", "contest_extra", "batch_providers", "copy_epochs",
+	"rerun_percent", "job_reward_percent", "cheat_epochs", "job_ms", "job_memory_bytes", "job_input_bytes",
+	"job_output_bytes", "job_module_bytes",
+}
+
+// N returns the number of auditors.
+func (c *Charter) N() int { return len(c.Roster) }
+
+// F returns how many auditors may be faulty.
+func (c *Charter) F() int { return (c.N() - 1) / 3 }
+
+// Quorum returns the least count above two-thirds of the auditors.
+func (c *Charter) Quorum() int { return 2*c.N()/3 + 1 }
+
+// AnswerTime returns how long a provider has to answer.
+func (c *Charter) AnswerTime() time.Duration {
+	return time.Duration(c.Params["answer_ms"]) * time.Millisecond
+}
+
+// Seat returns the place of an auditor's ID on the roster, or -1.
+func (c *Charter) Seat(id int) int {
+	return slices.IndexFunc(c.Roster, func(a Auditor) bool { return a.ID == id })
+}
+
+func (c *Charter) encode() []byte {
+	parts := [][]byte{number(1), c.Archive, number(len(c.Roster))}
+	for _, a := range c.Roster {
+		parts = append(parts, number(a.ID), text(a.Name), text(a.Peer), text(a.URL), a.Keys.Sign, a.Keys.VRF, a.Keys.BLS, a.Keys.Possession)
+	}
+	parts = append(parts, number(len(paramOrder)))
+	for _, name := range paramOrder {
+		parts = append(parts, number(c.Params[name]))
+	}
+	parts = append(parts, number(len(c.Clients)))
+	for _, client := range c.Clients {
+		parts = append(parts, text(client.Name), client.Key)
+	}
+	return slices.Concat(parts...)
+}
+
+// decodeCharter leaves out the clients, which no check uses.
+func decodeCharter(file []byte) (*Charter, error) {
+	r := &reader{data: file}
+	r.version()
+	c := &Charter{Archive: r.take(32), Params: map[string]int{}}
+	for range r.upTo(2048) {
+		a := Auditor{ID: r.int(), Name: r.text(), Peer: r.text(), URL: r.text()}
+		a.Keys.Sign, a.Keys.VRF, a.Keys.BLS, a.Keys.Possession = r.take(32), r.take(32), r.take(96), r.take(48)
+		c.Roster = append(c.Roster, a)
+	}
+	for i := range r.upTo(len(paramOrder)) {
+		c.Params[paramOrder[i]] = r.int()
+	}
+	for range r.count() {
+		_, _ = r.text(), r.take(32)
+	}
+	return c, r.end()
+}
+
+// prepare names a charter by its encoding, and reads its keys.
+func (c *Charter) prepare(encoded []byte) error {
+	c.hash, c.keys = Sum("charter", encoded), make([]bls.G2, c.N())
+	for seat, a := range c.Roster {
+		if len(a.Keys.Sign) != ed25519.PublicKeySize || c.keys[seat].SetBytes(a.Keys.BLS) != nil {
+			return fmt.Errorf("seat %d has a false key", seat)
+		}
+	}
+	return nil
+}
+
+// Learn adds a charter, as a server gives it, to those that heads may name. That a
+// head names the right one is for the caller to check, by the terms of the head before.
+func (g *Genesis) Learn(file []byte) error {
+	if g.Known(Sum("charter", file)) != nil {
+		return nil
+	}
+	c, err := decodeCharter(file)
+	if err == nil {
+		err = c.prepare(file)
+	}
+	if err == nil {
+		g.charters.LoadOrStore(c.hash, c)
+	}
+	return err
+}
+
+// Known returns the charter with a hash, or nil if it has not been learnt.
+func (g *Genesis) Known(hash Hash) *Charter {
+	stored, _ := g.charters.Load(hash)
+	c, _ := stored.(*Charter)
+	return c
+}

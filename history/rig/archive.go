@@ -1,0 +1,67 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/history/record"
+)
+
+// rekeys reports whether an act gives an auditor its second key. It then runs with both from the start.
+func (s *Scenario) rekeys(auditor int) bool {
+	return slices.ContainsFunc(s.Acts, func(a Act) bool { return strings.Contains(a.Run, auditorName(auditor)+newKey) })
+}
+
+// runArchive works from a copy of the archive's folder. It gives the auditors the
+// catalog, and runs the "archive" acts in order. As an operator would, it submits
+// again until enough auditors have the last change, or the next act is due.
+func (m *Machine) runArchive(ctx context.Context) error {
+	folder := filepath.Join(m.Data, "archive")
+	if err := os.RemoveAll(folder); err != nil {
+		return err
+	}
+	if err := os.CopyFS(folder, os.DirFS(m.path("archive"))); err != nil {
+		return err
+	}
+	submit := func(ctx context.Context) {
+		for sleep(ctx, record.Tick) && m.command(ctx, "archive", "submit", "--archive", folder).Run() != nil {
+			continue
+		}
+	}
+	for _, act := range m.Scenario.Acts {
+		if act.Do != "archive" {
+			continue
+		}
+		meanwhile, stop := context.WithTimeout(ctx, act.From.In(m.genesis).Sub(m.log.Now()))
+		submit(meanwhile)
+		if stop(); m.reach(ctx, act.From) {
+			m.change(ctx, folder, act)
+		}
+	}
+	submit(ctx)
+	return nil
+}
+
+// change runs an act's command among the members' records. If the act names
+// providers, the command ends with some of their items.
+func (m *Machine) change(ctx context.Context, folder string, act Act) {
+	args := strings.Fields(act.Run)
+	for _, provider := range act.Providers {
+		args = append(args, m.someItems(provider, act.Percent)...)
+	}
+	cmd := m.command(ctx, append(args, "--archive", folder)...)
+	cmd.Dir, cmd.Env = m.dir, append(cmd.Env, "AUDITMESH_STATE="+folder+"-state")
+	output, _ := cmd.CombinedOutput() // the exit code tells
+	signed, _ := filepath.Glob(filepath.Join(folder, "catalog/changes/*[0-9]"))
+	m.write(record.Event{Change: &record.Change{Args: args, Exit: cmd.ProcessState.ExitCode(), Output: fmt.Sprintf("%.600s", output), Signed: len(signed)}})
+}
+
+// someItems returns the last of the items that the genesis gives a provider.
+func (s *Setup) someItems(provider, percent int) []string {
+	items := s.itemsOf(provider)
+	return items[len(items)-min(len(items), (len(items)*percent+99)/100):]
+}

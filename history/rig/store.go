@@ -1,0 +1,70 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/history/record"
+)
+
+// keptEpochs is for how long "prune" spares a copy after its upload.
+const keptEpochs = 3
+
+func (f *farm) store(provider int) string { return filepath.Join(f.Data, providerName(provider)) }
+
+// tendStores does the acts that delete from this machine's stores, in order.
+func (f *farm) tendStores(ctx context.Context) error {
+	for _, act := range f.Scenario.Acts {
+		do := map[string]func(context.Context, Act, int) error{"erase": f.erase, "prune": f.prune}[act.Do]
+		for _, id := range act.Providers {
+			if do != nil && f.Scenario.machineOf(id) == f.Index && f.reach(ctx, act.From) {
+				if err := do(ctx, act, id); err != nil {
+					return fmt.Errorf("%s: %w", act.Do, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// erase deletes copies behind the daemon's back. It records that first, so that no loss can seem to come early.
+func (f *farm) erase(_ context.Context, act Act, id int) error {
+	items := f.someItems(id, act.Percent)
+	f.write(record.Event{Store: &record.Store{Provider: id, Erased: items}})
+	for _, item := range items {
+		if err := os.RemoveAll(filepath.Join(f.store(id), "v1/items", item[:2], item)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prune may rightly be refused, as it is when the verdict is late.
+func (f *farm) prune(ctx context.Context, _ Act, id int) error {
+	name := providerName(id)
+	output, _ := f.command(ctx, "provider", "prune", name, "--dir", f.store(id), "--key", f.path("%s.key", name),
+		"--state", f.store(id)+"-state", "--keep", fmt.Sprint(int((keptEpochs*f.Scenario.Epoch).Seconds()), "s")).CombinedOutput()
+	f.write(record.Event{Fault: &record.Fault{Do: "prune", Note: fmt.Sprintf("%s: %.300s", name, output)}})
+	return nil
+}
+
+// finish recomputes every epoch, and then records what each store holds.
+func (f *farm) finish(ctx context.Context) error {
+	if err := f.recompute(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	for id := range f.Scenario.Providers {
+		if f.Scenario.machineOf(id) != f.Index {
+			continue
+		}
+		paths, _ := filepath.Glob(filepath.Join(f.store(id), "v1/items/*/*")) // fails only for a bad pattern
+		store := &record.Store{Provider: id}
+		for _, path := range paths {
+			store.Has = append(store.Has, filepath.Base(path))
+		}
+		f.write(record.Event{Store: store})
+	}
+	return f.done()
+}
