@@ -168,7 +168,7 @@ var doctorings = []struct {
 		p.Standing, p.Unverified = "failed-rate", false
 	}},
 	{"intact-items-pass", "a false loss", func(h *History) { h.verdicts[3].table.Lost[format.Copy{Item: "00", Provider: 0}] = true }},
-	{"rows-follow-inputs", "a false mark of contested", func(h *History) { h.verdicts[4].table.Providers[2].Contested = true }},
+	{"rows-follow-inputs", "a false mark of disputed", func(h *History) { h.verdicts[4].table.Providers[2].Disputed = true }},
 	{"pay-and-weight", "a failed provider paid", func(h *History) { h.verdicts[4].table.Providers[2].Share = 1 }},
 	{"pay-and-weight", "a promoted auditor", func(h *History) { h.verdicts[4].table.Auditors[0].Weight = 2e6 }},
 	{"pay-and-weight", "half demoted", func(h *History) {

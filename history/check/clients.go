@@ -72,13 +72,20 @@ func (h *History) matches(c call, v *verdict) bool {
 	case "show observation":
 		return observed(a, v, v.Seat(number(0)), number(1))
 	case "get":
-		return !slices.ContainsFunc(a.Attempts, func(attempt struct{ Provider int }) bool {
-			return !slices.ContainsFunc(h.holders(v, c.Args[0]), func(held holder) bool {
-				return held.Provider.ID == attempt.Provider && (held.Status == "passing" || held.Status == "suspect")
-			})
-		})
+		return routed(a.Attempts, h.holders(v, c.Args[0]))
 	}
 	return true
+}
+
+// routed reports whether a read went only to holders, and to one that does not pass only if all that pass had failed it.
+func routed(attempts []attempt, holders []holder) bool {
+	passes := func(held holder) bool { return held.Status == "passing" || held.Status == "suspect" }
+	untried := slices.ContainsFunc(holders, func(held holder) bool {
+		return passes(held) && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.Provider == held.Provider.ID && a.Error != "" })
+	})
+	return !slices.ContainsFunc(attempts, func(a attempt) bool {
+		return !slices.ContainsFunc(holders, func(held holder) bool { return held.Provider.ID == a.Provider && (passes(held) || !untried) })
+	})
 }
 
 // ageIsRight excuses a client whose own clock is wrong.
@@ -95,6 +102,8 @@ func (h *History) holders(v *verdict, item string) (holders []holder) {
 		switch lost, found := v.table.Lost[format.Copy{Item: item, Provider: id}]; {
 		case lost:
 			status = "lost"
+		case p.Disputed && v.Verifies():
+			status = "disputed"
 		case p.Failed():
 			status = "provider-failed"
 		case due[id] > v.Epoch:
@@ -132,7 +141,7 @@ func observed(a answer, v *verdict, seat, slot int) bool {
 func clientsGetPast(h *History, r *Result) {
 	first := h.verdicts[h.g.Schedule.FirstEpoch]
 	for _, c := range h.calls {
-		lookup := c.Op != "get" && c.Op != "job run" && c.Op != "verify"
+		lookup := c.Op != "get" && c.Op != "job run" && c.Op != "verify" && c.Op != "rewards"
 		from := c.Began.Add(-record.Settle)
 		roster := h.charter(h.g.EpochAt(from))
 		if lookup && !c.Only && !h.stopped(c) && first != nil && from.After(first.seen) && h.sound(roster, from, c.ended.Add(slack)) == roster.N() {

@@ -70,10 +70,19 @@ type answer struct {
 			End         string
 		}
 	}
-	Attempts   []struct{ Provider int }
+	Attempts   []attempt
 	Recomputed string
 	Record     struct{ Provider, Due int }
-	Witnesses  int
+	Payments   []struct {
+		Payee  string
+		Amount json.Number
+	}
+	Witnesses int
+}
+
+type attempt struct {
+	Provider int
+	Error    string
 }
 
 type holder struct {

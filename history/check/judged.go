@@ -11,23 +11,25 @@ import (
 // A mesh could satisfy goodProvidersPass by discarding every slot, which would
 // leave all standings as they were. These rules bound what it may leave out.
 
-// reachableAreJudged wants a fresh standing for a perfect provider, so a repaired
-// one returns, if a healthy quorum could reach every provider. Auditors that are cut
-// off from each other are excused while a provider not known to be bad misbehaves.
+// reachableAreJudged wants a verified standing for a perfect provider, so a repaired one returns,
+// if as many auditors as a link needs were sound, could reach every provider and have all their batches in.
 func reachableAreJudged(h *History, r *Result) {
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), h.g.Cutoff(v.Epoch)
-		if h.inReach(v.Charter, from, to) < v.Quorum() {
-			continue
+		need := v.Quorum()
+		if v.Verifies() {
+			need = v.Link()
 		}
-		of, lately := h.conductsIn(v.Epoch), h.conducts(from, to)
-		surprises := func(p format.Provider) bool { return !lately(p.ID).perfect() && !h.knownBad(p.ID, from) }
-		if h.sound(v.Charter, from, to) < v.Quorum() && slices.ContainsFunc(v.table.Providers, surprises) {
-			continue
-		}
+		machines, slots := h.machines(v.Charter), h.slots(v)
+		reaching := h.reaching(v.Charter, from, to)
+		able := slices.DeleteFunc(h.soundGroup(v.Charter, from, to), func(machine int) bool {
+			seat := slices.Index(machines, machine)
+			return !slices.Contains(reaching, machine) || v.Verifies() && slots[seat] < h.g.Schedule.Slots || h.seatedLate(v, seat)
+		})
+		of := h.conductsIn(v.Epoch)
 		for _, p := range v.table.Providers {
-			if of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
-				r.expect(!p.Unverified, "epoch %d leaves provider %d %s and unverified, though a quorum could reach it", v.Epoch, p.ID, p.Standing)
+			if len(able) >= need && of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
+				r.expect(!p.Unverified, "epoch %d leaves provider %d %s and unverified, though %d sound auditors could reach it", v.Epoch, p.ID, p.Standing, len(able))
 			}
 		}
 	}
@@ -38,7 +40,7 @@ func reachableAreJudged(h *History, r *Result) {
 func challengesAreMade(h *History, r *Result) {
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), h.g.Cutoff(v.Epoch)
-		if h.inReach(v.Charter, from, to) < v.N() || h.sound(v.Charter, from, v.seen) < v.N() {
+		if !h.calm(v.Charter, from, to) || h.sound(v.Charter, from, v.seen) < v.N() {
 			continue
 		}
 		of := h.conductsIn(v.Epoch)
@@ -95,15 +97,17 @@ func (h *History) knownBad(provider int, at time.Time) (failed bool) {
 	return failed
 }
 
-// inReach counts the healthy auditors that heard both machines of providers, and were heard by them.
-func (h *History) inReach(c *format.Charter, from, to time.Time) (count int) {
-	for _, machine := range h.machines(c) {
+// reaching returns the healthy auditors that heard both machines of providers, and were heard by them.
+func (h *History) reaching(c *format.Charter, from, to time.Time) []int {
+	return slices.DeleteFunc(h.machines(c), func(machine int) bool {
 		linked := func(farm int) bool {
 			return h.steadily(machine, from, to, gap, hears(farm)) && h.steadily(farm, from, to, gap, hears(machine))
 		}
-		if h.healthy(machine, from, to) && linked(h.farm(0)) && linked(h.farm(1)) {
-			count++
-		}
-	}
-	return count
+		return !h.healthy(machine, from, to) || !linked(h.farm(0)) || !linked(h.farm(1))
+	})
+}
+
+// calm reports whether a whole roster was sound between two times, and could reach every provider.
+func (h *History) calm(c *format.Charter, from, to time.Time) bool {
+	return h.sound(c, from, to) == c.N() && len(h.reaching(c, from, to)) == c.N()
 }

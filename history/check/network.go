@@ -90,9 +90,13 @@ func (h *History) healthy(machine int, from, to time.Time) bool {
 	return h.steadily(machine, from, to, gap, running) && !h.ever(machine, from, to, ailing) && !h.launched(machine, from, to)
 }
 
-// sound counts auditors that had no trouble between two times and all heard
-// each other throughout. It may miss the largest such group.
 func (h *History) sound(c *format.Charter, from, to time.Time) int {
+	return len(h.soundGroup(c, from, to))
+}
+
+// soundGroup returns auditors that had no trouble between two times and all heard
+// each other throughout. It may miss the largest such group.
+func (h *History) soundGroup(c *format.Charter, from, to time.Time) []int {
 	group := slices.DeleteFunc(h.machines(c), func(machine int) bool { return !h.healthy(machine, from, to) })
 	for {
 		cuts := make([]int, len(group))
@@ -105,7 +109,7 @@ func (h *History) sound(c *format.Charter, from, to time.Time) int {
 			}
 		}
 		if len(group) == 0 || slices.Max(cuts) == 0 {
-			return len(group)
+			return group
 		}
 		worst := slices.Index(cuts, slices.Max(cuts))
 		group = slices.Delete(group, worst, worst+1)

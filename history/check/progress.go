@@ -43,6 +43,7 @@ func noneWithoutQuorum(h *History, r *Result) {
 	}
 }
 
+// neverPartial lets the head of an old handover stand alone, since it is needed to follow the roster.
 func neverPartial(h *History, r *Result) {
 	whole := h.whole()
 	for _, v := range h.verdicts {
@@ -55,12 +56,14 @@ func neverPartial(h *History, r *Result) {
 			shares += p.Share
 		}
 		providers = max(providers, len(v.table.Providers))
-		r.expect(shares == 1e12 && len(v.table.Auditors) == v.N() && len(v.table.Providers) == providers,
+		r.expect(shares == wholeReward && len(v.table.Auditors) == v.N() && len(v.table.Providers) == providers,
 			"epoch %d has %d auditors, %d providers and shares of %d", v.Epoch, len(v.table.Auditors), len(v.table.Providers), shares)
 	}
 	for _, e := range h.events {
 		if s := e.Served; s != nil && (s.File == record.Table || s.File == record.Offer) {
-			r.expect(s.Status == http.StatusOK || h.launched(e.Machine, s.Asked.Add(-gap), e.Time),
+			v := h.verdicts[s.Epoch]
+			handover := v != nil && v.Next.Charter != v.Terms.Charter && h.verdicts[s.Epoch+1] != nil && h.verdicts[s.Epoch+1].seen.Before(s.Asked)
+			r.expect(s.Status == http.StatusOK || handover || h.launched(e.Machine, s.Asked.Add(-gap), e.Time),
 				"auditor %d served the head of epoch %d without its table at %s", e.Machine, s.Epoch, h.when(e.Time))
 		}
 	}

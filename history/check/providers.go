@@ -18,12 +18,16 @@ const byChance = 1e-4
 type conduct struct {
 	servedTo        map[int]int
 	served, refused int
+	datagrams       int // of those served
 	wrongJobs       int
 	missing         []string // the items of the refusals that named one
 	late            bool     // it was slow, or its machine stood still
 }
 
 func (c conduct) perfect() bool { return c.refused == 0 && !c.late }
+
+// dropped counts the refusals that were mere silence.
+func (c conduct) dropped() int { return c.refused - len(c.missing) }
 
 // conducts covers every request that may have been made between two times.
 func (h *History) conducts(from, to time.Time) func(provider int) conduct {
@@ -39,6 +43,7 @@ func (h *History) conducts(from, to time.Time) func(provider int) conduct {
 			}
 			c.servedTo[a.From] += a.Served
 			c.served, c.refused, c.missing = c.served+a.Served, c.refused+a.Refused, append(c.missing, a.Missing...)
+			c.datagrams += a.Datagrams
 			c.late, c.wrongJobs = c.late || a.Slow > 0, c.wrongJobs+a.WrongJobs
 			all[a.Provider] = c
 		}
@@ -80,7 +85,7 @@ func passesWereServed(h *History, r *Result) {
 	}
 }
 
-// badProvidersFail takes any f auditors for the liars. It also wants a provider
+// badProvidersFail takes any f auditors for the liars, once more than f have reported. It also wants a provider
 // that served nobody to fail, unless no quorum was sound for half of the epoch.
 func badProvidersFail(h *History, r *Result) {
 	for _, v := range h.readable() {
@@ -88,7 +93,9 @@ func badProvidersFail(h *History, r *Result) {
 		middle, of := start.Add(end.Sub(start)/2), h.conducts(start.Add(slack), end.Add(-slack))
 		audited := max(h.sound(v.Charter, start, middle), h.sound(v.Charter, middle, end)) >= v.Quorum()
 		for _, p := range v.table.Providers {
-			if c := of(p.ID); v.inputs.Readings[p.ID].TenPercent && !h.releases(v, p.ID) || audited && c.served == 0 && c.refused > 0 && h.keeps(v, p.ID) {
+			read := v.inputs.Readings[p.ID]
+			judged := !h.excused(v, p.ID) && (!v.Verifies() || read.Reporters > v.F())
+			if c := of(p.ID); read.TenPercent && judged || audited && c.served == 0 && c.refused > 0 && h.keeps(v, p.ID) {
 				r.expect(p.Failed(), "epoch %d does not fail provider %d, which refused %d of %d", v.Epoch, p.ID, c.refused, c.refused+c.served)
 			}
 		}
@@ -104,10 +111,31 @@ func droppersFail(h *History, r *Result) {
 	for _, v := range h.whole() {
 		dropped := h.steadyDrops(v.Epoch)
 		for _, p := range v.table.Providers {
-			if share, failures := dropped(p.ID), p.Silences+p.BadData; share >= 0.1 && !p.Unverified {
+			if share, failures := dropped(p.ID), p.Silences+p.BadData; share >= 0.1 && p.Reporters > v.F() {
 				r.expect(p.Failed() || chanceOfAtMost(failures, p.Challenges, share) > byChance,
 					"epoch %d passes provider %d on %d failures in %d challenges, though it dropped at least %.0f%% throughout",
 					v.Epoch, p.ID, failures, p.Challenges, 100*share)
+			}
+		}
+	}
+}
+
+// datagramsHideNothing wants a provider failed within two sound epochs if it serves
+// datagrams, and drops so many ordinary reads that chance cannot put it under 15%.
+func datagramsHideNothing(h *History, r *Result) {
+	const line = 0.15
+	for _, v := range h.whole() {
+		from, to := h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+1)
+		if len(h.pulses) == 0 || h.sound(v.Charter, from, to) < v.Quorum() {
+			continue
+		}
+		both, first := h.conducts(from, to), h.conducts(from, from.Add(to.Sub(from)/8))
+		for _, p := range v.table.Providers {
+			c := both(p.ID)
+			was, _ := h.before(v, p.ID)
+			ordinary := c.served - c.datagrams
+			if c.datagrams > 0 && first(p.ID).dropped() > 0 && chanceOfAtMost(ordinary, ordinary+c.dropped(), 1-line) < byChance {
+				r.expect(p.Failed() || was.Failed(), "epochs %d and %d pass provider %d, which dropped %d ordinary reads and served %d", v.Epoch-1, v.Epoch, p.ID, c.dropped(), ordinary)
 			}
 		}
 	}
@@ -126,7 +154,7 @@ func (h *History) steadyDrops(epoch int) func(provider int) float64 {
 		var shares []float64
 		for _, of := range parts {
 			c := of(provider)
-			if dropped := c.refused - len(c.missing); dropped+c.served > 0 {
+			if dropped := c.dropped(); dropped+c.served > 0 {
 				shares = append(shares, float64(dropped)/float64(dropped+c.served))
 			}
 		}
@@ -139,10 +167,13 @@ func (h *History) steadyDrops(epoch int) func(provider int) float64 {
 
 // chanceOfAtMost is the binomial chance of k hits or fewer in n tries.
 func chanceOfAtMost(k, n int, hit float64) (chance float64) {
-	ways := 1.0
+	if k >= n || hit >= 1 {
+		return float64(min(1, max(0, k-n+1)))
+	}
+	logTerm := float64(n) * math.Log1p(-hit)
 	for i := range k + 1 {
-		chance += ways * math.Pow(hit, float64(i)) * math.Pow(1-hit, float64(n-i))
-		ways *= float64(n-i) / float64(i+1)
+		chance += math.Exp(logTerm)
+		logTerm += math.Log(float64(n-i) / float64(i+1) * hit / (1 - hit))
 	}
 	return chance
 }
@@ -159,16 +190,18 @@ func slanderFailsNobody(h *History, r *Result) {
 	}
 }
 
-// goodProvidersPass makes no allowance for faults in a run without liars.
+// goodProvidersPass makes no allowance for faults in a run without liars, but that a provider
+// may be disputed if the liars and the auditors that did not always ask it are more than f.
 func goodProvidersPass(h *History, r *Result) {
 	for _, v := range h.whole() {
-		if !h.conduct || h.run.Generated || h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > v.F() {
+		if !h.conduct || h.run.Generated || !v.Verifies() && h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > v.F() {
 			continue
 		}
-		of := h.conductsIn(v.Epoch)
+		of, readable := h.conductsIn(v.Epoch), slices.Contains(h.readable(), v)
 		for _, p := range v.table.Providers {
-			if of(p.ID).perfect() && !p.Unverified { // that is an earlier epoch's standing; see reachableAreJudged
-				r.expect(!p.Failed(), "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
+			if of(p.ID).perfect() && (p.Reporters > v.F() || !p.Unverified) { // otherwise it is an earlier epoch's standing; see reachableAreJudged
+				mayBeDisputed := v.Verifies() && (!readable || h.run.Liars+v.inputs.Readings[p.ID].Short > v.F())
+				r.expect(!p.Failed() || p.Disputed && mayBeDisputed, "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
 					v.Epoch, p.ID, p.Standing, p.Accusers, p.Silences, p.Challenges)
 			}
 		}
@@ -192,47 +225,6 @@ func (h *History) slots(v *verdict) []int {
 		slots[b.Seat]++
 	}
 	return slots
-}
-
-// lostCopiesFail follows a copy that its provider was refusing before an epoch, and still
-// refused after it. Once lost it must stay so. Once met it must be lost, if a quorum was sound.
-func lostCopiesFail(h *History, r *Result) {
-	for _, v := range h.whole() {
-		last := h.verdicts[v.Epoch-1]
-		if len(h.pulses) == 0 || last == nil || last.table == nil {
-			continue
-		}
-		start, end := h.g.Start(last.Epoch), h.g.Start(v.Epoch+1)
-		before, after := h.conducts(start, h.g.Start(v.Epoch)), h.conducts(end, h.g.Cutoff(h.run.Epochs))
-		sound := h.sound(v.Charter, start, v.seen) >= v.Quorum()
-		for _, was := range last.table.Providers {
-			for _, item := range slices.Compact(slices.Sorted(slices.Values(after(was.ID).missing))) {
-				held := format.Copy{Item: item, Provider: was.ID}
-				met := sound && was.BadData > 0 && !was.Failed() && slices.Contains(before(was.ID).missing, item)
-				if catalog := h.catalogs[v.After.Catalog]; catalog == nil || !catalog.Holds(held) {
-					continue // a release clears a loss
-				}
-				if last.table.Lost[held] || met && !v.table.Providers[was.ID].Failed() {
-					r.expect(v.table.Lost[held], "epoch %d passes item %.12s on provider %d, which still lacks it", v.Epoch, item, was.ID)
-				}
-			}
-		}
-	}
-}
-
-// intactItemsPass lets a copy be lost only if its provider refused that item, or left requests unanswered.
-func intactItemsPass(h *History, r *Result) {
-	if !h.conduct || h.run.Generated {
-		return
-	}
-	for _, v := range h.whole() {
-		of := h.conducts(h.g.Start(h.g.Schedule.FirstEpoch), h.g.Cutoff(v.Epoch))
-		for held, lost := range v.table.Lost {
-			c := of(held.Provider)
-			r.expect(!lost || slices.Contains(c.missing, held.Item) || c.refused > len(c.missing),
-				"epoch %d has item %.12s lost on provider %d, which never refused it", v.Epoch, held.Item, held.Provider)
-		}
-	}
 }
 
 func rightJobsPass(h *History, r *Result) {

@@ -21,11 +21,19 @@ var rules = []struct {
 	{"rows-follow-inputs", rowsFollowInputs},
 	{"pay-and-weight", payAndWeight},
 	{"scores-move-slowly", scoresMoveSlowly},
+	{"few-harm-nobody", fewHarmNobody},
+	{"pay-needs-evidence", payNeedsEvidence},
+	{"pay-is-held", payIsHeld},
+	{"pay-is-settled", payIsSettled},
+	{"coverage-is-true", coverageIsTrue},
 	{"passes-were-served", passesWereServed},
 	{"bad-providers-fail", badProvidersFail},
 	{"droppers-fail", droppersFail},
+	{"datagrams-hide-nothing", datagramsHideNothing},
 	{"splits-flatter-nobody", splitsFlatterNobody},
 	{"lost-copies-fail", lostCopiesFail},
+	{"losses-are-found", lossesAreFound},
+	{"loss-costs-once", lossCostsOnce},
 	{"in-order", inOrder},
 	{"terms-follow", termsFollow},
 	{"changes-take-force", changesTakeForce},
@@ -108,16 +116,19 @@ func (r Report) Print(w io.Writer) {
 func (h *History) PrintEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "epoch\troot\twait\tseats\tplan\tload\tbatches\tblank\tforks\tlost\tunjust\tunverified\tlate\tfailed\twhich\ttrouble")
+	fmt.Fprintln(table, "epoch\troot\twait\tseats\tplan\tload\tbatches\tblank\tforks\tlost\tunjust\tunverified\tdisputed\tlate\tfailed\twhich\ttrouble")
 	for _, v := range h.whole() {
 		var failed []int
-		of, unjust, unverified, late := h.conductsIn(v.Epoch), 0, 0, 0
+		of, unjust, unverified, disputed, late := h.conductsIn(v.Epoch), 0, 0, 0, 0
 		for _, p := range v.table.Providers {
 			if p.Failed() {
 				failed = append(failed, p.ID)
 			}
 			if p.Unverified {
 				unverified++
+			}
+			if p.Disputed {
+				disputed++
 			}
 			if c := of(p.ID); h.conduct && !h.run.Generated && c.perfect() {
 				unjust += p.Silences
@@ -131,8 +142,8 @@ func (h *History) PrintEpochs(w io.Writer) {
 				lost++
 			}
 		}
-		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
-			v.N(), v.Plan, h.peakLoad(v), len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, late, len(failed), fmt.Sprint(failed),
+		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
+			v.N(), v.Plan, h.peakLoad(v), len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, disputed, late, len(failed), fmt.Sprint(failed),
 			h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
 	}
 }

@@ -9,6 +9,9 @@ import (
 // one is a whole score, trust or weight.
 const one = 1_000_000
 
+// wholeReward is the sum of an epoch's shares.
+const wholeReward = 1e12
+
 // readable returns the verdicts whose batches all number their runs as the table does, with their readings.
 func (h *History) readable() []*verdict {
 	verdicts := slices.DeleteFunc(h.whole(), func(v *verdict) bool {
@@ -20,12 +23,16 @@ func (h *History) readable() []*verdict {
 	return verdicts
 }
 
-// rowsFollowInputs works out each provider's counts and standing afresh, unless
-// a release may have excused some of its reads.
+// excused reports whether a release may have excused some of a provider's reads, as it could under the first rules.
+func (h *History) excused(v *verdict, provider int) bool {
+	return !v.Verifies() && h.releases(v, provider)
+}
+
+// rowsFollowInputs works out each provider's counts and standing afresh.
 func rowsFollowInputs(h *History, r *Result) {
 	for _, v := range h.readable() {
 		for _, row := range v.table.Providers {
-			if want := h.derive(v, row); !h.releases(v, row.ID) && row.Standing != "retired" {
+			if want := h.derive(v, row); !h.excused(v, row.ID) && row.Standing != "retired" {
 				r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
 			}
 		}
@@ -34,25 +41,28 @@ func rowsFollowInputs(h *History, r *Result) {
 
 func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	read := v.inputs.Readings[p.ID]
+	was, _ := h.before(v, p.ID)
 	p.Challenges, p.Silences, p.BadData = read.Challenges(), read.Silences, read.BadData
-	p.Reporters, p.Accusers, p.Unverified = read.Reporters, read.Accusers, false
+	p.Reporters, p.Accusers, p.Unverified, p.Disputed = read.Reporters, read.Accusers, false, false
+	few, shutOut := read.Reporters <= v.F(), p.ShutOutBy > v.F() && (!v.Verifies() || read.Counted > v.F())
 	switch {
+	case v.Verifies() && p.Runs == 0:
+		p.Standing, p.Unverified = "unproven", true
+	case v.Verifies() && few:
+		p.Standing, p.Unverified, p.Disputed = was.Standing, true, was.Disputed
 	case read.TenPercent:
 		p.Standing = "failed-rate"
 	case 100*read.Ended > 45*v.N()*p.Runs:
 		p.Standing = "failed-runs"
-	case p.ShutOutBy > v.F():
+	case shutOut:
 		p.Standing = "failed-shut-out"
-	case p.Reporters > v.F():
-		p.Standing = "passing"
+	case few:
+		p.Standing, p.Unverified, p.Disputed = was.Standing, true, was.Disputed
 	default:
-		p.Standing, p.Unverified = "unproven", true
-		if last := h.verdicts[v.Epoch-1]; last != nil && last.table != nil && p.ID < len(last.table.Providers) {
-			p.Standing = last.table.Providers[p.ID].Standing
-		}
+		p.Standing, p.Unverified = "passing", v.Verifies() && read.Thorough < v.Link()
 	}
 	if !p.Unverified {
-		p.Contested = p.Failed() && p.Accusers <= v.F() && p.ShutOutBy <= v.F()
+		p.Disputed = p.Failed() && read.Counted <= v.F() && !shutOut
 	}
 	return p
 }
@@ -81,7 +91,7 @@ func payAndWeight(h *History, r *Result) {
 }
 
 // scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
-// to its rate, or nowhere if it is unverified, and trust returns by an eighth.
+// to its rate, or nowhere if too few reported or it is disputed, and trust returns by an eighth.
 func scoresMoveSlowly(h *History, r *Result) {
 	for _, v := range h.whole() {
 		last := h.verdicts[v.Epoch-1]
@@ -91,7 +101,7 @@ func scoresMoveSlowly(h *History, r *Result) {
 		for _, was := range last.table.Providers {
 			p := v.table.Providers[was.ID]
 			least, most := was.Score-(was.Score+3)/4, was.Score+(one-was.Score+3)/4
-			if p.Unverified {
+			if p.Reporters <= v.F() && p.Unverified || v.Verifies() && p.Disputed {
 				least, most = was.Score, was.Score
 			}
 			if was.Standing != "unproven" {

@@ -49,7 +49,9 @@ func (g *Genesis) OpenReceipt(c *Charter, file []byte) (*Receipt, error) {
 
 func (g *Genesis) signed(c *Charter, r *reader) (s Signed) {
 	start := r.at
-	r.version()
+	if version := r.uint(); version != 1 && (version != 2 || !c.Verifies()) {
+		r.refuse("a batch of version %d", version)
+	}
 	s.Epoch, s.Slot, s.Seat, s.Catalog = r.int(), r.upTo(g.Schedule.Slots-1), c.Seat(r.int()), r.int()
 	r.take(80)
 	s.body = r.hash()

@@ -45,6 +45,12 @@ func (c *Charter) F() int { return (c.N() - 1) / 3 }
 // Quorum returns the least count above two-thirds of the auditors.
 func (c *Charter) Quorum() int { return 2*c.N()/3 + 1 }
 
+// Link returns how many auditors must be in touch for a read to count, and must report for a pass to be verified.
+func (c *Charter) Link() int { return min(3*c.N()/5+1, c.Quorum()) }
+
+// Verifies reports whether the scoring rules are of version 3 or later, which asks for that much evidence.
+func (c *Charter) Verifies() bool { return c.Params["rules"] >= 3 }
+
 // AnswerTime returns how long a provider has to answer.
 func (c *Charter) AnswerTime() time.Duration {
 	return time.Duration(c.Params["answer_ms"]) * time.Millisecond

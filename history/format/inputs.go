@@ -10,6 +10,7 @@ type Inputs struct {
 	Batches  []*Batch       // by author, then slot
 	Forks    map[int][]Hash // the sealed batches of each seat that signed two versions
 	Readings []Reading      // by provider; see Read
+	CutOff   []int          // seats; see Read
 }
 
 // OpenInputs returns the input set of a head, with every signature verified.

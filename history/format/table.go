@@ -16,8 +16,10 @@ type Provider struct {
 	ID              int    `json:"id"`
 	Name            string `json:"name"`
 	Standing        string `json:"standing"`
-	Contested       bool   `json:"contested"`
+	Disputed        bool   `json:"disputed"`
 	Unverified      bool   `json:"unverified"`
+	FailedEpochs    int    `json:"failed_epochs"`
+	Lost            int    `json:"lost"`
 	Score           int    `json:"score"`
 	Share           int    `json:"share"`
 	Jobs            int    `json:"jobs"`
@@ -39,6 +41,12 @@ func (p Provider) Failed() bool {
 	return p.Standing == Standings[2] || p.Standing == Standings[3] || p.Standing == Standings[4]
 }
 
+// Settled reports whether the row rests on enough evidence to settle the provider's pay.
+func (p Provider) Settled() bool { return !p.Unverified && !p.Disputed }
+
+// Coverage is how much of the plan a verdict says that it covers.
+type Coverage struct{ Providers, Verified, Planned, Made, Held int }
+
 // Trust is the part of an auditor's row that the checks use.
 type Trust struct {
 	ID     int `json:"id"`
@@ -59,6 +67,9 @@ type Table struct {
 	Auditors  []Trust
 	Lost      map[Copy]bool // false for a copy that is only suspect
 	Cheats    []int         // the provider of each wrong job
+	Held      map[int]int   // the share that waits, by provider
+	Coverage  Coverage
+	Thin      bool // it says that it covers little
 }
 
 // OpenTable returns the table of a head, if the file is exactly that.
@@ -70,7 +81,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 	if len(parts) != 1+len(h.sections) || Sum("verdict", parts[0]) != h.Root {
 		return nil, errors.New("the table is of another header")
 	}
-	t := &Table{Lost: map[Copy]bool{}}
+	t := &Table{Lost: map[Copy]bool{}, Held: map[int]int{}}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -101,6 +112,14 @@ func (t *Table) add(section string, row row) error {
 	case "placements":
 		r.version()
 		t.Lost[Copy{hex.EncodeToString(key.take(32)), key.be32()}] = r.upTo(1) == 1
+	case "held":
+		r.version()
+		t.Held[key.be32()] = r.int()
+	case "coverage":
+		r.version()
+		t.Coverage = Coverage{r.int(), r.int(), r.int(), r.int(), r.int()}
+	case "thin":
+		t.Thin = true
 	case "wrong jobs":
 		t.Cheats = append(t.Cheats, key.be32())
 	}
@@ -120,12 +139,11 @@ func (r *reader) provider() (p Provider) {
 	p.ID, p.Name = r.int(), r.text()
 	_, _, _ = r.text(), r.text(), r.hash()
 	flags := r.upTo(15)
-	p.Contested, p.Unverified, p.Standing = flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
+	p.Disputed, p.Unverified, p.Standing = flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
+	p.FailedEpochs, p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int(), r.int()
 	r.skip(1)
-	p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int()
+	p.Jobs, p.Lost = r.int(), r.int()
 	r.skip(1)
-	p.Jobs = r.int()
-	r.skip(2)
 	p.ShutOutBy, p.Reporters, p.Accusers = r.int(), r.int(), r.int()
 	p.Challenges, p.Silences, p.BadData = r.int(), r.int(), r.int()
 	p.HarshChallenges, p.HarshFailures = r.int(), r.int()

@@ -21,6 +21,9 @@ const Settle = 3 * time.Second
 // LongestChallenge is the most bytes that a challenge asks for.
 const LongestChallenge = 4096
 
+// EpochBudget is what the recorder has `rewards` pay out for each epoch.
+const EpochBudget = 1_000_000
+
 // Event is one line. Exactly one of its pointers is set.
 type Event struct {
 	Time time.Time `json:"time"` // when it was complete, by a clock that never jumps
@@ -131,7 +134,8 @@ type Answers struct {
 	Slot      int `json:"slot,omitempty"`  // in which they arrived, counted from the first of the mesh
 	Small     int `json:"small,omitempty"` // reads that were no longer than a challenge, whatever became of them
 	Served    int `json:"served,omitempty"`
-	Slow      int `json:"slow,omitempty"` // served, but after half the time to answer
+	Datagrams int `json:"datagrams,omitempty"` // those of them that were asked for by datagram
+	Slow      int `json:"slow,omitempty"`      // served, but after half the time to answer
 	Refused   int `json:"refused,omitempty"`
 	WrongJobs int `json:"wrong_jobs,omitempty"` // only the laboratory's providers cheat
 	// Missing lists the items of the refusals that were not mere silence.

@@ -54,7 +54,7 @@ func (m *Machine) change(ctx context.Context, folder string, act Act) {
 		args = append(args, m.someItems(provider, act.Percent)...)
 	}
 	cmd := m.command(ctx, append(args, "--archive", folder)...)
-	cmd.Dir, cmd.Env = m.dir, append(cmd.Env, "AUDITMESH_STATE="+folder+"-state")
+	cmd.Dir = m.dir
 	output, _ := cmd.CombinedOutput() // the exit code tells
 	signed, _ := filepath.Glob(filepath.Join(folder, "catalog/changes/*[0-9]"))
 	m.write(record.Event{Change: &record.Change{Args: args, Exit: cmd.ProcessState.ExitCode(), Output: fmt.Sprintf("%.600s", output), Signed: len(signed)}})

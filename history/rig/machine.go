@@ -46,12 +46,16 @@ func (m *Machine) Play(ctx context.Context) (err error) {
 		return err
 	}
 	m.write(record.Event{Run: &m.Run})
+	machines, err := m.addresses()
+	if err != nil {
+		return err
+	}
 	tasks, live := errgroup.WithContext(ctx)
 	start := func(task func(context.Context) error) { tasks.Go(func() error { return task(live) }) }
 	if m.Index < m.Scenario.Auditors {
 		m.startAuditor(start)
 	} else {
-		m.startProviders(start)
+		m.startProviders(start, machines)
 	}
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
@@ -69,7 +73,7 @@ func (m *Machine) done() error { return os.WriteFile(filepath.Join(m.Out, doneFi
 // command prepares an auditmesh process that cannot outlive the recorder.
 func (m *Machine) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, m.Product, args...)
-	cmd.Env = append(os.Environ(), "AUDITMESH_GENESIS="+m.path("archive/genesis.json"), "AUDITMESH_ALLOW="+m.Allow)
+	cmd.Env = append(os.Environ(), "XDG_STATE_HOME="+m.Data, "AUDITMESH_GENESIS="+m.path("archive/genesis.json"), "AUDITMESH_ALLOW="+m.Allow)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"log"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -23,18 +25,20 @@ import (
 // scenario's misdeeds and counts what became of every read.
 type farm struct {
 	*Machine
+	machines []*net.UDPAddr
 
 	mu     sync.Mutex
 	since  time.Time
 	counts map[[3]int]*record.Answers // by provider, machine and slot
 }
 
-func (m *Machine) startProviders(start func(func(context.Context) error)) {
-	f := &farm{Machine: m, since: m.log.Now(), counts: map[[3]int]*record.Answers{}}
+func (m *Machine) startProviders(start func(func(context.Context) error), machines []*net.UDPAddr) {
+	f := &farm{Machine: m, machines: machines, since: m.log.Now(), counts: map[[3]int]*record.Answers{}}
 	for id := range m.Scenario.Providers {
 		if m.Scenario.machineOf(id) == m.Index {
 			start(func(ctx context.Context) error { return f.runDaemon(ctx, id) })
 			start(func(ctx context.Context) error { return f.runProxy(ctx, id) })
+			start(func(ctx context.Context) error { return f.runRelay(ctx, id) })
 		}
 	}
 	start(func(ctx context.Context) error { return m.pulse(ctx, func(*record.Pulse) { f.flush() }) })
@@ -50,7 +54,7 @@ func (f *farm) runDaemon(ctx context.Context, id int) error {
 	store := f.store(id)
 	for _, args := range [][]string{
 		{"provider", "hash", f.path("files-%s", name), "--dir", store, "--name", name, "--inventory", store + ".csv"},
-		{"provider", "serve", "--dir", store, "--key", f.path("%s.key", name), "--jobs", "2", "--listen", fmt.Sprint("127.0.0.1:", daemonPort+id)},
+		{"provider", "serve", "--dir", store, "--key", f.path("%s.key", name), "--jobs", "2", "--min-free", "1MB", "--listen", fmt.Sprint("127.0.0.1:", daemonPort+id)},
 	} {
 		if output, err := f.command(ctx, args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("provider %d: %w: %s", id, err, output)
@@ -59,15 +63,15 @@ func (f *farm) runDaemon(ctx context.Context, id int) error {
 	return fmt.Errorf("provider %d stopped", id)
 }
 
+// machineAt returns the machine with an IP address, or -1.
+func (f *farm) machineAt(ip string) int {
+	return slices.IndexFunc(f.machines, func(a *net.UDPAddr) bool { return a.IP.String() == ip })
+}
+
 func (f *farm) runProxy(ctx context.Context, id int) error {
-	machines, err := f.addresses()
-	if err != nil {
-		return err
-	}
 	daemon := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", daemonPort+id)}
 	others := httputil.NewSingleHostReverseProxy(daemon)
-	others.Transport = direct.Transport
-	held := f.itemsOf(id)
+	others.Transport, others.ErrorLog = direct.Transport, log.New(io.Discard, "", 0) // clients are killed on purpose
 	return serve(ctx, fmt.Sprint(":", providerPort+id), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		item, isRead := strings.CutPrefix(r.URL.Path, "/v1/slices/")
 		if !isRead {
@@ -75,45 +79,45 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 			return
 		}
 		host, _, _ := net.SplitHostPort(r.RemoteAddr)
-		from := slices.IndexFunc(machines, func(a *net.UDPAddr) bool { return a.IP.String() == host })
+		from, began := f.machineAt(host), time.Now()
 		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= record.LongestChallenge {
 			f.count(id, from, func(a *record.Answers) { a.Small++ })
 		}
-		switch {
-		case f.acts("drop", id):
+		if f.acts("drop", id, "ordinary") {
 			f.count(id, from, func(a *record.Answers) { a.Refused++ })
 			<-r.Context().Done()
-		case slices.Index(held, item) == 0 && f.acts("lose", id):
-			f.count(id, from, func(a *record.Answers) { a.Refused, a.Missing = a.Refused+1, append(a.Missing, item) })
-			http.NotFound(w, r)
-		default:
-			f.relay(ctx, w, daemon.String()+r.URL.RequestURI(), item, id, from)
+			return
 		}
+		status, body := http.StatusNotFound, []byte(nil)
+		if !f.loses(id, item) {
+			status, body = get(ctx, daemon.String()+r.URL.RequestURI())
+		}
+		if ctx.Err() != nil {
+			panic(http.ErrAbortHandler)
+		}
+		f.count(id, from, func(a *record.Answers) {
+			f.note(a, item, began, status == http.StatusOK, status == http.StatusNotFound || status == http.StatusGone)
+		})
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
+		_, _ = w.Write(body) // a reader that has gone is no fault of the provider
 	}))
 }
 
-func (f *farm) relay(ctx context.Context, w http.ResponseWriter, url, item string, id, from int) {
-	began := time.Now()
-	status, body := get(ctx, url)
-	if ctx.Err() != nil {
-		panic(http.ErrAbortHandler)
-	}
-	if status != http.StatusOK {
-		f.count(id, from, func(a *record.Answers) {
-			if a.Refused++; status == http.StatusNotFound || status == http.StatusGone {
-				a.Missing = append(a.Missing, item)
-			}
-		})
-		w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
-		return
-	}
-	f.count(id, from, func(a *record.Answers) {
-		if a.Served++; time.Since(began) > f.genesis.Charter.AnswerTime()/2 {
-			a.Slow++
+// note counts the answer to a read.
+func (f *farm) note(a *record.Answers, item string, began time.Time, served, missing bool) {
+	if !served {
+		if a.Refused++; missing {
+			a.Missing = append(a.Missing, item)
 		}
-	})
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, _ = w.Write(body) // a reader that has gone is no fault of the provider
+	} else if a.Served++; time.Since(began) > f.genesis.Charter.AnswerTime()/2 {
+		a.Slow++
+	}
+}
+
+// loses reports whether a provider is to deny that it has an item.
+func (f *farm) loses(provider int, item string) bool {
+	return f.acts("lose", provider, "") && slices.Index(f.itemsOf(provider), item) == 0
 }
 
 // itemsOf returns the items that the genesis gives a provider, in order of ID. "lose" loses the first.
@@ -122,11 +126,11 @@ func (s *Setup) itemsOf(provider int) []string {
 	return slices.DeleteFunc(ids, func(id string) bool { return !slices.Contains(s.Run.Items[id].Holders, provider) })
 }
 
-// acts reports whether a provider is to do a misdeed to the present request.
-func (f *farm) acts(do string, provider int) bool {
+// acts reports whether a provider is to do a misdeed to the present request, which came by some path.
+func (f *farm) acts(do string, provider int, path string) bool {
 	now := f.log.Now()
 	return slices.ContainsFunc(f.Scenario.Acts, func(a Act) bool {
-		return a.Do == do && slices.Contains(a.Providers, provider) && (a.Percent == 0 || rand.N(100) < a.Percent) && a.covers(now, f.genesis)
+		return a.Do == do && (a.Path == "" || a.Path == path) && slices.Contains(a.Providers, provider) && (a.Percent == 0 || rand.N(100) < a.Percent) && a.covers(now, f.genesis)
 	})
 }
 

@@ -41,6 +41,7 @@ type Act struct {
 	Disk        string
 	Providers   []int
 	Percent     int
+	Path        string // of the reads that "drop" drops: "ordinary", "datagram" or else both
 	Kbit        int
 	Run         string        // the command of an "archive" act
 	On, Off     time.Duration // if set, the fault comes and goes
@@ -135,9 +136,9 @@ func LoadScenario(path string) (*Scenario, error) {
 	}
 	for i, a := range s.Acts {
 		known := slices.Contains(lasting, a.Do) && a.Until.Epoch != 0 || slices.Contains(sudden, a.Do)
-		if !known || !slices.Contains([]string{"", "empty", "old", "damaged"}, a.Disk) || a.From.Epoch == 0 ||
+		if !known || !slices.Contains([]string{"", "empty", "old", "damaged"}, a.Disk) || !slices.Contains([]string{"", "ordinary", "datagram"}, a.Path) || a.From.Epoch == 0 ||
 			slices.ContainsFunc(slices.Concat(a.Machines, a.Others), func(m int) bool { return m < 0 || m >= s.Machines() }) {
-			return nil, fmt.Errorf("%s: act %d has an unknown kind, disk or machine, or lacks from or until", path, i+1)
+			return nil, fmt.Errorf("%s: act %d has an unknown kind, disk, path or machine, or lacks from or until", path, i+1)
 		}
 	}
 	s.unroll()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/auditmesh/auditmesh/history/record"
 )
@@ -50,9 +51,13 @@ func (f *farm) prune(ctx context.Context, _ Act, id int) error {
 	return nil
 }
 
-// finish recomputes every epoch, and then records what each store holds.
+// finish recomputes every epoch, adds up the pay, and records what each store holds.
 func (f *farm) finish(ctx context.Context) error {
 	if err := f.recompute(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	all := []string{"--from", "1", "--to", strconv.Itoa(f.Run.Epochs), "--budget", strconv.Itoa(f.Run.Epochs * record.EpochBudget)}
+	if err := f.call(ctx, &record.Command{Op: "rewards", Args: all}, patience); err != nil {
 		return err
 	}
 	for id := range f.Scenario.Providers {

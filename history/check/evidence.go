@@ -1,0 +1,136 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/auditmesh/auditmesh/history/format"
+	"github.com/auditmesh/auditmesh/history/record"
+)
+
+// The rules on how much evidence a standing needs, and on its pay. They hold from version 3 of the scoring rules.
+
+// verifying returns the readable verdicts under those rules.
+func (h *History) verifying() []*verdict {
+	return slices.DeleteFunc(h.readable(), func(v *verdict) bool { return !v.Verifies() })
+}
+
+// before returns a provider's row in the verdict before, if that is known.
+func (h *History) before(v *verdict, provider int) (was format.Provider, known bool) {
+	last := h.verdicts[v.Epoch-1]
+	if last != nil && last.table != nil && provider < len(last.table.Providers) {
+		return last.table.Providers[provider], true
+	}
+	return format.Provider{Standing: "unproven"}, v.Epoch == h.g.Schedule.FirstEpoch || last != nil && last.table != nil
+}
+
+// fewHarmNobody lets f reporters change no standing, and f accusers move no score and start no repair.
+func fewHarmNobody(h *History, r *Result) {
+	for _, v := range h.verifying() {
+		for _, p := range v.table.Providers {
+			was, known := h.before(v, p.ID)
+			read := v.inputs.Readings[p.ID]
+			spared := p.Score == was.Score && p.FailedEpochs == was.FailedEpochs
+			switch {
+			case !known || p.Runs == 0 || was.Standing == "retired":
+			case read.Reporters <= v.F():
+				r.expect(spared && p.Unverified && p.Standing == was.Standing && p.Disputed == was.Disputed,
+					"epoch %d has %d reports on provider %d, and changes its row from %+v to %+v", v.Epoch, read.Reporters, p.ID, was, p)
+			case read.Accusers <= v.F() && p.Failed():
+				r.expect(spared && p.Disputed, "epoch %d has %d accusers of provider %d, and changes its row from %+v to %+v", v.Epoch, read.Accusers, p.ID, was, p)
+			}
+		}
+	}
+}
+
+// payNeedsEvidence pays only a verified pass, and wants a link's worth of thorough auditors for one.
+func payNeedsEvidence(h *History, r *Result) {
+	for _, v := range h.verifying() {
+		for _, p := range v.table.Providers {
+			if read := v.inputs.Readings[p.ID]; p.Share > 0 || p.Standing == "passing" && p.Settled() {
+				r.expect(p.Settled() && read.Thorough >= v.Link(), "epoch %d pays or verifies provider %d on %d thorough reports: %+v", v.Epoch, p.ID, read.Thorough, p)
+			}
+		}
+	}
+}
+
+// payIsHeld wants pay kept for a provider that passes unverified or is disputed,
+// if it was paid for its copies in the verdict before, and for no provider that is settled.
+func payIsHeld(h *History, r *Result) {
+	for _, v := range h.verifying() {
+		total := 0
+		for _, p := range v.table.Providers {
+			held := v.table.Held[p.ID]
+			was, _ := h.before(v, p.ID)
+			total += held
+			if p.Settled() {
+				r.expect(held == 0, "epoch %d holds pay for provider %d, whose row is settled", v.Epoch, p.ID)
+			} else if was.Share > 0 && p.Runs > 0 && p.Lost == 0 && !h.releases(v, p.ID) {
+				r.expect(held > 0, "epoch %d holds no pay for provider %d: %+v", v.Epoch, p.ID, p)
+			}
+		}
+		r.expect(total <= v.Unallocated, "epoch %d holds %d, and has %d unallocated", v.Epoch, total, v.Unallocated)
+	}
+}
+
+// earned adds up a provider's shares, with those that were held if its next settled row passes.
+func earned(verdicts []*verdict, provider int) (shares int) {
+	held := 0
+	for _, v := range verdicts {
+		if provider >= len(v.table.Providers) {
+			continue
+		}
+		p := v.table.Providers[provider]
+		shares, held = shares+p.Share, held+v.table.Held[provider]
+		if p.Settled() && p.Standing == "passing" {
+			shares += held
+		}
+		if p.Settled() || p.Runs == 0 {
+			held = 0
+		}
+	}
+	return shares
+}
+
+// payIsSettled compares what `rewards` pays for the whole run with the checker's own sum.
+func payIsSettled(h *History, r *Result) {
+	verdicts := h.whole()
+	for _, c := range h.calls {
+		if c.Op != "rewards" || len(verdicts) != h.run.Epochs {
+			continue
+		}
+		paid := map[string]float64{}
+		for _, payment := range c.answer.Payments {
+			paid[payment.Payee], _ = strconv.ParseFloat(payment.Amount.String(), 64) // the decoder took it for a number
+		}
+		for _, p := range verdicts[len(verdicts)-1].table.Providers {
+			want := float64(earned(verdicts, p.ID)) * record.EpochBudget / wholeReward
+			r.expect(math.Abs(paid[p.Name]-want) <= 1 || !p.Settled() && p.Runs > 0, "provider %d is paid %.0f, and has earned %.0f. %s", p.ID, paid[p.Name], want, c.Error)
+		}
+	}
+}
+
+// coverageIsTrue works out afresh how much of the plan a verdict covers, and wants
+// `verdict` to answer no to one that covers little, as it does to a late one.
+func coverageIsTrue(h *History, r *Result) {
+	for _, v := range h.verifying() {
+		var want format.Coverage
+		for _, p := range v.table.Providers {
+			if want.Held += v.table.Held[p.ID]; p.Runs > 0 && p.Standing != "retired" {
+				want.Providers++
+				want.Planned += v.N() * p.Runs * h.g.Schedule.Slots
+				if want.Made += v.inputs.Readings[p.ID].Asked; p.Settled() {
+					want.Verified++
+				}
+			}
+		}
+		r.expect(v.table.Coverage == want && v.table.Thin == (2*want.Verified < want.Providers),
+			"epoch %d states the coverage %+v (thin: %v), and has %+v", v.Epoch, v.table.Coverage, v.table.Thin, want)
+	}
+	for _, c := range h.calls {
+		if v := h.verdicts[c.answer.Epoch]; c.Op == "verdict" && v != nil && v.table != nil && v.table.Thin {
+			r.expect(c.Exit != 0, "%s takes epoch %d, which covers little, for a good one", h.describe(c), v.Epoch)
+		}
+	}
+}
