@@ -1,0 +1,138 @@
+//go:build e2e
+
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// The recorded mesh has the auditors a0 to a4, of which the last joined later, and the
+// providers p0 to p3. p0 has lost a copy, and p3 serves one through a link.
+const auditors, providers = 5, 4
+
+type verdict struct {
+	Epoch int
+	Root  string
+}
+
+type file struct {
+	Path, ID string
+	Size     int
+}
+
+func TestAMeshOfTheFirstReleaseCarriesOn(t *testing.T) {
+	s := newSite(t, "testdata/first-release.tar.gz")
+	var last verdict
+	s.check(json.Unmarshal([]byte(s.said("verdict.json")), &last))
+	s.opensWithNothingRunning(last)
+
+	for i := range providers {
+		name := fmt.Sprint("p", i)
+		s.start("provider", "serve", "--dir", name, "--key", name+".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500"))
+	}
+	for i := range auditors {
+		name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
+		s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
+	}
+	s.until("every auditor reports under the old rules", func() bool { return s.latest() > last.Epoch+1 && s.allReport() })
+	s.keepsWhatWasStored(last)
+
+	s.run("archive", "params", "rules=3")
+	s.until("the provider that lost a copy passes on the rest, as only the new rules let it", func() bool {
+		row := ask[struct {
+			Provider struct {
+				Standing    string
+				Share, Lost int
+			}
+		}](s, "show", "provider", "p0").Provider
+		return row.Standing == "passing" && row.Share > 0 && row.Lost == 1
+	})
+	s.run("repair")
+	s.until("the loss is repaired", func() bool {
+		code, _, _ := s.try("repair", "list")
+		return code == 0 && s.allReport()
+	})
+	for epoch := range s.latest() {
+		s.run("verify", "--epoch", strconv.Itoa(epoch+1))
+	}
+	s.checksInTypeScript("http://" + subnet + "10:28401")
+}
+
+func (s *site) latest() int { return ask[verdict](s, "verdict").Epoch }
+
+// allReport reports whether the latest verdict has batches of every auditor.
+func (s *site) allReport() bool {
+	for i := range auditors {
+		if ask[struct{ Auditor struct{ Slots int } }](s, "show", "auditor", fmt.Sprint("a", i)).Auditor.Slots == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// opensWithNothingRunning reads the client's state, the archive's folder, an evidence file and the mirror.
+func (s *site) opensWithNothingRunning(last verdict) {
+	if kept := ask[verdict](s, "verdict"); kept != last {
+		s.Errorf("the client had %v, and now has %v", last, kept)
+	}
+	if now := s.run("archive", "export"); now != s.said("export.csv") {
+		s.Errorf("the archive's copies were\n%s\nand now are\n%s", s.said("export.csv"), now)
+	}
+	if now := ask[[]file](s, "archive", "files"); !slices.Equal(now, s.files()) {
+		s.Errorf("the archive's files were %v, and now are %v", s.files(), now)
+	}
+	s.run("check", "said/evidence.json")
+
+	mirror := httptest.NewServer(http.FileServer(http.Dir(s.path("mirror"))))
+	defer mirror.Close()
+	for epoch := range last.Epoch {
+		s.run("verify", "--epoch", strconv.Itoa(epoch+1), "--server", mirror.URL, "--only")
+	}
+	s.checksInTypeScript(mirror.URL)
+}
+
+func (s *site) files() (files []file) {
+	s.check(json.Unmarshal([]byte(s.said("files.json")), &files))
+	return files
+}
+
+// keepsWhatWasStored reads the auditors' and the providers' folders through the running mesh.
+func (s *site) keepsWhatWasStored(last verdict) {
+	for i := range auditors {
+		server := fmt.Sprint("http://", subnet, 10+i, ":28401")
+		paid := s.run("rewards", "--budget", "700.00", "--from", "1", "--to", strconv.Itoa(last.Epoch), "--csv", "--server", server, "--only")
+		if paid != s.said("rewards.csv") {
+			s.Errorf("the pay was\n%s\nand by auditor %d now is\n%s", s.said("rewards.csv"), i, paid)
+		}
+	}
+	for _, f := range s.files() {
+		s.run("get", f.ID, "-o", "got")
+		if string(must(os.ReadFile(s.path("got")))) != string(must(os.ReadFile(strings.Replace(f.Path, recordedIn, s.dir, 1)))) {
+			s.Errorf("%s came back changed", f.Path)
+		}
+		s.check(os.Remove(s.path("got")))
+	}
+	for i := 1; i < providers; i++ {
+		s.run("provider", "check", fmt.Sprint("p", i), "--full")
+	}
+	if explained := s.run("show", "item", strings.TrimSpace(s.said("lost"))); !strings.Contains(explained, "lost") {
+		s.Errorf("the lost copy is forgotten:\n%s", explained)
+	}
+	s.run("provider", "hash", "own", "--dir", "p3", "--name", "p3", "--inventory", "p3.csv")
+	s.run("mirror", "mirror")
+}
+
+// checksInTypeScript has the second verifier open every table and input set that a server has.
+func (s *site) checksInTypeScript(server string) {
+	s.Helper()
+	s.tool("../../web", "npx", "--no", "tsx", must(filepath.Abs("testdata/verify.mts")), server, s.path("genesis.json"), s.TempDir())
+}
