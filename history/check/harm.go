@@ -49,11 +49,15 @@ func (h *History) loads(v *verdict) (loads []demand) {
 	return loads
 }
 
-// loadIsBounded skips epochs with batches under several plans, which have no one planned rate.
+// loadIsBounded skips epochs with batches under several plans, which have no one planned rate,
+// and providers that stood still, since they see waiting reads all at once.
 func loadIsBounded(h *History, r *Result) {
 	for _, v := range h.readable() {
+		of := h.conductsIn(v.Epoch)
 		for _, l := range h.loads(v) {
-			r.expect(l.asked <= loadFactor*l.planned, "in slot %d of epoch %d provider %d was asked %d times, for a plan of %d", l.slot, v.Epoch, l.provider, l.asked, l.planned)
+			if !of(l.provider).late {
+				r.expect(l.asked <= loadFactor*l.planned, "in slot %d of epoch %d provider %d was asked %d times, for a plan of %d", l.slot, v.Epoch, l.provider, l.asked, l.planned)
+			}
 		}
 	}
 }

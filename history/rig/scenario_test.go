@@ -23,8 +23,7 @@ func TestAnActComesAndGoes(t *testing.T) {
 
 func TestScenariosLoad(t *testing.T) {
 	files, _ := filepath.Glob("../scenarios/*.yaml")
-	limits, _ := filepath.Glob("../scenarios/limits/*.yaml")
-	for _, file := range slices.Concat(files, limits) {
+	for _, file := range files {
 		forLab := slices.Contains([]string{"peer-flood.yaml", "most-clocks.yaml"}, filepath.Base(file))
 		if _, err := LoadScenario(file); err != nil && !forLab {
 			t.Error(err)

@@ -33,3 +33,16 @@ acts:
   - {do: kill, machines: [2], from: cutoff 33 - 200ms, until: cutoff 33 + 1s, disk: damaged}
   - {do: starve, machines: [3, 4, 5, 6, 7], from: start 35 + 4s, until: start 36 + 3s}
   - {do: pause, machines: [0, 1, 2, 8], from: start 36 + 5s, until: cutoff 36 + 2s}
+
+  # The archive's changes: in a power cut, in the even split, among wrong clocks and beside full disks.
+  - {do: archive, run: archive release p002, providers: [2], percent: 80, from: cutoff 4 - 1s}
+  - {do: archive, run: archive move p004, providers: [4], percent: 50, from: start 9 + 4s}
+  - {do: archive, run: archive update a008-new.json, from: start 12 + 6s}
+  - {do: archive, run: archive params min_runs=40, from: start 14 + 3s}
+  - {do: archive, run: archive remove auditor a009, from: start 17}
+  - {do: erase, providers: [11], percent: 10, from: start 20}
+  - {do: archive, run: archive params min_runs=30, from: start 21 + 3s}
+  - {do: archive, run: archive add a009.json, from: start 24 + 2s}
+  - {do: archive, run: repair, from: start 29 + 4s}
+  - {do: archive, run: archive move p006, providers: [6], percent: 50, from: start 31 + 4s}
+  - {do: prune, providers: [4, 6], from: start 37 + 2s}

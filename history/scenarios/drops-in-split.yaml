@@ -1,5 +1,5 @@
-# A known limit: this breaks droppers-fail. Provider 5 starts to drop requests while the auditors are
-# split, and passes until they meet again. Before that, droppers fail with three auditors dead.
+# Droppers must fail with three auditors dead, and a fourth throttled. Then provider 5 starts to drop
+# requests while the auditors are split, and must get no verified pass until they meet again.
 auditors: 10
 providers: 12
 items: 120

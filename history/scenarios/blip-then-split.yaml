@@ -1,5 +1,5 @@
-# A known limit: this breaks good-providers-pass. A split too short to be noticed causes a few
-# silences, and a long one voids the slots that would outweigh them. It needs a short time to answer.
+# A split too short for a ping to miss may cause a few silences, and a long one then voids the
+# challenges that would outweigh them. With so short a time to answer, TCP does not try again.
 auditors: 10
 providers: 8
 items: 80
