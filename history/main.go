@@ -104,7 +104,7 @@ func local(ctx context.Context) error {
 	if sandbox.Stderr = os.Stderr; sandbox.Run() != nil {
 		return errors.New("the run failed; it needs unshare, ip and user namespaces")
 	}
-	return judge(*out)
+	return judge(*out, -1)
 }
 
 func lab(ctx context.Context) error {
@@ -118,7 +118,7 @@ func lab(ctx context.Context) error {
 	if err := rig.Lab(ctx, *meshlab, *file, *product, *out, *liars); err != nil {
 		return err
 	}
-	return judge(*out)
+	return judge(*out, -1)
 }
 
 func watch(ctx context.Context) error {
@@ -181,11 +181,13 @@ func wait(ctx context.Context) error {
 
 func checkOnly(context.Context) error {
 	dir := path("record", "", "`folder` with the records of all machines, and the logs of meshlab's farms if there are any")
+	provider := flags.Int("provider", -1, "also print, for each epoch, the conduct and the row of the provider with this `ID`")
 	parse()
-	return judge(*dir)
+	return judge(*dir, *provider)
 }
 
-func judge(dir string) error {
+// judge prints the report, with the details of one provider unless that is -1.
+func judge(dir string, provider int) error {
 	events, err := record.Load(dir)
 	if err != nil {
 		return err
@@ -198,7 +200,9 @@ func judge(dir string) error {
 		return fmt.Errorf("%s: %w", dir, err)
 	}
 	history.PrintEpochs(os.Stdout)
-	history.PrintLoad(os.Stdout)
+	if history.PrintLoad(os.Stdout); provider >= 0 {
+		history.PrintProvider(os.Stdout, provider)
+	}
 	report := history.Judge()
 	if report.Print(os.Stdout); report.Broken() {
 		return fmt.Errorf("a promise broke; the record is in %s", dir)

@@ -14,18 +14,19 @@ import (
 const loadFactor = 3
 
 // demand is what the auditors asked of one provider in one slot.
-type demand struct{ provider, slot, asked, planned int }
+type demand struct{ provider, slot, asked, early, planned int }
 
 // loads counts the reads that were no longer than a challenge, less one for each
 // client that was getting so small an item.
 func (h *History) loads(v *verdict) (loads []demand) {
 	start, end := h.g.Start(v.Epoch), h.g.Start(v.Epoch+1)
 	first, slots := h.g.SlotAt(start), h.g.Schedule.Slots
-	asked := map[[2]int]int{}
+	asked, early := map[[2]int]int{}, map[[2]int]int{}
 	for _, e := range h.between(start, end.Add(patience)) {
 		for i := 0; e.Conduct != nil && i < len(e.Conduct.Answers); i++ {
 			a := e.Conduct.Answers[i]
 			asked[[2]int{a.Provider, a.Slot}] += a.Small
+			early[[2]int{a.Provider, a.Slot}] += a.Early
 		}
 	}
 	catalog := h.catalogs[v.After.Catalog]
@@ -41,22 +42,26 @@ func (h *History) loads(v *verdict) (loads []demand) {
 	}
 	for _, p := range v.table.Providers {
 		for slot := first; slot < first+slots; slot++ {
-			if n := asked[[2]int{p.ID, slot}]; n > 0 && p.Runs > 0 {
-				loads = append(loads, demand{p.ID, slot - first, n, v.N() * p.Runs})
+			if key := [2]int{p.ID, slot}; h.conduct && len(h.pulses) > 0 && p.Runs > 0 {
+				loads = append(loads, demand{p.ID, slot - first, asked[key], early[key], v.N() * p.Runs})
 			}
 		}
 	}
 	return loads
 }
 
-// loadIsBounded skips epochs with batches under several plans, which have no one planned rate,
-// and providers that stood still, since they see waiting reads all at once.
+// loadIsBounded holds every stretch of an epoch's slots to the bound, apart from the reads that
+// came early in its first. It skips epochs with batches under several plans, which have no one
+// planned rate, and providers that stood still, since they see waiting reads all at once.
 func loadIsBounded(h *History, r *Result) {
-	for _, v := range h.readable() {
-		of := h.conductsIn(v.Epoch)
+	for _, v := range h.verifying() {
+		of, over := h.conductsIn(v.Epoch), 0
 		for _, l := range h.loads(v) {
-			if !of(l.provider).late {
-				r.expect(l.asked <= loadFactor*l.planned, "in slot %d of epoch %d provider %d was asked %d times, for a plan of %d", l.slot, v.Epoch, l.provider, l.asked, l.planned)
+			if l.slot == 0 || over > 0 || over < -l.early {
+				over = -l.early
+			}
+			if over += l.asked - loadFactor*l.planned; !of(l.provider).late {
+				r.expect(over <= 0, "in slot %d of epoch %d provider %d was asked %d times, for a plan of %d", l.slot, v.Epoch, l.provider, l.asked, l.planned)
 			}
 		}
 	}

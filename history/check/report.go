@@ -160,3 +160,14 @@ func (h *History) blank(v *verdict) (count int) {
 	}
 	return count
 }
+
+// PrintProvider writes, for each epoch, what a provider did and what the verdict made of it.
+func (h *History) PrintProvider(w io.Writer, provider int) {
+	for _, v := range h.whole() {
+		if provider < len(v.table.Providers) {
+			c := h.conductsIn(v.Epoch)(provider)
+			fmt.Fprintf(w, "epoch %d: served %d (%d by datagram), dropped %d, lacked %d, late %v; held %d, row %+v\n",
+				v.Epoch, c.served, c.datagrams, c.dropped(), len(c.missing), c.late, v.table.Held[provider], v.table.Providers[provider])
+		}
+	}
+}

@@ -138,6 +138,7 @@ type Answers struct {
 	Slow      int `json:"slow,omitempty"`      // served, but after half the time to answer
 	Refused   int `json:"refused,omitempty"`
 	WrongJobs int `json:"wrong_jobs,omitempty"` // only the laboratory's providers cheat
+	Early     int `json:"early,omitempty"`      // those of them that came in the slot's first fifth, and may have left in the slot before
 	// Missing lists the items of the refusals that were not mere silence.
 	Missing []string `json:"missing,omitempty"`
 }

@@ -96,8 +96,7 @@ func (r *relay) answer(ctx context.Context, front *net.UDPConn, reader netip.Add
 		if read, kind := r.reads[string(answer[tagAt:tagEnd])], answer[0]; read != nil && !read.answered && (kind == piece || kind == missing || kind == unavailable) {
 			read.answered = true
 			r.count(r.provider, r.from, func(a *record.Answers) {
-				a.Small++
-				if kind == piece {
+				if r.noteSmall(a); kind == piece {
 					a.Datagrams++
 				}
 				r.note(a, read.item, read.began, kind == piece, kind == missing)

@@ -81,7 +81,7 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 		host, _, _ := net.SplitHostPort(r.RemoteAddr)
 		from, began := f.machineAt(host), time.Now()
 		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= record.LongestChallenge {
-			f.count(id, from, func(a *record.Answers) { a.Small++ })
+			f.count(id, from, f.noteSmall)
 		}
 		if f.acts("drop", id, "ordinary") {
 			f.count(id, from, func(a *record.Answers) { a.Refused++ })
@@ -112,6 +112,14 @@ func (f *farm) note(a *record.Answers, item string, began time.Time, served, mis
 		}
 	} else if a.Served++; time.Since(began) > f.genesis.Charter.AnswerTime()/2 {
 		a.Slow++
+	}
+}
+
+// noteSmall counts a read that may be a challenge.
+func (f *farm) noteSmall(a *record.Answers) {
+	start := f.genesis.SlotStart(a.Slot)
+	if a.Small++; 5*f.log.Now().Sub(start) < f.genesis.SlotStart(a.Slot+1).Sub(start) {
+		a.Early++
 	}
 }
 
