@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,21 +51,41 @@ func play(t *testing.T, scenario string, cores int) string {
 	return report
 }
 
+// untested returns the rules that had no case in a report.
+func untested(report string) (rules []string) {
+	for line := range strings.Lines(report) {
+		if words := strings.Fields(line); len(words) > 1 && words[1] == "untested" {
+			rules = append(rules, words[0])
+		}
+	}
+	return rules
+}
+
 func TestPromisesHoldInTheRecordOfAMinuteOfFaults(t *testing.T) {
-	// This scenario has no flood. Only by chance does it meet its one lost copy,
-	// have an epoch with no trouble near it, or judge its dropper without a quorum.
-	optional := regexp.MustCompile("^(flood-|lost-copies-fail|challenges-are-made|splits-flatter-nobody)")
-	for line := range strings.Lines(play(t, "minute.yaml", 6)) {
-		if strings.Contains(line, "untested") && !optional.MatchString(line) {
-			t.Errorf("the run did not put a rule to the test: %s", line)
+	// This scenario has no flood, datagram, erasure or change. Only by chance does it meet its one
+	// lost copy, have an epoch with no trouble near it, or judge its dropper without a quorum.
+	optional := regexp.MustCompile("^(flood-|datagrams-|changes-|los[st]|challenges-are-made|splits-flatter-nobody)")
+	for _, rule := range untested(play(t, "minute.yaml", 6)) {
+		if !optional.MatchString(rule) {
+			t.Errorf("the run did not put %s to the test", rule)
 		}
 	}
 }
 
+func TestPromisesHoldWhileTheMeshChanges(t *testing.T) {
+	needs(t, play(t, "changes.yaml", 4), "changes-take-force", "copies-stay", "jobs-reach-verdict", "good-providers-pass", "droppers-fail", "pay-is-settled")
+}
+
 func TestOneWaySplitsFailNoGoodProvider(t *testing.T) {
-	for line := range strings.Lines(play(t, "one-way.yaml", 4)) {
-		if strings.HasPrefix(line, "good-providers-pass") && strings.Contains(line, "untested") {
-			t.Error("no provider answered in time, so the run shows nothing")
+	needs(t, play(t, "one-way.yaml", 4), "good-providers-pass")
+}
+
+// needs fails a run that had no case for some rules, and so shows nothing.
+func needs(t *testing.T, report string, rules ...string) {
+	t.Helper()
+	for _, rule := range untested(report) {
+		if slices.Contains(rules, rule) {
+			t.Errorf("the run did not put %s to the test", rule)
 		}
 	}
 }

@@ -11,10 +11,12 @@ import (
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
-// load reads the record of a real run; testdata/small.yaml says what happened in it.
-func load(t testing.TB) []record.Event {
+// The records of two real runs. The small.yaml beside each says what happened in it.
+const firstRules, newRules = "testdata/rules-1", "testdata/rules-3"
+
+func load(t testing.TB, dir string) []record.Event {
 	t.Helper()
-	events, err := record.Load("testdata")
+	events, err := record.Load(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,8 +42,10 @@ func broken(h *History) (names []string) {
 }
 
 func TestTrueRecordPasses(t *testing.T) {
-	if names := broken(decode(t, load(t))); names != nil {
-		t.Fatalf("%v broke", names)
+	for _, dir := range []string{firstRules, newRules} {
+		if names := broken(decode(t, load(t, dir))); names != nil {
+			t.Errorf("%v broke in %s", names, dir)
+		}
 	}
 }
 
@@ -79,11 +83,15 @@ func dropBatches(v *verdict, seat int) {
 	v.inputs.Batches = slices.DeleteFunc(v.inputs.Batches, func(b *format.Batch) bool { return b.Seat == seat })
 }
 
-// doctorings are made after signatures are verified, since the tests hold no keys.
-var doctorings = []struct {
+// doctoring is a change to a record, made after signatures are verified since the tests hold no keys.
+type doctoring struct {
 	rule, what string
 	doctor     func(*History)
-}{
+}
+
+var doctorings = map[string][]doctoring{firstRules: ofAnyRules, newRules: ofNewRules}
+
+var ofAnyRules = []doctoring{
 	{"one-root", "a second certified root", func(h *History) {
 		other := *h.heads[0].Head
 		other.Root[0]++
@@ -175,7 +183,7 @@ var doctorings = []struct {
 		clear(h.verdicts[4].table.Auditors[:2])
 	}},
 	{"lost-copies-fail", "a loss forgotten", func(h *History) {
-		held := format.Copy{Item: "00", Provider: 0}
+		held := h.copyOn(0)
 		h.verdicts[3].table.Lost[held] = true
 		h.add(record.Event{Time: h.g.Cutoff(5), Conduct: &record.Conduct{Since: h.g.Cutoff(5), Answers: []record.Answers{{Missing: []string{held.Item}}}}})
 	}},
@@ -215,15 +223,17 @@ var doctorings = []struct {
 
 func TestEveryRuleCanFail(t *testing.T) {
 	covered := map[string]bool{"valid-files": true} // by TestAlteredFilesAreFound
-	for _, d := range doctorings {
-		covered[d.rule] = true
-		t.Run(d.rule+"/"+d.what, func(t *testing.T) {
-			t.Parallel()
-			h := decode(t, load(t))
-			if d.doctor(h); !slices.Contains(broken(h), d.rule) {
-				t.Errorf("only %v broke", broken(h))
-			}
-		})
+	for dir, all := range doctorings {
+		for _, d := range all {
+			covered[d.rule] = true
+			t.Run(d.rule+"/"+d.what, func(t *testing.T) {
+				t.Parallel()
+				h := decode(t, load(t, dir))
+				if d.doctor(h); !slices.Contains(broken(h), d.rule) {
+					t.Errorf("only %v broke", broken(h))
+				}
+			})
+		}
 	}
 	for _, rule := range rules {
 		if !covered[rule.name] {
@@ -233,7 +243,7 @@ func TestEveryRuleCanFail(t *testing.T) {
 }
 
 func TestAbstractsGiveTheSameReport(t *testing.T) {
-	h, events := decode(t, load(t)), load(t)
+	h, events := decode(t, load(t, newRules)), load(t, newRules)
 	want := h.Judge()
 	for _, e := range events {
 		s := e.Served
@@ -263,7 +273,7 @@ func firstOf(events []record.Event, file string) *record.Served {
 
 func TestAlteredFilesAreFound(t *testing.T) {
 	for _, file := range []string{record.Latest, record.Table, record.Inputs, record.Receipt} {
-		events := load(t)
+		events := load(t, newRules)
 		data := firstOf(events, file).Data
 		data[len(data)-1] ^= 1
 		if !slices.Contains(broken(decode(t, events)), "valid-files") {
@@ -274,7 +284,7 @@ func TestAlteredFilesAreFound(t *testing.T) {
 
 // openers returns a true file of each kind, and the function that verifies it.
 func openers(t testing.TB) (files [][]byte, open []func([]byte) error) {
-	events := load(t)
+	events := load(t, newRules)
 	h := decode(t, events)
 	for _, file := range []string{record.Latest, record.Receipt, record.Table, record.Inputs} {
 		served := firstOf(events, file)
@@ -305,7 +315,7 @@ func TestNoByteOfAFileIsUnchecked(t *testing.T) {
 func TestReceiptOneSignatureShort(t *testing.T) {
 	files, open := openers(t)
 	const acknowledgement, quorum = 65, 3
-	g := decode(t, load(t)).g
+	g := decode(t, load(t, newRules)).g
 	receipt, err := g.OpenReceipt(g.Charter, files[1])
 	if err != nil {
 		t.Fatal(err)

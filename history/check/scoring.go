@@ -91,7 +91,7 @@ func payAndWeight(h *History, r *Result) {
 }
 
 // scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
-// to its rate, or nowhere if too few reported or it is disputed, and trust returns by an eighth.
+// to its rate, or nowhere if it is unverified or disputed, and trust returns by an eighth.
 func scoresMoveSlowly(h *History, r *Result) {
 	for _, v := range h.whole() {
 		last := h.verdicts[v.Epoch-1]
@@ -101,10 +101,10 @@ func scoresMoveSlowly(h *History, r *Result) {
 		for _, was := range last.table.Providers {
 			p := v.table.Providers[was.ID]
 			least, most := was.Score-(was.Score+3)/4, was.Score+(one-was.Score+3)/4
-			if p.Reporters <= v.F() && p.Unverified || v.Verifies() && p.Disputed {
+			if p.Unverified || v.Verifies() && p.Disputed {
 				least, most = was.Score, was.Score
 			}
-			if was.Standing != "unproven" {
+			if scored := was.Standing != "unproven" && (was.Settled() || was.Score > 0); scored || !p.Settled() && p.Runs > 0 && v.Verifies() {
 				r.expect(least <= p.Score && p.Score <= most, "epoch %d moves the score of provider %d from %d to %d", v.Epoch, p.ID, was.Score, p.Score)
 			}
 		}

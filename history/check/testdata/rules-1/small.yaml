@@ -1,5 +1,4 @@
-# The run that small.history.gz records. To make it anew:
-#   history local --scenario small.yaml --out DIR && cat DIR/*/*.history | gzip -9 > small.history.gz
+# The run that small.history.gz records, with the first release and its rules. Keep it as it is.
 auditors: 4
 providers: 4
 items: 120
