@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"slices"
 
@@ -29,16 +31,49 @@ func (c *Client) Genesis() *Genesis { return c.genesis }
 func (v *Verdict) Charter() *Charter { return v.charter }
 
 // Placements calls visit with each item that the verdict's newest catalog
-// gives a provider, until it returns an error. It downloads the catalog.
+// gives a provider, until it returns an error. It downloads about 1 kB for each.
+// Under rules 1 and 2, or from static mirrors alone, it downloads the whole catalog.
 func (v *Verdict) Placements(ctx context.Context, id ProviderID, visit func(Placement) error) error {
+	if int(id) >= v.ProviderCount {
+		return v.notFound(fmt.Sprint("provider ", id))
+	}
+	account, err := v.Account(ctx, id)
+	if err != nil {
+		return err
+	} else if account == nil {
+		return v.placementsInCatalog(ctx, id, visit)
+	}
+	placements, err := v.client.pool.Holdings(ctx, v.head.After.Catalog, id, account.Copies)
+	if errors.Is(err, fs.ErrNotExist) {
+		return v.placementsInCatalog(ctx, id, visit)
+	} else if err != nil {
+		return err
+	}
+	empty, err := v.Ask(ctx, Question{Kind: AskItem, Item: catalog.EmptyItem}) // no listing has it
+	if err != nil {
+		return err
+	}
+	if empty.Item != nil {
+		for _, h := range empty.Item.Holders {
+			if h.Provider.ID == id {
+				placements = append(placements, Placement{Item: catalog.EmptyItem, Due: h.Due})
+			}
+		}
+	}
+	for _, placement := range placements {
+		if err := visit(placement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *Verdict) placementsInCatalog(ctx context.Context, id ProviderID, visit func(Placement) error) error {
 	newest := v.head.After.Catalog
 	return v.client.withCatalog(ctx, newest, func(store *catalog.Store) error {
 		version, err := store.At(newest.Seq)
 		if err != nil {
 			return err
-		}
-		if int(id) >= len(version.Providers()) {
-			return v.notFound(fmt.Sprint("provider ", id))
 		}
 		return version.HeldBy(id, visit)
 	})

@@ -1,7 +1,11 @@
 package client_test
 
 import (
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
@@ -74,5 +79,40 @@ func TestACopyIsNotReleasedForOneThatNobodyAudited(t *testing.T) {
 		if got := must(w.latest().Released(t.Context(), 0, moved)); len(got) != 1 {
 			t.Errorf("%s, and the copy stays after the new one was audited", name)
 		}
+	}
+}
+
+func TestAProvidersCopiesAreListedWithoutTheCatalog(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	mirror := newHost(t, http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/"+layout.Holdings) {
+			http.NotFound(answer, r)
+		} else {
+			w.Handler().ServeHTTP(answer, r)
+		}
+	}))
+	for server, needsCatalog := range map[*host]bool{w.auditors[0]: false, mirror: true} {
+		dir := filepath.Join(t.TempDir(), "catalog")
+		v := must(w.open(client.Options{CatalogDir: dir, OnlyServers: true}, server).Latest(t.Context()))
+		var got []client.ItemID
+		must(0, v.Placements(t.Context(), 3, func(p client.Placement) error { got = append(got, p.Item); return nil }))
+		if _, err := os.Stat(dir); !slices.Equal(got, []client.ItemID{content.ID(w.small), catalog.EmptyItem}) || (err == nil) != needsCatalog {
+			t.Errorf("got %v, and of the catalog's folder: %v", got, err)
+		}
+	}
+}
+
+func TestAnUploadThatWasNeverListedIsReleased(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	stored := []client.ItemID{content.ID(w.data)} // the catalog has it on providers 0 to 2
+	if got := must(w.latest().Released(t.Context(), 3, stored)); !slices.Equal(got, stored) {
+		t.Errorf("released are %v", got)
+	}
+	w.Change(t, catalog.Draft{Drop: stored})
+	w.pass(5)
+	if got := must(w.latest().Released(t.Context(), 3, stored)); !slices.Equal(got, stored) {
+		t.Errorf("after the item was dropped, released are %v", got)
 	}
 }

@@ -1,4 +1,4 @@
-# Prometheus alert rules for an auditor. docs/operations.md says what to do about each.
+# Prometheus alert rules. docs/operations.md and docs/provider.md say what to do about each.
 groups:
   - name: auditmesh-auditor
     rules:
@@ -39,7 +39,34 @@ groups:
         annotations:
           summary: Under 2 GiB are free. With a full disk the auditor leaves the mesh.
       - alert: DiskFailing
-        expr: increase(auditmesh_disk_failures_total[15m]) > 0
+        # Damage that is found at start is counted before the first scrape, so it shows no increase.
+        expr: |
+          increase(auditmesh_disk_failures_total[15m]) > 0
+          or (auditmesh_disk_failures_total > 0 and on (job, instance) time() - process_start_time_seconds < 15 * 60)
         labels: {severity: critical}
         annotations:
           summary: A write or sync failed, or a file was found damaged. The log names it.
+  - name: auditmesh-provider
+    rules:
+      - alert: ProviderDown
+        expr: up{job="auditmesh-provider"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The provider's daemon does not answer, so it is failing its challenges.
+      - alert: ProviderNotReady
+        expr: auditmesh_provider_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The provider's disk is hung or not mounted, or its bucket does not answer. /readyz says which.
+      - alert: ProviderFailed
+        expr: auditmesh_provider_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The latest verdict fails this provider. `auditmesh explain NAME` says why.
+      - alert: ProviderLostCopies
+        expr: auditmesh_provider_lost_copies > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The latest verdict marks copies on this provider as lost. Check its disks.

@@ -11,5 +11,9 @@ dir: /var/lib/auditmesh-provider
 # Jobs at once, if your record says --runs-jobs.
 # jobs: 2
 
+# Limits on downloads: bytes a second, and bytes in a calendar month. Audits are never limited.
+# download-rate: 2MB
+# monthly-downloads: 500GB
+
 # Private networks that the auditors may be in.
 # allow: [10.0.0.0/8]

@@ -125,6 +125,16 @@ paths:
       summary: The tree file of a change, from which clients of a mirror build the proofs of items.
       parameters: [{$ref: "#/components/parameters/Seq"}, {$ref: "#/components/parameters/Range"}]
       responses: *file
+  /v1/holdings/{seq}/{provider}:
+    get:
+      tags: [live]
+      operationId: getHoldings
+      summary: Up to 256 of a provider's placements in one version of the catalog, each with its proof.
+      parameters:
+        - {$ref: "#/components/parameters/Seq"}
+        - {name: provider, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: from, in: query, description: How many placements to skip., schema: {type: integer, minimum: 0, default: 0}}
+      responses: *file
   /v1/receipts/{epoch}/{slot}:
     get:
       tags: [live]

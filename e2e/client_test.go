@@ -219,7 +219,7 @@ func (u *user) followOpenAPI() {
 	u.check(yaml.Unmarshal(data, &api))
 	genesis, err := client.ParseGenesis(u.read("genesis.json"))
 	u.check(err)
-	fill := strings.NewReplacer("{epoch}/proof", "1/proof?provider=0", "{epoch}", fmt.Sprint(u.mesh.Epoch), "{slot}", "5", "{seq}", fmt.Sprint(genesis.Catalog.Seq),
+	fill := strings.NewReplacer("{epoch}/proof", "1/proof?provider=0", "{epoch}", fmt.Sprint(u.mesh.Epoch), "{slot}", "5", "{provider}", "0", "{seq}", fmt.Sprint(genesis.Catalog.Seq),
 		"charters/{hash}", "charters/"+genesis.Charter.Hash().String(), "modules/{hash}", "modules/"+job.ModuleHash(nil).String())
 	calls := 0
 	for path, operations := range api.Paths {

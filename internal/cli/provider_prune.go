@@ -208,11 +208,11 @@ func (p *pruning) readElsewhere(ctx context.Context, fetcher *fetch.Fetcher, id 
 func (p *pruning) latest(ctx context.Context) (*client.Verdict, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.verdict.Late() {
+	if p.verdict.Overdue() {
 		v, err := p.client.Latest(ctx)
 		if err != nil {
 			return nil, err
-		} else if v.Late() {
+		} else if v.Overdue() {
 			return nil, fmt.Errorf("the verdict after %d is late", v.Epoch)
 		}
 		p.verdict = v

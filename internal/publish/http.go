@@ -26,12 +26,13 @@ const (
 // Routes adds the read-only API to mux, with the catalog's files from store.
 func (d *Dir) Routes(mux *http.ServeMux, store *catalog.Store) {
 	for pattern, handler := range map[string]http.HandlerFunc{
-		layout.Genesis:                    d.serveGenesis,
-		layout.Latest:                     func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
-		layout.Charters + "/{hash}":       d.serveCharter,
-		layout.Epochs + "/{epoch}/{file}": func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
-		layout.Changes + "/{seq}":         serveCatalog(store.ChangeFile),
-		layout.Trees + "/{seq}":           serveCatalog(store.TreeFile),
+		layout.Genesis:                        d.serveGenesis,
+		layout.Latest:                         func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
+		layout.Charters + "/{hash}":           d.serveCharter,
+		layout.Epochs + "/{epoch}/{file}":     func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
+		layout.Changes + "/{seq}":             serveCatalog(store.ChangeFile),
+		layout.Trees + "/{seq}":               serveCatalog(store.TreeFile),
+		layout.Holdings + "/{seq}/{provider}": serveHoldings(store),
 	} {
 		mux.Handle("GET /"+pattern, public(handler))
 		mux.Handle("OPTIONS /"+pattern, public(servePreflight))

@@ -21,6 +21,19 @@ tests:
       - {series: 'auditmesh_roster_auditors{job="auditmesh", instance="QuorumAtRisk"}', values: 300x30}
       - {series: 'auditmesh_quorum_auditors{job="auditmesh", instance="QuorumAtRisk"}', values: 201x30}
       - {series: 'auditmesh_connected_auditors{job="auditmesh", instance="QuorumAtRisk"}', values: 250x30}
+      - {series: 'auditmesh_disk_failures_total{job="auditmesh", instance="damaged at start"}', values: 1x30}
+      - {series: 'process_start_time_seconds{job="auditmesh", instance="damaged at start"}', values: 0x14 900x15}
+      - {series: 'auditmesh_disk_failures_total{job="auditmesh", instance="damaged long ago"}', values: 1x30}
+      - {series: 'process_start_time_seconds{job="auditmesh", instance="damaged long ago"}', values: 0x30}
+      - {series: 'process_start_time_seconds{job="auditmesh", instance="healthy"}', values: 0x14 900x15}
+      - {series: 'up{job="auditmesh-provider", instance="healthy"}', values: 1x30}
+      - {series: 'auditmesh_provider_ready{job="auditmesh-provider", instance="healthy"}', values: 1x30}
+      - {series: 'auditmesh_provider_failed{job="auditmesh-provider", instance="healthy"}', values: 0x30}
+      - {series: 'auditmesh_provider_lost_copies{job="auditmesh-provider", instance="healthy"}', values: 0x30}
+      - {series: 'up{job="auditmesh-provider", instance="ProviderDown"}', values: 0x30}
+      - {series: 'auditmesh_provider_ready{job="auditmesh-provider", instance="ProviderNotReady"}', values: 0x30}
+      - {series: 'auditmesh_provider_failed{job="auditmesh-provider", instance="ProviderFailed"}', values: 1x30}
+      - {series: 'auditmesh_provider_lost_copies{job="auditmesh-provider", instance="ProviderLostCopies"}', values: 2x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -31,4 +44,9 @@ tests:
           - {labels: '{alertname="ClockOff", instance="ClockOff"}', value: 1}
           - {labels: '{alertname="DiskLow", instance="DiskLow"}', value: 1}
           - {labels: '{alertname="DiskFailing", instance="DiskFailing"}', value: 1}
+          - {labels: '{alertname="DiskFailing", instance="damaged at start"}', value: 1}
+          - {labels: '{alertname="ProviderDown", instance="ProviderDown"}', value: 1}
+          - {labels: '{alertname="ProviderNotReady", instance="ProviderNotReady"}', value: 1}
+          - {labels: '{alertname="ProviderFailed", instance="ProviderFailed"}', value: 1}
+          - {labels: '{alertname="ProviderLostCopies", instance="ProviderLostCopies"}', value: 1}
           - {labels: '{alertname="QuorumAtRisk", instance="QuorumAtRisk"}', value: 1}

@@ -3,6 +3,7 @@
 package layout
 
 import (
+	"fmt"
 	"strconv"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -16,6 +17,7 @@ const (
 	Charters = "v1/charters"
 	Changes  = "v1/changes"
 	Trees    = "v1/catalog"
+	Holdings = "v1/holdings"
 )
 
 // ProofHeader holds, in base64, the proof that a request for Latest asked for.
@@ -44,3 +46,9 @@ func Change(seq uint64) string { return Changes + "/" + strconv.FormatUint(seq, 
 
 // Tree returns the path of the catalog's tree file for a change.
 func Tree(seq uint64) string { return Trees + "/" + strconv.FormatUint(seq, 10) }
+
+// Listing returns where a live server has a provider's placements in one
+// version of the catalog, from the given one on.
+func Listing(seq uint64, p mesh.ProviderID, first int) string {
+	return fmt.Sprintf("%s/%d/%d?from=%d", Holdings, seq, p, first)
+}

@@ -1,0 +1,39 @@
+package publish
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// serveHoldings answers with one page of a provider's listing.
+func serveHoldings(store *catalog.Store) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		seq, seqErr := strconv.ParseUint(r.PathValue("seq"), 10, 64)
+		provider, providerErr := strconv.ParseUint(r.PathValue("provider"), 10, 32)
+		first, firstErr := strconv.ParseUint(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 64)
+		if cmp.Or(seqErr, providerErr, firstErr) != nil {
+			refuse(w, http.StatusBadRequest, "the change, the provider and from are numbers")
+			return
+		}
+		version, err := store.At(seq)
+		if err == nil && provider >= uint64(len(version.Providers())) {
+			refuse(w, http.StatusNotFound, "this version of the catalog has no such provider")
+			return
+		}
+		var page []byte
+		var fault error
+		if err == nil {
+			fault = durable.ReadMapped(func() { page, err = version.ListingFrom(mesh.ProviderID(provider), first) })
+		}
+		if err = cmp.Or(fault, err); err != nil {
+			refuseFor(w, err)
+			return
+		}
+		send(w, immutable, page)
+	}
+}
