@@ -56,6 +56,7 @@ func TestThePageShowsTheTruthOrRefuses(t *testing.T) {
 	vectors := serve(t, withPage(http.FileServer(http.Dir("../../testdata/vectors/site"))))
 	browse(t, "pages", append(env, "VECTORS="+vectors)...)
 	browse(t, "lies", env...)
+	browse(t, "mishaps", env...)
 }
 
 func TestThePageAtFullScale(t *testing.T) {

@@ -59,7 +59,7 @@ func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.row
 // be the auditors' fault.
 func (h *Health) gone(p mesh.ProviderID, policy Policy) bool {
 	row := h.row(p)
-	return row.Standing.Failed() && !row.Contested && !row.Unverified && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience)
+	return row.ProvenFailed() && !row.Unverified && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience)
 }
 
 // Policy says which items need repair. Zero values take the defaults.

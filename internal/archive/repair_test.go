@@ -186,7 +186,7 @@ func TestRepairInRoundsIsStillWorstFirst(t *testing.T) {
 func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
 	items := []catalog.Item{{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}, {Provider: 2}}}}
 	h := health(9, 9, 9)
-	h.Providers[0].Contested, h.Providers[1].Unverified = true, true
+	h.Providers[0].Disputed, h.Providers[1].Unverified = true, true
 	needs := must(RepairList(catalogtest.New(t, 4, catalogtest.Providers(3), items).Version, h, Policy{}))
 	if len(needs) != 1 || needs[0].Missing != 1 || !slices.Equal(needs[0].Failed, []mesh.ProviderID{2}) {
 		t.Errorf("%+v", needs)

@@ -64,7 +64,12 @@ type Handle interface {
 	Send(to mesh.AuditorID, lane peer.Lane, msg []byte)
 	// Traffic returns the totals since the start.
 	Traffic() Traffic
+	// Audit returns the counts of reads since the start.
+	Audit() audit.Stats
 }
+
+// Audit implements Handle.
+func (n *node) Audit() audit.Stats { return n.runner.Stats() }
 
 // Traffic counts bytes above TCP. Peers includes TLS, and what was fetched
 // from other auditors over HTTP.

@@ -64,8 +64,11 @@ func (d *Drawing) Lot(run, attempt int) Lot { return Cast(d.seed, run, attempt) 
 
 // Target returns what the batch asked at a position.
 func (d *Drawing) Target(run, attempt int) (batch.Target, error) {
-	p, lot := d.plan.Provider(run), d.Lot(run, attempt)
-	from := int(d.redraws[batch.Redraw{Run: run, Attempt: attempt}.Position()])
+	return d.From(d.plan.Provider(run), d.Lot(run, attempt), int(d.redraws[batch.Redraw{Run: run, Attempt: attempt}.Position()]))
+}
+
+// From returns what a lot asks of a provider if its batch names the draw from.
+func (d *Drawing) From(p mesh.ProviderID, lot Lot, from int) (batch.Target, error) {
 	t, draw, err := d.unreleased(p, lot, from)
 	if draw == batch.MaxDraws {
 		return d.plan.Draw(p, lot.again(from))
@@ -105,7 +108,7 @@ func (d *Drawing) unreleased(p mesh.ProviderID, lot Lot, from int) (batch.Target
 		if err != nil {
 			return t, draw, err
 		}
-		if released, err := d.Released(t); err != nil || !released {
+		if released, err := d.plan.Released(d.newest, t); err != nil || !released {
 			return t, draw, err
 		}
 		if left, err := d.newest.Holdings(p, d.plan.Epoch); err != nil {
@@ -117,14 +120,15 @@ func (d *Drawing) unreleased(p mesh.ProviderID, lot Lot, from int) (batch.Target
 	return batch.Target{}, batch.MaxDraws, nil
 }
 
-// Released reports whether a copy in the plan is no longer due in the newest version.
-func (d *Drawing) Released(t batch.Target) (bool, error) {
-	if d.newest == nil || !d.newest.ReleasedSince(t.Provider, d.plan.Catalog.Ref().Seq) {
+// Released reports whether a copy in the plan is no longer due in a newer version,
+// which may be nil.
+func (p *Plan) Released(newest Catalog, t batch.Target) (bool, error) {
+	if newest == nil || !newest.ReleasedSince(t.Provider, p.Catalog.Ref().Seq) {
 		return false, nil
 	}
-	item, _, err := d.newest.Item(t.Item)
+	item, _, err := newest.Item(t.Item)
 	holder, held := item.Holder(t.Provider)
-	return !held || holder.Due > d.plan.Epoch, err
+	return !held || holder.Due > p.Epoch, err
 }
 
 // again returns the lot of one of a challenge's draws. Draw 0 is the lot itself.

@@ -66,6 +66,46 @@ func TestAProviderWithoutPayeeIsPaidByName(t *testing.T) {
 	}
 }
 
+func TestHeldPayIsSettledByTheNextVerifiedVerdict(t *testing.T) {
+	const tenth = verdict.Whole / 10
+	var (
+		unverified = verdict.ProviderRow{Runs: 1, Standing: verdict.Passing, Unverified: true}
+		disputed   = verdict.ProviderRow{Runs: 1, Standing: verdict.FailedRate, Disputed: true}
+		passing    = verdict.ProviderRow{Runs: 1, Standing: verdict.Passing}
+		failed     = verdict.ProviderRow{Runs: 1, Standing: verdict.FailedRuns}
+		emptied    = verdict.ProviderRow{Standing: verdict.Unproven, Unverified: true}
+	)
+	named := func(names string, rows ...verdict.ProviderRow) []verdict.ProviderRow {
+		for i := range rows {
+			rows[i].Name = names[i : i+1]
+		}
+		return rows
+	}
+	var ledger Ledger
+	expect := func(want string, waiting bool) {
+		t.Helper()
+		payout, _ := ledger.Split(Amount{units: 20})
+		if got := fmt.Sprint(payout.Payments, payout.Unallocated, payout.Held); got != want || ledger.Waiting() != waiting {
+			t.Errorf("got %s, want %s; waiting is %v", got, want, ledger.Waiting())
+		}
+	}
+	// The range is two epochs. The first provider changes its payee in the second.
+	err := errors.Join(
+		ledger.Add(1, named("abcde", unverified, disputed, unverified, unverified, unverified), []uint64{tenth, tenth, tenth, tenth, tenth}, verdict.Whole),
+		ledger.Add(2, named("zbcde", disputed, passing, unverified, unverified, unverified), []uint64{tenth, 0, tenth, tenth, tenth}, verdict.Whole))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect("[{b 1}] 19 8", true)
+	ledger.Settle(named("zbcde", passing, failed, failed, emptied, disputed))
+	expect("[{a 1} {b 1} {z 1}] 17 2", true)
+	ledger.Settle(named("zbcde", passing, passing, passing, passing, passing))
+	expect("[{a 1} {b 1} {e 2} {z 1}] 15 0", false)
+	if ledger.Add(3, []verdict.ProviderRow{{Share: verdict.Whole}}, []uint64{1}, 0) == nil {
+		t.Error("more was held than is unallocated")
+	}
+}
+
 func TestARangeWithAGapIsRefused(t *testing.T) {
 	var ledger Ledger
 	if _, err := ledger.Split(Amount{}); err == nil {

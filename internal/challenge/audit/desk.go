@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -61,6 +62,10 @@ type Setup struct {
 	ExtraPerSecond int
 	// MaxInFlight caps the reads that await an answer. 0 means the default.
 	MaxInFlight int
+	// Tips holds what others have said of lost copies. If it is nil, there are none.
+	Tips *Tips
+	// LeastReads replaces DefaultLeastReads, for a simulation of part of a large mesh.
+	LeastReads int
 }
 
 // term is the auditor's state for one epoch.
@@ -100,25 +105,31 @@ type Desk struct {
 	receipted   map[batch.Origin]mesh.Hash    // own batches that a quorum acknowledged, by their IDs
 	early       []*batch.Batch                // of epochs that have not been opened
 
-	agenda    *docket.Agenda
-	freshDue  bool // the agenda may have claims to hand out
-	lanes     [laneCount]lane
+	adopted uint64            // the newest catalog version that a verdict has adopted
+	newest  challenge.Catalog // that one, or the last that was at hand; nil before any
+
+	agenda    *agenda.Agenda
 	allowance allowance
-	errands   errands
-	shutOut   map[mesh.ProviderID]*refusal // found, and not yet reported
-	idle      map[mesh.AuditorID]bool      // likewise
+	exams     exams
+	reruns    jobQueue
+	sweeps    map[mesh.ProviderID]*sweep
+	servedIn  map[mesh.ProviderID]uint64     // the slotNumber in which an exam was last served
+	reaching  bool                           // most runs passed in the slot that was last closed
+	shutOut   map[mesh.ProviderID]mesh.Epoch // found in that epoch, and not yet reported
+	idle      map[mesh.AuditorID]bool        // found, and not yet reported
 }
 
 // NewDesk returns a desk that has heard nothing.
 func NewDesk(setup Setup) *Desk {
 	setup.ExtraPerSecond = cmp.Or(setup.ExtraPerSecond, DefaultExtraPerSecond)
 	setup.Records = cmp.Or(setup.Records, carry.New(setup.Genesis.Schedule))
+	setup.Tips, setup.LeastReads = cmp.Or(setup.Tips, new(Tips)), cmp.Or(setup.LeastReads, DefaultLeastReads)
 	return &Desk{
-		Setup: setup, mesh: setup.Genesis.ID(), agenda: docket.NewAgenda(),
+		Setup: setup, mesh: setup.Genesis.ID(), agenda: agenda.New(setup.Genesis.ID(), setup.Vouchers),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		errands:  errands{all: map[*errand]bool{}},
-		shutOut:  map[mesh.ProviderID]*refusal{}, idle: map[mesh.AuditorID]bool{},
+		exams:    exams{busy: map[mesh.ProviderID]int{}}, sweeps: map[mesh.ProviderID]*sweep{}, servedIn: map[mesh.ProviderID]uint64{},
+		shutOut: map[mesh.ProviderID]mesh.Epoch{}, idle: map[mesh.AuditorID]bool{},
 	}
 }
 
@@ -128,8 +139,8 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 	if h.Epoch <= d.final {
 		return
 	}
-	d.final, d.readable, d.freshDue = h.Epoch, h.Readable, true
-	d.agenda.Learn(h.Epoch, state)
+	d.final, d.readable = h.Epoch, h.Readable
+	d.learnLosses(h.Epoch, h.After.Catalog.Seq, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.unheard, func(o batch.Origin, _ bool) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.receipted, func(o batch.Origin, _ mesh.Hash) bool { return o.Epoch <= h.Epoch })
@@ -154,18 +165,18 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	origin := batch.Origin{Epoch: epoch, Slot: slot, Author: t.self}
 	d.reseed(origin)
 	d.agenda.BeginSlot(epoch)
-	d.slot, d.freshDue = slot, true
+	d.slot = slot
+	d.openNewest(epoch)
 	d.hearEarly()
 	if d.signed[origin] != nil {
 		return nil, ErrSigned
 	}
-	d.probeLosses(schedule.SlotStart(epoch, slot))
 
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
 	d.stats.Contests += uint64(len(contests))
 	quotas := t.runs.allot(slot, schedule.Slots, contests, int(schedule.SlotLength().Seconds()*float64(d.ExtraPerSecond)))
 	d.allowance.reset(t.plan, quotas)
-	d.errands.ready, d.errands.parked = append(d.errands.parked, d.errands.ready...), nil
+	d.openExams(schedule.SlotStart(epoch, slot))
 	return d.newSheet(origin, quotas), nil
 }
 
@@ -238,8 +249,8 @@ func (d *Desk) Hear(b *batch.Batch) {
 // take acts on a batch. Its term is nil if this desk did not plan its epoch.
 func (d *Desk) take(t *term, b *batch.Batch) {
 	under := cmp.Or(t, d.now)
-	d.agenda.Hear(under.plan, len(under.Charter.Roster), b)
-	d.freshDue = d.freshDue || len(b.Claims) > 0
+	d.agenda.Hear(under.plan, under.Charter.Roster, b)
+	d.exams.fresh = d.exams.fresh || len(b.Claims) > 0
 	if t == nil {
 		return
 	}
@@ -316,7 +327,7 @@ func (d *Desk) Sign(s *Sheet, body batch.Body) (*batch.Batch, error) {
 		return nil, fmt.Errorf("epoch %d, slot %d: %w", s.Epoch, s.Slot, ErrSigned)
 	}
 	body.Results = d.shorten(s, body.Results)
-	b := batch.Sign(s.secret, d.mesh, batch.Header{Epoch: s.Epoch, Slot: s.Slot, Author: s.Author, Catalog: s.Catalog.Ref().Seq}, body)
+	b := batch.Sign(s.secret, d.mesh, batch.Header{Version: s.plan.Version(), Epoch: s.Epoch, Slot: s.Slot, Author: s.Author, Catalog: s.Catalog.Ref().Seq}, body)
 	d.signed[s.Origin], d.unheard[s.Origin] = b, true
 	d.stats.Batches++
 	return b, nil

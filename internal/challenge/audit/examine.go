@@ -1,152 +1,188 @@
 package audit
 
 import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// With f liars ready to agree, one honest auditor in 201 being unlucky is enough
-// to make a report stand. So each needs several failures in a row.
 const (
-	// controlTries is how many other items must fail before none is "served".
+	// controlTries is how many other copies must fail before none is "served".
 	controlTries = 4
-	// silenceTries is how many times a recheck asks again for a silent range.
-	silenceTries = 2
-	// freshRanges is how many random ranges show a repair, beside the one that
-	// was lost and the item's last chunk.
-	freshRanges = 2
+	// controlDraws is how many are drawn to find one that suits.
+	controlDraws = 16
+	// longPatience is how many times the time to answer a recheck waits for its
+	// last read. A copy that is served by then is slow, and not lost.
+	longPatience = 3
+	// A read is prompt if it takes a fifth of the time to answer. A test mesh with
+	// very little time gets leastPrompt, or half of that time.
+	promptShare = 5
+	leastPrompt = 250 * time.Millisecond
+	// manyAuditors is the least roster on which a claim needs ten confirmations.
+	manyAuditors = 28
+	// proofBytesPerLevel is what each level of an item's tree adds to an answer.
+	proofBytesPerLevel = 64
 )
 
-// examiner puts one inquiry's questions to a provider, one after another.
-type examiner struct {
-	world World
-	view  View
-	plan  *challenge.Plan
-	state *docket.State
-	seed  challenge.Seed
-	drawn int
-	err   error // from a damaged catalog
-}
-
-// finding is what a follow-up shows.
+// finding is what testing a copy shows.
 type finding int
 
 const (
 	nothing finding = iota
-	itemWithheld
-	shutOut // of every control item, and some met silence
-	refused // the same with bad data alone, which no outage explains
+	served
+	lost
+	shutOut // no other copy is served either
 )
 
-func (e *examiner) in(w World) *examiner {
-	e.world = w
-	return e
+// control is what asking for a provider's other copies shows.
+type control int
+
+const (
+	uncontrolled control = iota
+	noneServed
+	anyServed
+	// comparableServed means promptly, and with no smaller an answer. Otherwise a
+	// silence may be owed to the provider's load, or to a path that drops large packets.
+	comparableServed
+)
+
+// proof is how many reads of a range must fail to show that its copy is lost.
+// Another copy is served after the first, and between any two.
+type proof struct {
+	refusals, silences int
+	patient            bool // the last silence lasts for longPatience
 }
 
-func (e *examiner) ask(t batch.Target) mesh.Outcome {
-	_, outcome := e.world.Read(e.view, t)
-	return outcome
-}
-
-func (e *examiner) lot() challenge.Lot {
-	e.drawn++
-	return challenge.Cast(e.seed, e.drawn, 0)
-}
-
-// followUp looks into a failed challenge. A provider may stay silent on what it
-// has lost, so silence earns the same range again, never an easier one.
-func (e *examiner) followUp(t batch.Target, first mesh.Outcome) finding {
-	if first == mesh.NoAnswer && !e.ask(t).Failed() {
-		return nothing
+// test asks for the exam's range until that is served or proved lost. It has
+// already failed so many times, and since is the control after that. A provider
+// may stay silent on what it has lost, so silence earns the same range again, never an easier one.
+func (e *exam) test(need proof, failed int, since control, done func(finding)) {
+	patience := e.term.Charter.Params.AnswerTime()
+	if need.patient && failed+1 >= need.silences {
+		patience *= longPatience
 	}
-	switch control := e.control(t); {
-	case control == mesh.NoAnswer:
-		return shutOut
-	case control == mesh.BadData:
-		return refused
-	case control == mesh.Pass && first == mesh.NoAnswer && e.ask(t).Failed():
-		return itemWithheld // asked once more, in case an outage had just ended
-	}
-	return nothing
+	e.ask(e.target, patience, func(a Answer) {
+		failures, wanted := need.refusals, anyServed
+		if a.Outcome == mesh.NoAnswer {
+			failures, wanted = need.silences, comparableServed
+		}
+		switch enough := failed+1 >= failures; {
+		case a.Outcome == mesh.Pass:
+			done(served)
+		case !a.Outcome.Failed():
+			done(nothing)
+		case enough && since >= wanted:
+			done(lost)
+		default:
+			e.control(controlTries, func(c control) {
+				switch {
+				case c == noneServed:
+					done(shutOut)
+				case c < wanted:
+					done(nothing)
+				case enough:
+					done(lost)
+				default:
+					e.test(need, failed+1, c, done)
+				}
+			})
+		}
+	})
 }
 
-// control asks for other items than t's until one does not fail. It gives bad
-// data only if all of them did.
-func (e *examiner) control(t batch.Target) mesh.Outcome {
-	all := mesh.BadData
-	for range controlTries {
-		other, ok := e.otherThan(t)
-		if !ok {
-			return mesh.NotAsked
-		}
-		if outcome := e.ask(other); !outcome.Failed() {
-			return outcome
-		} else if outcome == mesh.NoAnswer {
-			all = outcome
-		}
+// control asks for other copies than the exam's until one is served.
+func (e *exam) control(tries int, done func(control)) {
+	other, ok := e.otherCopy()
+	if !ok {
+		done(uncontrolled)
+		return
 	}
-	return all
+	answer := e.term.Charter.Params.AnswerTime()
+	prompt := max(answer/promptShare, min(leastPrompt, answer/2))
+	e.ask(other, answer, func(a Answer) {
+		switch {
+		case a.Outcome == mesh.Pass && a.Took <= prompt && answerBytes(other) >= answerBytes(e.target):
+			done(comparableServed)
+		case a.Outcome == mesh.Pass:
+			done(anyServed)
+		case !a.Outcome.Failed():
+			done(uncontrolled)
+		case tries > 1:
+			e.control(tries-1, done)
+		default:
+			done(noneServed)
+		}
+	})
 }
 
-// otherThan draws a range of another item that is not known to be lost. Of a
-// provider that has next to none such, it draws any range.
-func (e *examiner) otherThan(t batch.Target) (other batch.Target, ok bool) {
-	for range 16 {
-		if other, e.err = e.plan.DrawItem(t.Provider, e.lot()); e.err != nil {
-			return other, false
-		}
-		if other.Item != t.Item && e.state.Loss(t.Provider, other.Item) == nil {
+// answerBytes returns about how long the answer to a read is.
+func answerBytes(t batch.Target) uint64 {
+	return t.Length + proofBytesPerLevel*uint64(bits.Len64((t.Size-1)/batch.ChunkBytes))
+}
+
+// otherCopy draws a fresh range of another copy that the provider should serve,
+// and if it can, one whose answer is as long as that for the exam's range.
+func (e *exam) otherCopy() (best batch.Target, ok bool) {
+	want := answerBytes(e.target)
+	for range controlDraws {
+		t, err := e.term.plan.Draw(e.target.Provider, e.randomLot())
+		if e.note(err); err != nil {
 			break
 		}
-	}
-	return other, true
-}
-
-// recheck tests a claim about an item.
-func (e *examiner) recheck(c *batch.Claim) docket.Vote {
-	t, owed, err := docket.Locate(e.plan, c)
-	switch {
-	case err != nil:
-		e.err = err
-		return docket.Undecided
-	case !owed:
-		return docket.Refute
-	case c.Kind == batch.Restored:
-		return e.restored(t)
-	}
-	return e.lost(t)
-}
-
-// lost confirms bad data at once, and silence only if it persists while other
-// items are served: a provider that is down has not lost anything.
-func (e *examiner) lost(t batch.Target) docket.Vote {
-	for try := 0; ; try++ {
-		switch outcome := e.ask(t); {
-		case outcome == mesh.Pass:
-			return docket.Refute
-		case outcome == mesh.BadData, outcome == mesh.NoAnswer && try == silenceTries:
-			return docket.Confirm
-		case outcome == mesh.NotAsked, e.control(t) != mesh.Pass:
-			return docket.Undecided
+		if t.Item == e.target.Item || e.gone(t) {
+			continue
+		}
+		for chunks := uint64(1); chunks <= batch.MaxChunks && answerBytes(t) < want; chunks++ {
+			t = t.Around(min(t.Offset, t.Size-min(t.Size, chunks*batch.ChunkBytes)), chunks)
+		}
+		if answerBytes(t) >= want && !e.agenda.Claimed(t) {
+			return t, true
+		}
+		if !ok || answerBytes(t) > answerBytes(best) {
+			best, ok = t, true
 		}
 	}
+	return best, ok
 }
 
-// restored confirms that a copy serves the range it had lost, and ranges that
-// its provider could not have known to fetch.
-func (e *examiner) restored(t batch.Target) docket.Vote {
-	targets := []batch.Target{t, t.Around(t.Size-1, 1)}
-	for range freshRanges {
-		targets = append(targets, e.lot().Within(t))
+func (d *Desk) randomLot() (lot challenge.Lot) {
+	for i := 0; i < len(lot); i += 8 {
+		binary.LittleEndian.PutUint64(lot[i:], d.rand.Uint64())
 	}
-	for _, target := range targets {
-		if outcome := e.ask(target); outcome.Failed() {
-			return docket.Refute
-		} else if outcome == mesh.NotAsked {
-			return docket.Undecided
+	return lot
+}
+
+// fewVoters reports whether so few rechecks decide a claim that each must be thorough.
+// Otherwise their number makes up for it, and the cap on a provider's load leaves
+// each little room.
+func (e *exam) fewVoters() bool { return len(e.term.Charter.Roster) < manyAuditors }
+
+// testRepair asks for the range that was lost, and for others that the provider
+// could not have known to fetch.
+func (e *exam) testRepair(done func(finding)) {
+	t := e.target
+	ranges := []batch.Target{t, e.randomLot().Within(t)}
+	if e.fewVoters() {
+		ranges = append(ranges, e.randomLot().Within(t), t.Around(t.Size-1, 1))
+	}
+	e.askAll(ranges, done)
+}
+
+func (e *exam) askAll(ranges []batch.Target, done func(finding)) {
+	e.ask(ranges[0], e.term.Charter.Params.AnswerTime(), func(a Answer) {
+		switch {
+		case a.Outcome.Failed():
+			done(lost)
+		case a.Outcome != mesh.Pass:
+			done(nothing)
+		case len(ranges) > 1:
+			e.askAll(ranges[1:], done)
+		default:
+			done(served)
 		}
-	}
-	return docket.Confirm
+	})
 }

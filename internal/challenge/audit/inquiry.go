@@ -2,231 +2,254 @@ package audit
 
 import (
 	"container/heap"
-	"encoding/binary"
-	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// World is how inquiries reach providers. Its calls may block.
-type World interface {
-	// Read makes one verified read, and returns the bytes if it passed.
-	Read(view View, target batch.Target) ([]byte, mesh.Outcome)
-	// Rerun runs a job again. An error accuses nobody.
-	Rerun(view View, rec *job.Record) (job.Digest, error)
-}
+const (
+	// InquiryPercent caps an auditor's reads in a slot that are not challenges, as a
+	// share of its planned ones.
+	InquiryPercent = 10
+	// DefaultLeastReads is what a tiny mesh gets instead, beside a spot check of each peer.
+	DefaultLeastReads = 64
+)
 
-// Inquiry is work beside the planned challenges: a follow-up, recheck, spot
-// check or re-run. It may take several reads, and outlast its slot. None of its
-// reads counts towards a provider's failure rate.
-type Inquiry struct {
-	at   time.Time
-	lane laneID
-	moot func() bool // if not nil, asked just before it starts
-	// run is the only part that leaves the desk's goroutine. It touches
-	// nothing that changes, and returns what the desk then does.
-	run      func(World) func()
-	conclude func()
-}
-
-// Run does the work, on any goroutine. Hand the inquiry to Desk.Finish afterwards.
-func (q *Inquiry) Run(w World) { q.conclude = q.run(w) }
-
-// Each kind of inquiry has its own lane, so that timeouts from dead providers
-// hold up no recheck, and a long job holds up no read.
+// Each kind of exam waits in a lane of its own, which is sure of a share of the
+// budget. What a lane does not need goes to the others, in this order.
 type laneID int
 
 const (
-	followUpLane laneID = iota
-	ruinedLane          // follow-ups of providers that most auditors have found failing
+	spotLane laneID = iota
+	followUpLane
 	recheckLane
-	jobLane
+	spareLane // looking for repairs, sweeps, tips, and providers that fail anyway
 	laneCount
 )
 
-// laneLimits are the inquiries that may run at once, and that may wait.
-var laneLimits = [laneCount]struct{ running, waiting int }{
-	followUpLane: {1024, 1 << 16},
-	ruinedLane:   {256, 1 << 12},
-	recheckLane:  {2048, 1 << 14},
-	jobLane:      {1, 1024},
+// laneLimits has each lane's percentage of what spot checks leave of the budget,
+// and how many exams may wait in it.
+var laneLimits = [laneCount]struct{ percent, waiting int }{
+	spotLane:     {0, 1 << 12},
+	followUpLane: {30, 1 << 14},
+	recheckLane:  {60, 1 << 14},
+	spareLane:    {10, 1 << 14},
 }
 
-// lane is a heap of waiting inquiries, earliest first.
+// exam is a few reads of one provider, each chosen by what the last one met: a
+// follow-up, recheck, spot check or sweep. It may outlast its slot. None of its
+// reads counts towards the provider's failure rate.
+type exam struct {
+	*Desk
+	term   *term
+	kind   Kind
+	lane   laneID
+	at     time.Time
+	target batch.Target
+	// begin makes the first ask, or none if the exam is no longer needed.
+	begin func()
+	// expire, if not nil, is called instead if the exam has not begun in its slot.
+	expire func()
+
+	next  Read
+	then  func(Answer) // nil once the exam is over
+	reads int
+}
+
+// ask makes the exam's next read. An exam ends with a then that asks nothing.
+func (e *exam) ask(t batch.Target, patience time.Duration, then func(Answer)) {
+	e.next, e.then = Read{Kind: e.kind, View: &e.term.View, Target: t, Patience: patience, Tag: e}, then
+}
+
+// waitingLine is a heap, earliest first.
+type waitingLine[T interface{ due() time.Time }] []T
+
+func (l waitingLine[T]) Len() int           { return len(l) }
+func (l waitingLine[T]) Less(i, j int) bool { return l[i].due().Before(l[j].due()) }
+func (l waitingLine[T]) Swap(i, j int)      { l[i], l[j] = l[j], l[i] }
+func (l *waitingLine[T]) Push(x any)        { *l = append(*l, x.(T)) }
+
+func (l *waitingLine[T]) Pop() any {
+	last := len(*l) - 1
+	x := (*l)[last]
+	clear((*l)[last:])
+	*l = (*l)[:last]
+	return x
+}
+
+// ripe reports whether the first in line is due. What is set for much later was
+// set before the clock went back.
+func (l waitingLine[T]) ripe(now time.Time, s mesh.Schedule) bool {
+	return len(l) > 0 && (!l[0].due().After(now) || l[0].due().After(now.Add(s.EpochLength()+2*s.SlotLength())))
+}
+
+func (e *exam) due() time.Time { return e.at }
+
 type lane struct {
-	waiting []*Inquiry
-	running int
+	waiting        waitingLine[*exam]
+	running, spent int // exams; reads in this slot
+	share          int
 }
 
-func (l *lane) Len() int           { return len(l.waiting) }
-func (l *lane) Less(i, j int) bool { return l.waiting[i].at.Before(l.waiting[j].at) }
-func (l *lane) Swap(i, j int)      { l.waiting[i], l.waiting[j] = l.waiting[j], l.waiting[i] }
-func (l *lane) Push(q any)         { l.waiting = append(l.waiting, q.(*Inquiry)) }
-
-func (l *lane) Pop() any {
-	last := len(l.waiting) - 1
-	q := l.waiting[last]
-	l.waiting[last], l.waiting = nil, l.waiting[:last]
-	return q
+// owed returns how much of its share the lane is likely to need yet.
+func (l *lane) owed() int {
+	return max(0, min(l.share-l.spent, agenda.RecheckReads*len(l.waiting)+l.running))
 }
 
-// schedule queues an inquiry, unless its lane is full.
-func (d *Desk) schedule(q *Inquiry) bool {
-	fits := d.lanes[q.lane].Len() < laneLimits[q.lane].waiting
+// exams is the state of all exams.
+type exams struct {
+	lanes         [laneCount]lane
+	budget, spent int     // reads in this slot
+	ready         []*exam // have a read to make
+	parked        []*exam // likewise, once the next slot renews the budgets
+	// busy counts the exams of each provider that are running, and the rechecks that wait.
+	busy map[mesh.ProviderID]int
+	// handOut is when the agenda is next asked for claims to recheck, if fresh
+	// says that it may have some. Until the first time in a slot, their share is kept.
+	handOut          time.Time
+	fresh, handedOut bool
+}
+
+// openExams renews the budget for a slot, and queues the exams that every slot has.
+func (d *Desk) openExams(start time.Time) {
+	x, t, slot := &d.exams, d.now, d.Genesis.Schedule.SlotLength()
+	auditors := len(t.Charter.Roster)
+	x.budget, x.spent = max(t.plan.Runs()*InquiryPercent/100, d.LeastReads+auditors), 0
+	for id := range x.lanes {
+		l := &x.lanes[id]
+		l.spent, l.share = 0, (x.budget-auditors)*laneLimits[id].percent/100
+		kept := l.waiting[:0]
+		for _, e := range l.waiting {
+			if e.expire != nil && e.at.Before(start) {
+				e.expire()
+			} else {
+				kept = append(kept, e)
+			}
+		}
+		clear(l.waiting[len(kept):])
+		l.waiting = kept
+		heap.Init(&l.waiting)
+	}
+	x.lanes[spotLane].share = auditors
+	x.ready, x.parked = append(x.parked, x.ready...), nil
+	// The last slot's claims compete for the budget once its batches are in.
+	x.handOut, x.fresh, x.handedOut = start.Add(min(t.Charter.Params.AnswerTime()+slot/10, slot/2)), true, false
+	d.followTips(start)
+	d.sweep(start)
+	d.lookForRepairs(start)
+}
+
+// unowed returns how much of the budget is left once the other lanes have their shares.
+func (x *exams) unowed(id laneID) int {
+	left := x.budget - x.spent
+	for other := range x.lanes {
+		if l := &x.lanes[other]; laneID(other) == id {
+			continue
+		} else if laneID(other) == recheckLane && !x.handedOut {
+			left -= max(0, l.share-l.spent)
+		} else {
+			left -= l.owed()
+		}
+	}
+	return left
+}
+
+// queue has an exam wait for its time, and reports false if its lane is full.
+func (d *Desk) queue(e *exam) bool {
+	l := &d.exams.lanes[e.lane]
+	fits := len(l.waiting) < laneLimits[e.lane].waiting
 	if fits {
-		heap.Push(&d.lanes[q.lane], q)
+		e.Desk = d
+		heap.Push(&l.waiting, e)
 	}
 	return fits
 }
 
-// NextInquiry returns an inquiry to start now, or nil.
-func (d *Desk) NextInquiry(now time.Time) *Inquiry {
-	if d.freshDue && d.now != nil && d.lanes[recheckLane].Len() <= laneLimits[recheckLane].waiting/2 {
-		d.scheduleRechecks(now)
+// NextRead returns a read to begin now that is not a challenge. Hand each to FinishRead.
+func (d *Desk) NextRead(now time.Time) (Read, bool) {
+	x := &d.exams
+	d.handOut(now)
+	for x.spent < x.budget && (len(x.ready) > 0 || d.beginExam(now)) {
+		e := x.ready[0]
+		if x.ready[0], x.ready = nil, x.ready[1:]; !d.spend(e.next.Provider) {
+			x.parked = append(x.parked, e)
+			continue
+		}
+		x.spent++
+		x.lanes[e.lane].spent++
+		e.reads++
+		return e.next, true
 	}
-	// What is set for much later was set before the clock went back.
-	horizon := now.Add(d.Genesis.Schedule.EpochLength() + 2*d.Genesis.Schedule.SlotLength())
-	for id := range d.lanes {
-		l := &d.lanes[id]
-		for l.Len() > 0 && l.running < laneLimits[id].running && (!l.waiting[0].at.After(now) || l.waiting[0].at.After(horizon)) {
-			if q := heap.Pop(l).(*Inquiry); q.moot == nil || !q.moot() {
+	return Read{}, false
+}
+
+// beginExam readies the next exam that is due and within the budget.
+func (d *Desk) beginExam(now time.Time) bool {
+	x, schedule := &d.exams, d.Genesis.Schedule
+	for id := range laneCount {
+		l := &x.lanes[id]
+		for l.waiting.ripe(now, schedule) && (l.spent+l.running < l.share || l.running < x.unowed(id)) {
+			e := heap.Pop(&l.waiting).(*exam)
+			if id == spareLane && !x.handedOut { // it would take a provider's room from rechecks
+				e.at = d.within(x.handOut, schedule.SlotLength()/3).Add(1)
+				if d.queue(e); !e.at.After(now) {
+					break
+				}
+				continue
+			}
+			if p := e.target.Provider; id != recheckLane && d.spare(p) <= 0 {
+				if e.at = d.within(d.slotEnd(), schedule.SlotLength()/2); e.expire == nil && e.at.After(now) {
+					d.queue(e)
+				}
+				continue
+			}
+			if e.begin(); e.then != nil {
 				l.running++
-				return q
+				x.busy[e.next.Provider]++
+				x.ready = append(x.ready, e)
+				return true
 			}
 		}
 	}
-	return nil
+	return false
 }
 
-// Finish acts on an inquiry that has run. What it found goes into the next
-// batch to be closed.
-func (d *Desk) Finish(q *Inquiry) {
-	d.lanes[q.lane].running--
+// FinishRead takes what a read from NextRead met. What an exam finds goes into
+// the next batch to be closed.
+func (d *Desk) FinishRead(r Read, a Answer) {
+	x, e := &d.exams, r.Tag.(*exam)
+	then := e.then
+	e.then = nil
+	x.release(r.Provider)
+	if then(a); e.then != nil {
+		x.busy[e.next.Provider]++
+		x.ready = append(x.ready, e)
+		return
+	}
+	x.lanes[e.lane].running--
 	d.stats.Inquiries++
-	q.conclude()
+	if a.Outcome == mesh.NotAsked && e.kind == FollowUp && e.expire == nil { // its run has ended, so nothing else would ask again
+		e.at = d.within(d.slotEnd(), d.Genesis.Schedule.SlotLength()/2)
+		d.queue(e)
+	}
 }
+
+func (x *exams) release(p mesh.ProviderID) {
+	if x.busy[p]--; x.busy[p] == 0 {
+		delete(x.busy, p)
+	}
+}
+
+// spare returns how many more reads p can take in this slot, once the exams that
+// it is busy with have had theirs.
+func (d *Desk) spare(p mesh.ProviderID) int { return d.room(p) - d.exams.busy[p] }
+
+func (d *Desk) slotEnd() time.Time { return d.Genesis.Schedule.SlotStart(d.now.plan.Epoch, d.slot+1) }
 
 // within returns a random time in the span from start, so that 300 auditors who
 // hear of the same thing do not all ask at once.
 func (d *Desk) within(start time.Time, span time.Duration) time.Time {
 	return start.Add(time.Duration(d.rand.Int64N(int64(span) + 1)))
-}
-
-// unreachable reports whether asking p anything more would only time out.
-func (d *Desk) unreachable(p mesh.ProviderID) bool {
-	return d.shutOut[p] != nil || d.now.shutOut[p] || d.now.tally.down(p)
-}
-
-// examiner returns the means to question providers of a term.
-func (d *Desk) examiner(t *term) *examiner {
-	e := &examiner{view: t.View, plan: t.plan, state: d.agenda.State()}
-	for i := 0; i < len(e.seed); i += 8 {
-		binary.LittleEndian.PutUint64(e.seed[i:], d.rand.Uint64())
-	}
-	return e
-}
-
-func (d *Desk) followUp(t *term, target batch.Target, first mesh.Outcome, again bool, at time.Time) {
-	e := d.examiner(t)
-	q := &Inquiry{at: at, lane: followUpLane}
-	q.moot = func() bool {
-		if d.unreachable(target.Provider) {
-			return true
-		}
-		demoted := q.lane == followUpLane && d.rank(target.Provider) < 0
-		if demoted {
-			q.lane = ruinedLane
-			d.schedule(q)
-		}
-		return demoted
-	}
-	q.run = func(w World) func() {
-		found := e.in(w).followUp(target, first)
-		return func() {
-			d.note(e.err)
-			switch found {
-			case itemWithheld:
-				d.agenda.Suspect(docket.ClaimOn(batch.Lost, target), d.now.plan.Epoch)
-			case shutOut, refused:
-				d.shutOut[target.Provider] = &refusal{t.plan.Epoch, target, first, found == refused, again}
-			}
-		}
-	}
-	d.schedule(q)
-}
-
-// A refusal is the failure whose follow-up found the auditor shut out.
-type refusal struct {
-	epoch   mesh.Epoch
-	target  batch.Target
-	outcome mesh.Outcome
-	certain bool // the provider answered, so the auditor's link played no part
-	again   bool // it was doubted once, and found a second time
-}
-
-// backed reports whether r may be reported. One that rests on silence needs a
-// failed run too, from a slot that was not discarded.
-func (d *Desk) backed(r *refusal) bool {
-	return r.certain || slices.ContainsFunc([]*term{d.now, d.termOf(r.epoch)}, func(t *term) bool {
-		return t != nil && t.runs.anyEnded(r.target.Provider)
-	})
-}
-
-func (d *Desk) scheduleRechecks(now time.Time) {
-	t, schedule := d.now, d.Genesis.Schedule
-	room := laneLimits[recheckLane].waiting - d.lanes[recheckLane].Len()
-	due := d.agenda.Due(t.plan, len(t.Charter.Roster), schedule.Slots, room, d.unreachable)
-	d.freshDue = len(due) == room // the rest follow as the lane empties
-	for _, c := range due {
-		q := &Inquiry{at: d.within(now, schedule.SlotLength()/3), lane: recheckLane}
-		if c.Kind == batch.WrongJob {
-			d.recheckJob(q, c)
-		} else {
-			d.recheckItem(q, c)
-		}
-		if q.lane == jobLane && !d.hasRoomFor(c) || !d.schedule(q) {
-			d.agenda.Conclude(c, docket.Undecided)
-		}
-	}
-}
-
-func (d *Desk) recheckItem(q *Inquiry, c docket.Case) {
-	e := d.examiner(d.now)
-	q.run = func(w World) func() {
-		vote := e.in(w).recheck(c.Claim)
-		return func() {
-			d.note(e.err)
-			d.agenda.Conclude(c, vote)
-		}
-	}
-}
-
-// probeLosses looks for repairs. Each lost copy is tried about ten times an
-// epoch by the whole mesh, and only one that answers is put to everyone.
-func (d *Desk) probeLosses(start time.Time) {
-	t, rows := d.now, d.agenda.State().Placements
-	for i := range rows {
-		row := &rows[i]
-		if !row.Lost || d.rand.IntN(t.Charter.Roster.Quorum()) != 0 {
-			continue
-		}
-		e := d.examiner(t)
-		d.schedule(&Inquiry{
-			at: d.within(start, d.Genesis.Schedule.SlotLength()), lane: followUpLane,
-			moot: func() bool { return d.unreachable(row.Provider) },
-			run: func(w World) func() {
-				claim := docket.ClaimOn(batch.Restored, row.Target)
-				vote := e.in(w).recheck(&claim)
-				return func() {
-					if d.note(e.err); vote == docket.Confirm {
-						d.agenda.Suspect(claim, d.now.plan.Epoch)
-					}
-				}
-			},
-		})
-	}
 }

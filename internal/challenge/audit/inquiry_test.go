@@ -49,16 +49,14 @@ func TestAProviderThatAnswersAgainIsFollowedUpAgain(t *testing.T) {
 		s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
 		var silentOn batch.Target
 		for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
-			s.Record(ask, outcomeIf(ask.Run == int(slot) && slot%3 == 0, mesh.NoAnswer), 0)
+			if failing := ask.Run == int(slot) && slot%3 == 0; failing || slot >= 2 {
+				s.Record(ask, outcomeIf(failing, mesh.NoAnswer), 0)
+			}
 		}
 		// The first follow-up meets an outage, and the second a lost copy.
-		w := readFunc(func(t batch.Target) mesh.Outcome {
-			silentOn = cmp.Or(silentOn, t)
-			return outcomeIf(slot < 3 || t == silentOn, mesh.NoAnswer)
-		})
-		for q := d.NextInquiry(end); q != nil; q = d.NextInquiry(end) {
-			q.Run(w)
-			d.Finish(q)
+		for r, ok := d.NextRead(end); ok; r, ok = d.NextRead(end) {
+			silentOn = cmp.Or(silentOn, r.Target)
+			d.FinishRead(r, Answer{Outcome: outcomeIf(slot < 3 || r.Target == silentOn, mesh.NoAnswer)})
 		}
 		body := d.Close(s)
 		shutOuts, claims = shutOuts+body.ShutOut.Len(), claims+len(body.Claims)
@@ -66,14 +64,6 @@ func TestAProviderThatAnswersAgainIsFollowedUpAgain(t *testing.T) {
 	if shutOuts != 1 || claims != 1 {
 		t.Fatalf("%d shut-out reports and %d claims, want one of each", shutOuts, claims)
 	}
-}
-
-// readFunc is a World without jobs.
-type readFunc func(batch.Target) mesh.Outcome
-
-func (f readFunc) Read(_ View, t batch.Target) ([]byte, mesh.Outcome) { return nil, f(t) }
-func (readFunc) Rerun(View, *job.Record) (job.Digest, error) {
-	return job.Digest{}, errors.ErrUnsupported
 }
 
 func TestKeepingOnlyTheRecheckedRangeIsNoRepair(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -59,7 +60,7 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 
 func (d *Desk) rerun(t *term, rec *job.Record, at time.Time, tries int) {
 	d.schedule(&Inquiry{
-		at: at, lane: jobLane,
+		at: at,
 		moot: func() bool {
 			return d.agenda.Suspects(rec.Provider) || d.agenda.State().Barred(rec.Provider, d.now.plan.Epoch)
 		},
@@ -67,7 +68,7 @@ func (d *Desk) rerun(t *term, rec *job.Record, at time.Time, tries int) {
 			vote, err := judgeJob(w, d.mesh, t, rec)
 			return func() {
 				d.noteRerun(vote, err)
-				if vote == docket.Confirm {
+				if vote == agenda.Confirm {
 					d.agenda.Suspect(batch.Claim{Kind: batch.WrongJob, Provider: rec.Provider, Job: rec}, d.now.plan.Epoch)
 				} else if err != nil && tries > 1 {
 					d.rerun(t, rec, d.Genesis.Schedule.SlotStart(d.now.plan.Epoch, d.slot+1), tries-1)
@@ -80,22 +81,21 @@ func (d *Desk) rerun(t *term, rec *job.Record, at time.Time, tries int) {
 // doubtedJobs is how many re-runs may be waiting for a doubted accuser's to join them.
 const doubtedJobs = 8
 
-// hasRoomFor keeps claims about jobs from filling their lane, which would stop
+// hasRoomFor keeps claims about jobs from filling the queue, which would stop
 // the sampling of results, and those of doubted accusers from delaying others.
-func (d *Desk) hasRoomFor(c docket.Case) bool {
+func (d *Desk) hasRoomFor(c agenda.Case) bool {
 	if d.agenda.Doubted(c, d.now.plan.Epoch) {
-		return d.lanes[jobLane].Len() < doubtedJobs
+		return len(d.reruns.waiting) < doubtedJobs
 	}
-	return d.lanes[jobLane].Len() < laneLimits[jobLane].waiting/2
+	return len(d.reruns.waiting) < maxWaitingJobs/2
 }
 
-func (d *Desk) recheckJob(q *Inquiry, c docket.Case) {
-	t := d.now
-	q.lane = jobLane
+func (d *Desk) recheckJob(c agenda.Case, at time.Time) {
+	t, q := d.now, &Inquiry{at: at}
 	q.moot = func() bool {
-		skipped := d.agenda.Discredited(c) || !d.hasRoomFor(c)
+		skipped := c.Decided() || d.agenda.Discredited(c) || !d.hasRoomFor(c)
 		if skipped {
-			d.agenda.Conclude(c, docket.Undecided)
+			d.agenda.Conclude(c, agenda.Undecided)
 		}
 		return skipped
 	}
@@ -106,10 +106,13 @@ func (d *Desk) recheckJob(q *Inquiry, c docket.Case) {
 			d.agenda.Conclude(c, vote)
 		}
 	}
+	if !d.hasRoomFor(c) || !d.schedule(q) {
+		d.agenda.Conclude(c, agenda.Undecided)
+	}
 }
 
-func (d *Desk) noteRerun(vote docket.Vote, err error) {
-	if d.note(err); vote == docket.Confirm || vote == docket.Refute {
+func (d *Desk) noteRerun(vote agenda.Vote, err error) {
+	if d.note(err); vote == agenda.Confirm || vote == agenda.Refute {
 		d.stats.Reruns++
 	}
 }
@@ -117,18 +120,18 @@ func (d *Desk) noteRerun(vote docket.Vote, err error) {
 // judgeJob confirms that a record's result is wrong only if its provider signed
 // it and a complete re-run gives another. A record that no client vouched for
 // is not run at all: liars could otherwise have any code run by every auditor.
-func judgeJob(w World, meshID mesh.Hash, t *term, rec *job.Record) (docket.Vote, error) {
+func judgeJob(w World, meshID mesh.Hash, t *term, rec *job.Record) (agenda.Vote, error) {
 	providers := t.Catalog.Providers()
 	if int(rec.Provider) >= len(providers) || !rec.VerifyClient(meshID, t.clients) ||
 		!rec.VerifyProvider(meshID, providers[rec.Provider].Key) {
-		return docket.Dismiss, nil
+		return agenda.Dismiss, nil
 	}
 	digest, err := w.Rerun(t.View, rec)
 	switch {
 	case err != nil:
-		return docket.NoResult, fmt.Errorf("re-running job %s of provider %d: %w", rec.ID().Short(), rec.Provider, err)
+		return agenda.NoResult, fmt.Errorf("re-running job %s of provider %d: %w", rec.ID().Short(), rec.Provider, err)
 	case digest != rec.Result:
-		return docket.Confirm, nil
+		return agenda.Confirm, nil
 	}
-	return docket.Refute, nil
+	return agenda.Refute, nil
 }

@@ -144,7 +144,7 @@ func (m *Machine) Answer(now time.Time, id ReadID, outcome mesh.Outcome, data []
 	if s := f.slot; s != nil {
 		var ticket challenge.Ticket
 		if outcome == mesh.Pass && f.ask.Attempt == 0 {
-			ticket = challenge.NewTicket(f.lot, data)
+			ticket = s.plan.Ticket(f.lot, data)
 		}
 		s.inFlight--
 		s.Record(f.ask, outcome, ticket)
@@ -222,7 +222,9 @@ func (m *Machine) dispatch(s *openSlot, now time.Time) {
 		}
 		lot := s.Lot(ask)
 		target, err := s.draw(ask, lot)
-		if err != nil {
+		if errors.Is(err, challenge.ErrNothingToAsk) {
+			continue
+		} else if err != nil {
 			m.note(err)
 			continue
 		}
@@ -234,7 +236,7 @@ func (m *Machine) dispatch(s *openSlot, now time.Time) {
 
 // inquire starts the desk's other work.
 func (m *Machine) inquire(now time.Time) {
-	for q := m.nextJob(now); q != nil; q = m.nextJob(now) {
+	for q := m.NextInquiry(now); q != nil; q = m.NextInquiry(now) {
 		m.out.Jobs = append(m.out.Jobs, q)
 	}
 	for !m.crowded() && len(m.out.Reads) < readsPerStep {

@@ -149,7 +149,6 @@ func (r *Runner) Run(ctx context.Context) {
 	c, outbox := &r.config, make(chan *batch.Batch, 4*mesh.MaxSlots)
 	workers.Go(func() { r.publish(ctx, outbox) })
 	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
-	defer m.Stop()
 	if transport == nil {
 		transport = &prober{c.Probe, c.Log, &workers, make(chan probed, m.MaxInFlight)}
 	}

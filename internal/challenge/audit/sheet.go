@@ -14,6 +14,7 @@ import (
 type Sheet struct {
 	batch.Origin
 	*term
+	draws
 	seed     challenge.Seed
 	window   challenge.Window
 	start    time.Time
@@ -54,6 +55,7 @@ func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
 		window: challenge.NewWindow(schedule, origin.Epoch, origin.Slot), start: schedule.SlotStart(origin.Epoch, origin.Slot),
 		patience: t.Charter.Params.AnswerTime(), marks: make([]mark, len(quotas)),
 	}
+	s.draws = d.newDraws(t, s.seed)
 	if d.generate == nil {
 		s.queue = make([]uint64, 0, len(quotas))
 	}
@@ -74,7 +76,7 @@ func (d *Desk) settle(s *Sheet, a Ask, lot challenge.Lot) bool {
 	outcome, generated := d.generate(a.Provider, a.Moment)
 	if generated {
 		*d.stats.Reads.of(s.began(a, a.Moment))++
-		s.Record(a, outcome, challenge.NewTicket(lot, nil))
+		s.Record(a, outcome, s.plan.Ticket(lot, nil))
 	}
 	return generated
 }
@@ -106,12 +108,8 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 // Lot returns the randomness of a challenge. It is safe for concurrent use.
 func (s *Sheet) Lot(a Ask) challenge.Lot { return challenge.Cast(s.seed, a.Run, a.Attempt) }
 
-// Target returns the range to ask for. It is safe for concurrent use.
+// Target draws the range to ask for.
 func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.draw(a, s.Lot(a)) }
-
-func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
-	return s.plan.Draw(a.Provider, lot)
-}
 
 // began notes when a challenge began, and returns its kind.
 func (s *Sheet) began(a Ask, now time.Time) Kind {
@@ -148,7 +146,9 @@ func (s *Sheet) Record(a Ask, outcome mesh.Outcome, ticket challenge.Ticket) {
 			m.ticket = ticket
 		}
 	case outcome.Failed() && (!m.end.Failed() || uint8(a.Attempt) < m.failedAt):
-		m.failedAt, m.end = uint8(a.Attempt), outcome
+		if m.failedAt, m.end = uint8(a.Attempt), outcome; outcome == mesh.NoAnswer {
+			s.desk.hurry(s, a)
+		}
 	}
 }
 

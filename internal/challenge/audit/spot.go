@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -36,49 +37,83 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		return
 	}
 	d.rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+	// A provider with losses needs its room for rechecks.
+	lossy := func(run int) int {
+		return min(1, d.agenda.Losses(plan.Provider(run))+d.agenda.Backlog(plan.Provider(run)))
+	}
+	slices.SortStableFunc(runs, func(x, y int) int { return lossy(x) - lossy(y) })
+	runs = runs[:min(len(runs), ticketTries)]
 	schedule := d.Genesis.Schedule
-	d.schedule(&Inquiry{
-		at: d.within(schedule.SlotStart(d.now.plan.Epoch, d.slot), schedule.SlotLength()), lane: recheckLane,
-		run: func(w World) func() {
-			outcome, wins, err := testTicket(w, View{Catalog: plan.Catalog, Charter: t.Charter, Listings: t.Listings}, plan, b, runs[:min(len(runs), ticketTries)])
-			return func() {
-				d.note(err)
-				d.judgeTicket(t, b.Author, outcome, wins)
-			}
-		},
+	e := &exam{term: t, kind: SpotCheck, lane: spotLane, target: batch.Target{Provider: plan.Provider(runs[0])}}
+	e.at = d.within(schedule.SlotStart(d.now.plan.Epoch, d.slot), schedule.SlotLength())
+	e.begin = func() {
+		if d.termOf(b.Epoch) == nil {
+			return
+		}
+		if drawing := d.drawingOf(plan, b); drawing != nil {
+			e.testTickets(plan, drawing, b, runs)
+		}
+	}
+	d.queue(e)
+}
+
+// drawingOf returns the drawing of a peer's batch, or nil if that needs a catalog
+// version which is not at hand.
+func (d *Desk) drawingOf(plan *challenge.Plan, b *batch.Batch) *challenge.Drawing {
+	if b.Newest > max(d.adopted, b.Catalog) {
+		if d.final+1 >= b.Epoch { // so the peer cannot know of a later verdict
+			d.idle[b.Author] = true
+		}
+		return nil
+	}
+	drawing, err := plan.Drawing(b, func(seq uint64) (challenge.Catalog, error) {
+		view, err := d.View(b.Epoch, seq)
+		return view.Catalog, err
 	})
+	d.note(err)
+	return drawing
 }
 
-// testTicket reports whether the first of runs that can be read has a winning ticket.
-func testTicket(w World, view View, plan *challenge.Plan, b *batch.Batch, runs []int) (outcome mesh.Outcome, wins bool, err error) {
-	for _, run := range runs {
-		lot := challenge.Cast(b.Seed(), run, 0)
-		target, err := plan.Draw(plan.Provider(run), lot)
-		if err != nil {
-			return mesh.NotAsked, false, err
-		}
-		var data []byte
-		if data, outcome = w.Read(view, target); outcome == mesh.Pass {
-			return outcome, challenge.NewTicket(lot, data).Wins(challenge.Odds(b.Results.PassedRuns())), nil
-		}
+// testTickets judges the peer by the first of runs that can be read.
+func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *batch.Batch, runs []int) {
+	target, err := drawing.Target(runs[0], 0)
+	if e.note(err); err != nil {
+		return
 	}
-	return outcome, false, nil
+	e.ask(target, e.term.Charter.Params.AnswerTime(), func(a Answer) {
+		checks := e.term.peers[b.Author]
+		if checks == nil {
+			checks = new(spotChecks)
+			e.term.peers[b.Author] = checks
+		}
+		switch {
+		case a.Outcome == mesh.Pass && plan.Ticket(drawing.Lot(runs[0], 0), a.Data).Wins(challenge.Odds(b.Results.PassedRuns())):
+			checks.good++
+		case a.Outcome == mesh.Pass:
+			e.idle[b.Author] = true
+		case len(runs) > 1:
+			e.testTickets(plan, drawing, b, runs[1:])
+		case a.Outcome.Failed() && e.reaching:
+			// An auditor that cannot reach providers itself knows nothing of what its peers could.
+			if checks.unreadable++; checks.unreadable >= unreadableBatches && checks.good == 0 {
+				e.idle[b.Author] = true
+			}
+		}
+	})
+	if plan != e.term.plan {
+		e.next.View = &View{Catalog: plan.Catalog, Charter: e.term.Charter, Listings: e.term.Listings}
+	}
 }
 
-func (d *Desk) judgeTicket(t *term, author mesh.AuditorID, outcome mesh.Outcome, wins bool) {
-	checks := t.peers[author]
-	if checks == nil {
-		checks = new(spotChecks)
-		t.peers[author] = checks
-	}
-	switch {
-	case wins:
-		checks.good++
-	case outcome == mesh.Pass:
-		d.idle[author] = true
-	case outcome.Failed():
-		if checks.unreadable++; checks.unreadable >= unreadableBatches && checks.good == 0 {
-			d.idle[author] = true
+// idleSeats returns those found idle that the epoch's batches do not name yet.
+// Seats are those of the batch's own version, whose roster may not be the epoch's.
+func (d *Desk) idleSeats(t *term) batch.Set {
+	var seats []int
+	for _, id := range slices.Sorted(maps.Keys(d.idle)) {
+		if seat, ok := t.Catalog.Charter().Roster.Seat(id); ok && !t.idle[id] {
+			seats, t.idle[id] = append(seats, seat), true
 		}
 	}
+	clear(d.idle)
+	return batch.NewSet(seats)
 }

@@ -27,7 +27,7 @@ const (
 	slotsPerRank = 2
 	// backupPercent is how full an epoch may be and still take backups, so that
 	// they never crowd out the only copy of a record.
-	backupPercent = 75
+	backupPercent = 90
 	// leastWeight is about the size of a usual record in a list. A record weighs
 	// its bytes but no less, so that weight bounds their number too.
 	leastWeight = 192
@@ -161,7 +161,7 @@ func (b *Book) Take(epoch mesh.Epoch, slot mesh.Slot, c *mesh.Charter, room int,
 			b.remove(e)
 		}
 	}
-	later := (b.schedule.Slots-1-int(slot))*usable(c)
+	later := (b.schedule.Slots - 1 - int(slot)) * usable(c)
 	for _, e := range slices.SortedFunc(maps.Values(b.waiting[epoch]), byTurn) {
 		if e.weight > room || len(records) == batch.MaxJobs || e.ripe > int(slot) && b.weight[epoch] <= later {
 			break

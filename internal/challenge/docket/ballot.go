@@ -23,11 +23,10 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 		ballots = append(ballots, &ballot{Filing: f})
 	}
 	for _, batches := range authors {
-		var earlier []*Filing
+		account := NewAccount(len(authors))
 		for _, b := range batches {
-			if len(b.Claims) > 0 && len(earlier) < turns(len(authors)) {
-				filed := &ballot{Filing: file(in.Drawn[b.Catalog], b, earlier)}
-				ballots, earlier = append(ballots, filed), append(earlier, &filed.Filing)
+			if f, ok := account.File(in.Drawn[b.Catalog], b); ok {
+				ballots = append(ballots, &ballot{Filing: f})
 			}
 		}
 	}
@@ -51,21 +50,29 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 	return ballots
 }
 
-// cast records votes from the batch by. Refutations carry no tag: one meant for
-// another version can only cost an accuser that signed two its own claim.
+// cast records votes from the batch by.
 func (b *ballot) cast(by *batch.Batch, v batch.Votes) {
 	b.refuted |= v.Refuted
-	if v.Confirmed != 0 && v.Tag == batch.NewTag(by.Seed(), b.Batch) {
-		b.confirmed |= v.Confirmed
+	b.confirmed |= b.Confirmed(by, v)
+}
+
+// Confirmed returns the claims that votes in the batch by confirm: none, unless
+// they are tied to this version of the filing. Refutations need no such tie. One
+// meant for another version can only cost an accuser that signed two its own claim.
+func (f *Filing) Confirmed(by *batch.Batch, v batch.Votes) uint32 {
+	pinned := by.Version >= batch.V2 && by.Epoch > f.Epoch && v.Tag == batch.Tag{}
+	if v.Confirmed == 0 || pinned || v.Tag == batch.NewTag(by.Seed(), f.Batch) {
+		return v.Confirmed
 	}
+	return 0
 }
 
 // count adds up one auditor's votes, and makes way for the next one's.
 func (b *ballot) count() {
-	for i := range members(b.confirmed) {
+	for i := range Members(b.confirmed) {
 		b.confirmers[i]++
 	}
-	for i := range members(b.refuted &^ b.confirmed) {
+	for i := range Members(b.refuted &^ b.confirmed) {
 		b.refuters[i]++
 	}
 	b.confirmed, b.refuted = 0, 0

@@ -39,7 +39,7 @@ func (c *court) fill(jobs []job.Record, each int) (lost int) {
 		for author := range auditors {
 			n := slot*auditors + author
 			e := batch.Evidence{Jobs: batch.NewJobList(jobs[n*len(jobs)/(10*auditors) : (n+1)*len(jobs)/(10*auditors)]...)}
-			for i := 0; i < each && slot < min(9, turns(auditors)); i++ {
+			for i := 0; i < each && slot < min(9, NewAccount(auditors).Turns()); i++ {
 				e.Claims = append(e.Claims, c.claim(batch.Lost, lost))
 				lost++
 			}

@@ -35,7 +35,7 @@ func newCourt(t *testing.T) *court { return newCourtOf(t, testAuditors) }
 
 func newCourtOf(t *testing.T, auditors int) *court {
 	m := meshtest.New(auditors)
-	m.Genesis.Charter.Params.MinRuns = 1
+	m.Genesis.Charter.Params.MinRuns, m.Genesis.Charter.Params.Rules = 1, 1
 	c := &court{t: t, items: catalogtest.Items(80*testProviders, testProviders, 1), epoch: 1, state: new(State)}
 	c.Mesh = catalogtest.Found(t, m, catalogtest.WithJobs(catalogtest.Providers(testProviders)), c.items)
 	c.id = c.Genesis.ID()

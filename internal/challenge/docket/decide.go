@@ -20,7 +20,7 @@ type decider struct {
 	suspect   []verdict.PlacementRow
 }
 
-func (d *decider) decide(ballots []*ballot) error {
+func (d *decider) decide(authors [][]*batch.Batch) error {
 	d.restored = map[*verdict.PlacementRow]bool{}
 	for _, row := range d.Prev.WrongJobs {
 		// Outliving the claims that could name it keeps one result from counting twice.
@@ -28,10 +28,13 @@ func (d *decider) decide(ballots []*ballot) error {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
-	for _, b := range ballots {
+	for _, b := range hold(d.Input, authors) {
 		if err := d.decideFiling(b); err != nil {
 			return err
 		}
+	}
+	if err := d.admit(authors); err != nil {
+		return err
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs, func(a, b *verdict.WrongJobRow) int { return bytes.Compare(a.Key(), b.Key()) })
 	kept, err := d.stillLost()
@@ -62,14 +65,18 @@ func firstOfEach[T any](rows []T, compare func(a, b *T) int) []T {
 //
 // A claim stands if more than f confirm it and fewer refute it. The second
 // condition costs a true claim nothing, as only liars refute that. It stops f
-// slanderers from failing an intact copy with one unlucky honest recheck.
+// slanderers from failing an intact copy with one unlucky honest recheck, as long
+// as every auditor rechecks. With V2 only some may, so the votes must be decisive.
 func (d *decider) decideFiling(b *ballot) error {
 	f, carried := d.Charter.Roster.Faulty(), b.Filing
 	carried.Open = 0
 	confirmers, refuters := &b.confirmers, &b.refuters
-	for i := range members(b.Open) {
+	for i := range Members(b.Open) {
 		stands := confirmers[i] >= d.needed(&b.Claims[i]) && confirmers[i] > refuters[i]
-		if !stands && (refuters[i] > f || d.Plan.Epoch+1 >= b.Epoch+Lifetime) {
+		if b.Claims[i].Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
+			stands = stands && Decisive(confirmers[i], refuters[i], len(d.Charter.Roster))
+		}
+		if !stands && (refuters[i] > f || d.Plan.Epoch+1 >= b.Epoch+d.lifetime(&b.Claims[i])) {
 			continue
 		}
 		relevant, err := d.apply(&b.Claims[i], b.Epoch, uint32(confirmers[i]), stands)
@@ -82,6 +89,40 @@ func (d *decider) decideFiling(b *ballot) error {
 	}
 	if carried.Open != 0 {
 		d.next.Filings = append(d.next.Filings, carried)
+	}
+	return nil
+}
+
+// Decisive reports whether these votes on a claim settle it against the others:
+// the rest could not outvote them, or they would still lead if f of them were lies.
+func Decisive(these, others, auditors int) bool {
+	return 2*these > auditors || these > mesh.Faulty(auditors)+others
+}
+
+func (d *decider) lifetime(c *batch.Claim) mesh.Epoch {
+	if c.Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
+		return copyLifetime
+	}
+	return Lifetime
+}
+
+// admit marks the copies that providers have owned up to. That also holds back
+// a restoration, since only the provider may know where a copy is damaged.
+func (d *decider) admit(authors [][]*batch.Batch) error {
+	for _, batches := range authors {
+		account := NewAccount(len(authors))
+		for _, b := range batches {
+			for a := range account.Admitted(d.Mesh, d.Drawn[b.Catalog], b, d.Vouchers) {
+				for _, item := range a.Items {
+					target, owed, err := Locate(d.Plan, &batch.Claim{Provider: a.Provider, Item: item, Chunks: 1})
+					if err != nil {
+						return err
+					} else if owed {
+						d.lost = append(d.lost, verdict.PlacementRow{Target: target, Lost: true, Since: d.Plan.Epoch})
+					}
+				}
+			}
+		}
 	}
 	return nil
 }

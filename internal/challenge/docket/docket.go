@@ -4,8 +4,9 @@
 //
 // A copy is seen too rarely for honest reports to outvote liars. So a report is
 // only a claim. Every auditor rechecks it and votes, and it stands once more
-// than f confirm it, since one of those is honest. An Agenda is one auditor's
-// side of this, and Settle counts an epoch's votes for the verdict.
+// than f confirm it, since one of those is honest. A provider's own
+// admission needs no votes. These are the rules that all auditors share, and
+// Settle applies them for the verdict. Package agenda is one auditor's side.
 package docket
 
 import (
@@ -21,6 +22,9 @@ const (
 	// Lifetime is the number of epochs, its own included, in which a claim can
 	// be decided. One that nobody could recheck by then expires.
 	Lifetime = 4
+	// copyLifetime replaces it for claims about copies, where batches are V2.
+	// Every open one is a row of each verdict, and can be made again at little cost.
+	copyLifetime = 2
 	// NewcomerJobs is how many jobs a provider must have on record before its
 	// results are re-run at the ordinary rate.
 	NewcomerJobs = 10
@@ -38,64 +42,17 @@ type Filing struct {
 	Open   uint32        // bit i is set while claim i awaits a decision
 }
 
-// members yields the indexes of the bits set in mask.
-func members(mask uint32) iter.Seq[int] {
+// Members yields the indexes of the bits set in mask.
+func Members(mask uint32) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for ; mask != 0 && yield(bits.TrailingZeros32(mask)); mask &= mask - 1 {
 		}
 	}
 }
 
-// quota is what the cap per accuser and provider applies to.
-type quota struct {
-	kind     batch.ClaimKind
-	provider mesh.ProviderID
-}
-
-func quotaOf(c *batch.Claim) quota { return quota{c.Kind, c.Provider} }
-
-// allowance returns how many claims of one kind an accuser may make about a
-// provider in an epoch. A run ends at its first failure, so an honest auditor
-// needs one for each run, and one for a failure late in the epoch before.
-func allowance(plan *challenge.Plan, p mesh.ProviderID) int { return plan.RunsOf(p) + 1 }
-
-// turns returns each auditor's share of MaxFilings. Shares are equal and cannot
-// be passed on, so liars can use up only their own.
-func turns(auditors int) int { return MaxFilings / auditors }
-
-// file returns the claims of b, opening only those within the allowance that
-// its author's earlier filings of the epoch have left.
-func file(plan *challenge.Plan, b *batch.Batch, earlier []*Filing) Filing {
-	used := make(map[quota]int, batch.MaxClaims)
-	for i := range b.Claims {
-		used[quotaOf(&b.Claims[i])] = 0
-	}
-	countUsed(used, earlier)
-	f := Filing{Origin: b.Origin(), Batch: b.ID(), Claims: b.Claims}
-	for i := range b.Claims {
-		c := &b.Claims[i]
-		if used[quotaOf(c)]++; used[quotaOf(c)] <= allowance(plan, c.Provider) && timely(c, b.Epoch) {
-			f.Open |= 1 << i
-		}
-	}
-	return f
-}
-
-// countUsed adds the claims of filings to the quotas that are keys of used.
-func countUsed(used map[quota]int, filings []*Filing) {
-	for _, f := range filings {
-		for i := range f.Claims {
-			q := quotaOf(&f.Claims[i])
-			if n, ok := used[q]; ok {
-				used[q] = n + 1
-			}
-		}
-	}
-}
-
-// timely reports whether c may be made in an epoch. An old wrong result may
+// Timely reports whether c may be made in an epoch. An old wrong result may
 // not, or anyone could bar its provider again and again.
-func timely(c *batch.Claim, epoch mesh.Epoch) bool {
+func Timely(c *batch.Claim, epoch mesh.Epoch) bool {
 	return c.Kind != batch.WrongJob || c.Job.Due <= epoch+1 && epoch < c.Job.Due+Lifetime
 }
 

@@ -19,7 +19,7 @@ func (f *Filing) encode() []byte {
 		w.Uint(v)
 	}
 	w.Fixed(f.Batch[:])
-	for i := range members(f.Open) {
+	for i := range Members(f.Open) {
 		f.Claims[i].Write(&w)
 	}
 	return w.Buf
@@ -32,7 +32,7 @@ func decodeFiling(value []byte) (f Filing, err error) {
 	f.Author, f.Open = mesh.AuditorID(r.Uint32()), r.Uint32()
 	r.Fixed(f.Batch[:])
 	f.Claims = make([]batch.Claim, bits.Len32(f.Open))
-	for i := range members(f.Open) {
+	for i := range Members(f.Open) {
 		f.Claims[i] = batch.ReadClaim(r)
 	}
 	return f, r.Close()

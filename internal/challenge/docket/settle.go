@@ -58,7 +58,7 @@ func Settle(in Input) (*Findings, error) {
 	countJobs(in, authors, out.Providers)
 
 	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq}}
-	if err := d.decide(hold(in, authors)); err != nil {
+	if err := d.decide(authors); err != nil {
 		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
 	}
 	out.State = d.next

@@ -113,14 +113,11 @@ func TestOneAccuserCannotPileClaimsOnOneProvider(t *testing.T) {
 
 func TestClaimsBeyondAnAccusersTurnsAreIgnored(t *testing.T) {
 	const auditors = MaxFilings/8 + 1 // 7 turns
-	c, a := newCourtOf(t, auditors), NewAgenda()
+	c := newCourtOf(t, auditors)
 	for slot := range testProviders {
-		a.Hear(c.plan(), auditors, c.accuse(9, mesh.Slot(slot), c.claim(batch.Lost, slot)))
+		c.accuse(9, mesh.Slot(slot), c.claim(batch.Lost, slot))
 	}
-	a.Hear(c.plan(), auditors, c.accuse(1, 9, c.claim(batch.Lost, testProviders)))
-	if due := a.Due(c.plan(), auditors, 10, 1000, func(mesh.ProviderID) bool { return false }); len(due) != 8 || due[7].Accuser != 1 {
-		t.Fatalf("due are %+v, want seven of one accuser's and the other's", due)
-	}
+	c.accuse(1, 9, c.claim(batch.Lost, testProviders))
 	c.settle()
 	c.expect(6, "suspect", "claimed in the last turn")
 	c.expect(7, "intact", "claimed after the last turn")

@@ -15,8 +15,8 @@ const (
 	checkedAtOnce = 32      // signatures
 )
 
-// Vouchers remembers clients' signatures that have verified. An auditor checks
-// job records as batches arrive, so that none of it is left for after cutoff.
+// Vouchers remembers the signatures on job records and admissions that have
+// verified. An auditor checks them as batches arrive, and none is left for cutoff.
 // The zero value is ready, nil remembers nothing, and it is safe for concurrent use.
 type Vouchers struct {
 	mu         sync.Mutex
@@ -44,6 +44,18 @@ func (v *Vouchers) Check(meshID mesh.Hash, clients job.Clients, b *batch.Batch) 
 		v.add(claims)
 	}
 	return records, true
+}
+
+// verify checks one signature.
+func (v *Vouchers) verify(c keys.Claim) bool {
+	if v.has(c) {
+		return true
+	}
+	valid := c.Key.Verify(c.Digest, c.Signature)
+	if valid {
+		v.add([]keys.Claim{c})
+	}
+	return valid
 }
 
 func voucherKey(c keys.Claim) mesh.Hash {

@@ -28,7 +28,9 @@ import (
 const (
 	oddName   = `<b>Ünï & "co" 1+1/..</b>`
 	eventful  = 2 // the epoch in which things go wrong
-	lastEpoch = 8
+	lastEpoch = 8 // in which all is well
+	slandered = 9
+	split     = 10
 )
 
 // story is the mesh behind the vectors. Auditors 0 to 3 found it. Auditors 2
@@ -54,7 +56,29 @@ func newStory(t testing.TB) *story {
 	for s.Last.Epoch < lastEpoch {
 		s.Close(publishtest.Epoch{})
 	}
+	// Two auditors slander provider 5, one has lost every provider, and two are missing.
+	s.Close(publishtest.Epoch{Silent: []mesh.AuditorID{12, 13}, Outcome: func(a mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
+		if a <= 6 && target.Provider == 5 || a == 7 {
+			return mesh.NoAnswer
+		}
+		return mesh.Pass
+	}})
+	s.Close(publishtest.Epoch{Silent: []mesh.AuditorID{10, 11, 12, 13}})
 	return s
+}
+
+// Close has auditor 2, and those from 8 on, write the newest version of the batch.
+func (s *story) Close(e publishtest.Epoch) {
+	edit := e.Edit
+	e.Edit = func(h *batch.Header, body *batch.Body) {
+		if h.Author == 2 || h.Author >= 8 {
+			h.Version, body.Newest = batch.V2, h.Catalog
+		}
+		if edit != nil {
+			edit(h, body)
+		}
+	}
+	s.Mesh.Close(e)
 }
 
 // troubles has provider 3 go silent in slot 4 and provider 4 serve bad data.
@@ -134,7 +158,7 @@ func writeVectors(t *testing.T) {
 }
 
 func (s *story) headCases() (cases []headCase) {
-	for _, pair := range [][2]mesh.Epoch{{0, 1}, {1, 2}, {0, 4}, {0, 5}, {3, 5}, {4, 5}, {0, 8}, {2, 7}, {5, 8}} {
+	for _, pair := range [][2]mesh.Epoch{{0, 1}, {1, 2}, {0, 4}, {0, 5}, {3, 5}, {4, 5}, {0, 8}, {2, 7}, {5, 8}, {8, split}} {
 		h := s.head(pair[1])
 		cases = append(cases, headCase{fmt.Sprintf("verdict %d from %d", pair[1], pair[0]), pair[0], h.Encode(), nil, true, &h.Header, h.Root()})
 	}
@@ -201,6 +225,16 @@ func (s *story) validProofs() (cases []proofCase) {
 	add("a slot with no report", 3, "observation=1.0.0")
 	add("an observation under the third roster", lastEpoch, "observation=13.9.39")
 	add("an item under the third catalog", lastEpoch, "item="+s.items[20].ID.String())
+	add("full coverage", lastEpoch, "coverage=")
+	add("an account with nothing held", lastEpoch, "account=5")
+	add("the account of no provider", lastEpoch, "account=40")
+	add("a disputed provider", slandered, "provider=5")
+	add("an item on a disputed provider", slandered, "item="+s.items[1].ID.String())
+	add("a disputed provider's account", slandered, "account=5")
+	add("totals with a dispute", slandered, "totals=")
+	add("coverage with an auditor cut off", slandered, "coverage=")
+	add("an unverified pass", split, "provider=6")
+	add("thin coverage", split, "coverage=")
 	return cases
 }
 
@@ -233,6 +267,8 @@ func (s *story) falseProofs() (cases []proofCase) {
 	bad("cut short", "provider=3", of("provider=3")[:100])
 	bad("a byte after the end", "provider=3", append(of("provider=3"), 0))
 	bad("the totals left out", "totals=", excerpt(nil))
+	bad("the coverage left out", "coverage=", excerpt(nil))
+	bad("another provider's account", "account=30", of("account=2"))
 	bad("a wrong job left out", fmt.Sprint("wrong-jobs=", s.cheat), excerpt(nil))
 
 	lost, question := s.items[20], "item="+s.items[20].ID.String()

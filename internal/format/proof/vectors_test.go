@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
@@ -21,12 +22,20 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+	"github.com/auditmesh/auditmesh/internal/score"
 )
 
-// The shapes of the vectors are described in docs/protocol.md.
-const vectorDir = "../../../testdata/vectors"
+// The shapes of the vectors are described in docs/protocol.md. Those of the first
+// release, under rules 1, are never written again.
+const (
+	firstVectors  = "../../../testdata/vectors"
+	newestVectors = firstVectors + "/rules3"
+)
 
-var update = flag.Bool("update", false, "write testdata/vectors anew")
+// vectorDir is the set that is being read.
+var vectorDir = newestVectors
+
+var update = flag.Bool("update", false, "write testdata/vectors/rules3 anew")
 
 type hexBytes []byte
 
@@ -162,19 +171,42 @@ func sameJSON(a []byte, v any) bool {
 		bytes.Equal(undisputed.ReplaceAll(compact.Bytes(), nil), undisputed.ReplaceAll(must(json.Marshal(v)), nil))
 }
 
-// The vectors pin the formats, not the scoring: they are checked as they are
-// in the repository. After a change of format, run
+// The vectors are checked as they are in the repository. After a change to a
+// format or to rules that are not yet released, run
 //
 //	go test ./internal/format/proof -run Vectors -update
 func TestVectors(t *testing.T) {
 	if *update {
 		writeVectors(t)
 	}
-	t.Run("primitives", checkPrimitives)
-	t.Run("heads", checkHeads)
-	t.Run("proofs", checkProofs)
-	t.Run("files", checkFiles)
-	t.Run("evidence", checkEvidence)
+	for _, vectorDir = range []string{firstVectors, newestVectors} {
+		t.Run(filepath.Base(vectorDir), func(t *testing.T) {
+			t.Run("primitives", checkPrimitives)
+			t.Run("heads", checkHeads)
+			t.Run("proofs", checkProofs)
+			t.Run("files", checkFiles)
+			t.Run("evidence", checkEvidence)
+			t.Run("verdicts", checkVerdicts)
+		})
+	}
+}
+
+// checkVerdicts recomputes each of the site's verdicts from its input set.
+func checkVerdicts(t *testing.T) {
+	genesis, latest := site{}.genesis(), must(verdict.DecodeHead(must(site{}.read(layout.Latest))))
+	store := must(catalog.Open(t.TempDir()))
+	must(0, store.Bind(genesis))
+	for seq := uint64(1); seq <= latest.After.Catalog.Seq; seq++ {
+		must(store.Import(bytes.NewReader(must(site{}.read(layout.Change(seq))))))
+	}
+	for last := verdict.Origin(genesis); last.Epoch < latest.Epoch; {
+		e := last.Epoch + 1
+		set := must(inputs.Open(site{}.verifier(e).Scope, must(site{}.read(layout.Inputs(e)))))
+		last = must(score.Compute(score.Input{Genesis: genesis, Prev: last, Set: set, Catalogs: store}))
+		if !bytes.Equal(last.Encode(), must(site{}.read(layout.Table(e)))) {
+			t.Fatalf("verdict %d recomputes to another table", e)
+		}
+	}
 }
 
 func checkPrimitives(t *testing.T) {

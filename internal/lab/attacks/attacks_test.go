@@ -58,7 +58,7 @@ func TestTheSearchFindsAnAttackWhereThereIsOne(t *testing.T) {
 
 // With -v this prints the comparison in journal/trust-measure.md.
 func TestTheMeasureOfAgreementBeatsItsSimplerForms(t *testing.T) {
-	shipped, err := score.RulesOf(1)
+	shipped, err := score.RulesOf(score.NewestRules)
 	if err != nil {
 		t.Fatal(err)
 	}

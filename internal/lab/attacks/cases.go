@@ -12,6 +12,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// caseAuditors is the size of a full-scale roster.
+const caseAuditors = 300
+
 // CaseOptions sizes the simulations of items, jobs and idle auditors.
 type CaseOptions struct {
 	Auditors   int // 0 means 300
@@ -38,7 +41,7 @@ type CaseRow struct {
 // Cases plays lost copies, wrong jobs and shut-outs against the product's
 // auditing and scoring code, while the liars flood, slander, idle and copy.
 func Cases(o CaseOptions) (rows []CaseRow, err error) {
-	o.Auditors, o.LostAtOnce, o.Epochs = cmp.Or(o.Auditors, 300), cmp.Or(o.LostAtOnce, 30_000), max(o.Epochs, 10)
+	o.Auditors, o.LostAtOnce, o.Epochs = cmp.Or(o.Auditors, caseAuditors), cmp.Or(o.LostAtOnce, 30_000), max(o.Epochs, 10)
 	if o.Liars < 0 || o.Liars > mesh.Faulty(o.Auditors) {
 		return nil, fmt.Errorf("%d auditors tolerate 0 to %d liars, not %d", o.Auditors, mesh.Faulty(o.Auditors), o.Liars)
 	}

@@ -24,6 +24,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
+const (
+	// caseSteps is how often in a slot an auditor is asked for its next reads.
+	caseSteps = 6
+	// caseReads is an auditor's budget in a slot. The providers here stand for the
+	// troubled few of a full-scale mesh, whose plan has 58,000 runs.
+	caseReads = 58_000 * audit.InquiryPercent / 100
+)
+
 // caseMesh is a mesh without a network. Each honest auditor is the product's
 // own desk, batches are really signed, and verdicts are really computed.
 // Everyone hears a slot's batches as the next slot begins.
@@ -39,7 +47,8 @@ type caseMesh struct {
 	progress  func(string, mesh.Epoch)
 
 	epoch  mesh.Epoch // being played
-	tick   int        // slots since the start
+	plan   *challenge.Plan
+	tick   int // slots since the start
 	heard  []*batch.Batch
 	table  *verdict.Table
 	state  *docket.State
@@ -64,6 +73,7 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	test := meshtest.New(o.Auditors)
 	test.Genesis.Name = fmt.Sprintf("cases %d", o.Seed)
 	test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
+	test.Genesis.Charter.Params.BatchProviders *= uint64(max(1, caseAuditors/o.Auditors)) // so fewer can carry as many jobs
 	listed, items := caseCatalog(m.rand, providers)
 	var err error
 	if m.Mesh, err = catalogtest.Build(dir, test, listed, slices.Values(items)); err != nil {
@@ -75,7 +85,7 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 		m.honest = append(m.honest, &caseAuditor{
 			m: m, seat: seat, rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)),
 			desk: audit.NewDesk(audit.Setup{
-				Genesis: m.Genesis, Secrets: []*keys.Secret{m.Auditors[seat]}, Vouchers: &m.vouchers,
+				Genesis: m.Genesis, Secrets: []*keys.Secret{m.Auditors[seat]}, Vouchers: &m.vouchers, LeastReads: caseReads,
 				View: func(mesh.Epoch, uint64) (audit.View, error) { return view, nil },
 			}),
 		})
@@ -92,6 +102,7 @@ func (m *caseMesh) play(before func(mesh.Slot)) error {
 	if err != nil {
 		return err
 	}
+	m.plan = plan
 	var all []*batch.Batch
 	for slot := range mesh.Slot(m.Genesis.Schedule.Slots) {
 		before(slot)
@@ -146,7 +157,9 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 		target := batch.Target{Provider: ask.Provider}
 		p := m.providers[ask.Provider]
 		if len(p.losses) > 0 {
-			if target, err = sheet.Target(ask); err != nil {
+			if target, err = sheet.Target(ask); errors.Is(err, challenge.ErrNothingToAsk) {
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -154,27 +167,25 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 		if loss != nil && ask.Attempt == 0 {
 			loss.hit.CompareAndSwap(0, int64(m.tick)+1)
 		}
-		sheet.Record(ask, outcome, challenge.NewTicket(sheet.Lot(ask), nil))
+		sheet.Record(ask, outcome, m.plan.Ticket(sheet.Lot(ask), nil))
 	}
-	a.inquire(start)
 	d.Learn(m.table, m.state)
-	a.inquire(start)
-	a.inquire(end)
+	for step := range time.Duration(caseSteps) {
+		a.inquire(start.Add(end.Sub(start) * (step + 1) / caseSteps).Add(-1))
+	}
 	return d.Sign(sheet, d.Close(sheet))
 }
 
 func (a *caseAuditor) inquire(now time.Time) {
+	for r, ok := a.desk.NextRead(now); ok; r, ok = a.desk.NextRead(now) {
+		a.reads++
+		outcome, _ := a.m.providers[r.Provider].answer(a, r.Target) // items have no bytes here
+		a.desk.FinishRead(r, audit.Answer{Outcome: outcome})
+	}
 	for q := a.desk.NextInquiry(now); q != nil; q = a.desk.NextInquiry(now) {
 		q.Run(a)
 		a.desk.Finish(q)
 	}
-}
-
-// Read implements audit.World. Items have no bytes here.
-func (a *caseAuditor) Read(_ audit.View, t batch.Target) ([]byte, mesh.Outcome) {
-	a.reads++
-	outcome, _ := a.m.providers[t.Provider].answer(a, t)
-	return nil, outcome
 }
 
 // Rerun implements audit.World.

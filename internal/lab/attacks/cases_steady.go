@@ -3,6 +3,7 @@ package attacks
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -40,7 +41,7 @@ var steadyNames = [steadyCounts]string{
 	steadyPerfect:   "perfect providers failed by false shut-out reports",
 	steadyRightJobs: "right job results failed",
 	steadyShutOut:   "providers that shut out f+1 auditors, yet passed",
-	steadyHit:       "lost copies hit, yet not failed in that verdict (or the next, from the last two slots)",
+	steadyHit:       "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
 	steadyStays:     "confirmed losses that passed again without repair",
 	steadyRepaired:  "repaired copies still failed after two epochs",
 	steadyIdle:      "idle or copying auditors not found in an epoch",
@@ -128,6 +129,9 @@ func (c *steadyCase) grade() error {
 	for _, loss := range slices.Concat(c.whole, c.tails) {
 		c.gradeLoss(loss)
 	}
+	for _, p := range c.losers {
+		c.gradeFirstLoss(p)
+	}
 	auditors, err := c.table.AuditorRows()
 	for seat, row := range auditors {
 		if seat < len(c.honest) {
@@ -140,7 +144,7 @@ func (c *steadyCase) grade() error {
 }
 
 func (c *steadyCase) gradeLoss(loss *caseLoss) {
-	listed, slots := c.state.Loss(loss.provider, loss.item) != nil, c.Genesis.Schedule.Slots
+	listed := c.state.Loss(loss.provider, loss.item) != nil
 	if loss.repaired != 0 {
 		if c.epoch == loss.repaired+1 {
 			c.count(steadyRepaired, listed)
@@ -152,8 +156,19 @@ func (c *steadyCase) gradeLoss(loss *caseLoss) {
 	} else if listed {
 		loss.listed = c.epoch
 	}
-	if hit := int(loss.hit.Load()) - 1; hit >= 0 && int(c.epoch) == (hit+2)/slots+1 {
-		c.count(steadyHit, !c.failed(loss))
+}
+
+// gradeFirstLoss checks that a provider's losses of the first wave have begun to
+// show in time.
+func (c *steadyCase) gradeFirstLoss(p *caseProvider) {
+	due, slots := math.MaxInt, c.Genesis.Schedule.Slots
+	for _, loss := range p.losses {
+		if hit := int(loss.hit.Load()) - 1; hit >= 0 {
+			due = min(due, (hit+2)/slots+1)
+		}
+	}
+	if int(c.epoch) == due {
+		c.count(steadyHit, c.rows[p.id].Lost == 0 && !c.rows[p.id].Standing.Failed())
 	}
 }
 

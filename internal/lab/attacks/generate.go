@@ -1,11 +1,11 @@
 package attacks
 
 import (
-	"math"
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -29,9 +29,11 @@ type trial struct {
 	cohortOf []*cohort // by provider
 	findings []score.Finding
 
-	epoch int // the one last played
-	rows  score.Rows
-	masks [auditors][]mask // by run
+	epoch  int // the one last played
+	rows   score.Rows
+	masks  [auditors][]mask // by run
+	slips  [auditors][]slip // by run
+	extras [][slots]uint8   // by provider: the extra challenges that its clean runs make
 	// honest is what honest auditors really saw of each provider. It is counted
 	// here, so that it does not depend on the code under test.
 	honest []score.Tally
@@ -54,9 +56,9 @@ func newTrial(w world, seed uint64) *trial {
 	}
 	t.layout = score.NewLayout(len(t.cohortOf), func(p mesh.ProviderID) int { return max(t.cohortOf[p].runs, 1) })
 	t.rows = score.Rows{Providers: make([]verdict.ProviderRow, len(t.cohortOf)), Auditors: make([]verdict.AuditorRow, auditors)}
-	t.honest = make([]score.Tally, len(t.cohortOf))
+	t.honest, t.extras = make([]score.Tally, len(t.cohortOf)), make([][slots]uint8, len(t.cohortOf))
 	for seat := range t.masks {
-		t.masks[seat] = make([]mask, t.layout.Total())
+		t.masks[seat], t.slips[seat] = make([]mask, t.layout.Total()), make([]slip, t.layout.Total())
 		t.rows.Auditors[seat].Trust = verdict.Unit
 	}
 	return t
@@ -89,42 +91,39 @@ func (t *trial) reports(seat int) bool { return seat >= t.cutOff && t.liar(seat)
 func (t *trial) play() {
 	t.epoch++
 	clear(t.honest)
-	contested := make([]bool, len(t.cohortOf))
 	for p := range t.cohortOf {
-		contested[p] = t.challenge(p)
+		t.challenge(p)
 	}
 	sheet := t.rules.NewSheet(t.layout, auditors, slots, int(t.params.ContestExtra))
-	last := make([]batch.Result, t.layout.Total())
 	for seat := range auditors {
 		if t.rows.Auditors[seat].Doubt = verdict.NoDoubt; t.reports(seat) {
-			sheet.Record(seat, t.write(seat, contested, last))
+			sheet.Record(seat, t.write(seat))
 		}
 	}
 	t.rules.Grade(sheet, &t.rows, t.findings, t.params.JobRewardPercent)
 }
 
-// challenge fills in the masks of provider p, and returns whether honest
-// auditors decide on a contest, from the batches that they hold by then.
-func (t *trial) challenge(p int) (contest bool) {
+// challenge fills in the masks of provider p, and plays its contest.
+func (t *trial) challenge(p int) {
 	c := t.cohortOf[p]
 	first, runs := t.layout.Span(mesh.ProviderID(p))
 	chances := t.chances(c.behaviour)
-	const seen = slots - 2
-	prospect := audit.Prospect{Auditors: auditors, Runs: runs, Slots: slots, Slot: slots - 1}
+	var heard hearing
 	for seat := range auditors {
-		liar := t.liar(seat)
+		liar, timely := t.liar(seat), t.timely(seat)
+		if !timely {
+			heard.withheld += runs
+		}
 		for run := first; run < first+runs; run++ {
 			m := t.say(c, &chances, seat, liar)
-			t.masks[seat][run] = m
-			if liar >= 0 && liar < t.hidden || !t.reports(seat) {
-				prospect.Missing += seen
-			} else if at := m.firstFailure(); at < seen {
-				prospect.Failed++
-				prospect.Missing += slots - at
+			if t.masks[seat][run], t.slips[seat][run] = m, (slip{}); timely {
+				heard.planned[m.firstFailure()]++
 			}
 		}
 	}
-	return !t.noContests && audit.ContestNeed(prospect) >= 0
+	if t.extras[p] = [slots]uint8{}; !t.noContests {
+		t.contest(p, &heard)
+	}
 }
 
 // odds is the chance that each slot's planned challenge fails.
@@ -195,59 +194,57 @@ func (t *trial) say(c *cohort, o *odds, seat, liar int) mask {
 	return m
 }
 
-// write returns a seat's reports, using last for the last slot's results. To
-// save time, runs that have ended are left at the usual result: scoring reads
-// nothing after a failure.
-func (t *trial) write(seat int, contested []bool, last []batch.Result) []score.Report {
-	var failures [slots + 1][]int
+// write returns a seat's reports. To save time, runs that have ended are left at
+// the usual result: scoring reads no pass after a failure.
+func (t *trial) write(seat int) []score.Report {
+	var listed [slots]map[batch.Result][]int
+	list := func(slot, run int, r batch.Result) {
+		if listed[slot] == nil {
+			listed[slot] = map[batch.Result][]int{}
+		}
+		listed[slot][r] = append(listed[slot][r], run)
+	}
 	liar := t.liar(seat)
 	for p, c := range t.cohortOf {
+		contests := t.extras[p] != [slots]uint8{} && t.joins(c, liar)
 		for run := t.layout[p]; run < t.layout[p+1]; run++ {
-			at := t.masks[seat][run].firstFailure()
-			result, seen := batch.Passed, score.Tally{Challenges: int64(at) + 1, Failures: 1}
-			switch {
-			case at < slots-1:
-				failures[at] = append(failures[at], run)
-			case at == slots-1:
-				result = batch.Result{End: mesh.NoAnswer}
-			default:
-				result = t.lastSlot(c, liar, contested[p])
-				seen.Challenges = slots - 1 + int64(result.Challenges())
-				seen.Failures = int64(result.Challenges()) - int64(result.Passes)
+			planned, slip := t.masks[seat][run].firstFailure(), t.slips[seat][run]
+			clean := planned // slots
+			if slip.passes > 0 {
+				clean = int(slip.slot)
+				list(clean, run, batch.Result{Passes: slip.passes, End: mesh.NoAnswer})
 			}
-			if last[run] = result; liar < 0 {
-				t.honest[p].Challenges += seen.Challenges
-				t.honest[p].Failures += seen.Failures
+			if planned < slots {
+				list(planned, run, batch.Result{End: mesh.NoAnswer})
+			} else if liar >= 0 && c.rest == padding {
+				list(slots-1, run, batch.Result{Passes: 1 + uint8(t.params.ContestExtra)})
+			}
+			passes := int64(clean) + int64(slip.passes)
+			for slot := 0; contests && slot < clean; slot++ {
+				if extras := t.extras[p][slot]; extras > 0 {
+					list(slot, run, batch.Result{Passes: 1 + extras})
+					passes += int64(extras)
+				}
+			}
+			if failures := int64(min(slots-clean, 1)); liar < 0 {
+				t.honest[p].Challenges += passes + failures
+				t.honest[p].Failures += failures
 			}
 		}
 	}
 	reports := make([]score.Report, slots)
 	for slot := range reports {
-		results := batch.Results{Runs: len(last), Usual: batch.Passed}
-		if slot == slots-1 {
-			results = batch.Compress(last)
-		} else {
-			results.Groups = batch.NewGroupList(batch.Group{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches(failures[slot])})
+		var groups []batch.Group
+		for r, runs := range listed[slot] {
+			groups = append(groups, batch.Group{Result: r, Runs: batch.NewStretches(runs)})
 		}
+		slices.SortFunc(groups, func(a, b batch.Group) int {
+			return cmp.Or(cmp.Compare(a.Result.Passes, b.Result.Passes), cmp.Compare(a.Result.End, b.Result.End))
+		})
+		results := batch.Results{Runs: t.layout.Total(), Usual: batch.Passed, Groups: batch.NewGroupList(groups...)}
 		reports[slot] = score.Report{Slot: mesh.Slot(slot), Results: &results}
 	}
 	return reports
-}
-
-// lastSlot returns the last slot's result of a run whose planned challenges all
-// passed. A contest follows at once, so it meets drops but not outages.
-func (t *trial) lastSlot(c *cohort, liar int, contested bool) batch.Result {
-	extra := float64(t.params.ContestExtra)
-	switch {
-	case liar >= 0 && c.rest == padding:
-	case !contested, liar >= 0 && c.rest != truthful:
-		return batch.Passed
-	case c.drop > 0:
-		if passes := math.Log(1-t.rand.Float64()) / math.Log(1-c.drop); passes < extra {
-			return batch.Result{Passes: 1 + uint8(passes), End: mesh.NoAnswer}
-		}
-	}
-	return batch.Result{Passes: 1 + uint8(extra)}
 }
 
 // plannedRate returns the share of its honest planned challenges that a

@@ -90,9 +90,6 @@ func (a *auditor) start() {
 }
 
 func (a *auditor) crash() {
-	if a.machine != nil {
-		a.machine.Stop()
-	}
 	a.machine = nil
 }
 

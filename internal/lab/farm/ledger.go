@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
@@ -18,6 +19,8 @@ type ledger struct {
 	log    *record.Log
 	honest []bool // by door
 	served atomic.Int64
+	// inSlot counts each provider's requests in this slot.
+	inSlot []atomic.Uint32
 
 	mu       sync.Mutex
 	refusals map[providerEpoch]*record.Refusals
@@ -31,6 +34,7 @@ type providerEpoch struct {
 
 func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 	l := &ledger{world: w, farm: farm, log: log, refusals: map[providerEpoch]*record.Refusals{}, lost: map[record.Copy]bool{}}
+	l.inSlot = make([]atomic.Uint32, w.Providers)
 	for door := range world.Door(w.Doors()) {
 		l.honest = append(l.honest, w.HonestDoor(door))
 	}
@@ -39,6 +43,7 @@ func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 
 func (l *ledger) note(req world.Request, reaction world.Reaction, outcome mesh.Outcome) {
 	l.served.Add(1)
+	l.inSlot[req.Provider].Add(1)
 	if len(l.world.Conduct(req.Provider)) == 0 {
 		return
 	}
@@ -65,10 +70,29 @@ func (l *ledger) note(req world.Request, reaction world.Reaction, outcome mesh.O
 	}
 }
 
+// watchSlots returns at the end of an epoch. It logs the busiest slot of each
+// provider that got over half as much again as the least plan.
+func (l *ledger) watchSlots(ctx context.Context, epoch mesh.Epoch) {
+	peaks := make([]int, len(l.inSlot))
+	for slot := range mesh.Slot(l.world.Slots) {
+		wait.Until(ctx, l.world.Schedule.SlotStart(epoch, slot+1))
+		for p := range peaks {
+			peaks[p] = max(peaks[p], int(l.inSlot[p].Swap(0)))
+		}
+	}
+	for p, peak := range peaks {
+		if 2*peak > 3*l.world.Auditors {
+			l.log.Add(record.Entry{Kind: record.Peak, Who: l.farm, Epoch: epoch, Provider: mesh.ProviderID(p), Count: peak})
+		}
+	}
+}
+
 // keep logs the counts at the end of each epoch, and when ctx ends.
 func (l *ledger) keep(ctx context.Context) {
-	for epoch := l.world.Schedule.First; ctx.Err() == nil; epoch++ {
-		wait.Until(ctx, l.world.Schedule.Start(epoch+1))
+	l.log.Add(record.Entry{Kind: record.FarmStarted, Who: l.farm})
+	now, _, _ := l.world.Schedule.At(time.Now())
+	for epoch := max(now, l.world.Schedule.First); ctx.Err() == nil; epoch++ {
+		l.watchSlots(ctx, epoch)
 		l.log.Add(record.Entry{Kind: record.Served, Who: l.farm, Epoch: epoch, Count: int(l.served.Swap(0))})
 		l.mu.Lock()
 		refusals := l.refusals

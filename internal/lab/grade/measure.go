@@ -38,6 +38,7 @@ func (h *history) measure(e *Epoch) {
 		}
 	}
 	h.costs(e)
+	e.Requests = requests(h.of(record.Requests, e.Epoch))
 }
 
 // waits returns the seconds from cutoff until each client had verified this
@@ -58,6 +59,9 @@ func (h *history) waits(epoch mesh.Epoch, cutoff time.Time) []float64 {
 // costs takes differences of the totals that auditors log at each verdict.
 func (h *history) costs(e *Epoch) {
 	last := map[int]record.Cost{}
+	var micros []float64
+	e.Reads = map[string]uint64{}
+	defer func() { e.MicrosPerChallenge = spreadOf(micros) }()
 	for _, entry := range h.entries[record.Usage] {
 		now, before := *entry.Cost, last[entry.Who]
 		last[entry.Who] = now
@@ -71,13 +75,22 @@ func (h *history) costs(e *Epoch) {
 		e.ProviderBytes = max(e.ProviderBytes, now.ProviderBytes-before.ProviderBytes)
 		e.ClientBytes = max(e.ClientBytes, now.ClientBytes-before.ClientBytes)
 		e.CPUSeconds = max(e.CPUSeconds, (now.CPU - before.CPU).Seconds())
+		e.MemoryBytes = max(e.MemoryBytes, now.MemoryBytes)
+		e.Voided += now.Voided - before.Voided
+		for kind, count := range now.Reads {
+			e.Reads[kind] += count - before.Reads[kind]
+		}
+		challenges := func(c record.Cost) uint64 { return c.Reads["planned"] + c.Reads["make_up"] + c.Reads["contest"] }
+		if made := challenges(now) - challenges(before); made > 0 {
+			micros = append(micros, float64((now.CPU-before.CPU).Microseconds())/float64(made))
+		}
 	}
 }
 
-// requests adds up the crowds' counts, and keeps the worst crowd's times.
-func (h *history) requests() map[string]record.Latency {
+// requests adds up the crowds' counts, and keeps the worst of their times.
+func requests(entries []record.Entry) map[string]record.Latency {
 	all := map[string]record.Latency{}
-	for _, e := range h.entries[record.Requests] {
+	for _, e := range entries {
 		sum, l := all[e.Note], e.Latency
 		all[e.Note] = record.Latency{Done: sum.Done + l.Done, Failed: sum.Failed + l.Failed,
 			P50: max(sum.P50, l.P50), P99: max(sum.P99, l.P99), Max: max(sum.Max, l.Max)}

@@ -81,21 +81,26 @@ func (g *grader) badProvidersFail(epoch mesh.Epoch, review *record.Review) {
 }
 
 // goodProvidersPass checks every failure in the verdict against what providers
-// logged. With liars, the promise holds only while few auditors are faulty.
+// logged. A good provider may be disputed only if liars and missing auditors exceed f.
 func (g *grader) goodProvidersPass(epoch mesh.Epoch, review *record.Review) {
-	now, before := g.refusals(epoch), g.refusals(epoch-1)
+	now, before, after, down := g.refusals(epoch), g.refusals(epoch-1), g.refusals(epoch+1), g.downFarms(epoch)
+	farmDown := func(p mesh.ProviderID) bool { return len(down) > 0 && down[g.FarmOf(p)] }
+	disputed, f := set(review.Disputed), mesh.Faulty(g.Auditors)
 	good := func(p mesh.ProviderID) bool {
 		if g.Generated {
 			return len(g.Conduct(p)) == 0
 		}
-		// Follow-ups of the last slots are reported in the next epoch.
-		return now[p].Slots == 0 && before[p].Slots>>max(g.Slots-2, 0) == 0
+		// Follow-ups of the last slots are reported in the next epoch, and the
+		// last slot's challenges may arrive in the next epoch's first.
+		return now[p].Slots == 0 && before[p].Slots>>max(g.Slots-2, 0) == 0 && after[p].Slots&1 == 0 && !farmDown(p)
 	}
 	var unjust []string
 	for _, p := range review.Failed {
 		if good(p) {
 			g.report.GoodProvidersFailed++
-			unjust = append(unjust, fmt.Sprintf("provider %d answered every request", p))
+			if !disputed[p] || g.liars() == 0 || g.faulty(review) <= f {
+				unjust = append(unjust, fmt.Sprintf("provider %d answered every request", p))
+			}
 		}
 	}
 	refused, cheated := map[mesh.ProviderID]bool{}, map[mesh.ProviderID]bool{}
@@ -124,7 +129,7 @@ func (g *grader) goodProvidersPass(epoch mesh.Epoch, review *record.Review) {
 			g.report.FalseAccusations += a.Failures
 		}
 	}
-	if g.liars() == 0 || g.faulty(review) <= mesh.Faulty(g.Auditors) {
+	if g.liars() <= f {
 		for _, what := range unjust {
 			g.broke(6, "epoch %d: %s, yet was failed", epoch, what)
 		}

@@ -48,11 +48,18 @@ type Epoch struct {
 	Observations int        `json:"observations"`
 	MadePercent  float64    `json:"planned_challenges_made_percent"`
 	Served       int        `json:"requests_at_providers"`
-	Batches      int        `json:"batches"`
-	Receipts     int        `json:"receipts"`
+	// Reads counts honest auditors' reads by kind, since the verdict before.
+	Reads  map[string]uint64 `json:"reads"`
+	Voided uint64            `json:"voided_challenges"`
+	// PeakLoad is the most requests to one provider in one slot, over its plan. Under 1.5 it may be 0.
+	PeakLoad float64 `json:"peak_load_over_plan"`
+	Batches  int     `json:"batches"`
+	Receipts int     `json:"receipts"`
 
 	// FailedByGroup counts failed providers by their group in the scenario.
 	FailedByGroup map[string]int `json:"failed_by_group"`
+	Disputed      int            `json:"disputed"`
+	Unverified    int            `json:"unverified"`
 	FailedCopies  int            `json:"failed_copies"`
 	Cheats        int            `json:"cheats"`
 	Jobs          int            `json:"jobs"`
@@ -72,6 +79,13 @@ type Epoch struct {
 	ProviderBytes uint64  `json:"provider_bytes_received_max"`
 	ClientBytes   uint64  `json:"client_bytes_sent_max"`
 	CPUSeconds    float64 `json:"cpu_s_max"`
+	MemoryBytes   uint64  `json:"memory_bytes_max"` // since its start
+
+	// MicrosPerChallenge is an honest auditor's whole processor time over its challenges.
+	MicrosPerChallenge Spread `json:"cpu_us_per_challenge"`
+	// BusyPercent is how busy the machines were, by role.
+	BusyPercent map[string]Spread         `json:"machines_busy_percent"`
+	Requests    map[string]record.Latency `json:"requests"`
 }
 
 // Grade reads the logs below dir and judges the run.
@@ -82,7 +96,7 @@ func Grade(w *world.World, dir string) (*Report, error) {
 	}
 	r := &Report{
 		Auditors: w.Auditors, Providers: w.Providers, Items: w.Items, EpochSeconds: w.Epoch.Seconds(), Slow: w.Slowdown,
-		OutcomesGenerated: w.Generated, Violations: []Violation{}, Requests: h.requests(),
+		OutcomesGenerated: w.Generated, Violations: []Violation{}, Requests: requests(h.entries[record.Requests]),
 	}
 	g := &grader{h, r, map[int]int{}}
 	observations := 0
@@ -125,6 +139,7 @@ func (g *grader) epoch(epoch mesh.Epoch) (Epoch, bool) {
 		MadePercent:   100 * float64(review.Made) / float64(max(review.Planned, 1)),
 		Receipts:      g.acknowledgedMeansIncluded(epoch, review),
 		FailedByGroup: map[string]int{}, FailedCopies: len(review.FailedCopies), Cheats: len(review.Cheats),
+		Disputed: len(review.Disputed), Unverified: review.Unverified,
 		Jobs: len(g.of(record.JobDone, epoch)), VerifySeconds: witnessed[0].Took.Seconds(),
 	}
 	g.badProvidersFail(epoch, review)
@@ -138,6 +153,7 @@ func (g *grader) epoch(epoch mesh.Epoch) (Epoch, bool) {
 		}
 	}
 	g.measure(&e)
+	g.load(&e, review)
 	return e, true
 }
 
@@ -161,15 +177,15 @@ func (r *Report) Save(path string) error {
 // Print writes the report for people.
 func (r *Report) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "epoch\troot\tobservations\tmade\tbatches\tdecided\tfinal\tmedian wait\twait\tafter fault\tpeers MB\tCPU s\tliars\tlost\tcheats\tfailed")
+	fmt.Fprintln(w, "epoch\troot\tobservations\tmade\tbatches\tdecided\tfinal\tmedian wait\twait\tafter fault\tpeers MB\tCPU s\tµs each\tpeak load\tunverified\tdisputed\tliars\tlost\tcheats\tfailed")
 	for _, e := range r.Epochs {
 		var failed []string
 		for _, group := range slices.Sorted(maps.Keys(e.FailedByGroup)) {
 			failed = append(failed, fmt.Sprintf("%d %s", e.FailedByGroup[group], group))
 		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%.1f%%\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.1f%%\t%d\t%d\t%s\n", e.Epoch, e.Root.Short(), e.Observations,
+		fmt.Fprintf(w, "%d\t%s\t%d\t%.1f%%\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%d\t%.1f%%\t%d\t%d\t%s\n", e.Epoch, e.Root.Short(), e.Observations,
 			e.MadePercent, e.Batches, e.Steps[auditor.Decided], e.Steps[auditor.Final], e.WaitMedian, e.Wait, e.WaitAfterFault,
-			float64(e.PeerBytes)/1e6, e.CPUSeconds, 100*e.LiarsWeight, e.FailedCopies, e.Cheats, strings.Join(failed, ", "))
+			float64(e.PeerBytes)/1e6, e.CPUSeconds, e.MicrosPerChallenge.Median, e.PeakLoad, e.Unverified, e.Disputed, 100*e.LiarsWeight, e.FailedCopies, e.Cheats, strings.Join(failed, ", "))
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Requests)) {
 		l := r.Requests[kind]

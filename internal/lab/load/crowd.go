@@ -95,8 +95,8 @@ func (c *crowd) drive(ctx context.Context, name string, t traffic) {
 	}
 	var (
 		mu       sync.Mutex
-		millis   []float64
-		failed   int
+		millis   = map[mesh.Epoch][]float64{} // by the epoch in which each began
+		failed   = map[mesh.Epoch]int{}
 		inFlight sync.WaitGroup
 	)
 	for due := time.Now(); ctx.Err() == nil; wait.Until(ctx, due) {
@@ -107,6 +107,7 @@ func (c *crowd) drive(ctx context.Context, name string, t traffic) {
 		if v == nil {
 			continue
 		}
+		epoch, _, _ := c.Schedule.At(begun)
 		inFlight.Go(func() {
 			limited, cancel := context.WithTimeout(ctx, requestTime)
 			defer cancel()
@@ -114,17 +115,20 @@ func (c *crowd) drive(ctx context.Context, name string, t traffic) {
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				millis = append(millis, float64(time.Since(begun).Microseconds())/1000)
+				millis[epoch] = append(millis[epoch], float64(time.Since(begun).Microseconds())/1000)
 			} else if ctx.Err() == nil {
-				if failed++; failed <= 20 {
+				if failed[epoch]++; failed[epoch] <= 10 {
 					fmt.Printf("%s %s failed: %v\n", time.Now().Format(time.StampMilli), name, err)
 				}
 			}
 		})
 	}
 	inFlight.Wait()
-	c.log.Add(record.Entry{Kind: record.Requests, Who: c.index, Note: name, Latency: &record.Latency{
-		Done: len(millis), Failed: failed,
-		P50: record.Percentile(millis, 50), P99: record.Percentile(millis, 99), Max: record.Percentile(millis, 100),
-	}})
+	for epoch, _, _ := c.Schedule.At(time.Now()); epoch >= c.Schedule.First; epoch-- {
+		took := millis[epoch]
+		c.log.Add(record.Entry{Kind: record.Requests, Who: c.index, Epoch: epoch, Note: name, Latency: &record.Latency{
+			Done: len(took), Failed: failed[epoch],
+			P50: record.Percentile(took, 50), P99: record.Percentile(took, 99), Max: record.Percentile(took, 100),
+		}})
+	}
 }

@@ -161,7 +161,16 @@ func summarize(r *record.Review, table *verdict.Table) error {
 	if err := errors.Join(providersErr, auditorsErr, casesErr); err != nil {
 		return err
 	}
+	r.Runs = map[mesh.ProviderID]int{}
 	for _, row := range providers {
+		if row.Runs > 1 {
+			r.Runs[row.ID] = int(row.Runs)
+		}
+		if row.Unverified {
+			r.Unverified++
+		} else if row.Disputed {
+			r.Disputed = append(r.Disputed, row.ID)
+		}
 		if row.Standing.Failed() && !row.Unverified {
 			r.Failed = append(r.Failed, row.ID)
 		}
@@ -179,6 +188,7 @@ func summarize(r *record.Review, table *verdict.Table) error {
 		total += float64(row.Weight)
 	}
 	for _, row := range auditors {
+		r.Trust = append(r.Trust, make([]float64, int(row.ID)-len(r.Trust))...) // for those that have left
 		r.Trust = append(r.Trust, float64(row.Weight)/total)
 	}
 	return nil

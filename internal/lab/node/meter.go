@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"maps"
 	"os"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 )
 
@@ -31,9 +33,9 @@ func startMeter(ctx context.Context) *meter {
 	return m
 }
 
-func (m *meter) cost(t auditor.Traffic) *record.Cost {
+func (m *meter) cost(t auditor.Traffic, counts audit.Stats) *record.Cost {
 	c := &record.Cost{
-		Started: m.started, MemoryBytes: m.peak.Load(),
+		Started: m.started, MemoryBytes: m.peak.Load(), Reads: maps.Collect(counts.Reads.All), Voided: counts.Voided,
 		PeerBytes: t.Peers.Received, ProviderBytes: t.Providers.Received, ClientBytes: t.Clients.Sent,
 	}
 	if self, err := procfs.Self(); err == nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/auditor"
@@ -28,13 +29,14 @@ type node struct {
 	acts    []*scenario.Act
 	log     *record.Log
 	meter   *meter
+	handle  atomic.Pointer[auditor.Handle]
 }
 
 // Run runs auditor id until ctx ends.
 func Run(ctx context.Context, w *world.World, g *mesh.Genesis, id mesh.AuditorID, dataDir string, log *record.Log) error {
 	n := &node{World: w, id: id, genesis: g, acts: w.ActsBy(id), log: log, meter: startMeter(ctx)}
 	_, n.secret = meshtest.Auditor(id)
-	seams := auditor.Seams{Observe: n.observe}
+	seams := auditor.Seams{Observe: n.observe, Started: func(h auditor.Handle) { n.handle.Store(&h) }}
 	var reports audit.Seams
 	n.addLinks(&seams)
 	n.addTroubles(&seams, &reports)
@@ -73,7 +75,7 @@ func (n *node) doing(verb scenario.Verb) *scenario.Act {
 func (n *node) observe(e auditor.Event) {
 	n.log.Add(record.Entry{Time: e.Time, Kind: string(e.Step), Who: int(n.id), Epoch: e.Epoch, Slot: e.Slot, Hash: e.Hash, Took: e.Took, Receipt: n.sample(e)})
 	if e.Step == auditor.Final {
-		n.log.Add(record.Entry{Kind: record.Usage, Who: int(n.id), Epoch: e.Epoch, Cost: n.meter.cost(e.Traffic)})
+		n.log.Add(record.Entry{Kind: record.Usage, Who: int(n.id), Epoch: e.Epoch, Cost: n.meter.cost(e.Traffic, (*n.handle.Load()).Audit())})
 	}
 }
 

@@ -18,8 +18,7 @@ import (
 // traitor is an auditor that lies in its reports or attacks the protocol.
 type traitor struct {
 	*node
-	scope  batch.Scope
-	handle atomic.Pointer[auditor.Handle]
+	scope batch.Scope
 
 	// What it has overheard: an honest report to copy, a job to slander, and a
 	// message to repeat.

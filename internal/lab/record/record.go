@@ -20,16 +20,20 @@ const (
 	Fault = "fault" // the supervisor did Note to auditor Who
 	Usage = "usage" // an auditor's Cost so far
 
-	Served    = "served"     // a farm answered Count requests in Epoch
-	Refused   = "refused"    // Provider's Refusals in Epoch
-	LostCopy  = "lost_copy"  // Provider first refused Item, which it has lost
-	WrongJob  = "wrong_job"  // Provider gave a wrong result to the job Hash
-	Followed  = "followed"   // client Who verified root Hash of Epoch, and a row under it
-	Requests  = "requests"   // a crowd's Latency for the operation Note
-	Misled    = "misled"     // a client was given a wrong answer, described in Note
-	JobDone   = "job_done"   // a client got a result for job Hash from Provider; Note is "wrong" if it was
-	Witnessed = "witnessed"  // an outsider's Review of Epoch, whose root is Hash
-	Unchecked = "no_witness" // the outsider could not check Epoch, because of Note
+	Busy = "busy" // Count percent of a machine's processors were busy in Epoch; Note is its role
+
+	FarmStarted = "farm_started" // farm Who began a life
+	Peak        = "peak"         // Provider got Count requests in its busiest slot of Epoch
+	Served      = "served"       // a farm answered Count requests in Epoch
+	Refused     = "refused"      // Provider's Refusals in Epoch
+	LostCopy    = "lost_copy"    // Provider first refused Item, which it has lost
+	WrongJob    = "wrong_job"    // Provider gave a wrong result to the job Hash
+	Followed    = "followed"     // client Who verified root Hash of Epoch, and a row under it
+	Requests    = "requests"     // a crowd's Latency for the operation Note, begun in Epoch
+	Misled      = "misled"       // a client was given a wrong answer, described in Note
+	JobDone     = "job_done"     // a client got a result for job Hash from Provider; Note is "wrong" if it was
+	Witnessed   = "witnessed"    // an outsider's Review of Epoch, whose root is Hash
+	Unchecked   = "no_witness"   // the outsider could not check Epoch, because of Note
 )
 
 // Entry is one line of a log.
@@ -60,6 +64,9 @@ type Cost struct {
 	PeerBytes     uint64        `json:"peer_bytes_received"`
 	ProviderBytes uint64        `json:"provider_bytes_received"`
 	ClientBytes   uint64        `json:"client_bytes_sent"`
+	// Reads counts those begun, by kind. Voided counts challenges made without a proven link.
+	Reads  map[string]uint64 `json:"reads"`
+	Voided uint64            `json:"voided"`
 	// MemoryBytes is the most resident memory seen, apart from mapped files.
 	MemoryBytes uint64 `json:"memory_bytes"`
 }
@@ -98,7 +105,12 @@ type Review struct {
 	// Accused lists the providers that honest auditors saw fail.
 	Accused []Accusation `json:"accused"`
 
+	// Runs has the providers with more than one run from each auditor.
+	Runs map[mesh.ProviderID]int `json:"runs"`
+
 	Failed       []mesh.ProviderID `json:"failed"`
+	Disputed     []mesh.ProviderID `json:"disputed"` // of those failed
+	Unverified   int               `json:"unverified"`
 	FailedCopies []Copy            `json:"failed_copies"`
 	Cheats       []mesh.ProviderID `json:"cheats"`
 	// Trust is each auditor's share of the weight, by ID.

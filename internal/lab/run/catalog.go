@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 )
 
@@ -31,8 +32,8 @@ func prepare(w *world.World, work string) (catalogs, error) {
 	if err := linkTree(c.founding, c.complete); err != nil {
 		return c, err
 	}
-	if w.Founders < w.Providers {
-		if err := commit(c.complete, w.Joining()); err != nil {
+	if len(w.ActsOf(scenario.Join, scenario.Leave)) > 0 {
+		if err := commit(c.complete, w.Joining(draft.Charter)); err != nil {
 			return c, err
 		}
 	}

@@ -64,7 +64,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := s.startAll(fail); err != nil {
 		return err
 	}
-	for _, step := range s.timeline() {
+	for _, step := range append(s.timeline(), s.logLoad) {
 		faults.Go(func() {
 			if err := step(ctx); err != nil {
 				fail(err)

@@ -29,7 +29,7 @@ func (s *supervisor) timeline() (steps []func(context.Context) error) {
 				steps = append(steps, func(ctx context.Context) error { return s.afflict(ctx, p, act) })
 			}
 		}
-		if joins := s.world.ActsOf(scenario.Join); p.role == Witness && len(joins) > 0 {
+		if joins := s.world.ActsOf(scenario.Join, scenario.Leave); p.role == Witness && len(joins) > 0 {
 			steps = append(steps, func(ctx context.Context) error { return s.submitJoining(ctx, joins[0]) })
 		}
 	}
@@ -86,8 +86,8 @@ func snapshot(p *process, data, to string) error {
 	return errors.Join(errs...)
 }
 
-// submitJoining gives the change that adds the late providers to one auditor.
-// The others must learn of it from their peers.
+// submitJoining gives the change that adds providers and removes auditors to
+// one auditor. The others must learn of it from their peers.
 func (s *supervisor) submitJoining(ctx context.Context, act *scenario.Act) error {
 	store, err := catalog.Open(s.catalogs.complete)
 	if err != nil {

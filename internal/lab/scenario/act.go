@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -79,6 +80,7 @@ const (
 	Skew      Verb = "skew"
 	Lossy     Verb = "lossy"
 	BadMemory Verb = "bad_memory"
+	Leave     Verb = "leave"
 )
 
 // Ways for a provider to refuse, and for a killed auditor's disk to come back.
@@ -120,7 +122,7 @@ var verbs = map[Verb]struct {
 	Censor: {role: Attack}, Stall: {role: Attack}, Flood: {role: Attack},
 
 	Kill: {Trouble, []string{EmptyDisk, OldDisk}}, Pause: {role: Trouble}, Partition: {role: Trouble},
-	FullDisk: {role: Trouble}, Skew: {role: Trouble}, Lossy: {role: Trouble}, BadMemory: {role: Trouble},
+	FullDisk: {role: Trouble}, Skew: {role: Trouble}, Lossy: {role: Trouble}, BadMemory: {role: Trouble}, Leave: {role: Trouble},
 }
 
 // Role returns who performs v.
@@ -152,14 +154,15 @@ func (a *Act) check(s *Scenario) error {
 		return fmt.Errorf("%s needs a group of providers", a.Do)
 	case (verb.role != ByProvider || a.Do == AnswerOnly || a.Do == ShutOut) && a.Auditors == "":
 		return fmt.Errorf("%s needs a group of auditors", a.Do)
-	case (a.Do == Kill || a.Do == Pause || a.Do == Join) && !a.From.Set():
+	case (a.Do == Kill || a.Do == Pause || a.Do == Join || a.Do == Leave) && !a.From.Set():
 		return fmt.Errorf("%s needs a time in from", a.Do)
 	}
 	for _, ref := range []struct {
 		name   string
 		groups map[string]int
 	}{{a.Auditors, s.AuditorGroups}, {a.Others, s.AuditorGroups}, {a.Providers, s.ProviderGroups}} {
-		if ref.name != "" && ref.name != All && ref.name != Rest && ref.groups[ref.name] == 0 {
+		named := slices.ContainsFunc(slices.Collect(maps.Keys(ref.groups)), func(group string) bool { return In(group, ref.name) })
+		if ref.name != "" && ref.name != All && ref.name != Rest && !named {
 			return fmt.Errorf("no group is named %q", ref.name)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -19,6 +20,12 @@ const (
 	All  = "all"
 	Rest = "rest" // those in no named group
 )
+
+// In reports whether the members of a group are among those that name stands
+// for. "liars" stands for "liars/idle" too.
+func In(group, name string) bool {
+	return name == All || strings.HasPrefix(group, name) && (len(group) == len(name) || group[len(name)] == '/')
+}
 
 // Scenario describes one run. Everything random follows from Seed.
 type Scenario struct {
@@ -51,7 +58,9 @@ type Scenario struct {
 	// No two share a member.
 	AuditorGroups  map[string]int `yaml:"auditor_groups"`
 	ProviderGroups map[string]int `yaml:"provider_groups"`
-	Acts           []Act          `yaml:"acts"`
+	// Largest names a group of providers that is made of the largest instead.
+	Largest string `yaml:"largest"`
+	Acts    []Act  `yaml:"acts"`
 
 	// Slowdown is how many times SlowDown has stretched time.
 	Slowdown int `yaml:"-"`
@@ -148,6 +157,9 @@ func (s *Scenario) check() error {
 		within("network.sites", s.Network.Sites, 1, s.Auditors),
 		checkGroups("auditor", s.AuditorGroups, s.Auditors),
 		checkGroups("provider", s.ProviderGroups, s.Providers),
+	}
+	if s.Largest != "" && s.ProviderGroups[s.Largest] == 0 {
+		errs = append(errs, fmt.Errorf("largest: no group of providers is named %q", s.Largest))
 	}
 	for i := range s.Acts {
 		if err := s.Acts[i].check(s); err != nil {

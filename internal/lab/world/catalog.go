@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"encoding/json"
 	"iter"
 	"runtime"
@@ -8,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
@@ -43,7 +45,7 @@ func (w *World) CatalogKey() string {
 		}
 	}
 	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.Copies,
-		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners})
+		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners, w.ActsOf(scenario.Leave)})
 	if err != nil {
 		panic(err) // every field is plain data
 	}
@@ -67,9 +69,15 @@ func (w *World) Founding() (catalog.Draft, error) {
 	return catalog.Draft{Charter: charter, Providers: w.providers(0, w.Founders), Items: w.items(0, w.Founders)}, err
 }
 
-// Joining returns the second change, which adds the late providers with their copies.
-func (w *World) Joining() catalog.Draft {
-	return catalog.Draft{Providers: w.providers(w.Founders, w.Providers), Items: w.items(w.Founders, w.Providers)}
+// Joining returns the second change, which adds the late providers with their
+// copies, and takes the auditors that leave off the founding charter.
+func (w *World) Joining(founding *mesh.Charter) catalog.Draft {
+	draft := catalog.Draft{Providers: w.providers(w.Founders, w.Providers), Items: w.items(w.Founders, w.Providers)}
+	for _, act := range w.ActsOf(scenario.Leave) {
+		draft.Charter = new(*cmp.Or(draft.Charter, founding))
+		draft.Charter.Roster = slices.DeleteFunc(slices.Clone(draft.Charter.Roster), func(a mesh.Auditor) bool { return w.AuditorIn(a.ID, act.Auditors) })
+	}
+	return draft
 }
 
 func (w *World) providers(from, to int) (list []catalog.Provider) {

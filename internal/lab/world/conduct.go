@@ -32,7 +32,7 @@ func (w *World) indexConduct() {
 		if in(scenario.Rest, act.Providers) {
 			w.conduct[scenario.Rest] = append(w.conduct[scenario.Rest], act)
 		}
-		if w.AuditorGroups[act.Auditors] > 0 && !slices.Contains(w.known, act.Auditors) {
+		if act.Auditors != "" && act.Auditors != scenario.All && !slices.Contains(w.known, act.Auditors) {
 			w.known = append(w.known, act.Auditors)
 		}
 	}
@@ -43,12 +43,12 @@ func (w *World) Doors() int { return len(w.known) }
 
 // DoorOf returns the door that auditor a uses.
 func (w *World) DoorOf(a mesh.AuditorID) Door {
-	return Door(max(slices.Index(w.known, w.auditorGroup[a]), 0))
+	return Door(max(slices.IndexFunc(w.known, func(name string) bool { return w.AuditorIn(a, name) }), 0))
 }
 
 // HonestDoor reports whether those who use a door are taken to be honest.
 func (w *World) HonestDoor(d Door) bool {
-	return d == 0 || w.Honest(mesh.AuditorID(slices.Index(w.auditorGroup, w.known[d])))
+	return d == 0 || w.Honest(mesh.AuditorID(slices.IndexFunc(w.auditorGroup, func(group string) bool { return in(group, w.known[d]) })))
 }
 
 // Conduct returns how provider p misbehaves, if at all.

@@ -4,6 +4,7 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -65,14 +66,17 @@ func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 	w.Founders -= len(late)
 	w.providerGroup = append(deal(rng, founding, w.Founders), late...)
 
-	total := 0.0
+	total, weights := 0.0, []float64(nil)
 	for p := range s.Providers {
 		weight := math.Exp(rng.NormFloat64())
 		if p%4000 == 3999 {
 			weight = 1000 // times the median
 		}
 		total += weight
-		w.share = append(w.share, total)
+		w.share, weights = append(w.share, total), append(weights, weight)
+	}
+	if s.Largest != "" {
+		w.giveLargest(s.Largest, weights)
 	}
 	w.farms = sync.OnceValue(w.spread)
 	w.indexConduct()
@@ -90,7 +94,21 @@ func deal(rng *rand.Rand, groups map[string]int, n int) []string {
 	return members
 }
 
-func in(group, name string) bool { return name == scenario.All || name == group }
+func in(group, name string) bool { return scenario.In(group, name) }
+
+// giveLargest moves a group's places to the founders with the most copies.
+func (w *World) giveLargest(group string, weights []float64) {
+	order := make([]int, w.Founders)
+	for p := range order {
+		order[p] = p
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(weights[b], weights[a]) })
+	for i, p := range order[:w.ProviderGroups[group]] {
+		if at := slices.IndexFunc(order[i:], func(q int) bool { return w.providerGroup[q] == group }); at >= 0 {
+			w.providerGroup[order[i+at]], w.providerGroup[p] = w.providerGroup[p], group
+		}
+	}
+}
 
 // AuditorIn reports whether auditor a is in the named group.
 func (w *World) AuditorIn(a mesh.AuditorID, name string) bool { return in(w.auditorGroup[a], name) }

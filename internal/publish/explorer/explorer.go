@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"sync"
 	"time"
@@ -39,8 +40,9 @@ var files = sync.OnceValue(func() map[string][]byte {
 
 // Routes serves the page under Path, and sends visitors of the root there.
 func Routes(mux *http.ServeMux) {
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Location", Path) // relative, to work behind a proxy that adds a prefix
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
+		// Relative, to work behind a proxy that adds a prefix. The query may pin a mesh.
+		w.Header().Set("Location", (&url.URL{Path: Path, RawQuery: r.URL.RawQuery}).String())
 		w.WriteHeader(http.StatusFound)
 	})
 	mux.Handle("GET /"+Path+"{$}", serve(index))

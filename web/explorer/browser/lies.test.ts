@@ -154,3 +154,17 @@ test("a fingerprint in the address or typed in must match", async (t) => {
   assert.equal(await figure(page, "Signers"), "22 of 32");
   assert.equal(await page.locator(".pin .badge").innerText(), "pinned");
 });
+
+test("a link to an old epoch works on a server that lags", async (t) => {
+  const page = await visitor(t);
+  const lies: Lies = {};
+  const address = await liar(t, setting("STATIC"), lies);
+  await page.goto(address);
+  await figure(page, "Signers");
+  lies.swap = { "v1/latest": "v1/epochs/11/head" };
+  await page.goto("about:blank");
+  await page.goto(`${address}#/?epoch=7`);
+  await figure(page, "Signers");
+  assert.equal(await page.locator("h1").innerText(), "Epoch 7");
+  assert.equal(await page.getByText(REFUSAL).count(), 0);
+});

@@ -23,7 +23,7 @@ export function App() {
   const route = useRoute();
   const { done, failure } = useCall("mesh");
   const mesh = done?.value;
-  const pin = useMemo(() => mesh && checkPin(mesh.id), [mesh]);
+  const pin = useMemo(() => mesh && checkPin(mesh.id, route.meshes), [mesh, route]);
 
   if (!mesh || !pin) return <Frame route={route}>{failure ? <Problem failure={failure} /> : <Waiting />}</Frame>;
   if (pin.id !== mesh.id)
@@ -83,6 +83,14 @@ function Frame({
 function Following({ mesh, pin, route }: { mesh: Mesh; pin: Pin; route: Route }) {
   const { view, failure } = useLatest();
   if (route.page === "fingerprint") return <TrustPage mesh={mesh} pin={pin} />;
+  if (route.badEpoch !== undefined)
+    return (
+      <Notice tone="warn" title="There is no such epoch">
+        “<bdi>{route.badEpoch}</bdi>” is not an epoch's number. <a href={link({})}>Follow the latest</a>
+      </Notice>
+    );
+  // An earlier epoch is followed from the genesis, whatever the server offers as its latest.
+  if (route.epoch !== undefined) return <Past mesh={mesh} epoch={route.epoch} latest={view?.epoch} route={route} />;
   if (!view && failure?.status === 404)
     return (
       <Notice tone="warn" title="No verdict yet">
@@ -93,13 +101,13 @@ function Following({ mesh, pin, route }: { mesh: Mesh; pin: Pin; route: Route })
     <>
       {failure && <Problem failure={failure} />}
       {!view && !failure && <Waiting />}
-      {view && <Lateness mesh={mesh} view={view} />}
-      {view &&
-        (route.epoch === undefined ? (
-          <Page mesh={mesh} view={view} route={route} />
-        ) : (
-          <Past mesh={mesh} epoch={route.epoch} latest={view.epoch} route={route} />
-        ))}
+      {view && failure?.status === undefined && <Lateness mesh={mesh} view={view} />}
+      {view && failure?.status !== undefined && (
+        <Notice tone="warn" title="This may not be the latest verdict">
+          The server cannot be asked for a newer one, so check your connection. The page keeps trying.
+        </Notice>
+      )}
+      {view && <Page mesh={mesh} view={view} route={route} />}
     </>
   );
 }
@@ -115,20 +123,34 @@ function Lateness({ mesh: { schedule }, view: { epoch } }: Shown) {
   );
 }
 
-function Past({ mesh, epoch, latest, route }: { mesh: Mesh; epoch: number; latest: number; route: Route }) {
+function Past({ mesh, epoch, latest, route }: { mesh: Mesh; epoch: number; latest?: number; route: Route }) {
   return (
     <>
       <Notice tone="plain" title={`Held at epoch ${epoch}`}>
         {epoch > mesh.schedule.firstEpoch && <a href={link({ epoch: epoch - 1 })}>← Earlier</a>}
-        {epoch < latest && <a href={link({ epoch: epoch + 1 })}>Later →</a>}
-        <a href={link({ epoch: undefined })}>Follow the latest, now {latest}</a>
+        {epoch < (latest ?? 0) && <a href={link({ epoch: epoch + 1 })}>Later →</a>}
+        <a href={link({ epoch: undefined })}>Follow the latest{latest !== undefined && `, now ${latest}`}</a>
       </Notice>
       <Checked outcome={useCall("at", epoch)}>{(view) => <Page mesh={mesh} view={view} route={route} />}</Checked>
     </>
   );
 }
 
-function Page({ route: { page, subject, epoch }, ...shown }: Shown & { route: Route }) {
+function Page(props: Shown & { route: Route }) {
+  return (
+    <>
+      {props.view.thin && (
+        <Notice tone="bad" title="This verdict covers little">
+          Under half of the providers are verified in it, as after a split between auditors. Most standings are carried
+          over, and their pay waits.
+        </Notice>
+      )}
+      <Subject {...props} />
+    </>
+  );
+}
+
+function Subject({ route: { page, subject, epoch }, ...shown }: Shown & { route: Route }) {
   const id = parseNumber(subject);
   if (page === "") return <OverviewPage {...shown} isLatest={epoch === undefined} />;
   if (page === "items") return <ItemsPage key={subject} {...shown} subject={subject} />;

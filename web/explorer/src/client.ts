@@ -51,16 +51,27 @@ export function call<M extends Method>(method: M, ...args: Parameters<Service[M]
   });
 }
 
-/** Calls the worker whenever the arguments change. To avoid a stale value in between, give the component a key. */
+const FIRST_RETRY_MS = 1000;
+const LONGEST_RETRY_MS = 30_000;
+
+/**
+ * Calls the worker whenever the arguments change, and again while the server does not deliver. To avoid a stale value
+ * in between, give the component a key.
+ */
 export function useCall<M extends Method>(method: M, ...args: Parameters<Service[M]>): Outcome<Result<M>> {
   const key = JSON.stringify([method, args]);
   const [last, setLast] = useState<{ key: string; outcome: Outcome<Result<M>> }>();
   // A plain effect would wait for a frame first, at each level of calls that depend on one another.
   useLayoutEffect(() => {
     let wanted = true;
-    void call(method, ...args).then((outcome) => {
-      if (wanted) setLast({ key, outcome });
-    });
+    async function attempt(pause: number) {
+      const outcome = await call(method, ...args);
+      if (!wanted) return;
+      setLast({ key, outcome });
+      if (outcome.failure?.status !== undefined)
+        setTimeout(() => wanted && void attempt(Math.min(2 * pause, LONGEST_RETRY_MS)), pause);
+    }
+    void attempt(FIRST_RETRY_MS);
     return () => (wanted = false);
   }, [key]);
   return last?.key === key ? last.outcome : { done: last?.outcome.done, stale: true };

@@ -1,5 +1,8 @@
 // Which mesh this browser expects at this address.
 
+import { parseHash } from "./format.js";
+import { link } from "./route.js";
+
 const KEY = `auditmesh pin ${new URL(".", location.href).pathname}`;
 
 export interface Pin {
@@ -13,15 +16,15 @@ function savePin(pin: Pin): void {
 }
 
 /**
- * Compares a server's mesh with the stored pin and the one in the address, and returns the first that differs, or else
+ * Compares a server's mesh with the stored pin and those in the address, and returns the first that differs, or else
  * the one that holds. With nothing stored, it pins this mesh.
  */
-export function checkPin(id: string): Pin {
+export function checkPin(id: string, linked: string[]): Pin {
   const stored = JSON.parse(localStorage.getItem(KEY) ?? "null") as Pin | null;
   if (stored && stored.id !== id) return stored;
-  const linked = new URLSearchParams(location.search).get("mesh")?.toLowerCase();
-  if (linked !== undefined && linked !== id) return { id: linked, confirmed: true };
-  const pin = { id, confirmed: linked !== undefined || (stored?.confirmed ?? false) };
+  const other = linked.find((text) => parseHash(text) !== id);
+  if (other !== undefined) return { id: other, confirmed: true };
+  const pin = { id, confirmed: linked.length > 0 || (stored?.confirmed ?? false) };
   savePin(pin);
   return pin;
 }
@@ -31,6 +34,7 @@ export function repin(id: string): void {
   savePin({ id, confirmed: true });
   const address = new URL(location.href);
   address.searchParams.delete("mesh");
+  address.hash = link({});
   history.replaceState(null, "", address);
   location.reload();
 }

@@ -7,15 +7,35 @@ export interface Route {
   subject?: string;
   /** Missing for the latest verdict. */
   epoch?: number;
+  /** What was given as the epoch, if that is not a number. */
+  badEpoch?: string;
+  /** The fingerprint that the address gives, in any part. If it gives several, they must all match. */
+  meshes: string[];
 }
 
 export const parseNumber = (text?: string | null): number | undefined =>
   text && /^\d{1,15}$/.test(text) ? Number(text) : undefined;
 
+/** An epoch before the # is moved behind it, where links can change it. */
+function moveEpoch(): void {
+  const address = new URL(location.href);
+  const epoch = address.searchParams.get("epoch");
+  if (epoch === null) return;
+  address.searchParams.delete("epoch");
+  address.hash = `${address.hash || "/"}${address.hash.includes("?") ? "&" : "?"}${new URLSearchParams({ epoch })}`;
+  history.replaceState(null, "", address);
+}
+moveEpoch();
+
 function current(): Route {
-  const [path = "", query] = location.hash.replace(/^#\/?/, "").split("?");
+  const fragment = location.hash.replace(/^#\/?/, "").replace(/^(?=[0-9a-f]{64}$)/i, "mesh=");
+  const [, path = "", query] = /^((?:(?!mesh=)[^?&])*)(.*)$/.exec(fragment) ?? [];
   const [page = "", subject] = path.split("/");
-  return { page, subject, epoch: parseNumber(new URLSearchParams(query).get("epoch")) };
+  const params = new URLSearchParams(query);
+  const given = params.get("epoch") ?? undefined;
+  const epoch = parseNumber(given);
+  const meshes = [...new URLSearchParams(location.search).getAll("mesh"), ...params.getAll("mesh")];
+  return { page, subject, epoch, badEpoch: epoch === undefined ? given : undefined, meshes };
 }
 
 /** A link to a page, in the epoch now shown unless `change` says otherwise. */

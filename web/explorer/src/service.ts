@@ -11,6 +11,7 @@ import {
   Verifier,
 } from "../../verifier/src/index.js";
 import { toColumns } from "./columns.js";
+import { Recent } from "./recent.js";
 
 /** How many epochs a history shows. */
 const HISTORY = 24;
@@ -53,21 +54,13 @@ export async function openService(server: string, onBytes: (count: number) => vo
   const genesis = parseGenesis(await new Site(new URL("..", location.href)).genesis());
   const verifier = new Verifier(genesis, site, browserMemory(genesis.id));
 
-  /** By root, least recently used first. */
-  const verdicts = new Map<string, Verdict>();
-  function keep(fresh: Verdict): Verdict {
-    const { root } = fresh.header;
-    const verdict = verdicts.get(root) ?? fresh;
-    verdicts.delete(root);
-    verdicts.set(root, verdict);
-    for (const old of [...verdicts.keys()].slice(0, -4 * HISTORY)) verdicts.delete(old);
-    return verdict;
-  }
+  const verdicts = new Recent<Verdict>(4 * HISTORY);
+  const keep = (fresh: Verdict) => verdicts.keep(fresh.header.root, fresh);
 
   function under(root: string): Verdict {
     const verdict = verdicts.get(root);
     if (!verdict) throw new Error("this verdict is no longer in memory; reload the page");
-    return keep(verdict);
+    return verdict;
   }
 
   function describe(verdict: Certified) {
@@ -77,6 +70,7 @@ export async function openService(server: string, onBytes: (count: number) => vo
       epoch,
       root,
       unallocated,
+      thin: verdict.isThin,
       charterSince: terms.charterSince,
       auditors: verdict.charter.roster.length,
       signers: verdict.signers.length,
@@ -87,7 +81,7 @@ export async function openService(server: string, onBytes: (count: number) => vo
   async function overTime<T>(root: string, read: (verdict: Verdict) => Promise<T | undefined>) {
     let oldest = under(root);
     const chain = [oldest];
-    while (chain.length < HISTORY && verdicts.has(oldest.header.prev)) chain.push((oldest = under(oldest.header.prev)));
+    while (chain.length < HISTORY && verdicts.get(oldest.header.prev)) chain.push((oldest = under(oldest.header.prev)));
     chain.push(...(await verifier.before(oldest, HISTORY - chain.length)).map(keep));
     const points = chain.reverse().map(async (verdict) => {
       const value = await read(verdict).catch((error: unknown) => {
@@ -108,7 +102,11 @@ export async function openService(server: string, onBytes: (count: number) => vo
   return {
     mesh: () => ({ id: genesis.id, name: genesis.name, test: genesis.test, schedule: genesis.schedule }),
     latest: async (after?: number) => describe(await verifier.latest(after)),
-    at: async (epoch: number) => describe(await verifier.at(epoch)),
+    async at(epoch: number) {
+      const verdict = await verifier.at(epoch);
+      verdicts.hold(verdict.header.root);
+      return describe(verdict);
+    },
 
     totals: (root: string) => totalsOf(under(root)),
     totalsHistory: (root: string) => overTime(root, totalsOf),

@@ -19,7 +19,10 @@ function onBytes(count: number): void {
 
 onmessage = async ({ data: { id, server, method, args } }: MessageEvent<Call>) => {
   try {
-    service ??= openService(server, onBytes);
+    service ??= openService(server, onBytes).catch((error: unknown) => {
+      service = undefined; // so that the next call tries again
+      throw error;
+    });
     const methods = (await service) as Record<Method, (...args: never[]) => unknown>;
     send({ id, result: await methods[method](...(args as never[])) });
   } catch (error) {

@@ -16,6 +16,7 @@ const KEY_SIZES = { sign: 32, vrf: 32, bls: 96, possession: 48 };
 type KeyName = keyof typeof KEY_SIZES;
 const KEYS = Object.keys(KEY_SIZES) as KeyName[];
 
+export const MAX_AUDITORS = 2048;
 export const MAX_NAME = 128;
 export const MAX_URL = 512;
 
@@ -57,7 +58,7 @@ export function decodeCharter(data: Uint8Array): Charter {
   return decode(data, (r) => {
     r.version();
     const archive = r.hex();
-    const roster = r.list(2048, readAuditor);
+    const roster = r.list(MAX_AUDITORS, readAuditor);
     checkRising(roster, (a, b) => a.id - b.id, "auditors");
     check(r.uint() === PARAMS.length, `a charter must have ${PARAMS.length} parameters`);
     const params = record(PARAMS, () => r.uint());

@@ -11,6 +11,7 @@ export { type Answer, type CopyStatus, type Item, parseQuestion, type Question, 
 export type { RunResult } from "./results.js";
 export {
   type AuditorRow,
+  type Coverage,
   type Finding,
   hasFailed,
   type ProviderRow,

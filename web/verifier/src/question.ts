@@ -23,7 +23,7 @@ export interface Report {
   runs: RunResult[];
 }
 
-export type CopyStatus = "lost" | "provider-failed" | "copying" | "unproven" | "suspect" | "passing";
+export type CopyStatus = "lost" | "disputed" | "provider-failed" | "copying" | "unproven" | "suspect" | "passing";
 
 export interface Item {
   id: Hex;
@@ -39,11 +39,14 @@ export interface Answer {
   wrongJobs?: rows.WrongJob[];
   report?: Report;
   totals?: rows.Totals;
+  coverage?: rows.Coverage;
+  /** The share that waits for a later verdict, and the provider's copies. Rules 1 and 2 give neither. */
+  account?: { held: number; copies: number };
 }
 
 export type Question =
-  | { kind: "totals" }
-  | { kind: "provider" | "auditor" | "wrong-jobs"; id: number }
+  | { kind: "totals" | "coverage" }
+  | { kind: "provider" | "auditor" | "wrong-jobs" | "account"; id: number }
   | { kind: "name"; name: string }
   | { kind: "item"; id: Hex }
   | { kind: "observation" | "run"; auditor: number; slot: number; target: number };
@@ -58,8 +61,8 @@ export interface Facts {
 
 /** The question as it is written in a URL and in evidence files. */
 export function formatQuestion(q: Question): string {
-  if (q.kind === "totals") return "totals=";
-  const value = "id" in q ? String(q.id) : "name" in q ? q.name : `${q.auditor}.${q.slot}.${q.target}`;
+  const value =
+    "id" in q ? String(q.id) : "name" in q ? q.name : "slot" in q ? `${q.auditor}.${q.slot}.${q.target}` : "";
   return new URLSearchParams({ [q.kind]: value }).toString();
 }
 
@@ -73,11 +76,13 @@ export function parseQuestion(text: string): Question {
   };
   switch (kind) {
     case "totals":
-      check(value === "", "the question for totals takes no value");
+    case "coverage":
+      check(value === "", `the question for ${kind} takes no value`);
       return { kind };
     case "provider":
     case "auditor":
     case "wrong-jobs":
+    case "account":
       return { kind, id: number(value) };
     case "name":
       return { kind, name: value };
@@ -99,6 +104,16 @@ export async function answerFrom(facts: Facts, header: Header, q: Question): Pro
     case "totals": {
       const [row] = await facts.query("totals", { key: utf8("totals") });
       return { totals: row && rows.decodeTotals(row) };
+    }
+    case "coverage": {
+      const [row] = await facts.query("coverage", { key: utf8("coverage") });
+      return { coverage: row && rows.decodeCoverage(row) };
+    }
+    case "account": {
+      if (!header.sections.some(({ name }) => name === "coverage")) return {};
+      const [held] = await facts.query("held", { key: encode.be32(q.id) });
+      const [copies] = await facts.query("copies", { key: encode.be32(q.id) });
+      return { account: { held: rows.decodeNumber(held), copies: rows.decodeNumber(copies) } };
     }
     case "provider":
       return { provider: await provider(facts, q.id) };
@@ -146,13 +161,18 @@ async function item(facts: Facts, { epoch }: Header, id: Hex): Promise<Item | un
   const holders = listing.holders.map(async ({ provider: holder, due }) => {
     const row = await listedProvider(facts, holder);
     const finding = findings.find((candidate) => candidate.provider === holder);
-    return { status: copyStatus(row.standing, finding, due > epoch), provider: row, due, finding };
+    return { status: copyStatus(row, finding, due > epoch), provider: row, due, finding };
   });
   return { id, size: listing.size, holders: await Promise.all(holders) };
 }
 
-function copyStatus(standing: rows.Standing, finding: rows.Finding | undefined, copying: boolean): CopyStatus {
+function copyStatus(
+  { standing, disputed }: rows.ProviderRow,
+  finding: rows.Finding | undefined,
+  copying: boolean,
+): CopyStatus {
   if (finding?.lost) return "lost";
+  if (disputed) return "disputed";
   if (rows.hasFailed(standing)) return "provider-failed";
   if (copying) return "copying";
   if (standing !== "passing") return "unproven";

@@ -1,6 +1,6 @@
 // The rows of a verdict's table (protocol.md, "Tables"). Names, URLs and payees in them are chosen by others.
 
-import { MAX_NAME, MAX_URL } from "./charter.js";
+import { MAX_AUDITORS, MAX_NAME, MAX_URL } from "./charter.js";
 import { at, check } from "./errors.js";
 import type { Row } from "./merkle.js";
 import { decode, type Reader } from "./wire.js";
@@ -18,6 +18,7 @@ export type ProviderRow = ReturnType<typeof decodeProvider>;
 export type AuditorRow = ReturnType<typeof decodeAuditor>;
 export type Finding = ReturnType<typeof decodeFinding>;
 export type WrongJob = ReturnType<typeof decodeWrongJob>;
+export type Coverage = ReturnType<typeof decodeCoverage>;
 export type Totals = ReturnType<typeof decodeTotals>;
 
 export const hasFailed = (standing: Standing): boolean => standing.startsWith("failed");
@@ -39,7 +40,15 @@ function readID(r: Reader, row: Row): number {
 
 function readFlags(r: Reader) {
   const flags = r.uint(15);
-  return { stock: (flags & 1) > 0, runsJobs: (flags & 2) > 0, contested: (flags & 4) > 0, unverified: (flags & 8) > 0 };
+  const disputed = (flags & 4) > 0;
+  // `contested` is the earlier name of `disputed`.
+  return {
+    stock: (flags & 1) > 0,
+    runsJobs: (flags & 2) > 0,
+    disputed,
+    contested: disputed,
+    unverified: (flags & 8) > 0,
+  };
 }
 
 export function decodeProvider(row: Row) {
@@ -146,9 +155,9 @@ export function decodeTotals(row: Row) {
   };
   const byStanding = (list: number[]) =>
     Object.fromEntries(STANDINGS.map((standing, i) => [standing, at(list, i, "standing")])) as Record<Standing, number>;
-  return versioned(row, (r) => ({
+  const totals = versioned(row, (r) => ({
     standings: byStanding(counts(r, STANDINGS.length)),
-    contested: r.uint(),
+    disputed: r.uint(),
     copies: r.uint(),
     passingCopies: r.uint(),
     lost: r.uint(),
@@ -162,4 +171,20 @@ export function decodeTotals(row: Row) {
     /** Providers by score, in equal bands from 0 to 1. */
     scores: counts(r, 20),
   }));
+  return { ...totals, contested: totals.disputed };
 }
+
+/** How much of its epoch's plan a verdict rests on. */
+export function decodeCoverage(row: Row) {
+  return versioned(row, (r) => ({
+    providers: r.uint(),
+    verified: r.uint(),
+    planned: r.uint(),
+    made: r.uint(),
+    held: r.uint(WHOLE),
+    cutOff: r.list(MAX_AUDITORS, () => r.uint32()),
+  }));
+}
+
+/** A provider's row in the sections "held" and "copies", which have none for 0. */
+export const decodeNumber = (row?: Row): number => (row ? versioned(row, (r) => r.uint()) : 0);

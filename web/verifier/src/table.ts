@@ -8,7 +8,8 @@ import { decodeID } from "./rows.js";
 import { StoredMap } from "./stored.js";
 import { decode } from "./wire.js";
 
-export type SectionName = "providers" | "names" | "auditors" | "placements" | "wrong jobs" | "totals";
+export type SectionName =
+  "providers" | "names" | "auditors" | "placements" | "wrong jobs" | "totals" | "coverage" | "held" | "copies";
 
 /** A table under a trusted header. Only what is asked for is read. */
 export class Table {

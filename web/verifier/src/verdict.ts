@@ -47,6 +47,11 @@ export class Verdict implements Scope {
     return isLate(this.schedule, this.epoch, now);
   }
 
+  /** Whether under half of the audited providers are verified. Treat such a verdict as a late one. */
+  get isThin(): boolean {
+    return this.header.sections.some(({ name }) => name === "thin");
+  }
+
   /** Asks the server for a proof. If it builds none, the answer comes from ranges of its files. */
   async ask(question: Question): Promise<Answer> {
     try {

@@ -129,9 +129,10 @@ export class Reader {
     return at(values, this.uint(), what);
   }
 
-  version(): void {
+  /** Versions count from 1. */
+  version(newest = VERSION): void {
     const version = this.uint();
-    if (version !== VERSION) throw new Refused(`format version ${version} is unknown to this verifier`);
+    if (version < 1 || version > newest) throw new Refused(`format version ${version} is unknown to this verifier`);
   }
 
   bytes(max = Infinity): Uint8Array {

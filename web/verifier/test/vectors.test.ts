@@ -157,10 +157,17 @@ run(
 
 const proofs = load("proofs") as (Case & { epoch: number; question: string; proof: string; answer: object })[];
 
+/** The first vectors have only the earlier name of `disputed`. */
+function withDisputed(answer: object): unknown {
+  return JSON.parse(JSON.stringify(answer), (_, value: unknown) =>
+    value instanceof Object && "contested" in value ? { disputed: value.contested, ...value } : value,
+  );
+}
+
 function assertAnswer({ report, ...answer }: Answer, c: (typeof proofs)[number]) {
   const totals = answer.totals && { ...answer.totals, standings: Object.values(answer.totals.standings) };
   const flat = report && { ...report, fork: undefined, forked: report.fork !== undefined };
-  assert.deepEqual(spelled({ question: c.question, ...answer, totals, report: flat }), c.answer);
+  assert.deepEqual(spelled({ question: c.question, ...answer, totals, report: flat }), withDisputed(c.answer));
 }
 
 run("proofs", proofs, (c) => verifyProof(bytes(c.proof), scope(c.epoch), parseQuestion(c.question)), assertAnswer);

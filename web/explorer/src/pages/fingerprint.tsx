@@ -1,13 +1,25 @@
+import { useState } from "preact/hooks";
 import type { Mesh } from "../follow.js";
 import { HashForm } from "../parts/hashform.js";
 import { Card, Facts, Heading, Notice } from "../parts/ui.js";
 import { type Pin, repin } from "../pin.js";
 
-function PinForm() {
+function PinForm({ mesh }: { mesh: Mesh }) {
+  const [other, setOther] = useState<string>();
   return (
     <>
       <p>Get the fingerprint from the archive, not from this server. The page will refuse any other mesh.</p>
-      <HashForm label="The mesh's fingerprint" action="Pin" onHash={repin} />
+      <HashForm
+        label="The mesh's fingerprint"
+        action="Pin"
+        onSubmit={(id) => (id === mesh.id ? repin(id) : setOther(id))}
+      />
+      {other && (
+        <Notice tone="bad" title="That is not this mesh's fingerprint">
+          If you typed it rightly, this server has another mesh.{" "}
+          <button onClick={() => repin(other)}>Pin it anyway</button>
+        </Notice>
+      )}
     </>
   );
 }
@@ -30,7 +42,7 @@ export function TrustPage({ mesh, pin }: { mesh: Mesh; pin: Pin }) {
             anything.
           </Notice>
         )}
-        <PinForm />
+        <PinForm mesh={mesh} />
       </Card>
       <Card title="What is checked">
         <Facts
@@ -61,7 +73,7 @@ export function Mismatch({ mesh, pin }: { mesh: Mesh; pin: Pin }) {
       </Notice>
       <Card title="Genesis fingerprint">
         <Facts facts={{ Pinned: <code>{pin.id}</code>, Offered: <code>{mesh.id}</code> }} />
-        <PinForm />
+        <PinForm mesh={mesh} />
       </Card>
     </>
   );

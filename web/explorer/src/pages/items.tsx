@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import type { Item } from "../../../verifier/src/index.js";
 import { UNIT } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
@@ -10,16 +11,16 @@ import { link } from "../route.js";
 
 export function ItemsPage({ view, subject }: Shown & { subject?: string }) {
   const id = parseHash(subject ?? "");
+  const [malformed, setMalformed] = useState(Boolean(subject) && !id);
+  function lookUp(hash?: string) {
+    setMalformed(!hash);
+    if (hash) location.hash = link({ subject: hash });
+  }
   return (
     <>
       <Heading title="Items">Look up who holds an item in epoch {view.epoch}, and whether each copy passes.</Heading>
-      <HashForm
-        label="The item's BLAKE3 hash"
-        action="Look up"
-        initial={subject}
-        onHash={(hash) => (location.hash = link({ subject: hash }))}
-      />
-      {id ? (
+      <HashForm label="The item's BLAKE3 hash" action="Look up" initial={subject} onSubmit={lookUp} />
+      {malformed ? null : id ? (
         <Lookup root={view.root} id={id} />
       ) : (
         <Card title="Lost and suspect copies">
@@ -68,7 +69,7 @@ function Holders({ item: { size, holders } }: { item: Item }) {
             <Badge status={provider.standing} />,
             percent(provider.score, UNIT),
             finding
-              ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.confirmers}`
+              ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers}`
               : status === "copying"
                 ? `due in epoch ${due}`
                 : "–",

@@ -90,7 +90,7 @@ function Breakdown({ totals, unallocated }: { totals: Totals; unallocated: numbe
         <p>
           {count(totals.failures)} of {plural(totals.challenges, "challenge")} failed.{" "}
           {plural(totals.lost, "copy is", "copies are")} lost and {count(totals.suspect)} suspect.
-          {totals.contested > 0 && ` ${plural(totals.contested, "failure is", "failures are")} contested.`}
+          {totals.disputed > 0 && ` ${plural(totals.disputed, "failure is", "failures are")} disputed.`}
         </p>
       </Card>
       <Card title="Scores" note="providers, on a log scale">
@@ -108,7 +108,7 @@ function Breakdown({ totals, unallocated }: { totals: Totals; unallocated: numbe
           parts={[
             { label: "Storage", tone: "good", ...share(totals.storageShare) },
             { label: "Jobs", tone: "accent", ...share(totals.jobShare) },
-            { label: "Unallocated", tone: "plain", ...share(unallocated) },
+            { label: "Unallocated or held", tone: "plain", ...share(unallocated) },
           ]}
         />
         <p>

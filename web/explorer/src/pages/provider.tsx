@@ -1,4 +1,4 @@
-import { hasFailed, type ProviderRow, type Standing, UNIT, WHOLE } from "../../../verifier/src/rows.js";
+import { hasFailed, type ProviderRow, UNIT, WHOLE } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
 import { bytes, count, percent, plural, short } from "../format.js";
@@ -6,20 +6,8 @@ import { Bars, epochAxis, Legend } from "../parts/charts.js";
 import { Findings } from "../parts/findings.js";
 import { Grid } from "../parts/grid.js";
 import { Badge, Card, Checked, Facts, Heading, Notice, Stat, Table, toneOf } from "../parts/ui.js";
+import { reason } from "../reason.js";
 import { link } from "../route.js";
-
-const REASONS: Record<Standing, (row: ProviderRow) => string> = {
-  unproven: () => "Too few auditors have reported on it to judge, so clients do not use it.",
-  retired: () => "The archive has retired it.",
-  passing: (row) =>
-    `Even on the harshest reading of the reports, ${count(row.harshFailures)} of ${count(row.harshChallenges)} challenges failed, under the line of 10%.`,
-  "failed-rate": (row) =>
-    `Leaving out the kindest reports, which could be lies, ${count(row.harshFailures)} of ${count(row.harshChallenges)} challenges failed. The line is 10%.`,
-  "failed-runs": (row) =>
-    `${count(row.endedRuns)} of its ${count(row.plannedRuns)} runs ended in failure. The line is 45%.`,
-  "failed-shut-out": (row) =>
-    `${count(row.shutOutBy)} auditors got no answer to their follow-ups, more than could be lying.`,
-};
 
 export function ProviderPage({ view, id }: Shown & { id: number }) {
   return (
@@ -27,7 +15,7 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
       {(row) =>
         row ? (
           <>
-            <Summary row={row} epoch={view.epoch} />
+            <Summary row={row} view={view} />
             <Card title="Auditors by slots" note="time runs downwards">
               <Grid root={view.root} provider={id} />
             </Card>
@@ -52,21 +40,19 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
   );
 }
 
-function Summary({ row, epoch }: { row: ProviderRow; epoch: number }) {
+function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow; view: Shown["view"] }) {
   const badges = (
     <>
       <Badge status={row.standing} />
-      {row.contested && <span class="badge warn">contested</span>}
+      {row.disputed && <Badge status="disputed" />}
+      {row.unverified && row.runs > 0 && <span class="badge warn">unverified</span>}
       {row.barredUntil > epoch && <span class="badge bad">barred from jobs</span>}
     </>
   );
   return (
     <>
       <Heading title={row.name} badges={badges}>
-        ID {row.id}, in epoch {epoch}.{" "}
-        {row.unverified && row.standing !== "unproven"
-          ? "Too few auditors reported, so it keeps its last standing."
-          : REASONS[row.standing](row)}
+        ID {row.id}, in epoch {epoch}. {reason(row, auditors)}
       </Heading>
       <div class="stats">
         <Stat label="Score" value={percent(row.score, UNIT)}>
@@ -75,6 +61,7 @@ function Summary({ row, epoch }: { row: ProviderRow; epoch: number }) {
             : "a moving average of its pass rate"}
         </Stat>
         <Stat label="Reward" value={percent(row.share, WHOLE)}>
+          {row.share === 0 && row.passingBytes > 0 && (row.unverified || row.disputed) && "held until it is verified, "}
           for {bytes(row.passingBytes)} and {plural(row.jobs, "job")}
         </Stat>
         <Stat label="Challenges" value={count(row.challenges)}>

@@ -6,6 +6,14 @@ import { Badge, Checked, Table } from "./ui.js";
 
 const PAGE = 50;
 
+function ProviderLink({ root, id }: { root: string; id: number }) {
+  return (
+    <a href={link({ page: "providers", subject: String(id) })}>
+      <bdi>{useCall("provider", root, id).done?.value?.name ?? `ID ${id}`}</bdi>
+    </a>
+  );
+}
+
 /** The copies that are lost or suspect, at one provider or at all. */
 export function Findings({ root, provider }: { root: string; provider?: number }) {
   const [limit, setLimit] = useState(PAGE);
@@ -23,10 +31,10 @@ export function Findings({ root, provider }: { root: string; provider?: number }
                   <code>{short(finding.item)}</code>
                 </a>,
                 <Badge status={finding.lost ? "lost" : "suspect"} />,
-                <a href={link({ page: "providers", subject: String(finding.provider) })}>#{finding.provider}</a>,
+                <ProviderLink key={finding.provider} root={root} id={finding.provider} />,
                 bytes(finding.size),
                 finding.since,
-                finding.confirmers,
+                finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers,
               ])}
             />
             {total > first.length && (

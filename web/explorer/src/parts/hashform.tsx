@@ -1,17 +1,17 @@
 import { useState } from "preact/hooks";
 import { parseHash } from "../format.js";
 
-/** Asks for a hash, and passes on only a well-formed one. */
+/** Asks for a hash, and passes on `undefined` for a malformed one. */
 export function HashForm({
   label,
   action,
   initial = "",
-  onHash,
+  onSubmit,
 }: {
   label: string;
   action: string;
   initial?: string;
-  onHash: (hash: string) => void;
+  onSubmit: (hash?: string) => void;
 }) {
   const [text, setText] = useState(initial);
   const [malformed, setMalformed] = useState(initial !== "" && !parseHash(initial));
@@ -19,7 +19,7 @@ export function HashForm({
     event.preventDefault();
     const hash = parseHash(text);
     setMalformed(!hash);
-    if (hash) onHash(hash);
+    onSubmit(hash);
   }
   return (
     <form class="controls" onSubmit={submit}>

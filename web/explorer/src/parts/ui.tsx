@@ -139,6 +139,7 @@ const STATUSES: Record<Status, [Tone, string]> = {
   "failed-shut-out": ["bad", "failed: shut out"],
   lost: ["bad", "lost"],
   "provider-failed": ["bad", "provider failed"],
+  disputed: ["warn", "disputed"],
   copying: ["plain", "being copied"],
   suspect: ["warn", "suspect"],
   none: ["good", "agrees"],

@@ -1,4 +1,4 @@
-package docket
+package agenda
 
 import (
 	"bytes"
@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -20,11 +20,12 @@ const (
 
 // subject is what claims have in common if one of them standing is enough.
 type subject struct {
-	quota
-	item mesh.ItemID
+	kind     batch.ClaimKind
+	provider mesh.ProviderID
+	item     mesh.ItemID
 }
 
-func subjectOf(c *batch.Claim) subject { return subject{quotaOf(c), c.Item} }
+func subjectOf(c *batch.Claim) subject { return subject{c.Kind, c.Provider, c.Item} }
 
 // suspicion is a claim that the auditor has yet to make.
 type suspicion struct {
@@ -47,42 +48,40 @@ func (a *Agenda) Suspect(c batch.Claim, epoch mesh.Epoch) {
 
 // Suspects reports whether the auditor has an unraised suspicion of a provider's jobs.
 func (a *Agenda) Suspects(p mesh.ProviderID) bool {
-	return a.suspicions[subject{quota: quota{batch.WrongJob, p}}] != nil
+	return a.suspicions[subject{kind: batch.WrongJob, provider: p}] != nil
 }
 
-// Occasion is a batch that the auditor is about to sign.
-type Occasion struct {
-	batch.Origin
-	Auditors, Slots int
-	Draw            int // at random below Auditors
+// Forget drops the suspicion that a copy is lost, if it has not been raised.
+func (a *Agenda) Forget(t batch.Target) {
+	delete(a.suspicions, subject{batch.Lost, t.Provider, t.Item})
 }
 
-// Raise returns the claims for a batch, within the caps.
+// Raise returns the claims for the batch of a slot, within the caps. Draw is a
+// random number below the size of the roster.
 //
 // Lower ranks go first, so that the caller can keep providers that have lost
 // everything from crowding out the rest; a negative rank holds a provider's
-// lost copies back. What another has claimed is held back too, since hundreds
-// may hit one loss, but only until a verdict shows that it came to nothing.
-func (a *Agenda) Raise(plan *challenge.Plan, at Occasion, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
-	queue, earlier := a.queue(at.Epoch, at.Author, rank), a.filings(at.Epoch, at.Author)
-	used := make(map[quota]int, len(queue))
-	for _, s := range queue {
-		used[quotaOf(&s.claim)] = 0
-	}
-	countUsed(used, earlier)
+// lost copies back, and so does its being swamped. What another has claimed is
+// held back too, since hundreds may hit one loss, but only until a verdict shows
+// that it came to nothing.
+func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
+	queue, account := a.queue(at.Epoch, at.Author, rank), a.account(at.Epoch, at.Author, at.Auditors)
+	used := map[subject]int{}
 	var ready []*suspicion
 	jobClaimed := false
 	for _, s := range queue {
-		q, isJob := quotaOf(&s.claim), s.claim.Kind == batch.WrongJob
-		waits := s.rank < 0 || s.echoes == 1 && !s.waited || s.echoes == 2 && s.found+1 > a.settled
+		c := &s.claim
+		quota, isJob := subject{kind: c.Kind, provider: c.Provider}, c.Kind == batch.WrongJob
+		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.claimed[subjectOf(c)] && a.Losses(c.Provider) > 0) ||
+			s.echoes == 2 && s.found+1 > a.settled || c.Kind == batch.Lost && a.Losses(c.Provider) > 0 && a.Swamped(at.Plan, c.Provider)
 		s.waited = s.waited || s.echoes > 0
-		if !waits && used[q] < allowance(plan, q.provider) && (!isJob || !jobClaimed) {
+		if !waits && used[quota] < account.Left(at.Plan, c) && (!isJob || !jobClaimed) {
 			ready, jobClaimed = append(ready, s), jobClaimed || isJob
-			used[q]++
+			used[quota]++
 			s.ripe++
 		}
 	}
-	if at.hasTurn(len(earlier)) && (jobClaimed || at.drawn(ready)) {
+	if at.hasTurn(account.Turns()) && (jobClaimed || at.drawn(ready, draw)) {
 		for _, s := range ready[:min(len(ready), batch.MaxClaims)] {
 			claims = append(claims, s.claim)
 			delete(a.suspicions, subjectOf(&s.claim))
@@ -94,34 +93,28 @@ func (a *Agenda) Raise(plan *challenge.Plan, at Occasion, rank func(mesh.Provide
 	return claims
 }
 
-// slotsLeft returns how many slots of the epoch follow this one.
-func (o Occasion) slotsLeft() int { return o.Slots - 1 - int(o.Slot) }
-
 // hasTurn reports whether the auditor may file again. Its last turn is kept for
 // the last slot that can be voted on in the epoch, so a claim that has to wait
 // is still in time for the same verdict.
-func (o Occasion) hasTurn(filed int) bool {
-	left := turns(o.Auditors) - filed
-	return left > 1 || left == 1 && o.slotsLeft() <= 1
-}
+func (o Occasion) hasTurn(left int) bool { return left > 1 || left == 1 && o.slotsLeft() <= 1 }
 
 // drawn reports whether the auditor is among those that file now. The larger
 // the mesh, the more auditors hit the same loss, and the few that go first
 // spare the rest their claims. The chance doubles with each slot of waiting,
 // and nothing waits once that would leave under two slots for the votes.
-func (o Occasion) drawn(ready []*suspicion) bool {
+func (o Occasion) drawn(ready []*suspicion, draw int) bool {
 	waited := 0
 	for _, s := range ready {
 		waited = max(waited, s.ripe-1)
 	}
 	batches := (len(ready) + batch.MaxClaims - 1) / batch.MaxClaims
-	return o.slotsLeft() <= 2 || o.Draw>>waited < firstFilers*batches
+	return o.slotsLeft() <= 2 || draw>>waited < firstFilers*batches
 }
 
 // queue drops the suspicions that are moot or stale, and orders the others.
 func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.ProviderID) int) []*suspicion {
 	maps.DeleteFunc(a.suspicions, func(_ subject, s *suspicion) bool {
-		return a.moot(&s.claim, epoch) || epoch >= s.found+Lifetime || !timely(&s.claim, epoch)
+		return a.moot(&s.claim, epoch) || epoch >= s.found+docket.Lifetime || !docket.Timely(&s.claim, epoch)
 	})
 	if len(a.suspicions) == 0 {
 		return nil
@@ -134,7 +127,7 @@ func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.Pro
 		}
 	}
 	for _, e := range a.entries {
-		for i := range members(e.Open &^ e.refuted) {
+		for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
 			if s := a.suspicions[subjectOf(&e.Claims[i])]; s != nil {
 				s.echoes = max(s.echoes, 1+int(e.confirmed>>i&1))
 			}

@@ -1,0 +1,252 @@
+// Package agenda is one auditor's private side of the docket: the claims that it
+// has heard, the votes on them so far, which to recheck next, and the suspicions
+// that it has yet to raise. Nothing here has to agree between auditors.
+package agenda
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// entry is a filing and this auditor's progress on it. Bit i is claim i.
+type entry struct {
+	docket.Filing
+	pinned             bool   // a verdict carries it, so it has one version
+	busy, tried        uint32 // being rechecked; handed out in this slot
+	confirmed, refuted uint32
+	unsaid             uint32 // decided, and not yet in a batch
+	// reached is the slot, on Agenda.tick, in which each claim first had its turn, or 0.
+	reached [batch.MaxClaims]int32
+	tally
+}
+
+// undecided returns the open claims that the votes heard leave in doubt.
+func (e *entry) undecided() uint32 { return e.Open &^ (e.stands | e.falls) }
+
+// author is one auditor in one epoch.
+type author struct {
+	epoch mesh.Epoch
+	id    mesh.AuditorID
+}
+
+// Agenda is not safe for concurrent use.
+type Agenda struct {
+	mesh     mesh.Hash
+	vouchers *docket.Vouchers
+	state    *docket.State
+	settled  mesh.Epoch // of the verdict that state came from
+	tick     int32      // slots begun
+
+	entries  []*entry // oldest first
+	filed    map[batch.Origin]*entry
+	accounts map[author]*docket.Account
+	wrong map[mesh.AuditorID]mistakes
+	// slanderers made a claim about a job that proved false. Jobs are
+	// deterministic, so no provider can trick an honest auditor into that.
+	slanderers map[mesh.AuditorID]mesh.Epoch
+	suspicions map[subject]*suspicion
+	// backlog counts the undecided claims of loss that accusers in good standing
+	// have made about each provider, and claimed has their copies. Both are as of
+	// the slot's start, plus what has been heard since.
+	backlog map[mesh.ProviderID]int
+	claimed map[subject]bool
+	handed  handed
+	losses
+}
+
+// New returns the empty agenda of an auditor in a mesh. Vouchers may be nil.
+func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
+	return &Agenda{
+		mesh: meshID, vouchers: vouchers, state: new(docket.State), tick: 1,
+		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
+		slanderers: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
+		backlog: map[mesh.ProviderID]int{}, claimed: map[subject]bool{}, handed: newHanded(), losses: newLosses(),
+	}
+}
+
+// State returns the state of the latest verdict learnt.
+func (a *Agenda) State() *docket.State { return a.state }
+
+// Hear takes the claims, votes and admissions of a batch, once. The auditor's
+// own batches are included.
+func (a *Agenda) Hear(plan *challenge.Plan, roster mesh.Roster, b *batch.Batch) {
+	seat, seated := roster.Seat(b.Author)
+	if b.Epoch <= a.settled || !seated {
+		return
+	}
+	if len(b.Claims) > 0 && a.filed[b.Origin()] == nil {
+		if f, ok := a.account(b.Epoch, b.Author, len(roster)).File(plan, b); ok {
+			e := &entry{Filing: f}
+			a.insert(e)
+			a.countBacklog(e, plan.Epoch)
+		}
+	}
+	if b.Admissions.Size() > 0 {
+		for admission := range a.account(b.Epoch, b.Author, len(roster)).Admitted(a.mesh, plan, b, a.vouchers) {
+			a.noteAdmission(&admission)
+		}
+	}
+	for v := range b.Votes.All() {
+		if e := a.filed[v.Origin]; e != nil {
+			a.count(e, b, v, seat, len(roster))
+		}
+	}
+}
+
+func (a *Agenda) account(epoch mesh.Epoch, id mesh.AuditorID, auditors int) *docket.Account {
+	if a.accounts[author{epoch, id}] == nil {
+		a.accounts[author{epoch, id}] = docket.NewAccount(auditors)
+	}
+	return a.accounts[author{epoch, id}]
+}
+
+func (a *Agenda) insert(e *entry) {
+	at, _ := slices.BinarySearchFunc(a.entries, e.Origin, func(e *entry, o batch.Origin) int { return e.Compare(o) })
+	a.entries, a.filed[e.Origin] = slices.Insert(a.entries, at, e), e
+}
+
+// dropThrough forgets the filings of epochs up to last.
+func (a *Agenda) dropThrough(last mesh.Epoch) {
+	a.entries = slices.DeleteFunc(a.entries, func(e *entry) bool {
+		if e.Epoch <= last {
+			delete(a.filed, e.Origin)
+		}
+		return e.Epoch <= last
+	})
+	for who := range a.accounts {
+		if who.epoch <= last {
+			delete(a.accounts, who)
+		}
+	}
+}
+
+// Learn replaces what was heard of epochs up to a verdict's with what that
+// verdict left open. Votes count only in the epoch that casts them, so those
+// on claims still open are cast again. Owed tells whether a copy is still due in
+// the newest catalog version that the verdict adopts.
+func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Target) bool) {
+	if epoch <= a.settled {
+		return
+	}
+	a.settled, a.state = epoch, state
+	carried := make([]*entry, len(state.Filings))
+	for i, f := range state.Filings {
+		e := a.filed[f.Origin]
+		if e == nil || e.Batch != f.Batch {
+			e = new(entry)
+		}
+		if e.tally.epoch <= epoch {
+			e.tally = tally{}
+		}
+		e.Filing, e.pinned, e.unsaid = f, true, (e.confirmed|e.refuted)&f.Open
+		carried[i] = e
+	}
+	a.dropThrough(epoch)
+	for _, e := range carried {
+		a.insert(e)
+	}
+	a.learnLosses(owed)
+}
+
+// BeginSlot renews the budgets, and forgets what is too old to be decided.
+func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
+	a.tick++
+	a.handed = newHanded()
+	if epoch > docket.Lifetime {
+		a.dropThrough(epoch - docket.Lifetime)
+	}
+	clear(a.backlog)
+	clear(a.claimed)
+	for _, e := range a.entries {
+		e.tried = 0
+		a.countBacklog(e, epoch)
+	}
+}
+
+func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
+	if a.doubts(e.Author, epoch) {
+		return
+	}
+	for i := range docket.Members(e.undecided() &^ e.refuted) {
+		if c := &e.Claims[i]; c.Kind == batch.Lost {
+			a.backlog[c.Provider]++
+			a.claimed[subjectOf(c)] = true
+		}
+	}
+}
+
+// backlogPerRun is about how many claims the mesh can decide in an epoch for
+// each run of a provider, within the cap on its load.
+const backlogPerRun = 12
+
+// Backlog returns how many claims that p has lost a copy await a decision.
+func (a *Agenda) Backlog(p mesh.ProviderID) int { return a.backlog[p] }
+
+// Swamped reports whether a provider has as many undecided claims of loss as an
+// epoch can decide. Finding more of its losses is of no use for now.
+func (a *Agenda) Swamped(plan *challenge.Plan, p mesh.ProviderID) bool {
+	return a.backlog[p] >= backlogPerRun*max(1, plan.RunsOf(p))
+}
+
+// Claimed reports whether a copy is known to be lost, or is about to be rechecked
+// on the word of an accuser in good standing.
+func (a *Agenda) Claimed(t batch.Target) bool {
+	return a.Lost(t) || a.claimed[subject{batch.Lost, t.Provider, t.Item}]
+}
+
+// moot reports whether deciding c would change nothing.
+func (a *Agenda) moot(c *batch.Claim, epoch mesh.Epoch) bool {
+	switch c.Kind {
+	case batch.WrongJob:
+		return a.state.Barred(c.Provider, epoch)
+	case batch.Lost:
+		return a.Lost(batch.Target{Provider: c.Provider, Item: c.Item})
+	}
+	return !a.Restorable(c.Provider, c.Item)
+}
+
+// mistakes counts an accuser's claims that came to nothing.
+type mistakes struct {
+	since mesh.Epoch // of the claims counted
+	count       int
+	last mesh.Epoch // in which they were too many, or 0
+}
+
+// mistakesForgiven is how many an accuser may make in an epoch. A provider that
+// drops requests makes honest ones look wrong now and then.
+const mistakesForgiven = 3
+
+// noteMistake records that a filing's claim came to nothing. No provider can cause that for a job.
+func (a *Agenda) noteMistake(e *entry, c *batch.Claim) {
+	m := a.wrong[e.Author]
+	if e.Epoch > m.since {
+		m.since, m.count = e.Epoch, 0
+	}
+	if m.count++; m.count > mistakesForgiven || c.Kind == batch.WrongJob {
+		m.last = max(m.last, e.Epoch)
+	}
+	a.wrong[e.Author] = m
+}
+
+// doubts reports whether an accuser has lately made too many mistakes.
+func (a *Agenda) doubts(accuser mesh.AuditorID, epoch mesh.Epoch) bool {
+	last := a.wrong[accuser].last
+	return last != 0 && epoch < last+docket.Lifetime
+}
+
+// Doubted reports whether c's accuser has lately made too many mistakes.
+func (a *Agenda) Doubted(c Case, epoch mesh.Epoch) bool { return a.doubts(c.Accuser, epoch) }
+
+// slanderEpochs is how long a false claim about a job discredits its accuser's others.
+const slanderEpochs = 24
+
+// Discredited reports whether c is about a job and its accuser has lately been
+// wrong about one. A re-run is dear, so such a case is left unchecked.
+func (a *Agenda) Discredited(c Case) bool {
+	caught, ok := a.slanderers[c.Accuser]
+	return ok && c.Kind == batch.WrongJob && c.entry.Epoch < caught+slanderEpochs
+}

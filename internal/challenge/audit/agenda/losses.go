@@ -1,0 +1,103 @@
+package agenda
+
+import (
+	"maps"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// waryEpochs is how long a provider's losses are not anticipated, after a verdict
+// has lacked one that was. Liars could otherwise keep a copy from being drawn,
+// by showing auditors an admission that they then keep out of the input set.
+const waryEpochs = 24
+
+type copyID struct {
+	provider mesh.ProviderID
+	item     mesh.ItemID
+}
+
+// losses is the copies known to be lost: those in the latest verdict, and those
+// that the batches heard since will put in the next.
+type losses struct {
+	listed   map[mesh.ProviderID]int // in the verdict
+	count    map[mesh.ProviderID]int // of both
+	expected map[copyID]mesh.Epoch   // in which each was admitted or confirmed
+	wary     map[mesh.ProviderID]mesh.Epoch
+}
+
+func newLosses() losses {
+	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]int{}, map[copyID]mesh.Epoch{}, map[mesh.ProviderID]mesh.Epoch{}}
+}
+
+// Lost reports whether a copy is known to be lost.
+func (a *Agenda) Lost(t batch.Target) bool {
+	return a.losses.count[t.Provider] > 0 && (a.expected[copyID{t.Provider, t.Item}] != 0 || a.state.Loss(t.Provider, t.Item) != nil)
+}
+
+// Losses returns how many of a provider's copies are known to be lost.
+func (a *Agenda) Losses(p mesh.ProviderID) int { return a.losses.count[p] }
+
+// Listed returns how many of them the latest verdict lists.
+func (a *Agenda) Listed(p mesh.ProviderID) int { return a.listed[p] }
+
+// Restorable reports whether the latest verdict lists a copy as lost, and the
+// next need not.
+func (a *Agenda) Restorable(p mesh.ProviderID, item mesh.ItemID) bool {
+	return a.expected[copyID{p, item}] == 0 && a.state.Loss(p, item) != nil
+}
+
+// Admitted reports whether the batches heard already say all that an admission does.
+func (a *Agenda) Admitted(admission *batch.Admission) bool {
+	for _, item := range admission.Items {
+		if a.expected[copyID{admission.Provider, item}] != admission.Epoch {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *Agenda) noteAdmission(admission *batch.Admission) {
+	for _, item := range admission.Items {
+		a.expect(copyID{admission.Provider, item}, admission.Epoch)
+	}
+}
+
+func (a *Agenda) noteStanding(c *batch.Claim, epoch mesh.Epoch) {
+	if c.Kind == batch.Lost {
+		a.expect(copyID{c.Provider, c.Item}, epoch)
+	}
+}
+
+func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
+	if epoch < a.wary[c.provider] {
+		return
+	}
+	if a.expected[c] == 0 && a.state.Loss(c.provider, c.item) == nil {
+		a.losses.count[c.provider]++
+	}
+	a.expected[c] = max(a.expected[c], epoch)
+}
+
+// learnLosses brings the losses up to date with a new verdict.
+func (a *Agenda) learnLosses(owed func(batch.Target) bool) {
+	clear(a.listed)
+	for i := range a.state.Placements {
+		if row := &a.state.Placements[i]; row.Lost {
+			a.listed[row.Provider]++
+		}
+	}
+	a.losses.count = maps.Clone(a.listed)
+	for c, epoch := range a.expected {
+		if epoch <= a.settled {
+			delete(a.expected, c)
+		}
+		switch {
+		case a.state.Loss(c.provider, c.item) != nil:
+		case epoch > a.settled:
+			a.losses.count[c.provider]++
+		case epoch == a.settled && owed(batch.Target{Provider: c.provider, Item: c.item}):
+			a.wary[c.provider] = epoch + waryEpochs
+		}
+	}
+}

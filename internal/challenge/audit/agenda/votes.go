@@ -1,0 +1,133 @@
+package agenda
+
+import (
+	"sort"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Vote is what rechecking a claim found.
+type Vote uint8
+
+// The votes.
+const (
+	Undecided Vote = iota // recheck again in a later slot
+	Confirm
+	Refute
+	// Dismiss refutes a claim whose record is not properly signed. That does not
+	// discredit its accuser, for whom another key may have been in force.
+	Dismiss
+	// NoResult is Undecided after a re-run that gave nothing. The accuser is
+	// doubted, or such claims could take all the time that there is for re-runs.
+	NoResult
+	// Overtaken refutes a claim that may have been true when it was made: the
+	// copy has been released since. Its accuser is not doubted.
+	Overtaken
+)
+
+// Conclude records the vote on a case from Due.
+func (a *Agenda) Conclude(c Case, vote Vote) {
+	e := c.entry
+	e.busy &^= c.bit
+	if (vote == Refute || vote == Dismiss || vote == NoResult) && e.falls&c.bit == 0 {
+		a.noteMistake(e, c.Claim)
+	}
+	switch vote {
+	case Undecided, NoResult:
+		return
+	case Confirm:
+		e.confirmed |= c.bit
+	case Refute, Dismiss, Overtaken:
+		e.refuted |= c.bit
+		if vote == Refute && c.Kind == batch.WrongJob {
+			a.slanderers[c.Accuser] = e.Epoch
+		}
+	}
+	e.unsaid |= c.bit
+}
+
+// Votes returns the votes not yet cast, oldest first and within room bytes, for
+// a batch of the plan with the given seed.
+func (a *Agenda) Votes(plan *challenge.Plan, seed challenge.Seed, room int) batch.VoteList {
+	var votes []batch.Votes
+	for _, e := range a.entries {
+		if e.unsaid != 0 && e.Epoch <= plan.Epoch && len(votes) < batch.MaxVotes {
+			votes = append(votes, e.votes(plan, seed))
+		}
+	}
+	tooLong := func(last int) bool { return batch.NewVoteList(votes[:last+1]).SizeIn(plan.Version()) > room }
+	if len(votes) > 0 && tooLong(len(votes)-1) {
+		votes = votes[:sort.Search(len(votes), tooLong)]
+	}
+	for _, v := range votes {
+		a.filed[v.Origin].unsaid = 0
+	}
+	return batch.NewVoteList(votes)
+}
+
+// votes returns the shortest way to cast the votes that are unsaid.
+func (e *entry) votes(plan *challenge.Plan, seed challenge.Seed) batch.Votes {
+	v := batch.Votes{Origin: e.Origin, Confirmed: e.confirmed & e.unsaid, Refuted: e.refuted & e.unsaid}
+	short, all := plan.Version() >= batch.V2, uint32(1<<len(e.Claims)-1)
+	if e.pinned {
+		all = e.Open
+	}
+	if short && e.confirmed&all == all {
+		v.Confirmed, v.Refuted = batch.AllClaims, 0
+	} else if short && e.refuted&all == all {
+		v.Confirmed, v.Refuted = 0, batch.AllClaims
+	}
+	if v.Confirmed != 0 && (!short || !e.pinned) {
+		v.Tag = batch.NewTag(seed, e.Batch)
+	}
+	return v
+}
+
+// tally is the votes on a filing that have been heard in one epoch.
+type tally struct {
+	epoch         mesh.Epoch
+	stands, falls uint32 // claims that need no more votes
+	*counts              // nil until the first vote, and once every claim is decided
+}
+
+type counts struct {
+	confirmers, refuters [batch.MaxClaims]uint16
+	voted                []uint32 // by seat
+}
+
+// count adds votes from a batch by the auditor in a seat.
+func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors int) {
+	if by.Epoch < e.tally.epoch || e.undecided() == 0 {
+		return
+	}
+	if by.Epoch > e.tally.epoch || e.counts == nil {
+		e.tally.epoch, e.counts = by.Epoch, &counts{voted: make([]uint32, auditors)}
+	}
+	if seat >= len(e.voted) || (v.Confirmed|v.Refuted)&e.undecided()&^e.voted[seat] == 0 {
+		return
+	}
+	confirmed := e.Confirmed(by, v)
+	fresh := (confirmed | v.Refuted) & e.undecided() &^ e.voted[seat]
+	e.voted[seat] |= fresh
+	for i := range docket.Members(fresh) {
+		if confirmed>>i&1 != 0 {
+			e.confirmers[i]++
+		} else {
+			e.refuters[i]++
+		}
+		if yes, no := int(e.confirmers[i]), int(e.refuters[i]); docket.Decisive(yes, no, auditors) {
+			e.stands |= 1 << i
+			a.noteStanding(&e.Claims[i], by.Epoch)
+		} else if docket.Decisive(no, yes, auditors) {
+			if e.falls |= 1 << i; e.refuted>>i&1 == 0 {
+				a.noteMistake(e, &e.Claims[i])
+			}
+		}
+	}
+	if e.undecided() == 0 {
+		e.counts = nil
+	}
+}

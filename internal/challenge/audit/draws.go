@@ -1,0 +1,94 @@
+package audit
+
+import (
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// redrawBytes bounds what a redraw takes in a batch, on average.
+const redrawBytes = 6
+
+// draws is how a slot's challenges pass over the copies that are released or lost.
+type draws struct {
+	desk    *Desk
+	drawing *challenge.Drawing
+	gone    func(batch.Target) bool
+	redraws map[[2]int]int // by run and attempt
+}
+
+func (d *Desk) newDraws(t *term, seed challenge.Seed) draws {
+	drawing, newest := t.plan.NewDrawing(seed, d.newest), d.newest
+	return draws{desk: d, drawing: drawing, redraws: map[[2]int]int{}, gone: func(t batch.Target) bool {
+		// A verdict in the middle of the slot may release more than the drawing knows of.
+		return d.agenda.Lost(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
+	}}
+}
+
+// draw returns what a challenge should ask for now, or challenge.ErrNothingToAsk.
+func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
+	if s.plan.Version() >= batch.V2 && s.desk.agenda.Listed(a.Provider) >= int(s.plan.Holdings(a.Provider).Placements) {
+		return batch.Target{}, challenge.ErrNothingToAsk
+	}
+	target, redraw, err := s.drawing.Draw(a.Provider, lot, s.gone)
+	if redraw > 0 && redrawBytes*len(s.redraws) >= resultBytes(s.Charter)/2 {
+		return batch.Target{}, challenge.ErrNothingToAsk
+	} else if redraw > 0 {
+		s.redraws[[2]int{a.Run, a.Attempt}] = redraw
+	}
+	return target, err
+}
+
+// asked returns what a challenge asked for.
+func (s *Sheet) asked(a Ask) (batch.Target, error) {
+	return s.drawing.From(a.Provider, s.Lot(a), s.redraws[[2]int{a.Run, a.Attempt}])
+}
+
+// redrawn returns the redraws of the challenges that results report.
+func (s *Sheet) redrawn(results []batch.Result) batch.RedrawList {
+	var list []batch.Redraw
+	for at, draw := range s.redraws {
+		if run, attempt := at[0], at[1]; attempt < results[run].Challenges() {
+			list = append(list, batch.Redraw{Run: run, Attempt: attempt, Draw: draw})
+		}
+	}
+	return batch.NewRedrawList(list)
+}
+
+// gone reports whether a copy is released or known to be lost.
+func (d *Desk) gone(t batch.Target) bool { return d.agenda.Lost(t) || d.released(t) }
+
+// released reports whether the newest adopted catalog version no longer has a
+// copy that the epoch's plan has.
+func (d *Desk) released(t batch.Target) bool {
+	released, err := d.now.plan.Released(d.newest, t)
+	d.note(err)
+	return released
+}
+
+func (d *Desk) keepsAny(p mesh.ProviderID) bool {
+	held, err := d.newest.Holdings(p, d.now.plan.Epoch)
+	d.note(err)
+	return held.Placements > 0
+}
+
+// learnLosses takes what a verdict says of copies. Adopted is its newest catalog version.
+func (d *Desk) learnLosses(epoch mesh.Epoch, adopted uint64, state *docket.State) {
+	d.adopted = adopted
+	d.openNewest(epoch + 1)
+	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.released(t) })
+	d.beginSweeps(epoch, state)
+	d.exams.fresh = true
+	clear(d.servedIn)
+}
+
+// openNewest gets the newest adopted catalog version. While it is not at hand, the last one serves.
+func (d *Desk) openNewest(epoch mesh.Epoch) {
+	if d.adopted == 0 || d.newest != nil && d.newest.Ref().Seq == d.adopted {
+		return
+	}
+	if view, err := d.View(epoch, d.adopted); err == nil {
+		d.newest = view.Catalog
+	}
+}

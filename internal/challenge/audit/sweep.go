@@ -1,0 +1,61 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A sweep reads each copy of a provider once, after a verdict has confirmed a
+// loss there. The auditors take every n-th copy each. The next sweep deals them
+// out anew, so what liars or absent auditors left is read then.
+type sweep struct {
+	began mesh.Epoch
+	done  uint64 // of this auditor's copies
+}
+
+// beginSweeps takes the losses that an epoch's verdict confirmed. A provider that
+// has owned up to its own has checked the rest already.
+func (d *Desk) beginSweeps(epoch mesh.Epoch, state *docket.State) {
+	for i := range state.Placements {
+		if row := &state.Placements[i]; row.Lost && row.Since == epoch && row.Confirmers > 0 && d.sweeps[row.Provider] == nil {
+			d.sweeps[row.Provider] = &sweep{began: epoch}
+		}
+	}
+}
+
+// sweep queues a slot's part of the sweeps: for each provider as many copies as
+// it has runs, while they fit the budget and its claims can be decided.
+func (d *Desk) sweep(start time.Time) {
+	t, lane := d.now, &d.exams.lanes[spareLane]
+	at := d.occasion(t, d.slot)
+	providers := slices.Sorted(maps.Keys(d.sweeps))
+	d.rand.Shuffle(len(providers), func(i, j int) { providers[i], providers[j] = providers[j], providers[i] })
+	for _, p := range providers {
+		if d.unreachable(p) || d.agenda.Swamped(t.plan, p) {
+			continue
+		}
+		s, n := d.sweeps[p], uint64(at.Auditors)
+		first := (uint64(at.Seat) + uint64(s.began)*uint64(t.Charter.Roster.Faulty()+1)) % n
+		for range max(1, t.plan.RunsOf(p)) {
+			k := first + s.done*n
+			if k >= t.plan.Holdings(p).Placements {
+				delete(d.sweeps, p)
+				break
+			}
+			if len(lane.waiting) >= d.exams.budget/2 {
+				return
+			}
+			s.done++
+			held, err := t.Catalog.Nth(p, t.plan.Epoch, k)
+			if d.note(err); err == nil { // its end, where a copy that is cut short shows too
+				whole := batch.Target{Provider: p, Item: held.Item, Size: held.Size}
+				d.look(Sweep, whole.Around(held.Size-1, 1), d.within(start, d.Genesis.Schedule.SlotLength()/2))
+			}
+		}
+	}
+}

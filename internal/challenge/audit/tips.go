@@ -1,0 +1,101 @@
+package audit
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// maxDamaged bounds the reports of damage that wait, since anyone may make them.
+const maxDamaged = 256
+
+// ErrFull means that an auditor has no room for a tip. Another may have.
+var ErrFull = errors.New("this auditor has no room for it now; ask another")
+
+// Tips holds what others have told an auditor about lost copies, until its desk
+// takes it. It is in memory only: a provider owns up again if a verdict lacks its
+// losses. The zero value is ready, and it is safe for concurrent use.
+type Tips struct {
+	mu         sync.Mutex
+	admissions []batch.Admission
+	used       map[mesh.Epoch]int // of the auditor's share
+	damaged    []batch.Target
+}
+
+// Admit takes an admission whose signature has been checked, if it is within the
+// share of one auditor on a roster of that many.
+func (t *Tips) Admit(a batch.Admission, auditors int) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if slices.ContainsFunc(t.admissions, func(b batch.Admission) bool { return b.Signature == a.Signature }) {
+		return nil
+	}
+	if t.used[a.Epoch]+docket.Weight(&a) > docket.AdmissionShare(auditors) {
+		return ErrFull
+	}
+	if t.used == nil {
+		t.used = map[mesh.Epoch]int{}
+	}
+	t.used[a.Epoch] += docket.Weight(&a)
+	t.admissions = append(t.admissions, a)
+	return nil
+}
+
+// Damaged takes someone's word that a range was not served right.
+func (t *Tips) Damaged(target batch.Target) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.damaged) >= maxDamaged {
+		return ErrFull
+	}
+	t.damaged = append(t.damaged, target)
+	return nil
+}
+
+// admissionsFor returns the admissions for a slot's batch, within room bytes.
+// Those that another batch has carried give their part of the share back.
+func (d *Desk) admissionsFor(s *Sheet, room int) batch.AdmissionList {
+	t := d.Tips
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var taken []batch.Admission
+	t.admissions = slices.DeleteFunc(t.admissions, func(a batch.Admission) bool {
+		switch size := len(a.Encode()); {
+		case a.Epoch < s.Epoch || d.agenda.Admitted(&a):
+			t.used[a.Epoch] -= docket.Weight(&a)
+		case a.Epoch > s.Epoch || size > room || s.plan.Version() < batch.V2:
+			return false
+		default:
+			taken, room = append(taken, a), room-size
+		}
+		return true
+	})
+	for epoch := range t.used {
+		if epoch < s.Epoch {
+			delete(t.used, epoch)
+		}
+	}
+	return batch.NewAdmissionList(taken...)
+}
+
+// followTips queues a slot's share of the reports of damage. A report proves
+// nothing, so the auditor reads the range itself.
+func (d *Desk) followTips(start time.Time) {
+	t := d.Tips
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	lane := &d.exams.lanes[spareLane]
+	for taken := 0; len(t.damaged) > 0 && taken < d.exams.budget/4 && len(lane.waiting) < d.exams.budget; taken++ {
+		claim := docket.ClaimOn(batch.Lost, t.damaged[0])
+		t.damaged = t.damaged[1:]
+		target, owed, err := docket.Locate(d.now.plan, &claim)
+		if d.note(err); owed {
+			d.look(FollowUp, target, start)
+		}
+	}
+}

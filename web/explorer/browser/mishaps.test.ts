@@ -1,0 +1,81 @@
+// The page when its user mistypes, or the connection fails.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { card, figure, sees, setting, settled, visitor } from "./browser.js";
+
+const LIVE = setting("LIVE");
+const PAGE = `${LIVE}explorer/`;
+const WRONG = "0".repeat(64);
+
+for (const address of ["?mesh=X", "explorer/#mesh=X", "explorer/#X", "explorer/#/providers?epoch=7&mesh=X"]) {
+  test(`the fingerprint in ${address} must match`, async (t) => {
+    const page = await visitor(t);
+    await page.goto(LIVE + address.replace("X", WRONG));
+    await sees(page, "This is not the pinned mesh");
+    await page.goto(LIVE + address.replace("X", setting("MESH")));
+    await page.locator("main h1").waitFor();
+    assert.equal(await page.locator(".pin .badge").innerText(), "pinned");
+  });
+}
+
+test("a mistyped fingerprint does not replace a good pin unasked", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}?mesh=${setting("MESH")}#/fingerprint`);
+  await page.getByRole("textbox").fill(WRONG);
+  await page.getByRole("button", { name: "Pin", exact: true }).click();
+  await sees(page, "That is not this mesh's fingerprint");
+  await page.goto(PAGE);
+  assert.equal(await figure(page, "Signers"), "22 of 32");
+
+  await page.goto(`${PAGE}#/fingerprint`);
+  await page.getByRole("textbox").fill(WRONG);
+  await page.getByRole("button", { name: "Pin", exact: true }).click();
+  await page.getByRole("button", { name: "Pin it anyway" }).click();
+  await sees(page, "This is not the pinned mesh");
+});
+
+test("a mistyped hash takes the last item's result away", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}#/items/${setting("LOST")}`);
+  await card(page, "Holders").waitFor();
+  await page.getByRole("textbox").fill(setting("LOST").slice(1));
+  await page.getByRole("button", { name: "Look up" }).click();
+  await sees(page, "not 64 hex digits");
+  assert.equal(await card(page, "Holders").count(), 0);
+});
+
+test("a mistyped epoch is not taken for the latest", async (t) => {
+  for (const address of ["#/?epoch=2.", "?epoch=2."]) {
+    const page = await visitor(t);
+    await page.goto(PAGE + address);
+    await sees(page, "is not an epoch's number");
+    assert.equal(await page.locator("main h1").count(), 0);
+  }
+});
+
+test("lost copies name their providers", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}#/items`);
+  const named = card(page, "Lost and suspect copies").locator("a[href*=providers]").filter({ hasNotText: /^ID / });
+  const name = await named.first().innerText();
+  await named.first().click();
+  await card(page, "Details").waitFor();
+  assert.equal(await page.locator("h1").innerText(), name);
+});
+
+test("a lost connection is not blamed on the auditors, and the page recovers from it", async (t) => {
+  const page = await visitor(t);
+  await page.goto(PAGE);
+  await settled(page);
+  await page.context().route("**/v1/**", (request) => request.abort());
+  await page.getByRole("link", { name: "Auditors", exact: true }).click();
+  await sees(page, /did not deliver v1\/epochs/);
+  await sees(page, "check your connection");
+  assert.doesNotMatch(await page.locator("main").innerText(), /quorum/);
+
+  await page.reload();
+  await sees(page, /did not deliver v1\/genesis/);
+  await page.context().unrouteAll();
+  await card(page, "Roster").waitFor();
+});
