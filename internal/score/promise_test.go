@@ -3,6 +3,7 @@ package score
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -218,7 +219,8 @@ func slowCutOff(layout Layout, all []said) []bool {
 }
 
 func FuzzStandingMatchesBruteForce(f *testing.F) {
-	for seed := range uint64(500) {
+	const calmSeeds = 500
+	for seed := range uint64(700) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -227,9 +229,18 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 		for range r.IntN(len(all)) { // The rule is defined with any number of liars.
 			all[r.IntN(len(all))] = anything(r, layout)
 		}
+		if seed >= calmSeeds && seed%2 == 0 { // Providers that nobody singles out take a shorter path.
+			dead := r.IntN(8)
+			for seat := range all {
+				all[seat] = steady(layout, dead, r.IntN(16))
+			}
+		}
 		faulty := mesh.Faulty(len(all))
 		rows := grade(freshRows(len(all), 8), layout, all)
 		cutOff := slowCutOff(layout, all)
+		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want {
+			t.Fatalf("%d auditors are cut off, want %d", len(rows.Coverage.CutOff), want)
+		}
 		for p, row := range rows.Providers {
 			var tallies []Tally
 			var ended, challenges, failures, reporters, accusers int64

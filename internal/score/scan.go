@@ -72,8 +72,8 @@ func addCells(marks []mark, tiles []tile, run uint) {
 	}
 }
 
-// count fills in what the row says about this epoch's observations. If the
-// provider has accusers, it leaves them and its marks in c. It needs all the seats.
+// count fills in what the row says about this epoch's observations. It leaves
+// the provider's accusers in c, and if there are any its marks too. It needs all the seats.
 func (c *scanner) count(row *verdict.ProviderRow, p mesh.ProviderID) summary {
 	first, runs := c.layout.Span(p)
 	var unusual, badData, inContest uint64
@@ -84,6 +84,8 @@ func (c *scanner) count(row *verdict.ProviderRow, p mesh.ProviderID) summary {
 	sum, known := c.quiet[runs]
 	if unusual != 0 || !known {
 		sum = c.summarize(c.read(first, runs), mesh.Faulty(c.seats), int64(c.slots*runs))
+	} else {
+		clear(c.accusers)
 	}
 	if unusual == 0 && !known {
 		c.quiet[runs] = sum

@@ -143,7 +143,7 @@ func TestAPassIsVerifiedOnlyIfALinkOfAuditorsAskedThroughTheEpoch(t *testing.T) 
 }
 
 func TestAuditorsAreCutOffOnlyFromProvidersThatOthersReach(t *testing.T) {
-	four, one := evenly(4, 1), evenly(1, 1)
+	four, one, many := evenly(4, 1), evenly(1, 1), evenly(20, 1)
 	mixed := func(layout Layout, silent ...int) []said {
 		return append(slices.Repeat([]said{steady(layout, silent...)}, 4), slices.Repeat([]said{steady(layout)}, 3)...)
 	}
@@ -152,13 +152,14 @@ func TestAuditorsAreCutOffOnlyFromProvidersThatOthersReach(t *testing.T) {
 		all    []said
 		cutOff int
 	}{
-		"four lose every provider":       {four, mixed(four, 0, 1, 2, 3), 4},
-		"three providers shut four out":  {four, mixed(four, 0, 1, 2), 0},
-		"a lone provider shuts four out": {one, mixed(one, 0), 0},
-		"every provider is down":         {four, slices.Repeat([]said{steady(four, 0, 1, 2, 3)}, 7), 0},
+		"four lose every provider":        {four, mixed(four, 0, 1, 2, 3), 4},
+		"three providers shut four out":   {four, mixed(four, 0, 1, 2), 0},
+		"a lone provider shuts four out":  {one, mixed(one, 0), 0},
+		"one provider among many is down": {many, slices.Repeat([]said{steady(many, 1)}, 7), 0},
+		"every provider is down":          {four, slices.Repeat([]said{steady(four, 0, 1, 2, 3)}, 7), 0},
 	} {
 		rows := grade(established(7, c.layout), c.layout, c.all)
-		if row := rows.Providers[0]; !row.Standing.Failed() || row.Disputed != (c.cutOff > 0) || len(rows.Coverage.CutOff) != c.cutOff {
+		if row := rows.Providers[min(1, len(rows.Providers)-1)]; !row.Standing.Failed() || row.Disputed != (c.cutOff > 0) || len(rows.Coverage.CutOff) != c.cutOff {
 			t.Errorf("%s: %v are cut off, and the row is %+v", name, rows.Coverage.CutOff, row)
 		}
 	}
