@@ -72,6 +72,14 @@ func New(config Config) *Fetcher {
 	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config)}}
 }
 
+// Within returns a Fetcher that gives providers another time to answer, and
+// shares everything else with f.
+func (f *Fetcher) Within(timeout time.Duration) *Fetcher {
+	other := *f
+	other.config.Timeout = timeout
+	return &other
+}
+
 // Challenge reads a short range once, on a new connection, within the time to
 // answer. It returns the verified bytes on Pass, and otherwise the cause. A
 // ctx that ends first gives NotAsked, so do not use it for the time to answer.

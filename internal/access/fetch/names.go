@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -18,6 +19,8 @@ const (
 	lookupsPerAnswer = 8
 	// maxNameLifetime caps how long a record is reused, whatever its own lifetime.
 	maxNameLifetime = time.Hour
+	// unstatedLifetime is that of an address from the hosts file.
+	unstatedLifetime = time.Second
 	// maxNames bounds the cache of names.
 	maxNames = 1 << 16
 	// maxAddresses is how many addresses of each family are kept for one name.
@@ -38,7 +41,7 @@ type names struct {
 
 type record struct {
 	addrs []netip.Addr
-	until time.Time // zero if its lifetime is unknown
+	until time.Time // zero if it is not to be reused
 }
 
 func newNames(config Config) *names {
@@ -57,11 +60,8 @@ func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]
 	if addr, err := netip.ParseAddr(host); err == nil {
 		return []netip.Addr{addr.Unmap()}, nil
 	}
-	n.mu.Lock()
-	known := n.known[host]
-	n.mu.Unlock()
-	if time.Now().Before(known.until) {
-		return known.addrs, nil
+	if addrs := n.living(host); addrs != nil {
+		return addrs, nil
 	}
 	found, err := n.insist(ctx, host, deadline)
 	if err != nil {
@@ -75,6 +75,16 @@ func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]
 	}
 	n.known[host] = found
 	return found.addrs, nil
+}
+
+// living returns the addresses of a name whose record has not expired, or nil.
+func (n *names) living(host string) []netip.Addr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if known := n.known[host]; time.Now().Before(known.until) {
+		return known.addrs
+	}
+	return nil
 }
 
 // insist starts a further lookup after every gap, until one finds the name, one
@@ -141,7 +151,7 @@ func nameServers(dial func(ctx context.Context, network, address string) (net.Co
 		addrs, err := resolver.LookupNetIP(ctx, "ip", host)
 		expiry.mu.Lock()
 		defer expiry.mu.Unlock()
-		return record{addrs, expiry.first}, err
+		return record{addrs, cmp.Or(expiry.first, time.Now().Add(unstatedLifetime))}, err
 	}
 }
 

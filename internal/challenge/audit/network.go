@@ -21,7 +21,8 @@ type Network struct {
 	fetchers sync.Map // by time to answer, which the archive may change
 }
 
-func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
+// Fetcher returns the one for a time to answer.
+func (n *Network) Fetcher(answer time.Duration) *fetch.Fetcher {
 	f, ok := n.fetchers.Load(answer)
 	if !ok {
 		config := n.Fetch
@@ -31,7 +32,8 @@ func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
 	return f.(*fetch.Fetcher)
 }
 
-func source(view View, p mesh.ProviderID) fetch.Source {
+// Source returns where and how a provider is read.
+func (view View) Source(p mesh.ProviderID) fetch.Source {
 	provider := &view.Catalog.Providers()[p]
 	from := fetch.Source{URL: provider.URL, Stock: provider.Kind == catalog.Stock}
 	if view.Listings != nil {
@@ -48,5 +50,5 @@ func source(view View, p mesh.ProviderID) fetch.Source {
 
 // Probe makes one challenge. It suits Config.Probe.
 func (n *Network) Probe(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
-	return n.fetcher(view.Charter.Params.AnswerTime()).Challenge(ctx, source(view, t.Provider), t.Item, t.Size, t.Offset, t.Length)
+	return n.Fetcher(view.Charter.Params.AnswerTime()).Challenge(ctx, view.Source(t.Provider), t.Item, t.Size, t.Offset, t.Length)
 }

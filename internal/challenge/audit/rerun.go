@@ -53,11 +53,11 @@ func (n *Network) stream(ctx context.Context, view View, rec *job.Record, w io.W
 			holders = append(holders, p)
 		}
 	}
-	fetcher, done := n.fetcher(view.Charter.Params.AnswerTime()), uint64(0)
+	fetcher, done := n.Fetcher(view.Charter.Params.AnswerTime()), uint64(0)
 	var failures error
 	for _, p := range append(holders, rec.Provider) {
 		if done < item.Size {
-			written, err := fetcher.Read(ctx, w, source(view, p), item.ID, item.Size, done, item.Size-done)
+			written, err := fetcher.Read(ctx, w, view.Source(p), item.ID, item.Size, done, item.Size-done)
 			done, failures = done+written, errors.Join(failures, err)
 		}
 	}

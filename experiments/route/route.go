@@ -1,0 +1,219 @@
+// Package route makes an auditor's reads, each by the cheapest path that still
+// stands for a client's read.
+//
+// An ordinary read opens a connection, as a client does. The cheap paths are a
+// datagram exchange with a daemon, and a kept connection to an https provider.
+// A provider that takes neither loses nothing: it is read the ordinary way. One
+// that serves only them is found out, as suspicion.go describes.
+package route
+
+import (
+	"context"
+	crand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditmesh/auditmesh/experiments/datagram"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Config sets up a Router.
+type Config struct {
+	Network  *audit.Network
+	Schedule mesh.Schedule
+	// Redirect, if set, gives the address that datagrams go to in place of one that
+	// passed the guard. It is to them what fetch.Config.Dial is to connections, and
+	// none are sent if only that is set.
+	Redirect func(netip.AddrPort) netip.AddrPort
+	Log      *slog.Logger
+}
+
+// Router is an audit.Transport and an audit.Watch. Only Stats may be called on
+// another goroutine than the Runner's.
+type Router struct {
+	config    Config
+	suspicion *suspicion
+	datagrams *datagram.Reader[flight]
+	daemons   []daemon // by provider
+	polled    time.Time
+	timer     *time.Timer
+	workers   sync.WaitGroup
+	stats     struct{ datagram, kept, ordinary, unheard, suspects, received, sent atomic.Uint64 }
+
+	mu   sync.Mutex
+	done []func(answer) // what the workers have left for the Runner's goroutine
+}
+
+// answer takes the outcome of a read.
+type answer = func(id audit.ReadID, outcome mesh.Outcome, data []byte)
+
+// New returns a Router, which must be closed.
+func New(config Config) *Router {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	return &Router{
+		config: config, suspicion: newSuspicion(config.Schedule, rand.New(rand.NewChaCha8(seed))),
+		datagrams: datagram.NewReader[flight](config.Network.Fetch.Sources), timer: time.NewTimer(0),
+	}
+}
+
+// Close waits for the reads under way, whose context must have ended.
+func (r *Router) Close() {
+	r.workers.Wait()
+	r.datagrams.Close()
+}
+
+// Open is told of each slot before its first challenge.
+func (r *Router) Open(slot mesh.Slot, plan *challenge.Plan) {
+	r.suspicion.open(slot, plan)
+	r.stats.suspects.Store(uint64(len(r.suspicion.suspects)))
+	if r.suspicion.cheap && len(r.daemons) < plan.Providers() {
+		r.daemons = append(r.daemons, make([]daemon, plan.Providers()-len(r.daemons))...)
+	}
+}
+
+// Hear takes each batch once.
+func (r *Router) Hear(b *batch.Batch) { r.suspicion.hear(b) }
+
+// Suspects returns the reports for the batch that is being closed.
+func (r *Router) Suspects() batch.Set { return r.suspicion.report() }
+
+// Learn takes the rows of the latest verdict.
+func (r *Router) Learn(rows []verdict.ProviderRow) {
+	r.suspicion.failed = map[mesh.ProviderID]bool{}
+	for i := range rows {
+		if rows[i].Standing.Failed() {
+			r.suspicion.failed[rows[i].ID] = true
+		}
+	}
+}
+
+// Begin starts reads. Those of inquiries are always ordinary.
+func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
+	now := time.Now()
+	for i := range reads {
+		read, way := &reads[i], always
+		if read.Kind.Challenge() {
+			way = r.suspicion.choose(read.Provider)
+		}
+		if way == always {
+			r.connect(ctx, *read, false, nil)
+		} else if d := r.daemon(read); way == sample {
+			r.sample(ctx, *read, d)
+		} else if d.takes(read, now) {
+			r.send(ctx, now, read, d)
+		} else {
+			r.connect(ctx, *read, d.place.Secure, nil)
+		}
+	}
+}
+
+// sample makes an ordinary read in place of a cheap one. Failing it is worth a
+// report only if the provider has a cheap path to hide behind.
+func (r *Router) sample(ctx context.Context, read audit.Read, d *daemon) {
+	if !d.proved && !d.place.Secure {
+		r.connect(ctx, read, false, nil)
+		return
+	}
+	r.connect(ctx, read, false, func(outcome mesh.Outcome) bool {
+		if outcome.Failed() {
+			r.suspicion.sampleFailed(read.Provider)
+		}
+		return true
+	})
+}
+
+// connect makes a read over a new connection, or a kept one, on a goroutine of its
+// own. If settle is not nil it sees the outcome first, on the Runner's goroutine,
+// and reports whether to pass it on.
+func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle func(mesh.Outcome) bool) {
+	fetcher, count := r.fetcher(&read).Within(read.Patience), &r.stats.ordinary
+	if keep {
+		count = &r.stats.kept
+	}
+	count.Add(1)
+	r.workers.Go(func() {
+		data, outcome, err := fetcher.Challenge(ctx, read.View.Source(read.Provider), read.Item, read.Size, read.Offset, read.Length)
+		if err != nil {
+			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
+		}
+		r.leave(func(tell answer) {
+			if settle == nil || settle(outcome) {
+				tell(read.ID, outcome, data)
+			}
+		})
+	})
+}
+
+func (r *Router) fetcher(read *audit.Read) *fetch.Fetcher {
+	return r.config.Network.Fetcher(read.View.Charter.Params.AnswerTime())
+}
+
+func (r *Router) leave(work func(answer)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.done = append(r.done, work)
+}
+
+// leastPollGap keeps a Runner that is catching up from polling after every few reads.
+const leastPollGap = time.Millisecond
+
+// Wait sleeps, and then hands over the outcomes that have arrived. Waking for each
+// would cost more than the read.
+func (r *Router) Wait(ctx context.Context, d time.Duration, tell answer) {
+	if d > 0 {
+		r.timer.Reset(d)
+		select {
+		case <-r.timer.C:
+		case <-ctx.Done():
+			return
+		}
+	} else if runtime.Gosched(); time.Since(r.polled) < leastPollGap { // peers' messages must not queue behind challenges
+		return
+	}
+	now := time.Now()
+	r.polled = now
+	r.datagrams.Poll(now, func(read *datagram.Read[flight], event datagram.Event, data []byte) {
+		r.hearDatagram(ctx, now, read, event, data, tell)
+	})
+	r.stats.received.Store(r.datagrams.Received)
+	r.stats.sent.Store(r.datagrams.Sent)
+	r.mu.Lock()
+	done := r.done
+	r.done = nil
+	r.mu.Unlock()
+	for _, work := range done {
+		work(tell)
+	}
+}
+
+// Stats is what a Router has done.
+type Stats struct {
+	// Datagram, Kept and Ordinary count the reads begun on each path.
+	Datagram uint64 `json:"datagram"`
+	Kept     uint64 `json:"kept"`
+	Ordinary uint64 `json:"ordinary"`
+	// Unheard counts the datagram reads that had to turn to a connection.
+	Unheard uint64 `json:"unheard"`
+	// Suspects is how many providers are suspect now.
+	Suspects uint64 `json:"suspects"`
+	// Received and Sent count the bytes of datagrams.
+	Received uint64 `json:"-"`
+	Sent     uint64 `json:"-"`
+}
+
+// Stats returns the counts so far.
+func (r *Router) Stats() Stats {
+	s := &r.stats
+	return Stats{s.datagram.Load(), s.kept.Load(), s.ordinary.Load(), s.unheard.Load(), s.suspects.Load(), s.received.Load(), s.sent.Load()}
+}
