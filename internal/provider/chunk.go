@@ -13,6 +13,9 @@ import (
 // if memory has all that it takes. Otherwise it returns dst and
 // content.ErrWouldBlock, and the caller should turn to AwaitChunkProof.
 func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	if _, inMemory := s.config.Store.(Lent); inMemory {
+		return s.AwaitChunkProof(context.Background(), dst, id, chunk)
+	}
 	folder, ok := s.config.Store.(*Folder)
 	if !ok || folder.mustWait.Load() {
 		return dst, content.ErrWouldBlock

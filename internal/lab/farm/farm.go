@@ -1,11 +1,13 @@
-// Package farm hosts thousands of simulated providers in one process. They
-// speak the real protocol on real sockets, and log every refusal.
+// Package farm hosts thousands of simulated providers in one process. Each read
+// is answered by the daemon's own code, from storage that is simulated, unless
+// the scenario has its provider misbehave. Every refusal is logged.
 package farm
 
 import (
 	"context"
 	"encoding/binary"
-	"net/http"
+	"io/fs"
+	"log/slog"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,9 +16,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
-	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 type farm struct {
@@ -24,6 +27,7 @@ type farm struct {
 	meshID  mesh.Hash
 	params  mesh.Params
 	numbers map[uint64]uint32 // by the first bytes of the ID
+	daemon  *provider.Server
 	sandbox *sandbox.Sandbox
 	ledger  *ledger
 }
@@ -35,6 +39,8 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	for _, item := range w.Numbers() {
 		f.numbers[binary.LittleEndian.Uint64(item.ID[:])] = item.N
 	}
+	f.daemon = provider.NewServer(provider.Config{Store: provider.Lent(f.stored), Log: slog.New(slog.DiscardHandler)})
+	defer f.daemon.Close()
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -43,44 +49,15 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	return f.serve(ctx, w.Farm(index))
 }
 
-// patience is longer than any caller waits.
+// patience is longer than any caller waits for a challenge.
 func (f *farm) patience() time.Duration { return f.params.AnswerTime() + time.Second }
 
-// provider splits a request's target into whom it is for, and the rest.
-func (f *farm) provider(target string) (p mesh.ProviderID, rest string, ok bool) {
-	target = strings.TrimPrefix(target, "/")
-	name, _, _ := strings.Cut(target, "/")
+// provider splits a request's path into whom it is for, and the rest.
+func (f *farm) provider(path string) (p mesh.ProviderID, rest string, ok bool) {
+	path = strings.TrimPrefix(path, "/")
+	name, _, _ := strings.Cut(path, "/")
 	number, err := strconv.Atoi(name)
-	return mesh.ProviderID(number), target[len(name):], err == nil && number >= 0 && number < f.Providers
-}
-
-// read appends to b the answer to a GET of target, and says when to send it and
-// hang up. The answer may be empty.
-func (f *farm) read(b []byte, target string, door world.Door) (answer []byte, delay time.Duration) {
-	p, rest, ok := f.provider(target)
-	path, query, _ := strings.Cut(rest, "?")
-	item, r, err := content.ParseRead(path, query)
-	if !ok || err != nil {
-		return appendHead(b, http.StatusBadRequest, 0), 0
-	}
-	number, known := f.number(item)
-	req := world.Request{Provider: p, Door: door, Item: item, Size: f.Content.Size(number), Range: r, Time: time.Now()}
-	if !known || r.Length == 0 || !r.Within(req.Size) {
-		return appendHead(b, http.StatusNotFound, 0), 0
-	}
-	reaction := f.React(req)
-	f.ledger.note(req, reaction, reaction.Outcome(f.params.AnswerTime()))
-	switch reaction.Refusal {
-	case scenario.Silence:
-		return b, f.patience()
-	case scenario.Reset:
-		return b, reaction.Delay
-	case scenario.Missing:
-		return appendHead(b, http.StatusNotFound, 0), reaction.Delay
-	case scenario.Wrong:
-		number = f.Content.Twin(number) // a true answer, but about another item of the same shape
-	}
-	return f.Content.AppendSlice(appendHead(b, http.StatusOK, content.SliceSize(req.Size, r)), number, r), reaction.Delay
+	return mesh.ProviderID(number), path[len(name):], err == nil && number >= 0 && number < f.Providers
 }
 
 func (f *farm) number(id mesh.ItemID) (int, bool) {
@@ -88,14 +65,25 @@ func (f *farm) number(id mesh.ItemID) (int, bool) {
 	return int(n), ok
 }
 
-// appendHead ends every connection after one answer: no item needs a second request.
-func appendHead(b []byte, status int, length uint64) []byte {
-	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
-	b = append(append(b, ' '), http.StatusText(status)...)
-	b = strconv.AppendUint(append(b, "\r\nContent-Length: "...), length, 10)
-	return append(b, "\r\nConnection: close\r\n\r\n"...)
+func (f *farm) stored(id mesh.ItemID) (content.Item, error) {
+	if n, known := f.number(id); known {
+		return f.Content.Stored(n), nil
+	}
+	return content.Item{}, fs.ErrNotExist
 }
 
-func reply(status int, body []byte) []byte {
-	return append(appendHead(nil, status, uint64(len(body))), body...)
+// react logs a request, and waits out any delay. It returns how the request is
+// refused, if it is, and another item of the same shape, for a wrong answer.
+func (f *farm) react(ctx context.Context, req world.Request) (refusal string, twin content.Item) {
+	n, known := f.number(req.Item)
+	if !known {
+		return "", twin
+	}
+	req.Size, req.Time = f.Content.Size(n), time.Now()
+	reaction := f.React(req)
+	f.ledger.note(req, reaction, reaction.Outcome(f.params.AnswerTime()))
+	if reaction.Delay > 0 {
+		wait.Until(ctx, req.Time.Add(reaction.Delay))
+	}
+	return reaction.Refusal, f.Content.Stored(f.Content.Twin(n))
 }

@@ -13,6 +13,9 @@ import (
 // maxViolations bounds how many breaches of one promise a report spells out.
 const maxViolations = 10
 
+// refusalLine is the percentage of ordinary reads that no provider may refuse for two epochs.
+const refusalLine = 15
+
 // Violation is one breach of a promise, numbered as in docs/guarantees.md.
 type Violation struct {
 	Promise int    `json:"promise"`
@@ -70,6 +73,14 @@ func (g *grader) badProvidersFail(epoch mesh.Epoch, review *record.Review) {
 	for p, r := range g.refusals(epoch) {
 		if !g.Generated && g.faulty(review) <= mesh.Faulty(g.Auditors) && 2*r.Refused >= r.Asked && r.Refused >= mesh.Quorum(g.Auditors) {
 			bad[p] = fmt.Sprintf("logged refusing %d of %d honest requests", r.Refused, r.Asked)
+		}
+	}
+	for _, act := range g.ActsOf(scenario.RefuseOrdinary) {
+		twoEpochs := epoch > 1 && act.Active(g.Schedule, g.Schedule.Start(epoch-1)) && act.Active(g.Schedule, g.Schedule.Start(epoch+1).Add(-1))
+		for p := range g.refusals(epoch) {
+			if twoEpochs && 100*act.Share() >= refusalLine && g.ProviderIn(p, act.Providers) && g.faulty(review) <= mesh.Faulty(g.Auditors) {
+				bad[p] = fmt.Sprintf("has refused %v%% of ordinary reads for two epochs", 100*act.Share())
+			}
 		}
 	}
 	for p, why := range bad {

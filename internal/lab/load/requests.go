@@ -76,13 +76,24 @@ func (c *crowd) lookUpItem(ctx context.Context, u *user, v *client.Verdict) erro
 }
 
 func (c *crowd) get(ctx context.Context, u *user, _ *client.Verdict) error {
-	n := hot(c.Items)
+	n := c.small(hot(c.Items))
 	var got bytes.Buffer
 	_, err := u.Get(ctx, c.Content.ID(n), &got)
 	if want := c.Content.Bytes(n); !bytes.HasPrefix(want, got.Bytes()) || err == nil && got.Len() != len(want) {
 		c.misled(u, "item %d came back with other bytes", n)
 	}
 	return err
+}
+
+// small returns the first item from n on that is not large.
+func (c *crowd) small(n int) int {
+	for range c.Items {
+		if !c.Content.Large(n) {
+			break
+		}
+		n = (n + 1) % c.Items
+	}
+	return n
 }
 
 // jobInput finds an item that a well-behaved runner of jobs holds, or now and
@@ -94,7 +105,7 @@ func (c *crowd) jobInput() (n int) {
 	}
 	var holders []mesh.ProviderID
 	for range 100_000 {
-		n = rand.IntN(c.Items)
+		n = c.small(rand.IntN(c.Items))
 		if holders = c.Holders(holders[:0], n); slices.ContainsFunc(holders, wanted) {
 			break
 		}

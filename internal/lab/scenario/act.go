@@ -48,6 +48,12 @@ const (
 	Replay     Verb = "replay"
 	WrongJobs  Verb = "wrong_jobs"
 	Join       Verb = "join"
+	// RefuseOrdinary drops reads that come over connections, and serves datagrams.
+	RefuseOrdinary Verb = "refuse_ordinary"
+	// The network does these to a provider's datagrams.
+	BlockUDP    Verb = "block_udp"
+	SmallMTU    Verb = "small_mtu"
+	LosePackets Verb = "lose_packets"
 )
 
 // Lies that auditors tell in their reports.
@@ -114,6 +120,7 @@ var verbs = map[Verb]struct {
 	Drop: {ByProvider, refusals}, Lose: {ByProvider, refusals}, AnswerOnly: {ByProvider, refusals},
 	ShutOut: {ByProvider, refusals}, OnOff: {ByProvider, refusals},
 	Slow: {role: ByProvider}, Replay: {role: ByProvider}, WrongJobs: {role: ByProvider}, Join: {role: ByProvider},
+	RefuseOrdinary: {ByProvider, refusals}, BlockUDP: {role: ByProvider}, SmallMTU: {role: ByProvider}, LosePackets: {role: ByProvider},
 
 	Slander: {Lie, []string{Late}}, Cover: {role: Lie}, SlanderItems: {role: Lie}, SlanderJobs: {role: Lie},
 	Idle: {role: Lie}, Copy: {role: Lie}, Coin: {role: Lie},

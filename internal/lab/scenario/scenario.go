@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -34,6 +35,8 @@ type Scenario struct {
 	Providers int    `yaml:"providers"`
 	Items     int    `yaml:"items"`
 	Copies    int    `yaml:"copies"`
+	// LargePercent is the share of items that have about 160 MB. Clients leave those alone.
+	LargePercent float64 `yaml:"large_percent"`
 
 	Epochs int               `yaml:"epochs"`
 	Epoch  time.Duration     `yaml:"epoch"`
@@ -150,6 +153,7 @@ func (s *Scenario) check() error {
 		within("providers", s.Providers, 1, 1<<20),
 		within("items", s.Items, 1, 1<<27),
 		within("copies", s.Copies, 1, min(s.Providers, 8)),
+		within("large_percent", int(math.Floor(s.LargePercent)), 0, 90),
 		within("epochs", s.Epochs, 1, 1<<20),
 		within("farms", s.Farms, 1, 256),
 		within("clients.count", s.Clients.Count, 1, 1<<20),

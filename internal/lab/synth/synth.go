@@ -1,9 +1,9 @@
 // Package synth makes millions of items on demand, with real BLAKE3 IDs and
-// real Bao proofs.
+// real tree files.
 //
 // Every item is a run of whole chunks from one shared filler, then a short tail
 // of its own. The hashes of all subtrees of the filler are computed once, so an
-// item's ID or proof costs one compression for each level of its tree. To a
+// item's ID costs one compression for each level of its tree. To a daemon or a
 // reader, the items are like any others.
 package synth
 
@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"sync"
 
 	"lukechampine.com/blake3/guts"
 
@@ -21,37 +22,67 @@ import (
 
 const (
 	minChunks = 4
-	maxChunks = 1024 // with the tail; 1 MiB
+	maxChunks = 1024 // of a small item, with the tail; 1 MiB. The filler repeats after as many.
 	tailSize  = guts.BlockSize
+
+	groupHeight = 4 // a group is 1<<groupHeight chunks
+	// A large item has a whole number of groups before its tail: 140 to 180 MB.
+	minLargeGroups, maxLargeGroups = 8_545, 10_986
+)
+
+// Streams of Uniform. The laboratory's others count up from 1.
+const (
+	streamSize  = 0
+	streamLarge = math.MaxUint64
 )
 
 type chainingValue = [8]uint32
 
-// Content is a numbered collection of items of 4 KiB to 1 MiB.
+// Content is a numbered collection of items. Small ones have 4 KiB to 1 MiB, and
+// large ones about 160 MB.
 type Content struct {
-	seed   uint64
-	filler []byte
-	// subtree[h][i] is the hash of chunks i<<h up to (i+1)<<h of the filler.
+	seed       uint64
+	largeShare float64
+	filler     func() *filler
+}
+
+type filler struct {
+	bytes []byte
+	// subtree[h][i] is the hash of chunks i<<h up to (i+1)<<h.
 	subtree [][]chainingValue
 }
 
-// New returns the collection for seed.
-func New(seed uint64) *Content {
-	c := &Content{seed: seed, filler: make([]byte, maxChunks*guts.ChunkSize)}
-	_, _ = rand.NewChaCha8([32]byte{1}).Read(c.filler)
-	level := make([]chainingValue, maxChunks)
-	for i := range level {
-		level[i] = guts.ChainingValue(guts.CompressSlice(c.filler[i*guts.ChunkSize:][:guts.ChunkSize], &guts.IV, uint64(i), 0))
+// New returns the collection for seed, in which a share of the items is large.
+func New(seed uint64, largeShare float64) *Content {
+	groups := maxChunks >> groupHeight
+	if largeShare > 0 {
+		groups = maxLargeGroups
 	}
-	for len(level) > 0 {
-		c.subtree = append(c.subtree, level)
+	return &Content{seed, largeShare, sync.OnceValue(func() *filler { return newFiller(groups) })}
+}
+
+func newFiller(groups int) *filler {
+	f := &filler{bytes: make([]byte, maxChunks*guts.ChunkSize)}
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(f.bytes)
+	hashes := func(n, height int) (level []chainingValue) {
+		for i := range n {
+			data := f.bytes[i<<height%maxChunks*guts.ChunkSize:][:guts.ChunkSize<<height]
+			level = append(level, guts.ChainingValue(guts.CompressSlice(data, &guts.IV, uint64(i<<height), 0)))
+		}
+		return level
+	}
+	for height := range groupHeight {
+		f.subtree = append(f.subtree, hashes(maxChunks>>height, height))
+	}
+	for level := hashes(groups, groupHeight); len(level) > 0; {
+		f.subtree = append(f.subtree, level)
 		above := make([]chainingValue, len(level)/2)
 		for i := range above {
 			above[i] = guts.ChainingValue(guts.ParentNode(level[2*i], level[2*i+1], &guts.IV, 0))
 		}
 		level = above
 	}
-	return c
+	return f
 }
 
 // Uniform returns a number in [0, 1) that depends only on its arguments.
@@ -68,86 +99,72 @@ const twinBit = 1 << 30
 // Twin returns an item outside the collection that has the size of item n.
 func (c *Content) Twin(n int) int { return n | twinBit }
 
-// chunks returns the number of filler chunks in item n. Small items are common.
+// Large reports whether item n is one of the large ones.
+func (c *Content) Large(n int) bool {
+	return c.largeShare > 0 && Uniform(c.seed, streamLarge, uint64(n&^twinBit)) < c.largeShare
+}
+
+// chunks returns the number of filler chunks in item n. The smallest items are the most common.
 func (c *Content) chunks(n int) int {
-	u := Uniform(c.seed, 0, uint64(n&^twinBit))
+	u := Uniform(c.seed, streamSize, uint64(n&^twinBit))
+	if c.Large(n) {
+		return (minLargeGroups + int(u*(maxLargeGroups-minLargeGroups))) << groupHeight
+	}
 	return min(int(minChunks*math.Pow(maxChunks/minChunks, u*u)), maxChunks-1)
 }
 
 // Size returns the length of item n.
-func (c *Content) Size(n int) uint64 { return uint64(c.chunks(n)*guts.ChunkSize + tailSize) }
+func (c *Content) Size(n int) uint64 { return c.item(n).size() }
 
-func (c *Content) tail(n int) (t [tailSize]byte) {
-	binary.LittleEndian.PutUint64(t[:], c.seed)
-	binary.LittleEndian.PutUint64(t[8:], uint64(n))
-	return t
+// ID returns the BLAKE3 hash of item n.
+func (c *Content) ID(n int) mesh.ItemID {
+	root := c.item(n).edge(bits.UintSize - 1)
+	root.Flags |= guts.FlagRoot
+	return mesh.ItemID(appendHash(make([]byte, 0, 32), guts.ChainingValue(root)))
 }
 
 // Bytes returns all of item n.
 func (c *Content) Bytes(n int) []byte {
-	tail, size := c.tail(n), c.chunks(n)*guts.ChunkSize
-	return append(c.filler[:size:size], tail[:]...)
+	data := make([]byte, c.Size(n))
+	_, _ = c.Stored(n).Data.ReadAt(data, 0) // never fails
+	return data
 }
 
-// spine returns the item's root node, and at [h] the hash of the subtree that
-// is to the right of its filler subtree of height h.
-func (c *Content) spine(n int) (root guts.Node, right [11]chainingValue) {
-	chunks, tail := c.chunks(n), c.tail(n)
-	node := guts.CompressSlice(tail[:], &guts.IV, uint64(chunks), 0)
-	for rest := chunks; rest != 0; rest &= rest - 1 {
-		h := bits.TrailingZeros(uint(rest))
-		right[h] = guts.ChainingValue(node)
-		node = guts.ParentNode(c.subtree[h][rest>>h-1], right[h], &guts.IV, 0)
+// Stored returns item n and its tree file, as a store would hold them.
+func (c *Content) Stored(n int) content.Item {
+	it := c.item(n)
+	return content.Item{Size: it.size(), Data: (*dataFile)(it), Tree: (*treeFile)(it)}
+}
+
+type item struct {
+	content *Content
+	chunks  int // of filler
+	tail    [tailSize]byte
+}
+
+func (c *Content) item(n int) *item {
+	it := &item{content: c, chunks: c.chunks(n)}
+	binary.LittleEndian.PutUint64(it.tail[:], c.seed)
+	binary.LittleEndian.PutUint64(it.tail[8:], uint64(n))
+	return it
+}
+
+func (it *item) size() uint64 { return uint64(it.chunks*guts.ChunkSize + tailSize) }
+
+// edge returns the highest node over the tail that is at most of the given height.
+func (it *item) edge(height int) guts.Node {
+	subtree := it.content.filler().subtree
+	node := guts.CompressSlice(it.tail[:], &guts.IV, uint64(it.chunks), 0)
+	for rest := uint(it.chunks); bits.TrailingZeros(rest) < height; rest &= rest - 1 {
+		h := bits.TrailingZeros(rest)
+		node = guts.ParentNode(subtree[h][rest>>h-1], guts.ChainingValue(node), &guts.IV, 0)
 	}
-	return node, right
-}
-
-// ID returns the BLAKE3 hash of item n.
-func (c *Content) ID(n int) mesh.ItemID {
-	root, _ := c.spine(n)
-	root.Flags |= guts.FlagRoot
-	return mesh.ItemID(appendHash(make([]byte, 0, 32), guts.ChainingValue(root)))
+	return node
 }
 
 func appendHash(b []byte, cv chainingValue) []byte {
 	for _, word := range cv {
 		b = binary.LittleEndian.AppendUint32(b, word)
 	}
-	return b
-}
-
-// AppendSlice appends the Bao slice of item n for r, a non-empty range inside it.
-func (c *Content) AppendSlice(b []byte, n int, r content.Range) []byte {
-	chunks, tail := c.chunks(n), c.tail(n)
-	_, right := c.spine(n)
-	first, last := int(r.Offset/guts.ChunkSize), int((r.Offset+r.Length-1)/guts.ChunkSize)
-	leaf := 1
-	if r.Grouped {
-		leaf = content.GroupSize / guts.ChunkSize
-	}
-	var walk func(from, to int)
-	walk = func(from, to int) { // over chunks from..to-1, where chunk number chunks is the tail
-		if to <= first || from > last {
-			return
-		}
-		if to-from <= leaf {
-			b = append(b, c.filler[from*guts.ChunkSize:min(to, chunks)*guts.ChunkSize]...)
-			if to > chunks {
-				b = append(b, tail[:]...)
-			}
-			return
-		}
-		h := bits.Len(uint(to-from-1)) - 1
-		b = appendHash(b, c.subtree[h][from>>h])
-		if to > chunks {
-			b = appendHash(b, right[h])
-		} else {
-			b = appendHash(b, c.subtree[h][from>>h+1])
-		}
-		walk(from, from+1<<h)
-		walk(from+1<<h, to)
-	}
-	b = binary.LittleEndian.AppendUint64(b, c.Size(n))
-	walk(0, chunks+1)
 	return b
 }

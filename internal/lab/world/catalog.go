@@ -44,7 +44,7 @@ func (w *World) CatalogKey() string {
 			runners = append(runners, p)
 		}
 	}
-	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.Copies,
+	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.LargePercent, w.Copies,
 		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners, w.ActsOf(scenario.Leave)})
 	if err != nil {
 		panic(err) // every field is plain data

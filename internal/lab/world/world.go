@@ -53,7 +53,7 @@ type World struct {
 
 // New returns the world whose first epoch begins at start.
 func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
-	w := &World{Scenario: s, Hosts: hosts, Schedule: s.Schedule(start), Content: synth.New(s.Seed), Founders: s.Providers}
+	w := &World{Scenario: s, Hosts: hosts, Schedule: s.Schedule(start), Content: synth.New(s.Seed, s.LargePercent/100), Founders: s.Providers}
 	rng := rand.New(rand.NewPCG(s.Seed, 0))
 	w.auditorGroup = deal(rng, s.AuditorGroups, s.Auditors)
 

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package farm
+
+import "net"
+
+func saveAcknowledgements(*net.TCPListener) {}

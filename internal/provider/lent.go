@@ -1,0 +1,38 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Lent is a read-only Store of items that are in memory, so that a laboratory can
+// run the daemon with no disk. A missing item is fs.ErrNotExist.
+type Lent func(id mesh.ItemID) (content.Item, error)
+
+func (l Lent) open(_ context.Context, id mesh.ItemID, _ content.Range) (content.Item, func(), error) {
+	item, err := l(id)
+	return item, func() {}, err
+}
+
+func (Lent) health(context.Context) error       { return nil }
+func (Lent) used(context.Context) (bool, error) { return true, nil }
+func (Lent) scratch() string                    { return os.TempDir() }
+
+func (Lent) install(context.Context, string, *os.File, uint64) error { return errors.ErrUnsupported }
+func (Lent) link(context.Context, mesh.ItemID, original) error       { return errors.ErrUnsupported }
+
+func (Lent) openTree(context.Context, mesh.ItemID) (io.ReadCloser, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (Lent) read(context.Context, original) (io.ReadCloser, error) { return nil, errors.ErrUnsupported }
+
+func (Lent) existing(context.Context, string) iter.Seq2[original, error] {
+	return func(func(original, error) bool) {}
+}
