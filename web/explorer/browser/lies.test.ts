@@ -11,6 +11,8 @@ interface Lies {
   swap?: Record<string, string>;
   /** Changes the responses whose path matches. */
   alter?: [RegExp, (body: Buffer) => void];
+  /** Alters a file before it is cut into ranges, so that no border between them can spare the text. */
+  beforeRanges?: boolean;
 }
 
 /** Passes requests on to an honest server, with whatever `lies` holds at the time. */
@@ -20,11 +22,15 @@ async function liar(t: TestContext, honest: string, lies: Lies): Promise<string>
     const path = pathname.slice(1);
     const query = path === "v1/latest" ? "" : search; // so that no request is held across a change of lies
     const { range } = request.headers;
+    const cut = lies.beforeRanges ? /(\d+)-(\d+)/.exec(range ?? "") : null;
     const relay = async () => {
-      const answer = await fetch(honest + (lies.swap?.[path] ?? path + query), { headers: range ? { range } : {} });
+      const answer = await fetch(honest + (lies.swap?.[path] ?? path + query), {
+        headers: range && !cut ? { range } : {},
+      });
       const body = Buffer.from(await answer.arrayBuffer());
       if (answer.ok && lies.alter?.[0].test(path + query)) lies.alter[1](body);
-      response.writeHead(answer.status, { "Content-Type": answer.headers.get("Content-Type") ?? "" }).end(body);
+      if (cut && answer.ok) return response.writeHead(206).end(body.subarray(Number(cut[1]), Number(cut[2]) + 1));
+      return response.writeHead(answer.status, { "Content-Type": answer.headers.get("Content-Type") ?? "" }).end(body);
     };
     relay().catch(() => response.destroy());
   });
@@ -49,6 +55,7 @@ for (const kind of ["LIVE", "STATIC"]) {
     const page = await visitor(t);
     const address = await liar(t, honest, {
       alter: [ROWS, replacing("http://provider-3.invalid", "http://attacker-3.invalid")],
+      beforeRanges: true,
     });
     for (const route of ["providers/3", "providers"]) {
       await page.goto("about:blank");

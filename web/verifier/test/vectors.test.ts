@@ -58,7 +58,8 @@ const primitives = load("primitives") as {
 };
 
 const verifier = verifierOf(mirror());
-const verdicts = await Promise.all([1, 2, 3, 4, 5, 6, 7, 8].map((epoch) => verifier.at(epoch)));
+const { epoch: last } = await verifier.latest();
+const verdicts = await Promise.all(Array.from({ length: last }, (_, i) => verifier.at(i + 1)));
 const scope = (epoch: number) => verdicts[epoch - 1] ?? assert.fail(`no epoch ${epoch}`);
 
 test("the mesh ID and the charter's hash", () => {
@@ -160,7 +161,7 @@ const proofs = load("proofs") as (Case & { epoch: number; question: string; proo
 /** The first vectors have only the earlier name of `disputed`. */
 function withDisputed(answer: object): unknown {
   return JSON.parse(JSON.stringify(answer), (_, value: unknown) =>
-    value instanceof Object && "contested" in value ? { disputed: value.contested, ...value } : value,
+    typeof value === "object" && value && "contested" in value ? { disputed: value.contested, ...value } : value,
   );
 }
 

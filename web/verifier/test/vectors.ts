@@ -3,7 +3,8 @@
 import { readFileSync } from "node:fs";
 import { parseGenesis, Site, Verifier, volatileMemory } from "../src/index.js";
 
-export const VECTORS = new URL("../../../testdata/vectors/", import.meta.url);
+/** VECTORS in the environment names a folder inside, with the vectors of later rules. */
+export const VECTORS = new URL(`../../../testdata/vectors/${process.env.VECTORS ?? "."}/`, import.meta.url);
 
 export const load = (name: string): unknown => JSON.parse(readFileSync(new URL(`${name}.json`, VECTORS), "utf8"));
 export const siteFile = (path: string) => new Uint8Array(readFileSync(new URL(`site/${path}`, VECTORS)));

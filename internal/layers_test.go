@@ -1,0 +1,52 @@
+// Package internal has no code, only the test of how its folders may import each other.
+package internal
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/auditmesh/auditmesh/"
+
+// layers lists the top folders from the bottom up. A package may import its own
+// folder and those of lower layers.
+var layers = [][]string{
+	{"system"}, {"mesh"}, {"format"}, {"access"},
+	{"challenge"}, {"exchange"}, {"agree"}, {"score"}, {"publish"},
+	{"archive", "auditor", "provider", "client"},
+	{"cli", "lab"},
+}
+
+func folder(pkg string) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(pkg, module), "internal/"), "/")
+	return name
+}
+
+func layer(pkg string) int {
+	return slices.IndexFunc(layers, func(folders []string) bool { return slices.Contains(folders, folder(pkg)) })
+}
+
+func list(t *testing.T, args ...string) []string {
+	t.Helper()
+	out, err := exec.Command("go", append([]string{"list"}, args...)...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Split(strings.TrimSpace(string(out)), "\n")
+}
+
+func TestImportsRunDownwards(t *testing.T) {
+	for _, line := range list(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...", "../client/...") {
+		pkg, imports, _ := strings.Cut(line, " ")
+		if layer(pkg) < 0 && pkg != module+"internal" {
+			t.Errorf("%s is in no layer", pkg)
+		}
+		for imported := range strings.FieldsSeq(imports) {
+			if strings.HasPrefix(imported, module) && folder(imported) != folder(pkg) && layer(imported) >= layer(pkg) {
+				t.Errorf("%s imports %s, which is not below it", pkg, imported)
+			}
+		}
+	}
+}
