@@ -128,7 +128,8 @@ func NewDesk(setup Setup) *Desk {
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: agenda.New(setup.Genesis.ID(), setup.Vouchers),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		exams:    exams{busy: map[mesh.ProviderID]int{}}, sweeps: map[mesh.ProviderID]*sweep{}, servedIn: map[mesh.ProviderID]uint64{},
+		exams:    exams{busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}},
+		sweeps:   map[mesh.ProviderID]*sweep{}, servedIn: map[mesh.ProviderID]uint64{},
 		shutOut: map[mesh.ProviderID]mesh.Epoch{}, idle: map[mesh.AuditorID]bool{},
 	}
 }

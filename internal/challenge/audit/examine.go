@@ -22,8 +22,8 @@ const (
 	// very little time gets leastPrompt, or half of that time.
 	promptShare = 5
 	leastPrompt = 250 * time.Millisecond
-	// manyAuditors is the least roster on which a claim needs ten confirmations.
-	manyAuditors = 28
+	// manyAuditors is the least roster on which liars need eight unlucky rechecks.
+	manyAuditors = 100
 	// proofBytesPerLevel is what each level of an item's tree adds to an answer.
 	proofBytesPerLevel = 64
 )
@@ -45,8 +45,9 @@ const (
 	uncontrolled control = iota
 	noneServed
 	anyServed
-	// comparableServed means promptly, and with no smaller an answer. Otherwise a
-	// silence may be owed to the provider's load, or to a path that drops large packets.
+	// comparableServed means promptly, with no smaller an answer, and after no other
+	// copy's silence. Otherwise a silence may be owed to the provider's load, to its
+	// dropping requests at random, or to a path that drops large packets.
 	comparableServed
 )
 
@@ -78,13 +79,13 @@ func (e *exam) test(need proof, failed int, since control, done func(finding)) {
 		case enough && since >= wanted:
 			done(lost)
 		default:
-			e.control(controlTries, func(c control) {
+			e.control(controlTries, func(c control, atOnce bool) {
 				switch {
 				case c == noneServed:
 					done(shutOut)
 				case c < wanted:
 					done(nothing)
-				case enough:
+				case enough && atOnce: // or an outage may have ended in between
 					done(lost)
 				default:
 					e.test(need, failed+1, c, done)
@@ -94,27 +95,29 @@ func (e *exam) test(need proof, failed int, since control, done func(finding)) {
 	})
 }
 
-// control asks for other copies than the exam's until one is served.
-func (e *exam) control(tries int, done func(control)) {
+// control asks for other copies than the exam's until one is served. It also
+// tells whether that was the first, asked straight after the exam's last read.
+func (e *exam) control(tries int, done func(c control, atOnce bool)) {
 	other, ok := e.otherCopy()
 	if !ok {
-		done(uncontrolled)
+		done(uncontrolled, false)
 		return
 	}
 	answer := e.term.Charter.Params.AnswerTime()
 	prompt := max(answer/promptShare, min(leastPrompt, answer/2))
 	e.ask(other, answer, func(a Answer) {
-		switch {
-		case a.Outcome == mesh.Pass && a.Took <= prompt && answerBytes(other) >= answerBytes(e.target):
-			done(comparableServed)
+		switch atOnce := tries == controlTries && !e.waited; {
+		case a.Outcome == mesh.Pass && !e.silentControl && a.Took <= prompt && answerBytes(other) >= answerBytes(e.target):
+			done(comparableServed, atOnce)
 		case a.Outcome == mesh.Pass:
-			done(anyServed)
+			done(anyServed, atOnce)
 		case !a.Outcome.Failed():
-			done(uncontrolled)
+			done(uncontrolled, false)
 		case tries > 1:
+			e.silentControl = e.silentControl || a.Outcome == mesh.NoAnswer
 			e.control(tries-1, done)
 		default:
-			done(noneServed)
+			done(noneServed, false)
 		}
 	})
 }
@@ -156,17 +159,31 @@ func (d *Desk) randomLot() (lot challenge.Lot) {
 	return lot
 }
 
-// fewVoters reports whether so few rechecks decide a claim that each must be thorough.
-// Otherwise their number makes up for it, and the cap on a provider's load leaves
-// each little room.
-func (e *exam) fewVoters() bool { return len(e.term.Charter.Roster) < manyAuditors }
+// thorough reports whether so few rechecks decide a claim that each should make
+// more reads, and the cap on the provider's load has room for them.
+func (e *exam) thorough() bool {
+	return len(e.term.Charter.Roster) < manyAuditors && e.term.plan.RunsOf(e.target.Provider) > 1
+}
+
+// confirmation returns what a recheck must see. With f liars ready to agree, a few
+// unlucky honest rechecks can make a claim stand that few others have seen. The
+// smaller the roster, the fewer it takes, so the more failures each must meet.
+func (e *exam) confirmation() proof {
+	switch {
+	case e.thorough():
+		return proof{refusals: 2, silences: 3, patient: true}
+	case len(e.term.Charter.Roster) < manyAuditors:
+		return proof{refusals: 1, silences: 2, patient: true}
+	}
+	return proof{refusals: 1, silences: 1, patient: true}
+}
 
 // testRepair asks for the range that was lost, and for others that the provider
 // could not have known to fetch.
 func (e *exam) testRepair(done func(finding)) {
 	t := e.target
 	ranges := []batch.Target{t, e.randomLot().Within(t)}
-	if e.fewVoters() {
+	if e.thorough() {
 		ranges = append(ranges, e.randomLot().Within(t), t.Around(t.Size-1, 1))
 	}
 	e.askAll(ranges, done)

@@ -53,9 +53,12 @@ type exam struct {
 	// expire, if not nil, is called instead if the exam has not begun in its slot.
 	expire func()
 
-	next  Read
-	then  func(Answer) // nil once the exam is over
-	reads int
+	next           Read
+	then           func(Answer) // nil once the exam is over
+	reads, retries int
+	// waited says that the latest read did not follow the one before at once.
+	waited        bool
+	silentControl bool // another copy has met silence too
 }
 
 // ask makes the exam's next read. An exam ends with a then that asks nothing.
@@ -106,6 +109,8 @@ type exams struct {
 	parked        []*exam // likewise, once the next slot renews the budgets
 	// busy counts the exams of each provider that are running, and the rechecks that wait.
 	busy map[mesh.ProviderID]int
+	// followed counts the follow-ups of each provider that wait.
+	followed map[mesh.ProviderID]int
 	// handOut is when the agenda is next asked for claims to recheck, if fresh
 	// says that it may have some. Until the first time in a slot, their share is kept.
 	handOut          time.Time
@@ -134,6 +139,9 @@ func (d *Desk) openExams(start time.Time) {
 	}
 	x.lanes[spotLane].share = auditors
 	x.ready, x.parked = append(x.parked, x.ready...), nil
+	for _, e := range x.ready {
+		e.waited = true
+	}
 	// The last slot's claims compete for the budget once its batches are in.
 	x.handOut, x.fresh, x.handedOut = start.Add(min(t.Charter.Params.AnswerTime()+slot/10, slot/2)), true, false
 	d.followTips(start)
@@ -163,6 +171,9 @@ func (d *Desk) queue(e *exam) bool {
 	if fits {
 		e.Desk = d
 		heap.Push(&l.waiting, e)
+		if e.lane == followUpLane {
+			d.exams.followed[e.target.Provider]++
+		}
 	}
 	return fits
 }
@@ -192,6 +203,9 @@ func (d *Desk) beginExam(now time.Time) bool {
 		l := &x.lanes[id]
 		for l.waiting.ripe(now, schedule) && (l.spent+l.running < l.share || l.running < x.unowed(id)) {
 			e := heap.Pop(&l.waiting).(*exam)
+			if id == followUpLane {
+				decrement(x.followed, e.target.Provider)
+			}
 			if id == spareLane && !x.handedOut { // it would take a provider's room from rechecks
 				e.at = d.within(x.handOut, schedule.SlotLength()/3).Add(1)
 				if d.queue(e); !e.at.After(now) {
@@ -205,6 +219,7 @@ func (d *Desk) beginExam(now time.Time) bool {
 				}
 				continue
 			}
+			e.silentControl = false
 			if e.begin(); e.then != nil {
 				l.running++
 				x.busy[e.next.Provider]++
@@ -222,23 +237,20 @@ func (d *Desk) FinishRead(r Read, a Answer) {
 	x, e := &d.exams, r.Tag.(*exam)
 	then := e.then
 	e.then = nil
-	x.release(r.Provider)
+	decrement(x.busy, r.Provider)
 	if then(a); e.then != nil {
+		e.waited = false
 		x.busy[e.next.Provider]++
 		x.ready = append(x.ready, e)
 		return
 	}
 	x.lanes[e.lane].running--
 	d.stats.Inquiries++
-	if a.Outcome == mesh.NotAsked && e.kind == FollowUp && e.expire == nil { // its run has ended, so nothing else would ask again
-		e.at = d.within(d.slotEnd(), d.Genesis.Schedule.SlotLength()/2)
-		d.queue(e)
-	}
 }
 
-func (x *exams) release(p mesh.ProviderID) {
-	if x.busy[p]--; x.busy[p] == 0 {
-		delete(x.busy, p)
+func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) {
+	if counts[p]--; counts[p] == 0 {
+		delete(counts, p)
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // wait for all others': they fail with it for now.
 const ruinedPercent = 60
 
+// followUpRetries is in how many later slots a follow-up that showed nothing is made again.
+const followUpRetries = 3
+
 // suspicionProof is what an auditor must see before it makes a claim.
 var suspicionProof = proof{refusals: 1, silences: 3}
 
@@ -39,39 +42,16 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 		case outcome == mesh.NoAnswer && !d.agenda.Claimed(target) && !d.gone(target):
 			e.test(suspicionProof, 1, uncontrolled, e.report)
 		case d.servedIn[p] <= slotNumber(s.Origin):
-			e.control(controlTries, func(c control) {
+			e.control(controlTries, func(c control, _ bool) {
 				if c == noneServed {
 					e.report(shutOut)
 				} else if c >= anyServed {
 					d.noteServed(p)
+				} else {
+					e.report(nothing)
 				}
 			})
 		}
-	}
-	d.queue(e)
-}
-
-// hurry follows up a silence at once, if waiting for the next slot would put off
-// a provider's first loss to a later verdict. The slot has room for one silence
-// fewer than usual, and the two after it for the rechecks.
-func (d *Desk) hurry(s *Sheet, a Ask) {
-	if d.Genesis.Schedule.Slots-1-int(s.Slot) != 2 || d.agenda.Losses(a.Provider) > 0 || s.plan.RunsOf(a.Provider) > 1 {
-		return
-	}
-	target, err := s.asked(a)
-	if d.note(err); err != nil {
-		return
-	}
-	e := &exam{term: s.term, kind: FollowUp, lane: followUpLane, target: target, at: a.Moment, expire: func() {}}
-	e.begin = func() {
-		if d.unreachable(a.Provider) || d.agenda.Claimed(target) {
-			return
-		}
-		e.control(1, func(c control) {
-			if c == comparableServed {
-				e.test(proof{refusals: 1, silences: 1}, 0, c, e.report)
-			}
-		})
 	}
 	d.queue(e)
 }
@@ -84,6 +64,11 @@ func (e *exam) report(found finding) {
 		e.noteServed(p)
 	case served:
 		e.noteServed(p)
+	case nothing: // its run has ended, so nothing else would ask again
+		if e.retries++; e.retries <= followUpRetries {
+			e.at = e.within(e.slotEnd(), e.Genesis.Schedule.SlotLength()/2)
+			e.queue(e)
+		}
 	case shutOut:
 		e.agenda.Forget(e.target)
 		e.shutOut[p] = e.term.plan.Epoch

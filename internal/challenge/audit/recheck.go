@@ -12,13 +12,6 @@ import (
 // handOutsPerSlot bounds how often the agenda is searched for claims to recheck.
 const handOutsPerSlot = 10
 
-// With f liars ready to agree, one unlucky honest recheck can make a claim stand
-// that few others have seen. So a confirmation takes several failures in a row.
-var (
-	thoroughProof = proof{refusals: 2, silences: 3, patient: true}
-	briefProof    = proof{refusals: 1, silences: 2, patient: true}
-)
-
 // occasion returns the latest slot of a term.
 func (d *Desk) occasion(t *term, slot mesh.Slot) agenda.Occasion {
 	seat, _ := t.Charter.Roster.Seat(t.self)
@@ -43,6 +36,9 @@ func (d *Desk) handOut(now time.Time) {
 			if d.shutsOut(p) {
 				return 0
 			}
+			if x.followed[p] > 0 && d.agenda.Backlog(p) == 0 { // it may find a first loss
+				return d.spare(p) - LoadFactor
+			}
 			return d.spare(p)
 		},
 	})
@@ -62,7 +58,7 @@ func (d *Desk) recheckCopy(c agenda.Case, at time.Time) {
 	x.busy[c.Provider] += agenda.RecheckReads
 	free := func() {
 		for range agenda.RecheckReads {
-			x.release(c.Provider)
+			decrement(x.busy, c.Provider)
 		}
 	}
 	conclude := func(vote agenda.Vote) {
@@ -104,10 +100,8 @@ func (e *exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 	case c.Kind == batch.Restored:
 		votes[served], votes[lost] = agenda.Confirm, agenda.Refute
 		e.testRepair(done)
-	case e.fewVoters() || e.agenda.Doubted(c, e.now.plan.Epoch):
-		e.test(thoroughProof, 0, uncontrolled, done)
 	default:
-		e.test(briefProof, 0, uncontrolled, done)
+		e.test(e.confirmation(), 0, uncontrolled, done)
 	}
 }
 

@@ -146,9 +146,7 @@ func (s *Sheet) Record(a Ask, outcome mesh.Outcome, ticket challenge.Ticket) {
 			m.ticket = ticket
 		}
 	case outcome.Failed() && (!m.end.Failed() || uint8(a.Attempt) < m.failedAt):
-		if m.failedAt, m.end = uint8(a.Attempt), outcome; outcome == mesh.NoAnswer {
-			s.desk.hurry(s, a)
-		}
+		m.failedAt, m.end = uint8(a.Attempt), outcome
 	}
 }
 

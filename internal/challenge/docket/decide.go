@@ -93,10 +93,15 @@ func (d *decider) decideFiling(b *ballot) error {
 	return nil
 }
 
-// Decisive reports whether these votes on a claim settle it against the others:
-// the rest could not outvote them, or they would still lead if f of them were lies.
+// marginShare is the part of f by which decisive votes exceed f.
+const marginShare = 5
+
+// Decisive reports whether these votes on a claim settle it against the others.
+// They are more than liars could cast with the help of a few unlucky rechecks, and
+// so also more than liars could outvote.
 func Decisive(these, others, auditors int) bool {
-	return 2*these > auditors || these > mesh.Faulty(auditors)+others
+	f := mesh.Faulty(auditors)
+	return these > others && these > f+(f+marginShare-1)/marginShare
 }
 
 func (d *decider) lifetime(c *batch.Claim) mesh.Epoch {

@@ -44,7 +44,7 @@ type Agenda struct {
 	entries  []*entry // oldest first
 	filed    map[batch.Origin]*entry
 	accounts map[author]*docket.Account
-	wrong map[mesh.AuditorID]mistakes
+	wrong    map[mesh.AuditorID]mistakes
 	// slanderers made a claim about a job that proved false. Jobs are
 	// deterministic, so no provider can trick an honest auditor into that.
 	slanderers map[mesh.AuditorID]mesh.Epoch
@@ -212,8 +212,8 @@ func (a *Agenda) moot(c *batch.Claim, epoch mesh.Epoch) bool {
 // mistakes counts an accuser's claims that came to nothing.
 type mistakes struct {
 	since mesh.Epoch // of the claims counted
-	count       int
-	last mesh.Epoch // in which they were too many, or 0
+	count int
+	last  mesh.Epoch // in which they were too many, or 0
 }
 
 // mistakesForgiven is how many an accuser may make in an epoch. A provider that

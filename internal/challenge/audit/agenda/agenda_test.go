@@ -156,7 +156,7 @@ func TestFewFileAtFirstAndAllInTimeForTheVerdict(t *testing.T) {
 		want  []int // auditors that have filed, by slot from then
 	}{
 		{c.claim(batch.Lost, 0), 0, []int{16, 32, 64, 128, 256, 512, auditors}},
-		{c.claim(batch.Lost, 0), 5, []int{16, 32, auditors}},
+		{c.claim(batch.Lost, 0), 5, []int{16, auditors}},
 		{batch.Claim{Kind: batch.WrongJob, Provider: 1, Job: &rec}, 0, []int{auditors}},
 	} {
 		filed := make([]int, len(tc.want))
@@ -230,7 +230,7 @@ func TestRechecksGoInWavesAndAllAreInTimeForTheVerdict(t *testing.T) {
 	const auditors = 300
 	c := newCourt(t)
 	claim := c.accuse(1, 0, c.claim(batch.Lost, 0))
-	for heardIn, want := range map[mesh.Slot][]int{1: {120, 120, 180, 180, 240, 240, 300}, 7: {300}} {
+	for heardIn, want := range map[mesh.Slot][]int{1: {135, 135, 195, 195, 255, 255, 300}, 7: {300}} {
 		got := make([]int, len(want))
 		for seat := range auditors {
 			a, handed := c.agenda(), 0
@@ -253,7 +253,7 @@ func TestRechecksEndOnlyOnceLiarsCannotHaveDecided(t *testing.T) {
 	for _, tc := range []struct {
 		confirm, refute int
 		due, lost       bool
-	}{{3, 0, true, false}, {4, 0, false, true}, {4, 1, true, false}, {5, 3, true, false}, {6, 3, false, true}, {3, 5, true, false}, {0, 4, false, false}} {
+	}{{4, 0, true, false}, {5, 0, false, true}, {4, 3, true, false}, {5, 3, false, true}, {3, 4, true, false}, {3, 5, false, false}} {
 		c := newCourt(t)
 		a, claim := c.agenda(), c.accuse(9, 0, c.claim(batch.Lost, 0))
 		c.hear(a, claim)

@@ -10,7 +10,7 @@ import (
 // Rechecks go in waves, and a wave is spared if the votes have decided by then.
 const (
 	// firstWavePercent of the roster decides a claim unless liars vote against it.
-	firstWavePercent = 40
+	firstWavePercent = 45
 	// leastWave keeps a small mesh from resting a decision on two or three rechecks.
 	leastWave = 7
 	// nextWavePercent join every waveSlots, by when the last wave's votes are heard.

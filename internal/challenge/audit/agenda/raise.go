@@ -101,14 +101,14 @@ func (o Occasion) hasTurn(left int) bool { return left > 1 || left == 1 && o.slo
 // drawn reports whether the auditor is among those that file now. The larger
 // the mesh, the more auditors hit the same loss, and the few that go first
 // spare the rest their claims. The chance doubles with each slot of waiting,
-// and nothing waits once that would leave under two slots for the votes.
+// and nothing waits once that would leave too few slots for the votes.
 func (o Occasion) drawn(ready []*suspicion, draw int) bool {
 	waited := 0
 	for _, s := range ready {
 		waited = max(waited, s.ripe-1)
 	}
 	batches := (len(ready) + batch.MaxClaims - 1) / batch.MaxClaims
-	return o.slotsLeft() <= 2 || draw>>waited < firstFilers*batches
+	return o.slotsLeft() <= lastSlots || draw>>waited < firstFilers*batches
 }
 
 // queue drops the suspicions that are moot or stale, and orders the others.
