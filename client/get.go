@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // ErrRange means that a range begins past the end of its item.
@@ -82,6 +83,9 @@ func (c *Client) read(ctx context.Context, id ItemID, run func(download.Item) ([
 		t.Attempts[i].Status, t.Attempts[i].Slow = h.Status, s.Slow
 		if failed := fetch.OutcomeOf(s.Err).Failed(); failed || s.Slow {
 			c.remember(h.Provider.ID, failed)
+		}
+		if fetch.OutcomeOf(s.Err) == mesh.BadData && h.Status.Passes() {
+			_ = v.ReportDamage(ctx, h.Provider.ID, id, s.FailedAt) // challenges find it too, only later
 		}
 	}
 	switch {

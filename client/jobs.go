@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -145,10 +143,7 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, due); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
-	auditors := make([]remote.Server, len(roster))
-	for i, seat := range rand.Perm(len(roster)) {
-		auditors[i] = remote.Server{URL: strings.TrimRight(roster[seat].URL, "/"), HTTP: c.auditors}
-	}
+	auditors := c.shuffled(roster)
 	record, moduleName := run.Record.Encode(), "v1/modules/"+run.Record.Module.String()
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()

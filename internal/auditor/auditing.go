@@ -23,7 +23,7 @@ func (n *node) openRunner() {
 		Module: n.module,
 	}
 	cfg := audit.Config{
-		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers, Records: n.records},
+		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers, Records: n.records, Tips: &n.tips},
 		Publish: n.submit, Peers: pinger{n}, Probe: n.providers.Probe, Rerun: n.providers.Rerun,
 		Log: n.log, Seams: audit.Seams{Now: n.seams.Now},
 	}

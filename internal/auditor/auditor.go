@@ -123,6 +123,7 @@ type node struct {
 	deferred *batch.Batch // taken from own by a session, and not yet submitted
 	clock    clockGuard   // only the runner's goroutine touches it
 	vouchers docket.Vouchers
+	tips     audit.Tips
 	modules  modules
 
 	records     *carry.Book

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -26,11 +27,13 @@ const (
 )
 
 // intakeRoutes adds all that others may send. Each is signed, or named by
-// something signed, so the connection itself needs no authentication.
+// something signed, or checked before it is believed, so the connection itself needs no authentication.
 func (n *node) intakeRoutes(mux *http.ServeMux) {
 	changes, modules := semaphore.NewWeighted(maxChangeUploads), semaphore.NewWeighted(maxModuleUploads)
 	mux.HandleFunc("POST /"+layout.Changes, func(w http.ResponseWriter, r *http.Request) { n.takeChange(w, r, changes) })
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
+	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
+	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)
 	mux.HandleFunc("PUT /v1/modules/{hash}", func(w http.ResponseWriter, r *http.Request) {
 		if hash, ok := moduleHash(w, r); ok {
 			n.takeModule(w, r, hash, modules)

@@ -54,6 +54,7 @@ func (f *providerStoreFlags) open(ctx context.Context) (provider.Store, error) {
 }
 
 type providerServeFlags struct {
+	verdicts        *ownVerdicts // nil unless the daemon follows a mesh
 	store           providerStoreFlags
 	listen, admin   string
 	key, archiveKey string
@@ -121,6 +122,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	}
 	server := provider.NewServer(f.config)
 	defer server.Close()
+	if f.verdicts != nil {
+		go server.OwnUp(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
+	}
 	log.Info("serving", "address", public.Addr().String(), "uploads", f.config.Authority != nil, "jobs", f.config.Jobs)
 	defer log.Info("stopped")
 	return server.Serve(ctx, public, admin)

@@ -19,6 +19,8 @@ type providerCheckFlags struct {
 	mesh            clientFlags
 	name, inventory string
 	config          provider.CheckConfig
+	// report tells auditors of a finding. It is nil unless the provider was read at its listed address.
+	report func(context.Context, provider.Finding) error
 }
 
 func newProviderCheckCommand() *cobra.Command {
@@ -27,10 +29,11 @@ func newProviderCheckCommand() *cobra.Command {
 		Use:   "check [NAME]",
 		Short: "Test a provider from outside, before the auditors do",
 		Long: `Reads a provider's items as an auditor would, and lists those that are missing,
-damaged, slow or unanswered. Nothing is scored or reported. Run it from another
-network, so that it also tests your firewall and your link.
+damaged, slow or unanswered. Nothing is scored. Run it from another network, so
+that it also tests your firewall and your link.
 
-Given a NAME, the address and the items come from the mesh's catalog. Before
+Given a NAME, the address and the items come from the mesh's catalog, and
+auditors are told of missing and damaged items, so that they get repaired. Before
 joining a mesh, give --url and --inventory instead. Exits with 3 on any finding.`,
 		Example: `  auditmesh provider check north --genesis genesis.json
   auditmesh provider check --url http://north.example.org:7500 --inventory inventory.csv --full`,
@@ -76,11 +79,25 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 	if err := show(cmd, report, func(w io.Writer) { printCheckReport(w, report) }); err != nil || len(report.Findings) == 0 {
 		return err
 	}
+	f.reportDamage(cmd, report.Findings)
 	err = fmt.Errorf("%d of %d items have problems", len(report.Findings), report.Checked)
 	if cmd.Flag("url").Changed && !f.config.Source.Stock && !report.GaveUp && uint64(len(report.Findings)) == report.Checked {
 		err = fmt.Errorf("%w; a web server with no daemon needs --stock", err)
 	}
 	return negative(err)
+}
+
+// reportDamage tells auditors of the missing and damaged items, until they take no more.
+func (f *providerCheckFlags) reportDamage(cmd *cobra.Command, findings []provider.Finding) {
+	for _, found := range findings {
+		if f.report == nil || found.Problem != "missing" && found.Problem != "damaged" {
+			continue
+		}
+		if err := f.report(cmd.Context(), found); err != nil {
+			cmd.PrintErrln("not all of the damage could be reported to auditors:", err)
+			return
+		}
+	}
 }
 
 // lookUp takes from the mesh what the flags left open, and returns the items
@@ -105,6 +122,9 @@ func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (pr
 	reads.Timeout = v.Charter().Params.AnswerTime()
 	if f.config.Source.URL == "" {
 		f.config.Source, reads.Allow = fetch.Source{URL: row.URL, Stock: row.Stock}, c.Allowed()
+		f.report = func(ctx context.Context, found provider.Finding) error {
+			return v.ReportDamage(ctx, row.ID, found.ID, found.Offset)
+		}
 	}
 	return func(ctx context.Context, visit func(provider.Listed) error) error {
 		return v.Placements(ctx, row.ID, func(p client.Placement) error {

@@ -34,6 +34,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	if err := f.note(provider.MeshUser(c.Genesis().Name)); err != nil {
 		return err
 	}
+	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret}
 	own := ownRow{key: f.config.Secret.Public().Sign}
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charter, provider.Standing, error) {
 		v, err := c.Latest(ctx)
@@ -52,6 +53,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 
 // onVerdict hears of each new verdict, with this provider's row if it has one. It must not block.
 func (f *providerServeFlags) onVerdict(v *client.Verdict, row *client.Provider) {
+	f.verdicts.newest.Store(&ownVerdict{v, row})
 	if row != nil && row.Standing.Failed() {
 		f.config.Log.Warn("this provider is failed; `auditmesh explain` says why", "name", row.Name, "epoch", v.Epoch, "standing", row.Standing)
 	}

@@ -50,6 +50,7 @@ type Finding struct {
 	Listed
 	Problem string `json:"problem"` // missing, damaged, no answer or slow
 	Detail  string `json:"detail"`
+	Offset  uint64 `json:"offset"` // of the read that met it
 }
 
 // CheckReport is what Check found.
@@ -88,7 +89,7 @@ type checker struct {
 }
 
 func (c *checker) item(ctx context.Context, item Listed) error {
-	slowest, err := c.read(ctx, item)
+	slowest, offset, err := c.read(ctx, item)
 	outcome, problem := fetch.OutcomeOf(err), ""
 	switch {
 	case outcome == mesh.NotAsked || errors.Is(err, fetch.ErrForbidden):
@@ -107,7 +108,7 @@ func (c *checker) item(ctx context.Context, item Listed) error {
 	c.report.Checked++
 	c.Progress(c.report.Checked)
 	if problem != "" {
-		c.report.Findings = append(c.report.Findings, Finding{item, problem, err.Error()})
+		c.report.Findings = append(c.report.Findings, Finding{item, problem, err.Error(), offset})
 	}
 	if outcome != mesh.NoAnswer {
 		c.silent = 0
@@ -118,7 +119,7 @@ func (c *checker) item(ctx context.Context, item Listed) error {
 }
 
 // read samples the end of the item, where truncation shows, and a random range.
-func (c *checker) read(ctx context.Context, item Listed) (slowest time.Duration, err error) {
+func (c *checker) read(ctx context.Context, item Listed) (slowest time.Duration, failedAt uint64, err error) {
 	length := min(item.Size, sampleBytes)
 	offsets := []uint64{item.Size - length}
 	if offsets[0] > 0 {
@@ -127,12 +128,12 @@ func (c *checker) read(ctx context.Context, item Listed) (slowest time.Duration,
 	for _, offset := range offsets {
 		start := time.Now()
 		if _, _, err := c.Fetcher.Challenge(ctx, c.Source, item.ID, item.Size, offset, length); err != nil {
-			return 0, err
+			return 0, offset, err
 		}
 		slowest = max(slowest, time.Since(start))
 	}
 	if c.Full {
-		_, err = c.Fetcher.Read(ctx, io.Discard, c.Source, item.ID, item.Size, 0, item.Size)
+		failedAt, err = c.Fetcher.Read(ctx, io.Discard, c.Source, item.ID, item.Size, 0, item.Size)
 	}
-	return slowest, err
+	return slowest, failedAt, err
 }

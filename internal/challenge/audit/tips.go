@@ -24,7 +24,7 @@ type Tips struct {
 	mu         sync.Mutex
 	admissions []batch.Admission
 	used       map[mesh.Epoch]int // of the auditor's share
-	damaged    []batch.Target
+	damaged    []batch.Claim
 }
 
 // Admit takes an admission whose signature has been checked, if it is within the
@@ -47,13 +47,13 @@ func (t *Tips) Admit(a batch.Admission, auditors int) error {
 }
 
 // Damaged takes someone's word that a range was not served right.
-func (t *Tips) Damaged(target batch.Target) error {
+func (t *Tips) Damaged(c batch.Claim) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.damaged) >= maxDamaged {
 		return ErrFull
 	}
-	t.damaged = append(t.damaged, target)
+	t.damaged = append(t.damaged, c)
 	return nil
 }
 
@@ -91,7 +91,7 @@ func (d *Desk) followTips(start time.Time) {
 	defer t.mu.Unlock()
 	lane := &d.exams.lanes[spareLane]
 	for taken := 0; len(t.damaged) > 0 && taken < d.exams.budget/4 && len(lane.waiting) < d.exams.budget; taken++ {
-		claim := docket.ClaimOn(batch.Lost, t.damaged[0])
+		claim := t.damaged[0]
 		t.damaged = t.damaged[1:]
 		target, owed, err := docket.Locate(d.now.plan, &claim)
 		if d.note(err); owed {

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// damageWitnesses is how many auditors are told of damage. One honest one is enough.
+	damageWitnesses = 4
+	// damagePatience bounds how long a read waits to report the damage that it met.
+	damagePatience = 2 * time.Second
+)
+
+// ReportDamage tells some auditors that a provider's copy is missing, or wrong at
+// an offset. They read it themselves, so a false report harms nobody. A true one
+// is in the next verdict or the one after. Get reports what it meets by itself.
+func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item ItemID, offset uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, damagePatience)
+	defer cancel()
+	return v.client.post(ctx, v.charter.Roster, damageWitnesses, batch.DamagePath, batch.EncodeDamage(provider, item, offset))
+}
+
+// Admit is a provider's own word that it has lost copies, which the verdict of
+// the running epoch then lists without any check. They must all be due from it.
+// Each 128 go to one auditor, which may drop them: if the verdict lacks some, call
+// it again. Latest is the newest verdict, or nil before the first.
+func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
+	roster, seq := c.genesis.Charter.Roster, c.genesis.Catalog.Seq
+	if latest != nil {
+		roster, seq = latest.charter.Roster, latest.head.After.Catalog.Seq
+	}
+	for some := range slices.Chunk(slices.Clone(items), batch.MaxAdmitted) {
+		admission := batch.Admission{Provider: provider, Epoch: c.epochIn(0), Catalog: seq, Items: some}
+		admission.Sign(key, c.pool.Origin().Mesh)
+		if err := c.post(ctx, roster, 1, batch.AdmissionsPath, admission.Encode()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// post gives a body to count auditors chosen at random.
+func (c *Client) post(ctx context.Context, roster mesh.Roster, count int, path string, body []byte) error {
+	_, err := remote.Spread(ctx, c.shuffled(roster), count, handOverPace, func(ctx context.Context, to remote.Copy) error {
+		_, err := to.Send(ctx, http.MethodPost, path, body)
+		return err
+	})
+	return err
+}
+
+func (c *Client) shuffled(roster mesh.Roster) []remote.Server {
+	auditors := make([]remote.Server, len(roster))
+	for i, seat := range rand.Perm(len(roster)) {
+		auditors[i] = remote.Server{URL: strings.TrimRight(roster[seat].URL, "/"), HTTP: c.auditors}
+	}
+	return auditors
+}
+
+// CatalogVersion returns the number of the newest catalog version that the verdict adopts.
+func (v *Verdict) CatalogVersion() uint64 { return v.head.After.Catalog.Seq }
+
+// FoundingPlacements is Verdict.Placements for the time before the first verdict.
+// It finds the provider by its key, and downloads the founding catalog.
+func (c *Client) FoundingPlacements(ctx context.Context, key *Key, visit func(Placement) error) (id ProviderID, err error) {
+	err = c.withCatalog(ctx, c.genesis.Catalog, func(store *catalog.Store) error {
+		version, err := store.At(c.genesis.Catalog.Seq)
+		if err != nil {
+			return err
+		}
+		for _, p := range version.Providers() {
+			if p.Key == key.Public().Sign {
+				id = p.ID
+				return version.HeldBy(id, visit)
+			}
+		}
+		return errors.New("no provider in the founding catalog has this key")
+	})
+	return id, err
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/provider"
+)
+
+// ownVerdicts is the provider.Verdicts of a daemon that follows a mesh.
+type ownVerdicts struct {
+	client *client.Client
+	key    *client.Key
+	newest atomic.Pointer[ownVerdict]
+
+	current *ownVerdict // nil before the first verdict
+	id      client.ProviderID
+	duty    provider.Duty
+}
+
+// ownVerdict is a verdict with the provider's row, or nil if it has none.
+type ownVerdict struct {
+	*client.Verdict
+	row *client.Provider
+}
+
+func (o *ownVerdicts) Latest(ctx context.Context) (provider.Duty, bool) {
+	v, genesis := o.newest.Load(), o.client.Genesis()
+	switch {
+	case v == nil: // a daemon that starts later has only to wait for its first verdict
+		first := genesis.Schedule.First
+		now, _, _ := genesis.Schedule.At(time.Now())
+		return provider.Duty{Catalog: genesis.Catalog.Seq}, now == first && batch.VersionUnder(genesis.Charter) >= batch.V2
+	case v.row == nil || batch.VersionUnder(v.Charter()) < batch.V2:
+		return provider.Duty{}, false
+	case v != o.current:
+		duty := provider.Duty{Epoch: v.Epoch, Catalog: v.CatalogVersion(), Copies: o.duty.Copies, Lost: v.row.Lost}
+		if o.current == nil || duty.Catalog != o.duty.Catalog {
+			account, err := v.Account(ctx, v.row.ID)
+			if err != nil || account == nil {
+				return provider.Duty{}, false
+			}
+			duty.Copies = account.Copies
+		}
+		o.current, o.id, o.duty = v, v.row.ID, duty
+	}
+	return o.duty, true
+}
+
+func (o *ownVerdicts) Placements(ctx context.Context) (placements []client.Placement, err error) {
+	add := func(p client.Placement) error {
+		placements = append(placements, p)
+		return nil
+	}
+	if o.current == nil {
+		o.id, err = o.client.FoundingPlacements(ctx, o.key, add)
+	} else {
+		err = o.current.Placements(ctx, o.id, add)
+	}
+	return placements, err
+}
+
+func (o *ownVerdicts) Marked(ctx context.Context) (items []client.ItemID, err error) {
+	table, err := o.current.Table(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range table.Findings {
+		if f.Provider == o.id && f.Lost {
+			items = append(items, f.Item)
+		}
+	}
+	return items, nil
+}
+
+func (o *ownVerdicts) Admit(ctx context.Context, items []client.ItemID) error {
+	var latest *client.Verdict
+	if o.current != nil {
+		latest = o.current.Verdict
+	}
+	return o.client.Admit(ctx, latest, o.key, o.id, items)
+}

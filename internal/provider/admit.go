@@ -1,0 +1,207 @@
+package provider
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// scanRest is how many times as long as a check of the whole store took, the daemon
+	// waits before the next one that no new loss calls for.
+	scanRest = 20
+	// relistAfter is how long a list of what the provider should hold is used, if
+	// the catalog has changed but nothing shows that the list has.
+	relistAfter = 24 * time.Hour
+	// An admission is handed over this often in an epoch, some slots apart, since
+	// an auditor may drop it. One that has been carried is not carried again.
+	admitTries = 4
+	admitSlots = 2
+	// looksPerSlot is how often the daemon asks itself what reads have found wrong.
+	looksPerSlot = 8
+)
+
+// Verdicts is a daemon's view of the mesh. Its methods are called on one goroutine.
+type Verdicts interface {
+	// Latest returns what the newest verdict says, and fixes that verdict for the
+	// other methods. It reports false if the provider has nobody to own up to.
+	Latest(ctx context.Context) (Duty, bool)
+	// Placements returns all that the provider should hold.
+	Placements(ctx context.Context) ([]catalog.Placement, error)
+	// Marked returns the provider's copies that are listed as lost.
+	Marked(ctx context.Context) ([]mesh.ItemID, error)
+	// Admit hands auditors the provider's signed word that it has lost copies.
+	Admit(ctx context.Context, items []mesh.ItemID) error
+}
+
+// Duty sums up what a verdict expects of a provider.
+type Duty struct {
+	Epoch   mesh.Epoch // of the verdict, or 0 before the first
+	Catalog uint64     // the newest version that it adopts
+	Copies  uint64     // placed on the provider
+	Lost    uint32     // of those, listed as lost
+}
+
+// admitter finds the daemon's lost copies and owns up to them.
+type admitter struct {
+	server   *Server
+	verdicts Verdicts
+	schedule mesh.Schedule
+	log      *slog.Logger
+
+	placed   map[mesh.ItemID]catalog.Placement
+	listed   Duty // under which placed was got
+	listedAt time.Time
+	nextScan time.Time
+	lost     map[mesh.ItemID]bool
+	marked   map[mesh.ItemID]bool
+	markedIn mesh.Epoch // the verdict that marked is from
+	tries    map[mesh.ItemID]try
+}
+
+// try is the latest handing over of a copy's admission.
+type try struct {
+	epoch mesh.Epoch
+	count int // in that epoch
+	at    time.Time
+}
+
+// OwnUp checks the store against what it should hold until ctx ends, and admits
+// what is lost. Auditors then stop asking for those copies, and the provider is
+// judged on the rest. It checks once an epoch, and at once if a read finds a loss.
+// A copy on a disk that is missing or hung is never admitted: see Lost.
+func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) {
+	a := &admitter{server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{}}
+	for ctx.Err() == nil {
+		pause := min(schedule.SlotLength()/looksPerSlot, 5*time.Second)
+		if err := a.step(ctx); err != nil && ctx.Err() == nil {
+			log.Warn("cannot check for lost copies, or own up to them", "error", err)
+			pause = schedule.SlotLength()
+		}
+		wait.For(ctx, pause)
+	}
+}
+
+func (a *admitter) step(ctx context.Context) error {
+	epoch, _, begun := a.schedule.At(time.Now())
+	duty, ok := a.verdicts.Latest(ctx)
+	if !begun || !ok {
+		return nil
+	}
+	suspects := slices.DeleteFunc(a.server.Suspects(), func(id mesh.ItemID) bool { return a.lost[id] })
+	unknown := slices.ContainsFunc(suspects, func(id mesh.ItemID) bool { _, placed := a.placed[id]; return !placed })
+	if a.placed == nil && duty.Epoch == 0 && !unknown {
+		return nil // before the first verdict a list takes the whole catalog
+	}
+	if a.placed == nil || duty.Catalog != a.listed.Catalog &&
+		(unknown || len(a.lost) > 0 || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
+		if err := a.list(ctx, duty); err != nil {
+			return err
+		}
+	}
+	if fresh := a.check(ctx, slices.Values(suspects), epoch); fresh || !time.Now().Before(a.nextScan) {
+		began := time.Now()
+		a.check(ctx, maps.Keys(a.placed), epoch)
+		a.nextScan = began.Add(max(a.schedule.EpochLength(), scanRest*time.Since(began)))
+	}
+	if len(a.lost) == 0 || duty.Catalog != a.listed.Catalog { // it may have been released; the next step lists anew
+		return nil
+	}
+	if err := a.learnMarked(ctx, duty); err != nil {
+		return err
+	}
+	return a.admit(ctx, epoch)
+}
+
+func (a *admitter) list(ctx context.Context, duty Duty) error {
+	placements, err := a.verdicts.Placements(ctx)
+	if err != nil {
+		return err
+	}
+	a.placed, a.listed, a.listedAt = make(map[mesh.ItemID]catalog.Placement, len(placements)), duty, time.Now()
+	for _, p := range placements {
+		a.placed[p.Item] = p
+	}
+	maps.DeleteFunc(a.lost, func(id mesh.ItemID, _ bool) bool { _, placed := a.placed[id]; return !placed })
+	maps.DeleteFunc(a.tries, func(id mesh.ItemID, _ try) bool { return !a.lost[id] })
+	return nil
+}
+
+// check looks at those of the items that are due, and reports whether any is newly lost.
+func (a *admitter) check(ctx context.Context, items iter.Seq[mesh.ItemID], epoch mesh.Epoch) (fresh bool) {
+	for id := range items {
+		p, placed := a.placed[id]
+		if !placed || p.Due > epoch || p.Size == 0 || ctx.Err() != nil {
+			continue
+		}
+		if lost, _ := a.server.Lost(ctx, id, p.Size); lost { // false if there is no telling
+			fresh, a.lost[id] = fresh || !a.lost[id], true
+		} else {
+			delete(a.lost, id)
+		}
+	}
+	return fresh
+}
+
+// learnMarked finds out which losses the verdict lists, unless its count shows that nothing has changed.
+func (a *admitter) learnMarked(ctx context.Context, duty Duty) error {
+	if duty.Lost == 0 {
+		a.marked = nil
+	}
+	if a.markedIn == duty.Epoch || duty.Lost == 0 || int(duty.Lost) == len(a.marked) && len(a.unmarked()) == 0 {
+		return nil
+	}
+	marked, err := a.verdicts.Marked(ctx)
+	if err != nil {
+		return err
+	}
+	a.marked, a.markedIn = map[mesh.ItemID]bool{}, duty.Epoch
+	for _, id := range marked {
+		a.marked[id] = true
+	}
+	return nil
+}
+
+// unmarked returns the losses that the verdict lacks.
+func (a *admitter) unmarked() []mesh.ItemID {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(a.lost)), func(id mesh.ItemID) bool { return a.marked[id] })
+}
+
+// admit hands over the losses that the verdict lacks. A damaged copy is admitted
+// in every epoch, or auditors would take its sound parts for a repair.
+func (a *admitter) admit(ctx context.Context, epoch mesh.Epoch) error {
+	var due []mesh.ItemID
+	for id := range a.lost {
+		_, damaged := a.server.suspects.damage(id)
+		last := a.tries[id]
+		if (damaged || !a.marked[id]) && time.Since(last.at) >= admitSlots*a.schedule.SlotLength() && (last.epoch != epoch || last.count < admitTries) {
+			due = append(due, id)
+		}
+	}
+	a.check(ctx, slices.Values(due), epoch) // some may have been put back since they were found
+	if due = slices.DeleteFunc(due, func(id mesh.ItemID) bool { return !a.lost[id] }); len(due) == 0 {
+		return nil
+	}
+	first := 0
+	for _, id := range due {
+		last, tried := a.tries[id]
+		if !tried {
+			first++
+		}
+		if last.epoch != epoch {
+			last.count = 0
+		}
+		a.tries[id] = try{epoch, last.count + 1, time.Now()}
+	}
+	if first > 0 {
+		a.log.Warn("copies are lost; telling the auditors, so that only those are repaired", "copies", first, "epoch", epoch)
+	}
+	return a.verdicts.Admit(ctx, due)
+}
