@@ -26,8 +26,31 @@ no links, so there a small object holds the original's key, at two more requests
 - Every run of `provider hash` links each item to a file that it has just seen. Trusting the earlier link would lose an item
   when the one of two duplicates that it led to was edited.
 
-Progress is saved once a second, not for each file, so that small files are not bound by syncs. A crash repeats that second
-and the files in flight. One very large file is not resumed in its middle.
+Progress was first kept in bbolt, which maps its file and trusts it: one damaged page ended the process. It is now a log of fixed records, each with a
+checksum, and a bad record only has its file read again. That costs 100 bytes of memory a file. One very large file is not resumed in its middle.
+
+The notes were trusted too far in two more ways. Size and time of modification do not identify a file, since `cp -p` sets the time, so the stamp has
+the inode and the time of the last change of status. And a tree file of the right length was taken to be right. It is now hashed up to the ID
+on every run, which reads 0.2% of the data.
+
+## A missing disk is not a loss
+
+A daemon started on an unmounted disk made an empty store, called itself ready, and said 404 until its copies were confirmed lost.
+
+| option | verdict |
+|---|---|
+| a command that makes the store, and a daemon that never does | It breaks every first start in the docs and in scripts. |
+| a marker file in the store | Its absence is also what a first start looks like. |
+| compare device numbers, or read the table of mounts | Numbers change between boots, and nothing says which mount was meant. |
+| an empty store says nothing is missing, and is ready only if nobody expects more of it | chosen |
+
+Two witnesses may expect more: a note outside the store, and the verdict. Neither is enough alone. A store from an earlier release, or in a
+container, has no note, and a daemon with `--archive-key` sees no verdict. Uploads are refused meanwhile, since the first would make the wrong
+folder look real.
+
+A link's target counts as deleted only if its folder still has other files. That errs towards "unavailable" when a whole folder is deleted, and
+`provider accept-loss` settles it. A flag on the daemon was rejected: left in a unit file, it would turn the guard off for good. A bucket's object
+is missing only if a listing agrees, because a gateway says 404 to everything while its backend restarts.
 
 ## Who may write
 

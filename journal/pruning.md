@@ -18,3 +18,35 @@ asked the new holder. `prune` now reads the version that most auditors followed,
 
 Buckets are refused, and the message says why. S3 has no lock to order a deletion against an upload, and a conditional delete
 would not help: the same item uploaded again usually has the same ETag.
+
+## The last copy
+
+All that evidence was about the past, and it was not enough. Ten items had been moved from p0 to p1. The archive listed p0's old files again and
+released p1's. p0 pruned under the verdict before that change, trusting p1. p1 pruned three verdicts later, trusting p0, which passed because
+its ten missing copies among a thousand had not been drawn. Half of the items ended on no disk, with no fault anywhere.
+
+| option | verdict |
+|---|---|
+| wait more epochs, or want the copy itself to have been drawn | A drawn copy can be deleted a second later. Any rule that reads only verdicts has a window. |
+| let only the provider with the higher ID delete | It ends the symmetry between two, but the lower one's copy may be missing for another reason. |
+| the archive signs a permit for each deletion | Its key may be offline, and its knowledge is as old as a provider's. |
+| read the other copy, then delete | Two providers can each read the other's, and both delete. |
+| set the copy aside, read the other, then delete | chosen |
+
+The last is Dekker's flag: show that you are leaving before you look at who stays. Of the copies that were deleted, the one set aside last saw
+a copy in service after that, which therefore was never deleted. The argument needs no catalog, verdict or clock. It also covers two providers
+in one folder, and one that only forwards to the other, since the copy is gone from both while the read is made. It assumes that the other holder
+serves from its store and not from a cache in front of it, and that it prunes this way too.
+
+`TestNoOrderOfPrunesUploadsAndCrashesDeletesTheLastCopy` lets three real daemons prune at random, trust anyone, and crash between any two steps.
+With the read moved before the setting aside, it loses an item on its seventh seed.
+
+The price is one download of each deleted copy, which is what moving it cost. A sample of the other copy would be cheaper, and would trade an
+intact copy for one that is damaged elsewhere.
+
+With that argument, "the catalog once placed it here" protects nothing, so uploads that a crash left unlisted are now freed too. An item that no
+catalog lists is deleted only if some change dropped it. The verdict's conditions stay, to spare downloads and to keep a copy while its
+successor's provider fails.
+
+What remains: the copy that survives may be one that the catalog no longer lists. The mesh then finds the listed one lost, and the archive must
+list the survivor again with an inventory.
