@@ -92,6 +92,8 @@ paths:
         - {name: item, in: query, description: An item's holders and their verdicts., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: wrong-jobs, in: query, description: A provider's results that are confirmed wrong., schema: {$ref: "#/components/schemas/ID"}}
         - {name: totals, in: query, description: The sums over all providers., allowEmptyValue: true, schema: {type: string, maxLength: 0}}
+        - {name: coverage, in: query, description: How much of the plan the verdict rests on., allowEmptyValue: true, schema: {type: string, maxLength: 0}}
+        - {name: account, in: query, description: A provider's held share and its number of copies., schema: {$ref: "#/components/schemas/ID"}}
         - {name: observation, in: query, description: AUDITOR.SLOT.PROVIDER, schema: {$ref: "#/components/schemas/Position"}}
         - {name: run, in: query, description: AUDITOR.SLOT.RUN, schema: {$ref: "#/components/schemas/Position"}}
       responses:

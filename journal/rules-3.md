@@ -76,3 +76,25 @@ quorum made challenges, and empty batches do not enter the medians. Liars can fr
 ## Smoothing
 
 Rules 2 existed only to make 5-minute epochs forget as slowly as hourly ones, and 60 s would have needed another. Rules 3 take the memory from the schedule.
+
+## Under attack, before and after
+
+`meshlab attacks --case-epochs 0 --seed 850681828`, 99 liars. The new generator also spreads contests over the epoch, as auditors now do.
+
+| | rules 1, 20 extra challenges in the last slot | rules 3, about 8 over the epoch |
+|---|---|---|
+| failed 10% of honest challenges, yet passed; perfect, yet failed | 0; 0 | 0; 0 |
+| drops 1% and slandered, failed: liars speak at once; at cutoff | 0.03%; 0.01% | 0.02%; 0.05% |
+| drops 2% and slandered, failed (a stated limit) | 86% | **91%** |
+| drops 5%, failed: no liars; liars withhold | 7.7%; 82% | 6.7%; 80% |
+| reward lost by a slandered perfect provider; with 99 honest auditors framed | 4.7%; 8.8% | 4.7%; 8.8% |
+| the same if it drops 1% | 2.2%; 4.1% | **3.3%; 6.1%** |
+| weight of broad liars | 0.35% | 0.35% |
+
+The two rows that got worse both follow from the shorter contest, whose passes dilute slander less. The bound of three reads a slot allows no 20.
+
+## A wrong answer on the way
+
+The first version counted a provider that no batch singled out as accused by whoever had accused the one before it: the scan's shortcut for such
+providers left a buffer as it was. One dead provider among quiet ones then cut every auditor off, and was only disputed. The brute-force test missed
+it because its random liars single out every provider. The audit simulation found it, at seed 526.
