@@ -6,6 +6,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -108,13 +109,16 @@ func (a *auditor) halt(until time.Duration, crash bool) {
 	})
 }
 
-// view gives the terms that the latest known verdict sets for an epoch.
-func (a *auditor) view(e mesh.Epoch, seq uint64) (audit.View, error) {
-	terms := a.known.After
+// terms returns the version that the latest known verdict sets for an epoch.
+func (a *auditor) terms(e mesh.Epoch) *catalog.Version {
 	if e <= a.known.Epoch+1 {
-		terms = a.known.Next
+		return a.w.version(a.known.Next.Catalog.Seq)
 	}
-	version := a.w.version(terms.Catalog.Seq)
+	return a.w.version(a.known.After.Catalog.Seq)
+}
+
+func (a *auditor) view(e mesh.Epoch, seq uint64) (audit.View, error) {
+	version := a.terms(e)
 	view := audit.View{Catalog: version, Charter: version.Charter()}
 	if seq != 0 {
 		view.Catalog = a.w.version(seq)
@@ -159,6 +163,11 @@ func (a *auditor) Answers(round uint64, roster mesh.Roster) int {
 	return (w.answerers(a.id, sent, w.now-roundTrip) & seats(roster)).size()
 }
 
+// linked reports whether enough of a roster answer at some time while a read is tried.
+func (a *auditor) linked(roster mesh.Roster) bool {
+	return 1+(a.w.answerers(a.id, a.w.now, a.w.now+retryTime)&seats(roster)).size() >= mesh.LinkSize(len(roster))
+}
+
 // begin decides what a read will meet, and when.
 func (a *auditor) begin(r audit.Read) {
 	w, m := a.w, a.machine
@@ -169,8 +178,9 @@ func (a *auditor) begin(r audit.Read) {
 		}
 		a.count(r.Provider, epoch, slot, r.Kind)
 	}
-	roster := r.View.Charter.Roster
-	made := read{began: w.now, unlinked: 1+(w.answerers(a.id, w.now, w.now+retryTime)&seats(roster)).size() < mesh.LinkSize(len(roster))}
+	// Pings go by the roster of the latest slot, which may change before the read ends.
+	later, _, _ := w.schedule.At(a.clock().Add(retryTime))
+	made := read{began: w.now, unlinked: !a.linked(r.View.Charter.Roster) && !a.linked(a.terms(later).Charter().Roster)}
 	outcome, takes := w.serve(a.id, r.Target), w.providers[r.Provider].latency
 	switch target := one(r.Provider); {
 	case w.net.during(a.id, w.now, w.now).providers&target != 0:
