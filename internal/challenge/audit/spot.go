@@ -19,7 +19,12 @@ const (
 )
 
 // spotChecks is how a peer's batches of one epoch have fared.
-type spotChecks struct{ good, unreadable int }
+type spotChecks struct {
+	good, unreadable int
+	// slot is the last in which one was unreadable. Only one counts in each, or a
+	// moment's deafness would condemn a peer whose batches had come all at once.
+	slot mesh.Slot
+}
 
 // spotCheck tests one ticket of a peer's batch by reading the same range. The
 // bytes are verified against the item's ID, so no provider can frame the peer.
@@ -83,7 +88,7 @@ func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *
 	e.ask(target, e.term.Charter.Params.AnswerTime(), func(a Answer) {
 		checks := e.term.peers[b.Author]
 		if checks == nil {
-			checks = new(spotChecks)
+			checks = &spotChecks{slot: mesh.MaxSlots}
 			e.term.peers[b.Author] = checks
 		}
 		switch {
@@ -93,8 +98,9 @@ func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *
 			e.idle[b.Author] = true
 		case len(runs) > 1:
 			e.testTickets(plan, drawing, b, runs[1:])
-		case a.Outcome.Failed() && e.reaching:
+		case a.Outcome.Failed() && e.reaching && checks.slot != e.slot:
 			// An auditor that cannot reach providers itself knows nothing of what its peers could.
+			checks.slot = e.slot
 			if checks.unreadable++; checks.unreadable >= unreadableBatches && checks.good == 0 {
 				e.idle[b.Author] = true
 			}

@@ -60,7 +60,7 @@ func (w *world) pickAuditors() {
 		a := &auditor{w: w, id: id, secret: secret, offset: w.between(-roundTrip, roundTrip), known: w.verdicts[0], made: map[position]read{}}
 		a.seams.Observe = func(o challenge.Observation) {
 			a.made[position{o.Epoch, o.Slot, o.Run, o.Attempt}] = a.answering
-			a.count(o.Provider, o.Epoch, o.Slot, audit.Planned)
+			a.count(o.Provider, o.Epoch, o.Slot)
 		}
 		w.auditors = append(w.auditors, a)
 		w.at(-2*answerTime, a.start)
@@ -176,7 +176,8 @@ func (a *auditor) begin(r audit.Read) {
 		if a.runs[epoch] == 0 { // it has lost its seat, and its last slot is still open
 			epoch, slot = epoch-1, mesh.Slot(w.schedule.Slots-1)
 		}
-		a.count(r.Provider, epoch, slot, r.Kind)
+		a.count(r.Provider, epoch, slot)
+		a.countInquiry(epoch, slot, len(w.auditors))
 	}
 	// Pings go by the roster of the latest slot, which may change before the read ends.
 	later, _, _ := w.schedule.At(a.clock().Add(retryTime))
@@ -205,7 +206,7 @@ func (a *auditor) begin(r audit.Read) {
 			w.at(a.halted, end)
 		default:
 			a.answering = made
-			w.witness(a, r, made, outcome)
+			w.witness(r, made, outcome)
 			m.Answer(a.clock(), r.ID, outcome, nil)
 		}
 	}

@@ -18,7 +18,7 @@ type loadKey struct {
 }
 
 // count checks the load that one more read brings.
-func (a *auditor) count(p mesh.ProviderID, epoch mesh.Epoch, slot mesh.Slot, kind audit.Kind) {
+func (a *auditor) count(p mesh.ProviderID, epoch mesh.Epoch, slot mesh.Slot) {
 	w, key := a.w, loadKey{p, epoch, slot}
 	w.counts.Reads++
 	if a.load[key]++; a.load[key] > 3*a.runs[epoch] {
@@ -26,8 +26,17 @@ func (a *auditor) count(p mesh.ProviderID, epoch mesh.Epoch, slot mesh.Slot, kin
 	}
 }
 
+// countInquiry checks the budget of the reads that are not challenges: a tenth of
+// the plan, or what a tiny mesh is allowed.
+func (a *auditor) countInquiry(epoch mesh.Epoch, slot mesh.Slot, auditors int) {
+	key := loadKey{providerCount, epoch, slot}
+	if a.load[key]++; a.load[key] > max(providerCount*a.runs[epoch]/10, 64+auditors) {
+		a.w.fail("load: auditor %d made %d reads beside its challenges in slot %d of epoch %d", a.id, a.load[key], slot, epoch)
+	}
+}
+
 // witness notes a provider that an honest auditor has met a failure from while its link held.
-func (w *world) witness(a *auditor, r audit.Read, made read, outcome mesh.Outcome) {
+func (w *world) witness(r audit.Read, made read, outcome mesh.Outcome) {
 	if outcome == mesh.BadData || outcome == mesh.NoAnswer && !made.unlinked {
 		w.blemished |= one(r.Provider)
 	}

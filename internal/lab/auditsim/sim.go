@@ -94,9 +94,6 @@ func Run(archives *Archives, seed uint64, options Options) (Counts, error) {
 		}
 		next.do()
 	}
-	for _, a := range w.auditors {
-		a.crash()
-	}
 	return w.counts, w.broken
 }
 

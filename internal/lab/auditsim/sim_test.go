@@ -47,6 +47,16 @@ func TestPromisesHoldOnEverySeed(t *testing.T) {
 	t.Logf("%+v", total)
 }
 
+// A dead provider was disputed in the first, and an honest auditor found idle in the others.
+func TestRunsThatOnceFailed(t *testing.T) {
+	archives := &Archives{Dir: t.TempDir()}
+	for _, seed := range []uint64{526, 231, 1464} {
+		if _, err := Run(archives, seed, Options{}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
 	for seed := range uint64(2) {

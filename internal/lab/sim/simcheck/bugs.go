@@ -4,6 +4,39 @@ package main
 // applies is reported as a miss, so this list cannot go stale unnoticed.
 var bugs = []bug{
 	{
+		name: "liars-alone-judge-after-a-split", audit: true,
+		edits: []edit{
+			{"internal/score/standing.go", "case int(row.Reporters) <= f:", "case row.Reporters == 0:"},
+			{"internal/score/reach.go", "row.Disputed = accusers <= ", "row.Disputed = false && accusers <= "},
+		},
+		symptom: "promise 6",
+	},
+	{
+		name: "deaf-auditor-finds-its-peers-idle", audit: true,
+		edits:   []edit{{"internal/challenge/audit/spot.go", "a.Outcome.Failed() && e.reaching && checks.slot != e.slot:", "a.Outcome.Failed():"}},
+		symptom: "finds honest auditor",
+	},
+	{
+		name: "failures-excused-and-passes-kept", audit: true,
+		edits:   []edit{{"internal/score/epoch.go", "if !e.rules.Waits {", "if true {"}},
+		symptom: "promise 4",
+	},
+	{
+		name: "passes-count-without-a-link", audit: true,
+		edits:   []edit{{"internal/challenge/audit/sheet.go", "^m.passed | m.voided", "^m.passed"}},
+		symptom: "link: .* reports pass",
+	},
+	{
+		name: "link-judged-only-as-a-read-begins", audit: true,
+		edits:   []edit{{"internal/challenge/audit/link.go", "!s.to.Before(to)", "!s.to.Add(l.beat).Before(from)"}},
+		symptom: "link: ",
+	},
+	{
+		name: "make-ups-all-at-once", audit: true,
+		edits:   []edit{{"internal/challenge/audit/budget.go", "const LoadFactor = 3", "const LoadFactor = 6"}},
+		symptom: "load: ",
+	},
+	{
 		name:    "quorum-one-too-small",
 		edits:   []edit{{"internal/mesh/mesh.go", "return 2*n/3 + 1", "return 2 * n / 3"}},
 		symptom: "promise [12]",

@@ -16,6 +16,8 @@ type bug struct {
 	edits []edit
 	// tests are the arguments of the go test that must fail, or nil for the simulation.
 	tests []string
+	// audit picks the simulation of auditing and scoring, and not that of the close.
+	audit bool
 	// symptom matches the failure, so that one for another reason does not count.
 	symptom string
 }
@@ -50,6 +52,9 @@ func (b bug) try(dir string) (string, error) {
 	o, args, err := overlay{}, b.tests, error(nil)
 	if b.tests == nil {
 		args = []string{"-timeout=30m", seedsTest, "./internal/lab/sim", "-seeds=20000", "-small", "-failures=10"}
+		if b.audit {
+			args = []string{"-timeout=30m", seedsTest, "./internal/lab/auditsim", "-seeds=20000", "-failures=10"}
+		}
 		if o, err = standInKeys(); err != nil {
 			return "", err
 		}
