@@ -23,6 +23,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
 )
 
 const (
@@ -43,7 +44,7 @@ func servePublished(root string) {
 	}
 	mux, listener := http.NewServeMux(), must(net.Listen("tcp", "127.0.0.1:0"))
 	genesis := must(mesh.LoadGenesis(filepath.Join(root, layout.Genesis)))
-	must(publish.Open(root, genesis, 0)).Routes(mux, must(catalog.Open(os.Getenv(catalogVariable))))
+	serve.Routes(mux, must(publish.Open(root, genesis, 0)), must(catalog.Open(os.Getenv(catalogVariable))))
 	go func() { panic(http.Serve(listener, mux)) }()
 	fmt.Println(listener.Addr())
 	_, _ = io.Copy(io.Discard, os.Stdin)

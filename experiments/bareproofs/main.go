@@ -24,23 +24,24 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
 )
 
 func main() {
 	root, mux := os.Getenv("BENCH_PUBLISHED"), http.NewServeMux()
 	genesis := must(mesh.LoadGenesis(filepath.Join(root, layout.Genesis)))
-	must(publish.Open(root, genesis, 0)).Routes(mux, must(catalog.Open(os.Getenv("BENCH_CATALOG"))))
+	serve.Routes(mux, must(publish.Open(root, genesis, 0)), must(catalog.Open(os.Getenv("BENCH_CATALOG"))))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() {
 		for {
-			go serve(must(listener.Accept()), mux)
+			go converse(must(listener.Accept()), mux)
 		}
 	}()
 	fmt.Println(listener.Addr())
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
-func serve(conn net.Conn, handler http.Handler) {
+func converse(conn net.Conn, handler http.Handler) {
 	defer conn.Close()
 	in, out := bufio.NewReader(conn), &answer{Writer: bufio.NewWriterSize(conn, 8<<10), header: http.Header{}}
 	request := &http.Request{Method: http.MethodGet, URL: new(url.URL)}

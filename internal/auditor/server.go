@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -87,7 +88,7 @@ func (n *node) healthRoutes() *http.ServeMux {
 
 func (n *node) publicRoutes() http.Handler {
 	published := http.NewServeMux()
-	n.shelf.Routes(published, n.catalog)
+	serve.Routes(published, n.shelf.Dir, n.catalog)
 
 	mux := n.healthRoutes()
 	mux.Handle("/", published)

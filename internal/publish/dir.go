@@ -1,5 +1,5 @@
-// Package publish keeps verdicts as immutable files, and serves them and their
-// proofs over HTTP. A copy of its v1 folder on any web server is a mirror.
+// Package publish keeps verdicts as immutable files, and builds their proofs.
+// A copy of its v1 folder on any web server is a mirror.
 package publish
 
 import (
@@ -32,7 +32,7 @@ const stagedDir = "staged"
 type Dir struct {
 	root   string
 	keep   mesh.Epoch // how many verdicts stay recomputable
-	latest atomic.Pointer[announcement]
+	latest atomic.Pointer[Announcement]
 	mapped mappedEpochs
 	recent recentProofs
 
@@ -41,12 +41,12 @@ type Dir struct {
 	staged mesh.Hash
 }
 
-// announcement is the latest head. Closing superseded wakes every client that
-// waits for the next, at once.
-type announcement struct {
-	head       *verdict.Head // nil before the first verdict
-	encoded    []byte
-	superseded chan struct{}
+// Announcement is the latest head, and must not be changed. Superseded is closed
+// when there is a newer one, which wakes every client that waits for it at once.
+type Announcement struct {
+	Head       *verdict.Head // nil before the first verdict
+	Encoded    []byte
+	Superseded chan struct{}
 }
 
 // Open prepares the folder at root for g's mesh. Verdicts are dropped when
@@ -57,7 +57,7 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 	if err := d.claim(g); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(d.path(layout.Epochs))
+	entries, err := os.ReadDir(d.Path(layout.Epochs))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 		}
 	}
 	slices.Sort(d.epochs)
-	d.latest.Store(&announcement{superseded: make(chan struct{})})
+	d.latest.Store(&Announcement{Superseded: make(chan struct{})})
 	for _, e := range slices.Backward(d.epochs) {
 		head, err := d.Head(e)
 		if err != nil || !d.Has(layout.Table(e)) {
@@ -80,7 +80,7 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 			}
 			return d, d.announce(head)
 		}
-		if err := os.Remove(d.path(layout.Head(e))); err != nil { // the gap is filled like any other
+		if err := os.Remove(d.Path(layout.Head(e))); err != nil { // the gap is filled like any other
 			return nil, err
 		}
 	}
@@ -89,29 +89,33 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 
 // claim writes the genesis, unless the folder belongs to another mesh.
 func (d *Dir) claim(g *mesh.Genesis) error {
-	if old, err := mesh.LoadGenesis(d.path(layout.Genesis)); err == nil && old.ID() != g.ID() {
+	if old, err := mesh.LoadGenesis(d.Path(layout.Genesis)); err == nil && old.ID() != g.ID() {
 		return fmt.Errorf("%s holds the verdicts of mesh %q (%s), not %s", d.root, old.Name, old.ID().Short(), g.ID().Short())
 	}
-	if err := durable.Ensure(d.path(layout.Genesis), g.Encode()); err != nil {
+	if err := durable.Ensure(d.Path(layout.Genesis), g.Encode()); err != nil {
 		return err
 	}
 	return d.AddCharter(g.Charter)
 }
 
-func (d *Dir) path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
+// Path returns where the file with a name from package layout is.
+func (d *Dir) Path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
 
 // Has reports whether the file with a name from package layout exists.
 func (d *Dir) Has(name string) bool {
-	_, err := os.Stat(d.path(name))
+	_, err := os.Stat(d.Path(name))
 	return err == nil
 }
 
 // Latest returns the newest published head, or nil before the first.
-func (d *Dir) Latest() *verdict.Head { return d.latest.Load().head }
+func (d *Dir) Latest() *verdict.Head { return d.latest.Load().Head }
+
+// Announcement returns the latest head as it is served.
+func (d *Dir) Announcement() *Announcement { return d.latest.Load() }
 
 // Head returns a published head. A missing one is fs.ErrNotExist.
 func (d *Dir) Head(e mesh.Epoch) (*verdict.Head, error) {
-	data, err := os.ReadFile(d.path(layout.Head(e)))
+	data, err := os.ReadFile(d.Path(layout.Head(e)))
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +124,7 @@ func (d *Dir) Head(e mesh.Epoch) (*verdict.Head, error) {
 		err = fmt.Errorf("it is the head of epoch %d", head.Epoch)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", d.path(layout.Head(e)), err)
+		return nil, fmt.Errorf("%s is damaged: %w", d.Path(layout.Head(e)), err)
 	}
 	return head, nil
 }
@@ -131,33 +135,33 @@ func (d *Dir) Table(e mesh.Epoch) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(d.path(layout.Table(e)))
+	data, err := os.ReadFile(d.Path(layout.Table(e)))
 	if err != nil {
 		return nil, err
 	}
 	table, err := verdict.OpenTable(data, head.Certificate.Root)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", d.path(layout.Table(e)), err)
+		return nil, fmt.Errorf("%s is damaged: %w", d.Path(layout.Table(e)), err)
 	}
 	return table, nil
 }
 
 // Charter returns a published charter, checked against its hash.
 func (d *Dir) Charter(hash mesh.Hash) (*mesh.Charter, error) {
-	data, err := os.ReadFile(d.path(layout.Charter(hash)))
+	data, err := os.ReadFile(d.Path(layout.Charter(hash)))
 	if err != nil {
 		return nil, err
 	}
 	charter, err := mesh.DecodeCharter(data)
 	if err != nil || charter.Hash() != hash {
-		return nil, fmt.Errorf("%s is damaged", d.path(layout.Charter(hash)))
+		return nil, fmt.Errorf("%s is damaged", d.Path(layout.Charter(hash)))
 	}
 	return charter, nil
 }
 
 // Charters returns every published charter that is intact.
 func (d *Dir) Charters() (charters []*mesh.Charter, err error) {
-	entries, err := os.ReadDir(d.path(layout.Charters))
+	entries, err := os.ReadDir(d.Path(layout.Charters))
 	for _, entry := range entries {
 		var hash mesh.Hash
 		if hash.UnmarshalText([]byte(entry.Name())) != nil {
@@ -174,13 +178,13 @@ func (d *Dir) Charters() (charters []*mesh.Charter, err error) {
 // before the file is rewritten: Open restores it from the heads after a crash.
 func (d *Dir) announce(head *verdict.Head) error {
 	old := d.latest.Load()
-	if old.head != nil && old.head.Epoch > head.Epoch {
+	if old.Head != nil && old.Head.Epoch > head.Epoch {
 		return nil
 	}
 	encoded := head.Encode()
-	d.latest.Store(&announcement{head, encoded, make(chan struct{})})
-	close(old.superseded)
-	return durable.Ensure(d.path(layout.Latest), encoded)
+	d.latest.Store(&Announcement{head, encoded, make(chan struct{})})
+	close(old.Superseded)
+	return durable.Ensure(d.Path(layout.Latest), encoded)
 }
 
 // Uncertified reports whether a stored head's certificate is damaged, which no

@@ -39,12 +39,12 @@ func (d *Dir) open(e mesh.Epoch) (*epochFiles, error) {
 	if files := m.files[e]; files != nil {
 		return files, nil
 	}
-	table, err := openMapped(d.path(layout.Table(e)), verdict.OpenFile)
+	table, err := openMapped(d.Path(layout.Table(e)), verdict.OpenFile)
 	if err != nil {
 		return nil, err
 	}
 	m.opened++
-	files := &epochFiles{m.opened, table, mapWhenAsked(d.path(layout.Inputs(e)))}
+	files := &epochFiles{m.opened, table, mapWhenAsked(d.Path(layout.Inputs(e)))}
 	if m.files == nil {
 		m.files = map[mesh.Epoch]*epochFiles{}
 	}

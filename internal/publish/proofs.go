@@ -3,19 +3,13 @@ package publish
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
-	"errors"
 	"hash/maphash"
-	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -58,46 +52,8 @@ func (r *recentProofs) get(buf []byte, key asked, files proof.Files) ([]byte, er
 	return data, err
 }
 
-type proofBuffer [2 * maxRecentBytes]byte
-
-var proofBuffers = sync.Pool{New: func() any { return new(proofBuffer) }}
-
-// serveProof answers the question in the request's query.
-func (d *Dir) serveProof(w http.ResponseWriter, r *http.Request, e mesh.Epoch, store *catalog.Store) {
-	question, err := proof.ParseQuestion(r.URL.RawQuery)
-	if err != nil {
-		refuse(w, http.StatusBadRequest, err.Error())
-		return
-	}
-	buf := proofBuffers.Get().(*proofBuffer)
-	defer proofBuffers.Put(buf)
-	switch data, err := d.prove(buf[:0], e, question, store); {
-	case errors.Is(err, merkle.ErrTooLarge):
-		refuse(w, http.StatusUnprocessableEntity, "the answer is too large for a proof; read the whole table")
-	case err != nil:
-		refuseFor(w, err)
-	default:
-		send(w, immutable, data)
-	}
-}
-
-// maxAttached keeps an answer's headers within the 4 KiB that proxies allow.
-const maxAttached = 2560
-
-// attachProof adds a small proof to the headers of a head. If it cannot, the
-// client asks for the proof in the usual way, and hears why.
-func (d *Dir) attachProof(h http.Header, e mesh.Epoch, text string, store *catalog.Store) {
-	question, err := proof.ParseQuestion(text)
-	if err != nil {
-		return
-	}
-	if data, err := d.prove(nil, e, question, store); err == nil && len(data) <= maxAttached {
-		h.Set(layout.ProofHeader, base64.StdEncoding.EncodeToString(data))
-	}
-}
-
-// prove returns a proof, which may be in buf, and must not be changed.
-func (d *Dir) prove(buf []byte, e mesh.Epoch, question proof.Question, store *catalog.Store) (data []byte, err error) {
+// Prove returns a proof, which may be in buf, and must not be changed.
+func (d *Dir) Prove(buf []byte, e mesh.Epoch, question proof.Question, store *catalog.Store) (data []byte, err error) {
 	fault := durable.ReadMapped(func() {
 		var files *epochFiles
 		if files, err = d.open(e); err != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
@@ -115,7 +116,7 @@ func TestWaitingClientsAllLearnOfAVerdictAtOnce(t *testing.T) {
 			t.Errorf("the clients waited %v", time.Since(began))
 		}
 		w := request(handler, http.MethodGet, layout.Latest+"?after=2")
-		if time.Since(began) != publish.MaxWait || must(verdict.DecodeHead(w.Body.Bytes())).Epoch != 2 {
+		if time.Since(began) != serve.MaxWait || must(verdict.DecodeHead(w.Body.Bytes())).Epoch != 2 {
 			t.Errorf("with no new verdict, the wait took %v", time.Since(began))
 		}
 	})

@@ -26,9 +26,9 @@ func (d *Dir) prune(latest mesh.Epoch) error {
 func (d *Dir) drop(e mesh.Epoch) error {
 	defer d.mapped.forget(e)
 	if head, err := d.Head(e); err != nil || !head.HandsOver() {
-		return os.RemoveAll(d.path(layout.Epoch(e)))
+		return os.RemoveAll(d.Path(layout.Epoch(e)))
 	}
-	return errors.Join(os.RemoveAll(d.path(layout.Table(e))), os.RemoveAll(d.path(layout.Inputs(e))))
+	return errors.Join(os.RemoveAll(d.Path(layout.Table(e))), os.RemoveAll(d.Path(layout.Inputs(e))))
 }
 
 // OldestCatalog returns the oldest catalog version that a kept verdict was

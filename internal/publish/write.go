@@ -22,13 +22,13 @@ func (d *Dir) Stage(table *verdict.Table, inputs ...[]byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.staged = mesh.Hash{}
-	if err := os.RemoveAll(d.path(stagedDir)); err != nil {
+	if err := os.RemoveAll(d.Path(stagedDir)); err != nil {
 		return err
 	}
 	var writes errgroup.Group
-	writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/table"), table.Pieces()...) })
+	writes.Go(func() error { return durable.WriteFile(d.Path(stagedDir+"/table"), table.Pieces()...) })
 	if len(inputs) > 0 {
-		writes.Go(func() error { return durable.WriteFile(d.path(stagedDir+"/inputs"), inputs...) })
+		writes.Go(func() error { return durable.WriteFile(d.Path(stagedDir+"/inputs"), inputs...) })
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("storing verdict %d: %w", table.Epoch, err)
@@ -53,7 +53,7 @@ func (d *Dir) Publish(head *verdict.Head) error {
 	if err := d.moveStaged(head.Epoch); err != nil {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
-	if err := durable.WriteFile(d.path(layout.Head(head.Epoch)), head.Encode()); err != nil {
+	if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), head.Encode()); err != nil {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
 	d.mapped.forget(head.Epoch)
@@ -62,18 +62,18 @@ func (d *Dir) Publish(head *verdict.Head) error {
 }
 
 func (d *Dir) moveStaged(e mesh.Epoch) error {
-	folder := d.path(layout.Epoch(e))
+	folder := d.Path(layout.Epoch(e))
 	if err := durable.MkdirAll(folder); err != nil {
 		return err
 	}
 	if i, found := slices.BinarySearch(d.epochs, e); !found {
 		d.epochs = slices.Insert(d.epochs, i, e)
 	}
-	err := os.Rename(d.path(stagedDir+"/inputs"), d.path(layout.Inputs(e)))
+	err := os.Rename(d.Path(stagedDir+"/inputs"), d.Path(layout.Inputs(e)))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.Rename(d.path(stagedDir+"/table"), d.path(layout.Table(e)))
+	return os.Rename(d.Path(stagedDir+"/table"), d.Path(layout.Table(e)))
 }
 
 // Withdraw deletes a damaged file of an epoch, named as in package layout. A
@@ -83,16 +83,16 @@ func (d *Dir) Withdraw(e mesh.Epoch, name string) error {
 	defer d.mu.Unlock()
 	defer d.mapped.forget(e)
 	if name == layout.Table(e) {
-		if err := errors.Join(os.RemoveAll(d.path(layout.Head(e))), durable.SyncDir(d.path(layout.Epoch(e)))); err != nil {
+		if err := errors.Join(os.RemoveAll(d.Path(layout.Head(e))), durable.SyncDir(d.Path(layout.Epoch(e)))); err != nil {
 			return err
 		}
 	}
-	return os.Remove(d.path(name))
+	return os.Remove(d.Path(name))
 }
 
 // AddCharter publishes a charter. It is kept for good.
 func (d *Dir) AddCharter(c *mesh.Charter) error {
-	return durable.Ensure(d.path(layout.Charter(c.Hash())), c.Encode())
+	return durable.Ensure(d.Path(layout.Charter(c.Hash())), c.Encode())
 }
 
 // AddPath publishes the heads and charters that lead to a verdict that was
@@ -109,7 +109,7 @@ func (d *Dir) AddPath(path *verdict.Path) error {
 		if _, err := d.Head(head.Epoch); err == nil {
 			continue
 		}
-		if err := durable.WriteFile(d.path(layout.Head(head.Epoch)), head.Encode()); err != nil {
+		if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), head.Encode()); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
@@ -48,7 +48,7 @@ func watch(t *testing.T, published time.Duration, behave func(server int, sinceC
 			}
 			server, _ := strconv.Atoi(r.URL.Host)
 			answer := &http.Response{StatusCode: http.StatusNotFound, ContentLength: -1, Body: http.NoBody}
-			for began := time.Now(); time.Since(began) < publish.MaxWait; {
+			for began := time.Now(); time.Since(began) < serve.MaxWait; {
 				if err := pause(r.Context(), 100*time.Millisecond); err != nil {
 					return nil, err
 				}

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
@@ -54,7 +55,7 @@ func (m *Mesh) check(err error) {
 // Handler serves the mesh as an auditor does.
 func (m *Mesh) Handler() http.Handler {
 	mux := http.NewServeMux()
-	m.Published.Routes(mux, m.Store)
+	serve.Routes(mux, m.Published, m.Store)
 	return mux
 }
 

@@ -1,4 +1,5 @@
-package publish
+// Package serve answers HTTP requests for published verdicts, their proofs and the catalog.
+package serve
 
 import (
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish"
 )
 
 // MaxWait is the longest that a request for the next verdict is held. It is
@@ -23,8 +25,11 @@ const (
 	binary    = "application/octet-stream"
 )
 
-// Routes adds the read-only API to mux, with the catalog's files from store.
-func (d *Dir) Routes(mux *http.ServeMux, store *catalog.Store) {
+type folder struct{ *publish.Dir }
+
+// Routes adds the read-only API to mux, with verdicts from dir and the catalog's files from store.
+func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
+	d := folder{dir}
 	for pattern, handler := range map[string]http.HandlerFunc{
 		layout.Genesis:                        d.serveGenesis,
 		layout.Latest:                         func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
@@ -59,8 +64,8 @@ func public(next http.HandlerFunc) http.HandlerFunc {
 
 // serveLatest answers with the newest head. With ?after=N it first waits, up
 // to MaxWait, for one newer than epoch N. With ask=QUESTION it may add a proof.
-func (d *Dir) serveLatest(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
-	latest, query := d.latest.Load(), r.URL.Query()
+func (d folder) serveLatest(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
+	latest, query := d.Announcement(), r.URL.Query()
 	if query.Has("after") {
 		after, err := strconv.ParseUint(query.Get("after"), 10, 64)
 		if err != nil {
@@ -69,11 +74,11 @@ func (d *Dir) serveLatest(w http.ResponseWriter, r *http.Request, store *catalog
 		}
 		latest = d.await(r, mesh.Epoch(after))
 	}
-	if latest.head == nil {
+	if latest.Head == nil {
 		refuse(w, http.StatusNotFound, "no verdict has been published yet")
 		return
 	}
-	tag := `"` + latest.head.Certificate.Root.String() + `"`
+	tag := `"` + latest.Head.Certificate.Root.String() + `"`
 	w.Header().Set("ETag", tag)
 	if strings.Contains(r.Header.Get("If-None-Match"), tag) { // it is a list, and proxies make tags weak
 		w.Header().Set("Cache-Control", "no-cache")
@@ -81,20 +86,20 @@ func (d *Dir) serveLatest(w http.ResponseWriter, r *http.Request, store *catalog
 		return
 	}
 	if query.Has("ask") {
-		d.attachProof(w.Header(), latest.head.Epoch, query.Get("ask"), store)
+		d.attachProof(w.Header(), latest.Head.Epoch, query.Get("ask"), store)
 	}
-	send(w, "no-cache", latest.encoded)
+	send(w, "no-cache", latest.Encoded)
 }
 
-func (d *Dir) await(r *http.Request, after mesh.Epoch) *announcement {
+func (d folder) await(r *http.Request, after mesh.Epoch) *publish.Announcement {
 	timeout := time.After(MaxWait)
 	for {
-		latest := d.latest.Load()
-		if latest.head != nil && latest.head.Epoch > after {
+		latest := d.Announcement()
+		if latest.Head != nil && latest.Head.Epoch > after {
 			return latest
 		}
 		select {
-		case <-latest.superseded:
+		case <-latest.Superseded:
 		case <-timeout:
 			return latest
 		case <-r.Context().Done():
@@ -103,21 +108,21 @@ func (d *Dir) await(r *http.Request, after mesh.Epoch) *announcement {
 	}
 }
 
-func (d *Dir) serveGenesis(w http.ResponseWriter, r *http.Request) {
+func (d folder) serveGenesis(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	serveFile(w, r, d.path(layout.Genesis), "no-cache") // a mesh founded anew may reuse the address
+	serveFile(w, r, d.Path(layout.Genesis), "no-cache") // a mesh founded anew may reuse the address
 }
 
-func (d *Dir) serveCharter(w http.ResponseWriter, r *http.Request) {
+func (d folder) serveCharter(w http.ResponseWriter, r *http.Request) {
 	var hash mesh.Hash
 	if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	serveFile(w, r, d.path(layout.Charter(hash)), immutable)
+	serveFile(w, r, d.Path(layout.Charter(hash)), immutable)
 }
 
-func (d *Dir) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
+func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
 	number, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, "an epoch is a number")
@@ -125,11 +130,11 @@ func (d *Dir) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalog.
 	}
 	switch e := mesh.Epoch(number); r.PathValue("file") {
 	case "head":
-		serveFile(w, r, d.path(layout.Head(e)), immutable)
+		serveFile(w, r, d.Path(layout.Head(e)), immutable)
 	case "table":
-		serveFile(w, r, d.path(layout.Table(e)), immutable)
+		serveFile(w, r, d.Path(layout.Table(e)), immutable)
 	case "inputs":
-		serveFile(w, r, d.path(layout.Inputs(e)), immutable)
+		serveFile(w, r, d.Path(layout.Inputs(e)), immutable)
 	case "proof":
 		d.serveProof(w, r, e, store)
 	default:
