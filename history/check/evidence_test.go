@@ -44,7 +44,10 @@ var ofNewRules = []doctoring{
 		h.reading(4, 2).Accusers, h.row(4, 2).Disputed, h.row(4, 2).Score = 1, true, h.row(3, 2).Score
 	}},
 	{"good-providers-pass", "disputed with nobody missing", func(h *History) {
-		h.row(8, 0).Standing, h.row(8, 0).Disputed, h.reading(8, 0).Short = "failed-rate", true, 0
+		h.run.Liars, h.row(8, 0).Standing, h.row(8, 0).Disputed, h.reading(8, 0).Short = 1, "failed-rate", true, 0
+	}},
+	{"good-providers-pass", "disputed with no liars", func(h *History) {
+		h.row(2, 0).Standing, h.row(2, 0).Disputed, h.row(2, 0).Unverified = "failed-rate", true, false
 	}},
 	{"good-providers-pass", "failed outright in a split", func(h *History) {
 		h.row(2, 0).Standing, h.row(2, 0).Unverified = "failed-rate", false

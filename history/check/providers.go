@@ -190,8 +190,8 @@ func slanderFailsNobody(h *History, r *Result) {
 	}
 }
 
-// goodProvidersPass makes no allowance for faults in a run without liars, but that a provider
-// may be disputed if the liars and the auditors that did not always ask it are more than f.
+// goodProvidersPass makes no allowance for faults in a run without liars. With liars, a provider
+// may be disputed if they and the auditors that did not always ask it are more than f.
 func goodProvidersPass(h *History, r *Result) {
 	for _, v := range h.whole() {
 		if !h.conduct || h.run.Generated || !v.Verifies() && h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > v.F() {
@@ -200,7 +200,7 @@ func goodProvidersPass(h *History, r *Result) {
 		of, readable := h.conductsIn(v.Epoch), slices.Contains(h.readable(), v)
 		for _, p := range v.table.Providers {
 			if of(p.ID).perfect() && (p.Reporters > v.F() || !p.Unverified) { // otherwise it is an earlier epoch's standing; see reachableAreJudged
-				mayBeDisputed := v.Verifies() && (!readable || h.run.Liars+v.inputs.Readings[p.ID].Short > v.F())
+				mayBeDisputed := v.Verifies() && h.run.Liars > 0 && (!readable || h.run.Liars+v.inputs.Readings[p.ID].Short > v.F())
 				r.expect(!p.Failed() || p.Disputed && mayBeDisputed, "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
 					v.Epoch, p.ID, p.Standing, p.Accusers, p.Silences, p.Challenges)
 			}

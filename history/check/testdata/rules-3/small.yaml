@@ -13,5 +13,6 @@ acts:
   - {do: drop, providers: [2], from: start 4 - 1s, until: start 5 + 1s}
   - {do: kill, machines: [0], from: cutoff 1 + 500ms, until: cutoff 1 + 1s}
   - {do: partition, machines: [0, 1, 4], from: start 2 + 3s, until: cutoff 2 + 2s}
+  - {do: erase, providers: [3], percent: 2, from: start 1}
   - {do: flood, machines: [1], from: cutoff 5 - 1s, until: cutoff 5 + 1s}
   - {do: archive, run: archive params min_runs=12, from: start 5 + 2s}
