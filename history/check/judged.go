@@ -26,9 +26,9 @@ func reachableAreJudged(h *History, r *Result) {
 			seat := slices.Index(machines, machine)
 			return !slices.Contains(reaching, machine) || v.Verifies() && slots[seat] < h.g.Schedule.Slots || h.seatedLate(v, seat)
 		})
-		of := h.conductsIn(v.Epoch)
+		of, blip := h.conductsIn(v.Epoch), v.Verifies() && h.blips(from, to)
 		for _, p := range v.table.Providers {
-			if len(able) >= need && of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
+			if len(able) >= need && !blip && of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
 				r.expect(!p.Unverified, "epoch %d leaves provider %d %s and unverified, though %d sound auditors could reach it", v.Epoch, p.ID, p.Standing, len(able))
 			}
 		}

@@ -124,6 +124,19 @@ func (h *History) between(from, to time.Time) []record.Event {
 	return h.events[index(from):max(index(from), index(to))]
 }
 
+// blips reports whether a split was staged between two times that pulses may have missed. It still breaks a link.
+func (h *History) blips(from, to time.Time) bool {
+	began := map[string]time.Time{}
+	return slices.ContainsFunc(h.between(from.Add(-gap-slack), to.Add(gap+slack)), func(e record.Event) bool {
+		if e.Fault == nil || e.Fault.Do != "partition" {
+			return false
+		}
+		since := began[e.Fault.Note]
+		began[e.Fault.Note] = e.Time
+		return e.Fault.Ended && e.Time.Sub(since) < gap+slack && e.Time.After(from) && since.Before(to)
+	})
+}
+
 func (h *History) launched(machine int, from, to time.Time) bool {
 	return slices.ContainsFunc(h.between(from, to), func(e record.Event) bool { return e.Machine == machine && e.Launch != nil })
 }
