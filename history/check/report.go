@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// rules lists every check. docs/history-checker.md says what each rests on.
+// rules lists every check. docs/history-checker.md says which promise each serves.
 var rules = []struct {
 	name  string
 	apply func(*History, *Result)
