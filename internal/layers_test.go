@@ -50,3 +50,12 @@ func TestImportsRunDownwards(t *testing.T) {
 		}
 	}
 }
+
+func TestTheClientImportsNoServer(t *testing.T) {
+	servers := []string{"publish/serve", "system/crowd", "exchange/peer", "challenge/audit", "challenge/sandbox"}
+	for _, pkg := range list(t, "-deps", "../client") {
+		if slices.Contains(servers, strings.TrimPrefix(pkg, module+"internal/")) {
+			t.Errorf("the client depends on %s", pkg)
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/e2e/stage"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
+	routes "github.com/auditmesh/auditmesh/internal/publish/serve"
 )
 
 func TestThePageFollowsARunningMesh(t *testing.T) {
@@ -67,7 +68,7 @@ func TestThePageAtFullScale(t *testing.T) {
 func withPage(files http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", files)
-	explorer.Routes(mux)
+	routes.Explorer(mux)
 	return mux
 }
 

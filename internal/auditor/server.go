@@ -15,7 +15,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish/explorer"
 	"github.com/auditmesh/auditmesh/internal/publish/serve"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
@@ -96,7 +95,7 @@ func (n *node) publicRoutes() http.Handler {
 	mux.Handle("GET /"+layout.Epochs+"/", n.whenReady(published))
 	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.serveReceipt)
 	n.intakeRoutes(mux)
-	explorer.Routes(mux)
+	serve.Explorer(mux)
 	return mux
 }
 
