@@ -213,7 +213,7 @@ func (d *Desk) beginExam(now time.Time) bool {
 				}
 				continue
 			}
-			if p := e.target.Provider; id != recheckLane && d.spare(p) <= 0 {
+			if p := e.target.Provider; (id == followUpLane || id == spareLane) && d.spare(p) <= 0 {
 				if e.at = d.within(d.slotEnd(), schedule.SlotLength()/2); e.expire == nil && e.at.After(now) {
 					d.queue(e)
 				}

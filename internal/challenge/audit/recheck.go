@@ -117,7 +117,7 @@ func (d *Desk) lookForRepairs(start time.Time) {
 		}
 		e := &exam{term: t, kind: Sweep, lane: spareLane, target: rows[i].Target, at: d.within(start, d.Genesis.Schedule.SlotLength()/2), expire: func() {}}
 		e.begin = func() {
-			if d.unreachable(e.target.Provider) || !d.agenda.Restorable(e.target.Provider, e.target.Item) {
+			if d.unreachable(e.target.Provider) || d.agenda.Restoring(e.target) || !d.agenda.Restorable(e.target.Provider, e.target.Item) {
 				return
 			}
 			e.testRepair(func(found finding) {

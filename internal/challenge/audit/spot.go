@@ -42,24 +42,30 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		return
 	}
 	d.rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
-	// A provider with losses needs its room for rechecks.
-	lossy := func(run int) int {
-		return min(1, d.agenda.Losses(plan.Provider(run))+d.agenda.Backlog(plan.Provider(run)))
-	}
-	slices.SortStableFunc(runs, func(x, y int) int { return lossy(x) - lossy(y) })
-	runs = runs[:min(len(runs), ticketTries)]
 	schedule := d.Genesis.Schedule
-	e := &exam{term: t, kind: SpotCheck, lane: spotLane, target: batch.Target{Provider: plan.Provider(runs[0])}}
-	e.at = d.within(schedule.SlotStart(d.now.plan.Epoch, d.slot), schedule.SlotLength())
+	e := &exam{term: t, kind: SpotCheck, lane: spotLane, at: d.within(schedule.SlotStart(d.now.plan.Epoch, d.slot), schedule.SlotLength())}
 	e.begin = func() {
 		if d.termOf(b.Epoch) == nil {
 			return
 		}
+		slices.SortStableFunc(runs, func(x, y int) int { return d.demand(plan.Provider(x)) - d.demand(plan.Provider(y)) })
 		if drawing := d.drawingOf(plan, b); drawing != nil {
-			e.testTickets(plan, drawing, b, runs)
+			e.testTickets(plan, drawing, b, runs[:min(len(runs), ticketTries)])
 		}
 	}
 	d.queue(e)
+}
+
+// demand is 0 for a provider whose room in this slot nothing else needs, and the
+// higher the less a spot check should take it.
+func (d *Desk) demand(p mesh.ProviderID) int {
+	switch {
+	case d.exams.followed[p]+d.agenda.Backlog(p) > 0:
+		return 2
+	case d.spare(p) <= 0:
+		return 1
+	}
+	return 0
 }
 
 // drawingOf returns the drawing of a peer's batch, or nil if that needs a catalog

@@ -72,7 +72,8 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	m := &caseMesh{rand: rand.New(rand.NewPCG(o.Seed, uint64(len(providers)))), providers: providers, name: name, progress: o.Progress}
 	test := meshtest.New(o.Auditors)
 	test.Genesis.Name = fmt.Sprintf("cases %d", o.Seed)
-	test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
+	// Each provider gets the runs that it would from a full roster, and so the same cap on its load.
+	test.Genesis.Charter.Params.PlacementsPerRun /= uint64(max(1, (caseAuditors+o.Auditors/2)/o.Auditors))
 	test.Genesis.Charter.Params.BatchProviders *= uint64(max(1, caseAuditors/o.Auditors)) // so fewer can carry as many jobs
 	listed, items := caseCatalog(m.rand, providers)
 	var err error

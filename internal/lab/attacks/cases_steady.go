@@ -203,7 +203,7 @@ func (c *steadyCase) confirmedWithin(losses []*caseLoss, limit, played int) (wit
 		if loss.listed != 0 && int(loss.listed)*slots-loss.lost <= limit*slots {
 			inTime = 1
 		}
-		if within, of = within+inTime, of+1; c.providers[loss.provider].placements >= int(c.Genesis.Charter.Params.PlacementsPerRun) {
+		if within, of = within+inTime, of+1; c.providers[loss.provider].placements >= int(mesh.DefaultParams().PlacementsPerRun) {
 			largeWithin, large = largeWithin+inTime, large+1
 		}
 	}

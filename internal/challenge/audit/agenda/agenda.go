@@ -50,7 +50,7 @@ type Agenda struct {
 	slanderers map[mesh.AuditorID]mesh.Epoch
 	suspicions map[subject]*suspicion
 	// backlog counts the undecided claims of loss that accusers in good standing
-	// have made about each provider, and claimed has their copies. Both are as of
+	// have made about each provider, and claimed has what their claims of any kind are about. Both are as of
 	// the slot's start, plus what has been heard since.
 	backlog map[mesh.ProviderID]int
 	claimed map[subject]bool
@@ -171,10 +171,10 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 	if a.doubts(e.Author, epoch) {
 		return
 	}
-	for i := range docket.Members(e.undecided() &^ e.refuted) {
-		if c := &e.Claims[i]; c.Kind == batch.Lost {
+	for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
+		c := &e.Claims[i]
+		if a.claimed[subjectOf(c)] = true; c.Kind == batch.Lost && e.stands>>i&1 == 0 {
 			a.backlog[c.Provider]++
-			a.claimed[subjectOf(c)] = true
 		}
 	}
 }
@@ -196,6 +196,12 @@ func (a *Agenda) Swamped(plan *challenge.Plan, p mesh.ProviderID) bool {
 // on the word of an accuser in good standing.
 func (a *Agenda) Claimed(t batch.Target) bool {
 	return a.Lost(t) || a.claimed[subject{batch.Lost, t.Provider, t.Item}]
+}
+
+// Restoring reports whether a lost copy is about to be rechecked, or needs no more votes to be restored.
+func (a *Agenda) Restoring(t batch.Target) bool {
+	s := subject{batch.Restored, t.Provider, t.Item}
+	return a.claimed[s] || a.suspicions[s] != nil
 }
 
 // moot reports whether deciding c would change nothing.

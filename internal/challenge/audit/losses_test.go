@@ -1,0 +1,235 @@
+package audit
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// lostItems returns the items that the latest verdict lists as lost.
+func (r *rig) lostItems() (items []mesh.ItemID) {
+	for _, row := range r.state.Placements {
+		if row.Lost {
+			items = append(items, row.Item)
+		}
+	}
+	return items
+}
+
+// delay makes reads take the time that it returns, or meet silence if that is too long.
+func (r *rig) delay(of func(batch.Target) time.Duration) {
+	r.adjust = func(_ int, c *Config) {
+		probe := c.Probe
+		c.Probe = func(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
+			takes, patience := of(t), view.Charter.Params.AnswerTime()
+			if time.Sleep(min(takes, patience)); takes > patience {
+				return nil, mesh.NoAnswer, nil
+			}
+			return probe(ctx, view, t)
+		}
+	}
+}
+
+func TestOneLossIsPunishedOnce(t *testing.T) {
+	for _, outcome := range []mesh.Outcome{mesh.BadData, mesh.NoAnswer} {
+		withRig(t, 2, 4, 43, func(r *rig) {
+			lost := r.items[0]
+			r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Item == lost.ID, outcome) }
+			r.startAll()
+			if r.verdict(); r.rows[0].Accusers == 0 {
+				r.t.Fatal("the loss was never hit")
+			}
+			r.verdict()
+			r.expectFailed()
+			r.expectNoFailures(2)
+			rest := r.items[2].Size + r.items[4].Size + r.items[6].Size
+			if row := r.rows[0]; !slices.Equal(r.lostItems(), []mesh.ItemID{lost.ID}) || row.PassingBytes != rest || !row.Verified() || row.Share == 0 {
+				r.t.Errorf("%v: the row is %+v, and %d copies are lost", outcome, row, len(r.lostItems()))
+			}
+		})
+	}
+}
+
+func TestOwningUpStopsTheDrawsAndErasesNoFailure(t *testing.T) {
+	for slots, fails := range map[float64]bool{-1: false, 4: true} { // before the copies go, and well after
+		withRig(t, 2, 40, 43, func(r *rig) {
+			admission := batch.Admission{Epoch: 1}
+			for i := 0; i < 40; i += 2 {
+				admission.Items = append(admission.Items, r.items[i].ID)
+			}
+			admission.Sign(catalogtest.ProviderKey(0), r.Genesis.ID())
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
+				return outcomeIf(r.now().After(r.at(1, 2)) && slices.Contains(admission.Items, t.Item), mesh.BadData)
+			}
+			tips := new(Tips)
+			r.adjust = func(seat int, c *Config) {
+				if seat == 3 {
+					c.Tips = tips
+				}
+			}
+			r.startAll()
+			r.until(1, slots)
+			if err := tips.Admit(admission, 7); err != nil {
+				r.t.Fatal(err)
+			}
+			if r.verdict(); r.rows[0].Standing.Failed() != fails || !slices.Equal(r.lostItems(), admission.Items) {
+				r.t.Errorf("admitted in slot %v: %v, with %d copies lost", slots, r.rows[0].Standing, len(r.lostItems()))
+			}
+			r.verdict()
+			r.expectFailed()
+			r.expectNoFailures(2)
+			if auditors := must(r.table.AuditorRows()); slices.ContainsFunc(auditors, func(a verdict.AuditorRow) bool { return a.Doubt == verdict.Idle }) {
+				r.t.Errorf("tickets of redrawn challenges did not check: %+v", auditors)
+			}
+		})
+	}
+}
+
+func TestTroubleIsNotLoss(t *testing.T) {
+	for name, trouble := range map[string]func(*rig){
+		"a proxy says 404 while its backend restarts, again and again": func(r *rig) {
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
+				return outcomeIf(t.Provider == 0 && r.now().Sub(r.at(1, 0))%(1300*time.Millisecond) < 700*time.Millisecond, mesh.BadData)
+			}
+		},
+		"the path drops large packets": func(r *rig) {
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
+				return outcomeIf(t.Provider == 0 && answerBytes(t) > 1400, mesh.NoAnswer)
+			}
+		},
+		"an item takes a fifth longer than the time to answer": func(r *rig) {
+			r.delay(func(t batch.Target) time.Duration {
+				return map[bool]time.Duration{true: rigAnswer * 6 / 5}[t.Item == r.items[0].ID]
+			})
+		},
+		"the disk is so busy that some items are never reached": func(r *rig) {
+			r.delay(func(t batch.Target) time.Duration {
+				return time.Duration(1-t.Provider) * map[bool]time.Duration{true: time.Minute, false: rigAnswer * 3 / 4}[t.Item[9] < 64]
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 2, 12, 43, func(r *rig) {
+				trouble(r)
+				r.startAll()
+				for range 3 {
+					if r.verdict(); len(r.lostItems()) > 0 || r.rows[0].Silences+r.rows[0].BadData == 0 {
+						r.t.Fatalf("verdict %d has %d copies lost, and the row %+v", r.table.Epoch, len(r.lostItems()), r.rows[0])
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestReadsBesideChallengesStayWithinATenthOfThePlan(t *testing.T) {
+	const providers, epochs = 800, 2
+	withRig(t, providers, 10, 1, func(r *rig) {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider%5 == 0 && t.Item[9] < 50, mesh.NoAnswer)
+		}
+		r.startAll()
+		for range epochs {
+			r.verdict()
+		}
+		slots := uint64(epochs*r.schedule.Slots + 2) // the next epoch's have begun
+		for seat, runner := range r.runners {
+			reads := runner.Stats().Reads
+			if other := reads.FollowUp + reads.Recheck + reads.SpotCheck + reads.Sweep; other > slots*providers/10 || other < slots*providers/20 {
+				r.t.Errorf("auditor %d made %+v", seat, reads)
+			}
+		}
+		if len(r.lostItems()) < providers/10 {
+			r.t.Errorf("the budget confirmed only %d losses", len(r.lostItems()))
+		}
+	})
+}
+
+func TestOneReportOfDamageLeadsToTheProvidersOtherLosses(t *testing.T) {
+	withRig(t, 1, 700, 10, func(r *rig) {
+		var mu sync.Mutex
+		var want []mesh.ItemID
+		for i := 0; i < len(r.items); i += 140 {
+			want = append(want, r.items[i].ID)
+		}
+		// Only the last chunk of each is gone, which challenges would hardly meet.
+		swept, repeats := map[mesh.ItemID]bool{}, 0
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			last := t.Offset+t.Length == t.Size
+			lost := last && slices.Contains(want, t.Item)
+			mu.Lock()
+			defer mu.Unlock()
+			if last && !lost && t.Length <= batch.ChunkBytes {
+				if swept[t.Item] {
+					repeats++
+				}
+				swept[t.Item] = true
+			}
+			return outcomeIf(lost, mesh.BadData)
+		}
+		tips := new(Tips)
+		r.adjust = func(_ int, c *Config) { c.Tips = tips }
+		for _, item := range r.items[:2] { // the second report is false
+			_ = tips.Damaged(docket.ClaimOn(batch.Lost, batch.Target{Item: item.ID, Size: item.Size}.Around(item.Size-1, 1)))
+		}
+		r.startAll()
+		if r.verdict(); !slices.Contains(r.lostItems(), want[0]) {
+			r.t.Fatal("the damage that was reported is not in the verdict")
+		}
+		r.verdict()
+		mu.Lock()
+		if repeats > len(swept)/10 { // challenges and controls meet a last chunk now and then
+			r.t.Errorf("%d copies were swept, with %d repeats", len(swept), repeats)
+		}
+		mu.Unlock()
+		if r.verdict(); !slices.Equal(r.lostItems(), want) {
+			r.t.Errorf("%d of %d losses were found", len(r.lostItems()), len(want))
+		}
+	})
+}
+
+// After a repair, a provider says 404 for most of what the epoch's plan still lists.
+func TestReleasedCopiesAreNeitherDrawnNorTakenForAShutOut(t *testing.T) {
+	for _, kept := range []int{2, 0} {
+		items := catalogtest.Items(40, 1, 1)
+		m := catalogtest.New(t, 7, catalogtest.Providers(1), items)
+		var dropped []mesh.ItemID
+		for _, item := range items[kept:] {
+			dropped = append(dropped, item.ID)
+		}
+		planned := m.Version
+		adopted := m.Change(t, catalog.Draft{Drop: dropped})
+		m.Version = planned
+		d := NewDesk(setup(m, 0))
+		d.learnLosses(0, adopted.Ref().Seq, new(docket.State))
+		failures, shutOuts := 0, 0
+		outcome := func(t batch.Target) mesh.Outcome { return outcomeIf(slices.Contains(dropped, t.Item), mesh.BadData) }
+		for slot := range mesh.Slot(4) {
+			s, end := must(d.Open(1, slot)), m.Genesis.Schedule.SlotStart(1, slot+1)
+			for ask, ok := s.Next(end); ok; ask, ok = s.Next(end) {
+				met := outcome(must(s.Target(ask)))
+				if s.Record(ask, met, 0); met.Failed() {
+					failures++
+				}
+			}
+			for r, ok := d.NextRead(end); ok; r, ok = d.NextRead(end) {
+				d.FinishRead(r, Answer{Outcome: outcome(r.Target)})
+			}
+			body := d.Close(s)
+			shutOuts += body.ShutOut.Len() + len(body.Claims)
+		}
+		// One that keeps nothing is still audited, since it is paid until the release is in force.
+		if (failures == 0) != (kept > 0) || shutOuts != 0 {
+			t.Errorf("%d copies kept: %d failures, and %d claims or reports of a shut-out", kept, failures, shutOuts)
+		}
+	}
+}
