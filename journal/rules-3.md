@@ -73,6 +73,10 @@ asking for every run to be whole would fail on a single skipped read.
 The median of a few reporters can be a liar's, and everyone absent would fall to a tenth of their trust for eight epochs. Trust now stands still unless a
 quorum made challenges, and empty batches do not enter the medians. Liars can freeze it only by staying away themselves.
 
+That was not enough. In a demo on a starved machine every auditor got through about a slot, and two that did less than the rest fell to 6% and 16%.
+So trust also stands still if the median auditor did under half of its work. Asking that of a whole quorum would let 99 liars freeze trust, with one
+crashed auditor, while they slander half of the providers.
+
 ## Smoothing
 
 Rules 2 existed only to make 5-minute epochs forget as slowly as hourly ones, and 60 s would have needed another. Rules 3 take the memory from the schedule.

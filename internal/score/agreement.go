@@ -98,8 +98,9 @@ func (c *conduct) present(seat int) bool {
 	return c.reported[seat] > 0 && (!c.Waits || c.work[seat] > 0)
 }
 
-// comparable reports whether enough auditors are present for their median to be
-// a standard. With fewer than a quorum, it could be a liar's.
+// comparable reports whether the median auditor is a standard for the others. Among
+// fewer than a quorum it could be a liar. And if it did under half of its work, the
+// whole mesh was in trouble, and who did a little more or less was chance.
 func (c *conduct) comparable() bool {
 	present := 0
 	for seat := range c.seats {
@@ -107,7 +108,10 @@ func (c *conduct) comparable() bool {
 			present++
 		}
 	}
-	return present >= mesh.Quorum(c.seats) || present > 0 && !c.Waits
+	if !c.Waits {
+		return present > 0
+	}
+	return present >= mesh.Quorum(c.seats) && 2*c.median(c.work) >= uint64(c.slots*c.layout.Total())
 }
 
 // median returns the middle value among the auditors that are present, of whom

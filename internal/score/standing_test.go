@@ -50,6 +50,20 @@ func TestPromise6WhatFLiarsSayAloneChangesNothing(t *testing.T) {
 	}
 }
 
+func TestTroubleForTheWholeMeshCostsNoTrust(t *testing.T) {
+	layout := evenly(3, 2)
+	for usual, falls := range map[int]bool{3: false, slots: true} {
+		all := slices.Repeat([]said{steady(layout)}, 7)
+		for seat := range all {
+			clear(all[seat][usual:])
+		}
+		clear(all[0][1:])
+		if trust := grade(established(7, layout), layout, all).Auditors[0].Trust; trust < unit/4 != falls || !falls && trust != unit {
+			t.Errorf("after one slot where most reported %d, trust is %d", usual, trust)
+		}
+	}
+}
+
 // Any number of honest auditors miss any slots, or lose all their providers.
 func TestPromise6AGoodProviderIsAtWorstDisputedHoweverManyAreMissing(t *testing.T) {
 	disputed := 0
