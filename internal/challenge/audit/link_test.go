@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
@@ -280,6 +282,97 @@ func TestAStalledProcessBlamesNoProvider(t *testing.T) {
 		r.expectNoFailures(1)
 		if passes, _ := r.reported(0, 1, 0); passes != 10 || r.runners[0].Stats().Voided == 0 {
 			r.t.Errorf("%d passes of a run, and stats of %+v", passes, r.runners[0].Stats())
+		}
+	})
+}
+
+// crowd is peers of which some answer after a delay, and the rest never.
+type crowd struct {
+	answering int
+	delay     time.Duration
+	now       time.Time
+	sent      []time.Time
+}
+
+func (c *crowd) Answers(round uint64, _ mesh.Roster) int {
+	if c.now.Sub(c.sent[round-1]) < c.delay {
+		return 0
+	}
+	return c.answering
+}
+
+func TestTheLinkHoldsWhileEnoughPeersAnswerInTime(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		auditors, silent int
+		answer, delay    time.Duration
+		holds            bool
+	}{
+		{1, 0, 5000 * ms, 0, true},
+		{4, 1, 200 * ms, 80 * ms, true},
+		{4, 2, 200 * ms, 0, false},
+		{7, 2, 600 * ms, 120 * ms, true},
+		{7, 0, 600 * ms, 200 * ms, false}, // as when TCP has had to resend
+		{31, 12, 800 * ms, 80 * ms, true},
+		{61, 20, 2000 * ms, 200 * ms, true},
+		{300, 99 + 20, 5000 * ms, 800 * ms, true},
+		{300, 99 + 21, 5000 * ms, 0, false},
+		{300, 0, 5000 * ms, 1300 * ms, false}, // a full uplink
+		{1000, 333, 5000 * ms, 400 * ms, true},
+	} {
+		charter := &mesh.Charter{Roster: make(mesh.Roster, c.auditors), Params: mesh.Params{AnswerMillis: uint64(c.answer / ms)}}
+		start := time.Unix(1_800_000_000, 0)
+		l, peers := new(link), &crowd{answering: c.auditors - 1 - c.silent, delay: c.delay, now: start}
+		for l.follow(charter); peers.now.Sub(start) < time.Minute; peers.now = peers.now.Add(l.pause(peers.now)) {
+			if l.judge(peers.now, peers); l.ping(peers.now) != 0 {
+				peers.sent = append(peers.sent, peers.now)
+			}
+		}
+		if whole := l.covers(start.Add(c.answer), peers.now.Add(-c.answer)); whole != c.holds || !c.holds && len(l.proven) > 0 {
+			t.Errorf("%+v: proven for %v", c, l.proven)
+		}
+		if most := max(60*pingsPerSecond/c.auditors, int(fewestRounds*time.Minute/c.answer)) + 1; len(peers.sent) > most {
+			t.Errorf("%+v: %d rounds in a minute", c, len(peers.sent))
+		}
+	}
+}
+
+// Auditor 0 is cut off for six slots, and gets its peers back two slots before its
+// providers. Two liars are ready to agree with whatever it then says of the others.
+func TestAnAuditorThatReachesNoProviderHarmsNobody(t *testing.T) {
+	withRig(t, 8, 5, 43, func(r *rig) {
+		cut := func() bool { return r.now().Before(r.at(1, 6.5)) }
+		r.answer = func(seat int, _ batch.Target) mesh.Outcome {
+			return outcomeIf(seat == 0 && r.now().Before(r.at(1, 8.5)), mesh.NoAnswer)
+		}
+		r.adjust = func(seat int, c *Config) {
+			if seat == 0 {
+				c.Peers = &rigPeers{cut: cut}
+			} else if seat > 4 {
+				c.Edit = func(_ batch.Origin, _ *challenge.Plan, body *batch.Body) { body.Idle = batch.NewSet([]int{1, 2, 3, 4}) }
+			}
+		}
+		r.startAll()
+		r.mu.Lock()
+		deaf := r.runners[0]
+		r.runners[0] = NewRunner(Config{}) // takes the batches that auditor 0 misses
+		r.mu.Unlock()
+		r.until(1, 6.5)
+		for _, b := range r.batches(func(b *batch.Batch) bool { return b.Author != 0 }) {
+			deaf.Hear(b)
+		}
+		r.mu.Lock()
+		r.runners[0] = deaf
+		r.mu.Unlock()
+		r.verdict()
+		r.expectFailed()
+		if named := r.batches(func(b *batch.Batch) bool { return b.Author == 0 && b.Idle.Len()+len(b.Claims) > 0 }); len(named) > 0 {
+			r.t.Errorf("in slot %d it reports %+v", named[0].Slot, named[0].Evidence)
+		}
+		for _, row := range must(r.table.AuditorRows())[1:5] {
+			if row.Trust < verdict.Unit*9/10 {
+				r.t.Errorf("an honest auditor has the row %+v", row)
+			}
 		}
 	})
 }
