@@ -97,6 +97,7 @@ func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *
 			checks = &spotChecks{slot: mesh.MaxSlots}
 			e.term.peers[b.Author] = checks
 		}
+		peerReaching := 2*b.Results.PassedRuns() > plan.Runs()
 		switch {
 		case a.Outcome == mesh.Pass && plan.Ticket(drawing.Lot(runs[0], 0), a.Data).Wins(challenge.Odds(b.Results.PassedRuns())):
 			checks.good++
@@ -104,8 +105,8 @@ func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *
 			e.idle[b.Author] = true
 		case len(runs) > 1:
 			e.testTickets(plan, drawing, b, runs[1:])
-		case a.Outcome.Failed() && e.reaching && checks.slot != e.slot:
-			// An auditor that cannot reach providers itself knows nothing of what its peers could.
+		case a.Outcome.Failed() && e.reaching && peerReaching && checks.slot != e.slot:
+			// Unless both reach most providers, they may be on two sides of a split.
 			checks.slot = e.slot
 			if checks.unreadable++; checks.unreadable >= unreadableBatches && checks.good == 0 {
 				e.idle[b.Author] = true

@@ -50,8 +50,8 @@ func TestPromisesHoldOnEverySeed(t *testing.T) {
 // A dead provider was disputed in the first, and an honest auditor found idle in the others.
 func TestRunsThatOnceFailed(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
-	for _, seed := range []uint64{526, 231, 1464} {
-		if _, err := Run(archives, seed, Options{}); err != nil {
+	for seed, auditors := range map[uint64]int{526: 0, 231: 0, 1464: 0, 286: 31} {
+		if _, err := Run(archives, seed, Options{Auditors: auditors}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
