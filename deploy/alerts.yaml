@@ -19,6 +19,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The next verdict is over a minute late. `auditmesh status` says why.
+      - alert: VerdictThin
+        expr: auditmesh_verdict_thin == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The latest verdict verified under half of the providers, so their standings are stale.
       - alert: QuorumAtRisk
         # More than half of the auditors that the mesh can spare are gone.
         expr: 2 * (auditmesh_roster_auditors - auditmesh_connected_auditors) > auditmesh_roster_auditors - auditmesh_quorum_auditors

@@ -40,6 +40,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
+// newestRules is the version of the scoring rules that a new mesh gets.
+var newestRules = mesh.DefaultParams().Rules
+
 // Run is an auditor, until ctx ends. It returns nil after a clean shutdown.
 // Everything that it has acknowledged or signed is on disk at all times, so
 // killing it is as safe as stopping it.
@@ -185,6 +188,10 @@ func (n *node) run(ctx context.Context) error {
 	}
 	n.log.Info("started", "mesh", n.cfg.Genesis.Name, "genesis", n.mesh.String(), "final_epoch", base.table.Epoch,
 		"peer", n.cfg.PeerListen, "http", n.cfg.HTTPListen)
+	if rules := base.after.Params.Rules; rules < newestRules {
+		n.log.Warn("the mesh scores by older rules, under which a split can fail good providers; once a quorum has upgraded, the archive should change them",
+			"rules", rules, "command", fmt.Sprint("auditmesh archive params rules=", newestRules))
+	}
 	if n.seams.Started != nil {
 		n.seams.Started(n)
 	}

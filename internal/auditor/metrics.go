@@ -61,11 +61,9 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	count := func(name, help string, value uint64, labels prometheus.Labels) {
 		emit(prometheus.CounterValue, name, help, float64(value), labels)
 	}
-	s, ready := n.status(), 0.0
-	if s.Ready {
-		ready = 1
-	}
-	gauge("ready", "1 if the auditor takes part and serves clients.", ready)
+	s, flag := n.status(), map[bool]float64{true: 1}
+	gauge("ready", "1 if the auditor takes part and serves clients.", flag[s.Ready])
+	gauge("verdict_thin", "1 if the latest verdict verified under half of the providers.", flag[s.Thin])
 	gauge("final_epoch", "The epoch of the latest verdict.", float64(s.Final))
 	gauge("verdict_late_seconds", "Time since the cutoff of the next verdict, or 0 before it.", s.Late.Seconds())
 	gauge("roster_auditors", "Auditors on the roster.", float64(s.Auditors))

@@ -34,6 +34,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	replica.Status
 	Root mesh.Hash `json:"root,omitzero"` // of the final epoch
+	// Thin says that the final epoch verified under half of the providers.
+	Thin bool `json:"thin"`
 
 	// FetchingHistory says that it has yet to ask for some of the verdicts that it should keep.
 	FetchingHistory bool `json:"fetching_history"`
@@ -88,7 +90,7 @@ func (n *node) status() Status {
 		s.Phase, s.Why = Stopped, "this auditor takes no part until it has read its records and can write more"
 	}
 	if s.Final = latest.table.Epoch; latest.certificate != nil {
-		s.Root = latest.certificate.Root
+		s.Root, s.Thin = latest.certificate.Root, latest.table.Thin()
 	}
 	s.Name = n.name()
 	s.Unreachable = unreachable(latest.roster(), n.network.States())

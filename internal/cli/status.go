@@ -71,6 +71,8 @@ func judgeStatus(s *auditor.Status) error {
 		return negative(errors.New("the auditor is not ready"))
 	case s.Late > auditor.LateAfter:
 		return negative(fmt.Errorf("verdict %d is late", s.Final+1))
+	case s.Thin:
+		return negative(fmt.Errorf("verdict %d verified under half of the providers", s.Final))
 	case len(s.Problems) > 0 || s.ClockOff:
 		return negative(errors.New("the auditor has a problem"))
 	}
@@ -89,6 +91,12 @@ func printStatus(w io.Writer, s *auditor.Status) {
 		line("latest verdict", "none yet")
 	} else {
 		line("latest verdict", "epoch %d, root %s", s.Final, s.Root.Short())
+	}
+	if s.Thin {
+		line("  THIN", "it verified under half of the providers; too few auditors were connected during its epoch")
+	}
+	if s.FetchingHistory && s.Root != (mesh.Hash{}) {
+		line("history", "earlier verdicts are being fetched")
 	}
 	timing := "on time"
 	if s.Late > auditor.LateAfter {

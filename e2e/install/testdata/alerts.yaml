@@ -15,6 +15,8 @@ tests:
       - {series: 'up{job="auditmesh", instance="AuditorDown"}', values: 0x30}
       - {series: 'auditmesh_ready{job="auditmesh", instance="AuditorNotReady"}', values: 0x30}
       - {series: 'auditmesh_verdict_late_seconds{job="auditmesh", instance="VerdictLate"}', values: 0+60x30}
+      - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="healthy"}', values: 0x30}
+      - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="VerdictThin"}', values: 1x30}
       - {series: 'auditmesh_clock_offset_seconds{job="auditmesh", instance="ClockOff"}', values: -3x30}
       - {series: 'auditmesh_disk_free_bytes{job="auditmesh", instance="DiskLow"}', values: 1000000000x30}
       - {series: 'auditmesh_disk_failures_total{job="auditmesh", instance="DiskFailing"}', values: 0x15 1x15}
@@ -40,6 +42,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="AuditorDown", instance="AuditorDown"}', value: 1}
           - {labels: '{alertname="AuditorNotReady", instance="AuditorNotReady"}', value: 1}
+          - {labels: '{alertname="VerdictThin", instance="VerdictThin"}', value: 1}
           - {labels: '{alertname="VerdictLate", instance="VerdictLate"}', value: 1}
           - {labels: '{alertname="ClockOff", instance="ClockOff"}', value: 1}
           - {labels: '{alertname="DiskLow", instance="DiskLow"}', value: 1}
