@@ -16,6 +16,7 @@ import (
 type entry struct {
 	docket.Filing
 	pinned             bool   // a verdict carries it, so it has one version
+	jobs               uint32 // claims of wrong jobs
 	busy, tried        uint32 // being rechecked; handed out in this slot
 	confirmed, refuted uint32
 	unsaid             uint32 // decided, and not yet in a batch
@@ -49,11 +50,12 @@ type Agenda struct {
 	// deterministic, so no provider can trick an honest auditor into that.
 	slanderers map[mesh.AuditorID]mesh.Epoch
 	suspicions map[subject]*suspicion
-	// backlog counts the undecided claims of loss that accusers in good standing
-	// have made about each provider, and claimed has what their claims of any kind are about. Both are as of
-	// the slot's start, plus what has been heard since.
+	// claimed has, for each copy, the oldest live claim by an accuser in good
+	// standing. Only that one is rechecked, or the votes would be split. backlog
+	// counts those of loss that are undecided. Both are as of the slot's start, plus
+	// what has been heard since.
+	claimed map[subject]*entry
 	backlog map[mesh.ProviderID]int
-	claimed map[subject]bool
 	handed  handed
 	losses
 }
@@ -64,7 +66,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		mesh: meshID, vouchers: vouchers, state: new(docket.State), tick: 1,
 		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
-		backlog: map[mesh.ProviderID]int{}, claimed: map[subject]bool{}, handed: newHanded(), losses: newLosses(),
+		backlog: map[mesh.ProviderID]int{}, claimed: map[subject]*entry{}, handed: newHanded(), losses: newLosses(),
 	}
 }
 
@@ -105,6 +107,11 @@ func (a *Agenda) account(epoch mesh.Epoch, id mesh.AuditorID, auditors int) *doc
 }
 
 func (a *Agenda) insert(e *entry) {
+	for i := range docket.Members(e.Open) {
+		if e.Claims[i].Kind == batch.WrongJob {
+			e.jobs |= 1 << i
+		}
+	}
 	at, _ := slices.BinarySearchFunc(a.entries, e.Origin, func(e *entry, o batch.Origin) int { return e.Compare(o) })
 	a.entries, a.filed[e.Origin] = slices.Insert(a.entries, at, e), e
 }
@@ -150,6 +157,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 		a.insert(e)
 	}
 	a.learnLosses(owed)
+	a.recount(epoch + 1)
 }
 
 // BeginSlot renews the budgets, and forgets what is too old to be decided.
@@ -159,10 +167,16 @@ func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
 	if epoch > docket.Lifetime {
 		a.dropThrough(epoch - docket.Lifetime)
 	}
+	for _, e := range a.entries {
+		e.tried = 0
+	}
+	a.recount(epoch)
+}
+
+func (a *Agenda) recount(epoch mesh.Epoch) {
 	clear(a.backlog)
 	clear(a.claimed)
 	for _, e := range a.entries {
-		e.tried = 0
 		a.countBacklog(e, epoch)
 	}
 }
@@ -173,7 +187,15 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 	}
 	for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
 		c := &e.Claims[i]
-		if a.claimed[subjectOf(c)] = true; c.Kind == batch.Lost && e.stands>>i&1 == 0 {
+		undecided := e.stands>>i&1 == 0
+		if undecided && e.confirmed>>i&1 != 0 && a.tick-e.reached[i] > stalledSlots {
+			continue // few others can have heard it
+		}
+		first := a.claimed[subjectOf(c)]
+		if first == nil || e.Compare(first.Origin) < 0 {
+			a.claimed[subjectOf(c)] = e
+		}
+		if first == nil && undecided && c.Kind == batch.Lost {
 			a.backlog[c.Provider]++
 		}
 	}
@@ -195,13 +217,13 @@ func (a *Agenda) Swamped(plan *challenge.Plan, p mesh.ProviderID) bool {
 // Claimed reports whether a copy is known to be lost, or is about to be rechecked
 // on the word of an accuser in good standing.
 func (a *Agenda) Claimed(t batch.Target) bool {
-	return a.Lost(t) || a.claimed[subject{batch.Lost, t.Provider, t.Item}]
+	return a.Lost(t) || a.claimed[subject{batch.Lost, t.Provider, t.Item}] != nil
 }
 
 // Restoring reports whether a lost copy is about to be rechecked, or needs no more votes to be restored.
 func (a *Agenda) Restoring(t batch.Target) bool {
 	s := subject{batch.Restored, t.Provider, t.Item}
-	return a.claimed[s] || a.suspicions[s] != nil
+	return a.claimed[s] != nil || a.suspicions[s] != nil
 }
 
 // moot reports whether deciding c would change nothing.

@@ -31,7 +31,8 @@ func TestAFloodFromRefutedAccusersDelaysNoTrueClaim(t *testing.T) {
 	c := newCourt(t)
 	a := c.agenda()
 	for liar := 7; liar < 10; liar++ {
-		c.hear(a, c.accuse(liar, 0, c.claim(batch.Lost, 3), c.claim(batch.Lost, 4), c.claim(batch.Lost, 5), c.claim(batch.Lost, 6)))
+		i := liar * testProviders
+		c.hear(a, c.accuse(liar, 0, c.claim(batch.Lost, i+3), c.claim(batch.Lost, i+4), c.claim(batch.Lost, i+5), c.claim(batch.Lost, i+6)))
 	}
 	for range 3 {
 		for _, slander := range c.due(a) {
@@ -292,4 +293,22 @@ func rosterOf(auditors int) (roster mesh.Roster) {
 		roster = append(roster, mesh.Auditor{ID: id})
 	}
 	return roster
+}
+
+func TestOnlyTheOldestClaimOfACopyIsRecheckedUnlessItStalls(t *testing.T) {
+	c := newCourt(t)
+	a := c.agenda()
+	for _, accuser := range []int{5, 2, 7} {
+		c.hear(a, c.accuse(accuser, 0, c.claim(batch.Lost, 0)))
+	}
+	var accusers []mesh.AuditorID
+	for range stalledSlots + 2 {
+		for _, due := range c.due(a) {
+			a.Conclude(due, Confirm)
+			accusers = append(accusers, due.Accuser)
+		}
+	}
+	if !slices.Equal(accusers, []mesh.AuditorID{2, 5}) {
+		t.Fatalf("rechecked the claims of %v", accusers)
+	}
 }

@@ -16,6 +16,8 @@ const (
 	// nextWavePercent join every waveSlots, by when the last wave's votes are heard.
 	nextWavePercent = 20
 	waveSlots       = 2
+	// stalledSlots is how long after its first wave a claim should have been decided.
+	stalledSlots = 4 * waveSlots
 	// lastSlots of an epoch have no waves, so that none puts a decision off to a later verdict.
 	lastSlots = 3
 )
@@ -69,64 +71,86 @@ func newHanded() handed {
 	return handed{accusers: map[mesh.AuditorID]int{}, copies: map[mesh.ProviderID]int{}, jobs: map[jobQueue]int{}}
 }
 
-// Claims are handed out in passes, the most useful first.
-const (
-	firstLosses  = iota // and restorations and jobs, within each accuser's share
-	withinShares        // other claims, likewise
-	doubtedShare        // those of accusers that were lately wrong, likewise
-	spareReads          // what the shares leave, for accusers in good standing
-	passes
-)
-
 // Due hands out the claims to recheck now. The caller answers each with Conclude.
 //
 // Every accuser has an equal share of the budget, so liars cannot bury a true
 // claim. Those that were lately wrong go last at each provider. They are not
-// ignored, because a provider can make an honest accuser look wrong. Within a
-// pass the oldest go first, so that all auditors work on the same claims.
-func (a *Agenda) Due(at Occasion, budget Budget) (due []Case) {
-	share, room := max(RecheckReads, budget.Reads/at.Auditors), map[mesh.ProviderID]int{}
-	for pass := range passes {
-		for _, e := range a.entries {
-			waiting := e.undecided() &^ (e.busy | e.tried | e.confirmed | e.refuted)
-			if waiting == 0 {
-				continue
-			}
-			doubted := a.doubts(e.Author, at.Epoch)
-			if doubted != (pass == doubtedShare) {
-				continue
-			}
-			for i := range docket.Members(waiting) {
-				c := Case{&e.Claims[i], e.Author, e, 1 << i}
-				if c.Kind == batch.WrongJob {
-					if e.tried |= c.bit; a.takeJob(at, c, doubted) {
-						due = append(due, c)
-					}
-					continue
-				}
-				if budget.Left < RecheckReads || pass != spareReads && a.handed.accusers[e.Author]+RecheckReads > share ||
-					pass == firstLosses && (a.handed.copies[c.Provider] > 0 || c.Kind == batch.Lost && a.Losses(c.Provider) > 0) {
-					continue
-				}
-				if _, known := room[c.Provider]; !known {
-					room[c.Provider] = budget.Room(c.Provider)
-				}
-				if room[c.Provider] <= 0 {
-					continue
-				}
-				if e.tried |= c.bit; a.moot(c.Claim, at.Epoch) || !a.inWave(at, e, i) {
-					continue
-				}
-				room[c.Provider] -= RecheckReads
-				budget.Left -= RecheckReads
-				a.handed.accusers[e.Author] += RecheckReads
-				a.handed.copies[c.Provider]++
-				e.busy |= c.bit
-				due = append(due, c)
+// ignored, because a provider can make an honest accuser look wrong. What the shares
+// leave goes to accusers in good standing. Otherwise the oldest go first, so that
+// all auditors work on the same claims.
+func (a *Agenda) Due(at Occasion, budget Budget) []Case {
+	d := dealer{Agenda: a, Occasion: at, Budget: budget, room: map[mesh.ProviderID]int{}}
+	var trusted, doubted []*entry
+	for _, e := range a.entries {
+		if e.waiting() == 0 {
+			continue
+		}
+		doubt := a.doubts(e.Author, at.Epoch)
+		for i := range docket.Members(e.waiting() & e.jobs) {
+			if c := e.claim(i); a.takeJob(at, c, doubt) {
+				d.due = append(d.due, c)
 			}
 		}
+		if e.tried |= e.jobs; doubt {
+			doubted = append(doubted, e)
+		} else {
+			trusted = append(trusted, e)
+		}
 	}
-	return due
+	share := max(RecheckReads, budget.Reads/at.Auditors)
+	d.deal(trusted, share, func(c *batch.Claim) bool { // first losses and restorations
+		return a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored || a.Losses(c.Provider) == 0)
+	})
+	d.deal(trusted, share, nil)
+	d.deal(doubted, share, nil)
+	d.deal(trusted, budget.Reads, nil)
+	return d.due
+}
+
+func (e *entry) waiting() uint32 {
+	return e.undecided() &^ (e.busy | e.tried | e.confirmed | e.refuted)
+}
+
+func (e *entry) claim(i int) Case { return Case{&e.Claims[i], e.Author, e, 1 << i} }
+
+// dealer is the state of one call of Due.
+type dealer struct {
+	*Agenda
+	Occasion
+	Budget
+	room map[mesh.ProviderID]int
+	due  []Case
+}
+
+// deal hands out claims about copies, up to so many reads for each accuser in the
+// slot. If only is not nil, it takes just those.
+func (d *dealer) deal(entries []*entry, share int, only func(*batch.Claim) bool) {
+	for _, e := range entries {
+		spent := d.handed.accusers[e.Author]
+		for i := range docket.Members(e.waiting()) {
+			if d.Left < RecheckReads || spent+RecheckReads > share {
+				break
+			}
+			c := e.claim(i)
+			room, known := d.room[c.Provider]
+			if !known {
+				room = d.Room(c.Provider)
+				d.room[c.Provider] = room
+			}
+			if room <= 0 || only != nil && !only(c.Claim) {
+				continue
+			}
+			e.tried |= c.bit
+			if first := d.claimed[subjectOf(c.Claim)]; first != nil && first != e || d.moot(c.Claim, d.Epoch) || !d.inWave(d.Occasion, e, i) {
+				continue
+			}
+			d.room[c.Provider], d.Left, spent = room-RecheckReads, d.Left-RecheckReads, spent+RecheckReads
+			d.handed.accusers[e.Author] = spent
+			d.handed.copies[c.Provider]++
+			e.busy |= c.bit
+			d.due = append(d.due, c)
+		}
+	}
 }
 
 // Charge corrects an accuser's share by the reads that a case of a copy really took.

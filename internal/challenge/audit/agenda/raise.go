@@ -72,7 +72,7 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 	for _, s := range queue {
 		c := &s.claim
 		quota, isJob := subject{kind: c.Kind, provider: c.Provider}, c.Kind == batch.WrongJob
-		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.claimed[subjectOf(c)] && a.Losses(c.Provider) > 0) ||
+		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.claimed[subjectOf(c)] != nil && a.Losses(c.Provider) > 0) ||
 			s.echoes == 2 && s.found+1 > a.settled || c.Kind == batch.Lost && a.Losses(c.Provider) > 0 && a.Swamped(at.Plan, c.Provider)
 		s.waited = s.waited || s.echoes > 0
 		if !waits && used[quota] < account.Left(at.Plan, c) && (!isJob || !jobClaimed) {
