@@ -176,6 +176,30 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Busy"}
+  /v1/admissions:
+    post:
+      tags: [intake]
+      operationId: submitAdmission
+      summary: Hand over a provider's signed list of lost copies, for the running epoch or the next. The body is one admission.
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "204": {description: "The admission will be carried, unless the auditor stops first."}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Refused"}
+        "429": {description: This auditor's share of the epoch is used up. Ask another.}
+        "503": {$ref: "#/components/responses/Busy"}
+  /v1/damage:
+    post:
+      tags: [intake]
+      operationId: reportDamage
+      summary: Say that a copy is missing or wrong, so that the auditor reads it. The body is one claim of kind 0.
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "204": {description: The report waits for the auditor's spare reads.}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {description: Too many reports are waiting. Ask another.}
   /v1/modules/{hash}:
     parameters: [{$ref: "#/components/parameters/Hash"}]
     get:

@@ -82,7 +82,7 @@ func TestACopyIsNotAskedForBeforeItIsDue(t *testing.T) {
 }
 
 // slowDraw follows docs/challenges.md word for word.
-func slowDraw(items []catalog.Item, seed challenge.Seed, run, attempt int) batch.Target {
+func slowDraw(v batch.Version, items []catalog.Item, seed challenge.Seed, run, attempt int) batch.Target {
 	lot := sha256.Sum256(slices.Concat([]byte("auditmesh/challenge\x00"), seed[:],
 		[]byte{byte(run >> 24), byte(run >> 16), byte(run >> 8), byte(run), byte(attempt)}))
 	scale := func(at int, n uint64) uint64 {
@@ -104,17 +104,20 @@ func slowDraw(items []catalog.Item, seed challenge.Seed, run, attempt int) batch
 			at -= item.Size
 		}
 	}
-	offset := at / 1024 * 1024
-	return batch.Target{Item: item.ID, Size: item.Size, Offset: offset, Length: min(uint64(lot[4]/2%4+1)*1024, item.Size-offset)}
+	offset, chunks := at/1024*1024, map[batch.Version]byte{batch.V1: lot[4]/2%4 + 1, batch.V2: 1}[v]
+	return batch.Target{Item: item.ID, Size: item.Size, Offset: offset, Length: min(uint64(chunks)*1024, item.Size-offset)}
 }
 
 func TestDrawsFollowTheWrittenRule(t *testing.T) {
 	m, items := found(t, 4, 300)
-	p, seed := plan(t, m, 1), challenge.Seed{7}
-	for i := range 3000 {
-		got, err := p.Draw(0, challenge.Cast(seed, i*977, i%21))
-		if want := slowDraw(items, seed, i*977, i%21); err != nil || got != want {
-			t.Fatalf("draw %d is %v, %v; want %v", i, got, err, want)
+	for rules, version := range map[uint64]batch.Version{1: batch.V1, 3: batch.V2} {
+		m.SetParams(t, func(p *mesh.Params) { p.Rules = rules })
+		p, seed := plan(t, m, 1), challenge.Seed{7}
+		for i := range 3000 {
+			got, err := p.Draw(0, challenge.Cast(seed, i*977, i%21))
+			if want := slowDraw(version, items, seed, i*977, i%21); err != nil || got != want {
+				t.Fatalf("rules %d: draw %d is %v, %v; want %v", rules, i, got, err, want)
+			}
 		}
 	}
 }
@@ -171,16 +174,16 @@ func TestAnyoneCanExpandAPosition(t *testing.T) {
 	header := batch.Header{Epoch: 2, Slot: 9, Author: 1, Catalog: m.Version.Ref().Seq}
 	b := batch.Sign(m.Auditors[1], m.Genesis.ID(), header, batch.Body{Results: batch.Compress(results)})
 	for attempt, want := range []mesh.Outcome{mesh.Pass, mesh.Pass, mesh.BadData, mesh.NotAsked} {
-		o, err := p.Expand(m.Genesis.Schedule, []*batch.Batch{b}, 5, attempt)
+		o, err := p.Expand(m.Genesis.Schedule, []*batch.Batch{b}, 5, attempt, nil)
 		_, slot, _ := m.Genesis.Schedule.At(o.Moment)
-		if err != nil || o.Outcome != want || o.Auditor != 1 || slot != 9 || o.Target != slowDraw(items, b.Seed(), 5, attempt) {
+		if err != nil || o.Outcome != want || o.Auditor != 1 || slot != 9 || o.Target != slowDraw(batch.V2, items, b.Seed(), 5, attempt) {
 			t.Errorf("attempt %d is %+v, %v", attempt, o, err)
 		}
 	}
-	if _, err := p.Expand(m.Genesis.Schedule, []*batch.Batch{b}, p.Runs(), 0); !errors.Is(err, challenge.ErrNoSuchPosition) {
+	if _, err := p.Expand(m.Genesis.Schedule, []*batch.Batch{b}, p.Runs(), 0, nil); !errors.Is(err, challenge.ErrNoSuchPosition) {
 		t.Errorf("a run past the plan gave %v", err)
 	}
-	if _, err := plan(t, m, 3).Expand(m.Genesis.Schedule, []*batch.Batch{b}, 0, 0); err == nil {
+	if _, err := plan(t, m, 3).Expand(m.Genesis.Schedule, []*batch.Batch{b}, 0, 0, nil); err == nil {
 		t.Error("a batch was expanded under another epoch's plan")
 	}
 }

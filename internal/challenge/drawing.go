@@ -67,6 +67,12 @@ func (d *Drawing) Target(run, attempt int) (batch.Target, error) {
 	return d.From(d.plan.Provider(run), d.Lot(run, attempt), int(d.redraws[batch.Redraw{Run: run, Attempt: attempt}.Position()]))
 }
 
+// First reports whether a position is sure to have asked for its first draw. It reads no catalog.
+func (d *Drawing) First(run, attempt int) bool {
+	return d.redraws[batch.Redraw{Run: run, Attempt: attempt}.Position()] == 0 &&
+		(d.newest == nil || !d.newest.ReleasedSince(d.plan.Provider(run), d.plan.Catalog.Ref().Seq))
+}
+
 // From returns what a lot asks of a provider if its batch names the draw from.
 func (d *Drawing) From(p mesh.ProviderID, lot Lot, from int) (batch.Target, error) {
 	t, draw, err := d.unreleased(p, lot, from)

@@ -26,8 +26,8 @@ type Observation struct {
 
 // Expand returns the observation at a position of the last of batches, which
 // are one author's from the epoch's first on. The plan must be that of its epoch
-// and catalog version.
-func (p *Plan) Expand(s mesh.Schedule, batches []*batch.Batch, run, attempt int) (Observation, error) {
+// and catalog version, and at is as for Drawing.
+func (p *Plan) Expand(s mesh.Schedule, batches []*batch.Batch, run, attempt int, at func(seq uint64) (Catalog, error)) (Observation, error) {
 	b := batches[len(batches)-1]
 	if seq := p.Catalog.Ref().Seq; b.Epoch != p.Epoch || b.Catalog != seq {
 		return Observation{}, fmt.Errorf("the batch is of epoch %d and catalog %d, and the plan of epoch %d and catalog %d",
@@ -37,15 +37,18 @@ func (p *Plan) Expand(s mesh.Schedule, batches []*batch.Batch, run, attempt int)
 		return Observation{}, fmt.Errorf("%w: run %d, attempt %d; the plan has %d runs of at most %d attempts",
 			ErrNoSuchPosition, run, attempt, p.Runs(), batch.MaxPasses+1)
 	}
-	lot := Cast(b.Seed(), run, attempt)
-	target, err := p.Draw(p.Provider(run), lot)
+	drawing, err := p.Drawing(b, at)
+	if err != nil {
+		return Observation{}, err
+	}
+	target, err := drawing.Target(run, attempt)
 	if err != nil {
 		return Observation{}, err
 	}
 	return Observation{
 		Auditor: b.Author, Epoch: b.Epoch, Slot: b.Slot, Run: run, Attempt: attempt,
 		Target:  target,
-		Moment:  NewWindow(s, b.Epoch, b.Slot).Moment(lot.Phase()).UTC(),
+		Moment:  NewWindow(s, b.Epoch, b.Slot).Moment(drawing.Lot(run, attempt).Phase()).UTC(),
 		Outcome: batch.ReadLast(batches, run, 1)[0].Outcome(attempt),
 	}, nil
 }

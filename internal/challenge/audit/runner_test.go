@@ -36,7 +36,7 @@ func TestEveryChallengeIsWhatTheRevealedSeedSays(t *testing.T) {
 		batches := r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 })
 		for _, b := range batches {
 			for run := range plan.Runs() {
-				o, err := plan.Expand(r.schedule, []*batch.Batch{b}, run, 0)
+				o, err := plan.Expand(r.schedule, []*batch.Batch{b}, run, 0, nil)
 				if _, asked := seen.Load(o); err != nil || !asked || b.Results.At(run) != batch.Passed {
 					r.t.Fatalf("%+v was not asked once and passed (%v)", o, err)
 				}

@@ -45,7 +45,7 @@ func Cases(o CaseOptions) (rows []CaseRow, err error) {
 	if o.Liars < 0 || o.Liars > mesh.Faulty(o.Auditors) {
 		return nil, fmt.Errorf("%d auditors tolerate 0 to %d liars, not %d", o.Auditors, mesh.Faulty(o.Auditors), o.Liars)
 	}
-	for _, simulate := range []func(CaseOptions, string) ([]CaseRow, error){caseSteady, caseMassLoss, caseCheats} {
+	for _, simulate := range []func(CaseOptions, string) ([]CaseRow, error){caseSteady, caseMassLoss, caseAdmissions, caseCheats} {
 		dir, err := os.MkdirTemp("", "auditmesh-cases-")
 		if err != nil {
 			return nil, err

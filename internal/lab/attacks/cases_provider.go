@@ -18,7 +18,8 @@ import (
 type caseProvider struct {
 	id         mesh.ProviderID
 	placements int
-	runsJobs   bool
+	runsJobs   bool   // and so has a key
+	sizes      uint64 // if not 0, providers that share it have items of the same sizes
 	items      []catalog.Item
 
 	drops    float64      // share of requests
@@ -58,9 +59,13 @@ func caseCatalog(r *rand.Rand, providers []*caseProvider) (listed []catalog.Prov
 			listed[id].RunsJobs, listed[id].Key = true, catalogtest.ProviderKey(p.id).Public().Sign
 		}
 		holders := []catalog.Holder{{Provider: p.id}}
+		sizes := r
+		if p.sizes != 0 {
+			sizes = rand.New(rand.NewPCG(p.sizes, 0))
+		}
 		for range p.placements {
 			itemID := mesh.Sum("case item", binary.BigEndian.AppendUint64(nil, r.Uint64()))
-			p.items = append(p.items, catalog.Item{ID: mesh.ItemID(itemID), Size: uint64(4096 * math.Exp2(8*r.Float64())), Holders: holders})
+			p.items = append(p.items, catalog.Item{ID: mesh.ItemID(itemID), Size: uint64(4096 * math.Exp2(8*sizes.Float64())), Holders: holders})
 		}
 		items = append(items, p.items...)
 	}

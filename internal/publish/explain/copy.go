@@ -37,6 +37,12 @@ func newCopy(id mesh.ItemID, item *proof.ItemVerdict, p mesh.ProviderID) *Copy {
 // the copy's holder, and keeps those that asked for the item. Callers go back
 // epoch by epoch until there are Checks.
 func (c *Copy) Search(e Epoch, catalogAt func(seq uint64) (challenge.Catalog, error)) error {
+	adopted := func(seq uint64) (challenge.Catalog, error) {
+		if seq != e.Header.Next.Catalog.Seq && !slices.ContainsFunc(e.Header.Readable, func(r mesh.CatalogRef) bool { return r.Seq == seq }) {
+			return nil, nil
+		}
+		return catalogAt(seq)
+	}
 	for _, ref := range e.Header.Readable {
 		version, err := catalogAt(ref.Seq)
 		if err != nil {
@@ -58,7 +64,11 @@ func (c *Copy) Search(e Epoch, catalogAt func(seq uint64) (challenge.Catalog, er
 			if b.Catalog != ref.Seq {
 				continue
 			}
-			if err := c.searchBatch(e.Schedule, plan, asks, &series, b); err != nil {
+			drawing, err := plan.Drawing(b, adopted)
+			if err == nil {
+				err = c.searchBatch(e.Schedule, plan, drawing, asks, &series, b)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -68,18 +78,20 @@ func (c *Copy) Search(e Epoch, catalogAt func(seq uint64) (challenge.Catalog, er
 	return nil
 }
 
-func (c *Copy) searchBatch(s mesh.Schedule, plan *challenge.Plan, asks func(challenge.Lot) bool, series *batch.Series, b *batch.Batch) error {
+func (c *Copy) searchBatch(s mesh.Schedule, plan *challenge.Plan, drawing *challenge.Drawing, asks func(challenge.Lot) bool, series *batch.Series, b *batch.Batch) error {
 	p := c.Holder.Provider.ID
 	for i, result := range series.Read(b, plan.First(p), plan.RunsOf(p)) {
 		run := plan.First(p) + i
 		for attempt := range result.Challenges() {
-			lot := challenge.Cast(b.Seed(), run, attempt)
-			if !asks(lot) {
+			lot := drawing.Lot(run, attempt)
+			if drawing.First(run, attempt) && !asks(lot) {
 				continue
 			}
-			target, err := plan.Draw(p, lot)
+			target, err := drawing.Target(run, attempt)
 			if err != nil {
 				return err
+			} else if target.Item != c.Item {
+				continue
 			}
 			c.Checks = append(c.Checks, challenge.Observation{
 				Auditor: b.Author, Epoch: b.Epoch, Slot: b.Slot, Run: run, Attempt: attempt,
