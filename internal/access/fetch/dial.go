@@ -14,9 +14,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// headStarts is the time to answer, in units of the head start that one address
-// of a name has on the next: 250 ms by default, as RFC 8305 advises.
-const headStarts = 20
+const (
+	// headStarts is the time to answer, in units of the head start that one address
+	// of a name has on the next: 250 ms by default, as RFC 8305 advises.
+	headStarts = 20
+	// A handshake that meets silence is begun again after each of the first
+	// redials quarters of the time to answer, unless the system is as quick: it
+	// sends a lost first packet again after systemRetry.
+	redials     = 2
+	systemRetry = time.Second
+)
 
 // dialer connects to providers. It resolves names itself and dials only the
 // literal addresses that it checked, so a name cannot change in between.
@@ -45,9 +52,22 @@ func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (
 
 // race returns the first connection that any target accepts. Each is tried once
 // the one before has failed or had its head start, so a dead one costs little.
-func (d *dialer) race(ctx context.Context, targets []netip.AddrPort, deadline time.Time) (_ net.Conn, err error) {
-	if len(targets) == 1 {
-		return d.attempt(ctx, targets[0], deadline)
+func (d *dialer) race(ctx context.Context, targets []netip.AddrPort, deadline time.Time) (net.Conn, error) {
+	return first(ctx, len(targets), d.config.Timeout/headStarts, false, func(ctx context.Context, i int) (net.Conn, error) {
+		quarter, tries := d.config.Timeout/4, 1
+		if quarter < systemRetry {
+			tries += redials
+		}
+		return first(ctx, tries, quarter, true, func(ctx context.Context, _ int) (net.Conn, error) { return d.attempt(ctx, targets[i], deadline) })
+	})
+}
+
+// first returns the first connection that one of n tries makes, and closes any
+// other. A try begins when the one before has had its head start, or has failed.
+// If failure is final, it ends them all: a refusal earns no second chance.
+func first(ctx context.Context, n int, headStart time.Duration, final bool, try func(context.Context, int) (net.Conn, error)) (_ net.Conn, err error) {
+	if n == 1 {
+		return try(ctx, 0)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	type result struct {
@@ -63,20 +83,20 @@ func (d *dialer) race(ctx context.Context, targets []netip.AddrPort, deadline ti
 			}
 		}
 	}()
-	for running > 0 || len(targets) > 0 {
+	for begun := 0; running > 0 || begun < n; {
 		var next <-chan time.Time
-		if len(targets) > 0 {
-			go func(target netip.AddrPort) {
-				conn, err := d.attempt(ctx, target, deadline)
+		if begun < n {
+			go func(i int) {
+				conn, err := try(ctx, i)
 				results <- result{conn, err}
-			}(targets[0])
-			targets, running, next = targets[1:], running+1, time.After(d.config.Timeout/headStarts)
+			}(begun)
+			begun, running, next = begun+1, running+1, time.After(headStart)
 		}
 		select {
 		case <-next:
 		case r := <-results:
-			if running--; r.err == nil {
-				return r.conn, nil
+			if running--; r.err == nil || final {
+				return r.conn, r.err
 			} else if err == nil || OutcomeOf(err) == mesh.NotAsked {
 				err = r.err
 			}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -151,5 +152,28 @@ func TestAMachineWithNoAuthoritiesSaysSoAndBlamesNoProvider(t *testing.T) {
 	_, got, err := New(config).Challenge(t.Context(), Source{URL: server.URL}, mesh.ItemID{}, 9, 0, 9)
 	if got != mesh.NotAsked || !errors.Is(err, errNoAuthorities) || !errors.Is(config.Check(), errNoAuthorities) {
 		t.Errorf("got %v, %v; at start, %v", got, err, config.Check())
+	}
+}
+
+func TestASilentHandshakeIsBegunAgainButARefusedOneIsNot(t *testing.T) {
+	for _, c := range []struct {
+		silent, dials int32
+		took          time.Duration
+	}{{0, 1, 0}, {1, 2, 150 * time.Millisecond}, {2, 3, 300 * time.Millisecond}, {3, 3, 600 * time.Millisecond}} {
+		bubble.Test(t, func(t *testing.T) {
+			var dials atomic.Int32
+			f := New(Config{Timeout: 600 * time.Millisecond, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				if dials.Add(1) <= c.silent {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return nil, syscall.ECONNREFUSED
+			}})
+			began := time.Now()
+			_, got, _ := f.Challenge(t.Context(), Source{URL: "http://203.0.113.1"}, mesh.ItemID{}, 9, 0, 9)
+			if took := time.Since(began); got != mesh.NoAnswer || dials.Load() != c.dials || took != c.took {
+				t.Errorf("%+v gave %v after %d dials and %v", c, got, dials.Load(), took)
+			}
+		})
 	}
 }

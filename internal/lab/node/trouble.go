@@ -53,8 +53,8 @@ func (n *node) generate(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
 
 func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, error) {
 	if act := n.doing(scenario.Lossy); act != nil && rand.Float64() < act.Share() {
-		<-ctx.Done()
-		return nil, ctx.Err()
+		unheard, _ := net.Pipe() // the read is lost, not just a packet that would be sent again
+		return unheard, nil
 	}
 	farm, err := netip.ParseAddrPort(address)
 	if err != nil {
