@@ -8,7 +8,7 @@ epoch: 60s
 warmup: 45s
 patience: 30s
 farms: 1
-clients: {count: 2000, processes: 2, lookups_per_second: 500, reads_per_second: 50, jobs_per_epoch: 63000}
+clients: {count: 2000, processes: 2, lookups_per_second: 500, reads_per_second: 50, jobs_per_epoch: 21000, job_surge: {from: start 2, times: 3}}
 auditor_groups: {liars/forkers: 20, liars/hoarders: 20, liars/stallers: 20, liars/slanderers: 20, liars/claimants: 19}
 provider_groups: {shy: 2000, holed: 800, dead: 1200, flaky: 8000, giant: 1}
 largest: giant

@@ -1,12 +1,12 @@
-# Full scale with every challenge made for real, on its own connection. It needs
-# a core for each auditor and a few hundred more, so it is meant for separate machines.
+# A calm day at full scale, with every challenge real, in one-minute epochs. It needs
+# two cores for each auditor and several hundred more, so it is meant for separate machines.
 auditors: 300
 providers: 40000
 items: 12000000
-epochs: 2
-epoch: 5m
+epochs: 10
+epoch: 60s
 warmup: 45s
-patience: 45s
+patience: 30s
 farms: 1
 clients: {count: 2000, processes: 2, lookups_per_second: 500, reads_per_second: 50, jobs_per_epoch: 21000}
 auditor_groups: {colluders: 60}

@@ -8,7 +8,7 @@ warmup: 15s
 patience: 30s
 farms: 4
 params: {min_runs: 31}
-clients: {count: 200, processes: 1, lookups_per_second: 50, reads_per_second: 5, jobs_per_epoch: 6300}
+clients: {count: 200, processes: 1, lookups_per_second: 50, reads_per_second: 5, jobs_per_epoch: 2100, job_surge: {from: start 2, times: 3}}
 auditor_groups: {liars/forkers: 2, liars/hoarders: 2, liars/stallers: 2, liars/slanderers: 2, liars/claimants: 2}
 provider_groups: {shy: 200, holed: 80, dead: 120, flaky: 800, giant: 1}
 largest: giant

@@ -101,7 +101,11 @@ func (c *crowd) drive(ctx context.Context, name string, t traffic) {
 	)
 	for due := time.Now(); ctx.Err() == nil; wait.Until(ctx, due) {
 		begun := due
-		due = due.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))
+		rate := perSecond
+		if surge := c.Clients.JobSurge; t.surges && surge.Times > 0 && due.After(surge.From.Time(c.Schedule)) {
+			rate *= surge.Times
+		}
+		due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
 		u := c.users[rand.IntN(len(c.users))]
 		v := u.verdict.Load()
 		if v == nil {

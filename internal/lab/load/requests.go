@@ -20,15 +20,16 @@ import (
 // traffic is one kind of request. Each checks its answer against the world.
 type traffic struct {
 	perSecond float64
+	surges    bool
 	request   func(context.Context, *user, *client.Verdict) error
 }
 
 func (c *crowd) traffic() map[string]traffic {
 	return map[string]traffic{
-		"row":  {c.Clients.LookupsPerSecond / 2, c.lookUpProvider},
-		"item": {c.Clients.LookupsPerSecond / 2, c.lookUpItem},
-		"get":  {c.Clients.ReadsPerSecond, c.get},
-		"job":  {float64(c.Clients.JobsPerEpoch) / c.Epoch.Seconds(), c.runJob},
+		"row":  {c.Clients.LookupsPerSecond / 2, false, c.lookUpProvider},
+		"item": {c.Clients.LookupsPerSecond / 2, false, c.lookUpItem},
+		"get":  {c.Clients.ReadsPerSecond, false, c.get},
+		"job":  {float64(c.Clients.JobsPerEpoch) / c.Epoch.Seconds(), true, c.runJob},
 	}
 }
 

@@ -78,6 +78,11 @@ type Clients struct {
 	LookupsPerSecond float64 `yaml:"lookups_per_second"`
 	ReadsPerSecond   float64 `yaml:"reads_per_second"`
 	JobsPerEpoch     int     `yaml:"jobs_per_epoch"`
+	// JobSurge, if it is set, changes the rate of jobs from a moment on.
+	JobSurge struct {
+		From  Moment  `yaml:"from"`
+		Times float64 `yaml:"times"`
+	} `yaml:"job_surge"`
 }
 
 // Network spreads auditors over sites in turn, and slows the links between sites.
