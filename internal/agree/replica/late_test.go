@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -72,5 +73,31 @@ func TestABacklogThatIsWorkedOffAdoptsNothing(t *testing.T) {
 	w.move(0, w.nodes[:2]...)
 	if e := w.runToAdoption(9); e != 7 {
 		t.Fatalf("verdict %d adopted the change, not the first one on time", e)
+	}
+}
+
+// Auditor 3 is slow to show what it has for each epoch, and the others need no seal of its.
+func TestABacklogHasTheBatchesOfASlowAuditor(t *testing.T) {
+	w := newWorld(t, 4, 2).startAll()
+	w.runUntil(time.Second)
+	w.move(1, w.nodes[:2]...)
+	w.runUntil(w.cutoff(8))
+	healed := w.now
+	w.tamper = func(from, to *node, p Packet) exchange.Message {
+		if from.id != 3 || w.now == healed {
+			return p.Message
+		}
+		if p.Message.Kind() == KindReport {
+			w.at(w.now+800*time.Millisecond, func() { w.inject(from, to, p.Epoch, p.Message) })
+		}
+		if kind := p.Message.Kind(); kind == KindReport || kind == exchange.KindSealed {
+			return nil
+		}
+		return p.Message
+	}
+	w.move(0, w.nodes[:2]...)
+	w.expectFinal(8, w.now+epochLength)
+	for e := range mesh.Epoch(8) {
+		w.expectBatches(e+1, 8)
 	}
 }

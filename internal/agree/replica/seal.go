@@ -28,9 +28,17 @@ type settling struct {
 
 // sealTiming tracks one epoch's wait to be sealed.
 type sealTiming struct {
-	ripe      bool // our clock and a quorum's have passed cutoff
-	syncUntil time.Duration
-	lookAt    time.Duration
+	ripe   bool // our clock and a quorum's have passed cutoff
+	ripeAt time.Duration
+	late   bool // it was long past cutoff by then, or we have lost state
+	lookAt time.Duration
+}
+
+func (t *sealTiming) syncUntil() time.Duration {
+	if t.late {
+		return t.ripeAt + lateSync
+	}
+	return t.ripeAt + promptSync
 }
 
 func (e *epoch) sealed() bool { return e.seated() && e.pool.SealOf(e.seat) != nil }
@@ -63,17 +71,26 @@ func (m *Machine) trySeal(e *epoch) {
 		return
 	}
 	if !e.ripe {
-		e.ripe, e.syncUntil = true, m.now.Mono+promptSync
-		if e.forgotten || m.now.Mono > m.mono(cutoff)+settleTime {
-			e.syncUntil = m.now.Mono + lateSync
-		}
+		e.ripe, e.ripeAt, e.late = true, m.now.Mono, e.forgotten || m.now.Mono > m.mono(cutoff)+settleTime
+	}
+	if e.late && m.now.Mono < e.ripeAt+promptSync && m.peersLag(e) && !m.due(e.ripeAt+promptSync) {
+		return
 	}
 	m.tickPool(e)
-	if e.pool.Syncing() && !m.due(e.syncUntil) {
+	if e.pool.Syncing() && !m.due(e.syncUntil()) {
 		return
 	}
 	e.pool.Seal(m.now.Mono, m.adoptable(e))
 	m.note(Sealed, e.Epoch, e.pool.SealOf(e.seat).Digest)
+}
+
+// peersLag reports whether a peer has yet to open e. While a backlog is worked
+// off, only then does it show the batches that it has signed for e.
+func (m *Machine) peersLag(e *epoch) bool {
+	return slices.ContainsFunc(e.others, func(id mesh.AuditorID) bool {
+		p := m.peers[id]
+		return m.recent(p) && p.reportOn+2 < e.Epoch
+	})
 }
 
 // clocksPass returns, in order, when each auditor that we have lately heard
