@@ -78,7 +78,7 @@ type try struct {
 // judged on the rest. It checks once an epoch, and at once if a read finds a loss.
 // A copy on a disk that is missing or hung is never admitted: see Lost.
 func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) {
-	a := &admitter{server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{}}
+	a := s.newAdmitter(verdicts, schedule, log)
 	for ctx.Err() == nil {
 		pause := min(schedule.SlotLength()/looksPerSlot, 5*time.Second)
 		if err := a.step(ctx); err != nil && ctx.Err() == nil {
@@ -87,6 +87,10 @@ func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Sch
 		}
 		wait.For(ctx, pause)
 	}
+}
+
+func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) *admitter {
+	return &admitter{server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{}}
 }
 
 func (a *admitter) step(ctx context.Context) error {

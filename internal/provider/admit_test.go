@@ -1,0 +1,111 @@
+package provider
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// fakeVerdicts is a mesh that notes what is admitted to it.
+type fakeVerdicts struct {
+	Duty
+	placed           []catalog.Placement
+	marked, admitted []mesh.ItemID
+	listings         int
+}
+
+func (f *fakeVerdicts) Latest(context.Context) (Duty, bool)           { return f.Duty, true }
+func (f *fakeVerdicts) Marked(context.Context) ([]mesh.ItemID, error) { return f.marked, nil }
+
+func (f *fakeVerdicts) Placements(context.Context) ([]catalog.Placement, error) {
+	f.listings++
+	return f.placed, nil
+}
+
+func (f *fakeVerdicts) Admit(_ context.Context, items []mesh.ItemID) error {
+	f.admitted = append(f.admitted, items...)
+	return nil
+}
+
+// owning is a daemon with four copies, whose admitter is stepped by hand.
+type owning struct {
+	*daemon
+	*fakeVerdicts
+	admitter *admitter
+	data     [][]byte
+}
+
+func startOwning(t *testing.T) *owning {
+	o := &owning{daemon: start(t, nil), fakeVerdicts: &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1}}}
+	for i := range byte(4) {
+		o.data = append(o.data, randomBytes(i, 50_000))
+		o.placed = append(o.placed, catalog.Placement{Item: o.add(o.data[i]).ID, Size: 50_000})
+	}
+	o.admitter = o.newAdmitter(o.fakeVerdicts, mesh.NewSchedule(time.Now().Add(-90*time.Minute), time.Hour), slog.New(slog.DiscardHandler))
+	o.expectAdmitted("with nothing lost")
+	return o
+}
+
+func (o *owning) id(i int) mesh.ItemID { return content.ID(o.data[i]) }
+
+func (o *owning) remove(i int) { check(o.t, os.Remove(o.folder.path(content.ItemPath(o.id(i))))) }
+
+// nextEpoch has a verdict list some copies as lost, and lets all waits run out.
+func (o *owning) nextEpoch(marked ...mesh.ItemID) {
+	o.Duty.Epoch++
+	o.marked, o.Duty.Lost, o.admitter.nextScan = marked, uint32(len(marked)), time.Time{}
+	clear(o.admitter.tries)
+}
+
+func (o *owning) expectAdmitted(when string, want ...mesh.ItemID) {
+	o.t.Helper()
+	o.admitted = nil
+	for range 3 {
+		check(o.t, o.admitter.step(o.t.Context()))
+	}
+	slices.SortFunc(want, catalog.CompareIDs)
+	if slices.SortFunc(o.admitted, catalog.CompareIDs); !slices.Equal(o.admitted, want) {
+		o.t.Fatalf("%s: admitted %v, want %v", when, o.admitted, want)
+	}
+}
+
+func TestOneReadThatMeetsALossHasAllLossesAdmittedUntilTheyAreMarked(t *testing.T) {
+	o := startOwning(t)
+	o.remove(0)
+	o.remove(1)
+	o.overwrite(content.ItemPath(o.id(2)), 40_000)
+	o.serves(o.data[0])
+	o.expectAdmitted("after a read met a missing copy", o.id(0), o.id(1))
+	o.serves(o.data[2])
+	o.expectAdmitted("after a read met damage", o.id(2))
+	o.nextEpoch(o.id(0), o.id(2))
+	o.expectAdmitted("when the verdict lacks one, and one is damaged", o.id(1), o.id(2))
+	o.add(o.data[1])
+	o.add(o.data[2])
+	o.nextEpoch(o.id(0), o.id(2))
+	if o.expectAdmitted("after a repair"); o.listings != 1 {
+		t.Errorf("the placements were listed %d times", o.listings)
+	}
+}
+
+func TestNothingIsAdmittedThatIsUnmountedReleasedOrNotDue(t *testing.T) {
+	o := startOwning(t)
+	items := o.folder.path(itemsDir)
+	check(t, os.Rename(items, items+".away"))
+	o.nextEpoch()
+	o.expectAdmitted("while the disk is away")
+	check(t, os.Rename(items+".away", items))
+
+	o.remove(0)
+	o.placed = append(o.placed[1:], catalog.Placement{Item: mesh.ItemID{1}, Size: 1, Due: 100})
+	o.Duty.Catalog++
+	o.nextEpoch()
+	o.expectAdmitted("after a copy was released, and another placed")
+}
