@@ -127,7 +127,12 @@ func (s *site) command(args ...string) *exec.Cmd {
 }
 
 func (s *site) start(name, port string, args ...string) {
-	cmd := s.command(append(args, "--listen", s.host(name)+port)...)
+	s.launch(name, port, append(args, "--listen", s.host(name)+port)...)
+}
+
+// launch starts a command, and waits until it listens.
+func (s *site) launch(name, port string, args ...string) {
+	cmd := s.command(args...)
 	log := must(os.OpenFile(s.path(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log

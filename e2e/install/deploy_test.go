@@ -11,12 +11,12 @@ import (
 )
 
 func TestEachAlertFiresOnItsFaultAndNoOther(t *testing.T) {
-	run(t, "testdata", nil, "promtool", "test", "rules", "alerts.yaml")
+	run(t, "testdata", nil, "promtool", "test", "rules", "alerts.yaml", "archive-alerts.yaml")
 }
 
 // systemd only warns of a setting that it does not know, so any output is a fault.
 func TestSystemdAcceptsTheUnits(t *testing.T) {
-	for _, name := range []string{"auditmesh-auditor.service", "auditmesh-provider.service"} {
+	for _, name := range []string{"auditmesh-auditor.service", "auditmesh-provider.service", "auditmesh-repair.service"} {
 		text, err := os.ReadFile(filepath.Join(checkout, "deploy", name))
 		check(t, err)
 		unit := filepath.Join(t.TempDir(), name)

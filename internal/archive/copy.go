@@ -54,7 +54,7 @@ type Copying struct {
 	DryRun bool
 	// Made, unless nil, hears of each copy, from one goroutine at a time.
 	Made func(Copy)
-	// Listed, unless nil, is called after each change, and may submit it.
+	// Listed, unless nil, is called after each change that is signed midway, and may submit it.
 	Listed func()
 	// Parallel is how many items are copied at once. The default goes by their size.
 	Parallel int
@@ -72,6 +72,9 @@ type Copied struct {
 	Failed   Listing[Problem] `json:"failed"`   // items that are still short of copies
 	// Outdated counts the items that were replaced before they got any copy.
 	Outdated uint64 `json:"outdated"`
+	// NamesStored reports that a new manifest is in the mesh, and NamesFailed why one is not.
+	NamesStored bool   `json:"names_stored,omitempty"`
+	NamesFailed string `json:"names_failed,omitempty"`
 	// StruckOut is the providers that were given up on, each with its last error.
 	StruckOut Listing[Problem] `json:"struck_out"`
 }
@@ -95,6 +98,7 @@ type copier struct {
 	files    map[mesh.ItemID][]string // of this round's items
 	outdated map[mesh.ItemID]bool     // of those, the ones that are only earlier versions
 	uploader upload.Uploader
+	holdBack bool // sign nothing: the caller lists what was done
 
 	mu     sync.Mutex
 	known  []catalog.Provider
@@ -115,7 +119,7 @@ func (a *Archive) beginCopying(how Copying) error {
 	if how.DryRun {
 		return nil
 	}
-	return a.ready()
+	return a.Ready()
 }
 
 // work does the task that plan gives each item of todo, in order, and signs what
@@ -148,6 +152,14 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	if err := c.findFiles(tasks); err != nil {
 		return err
 	}
+	err := c.runAll(ctx, tasks)
+	if err == nil {
+		err = c.sign()
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (c *copier) runAll(ctx context.Context, tasks []task) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var workers sync.WaitGroup
@@ -155,29 +167,36 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	if err != nil {
 		stop()
 	}
-	if workers.Wait(); err == nil {
-		err = c.sign()
-	}
-	return cmp.Or(err, ctx.Err())
+	workers.Wait()
+	return err
 }
 
-func (how Copying) atOnce() int { return cmp.Or(max(how.Parallel, 0), smallAtOnce) }
+// atOnce returns the room for items under way, given what the user asked for, if
+// anything, and weigh how much of it an item takes.
+func atOnce(parallel int) int64 { return int64(cmp.Or(max(parallel, 0), smallAtOnce)) }
+
+func weigh(parallel int, size uint64) int64 {
+	if parallel <= 0 && size > smallItem {
+		return smallAtOnce / largeAtOnce
+	}
+	return 1
+}
 
 // launch starts tasks as there is room for them, until ctx ends, and signs now
 // and then what they have done.
 func (c *copier) launch(ctx context.Context, tasks []task, workers *sync.WaitGroup) error {
-	room := semaphore.NewWeighted(int64(c.atOnce()))
+	room := semaphore.NewWeighted(atOnce(c.Parallel))
 	for _, t := range tasks {
-		weight := int64(1)
-		if c.Parallel <= 0 && t.item.Size > smallItem {
-			weight = smallAtOnce / largeAtOnce
-		}
+		weight := weigh(c.Parallel, t.item.Size)
 		if room.Acquire(ctx, weight) != nil {
 			break
 		}
-		if c.changeIsDue() {
+		if !c.holdBack && c.changeIsDue() {
 			if err := c.sign(); err != nil {
 				return err
+			}
+			if c.Listed != nil && !c.DryRun {
+				c.Listed()
 			}
 		}
 		switch t.need = c.admit(t, workers); {
@@ -215,10 +234,7 @@ func (c *copier) sign() error {
 	if err == nil {
 		err = c.merge(done)
 	}
-	if err = errors.Join(err, a.Close()); err == nil && c.Listed != nil {
-		c.Listed()
-	}
-	return err
+	return errors.Join(err, a.Close())
 }
 
 // merge signs results into the newest version. It releases one old copy for each
@@ -288,7 +304,7 @@ func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
 	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClient(), Secret: a.secret}
 	if t, ok := c.uploader.HTTP.Transport.(*http.Transport); ok {
-		t.MaxIdleConns = c.atOnce()
+		t.MaxIdleConns = int(atOnce(c.Parallel))
 	}
 	c.pool, err = newPool(a.Version, how.Targets, how.Trials)
 	return c, err

@@ -70,10 +70,16 @@ func (c courier) compare(ctx context.Context) error {
 		return err
 	}
 	ours, _, err := c.store.Charter(head.Seq)
-	if err == nil && next.Prev == head.Root && next.Signer == ours.Archive { // so no auditor can make one up
+	if err == nil && follows(next, head, ours) {
 		err = fmt.Errorf("%w, number %d", errAhead, next.Seq)
 	}
 	return err
+}
+
+// follows reports whether h is the archive's own next change after last, whose
+// charter is given. No auditor can make one up.
+func follows(h *catalog.Header, last mesh.CatalogRef, charter *mesh.Charter) bool {
+	return h.Seq == last.Seq+1 && h.Prev == last.Root && h.Signer == charter.Archive
 }
 
 // newestHeld searches for the last change that the auditor has. It usually

@@ -63,8 +63,9 @@ type fixture struct {
 }
 
 type host struct {
-	dir  string
-	down atomic.Bool
+	dir       string
+	down      atomic.Bool
+	authority *provider.Authority
 }
 
 func newFixture(t *testing.T, providers int) *fixture {
@@ -72,10 +73,10 @@ func newFixture(t *testing.T, providers int) *fixture {
 	f.Archive = must(Init(t.TempDir(), "", auditorRecords(4)...))
 	t.Cleanup(func() { f.Close() })
 	for i := range providers {
-		h, name := &host{dir: t.TempDir()}, fmt.Sprint("p", i)
+		h, name := &host{dir: t.TempDir(), authority: provider.ArchiveOnly(f.Version.Charter().Archive)}, fmt.Sprint("p", i)
 		daemon := provider.NewServer(provider.Config{
 			Store: must(provider.OpenFolder(h.dir)), Secret: meshtest.Key(name),
-			Authority: provider.ArchiveOnly(f.Version.Charter().Archive), Log: slog.New(slog.DiscardHandler),
+			Authority: h.authority, Log: slog.New(slog.DiscardHandler),
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if h.down.Load() {

@@ -50,7 +50,7 @@ func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, err
 		return nil, err
 	}
 	defer lock.Close()
-	if err := a.ready(); err != nil {
+	if err := a.Ready(); err != nil {
 		return nil, err
 	}
 	im := &importer{archive: a, items: inventory.NewSorter(a.dir), began: a.Now().UnixNano()}

@@ -38,7 +38,7 @@ type Listed struct {
 // all of them, or none if any line is wrong. It removes nothing.
 func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventory) (*Listed, error) {
 	if !how.DryRun {
-		if err := a.ready(); err != nil {
+		if err := a.Ready(); err != nil {
 			return nil, err
 		}
 	}

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -12,8 +14,8 @@ import (
 // Place uploads items until each has the given number of holders, from the
 // imported files or else from other holders.
 func (a *Archive) Place(ctx context.Context, copies int, how Copying) (*Copied, error) {
-	if copies < 1 || copies > catalog.MaxHolders {
-		return nil, fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
+	if err := checkCopies(copies); err != nil {
+		return nil, err
 	}
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
@@ -21,7 +23,7 @@ func (a *Archive) Place(ctx context.Context, copies int, how Copying) (*Copied, 
 	todo := newBacklog(a.dir)
 	defer todo.close()
 	err := a.Version.Items(func(it catalog.Item) error {
-		if len(it.Holders) >= copies {
+		if len(it.Holders) >= copies || sealed.IsNote(it) {
 			return nil
 		}
 		return todo.add(it.ID, rank{})
@@ -32,6 +34,29 @@ func (a *Archive) Place(ctx context.Context, copies int, how Copying) (*Copied, 
 	return a.work(ctx, todo, how, func(it catalog.Item) task {
 		return task{item: it, need: copies - len(it.Holders), sources: holderIDs(it)}
 	})
+}
+
+// PlaceWithNames is StoreNames and then Place. The names go first, since placing may
+// take days, and trouble with them does not hold up the data.
+func (a *Archive) PlaceWithNames(ctx context.Context, copies int, how Copying) (*Copied, error) {
+	if how.DryRun {
+		return a.Place(ctx, copies, how)
+	}
+	stored, namesErr := a.StoreNames(ctx, copies, how)
+	got, err := a.Place(ctx, copies, how)
+	if got != nil && namesErr != nil {
+		got.NamesFailed = namesErr.Error()
+	} else if got != nil {
+		got.NamesStored = stored
+	}
+	return got, cmp.Or(err, ctx.Err())
+}
+
+func checkCopies(copies int) error {
+	if copies < 1 || copies > catalog.MaxHolders {
+		return fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
+	}
+	return nil
 }
 
 // Move copies items from a provider to others, and releases each old copy once
@@ -176,8 +201,10 @@ func (a *Archive) eachHeld(name string, ids []mesh.ItemID, visit func(catalog.It
 }
 
 // listed returns an item that must be in the catalog.
-func (a *Archive) listed(id mesh.ItemID) (catalog.Item, error) {
-	it, found, err := a.Version.Item(id)
+func (a *Archive) listed(id mesh.ItemID) (catalog.Item, error) { return listedIn(a.Version, id) }
+
+func listedIn(v *catalog.Version, id mesh.ItemID) (catalog.Item, error) {
+	it, found, err := v.Item(id)
 	if err == nil && !found {
 		err = fmt.Errorf("item %s is not in the catalog", id)
 	}

@@ -78,8 +78,8 @@ func (a *Archive) begin() error {
 	return a.settle()
 }
 
-// ready returns the reason, if any, why a change could not be signed after long work.
-func (a *Archive) ready() error { return errors.Join(a.begin(), a.Close()) }
+// Ready returns the reason, if any, why a change could not be signed after long work.
+func (a *Archive) Ready() error { return errors.Join(a.begin(), a.Close()) }
 
 func (a *Archive) loadKey() (err error) {
 	current := func() bool { return a.Version == nil || a.secret.Public().Sign == a.Version.Charter().Archive }

@@ -220,7 +220,12 @@ func glimpseID(line []byte) (id mesh.ItemID, found bool) {
 // path. If it fails, the old manifest stays. The caller holds its lock.
 func (a *Archive) replaceManifest(fill func(write func(File) error) error) error {
 	durable.RemoveStale(a.dir, "."+ManifestFile+"*", 0) // left by an import that was killed
-	return durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return writeManifest(f, fill) })
+	s := a.loadStored()
+	err := durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return writeManifest(f, fill) })
+	if err != nil || len(s.Merged) == 0 {
+		return err
+	}
+	return a.saveStored(s)
 }
 
 func writeManifest(out io.Writer, fill func(write func(File) error) error) error {

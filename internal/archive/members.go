@@ -55,6 +55,11 @@ func (a *Archive) editMembers(edit func(*members) error) error {
 			return err
 		}
 	}
+	if m.nextKey != nil {
+		if d.Items, err = a.keyNote(m.nextKey); err != nil {
+			return err
+		}
+	}
 	return a.commitBefore(o.Scheduled, o, d, cmp.Or(m.nextKey, a.secret))
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -113,7 +114,10 @@ func (h *Health) eachNeed(v *catalog.Version, policy Policy, visit func(Need) er
 }
 
 func (h *Health) assess(it catalog.Item, policy Policy) Need {
-	need := Need{Item: it, Missing: max(policy.Copies-len(it.Holders), 0)}
+	need := Need{Item: it}
+	if !sealed.IsNote(it) {
+		need.Missing = max(policy.Copies-len(it.Holders), 0)
+	}
 	for _, holder := range it.Holders {
 		switch p := holder.Provider; {
 		case h.gone(p, policy):

@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
-	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -63,10 +61,6 @@ func (s *source) download(ctx context.Context) error {
 	}
 	_, err := download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, s.file)
 	return err
-}
-
-func holder(p *catalog.Provider, tier download.Tier) download.Holder {
-	return download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name, Tier: tier}
 }
 
 func (s *source) close() {

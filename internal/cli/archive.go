@@ -24,6 +24,8 @@ const problemsShown = 10
 // lockRetry is how often a command looks whether another has finished.
 const lockRetry = 50 * time.Millisecond
 
+var errInterrupted = errors.New("interrupted, and safe to run again")
+
 func newArchiveCommand() *cobra.Command {
 	f := new(archiveFlags)
 	cmd := &cobra.Command{
@@ -43,7 +45,7 @@ it, and it takes force two epochs later.`,
 		title    string
 		commands []*cobra.Command
 	}{
-		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand()}},
+		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Items:", []*cobra.Command{
 			f.importCommand(), f.filesCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
@@ -65,8 +67,12 @@ type archiveFlags struct {
 	noSubmit bool
 }
 
+func addArchiveFlag(flags *pflag.FlagSet, dir *string) {
+	flags.StringVar(dir, "archive", "archive", "the archive's `folder`")
+}
+
 func (f *archiveFlags) add(flags *pflag.FlagSet) {
-	flags.StringVar(&f.dir, "archive", "archive", "the archive's `folder`")
+	addArchiveFlag(flags, &f.dir)
 	flags.StringVar(&f.key, "archive-secret", "", "the archive's key `file` (default: archive.key in its folder)")
 	flags.BoolVar(&f.noSubmit, "no-submit", false, "sign the change, and leave sending it to 'archive submit'")
 }
@@ -76,6 +82,11 @@ func (f *archiveFlags) open(cmd *cobra.Command) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.connect(cmd, a), nil
+}
+
+// connect gives an archive the command's progress, patience and view of the mesh.
+func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.Archive {
 	progress := progressPace()
 	a.Progress = func(items, bytes uint64) {
 		progress.Do(func() { cmd.PrintErrf("%s done so far, %s\n", humanize.Comma(int64(items)), humanize.IBytes(bytes)) })
@@ -88,7 +99,16 @@ func (f *archiveFlags) open(cmd *cobra.Command) (*archive.Archive, error) {
 	if !f.noSubmit {
 		a.Guard = func(roster mesh.Roster) error { return a.Vet(cmd.Context(), roster) }
 	}
-	return a, nil
+	return a
+}
+
+// submitting returns what delivers the changes that long work signs on its way.
+// One that fails goes with the last.
+func (f *archiveFlags) submitting(cmd *cobra.Command, a *archive.Archive) func() {
+	if f.noSubmit || a.Genesis == nil {
+		return nil
+	}
+	return func() { _, _ = a.Submit(cmd.Context()) }
 }
 
 // An outcome is what a command did to the archive, besides signing.
@@ -111,7 +131,7 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 		signed := a.Signed
 		a.Close() // delivery can be slow
 		if errors.Is(err, context.Canceled) {
-			err = errors.New("interrupted, and safe to run again")
+			err = errInterrupted
 		}
 		if err != nil && signed {
 			return fmt.Errorf("%w; the work done is signed as change %d, which 'archive submit' sends", err, a.Version.Ref().Seq)

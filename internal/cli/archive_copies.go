@@ -10,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -18,69 +17,38 @@ import (
 // copyFlags are shared by the commands that upload.
 type copyFlags struct {
 	archive.Copying
-	verdicts clientFlags
+	mesh meshFlags
 }
 
 func (f *copyFlags) add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.DryRun, "dry-run", false, "say what would be copied, and change nothing")
 	cmd.Flags().Var((*byteCount)(&f.MaxBytes), "max-bytes", "upload at most this much, such as 500GB (default: no limit)")
 	cmd.Flags().IntVar(&f.Parallel, "parallel", 0, "items copied at once (default: 8, or 64 of up to 1 MiB)")
-	f.verdicts.add(cmd)
-	genesis := cmd.PersistentFlags().Lookup("genesis")
-	f.verdicts.genesis, genesis.DefValue, genesis.Usage = "", "", "the mesh's genesis `file` (default: the archive's own)"
+	f.mesh.add(cmd)
 }
 
-// health returns what the latest verdict of the archive's mesh says of copies.
-func (f *copyFlags) health(cmd *cobra.Command, a *archive.Archive) (*archive.Health, error) {
-	if a.Genesis == nil {
-		return nil, errors.New("the mesh is not founded yet, so there is no verdict")
-	}
-	f.verdicts.genesis = cmp.Or(f.verdicts.genesis, a.Path(archive.GenesisFile))
-	if g, err := mesh.LoadGenesis(f.verdicts.genesis); err == nil && g.ID() != a.Genesis.ID() {
-		return nil, fmt.Errorf("%s is not the genesis of this archive's mesh", f.verdicts.genesis)
-	}
-	c, err := f.verdicts.open(cmd)
-	if err != nil {
-		return nil, err
-	}
-	v, err := f.verdicts.choose(cmd, c)
-	if err != nil {
-		return nil, err
-	}
-	table, err := v.Table(cmd.Context())
-	if err != nil {
-		return nil, err
-	}
-	return archive.NewHealth(table.Epoch, table.Providers, table.Findings), nil
-}
-
-// avoidFailed keeps new copies from providers that fail, if there is a verdict
-// to say which. Placing must still work while the mesh is down.
+// avoidFailed keeps new copies from providers that fail, if there is a verdict to say which.
 func (f *copyFlags) avoidFailed(cmd *cobra.Command, a *archive.Archive) {
-	if a.Genesis == nil || a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First)) {
-		return
-	}
-	if health, err := f.health(cmd, a); err != nil {
-		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", err)
-	} else {
+	if health := f.mesh.healthIfAny(cmd, a); health != nil {
 		f.Targets, f.Trials = health.Usable, health.Untested
 	}
+}
+
+func (f *copyFlags) prepare(cmd *cobra.Command, a *archive.Archive) (err error) {
+	if cmd.Flags().Changed("max-bytes") && f.MaxBytes == 0 {
+		return usageError(errors.New("--max-bytes must be above 0; --dry-run copies nothing"))
+	}
+	f.Fetcher, err = f.mesh.fetcher(a)
+	return err
 }
 
 // copying returns a RunE that makes copies, and delivers the change that lists them.
 func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *archive.Archive, args []string) (*archive.Copied, error)) func(*cobra.Command, []string) error {
 	return af.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-		allow, err := fetch.ParseAllow(f.verdicts.allow)
-		if err != nil {
-			return outcome{}, usageError(err)
+		if err := f.prepare(cmd, a); err != nil {
+			return outcome{}, err
 		}
-		if cmd.Flags().Changed("max-bytes") && f.MaxBytes == 0 {
-			return outcome{}, usageError(errors.New("--max-bytes must be above 0; --dry-run copies nothing"))
-		}
-		if a.Genesis != nil && a.Genesis.Test {
-			allow = append(allow, fetch.Loopback...)
-		}
-		f.Fetcher = fetch.New(fetch.Config{Allow: allow})
+		f.Listed = af.submitting(cmd, a)
 		plan := bufio.NewWriter(cmd.OutOrStdout())
 		if f.DryRun && !wantsJSON(cmd) {
 			f.Made = func(c archive.Copy) {
@@ -95,6 +63,9 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 		if got.Failed.Count > 0 {
 			out.shortfall = fmt.Errorf("%d items are still short of copies", got.Failed.Count)
 		}
+		if got.NamesFailed != "" {
+			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the names are not stored in the mesh: %s", printable(got.NamesFailed)))
+		}
 		return out, nil
 	})
 }
@@ -107,6 +78,9 @@ func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
 	printProblems(w, "short of copies:", got.Failed)
 	printProblems(w, "gave up on provider", got.StruckOut)
 	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)
+	if got.NamesStored {
+		fmt.Fprintln(w, "Stored the names in the mesh, encrypted.")
+	}
 	if got.Outdated > 0 {
 		fmt.Fprintf(w, "%d earlier versions of files were replaced before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
 	}
@@ -123,6 +97,7 @@ func (f *archiveFlags) placeCommand() *cobra.Command {
 		Short: "Upload items until each has enough copies",
 		Long: `Each copy goes to the provider daemon that holds least and has room, under another
 payee if there is one. It is listed only once the provider has confirmed it.
+The manifest is stored too, encrypted, so that 'archive recover' can get it back.
 Run the command again to go on after an interruption.`,
 		Example: "  auditmesh archive place --copies 3",
 		Args:    cobra.NoArgs,
@@ -131,7 +106,7 @@ Run the command again to go on after an interruption.`,
 				cmd.PrintErrln("warning: the catalog has no items; 'archive import' lists files")
 			}
 			how.avoidFailed(cmd, a)
-			return a.Place(cmd.Context(), copies, how.Copying)
+			return a.PlaceWithNames(cmd.Context(), copies, how.Copying)
 		}),
 	}
 	how.add(cmd)

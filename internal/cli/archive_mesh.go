@@ -196,12 +196,19 @@ func (f *archiveFlags) rotateKeyCommand() *cobra.Command {
 		Example: `  auditmesh keys archive --name films --out next
   auditmesh archive rotate-key next.key && mv next.key archive/archive.key`,
 		Args: cobra.ExactArgs(1),
-		RunE: f.simply(func(a *archive.Archive, args []string) error {
+		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			next, err := keys.Load(args[0])
-			if err != nil {
-				return err
+			if err == nil {
+				err = a.RotateKey(next)
 			}
-			return a.RotateKey(next)
+			if err != nil || a.Genesis == nil {
+				return outcome{}, err
+			}
+			from := a.Genesis.Schedule.Cutoff(a.Earliest()).UTC()
+			return outcome{details: map[string]time.Time{"uploads_from": from}, text: func(w io.Writer) {
+				fmt.Fprintf(w, "Providers take uploads under the new key from the verdict of epoch %d, at about %s. Until then place, move and repair must wait.\n",
+					a.Earliest(), from.Format(time.RFC3339))
+			}}, nil
 		}),
 	}
 }

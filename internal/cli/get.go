@@ -42,7 +42,7 @@ The exit code is 3 if the item is not listed, or if no holder passes and no othe
 	cmd.Flags().StringVarP(&f.out, "output", "o", "", "`file` to write, which appears only when complete (default: standard output)")
 	cmd.Flags().Var(&f.offset, "offset", "first byte to read, counting from 0")
 	cmd.Flags().Var(&f.length, "length", "read at most this much (default: to the end)")
-	cmd.Flags().StringVar(&f.archive, "archive", "archive", "the archive's `folder`, for a PATH")
+	addArchiveFlag(cmd.Flags(), &f.archive)
 	return f.mesh.add(cmd)
 }
 

@@ -14,9 +14,11 @@ import (
 )
 
 type repairFlags struct {
-	archive archiveFlags
-	copies  copyFlags
-	policy  archive.Policy
+	archive   archiveFlags
+	copies    copyFlags
+	policy    archive.Policy
+	following bool
+	metrics   string
 }
 
 func newRepairCommand() *cobra.Command {
@@ -27,17 +29,29 @@ func newRepairCommand() *cobra.Command {
 		Long: `A copy is gone if the latest verdict confirms it lost, or if its provider has failed
 for several epochs in a row. Worst items first, each is read from a holder,
 verified, and uploaded to a provider that has room and does not fail. Only then
-is the old copy released. The command is safe to interrupt and to repeat.`,
-		Example: "  auditmesh repair list\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB",
+is the old copy released. The command is safe to interrupt and to repeat.
+
+With --follow it does this after every verdict, and other commands can change the
+archive meanwhile. With --dry-run as well it needs no key, and only keeps --metrics.`,
+		Example: "  auditmesh repair list\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
 		RunE: f.copies.copying(&f.archive, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*archive.Copied, error) {
-			health, err := f.copies.health(cmd, a)
+			health, err := f.copies.mesh.health(cmd, a)
 			if err != nil {
 				return nil, err
 			}
 			return a.Repair(cmd.Context(), health, f.policy, f.copies.Copying)
 		}),
 	}
+	once := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if f.following {
+			return f.follow(cmd)
+		}
+		return once(cmd, args)
+	}
+	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running, and repair after each verdict; --max-bytes is then for each")
+	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, "also raise every item to this many copies (default: as many as the catalog lists)")
@@ -65,7 +79,7 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	health, err := f.copies.health(cmd, a)
+	health, err := f.copies.mesh.health(cmd, a)
 	if err != nil {
 		return err
 	}

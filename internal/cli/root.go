@@ -41,6 +41,7 @@ func commands() []*cobra.Command {
 		newKeysCommand(),
 		newArchiveCommand(),
 		newRepairCommand(),
+		newRestoreCommand(),
 		newRewardsCommand(),
 		newProviderCommand(),
 		newVerdictCommand(),

@@ -1,0 +1,43 @@
+# Prometheus alert rules for `auditmesh repair --follow`, scraped as job auditmesh-archive.
+groups:
+  - name: auditmesh-archive
+    rules:
+      - alert: RepairDown
+        expr: up{job="auditmesh-archive"} == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Nothing is repairing or watching the archive's copies.
+      - alert: ItemsWithNoCopy
+        expr: auditmesh_archive_items{good_copies="0"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Items have no good copy. `auditmesh repair list` names them; import their files again if you have them.
+      - alert: ItemsDownToOneCopy
+        expr: auditmesh_archive_items{good_copies="1"} > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: Items have one good copy. `auditmesh repair list --copies 2` names them.
+      - alert: CopiesLost
+        expr: auditmesh_archive_lost_copies > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: Lost copies have not been replaced. Add room, or raise --max-bytes.
+      - alert: ProviderFailing
+        expr: auditmesh_archive_provider_failed_epochs >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.provider }} keeps failing, and still has copies. `auditmesh explain` says why.'
+      - alert: RepairIncomplete
+        expr: auditmesh_archive_repair_incomplete == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Repairs fail, or do not reach the auditors. The log says why.
+      - alert: ArchiveUnwatched
+        expr: auditmesh_archive_epochs_behind > 1
+        labels: {severity: critical}
+        annotations:
+          summary: The other figures are old, because verdicts are late or one repair takes this long.

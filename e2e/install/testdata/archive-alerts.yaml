@@ -1,0 +1,31 @@
+# One archive is healthy, and each of the others has one fault.
+rule_files: [../../../deploy/archive-alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="auditmesh-archive", instance="healthy"}', values: 1x130}
+      - {series: 'auditmesh_archive_items{instance="healthy", good_copies="0"}', values: 0x130}
+      - {series: 'auditmesh_archive_items{instance="healthy", good_copies="1"}', values: 0x120 5x10}
+      - {series: 'auditmesh_archive_items{instance="healthy", good_copies="2+"}', values: 9x130}
+      - {series: 'auditmesh_archive_lost_copies{instance="healthy"}', values: 0x120 5x10}
+      - {series: 'auditmesh_archive_provider_failed_epochs{instance="healthy", provider="rebooted"}', values: 2x130}
+      - {series: 'auditmesh_archive_repair_incomplete{instance="healthy"}', values: 0x130}
+      - {series: 'auditmesh_archive_epochs_behind{instance="healthy"}', values: 1x130}
+      - {series: 'up{job="auditmesh-archive", instance="RepairDown"}', values: 0x130}
+      - {series: 'auditmesh_archive_items{instance="ItemsWithNoCopy", good_copies="0"}', values: 1x130}
+      - {series: 'auditmesh_archive_items{instance="ItemsDownToOneCopy", good_copies="1"}', values: 1x130}
+      - {series: 'auditmesh_archive_lost_copies{instance="CopiesLost"}', values: 1x130}
+      - {series: 'auditmesh_archive_provider_failed_epochs{instance="ProviderFailing", provider="attic"}', values: 3x130}
+      - {series: 'auditmesh_archive_repair_incomplete{instance="RepairIncomplete"}', values: 1x130}
+      - {series: 'auditmesh_archive_epochs_behind{instance="ArchiveUnwatched"}', values: 2x130}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples:
+          - {labels: '{alertname="RepairDown", instance="RepairDown"}', value: 1}
+          - {labels: '{alertname="ItemsWithNoCopy", instance="ItemsWithNoCopy"}', value: 1}
+          - {labels: '{alertname="ItemsDownToOneCopy", instance="ItemsDownToOneCopy"}', value: 1}
+          - {labels: '{alertname="CopiesLost", instance="CopiesLost"}', value: 1}
+          - {labels: '{alertname="ProviderFailing", instance="ProviderFailing"}', value: 1}
+          - {labels: '{alertname="RepairIncomplete", instance="RepairIncomplete"}', value: 1}
+          - {labels: '{alertname="ArchiveUnwatched", instance="ArchiveUnwatched"}', value: 1}

@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A reader fetches items from the holders that the archive's own catalog lists, so
+// it needs no auditor. It is safe for concurrent use.
+type reader struct {
+	fetcher *fetch.Fetcher
+	version *catalog.Version
+	health  *Health  // nil if there is no verdict to go by
+	poor    sync.Map // a set of the names of providers that have failed it, or been slow
+}
+
+// read calls run with an item's holders, and learns from how they do.
+func (r *reader) read(id mesh.ItemID, run func(download.Item) ([]download.Share, error)) error {
+	it, err := listedIn(r.version, id)
+	if err != nil {
+		return err
+	}
+	from := download.Item{ID: id, Size: it.Size}
+	for _, i := range rand.Perm(len(it.Holders)) {
+		p, tier := &r.version.Providers()[it.Holders[i].Provider], download.Preferred
+		if h := r.health; h != nil && (!h.Usable(p.ID) || h.Lost[Placed{id, p.ID}] || it.Holders[i].Due > h.Epoch) {
+			tier = download.LastResort
+		} else if _, poor := r.poor.Load(p.Name); poor {
+			tier = download.Backup
+		}
+		from.Holders = append(from.Holders, holder(p, tier))
+	}
+	shares, err := run(from)
+	for _, s := range shares {
+		if s.Err != nil || s.Slow {
+			r.poor.Store(from.Holders[s.Holder].Name, true)
+		}
+	}
+	return err
+}
+
+// whole returns an item that fits in memory.
+func (r *reader) whole(ctx context.Context, id mesh.ItemID) ([]byte, error) {
+	var data bytes.Buffer
+	err := r.read(id, func(it download.Item) ([]download.Share, error) {
+		return download.Range(ctx, r.fetcher, it, 0, it.Size, &data)
+	})
+	return data.Bytes(), err
+}
+
+func holder(p *catalog.Provider, tier download.Tier) download.Holder {
+	return download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name, Tier: tier}
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// meshFlags are shared by the archive's commands that reach providers or verdicts.
+type meshFlags struct{ clientFlags }
+
+func (f *meshFlags) add(cmd *cobra.Command) {
+	f.clientFlags.add(cmd)
+	genesis := cmd.PersistentFlags().Lookup("genesis")
+	f.genesis, genesis.DefValue, genesis.Usage = "", "", "the mesh's genesis `file` (default: the archive's own)"
+}
+
+func (f *meshFlags) fetcher(a *archive.Archive) (*fetch.Fetcher, error) {
+	allow, err := fetch.ParseAllow(f.allow)
+	if err != nil {
+		return nil, usageError(err)
+	}
+	if a.Genesis != nil && a.Genesis.Test {
+		allow = append(allow, fetch.Loopback...)
+	}
+	return fetch.New(fetch.Config{Allow: allow}), nil
+}
+
+// client returns a client of the archive's mesh.
+func (f *meshFlags) client(cmd *cobra.Command, a *archive.Archive) (*client.Client, error) {
+	if a.Genesis == nil {
+		return nil, errors.New("the mesh is not founded yet, so there is no verdict")
+	}
+	f.genesis = cmp.Or(f.genesis, a.Path(archive.GenesisFile))
+	if g, err := mesh.LoadGenesis(f.genesis); err == nil && g.ID() != a.Genesis.ID() {
+		return nil, fmt.Errorf("%s is not the genesis of this archive's mesh", f.genesis)
+	}
+	return f.open(cmd)
+}
+
+// health returns what the latest verdict says of copies.
+func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*archive.Health, error) {
+	c, err := f.client(cmd, a)
+	if err != nil {
+		return nil, err
+	}
+	v, err := f.choose(cmd, c)
+	if err != nil {
+		return nil, err
+	}
+	return healthBy(cmd, v)
+}
+
+func healthBy(cmd *cobra.Command, v *client.Verdict) (*archive.Health, error) {
+	table, err := v.Table(cmd.Context())
+	if err != nil {
+		return nil, err
+	}
+	return archive.NewHealth(table.Epoch, table.Providers, table.Findings), nil
+}
+
+// healthIfAny is health for work that must go on while the mesh is down. It may be nil.
+func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *archive.Health {
+	if a.Genesis == nil || a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First)) {
+		return nil
+	}
+	health, err := f.health(cmd, a)
+	if err != nil {
+		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", err)
+	}
+	return health
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func (f *archiveFlags) recoverCommand() *cobra.Command {
+	var reach meshFlags
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
+		Long: `Fetches the catalog from the auditors, and the names from the providers. It needs only
+the archive's key and the genesis. Run it also on a folder restored from a backup.
+It signs nothing, loses no name, and can be interrupted and run again.`,
+		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.recover(cmd, &reach) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&reach.genesis, "genesis", "", "the mesh's genesis `file` (default: the archive's own)")
+	flags.StringSliceVar(&reach.options.Servers, "server", nil, "`URL` of an auditor or mirror, if the founding auditors have all left")
+	flags.StringSliceVar(&reach.allow, "allow", nil, "loopback or private `network` that providers may be in")
+	return cmd
+}
+
+func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
+	for _, url := range reach.options.Servers {
+		if err := mesh.CheckURL(url); err != nil {
+			return usageError(fmt.Errorf("--server: %w", err))
+		}
+	}
+	genesis, err := mesh.LoadGenesis(cmp.Or(reach.genesis, filepath.Join(f.dir, archive.GenesisFile)))
+	if err != nil {
+		return fmt.Errorf("%w; --genesis names the mesh", err)
+	}
+	a, err := archive.Adopt(f.dir, f.key, genesis)
+	if err != nil {
+		return err
+	}
+	defer f.connect(cmd, a).Close()
+	fetcher, err := reach.fetcher(a)
+	if err != nil {
+		return err
+	}
+	got, err := a.Recover(cmd.Context(), archive.Recovery{Servers: reach.options.Servers, Fetcher: fetcher})
+	if got == nil {
+		return err
+	}
+	if !got.Confirmed {
+		cmd.PrintErrln("warning: too few auditors answered to be sure that there is no later change")
+	}
+	return errors.Join(err, show(cmd, got, func(w io.Writer) {
+		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
+		if got.SetAside {
+			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals; run their commands again.")
+		}
+		if got.Manifests == 0 && err == nil {
+			fmt.Fprintln(w, "The mesh holds no names; 'archive place' stores them.")
+		}
+	}))
+}

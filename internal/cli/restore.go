@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+)
+
+func newRestoreCommand() *cobra.Command {
+	var folder archiveFlags
+	var reach meshFlags
+	var how archive.Restoring
+	cmd := &cobra.Command{
+		Use:   "restore FOLDER TARGET",
+		Short: "Get an imported folder back, with its links, permissions and times",
+		Long: `FOLDER is the path under which the files were imported; it need not exist any more.
+All that was in it appears in TARGET, and nothing is written elsewhere. Every byte
+is verified. Run it again after an interruption, and it fetches only what is missing.
+
+It needs the archive's folder, but neither its key nor an auditor. If the folder is
+lost, 'auditmesh archive recover' makes it anew.`,
+		Example: "  auditmesh restore /data/films /mnt/new/films",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a, err := folder.open(cmd)
+			if err != nil {
+				return err
+			}
+			if how.Fetcher, err = reach.fetcher(a); err != nil {
+				return err
+			}
+			how.Health = reach.healthIfAny(cmd, a)
+			got, err := a.Restore(cmd.Context(), args[0], args[1], how)
+			if errors.Is(err, context.Canceled) {
+				return errInterrupted
+			} else if err != nil {
+				return err
+			}
+			err = show(cmd, got, func(w io.Writer) {
+				printProblems(w, "could not restore", got.Failed)
+				fmt.Fprintf(w, "Restored %d files and %d links to %s; %d were there already, and %s was fetched.\n",
+					got.Files, got.Links, args[1], got.Present, humanize.IBytes(got.Bytes))
+			})
+			if err == nil && got.Failed.Count > 0 {
+				err = fmt.Errorf("%d paths were not restored", got.Failed.Count)
+			}
+			return err
+		},
+	}
+	addArchiveFlag(cmd.Flags(), &folder.dir)
+	cmd.Flags().BoolVar(&how.Overwrite, "overwrite", false, "replace files and links in TARGET that differ")
+	cmd.Flags().IntVar(&how.Parallel, "parallel", 0, "files fetched at once (default: 8, or 64 of up to 1 MiB)")
+	reach.add(cmd)
+	return cmd
+}
