@@ -22,6 +22,9 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	s.untilEveryItemHasTwoPassingCopies()
+	s.until("every provider is paid", func(_ *client.Verdict, table *client.Table) bool {
+		return !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Share == 0 })
+	})
 	s.check(os.RemoveAll(s.path("files")))
 	s.run("repair", "list")
 
@@ -141,7 +144,13 @@ func TestARepairGoesAheadOfScheduledRules(t *testing.T) {
 	from := s.newest + 8
 	s.run("archive", "params", "job_reward_percent=0", "--from-epoch", fmt.Sprint(from))
 	s.run("archive", "add", s.providerKeys("p4"))
-	s.until("the scheduled epoch has come", func(_ *client.Verdict, table *client.Table) bool {
+	s.until("the scheduled epoch has come", func(v *client.Verdict, table *client.Table) bool {
+		if (v.Charter().Params.JobRewardPercent == 0) != (table.Epoch >= from) {
+			t.Fatalf("epoch %d has the wrong parameters, and the change was for epoch %d", table.Epoch, from)
+		}
+		if slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Unverified && p.PassingBytes > 0 }) {
+			return false // its pay is held
+		}
 		if paidInFull := table.Unallocated == 0; paidInFull != (table.Epoch >= from) {
 			t.Fatalf("epoch %d leaves %d unallocated, and the change was for epoch %d", table.Epoch, table.Unallocated, from)
 		}
@@ -160,7 +169,7 @@ func TestRosterKeysAndRulesChangeWhileTheMeshRuns(t *testing.T) {
 	s.run("archive", "rotate-key", "next.key")
 	s.refused("not the archive's current key", "archive", "params", "rules=2")
 	s.check(os.Rename(s.path("next.key"), s.path("archive", "archive.key")))
-	s.run("archive", "params", "rules=2", "--from-epoch", fmt.Sprint(s.newest+6))
+	s.run("archive", "params", "rules=2", "--from-epoch", fmt.Sprint(must(s.client.Latest(t.Context())).Epoch+6))
 
 	s.run("archive", "add", s.auditorKeys("a4"))
 	s.startAuditor("a4")

@@ -146,6 +146,10 @@ func (d *download) start(ctx context.Context, t *transfer) {
 	})
 }
 
+// wakeStep is how many bytes a transfer gets between two wakings of the writer. The
+// regular review writes those of a slower one.
+const wakeStep = 512 << 10
+
 // A receiver gives a transfer's bytes to its piece.
 type receiver struct {
 	*download
@@ -155,8 +159,10 @@ type receiver struct {
 func (r receiver) Write(data []byte) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.transfer.receive(time.Now(), data)
-	wait.Signal(r.news)
+	before := r.transfer.at
+	if r.transfer.receive(time.Now(), data); r.transfer.at/wakeStep > before/wakeStep {
+		wait.Signal(r.news)
+	}
 	return len(data), nil
 }
 

@@ -28,6 +28,9 @@ type plan struct {
 	pieces  []*piece  // not yet wholly written, in order
 	// Bytes up to written have been taken, and those up to planned are in pieces.
 	written, planned, end uint64
+	// The buffer of a piece that was taken whole is lent until the next take, and then spare.
+	lent  []byte
+	spare [][]byte
 }
 
 type holder struct {
@@ -70,15 +73,18 @@ func newPlan(holders []Holder, start, end uint64) *plan {
 
 func (p *plan) done() bool { return p.written == p.end }
 
-// take returns the next bytes to write, if any have come.
+// take returns the next bytes to write, if any have come. They last until the next call.
 func (p *plan) take() []byte {
+	if cap(p.lent) == maxPiece {
+		p.spare, p.lent = append(p.spare, p.lent[:0]), nil
+	}
 	if len(p.pieces) == 0 {
 		return nil
 	}
 	first := p.pieces[0]
 	ready := first.data[p.written-first.start:]
 	if p.written = first.filled(); p.written == first.end {
-		p.pieces = slices.Delete(p.pieces, 0, 1)
+		p.pieces, p.lent = slices.Delete(p.pieces, 0, 1), first.data
 	}
 	return ready
 }
@@ -119,7 +125,11 @@ func (p *plan) assign(now time.Time) (started []*transfer) {
 		}
 		size := min(max(uint64(h.rate(now)*pieceTime.Seconds()), minPiece), maxPiece)
 		c := &piece{start: p.planned, end: min((p.planned+size)/minPiece*minPiece, p.end)}
-		c.data = make([]byte, 0, c.end-c.start)
+		if last := len(p.spare) - 1; last >= 0 {
+			c.data, p.spare = p.spare[last], p.spare[:last]
+		} else {
+			c.data = make([]byte, 0, c.end-c.start)
+		}
 		p.pieces, p.planned = append(p.pieces, c), c.end
 		begin(h, c)
 	}
