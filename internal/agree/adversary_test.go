@@ -107,6 +107,9 @@ func (a *adversary) confuse(from int, m message) {
 			story = &status{at: position{round: rng.Uint32N(maxRound)}}
 		}
 		a.tell(liar, from, after, story)
+		if claimed := []mesh.Hash{v, {2}}[:rng.IntN(3)]; rng.IntN(2) == 0 {
+			a.tell(liar, from, after, &holding{claimed, claimed})
+		}
 		if s.at.step == waiting && s.at.round > 0 {
 			v[0] += byte(rng.IntN(8) / 7)
 			if p := a.proposal(liar, s.at.round, v); p != nil {

@@ -7,7 +7,9 @@
 // holds however an auditor comes by the value that it prevotes. This package
 // uses that freedom twice. Round 0 has no proposer: each auditor prevotes its
 // own value at once, which decides in two trips when a quorum has the same.
-// Later rounds have several proposers, ranked by a secret lottery.
+// Later rounds have several proposers, ranked by a secret lottery. They choose
+// among values that are known to be valid and widely held, so auditors vote
+// first and fetch afterwards.
 //
 // An Instance opens no socket, reads no clock and writes no file. It relies on
 // its host to authenticate the sender of each message, and on nothing else:
@@ -45,6 +47,8 @@ const Everyone = -1
 type Envelope struct {
 	To   int
 	Data []byte
+	// Holding says that the message is about who holds which value. It carries no vote.
+	Holding bool
 }
 
 // Want asks the host to request what stands behind Value from a seat, once.
@@ -79,19 +83,20 @@ type Instance struct {
 
 	record
 	cur   roundState
+	draw  draw
 	peers []peer
 	// patience is the unit of this round's timeouts.
 	patience time.Duration
 
 	offer    *mesh.Hash
 	recalled recollection
-	lead     lead
-	goals
+	spread
 
 	started  bool // recovery is over
 	running  bool // there is something to agree on, so timers run
 	rumoured bool // a peer claims to have decided
 	resendAt time.Duration
+	askers   []int // seats that await a backing or the decision
 	fetch    chase // for the value of the decision or the backing
 	pull     chase // for a decision that peers claim
 
@@ -103,10 +108,11 @@ type Instance struct {
 	out      Effects
 }
 
-// peer is all that is remembered of a seat. Only its newest status and
-// proposal are kept, so votes in far rounds cost nothing.
+// peer is all that is remembered of a seat. Only its newest status, holding
+// and proposal are kept, so votes in far rounds cost nothing.
 type peer struct {
 	status   status
+	holding  holding
 	lastVote *vote     // not verified: it is only ever shown to its signer
 	proposal *proposal // not verified: it awaits its round
 	forged   bool
@@ -125,6 +131,7 @@ func New(cfg Config) *Instance {
 		faulty: mesh.Faulty(n),
 		peers:  make([]peer, n),
 		wake:   never,
+		spread: spread{support: map[mesh.Hash]support{}},
 	}
 	in.openRound()
 	return in
@@ -164,6 +171,8 @@ func (in *Instance) Receive(now time.Duration, from int, data []byte) (Effects, 
 		err = in.hearProposal(from, msg)
 	case *bundle:
 		err = in.hearBundle(msg)
+	case *holding:
+		in.setHolding(from, *msg)
 	case ask:
 		in.hearAsk(from)
 	}
@@ -190,7 +199,9 @@ func (in *Instance) Tick(now time.Duration) Effects {
 			in.wake = never
 		}
 		in.chaseMissing()
+		in.answerAsks(in.failed(precommitted))
 		in.transmit()
+		in.transmitHolding()
 	}
 	if in.unsaved {
 		in.out.Save, in.unsaved = in.encodeRecord(), false
@@ -212,6 +223,20 @@ func (in *Instance) Decision() (mesh.Hash, bool) {
 	return in.decision.value, true
 }
 
+// Likely returns the value that is likeliest to be decided, once more than f
+// seats have prevoted one or there is a common one. The host may not hold it.
+func (in *Instance) Likely() (mesh.Hash, bool) {
+	switch t := &in.cur.tallies[prevoted]; {
+	case in.backing != nil:
+		return in.backing.value, true
+	case t.most > in.faulty:
+		return t.leader, true
+	case len(in.common) > 0:
+		return *in.bestCommon(), true
+	}
+	return mesh.Hash{}, false
+}
+
 // Round returns the current round, for logs and metrics.
 func (in *Instance) Round() int { return int(in.at.round) }
 
@@ -231,5 +256,10 @@ func (in *Instance) hasBusiness() bool {
 }
 
 func (in *Instance) send(to int, msg message) {
-	in.out.Send = append(in.out.Send, Envelope{To: to, Data: encodeMessage(msg)})
+	in.out.Send = append(in.out.Send, envelope(to, msg))
+}
+
+func envelope(to int, msg message) Envelope {
+	_, isHolding := msg.(*holding)
+	return Envelope{to, encodeMessage(msg), isHolding}
 }

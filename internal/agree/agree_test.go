@@ -139,6 +139,7 @@ func TestALockSurvivesARestartAndYieldsOnlyToALaterQuorum(t *testing.T) {
 			for liar := range 3 {
 				a.tell(liar, 3, 0, a.proposal(liar, 2, value(1)))
 				a.tell(liar, 3, 0, &status{at: position{round: 2}})
+				a.tell(liar, 3, 0, &holding{available: []mesh.Hash{value(1)}})
 			}
 			w.runUntil(5 * time.Second)
 			got, voted := w.cast[ballot{3, position{2, prevoted}}]
@@ -179,7 +180,7 @@ func TestLiarsCannotStartOrAdvanceRounds(t *testing.T) {
 		}
 	}
 	w.runUntil(time.Minute)
-	if in := w.nodes[6].in; in.Round() != 0 || len(in.cur.tallies[prevoted].byValue) != 1 || len(in.cur.candidates) != 0 {
+	if in := w.nodes[6].in; in.Round() != 0 || len(in.cur.tallies[prevoted].byValue) != 1 || len(in.draw.candidates) > 2*proposalsPerSeat {
 		t.Fatalf("round %d, state %+v", in.Round(), in.cur)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"flag"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +47,15 @@ var sieges = []siege{
 	{"late-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(2*a.w.liars+1, 240*time.Millisecond)) }},
 	{"last-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(2*a.w.liars+1, trip-time.Millisecond)) }},
 	{"hidden-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(a.w.liars+1, 0)) }},
+	{"early-junk+overloaded", overloaded, func(a *adversary) []tactic { return early(a.spoil()...) }},
+	{"early-heavy-for-half", allDiffer, func(a *adversary) []tactic {
+		return append(early(a.bait(a.w.liars+1, heavy), a.junk), a.flatter)
+	}},
+	{"two-common", twoCommon, func(a *adversary) []tactic { return []tactic{a.divide} }},
+	{"two-common+rush", twoCommon, func(a *adversary) []tactic { return []tactic{a.divide, a.rush} }},
+	{"two-common+last-lock", twoCommon, func(a *adversary) []tactic {
+		return []tactic{a.divide, a.lateLock(2*a.w.liars+1, trip-time.Millisecond)}
+	}},
 }
 
 func silence(*adversary) []tactic { return nil }
@@ -101,6 +109,51 @@ func oneDiffers(w *world) func(int) mesh.Hash {
 	return func(seat int) mesh.Hash { return value((seat + 1) / len(w.nodes)) }
 }
 
+// twoCommon grants the liars their best start: two values become common at once,
+// as late as a fetch makes it.
+func twoCommon(w *world) func(int) mesh.Hash {
+	w.at(7*trip, func() {
+		for seat := w.liars; seat < len(w.nodes); seat++ {
+			nd := w.nodes[seat]
+			for i := range 2 {
+				nd.held[value(i)] = true
+				nd.in.makeAvailable(value(i))
+			}
+		}
+		for seat := w.liars; seat < len(w.nodes); seat++ {
+			w.apply(seat, w.nodes[seat].in.Tick(w.now))
+		}
+	})
+	return value
+}
+
+// divide proposes one common value to a few seats and the other to the rest, and
+// claims a backing that does not exist.
+func (a *adversary) divide(from int, s *status) {
+	if entering(s) {
+		a.propose(from, s.at.round, value(from/(len(a.w.nodes)-2)))
+		a.tell(0, from, 0, &status{at: s.at, backed: s.at.round + 1})
+	}
+}
+
+// early also plays round 1's tactics in round 0, when the proposals that spread are made.
+func early(tactics ...tactic) []tactic {
+	return append(tactics, func(from int, s *status) {
+		if s.at == (position{0, prevoted}) {
+			for _, answer := range tactics {
+				answer(from, &status{at: position{round: 1}})
+			}
+		}
+	})
+}
+
+// flatter tells each seat that the liars hold round 1's bait, and find it available.
+func (a *adversary) flatter(from int, _ *status) {
+	for liar := range a.pens {
+		a.tell(liar, from, 0, &holding{[]mesh.Hash{baitOf(1)}, []mesh.Hash{baitOf(1)}})
+	}
+}
+
 // baitOf is a valid value that the liars make for one round, and serve to nobody who asks.
 func baitOf(round uint32) mesh.Hash { return mesh.Hash{1, byte(round), byte(round >> 8), 1} }
 
@@ -119,7 +172,8 @@ func (a *adversary) claim(to int, after time.Duration, at position, v *mesh.Hash
 	for liar := range a.pens {
 		s := &status{at: at}
 		if v != nil {
-			s.prevote, s.goal = a.vote(liar, claim{prevoted, at.round, *v}), v
+			s.prevote = a.vote(liar, claim{prevoted, at.round, *v})
+			a.tell(liar, to, after, &holding{[]mesh.Hash{*v}, []mesh.Hash{*v}})
 		}
 		a.tell(liar, to, after, s)
 	}
@@ -159,7 +213,7 @@ func (a *adversary) lateLead(seats int) tactic {
 		made[round] = true
 		for to := a.w.liars; to < a.w.liars+seats; to++ {
 			in := a.w.nodes[to].in
-			a.claim(to, min(in.cur.quorumAt, a.w.now)+in.prevoteSteps()*in.patience-a.w.now-time.Millisecond, s.at, &s.prevote.value)
+			a.claim(to, min(in.cur.quorumAt, a.w.now)+in.patience-a.w.now-time.Millisecond, s.at, &s.prevote.value)
 		}
 	}
 }
@@ -168,7 +222,7 @@ func (a *adversary) lateLead(seats int) tactic {
 func (a *adversary) second(from int, s *status) {
 	if v := baitOf(s.at.round); s.at.step == prevoted {
 		for liar := range a.pens {
-			a.tell(liar, from, 0, &status{at: position{round: s.at.round}, goal: &v})
+			a.tell(liar, from, 0, &holding{held: []mesh.Hash{v}})
 		}
 	}
 }
@@ -278,19 +332,16 @@ func (w *world) honestWin(k int) uint32 {
 	}
 }
 
-// Liars may cost honest proposers one round, in which their value spreads.
+// Once a value is common, the first honest winner's round decides.
 func TestLiarsCannotKeepFailingRoundsThatTheyLose(t *testing.T) {
 	for _, s := range sieges {
-		if strings.Contains(s.name, "overloaded") || s.name == "heavy-for-half" {
-			continue // their fetches outlast several rounds
-		}
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(6) {
 				w := s.mount(t, seed, 31)
 				w.finish(time.Minute)
-				if got, latest := w.nodes[w.liars].in.decision.round, w.honestWin(2); got > latest {
-					t.Errorf("seed %d: round %d decided, and round %d was the second with an honest winner", seed, got, latest)
+				if got, latest := w.nodes[w.liars].in.decision.round, w.honestWin(1); got > latest {
+					t.Errorf("seed %d: round %d decided, and round %d was the first with an honest winner", seed, got, latest)
 				}
 			}
 		})

@@ -1,6 +1,8 @@
 package agree
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -15,9 +17,11 @@ const (
 
 // MaxMessage returns the size that no message, record or Show exceeds in a
 // roster of n.
-func MaxMessage(n int) int { return 512 + mesh.Quorum(n)*(len(keys.Signature{})+2) }
+func MaxMessage(n int) int {
+	return 512 + max(mesh.Quorum(n)*(len(keys.Signature{})+2), (maxHeld+maxAvailable)*len(mesh.Hash{}))
+}
 
-// A message is a *status, a *proposal, a *bundle or an ask.
+// A message is a *status, a *proposal, a *bundle, an ask or a *holding.
 type message interface{ write(*wire.Writer) }
 
 const (
@@ -25,6 +29,7 @@ const (
 	kindProposal
 	kindBundle
 	kindAsk
+	kindHolding
 )
 
 // A status says everything current about its sender, so only the newest matters.
@@ -33,10 +38,11 @@ type status struct {
 	prevote, precommit *vote      // cast in at.round, or nil
 	backed             uint32     // 1 + the round of the backing that it can show, or 0
 	decided            bool       // it can show a decision
-	goal               *mesh.Hash // nil until it has passed a round's proposals
+	reserved           *mesh.Hash // sent as nil, and ignored
 }
 
-// An ask requests the recipient's decision, or failing that its backing.
+// An ask requests the recipient's decision, or failing that a later backing than
+// the sender's. It stands until it is answered or the round ends.
 type ask struct{}
 
 func encodeMessage(m message) []byte {
@@ -51,6 +57,8 @@ func encodeMessage(m message) []byte {
 		w.Uint(kindBundle)
 	case ask:
 		w.Uint(kindAsk)
+	case *holding:
+		w.Uint(kindHolding)
 	}
 	m.write(&w)
 	return w.Buf
@@ -60,7 +68,7 @@ func encodeMessage(m message) []byte {
 func decodeMessage(data []byte, n int) (m message, err error) {
 	r := wire.NewReader("agreement message", data)
 	r.Version(formatVersion)
-	switch r.UintUpTo(kindAsk) {
+	switch r.UintUpTo(kindHolding) {
 	case kindStatus:
 		m = readStatus(r)
 	case kindProposal:
@@ -69,11 +77,33 @@ func decodeMessage(data []byte, n int) (m message, err error) {
 		m = readBundle(r, n)
 	case kindAsk:
 		m = ask{}
+	case kindHolding:
+		m = &holding{readValues(r, maxHeld), readValues(r, maxAvailable)}
 	}
 	return m, r.Close()
 }
 
 func (ask) write(*wire.Writer) {}
+
+func (h *holding) write(w *wire.Writer) {
+	for _, values := range [][]mesh.Hash{h.held, h.available} {
+		wire.WriteList(w, values, func(value mesh.Hash, w *wire.Writer) { w.Fixed(value[:]) })
+	}
+}
+
+// readValues refuses repeats, which would let one seat count many times.
+func readValues(r *wire.Reader, limit int) []mesh.Hash {
+	values := wire.ReadList(r, limit, func(r *wire.Reader) (value mesh.Hash) {
+		r.Fixed(value[:])
+		return value
+	})
+	for i, value := range values {
+		if slices.Contains(values[:i], value) {
+			r.Failf("a value is listed twice")
+		}
+	}
+	return values
+}
 
 func (s *status) write(w *wire.Writer) {
 	s.at.write(w)
@@ -81,8 +111,8 @@ func (s *status) write(w *wire.Writer) {
 	writeBallot(w, s.precommit)
 	w.Uint(uint64(s.backed))
 	w.Bool(s.decided)
-	if w.Bool(s.goal != nil); s.goal != nil {
-		w.Fixed(s.goal[:])
+	if w.Bool(s.reserved != nil); s.reserved != nil {
+		w.Fixed(s.reserved[:])
 	}
 }
 
@@ -91,8 +121,8 @@ func readStatus(r *wire.Reader) *status {
 	s.prevote, s.precommit = readBallot(r, s.at, prevoted), readBallot(r, s.at, precommitted)
 	s.backed, s.decided = readRound(r), r.Bool()
 	if r.Bool() {
-		s.goal = new(mesh.Hash)
-		r.Fixed(s.goal[:])
+		s.reserved = new(mesh.Hash)
+		r.Fixed(s.reserved[:])
 	}
 	return s
 }

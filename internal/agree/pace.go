@@ -11,8 +11,8 @@ import (
 type Timing struct {
 	// Step is the first round's unit of waiting. It should exceed a round trip.
 	Step time.Duration
-	// MaxStep caps that unit, which is doubled for round 3, doubled again for
-	// round 6, and so on. Until then the rounds between keep Step.
+	// MaxStep caps that unit, which is doubled for round 9, doubled again for
+	// round 12, and so on. Until then the rounds between keep Step.
 	MaxStep time.Duration
 	// Resend is how long a silent auditor waits before it repeats itself.
 	Resend time.Duration
@@ -26,8 +26,11 @@ func (t Timing) withDefaults() Timing {
 	}
 }
 
-// longEvery is how often a round has longer timeouts.
-const longEvery = 3
+// From firstLongRound on, every third round has longer timeouts than the last such.
+const (
+	firstLongRound = 9
+	longEvery      = 3
+)
 
 // A step says how much of a round an auditor has behind it.
 type step uint8
@@ -56,16 +59,10 @@ type roundState struct {
 	reached [precommitted + 1]int
 	// ahead counts the seats in later rounds.
 	ahead int
-	// backed is the most that a seat has claimed as its status.backed.
-	backed uint32
+	// asked says that we have asked for this round's backing, should there be one.
+	asked bool
 	// tallies holds the votes that lead to each step.
 	tallies [precommitted + 1]tally
-
-	candidates []*candidate // acceptable proposals, best first
-	considered []bool       // by seat: a proposal has been examined
-	proposed   *proposal    // our own
-	ticket     *ticket      // ours for this round, once drawn
-	nextTicket *ticket      // ours for the next
 
 	enteredAt time.Duration
 	// quorumAt is when a quorum was first seen at our own step.
@@ -95,7 +92,6 @@ func (in *Instance) hearStatus(from int, s *status) error {
 		p.lastVote = cmp.Or(s.precommit, s.prevote, p.lastVote)
 	}
 	p.status.decided = decided
-	in.cur.backed = max(in.cur.backed, s.backed)
 	in.rumoured = in.rumoured || decided
 	if s.at.round != in.at.round {
 		return nil
@@ -108,10 +104,11 @@ func (in *Instance) hearStatus(from int, s *status) error {
 // given up waiting for it, round after round.
 //
 // A round fails because a liar won it, which short rounds make cheap, or because
-// the mesh is slow, which needs a long one. So the two kinds take turns.
+// liars exploit a slow mesh, which needs a long one. So the two kinds take turns.
+// Slowness alone seldom fails a round, since most auditors choose the same common value.
 func (t Timing) patience(round uint32) time.Duration {
 	long := t.Step
-	for range round / longEvery {
+	for r := uint32(firstLongRound); r <= round; r += longEvery {
 		if long *= 2; long >= t.MaxStep {
 			return t.MaxStep
 		}
@@ -124,7 +121,8 @@ func (t Timing) patience(round uint32) time.Duration {
 
 // enter moves on to a later round.
 func (in *Instance) enter(round uint32) {
-	in.noteCommonGoal()
+	in.answerAsks(true)
+	in.askers = slices.DeleteFunc(in.askers, func(seat int) bool { return in.peers[seat].status.at.round < round })
 	in.at, in.prevote, in.precommit = position{round: round}, nil, nil
 	in.unsaved, in.announce = true, true
 	in.openRound()
@@ -133,11 +131,10 @@ func (in *Instance) enter(round uint32) {
 // openRound builds the round's state from what peers have already sent for it.
 func (in *Instance) openRound() {
 	in.patience = in.cfg.Timing.patience(in.at.round)
-	in.cur = roundState{
-		considered: make([]bool, len(in.peers)),
-		ticket:     in.cur.nextTicket,
-		enteredAt:  in.now,
-		quorumAt:   never,
+	in.cur = roundState{enteredAt: in.now, quorumAt: never}
+	if round := max(in.at.round, 1); round != in.draw.round {
+		in.draw = draw{round: round, heard: make([]uint8, len(in.peers)), ticket: in.draw.nextTicket}
+		in.spreadAfresh()
 	}
 	in.count(in.at, +1)
 	for _, own := range []*vote{in.prevote, in.precommit} {
@@ -148,7 +145,6 @@ func (in *Instance) openRound() {
 	for seat := range in.peers {
 		p := &in.peers[seat]
 		in.count(p.status.at, +1)
-		in.cur.backed = max(in.cur.backed, p.status.backed)
 		if p.status.at.round == in.at.round && !p.forged {
 			p.forged = in.countVotes(seat, &p.status) != nil
 		}

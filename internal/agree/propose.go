@@ -31,14 +31,31 @@ type proposal struct {
 	backing *bundle // prevotes for value in an earlier round, or nil
 }
 
-// A candidate is a proposal with a winning ticket that our lock allows.
+// proposalsPerSeat lets a proposer replace its offer by a value that has become common.
+const proposalsPerSeat = 2
+
+// A draw is the lottery and the proposals of one round. That of round 1 begins
+// in round 0, so that its values can spread as soon as round 0 is in trouble.
+type draw struct {
+	round      uint32
+	candidates []*candidate // best first
+	heard      []uint8      // by seat: how many proposals have been examined
+	proposed   *proposal    // our latest
+	firm       bool         // it needs no replacing
+	ticket     *ticket      // ours for this round, once drawn
+	nextTicket *ticket      // ours for the next
+}
+
+// A candidate is a proposal with a winning ticket.
 type candidate struct {
 	rank  mesh.Hash
 	value mesh.Hash
 	from  int
-	// backing is the verified quorum of prevotes that came with it, if that matters.
+	// backed says that it came with a quorum of prevotes. backing is that, verified, if it matters.
+	backed  bool
 	backing *bundle
 	fetch   chase
+	widely  bool // it is being fetched from its holders too
 }
 
 func (in *Instance) lottery(round uint32) mesh.Hash { return in.digest("1/proposer", round, nil) }
@@ -57,43 +74,56 @@ func (in *Instance) ticketFor(round uint32, slot **ticket) *ticket {
 	return *slot
 }
 
-// propose suggests our own choice, once a round, if our ticket wins.
+// propose suggests a value if our ticket wins: our choice, or until we have one, our offer.
 func (in *Instance) propose() {
-	if in.at.round == 0 || in.cur.proposed != nil || in.backedThisRound() {
+	d := &in.draw
+	if d.firm || in.backedThisRound() {
 		return
 	}
-	t, value := in.ticketFor(in.at.round, &in.cur.ticket), in.ownChoice()
-	if value == nil || !in.wins(t.rank) {
+	p := proposal{round: d.round}
+	switch choice := in.ownChoice(); {
+	case choice != nil && in.at.round > 0:
+		p.value, p.backing, d.firm = *choice, in.backing, true
+	case d.proposed == nil && in.ifHeld(in.offer) != nil:
+		p.value = *in.offer
+	default:
 		return
 	}
-	in.cur.proposed = &proposal{round: in.at.round, value: *value, proof: t.proof, backing: in.backing}
-	in.send(Everyone, in.cur.proposed)
-	in.nominate(&candidate{rank: t.rank, value: *value, from: in.cfg.Seat})
+	if d.proposed != nil && p.backing == nil && slices.Contains(in.common, d.proposed.value) {
+		return
+	}
+	t := in.ticketFor(d.round, &d.ticket)
+	if p.proof = t.proof; !in.wins(t.rank) {
+		d.firm = true
+		return
+	}
+	d.proposed = &p
+	in.send(Everyone, d.proposed)
+	in.nominate(&candidate{rank: t.rank, value: p.value, from: in.cfg.Seat, backing: p.backing})
 }
 
-// hearProposal examines a seat's first proposal in this round, and puts one
-// for a later round aside.
+// hearProposal examines a seat's first proposals in this draw, and puts one for
+// a later round aside.
 func (in *Instance) hearProposal(from int, p *proposal) error {
-	if p.round > in.at.round {
+	d := &in.draw
+	if p.round > d.round {
 		in.peers[from].proposal = p
 		return nil
 	}
-	if p.round < in.at.round || in.at.step != waiting || in.decision != nil || in.cur.considered[from] {
+	repeat := func(c *candidate) bool { return c.from == from && c.value == p.value && c.backed == (p.backing != nil) }
+	if p.round < d.round || in.decision != nil || d.heard[from] == proposalsPerSeat || slices.ContainsFunc(d.candidates, repeat) {
 		return nil
 	}
-	in.cur.considered[from] = true
+	d.heard[from]++
 	rank, ok := in.cfg.Roster[from].Keys.VRF.Verify(in.lottery(p.round), p.proof)
 	if !ok || !in.wins(rank) {
 		return ErrForged
 	}
 	backing, err := in.usableBacking(p.backing)
-	if err != nil {
-		return err
+	if err == nil {
+		in.nominate(&candidate{rank: rank, value: p.value, from: from, backed: p.backing != nil, backing: backing})
 	}
-	if in.mayPrevote(p.value, backing) {
-		in.nominate(&candidate{rank: rank, value: p.value, from: from, backing: backing})
-	}
-	return nil
+	return err
 }
 
 // usableBacking returns a verified bundle with the same claim as b, or nil if
@@ -104,7 +134,7 @@ func (in *Instance) usableBacking(b *bundle) (*bundle, error) {
 		return nil, nil
 	case in.backing != nil && in.backing.claim == b.claim:
 		return in.backing, nil
-	case !in.isNews(b.claim) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
+	case !in.isNews(b.claim) && in.available(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
 		return nil, nil
 	}
 	if err := in.verifyBundle(b); err != nil {
@@ -115,17 +145,20 @@ func (in *Instance) usableBacking(b *bundle) (*bundle, error) {
 }
 
 func (in *Instance) nominate(c *candidate) {
-	i, _ := slices.BinarySearchFunc(in.cur.candidates, c, func(a, b *candidate) int {
+	i, second := slices.BinarySearchFunc(in.draw.candidates, c, func(a, b *candidate) int {
 		return bytes.Compare(a.rank[:], b.rank[:])
 	})
-	in.cur.candidates = slices.Insert(in.cur.candidates, i, c)
+	// Values often become common together, and then a proposer's first is as good.
+	if second && !c.backed {
+		i++
+	}
+	in.draw.candidates = slices.Insert(in.draw.candidates, i, c)
 }
 
-// bestHeld returns the best proposal that this auditor holds. A proposer that
-// withholds its value thus costs some waiting, but not the round.
-func (in *Instance) bestHeld() *mesh.Hash {
-	for _, c := range in.cur.candidates {
-		if in.cfg.Holds(c.value) {
+// bestProposal returns the best one whose value passes a test, and that our lock allows.
+func (in *Instance) bestProposal(passes func(mesh.Hash) bool) *mesh.Hash {
+	for _, c := range in.draw.candidates {
+		if (c.backing != nil || passes(c.value)) && in.mayPrevote(c.value, c.backing) {
 			return &c.value
 		}
 	}

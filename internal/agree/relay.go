@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -10,8 +11,11 @@ import (
 // Relaying every vote would cost n times the traffic. Instead each auditor
 // repeats a short status that says what it can prove, and peers ask for it.
 
-// maxFanOut caps how many seats are asked for one thing at a time.
-const maxFanOut = 64
+// How many seats are asked for one thing at first, and at most.
+const (
+	firstFanOut = 2
+	maxFanOut   = 64
+)
 
 // A chase asks for something that several seats claim to have. Each attempt
 // asks more of them, so liars that claim and never deliver cost little time,
@@ -25,7 +29,7 @@ type chase struct {
 // pursue calls ask for the next few seats that have the thing, if it is time.
 func (in *Instance) pursue(c *chase, has func(seat int) bool, ask func(seat int)) {
 	if c.fanOut == 0 {
-		c.fanOut, c.cursor, c.next = 2, in.cfg.Seat, in.now
+		c.fanOut, c.cursor, c.next = firstFanOut, in.cfg.Seat, in.now
 	}
 	if !in.due(c.next) {
 		return
@@ -55,69 +59,79 @@ func (in *Instance) chaseMissing() {
 	if in.backing != nil {
 		in.wantValueOf(in.backing, &in.fetch)
 	}
-	in.wantLead()
 	if in.rumoured {
 		in.pursue(&in.pull,
 			func(seat int) bool { return in.peers[seat].status.decided },
 			func(seat int) { in.send(seat, ask{}) })
 	}
-	if in.at.step == waiting {
-		in.wantProposals()
-	} else if in.cur.quorumAt != never && in.at.step == precommitted {
+	if in.at.step != waiting && in.spreading {
 		in.askForBacking()
 	}
 }
 
-// wantValueOf fetches a bundle's value from its signers, who all hold it.
+// wantValueOf fetches a bundle's value. Its signers include an honest holder,
+// but may be mostly auditors that voted without it. So those that claim it are asked first.
 func (in *Instance) wantValueOf(b *bundle, c *chase) {
-	if !in.cfg.Holds(b.value) {
-		in.pursue(c, b.signedBy, func(seat int) {
-			in.out.Want = append(in.out.Want, Want{b.value, seat})
-		})
-	}
-}
-
-// wantProposals fetches the best proposal, and while that is slow to come and
-// no value leads, one more in each step among those that beat the best held.
-func (in *Instance) wantProposals() {
-	// Proposals arrive in any order, and most are the best so far only for a moment.
-	if len(in.cur.candidates) == 0 || !in.due(in.cur.enteredAt+in.patience/2) {
+	if in.cfg.Holds(b.value) {
 		return
 	}
-	for i, c := range in.cur.candidates {
-		if in.cfg.Holds(c.value) || i > 0 && (in.leadNow() != nil || !in.due(in.cur.enteredAt+time.Duration(i+2)*in.patience)) {
-			return
-		}
-		in.pursue(&c.fetch, func(seat int) bool { return seat == c.from }, func(seat int) {
-			in.out.Want = append(in.out.Want, Want{c.value, seat})
-		})
-	}
+	anySigner := in.support[b.value].held <= in.faulty || c.fanOut == maxFanOut
+	in.pursue(c,
+		func(seat int) bool { return in.claimsToHold(seat, b.value) || anySigner && b.signedBy(seat) },
+		func(seat int) { in.out.Want = append(in.out.Want, Want{b.value, seat}) })
 }
 
-// askForBacking has a proposer of the next round ask everyone who claims a
-// later backing than its own. Only a proposal backed as recently as every
-// honest lock gets every honest prevote.
+// askForBacking is for a proposer of the next round. Only a proposal backed as
+// recently as every honest lock gets every honest prevote. So it asks everyone in
+// advance, and in case that was lost, again those that claim a later backing than its own.
 func (in *Instance) askForBacking() {
-	mine := in.backed()
-	if in.backedThisRound() || !in.wins(in.ticketFor(in.at.round+1, &in.cur.nextTicket).rank) {
+	next := &in.draw.nextTicket
+	if in.at.round == 0 {
+		next = &in.draw.ticket
+	}
+	if in.backedThisRound() || !in.wins(in.ticketFor(in.at.round+1, next).rank) {
+		return
+	}
+	if !in.cur.asked {
+		in.cur.asked = true
+		in.send(Everyone, ask{})
+	}
+	if in.at.step != precommitted || in.cur.quorumAt == never {
 		return
 	}
 	for seat := range in.peers {
-		if p := &in.peers[seat]; p.status.backed > mine && !p.forged && in.now >= p.askAt {
+		if p := &in.peers[seat]; p.status.backed > in.backed() && !p.forged && in.now >= p.askAt {
 			p.askAt = in.now + in.cfg.Timing.Resend
 			in.send(seat, ask{})
 		}
 	}
 }
 
-// hearAsk answers with the strongest proof held. The answer is far larger than
-// the question, so each seat gets only a few a second.
 func (in *Instance) hearAsk(from int) {
-	p := &in.peers[from]
-	if b := in.strongest(); b != nil && in.started && in.now >= p.answerAt {
-		p.answerAt = in.now + in.cfg.Timing.Resend/2
-		in.send(from, b)
+	if in.started && !slices.Contains(in.askers, from) {
+		in.askers = append(in.askers, from)
 	}
+}
+
+// answerAsks sends the strongest proof held to those who asked and lack it. While
+// a round may still succeed, they are about to find its backing by themselves.
+// The answer is far larger than the question, so each seat gets only a few a second.
+func (in *Instance) answerAsks(roundOver bool) {
+	b := in.strongest()
+	if b == nil {
+		return
+	}
+	in.askers = slices.DeleteFunc(in.askers, func(seat int) bool {
+		p := &in.peers[seat]
+		passed := p.status.at.compare(position{b.round, precommitted}) >= 0
+		lacks := in.decision != nil || p.status.backed < in.backed() && (roundOver || passed || b.round < in.at.round)
+		if !lacks || !in.due(p.answerAt) {
+			return false
+		}
+		p.answerAt = in.now + in.cfg.Timing.Resend/2
+		in.send(seat, b)
+		return true
+	})
 }
 
 func (in *Instance) strongest() *bundle {
@@ -139,7 +153,7 @@ func (in *Instance) hearBundle(b *bundle) error {
 }
 
 func (in *Instance) status() status {
-	return status{at: in.at, prevote: in.prevote, precommit: in.precommit, backed: in.backed(), decided: in.decision != nil, goal: in.goal}
+	return status{at: in.at, prevote: in.prevote, precommit: in.precommit, backed: in.backed(), decided: in.decision != nil}
 }
 
 // backed returns 1 + the round of our backing, or 0.
@@ -150,13 +164,24 @@ func (in *Instance) backed() uint32 {
 	return in.backing.round + 1
 }
 
-// Greet sends our status to a seat that has just connected, and may have missed it.
+// Greet sends a seat that has just connected what it may have missed.
 func (in *Instance) Greet(seat int) Effects {
 	if !in.running {
 		return Effects{}
 	}
 	s := in.status()
-	return Effects{Send: []Envelope{{seat, encodeMessage(&s)}}}
+	send := []Envelope{envelope(seat, &s)}
+	if in.spreading {
+		send = append(send, envelope(seat, in.ownHolding()))
+	}
+	if in.draw.proposed != nil && in.decision == nil {
+		send = append(send, envelope(seat, in.draw.proposed))
+	}
+	return Effects{Send: send}
+}
+
+func (in *Instance) resendGap() time.Duration {
+	return max(in.cfg.Timing.Resend, mesh.BroadcastGap(len(in.peers)))
 }
 
 // transmit sends our status when it has changed, and again after a silence.
@@ -168,14 +193,14 @@ func (in *Instance) transmit() {
 	}
 	s := in.status()
 	in.send(Everyone, &s)
-	in.announce, in.resendAt = false, in.now+max(in.cfg.Timing.Resend, mesh.BroadcastGap(len(in.peers)))
+	in.announce, in.resendAt = false, in.now+in.resendGap()
 	in.due(in.resendAt)
-	if !repeat || in.cur.proposed == nil || in.decision != nil {
+	if !repeat || in.draw.proposed == nil || in.decision != nil {
 		return
 	}
 	for seat := range in.peers {
-		if in.peers[seat].status.at == (position{round: in.at.round}) {
-			in.send(seat, in.cur.proposed)
+		if seat != in.cfg.Seat && in.peers[seat].status.at == (position{round: in.at.round}) {
+			in.send(seat, in.draw.proposed)
 		}
 	}
 }

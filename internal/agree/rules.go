@@ -8,20 +8,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// These are how many units of patience an auditor waits for a value to prevote:
-// its own in round 0, and later the best proposal. That takes three round trips:
-// for its name, its seals and their listings.
-//
-// A liar that wins a round can use up the whole wait. So only the rounds up to
-// lastPatientRound allow for slow auditors. Later ones leave a slow fetch to go
-// on in the background, and propose its value again.
-const (
-	promptSteps = 3
-	fetchSteps  = 6  // in a patient round with proposers
-	leadSteps   = 16 // in a patient round, while a value leads
-
-	lastPatientRound = 1
-)
+// spreadSteps is how long round 0 waits for an offer, and round 1 for a common
+// value, in units of Timing.Step. Round r waits r times as long. Liars cannot
+// make these waits run out, since an honest proposer's value spreads without them.
+const spreadSteps = 24
 
 // A lock is the last value that this auditor precommitted. If that value was
 // decided, more than f honest auditors hold this lock, and no other value can
@@ -44,6 +34,10 @@ func (in *Instance) advance() bool {
 		in.enter(round)
 		return true
 	}
+	in.spreadValues()
+	if in.at.step == waiting || in.at.round == 0 {
+		in.propose()
+	}
 	if in.at.step < precommitted && in.failed(precommitted) && in.backedNow() == nil {
 		// A lock taken from now on would be of no use, and too late for the next
 		// round's proposers to hear of. Liars could fail round after round that way.
@@ -52,7 +46,6 @@ func (in *Instance) advance() bool {
 	}
 	switch in.at.step {
 	case waiting:
-		in.propose()
 		return in.tryPrevote()
 	case prevoted:
 		return in.tryPrecommit()
@@ -65,42 +58,25 @@ func (in *Instance) advance() bool {
 	}
 }
 
-// lastWait lets late precommits decide, and lets the next round's proposers
-// learn of every honest lock. It takes one trip to hear that there is none, and
-// two more to fetch the backing of one.
+// lastWait lets late precommits decide. If none can, it allows one trip, in which
+// the next round's proposers are sent the backing of every honest lock.
 func (in *Instance) lastWait() time.Duration {
-	switch {
-	case in.cur.backed > in.backed():
-		return in.patience * 3 / 2
-	case in.failed(precommitted):
+	if in.failed(precommitted) {
 		return in.patience / 2
 	}
 	return in.patience
 }
 
 func (in *Instance) tryPrevote() bool {
-	value := in.backedNow()
+	value := cmp.Or(in.backedNow(), in.favourite())
 	if value == nil {
-		value = cmp.Or(in.favourite(), in.ifHeld(in.leadNow()))
-	}
-	if value == nil {
-		if !in.waited(in.prevoteSteps() * in.patience) {
+		if !in.waited(spreadSteps * time.Duration(max(in.at.round, 1)) * in.cfg.Timing.Step) {
 			return false
 		}
-		value = cmp.Or(in.bestHeld(), in.ownChoice())
+		value = cmp.Or(in.bestProposal(in.cfg.Holds), in.ownChoice(), in.ifHeld(in.offer))
 	}
 	in.prevote = in.pass(prevoted, value)
 	return true
-}
-
-func (in *Instance) prevoteSteps() time.Duration {
-	switch {
-	case in.at.round <= lastPatientRound && in.leadNow() != nil:
-		return leadSteps
-	case in.at.round == 0 || in.at.round > lastPatientRound:
-		return promptSteps
-	}
-	return fetchSteps
 }
 
 func (in *Instance) tryPrecommit() bool {
@@ -116,39 +92,46 @@ func (in *Instance) tryPrecommit() bool {
 	return true
 }
 
-// favourite returns the value to prevote without further waiting, if any: our
-// own in round 0, and later the best proposal once all have had time to arrive.
+// favourite returns the value to prevote now, if any. In round 0 that is our
+// offer, or for a straggler whatever is available. Later it is the best available
+// proposal, once every honest proposer has had time to find a common value and send it.
 func (in *Instance) favourite() *mesh.Hash {
 	if in.at.round == 0 {
-		return in.ownChoice()
+		if available := in.ownHolding().available; in.offer == nil && len(available) > 0 {
+			return new(available[0])
+		}
+		return in.ifHeld(in.offer)
 	}
-	if !in.waited(in.patience) || len(in.cur.candidates) == 0 {
+	if !in.waited(in.patience) || len(in.common) == 0 {
 		return nil
 	}
-	return in.ifHeld(&in.cur.candidates[0].value)
+	// A proposer does not replace a value that is common.
+	settled := len(in.draw.candidates) > 0 && slices.Contains(in.common, in.draw.candidates[0].value)
+	if !settled && !in.due(in.commonAt+in.patience*3/2) {
+		return nil
+	}
+	return cmp.Or(in.bestProposal(in.available), in.ownChoice())
 }
 
-// ownChoice returns what this auditor would propose, if it holds it: the value
-// that a quorum prevoted most recently, or failing that this round's lead, the
-// common goal or its own offer. The lock always allows it, because the backing is
-// at least as recent.
+// ownChoice returns the value that a quorum prevoted most recently, or failing
+// that a common one, or nil. The lock allows it, because the backing is at least as recent.
 func (in *Instance) ownChoice() *mesh.Hash {
 	if in.backing != nil {
-		return in.ifHeld(&in.backing.value)
+		return &in.backing.value
 	}
-	return cmp.Or(in.ifHeld(in.leadNow()), in.ifHeld(in.commonGoal), in.ifHeld(in.offer))
+	return in.bestCommon()
 }
 
 func (in *Instance) backedThisRound() bool {
 	return in.backing != nil && in.backing.round == in.at.round
 }
 
-// backedNow returns the value that a quorum prevoted in this round, if held.
+// backedNow returns the value that a quorum prevoted in this round, or nil.
 func (in *Instance) backedNow() *mesh.Hash {
 	if !in.backedThisRound() {
 		return nil
 	}
-	return in.ifHeld(&in.backing.value)
+	return &in.backing.value
 }
 
 func (in *Instance) ifHeld(value *mesh.Hash) *mesh.Hash {
@@ -166,19 +149,18 @@ func (in *Instance) failed(s step) bool {
 }
 
 // maySign is all that safety asks of a vote, however its value was chosen. A
-// prevote must be allowed by the lock. A precommit needs a quorum of prevotes in
-// this round, and the lock that goes with it.
+// prevote needs a value that is held or available, and that the lock allows. A
+// precommit needs a quorum of prevotes in this round, and the lock that goes with it.
 func (in *Instance) maySign(s step, value mesh.Hash) bool {
 	switch {
-	case s <= in.at.step || !in.cfg.Holds(value):
+	case s <= in.at.step:
 		return false
 	case s == precommitted:
 		return in.backedThisRound() && in.backing.value == value && in.lock != nil && *in.lock == lock{in.at.round, value}
-	case in.backing != nil && in.backing.value == value:
-		return in.mayPrevote(value, in.backing)
 	}
-	i := slices.IndexFunc(in.cur.candidates, func(c *candidate) bool { return c.value == value && in.mayPrevote(value, c.backing) })
-	return i >= 0 || in.mayPrevote(value, nil)
+	backs := func(b *bundle) bool { return b != nil && b.value == value && in.mayPrevote(value, b) }
+	return (in.cfg.Holds(value) || in.available(value)) && in.mayPrevote(value, nil) || backs(in.backing) ||
+		slices.ContainsFunc(in.draw.candidates, func(c *candidate) bool { return backs(c.backing) })
 }
 
 // pass moves on to a step, with a vote for value unless that is nil or unsafe.
@@ -191,9 +173,6 @@ func (in *Instance) pass(s step, value *mesh.Hash) *vote {
 	in.at.step = s
 	in.count(in.at, +1)
 	in.cur.quorumAt = never
-	if len(in.cur.candidates) > 0 {
-		in.goal = &in.cur.candidates[0].value
-	}
 	in.unsaved, in.announce = true, true
 	if value == nil {
 		return nil
@@ -211,9 +190,10 @@ func (in *Instance) learn(b *bundle) {
 	in.fetch = chase{}
 	if b.step == prevoted {
 		in.backing = b
+		in.makeAvailable(b.value)
 		return
 	}
-	in.decision, in.unsaved = b, true
+	in.decision, in.unsaved, in.askers = b, true, nil
 	// Most peers are about to decide by themselves; tell the rest a little later.
 	in.resendAt = in.now + in.cfg.Timing.Step
 }

@@ -53,7 +53,8 @@ func (b *bundle) signedBy(seat int) bool {
 type tally struct {
 	counted map[int]bool
 	byValue map[mesh.Hash]*bundle
-	most    int
+	most    int       // votes for one value
+	leader  mesh.Hash // that value
 }
 
 // digest binds a purpose to this mesh, this epoch and a round.
@@ -128,9 +129,8 @@ func (in *Instance) tally(v verifiedVote) {
 	t.counted[v.seat] = true
 	i, _ := b.find(v.seat)
 	b.signers = slices.Insert(b.signers, i, signer{v.seat, v.signature})
-	t.most = max(t.most, len(b.signers))
-	if v.step == prevoted {
-		in.follow(b)
+	if len(b.signers) > t.most {
+		t.most, t.leader = len(b.signers), v.value
 	}
 	if len(b.signers) == in.quorum {
 		in.learn(b)

@@ -150,8 +150,8 @@ func (w *world) inspect(seat int, data []byte) {
 			if earlier, ok := w.cast[b]; ok && earlier != v.value {
 				w.t.Fatalf("seat %d voted twice at %v", seat, b.at)
 			}
-			if !w.nodes[seat].held[v.value] {
-				w.t.Fatalf("seat %d voted for a value that it does not hold", seat)
+			if !w.nodes[seat].held[v.value] && w.holders(v.value) < mesh.Quorum(len(w.nodes)) {
+				w.t.Fatalf("seat %d voted for a value that neither it nor a quorum holds", seat)
 			}
 			w.cast[b] = v.value
 		}
@@ -159,11 +159,25 @@ func (w *world) inspect(seat int, data []byte) {
 	w.overhear(seat, m)
 }
 
+// holders counts the honest seats that hold a value, and the liars.
+func (w *world) holders(v mesh.Hash) int {
+	count := w.liars
+	for _, nd := range w.nodes[w.liars:] {
+		if nd.held[v] {
+			count++
+		}
+	}
+	return count
+}
+
 func (w *world) noteDecision(seat int) {
 	nd := w.nodes[seat]
 	v, ok := nd.in.Decision()
 	if !ok {
 		return
+	}
+	if !valid(v) {
+		w.t.Fatalf("seat %d decided on junk", seat)
 	}
 	if w.decision != nil && *w.decision != v {
 		w.t.Fatalf("two values were decided: %s and, at seat %d, %s", w.decision.Short(), seat, v.Short())

@@ -26,7 +26,7 @@ func (w *world) mount(a attack) (honest []*node) {
 // silence stops the liars' own machines from sending the given kinds.
 func (w *world) silence(kinds ...exchange.Kind) {
 	w.tamper = func(from, _ *node, p Packet) exchange.Message {
-		if from.faulty && slices.Contains(kinds, p.Message.Kind()) {
+		if from.faulty && (slices.Contains(kinds, p.Message.Kind()) || p.Message.Kind() == KindHolding && slices.Contains(kinds, KindVote)) {
 			return nil
 		}
 		return p.Message

@@ -60,12 +60,12 @@ func (m *Machine) steerCompute(e *epoch) {
 }
 
 // likelyValue returns our offer. When offers may all differ, scoring ours would
-// only take the processor from the agreement, so it waits for a value to lead.
+// only take the processor from the agreement, so it waits for the agreement to favour one.
 func (e *epoch) likelyValue() (mesh.Hash, bool) {
 	if !e.pool.Diverse() {
 		return e.pool.Ours()
 	}
-	value, ok := e.agreement.Lead()
+	value, ok := e.agreement.Likely()
 	return value, ok && e.pool.Holds(value)
 }
 

@@ -218,10 +218,10 @@ func (m *Machine) applyAgreement(e *epoch, effects agree.Effects) {
 	// A vote's record must follow those of the value that it is for.
 	m.drainPool(e)
 	if effects.Save != nil {
-		m.save(e.Epoch, &Vote{effects.Save})
+		m.save(e.Epoch, &Vote{Data: effects.Save})
 	}
 	for _, s := range effects.Send {
-		m.send(e.to(s.To), e.Epoch, &Vote{s.Data})
+		m.send(e.to(s.To), e.Epoch, &Vote{s.Data, s.Holding})
 	}
 	for _, w := range effects.Want {
 		e.pool.Seek(m.now.Mono, w.Value, w.From)

@@ -113,7 +113,7 @@ func TestTheLargestHonestMessagesFitTheirCharter(t *testing.T) {
 }
 
 func TestAnOversizedMessageIsRefused(t *testing.T) {
-	if _, err := Decode(Packet{1, &Vote{make([]byte, MaxMessage)}}.Encode()); err == nil {
+	if _, err := Decode(Packet{1, &Vote{Data: make([]byte, MaxMessage)}}.Encode()); err == nil {
 		t.Fatal("accepted")
 	}
 }

@@ -26,8 +26,8 @@ func MessageLimit(c *mesh.Charter, slots int) int {
 	return max(batch.Limit(c), len(c.Roster)*max(entry*slots, seat)) + rest
 }
 
-// The kinds that this package adds to those of package exchange. The last two
-// are only ever saved.
+// The kinds that this package adds to those of package exchange. The unexported
+// ones are only ever saved.
 const (
 	KindReport exchange.Kind = iota + 16
 	KindVote
@@ -36,6 +36,7 @@ const (
 	KindAnswer
 	kindParked
 	kindLost
+	KindHolding
 )
 
 // Packet is the frame of every message and every record. In a Report, Question
@@ -78,8 +79,8 @@ func readMessage(kind exchange.Kind, r *wire.Reader) exchange.Message {
 	switch kind {
 	case KindReport:
 		return readReport(r)
-	case KindVote:
-		return &Vote{r.Bytes(MaxMessage)}
+	case KindVote, KindHolding:
+		return &Vote{r.Bytes(MaxMessage), kind == KindHolding}
 	case KindShare:
 		var s Share
 		r.Fixed(s.Root[:])
@@ -152,10 +153,20 @@ func readReport(r *wire.Reader) *Report {
 }
 
 // Vote carries a message of package agree, or when saved, its record.
-type Vote struct{ Data []byte }
+type Vote struct {
+	Data []byte
+	// Holding is agree.Envelope.Holding. It gives the packet a kind of its own,
+	// which a peer that does not know it drops without fining the sender.
+	Holding bool
+}
 
 // Kind implements exchange.Message.
-func (*Vote) Kind() exchange.Kind { return KindVote }
+func (m *Vote) Kind() exchange.Kind {
+	if m.Holding {
+		return KindHolding
+	}
+	return KindVote
+}
 
 // Write implements exchange.Message.
 func (m *Vote) Write(w *wire.Writer) { w.Bytes(m.Data) }

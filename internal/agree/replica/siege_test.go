@@ -113,7 +113,7 @@ func abstaining(a attack) attack {
 	return func(w *world, liars, honest []*node) {
 		a(w, liars, honest)
 		w.edit(liars, func(_, _ *node, p Packet) exchange.Message {
-			if kind := p.Message.Kind(); kind == KindVote || kind == exchange.KindEcho {
+			if kind := p.Message.Kind(); kind == KindVote || kind == KindHolding || kind == exchange.KindEcho {
 				return nil
 			}
 			if m, ok := p.Message.(*Share); ok {

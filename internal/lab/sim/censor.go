@@ -75,7 +75,7 @@ func (c *censorship) vote(fx agree.Effects) {
 	for _, e := range fx.Send {
 		for seat, a := range c.scope.Charter.Roster {
 			if e.To == seat || e.To == agree.Everyone {
-				c.p.tell(a.ID, c.scope.Epoch, &replica.Vote{Data: e.Data})
+				c.p.tell(a.ID, c.scope.Epoch, &replica.Vote{Data: e.Data, Holding: e.Holding})
 			}
 		}
 	}

@@ -100,7 +100,7 @@ func (w *world) heal() {
 // blackout loses one kind of message on its way to some processes.
 func (w *world) blackout() {
 	kind := pick(w.rng,
-		replica.KindVote, replica.KindVote, replica.KindVote, replica.KindShare, replica.KindReport, replica.KindAnswer,
+		replica.KindVote, replica.KindVote, replica.KindVote, replica.KindHolding, replica.KindShare, replica.KindReport, replica.KindAnswer,
 		exchange.KindBatch, exchange.KindBatch, exchange.KindSealed, exchange.KindListing, exchange.KindProposal, exchange.KindHeaders)
 	var links []*link
 	share := pick(w.rng, 0.5, 1)

@@ -3,6 +3,8 @@ package agree
 import (
 	"testing"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // In these tests a third is dead, so that a round needs every other prevote.
@@ -18,14 +20,13 @@ func TestARoundWaitsForAStragglerToFetchTheLead(t *testing.T) {
 	}
 }
 
-func TestALeadThatMissedItsRoundIsProposedAgain(t *testing.T) {
+func TestAFetchThatOutlastsItsRoundIsNotWasted(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(t, seed, 31, 10)
-		w.nodes[29].slowBy, w.nodes[30].slowBy = 5*time.Second, 5*time.Second
+		w.nodes[29].slowBy, w.nodes[30].slowBy = 7*time.Second, 7*time.Second
 		w.launch(value)
-		w.finish(time.Minute)
-		if first := w.cast[ballot{10, position{1, prevoted}}]; *w.decision != first || w.nodes[10].in.Round() != 2 {
-			t.Errorf("seed %d: %s led in round 1, and round %d decided %s", seed, first.Short(), w.nodes[10].in.Round(), w.decision.Short())
+		if took := w.finish(time.Minute); took > 8500*time.Millisecond || w.nodes[10].in.Round() != 2 {
+			t.Errorf("seed %d: took %v and ended in round %d", seed, took, w.nodes[10].in.Round())
 		}
 	}
 }
@@ -61,6 +62,7 @@ func TestALeadIsNotPrevotedAgainstALock(t *testing.T) {
 	w, a := lockedSeat(t, 1)
 	for liar := range 2 {
 		a.tell(liar, 3, 0, &status{at: position{2, prevoted}, prevote: a.vote(liar, claim{prevoted, 2, value(1)})})
+		a.tell(liar, 3, 0, &holding{available: []mesh.Hash{value(1)}})
 	}
 	w.runUntil(10 * time.Second)
 	if got := w.cast[ballot{3, position{2, prevoted}}]; got != value(0) {
