@@ -15,6 +15,10 @@ const (
 	// peers are made to wait too.
 	maxHeldBack = 16 << 20
 	stepBytes   = 256
+	// longestGather is how long peers' batches may wait for others to share their
+	// sync, and at most a twentieth of a slot. From calmUntil before cutoff, none waits.
+	longestGather = 200 * time.Millisecond
+	calmUntil     = 1500 * time.Millisecond
 )
 
 // outbox holds effects back until the records before them are on disk. This is
@@ -28,13 +32,16 @@ type outbox struct {
 	bytes   int
 	writing int // how many of the first steps the write in progress covers
 	written chan error
+	// gathered fires when the steps may wait no longer. It is nil unless they are waiting.
+	gathered <-chan time.Time
 }
 
 // step is the effects of one event.
 type step struct {
 	replica.Effects
-	final *held // the verdict to publish, if Final is set
-	base  *held // the verdict that Compute follows
+	hurried bool  // it may not wait for others to share its sync
+	final   *held // the verdict to publish, if Final is set
+	base    *held // the verdict that Compute follows
 }
 
 func (st *step) writes() bool { return st.final != nil || len(st.Save) > 0 }
@@ -75,7 +82,27 @@ func (s *session) apply(effects replica.Effects) {
 	case len(o.steps) == 0 && !st.writes():
 		s.release(&st)
 	default:
+		st.hurried = st.writes() && len(st.Accepted) == 0 || st.Compute != nil ||
+			s.now().Wall.After(s.schedule.Cutoff(s.final.table.Epoch+1).Add(-calmUntil))
 		o.steps, o.bytes = append(o.steps, st), o.bytes+st.size()
+		s.scheduleWrite(st.hurried)
+	}
+}
+
+// scheduleWrite starts a write now, or makes sure that one starts soon.
+func (s *session) scheduleWrite(hurried bool) {
+	if o := &s.outbox; hurried || o.full() {
+		s.startWrite()
+	} else if o.gathered == nil && len(o.steps) > o.writing {
+		o.gathered = time.After(min(longestGather, s.schedule.SlotLength()/20))
+	}
+}
+
+// endGathering hurries the steps that have waited long enough.
+func (s *session) endGathering() {
+	o := &s.outbox
+	if o.gathered = nil; len(o.steps) > o.writing {
+		o.steps[len(o.steps)-1].hurried = true
 		s.startWrite()
 	}
 }
@@ -128,7 +155,7 @@ func (s *session) releaseWritten() {
 		s.release(&o.steps[done])
 	}
 	o.steps, o.writing = slices.Delete(o.steps, 0, done), 0
-	s.startWrite()
+	s.scheduleWrite(slices.ContainsFunc(o.steps, func(st step) bool { return st.hurried }))
 }
 
 // release lets the world see a step. It never calls the machine's event methods.

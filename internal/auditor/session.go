@@ -159,6 +159,8 @@ func (s *session) loop() error {
 				return err
 			}
 			s.releaseWritten()
+		case <-s.outbox.gathered:
+			s.endGathering()
 		case <-peers:
 			s.network.Next(hear)
 		case s.deferred = <-own:

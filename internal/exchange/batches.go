@@ -77,7 +77,7 @@ func (p *Pool) screen(from int, header *batch.Signed) (pos uint, isNew bool, err
 		return pos, false, p.compare(pos, header, nil)
 	}
 	p.delivered(from, pos)
-	return pos, true, nil
+	return pos, pos < p.horizon || p.missing.Test(pos), nil
 }
 
 func (p *Pool) accept(pos uint, b *batch.Batch) {

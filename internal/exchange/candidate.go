@@ -15,8 +15,8 @@ import (
 const (
 	// candidatesPerSeat lets a peer supply both a proposed and a locked value.
 	candidatesPerSeat = 2
-	// maxWeight bounds the bytes held for proposals that may never prove valid.
-	maxWeight = 64 << 20
+	// listingWeight is allowed for the seals and listings of proposals that may never prove valid.
+	listingWeight = 8 << 20
 	// candidateLife is how long a candidate is pursued after it was last sought.
 	candidateLife = 5 * time.Second
 )
@@ -86,8 +86,14 @@ func (p *Pool) hearProposal(from int, pr *Proposal) error {
 	return nil
 }
 
+// maxWeight bounds the bytes held for proposals that may never prove valid. It has
+// room for one that names another version of every batch of every liar.
+func (p *Pool) maxWeight() int {
+	return listingWeight + p.Charter.Roster.Faulty()*p.Slots*batch.Limit(p.Charter)
+}
+
 func (p *Pool) examineCandidates() {
-	if p.weight > maxWeight {
+	if p.weight > p.maxWeight() {
 		p.shed()
 	}
 	for _, c := range p.candidates {

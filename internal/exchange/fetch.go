@@ -73,6 +73,9 @@ func (p *Pool) offer(seat int, positions *bitset.BitSet, delay time.Duration) {
 	}
 	pr, lacking := &p.peers[seat], positions.Difference(p.settled)
 	for pos := range lacking.EachSet() {
+		if pos >= p.horizon {
+			break
+		}
 		r, due := &p.requests[pos], p.now+delay
 		if p.seatAt(pos) == seat {
 			due = p.now

@@ -65,6 +65,7 @@ type Pool struct {
 	unsealed  int
 	settled   *bitset.BitSet // held, or of an author proved to have forked
 
+	horizon uint // positions from here on are not taken yet
 	started bool
 	closed  bool           // acknowledges nothing more
 	owed    *bitset.BitSet // to acknowledge at Start
@@ -104,6 +105,7 @@ func New(cfg Config) *Pool {
 		forks:     make([]*Fork, cfg.Seats()),
 		proofs:    make([]ration, cfg.Seats()),
 		settled:   bitset.New(size),
+		horizon:   size,
 		owed:      bitset.New(size),
 		own:       make([]collection, cfg.Slots),
 		peers:     make([]peer, cfg.Seats()),
@@ -149,6 +151,10 @@ func (p *Pool) Start(now time.Duration) {
 // Close stops acknowledgements without a seal, for an auditor that may have
 // sealed and forgotten it.
 func (p *Pool) Close() { p.closed = true }
+
+// TakeUpTo makes the pool ignore peers' batches from the given slot on, so that
+// liars cannot fill an epoch ahead of its time. They are fetched when next claimed.
+func (p *Pool) TakeUpTo(slot int) { p.horizon = uint(min(slot, p.Slots) * p.Seats()) }
 
 // SetConnected says whether a seat can be reached.
 func (p *Pool) SetConnected(seat int, up bool) {

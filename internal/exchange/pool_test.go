@@ -318,7 +318,7 @@ func TestCandidatesAreBounded(t *testing.T) {
 		t.Fatalf("%d candidates", len(p.candidates))
 	}
 	p.Seal(0, mesh.CatalogRef{})
-	p.listings[mesh.Hash{1}], p.spares[mesh.Hash{2}], p.weight = &listing{}, &spare{}, maxWeight+1
+	p.listings[mesh.Hash{1}], p.spares[mesh.Hash{2}], p.weight = &listing{}, &spare{}, p.maxWeight()+1
 	if tb.run(time.Second); len(p.candidates) != 1 || len(p.listings) != 1 || len(p.spares) != 0 {
 		t.Fatalf("%d candidates, %d listings and %d spares after shedding", len(p.candidates), len(p.listings), len(p.spares))
 	}

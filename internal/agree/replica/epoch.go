@@ -80,6 +80,7 @@ func (m *Machine) openEpochs() {
 		}
 	}
 	m.open = open
+	m.setHorizon()
 	if m.lost && !m.recovered {
 		m.lose()
 	}
@@ -119,6 +120,19 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 		e.panel = verdict.NewPanel(m.mesh, charter.Roster)
 	}
 	return e
+}
+
+// setHorizon keeps out the second open epoch's slots that have yet to begin by our
+// clock. Liars can then fill only one epoch with batches, unless a verdict is late.
+// The first takes everything, so a wrong clock delays no verdict.
+func (m *Machine) setHorizon() {
+	if e := m.open[0]; e.seated() {
+		e.pool.TakeUpTo(m.schedule.Slots)
+	}
+	if e := m.open[1]; e.seated() {
+		since := m.now.Wall.Add(clockTolerance).Sub(m.schedule.Start(e.Epoch))
+		e.pool.TakeUpTo(int(max(since/m.schedule.SlotLength()+1, 0)))
+	}
 }
 
 // resume gives a new epoch its records, and what peers have said about it.

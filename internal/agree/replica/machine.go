@@ -180,6 +180,7 @@ func (m *Machine) setConnected(id mesh.AuditorID, up bool) {
 // shows that the peer is faulty; the Effects are valid all the same.
 func (m *Machine) Receive(now Now, from mesh.AuditorID, raw []byte) (Effects, error) {
 	m.now = now
+	m.setHorizon()
 	p, err := Decode(raw)
 	awaited := false
 	if err == nil && m.peers[from] != nil {

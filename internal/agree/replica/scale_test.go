@@ -52,6 +52,8 @@ func BenchmarkClose(b *testing.B) {
 		{"hoarded", hoard},
 		{"bloated+hoarded", func(w *world, liars, honest []*node) { bloat(w, liars, honest); hoard(w, liars, honest) }},
 		{"forks-of-all", forkEverySlot},
+		{"heavy-for-half", heavyForHalf},
+		{"bloated+heavy-for-half", func(w *world, liars, honest []*node) { bloat(w, liars, honest); heavyForHalf(w, liars, honest) }},
 		{"healed", splitUntilAfterCutoff},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {

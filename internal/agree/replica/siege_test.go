@@ -236,6 +236,31 @@ func forkEverySlot(w *world, liars, honest []*node) {
 	})
 }
 
+// heavyForHalf makes round 0 decide the value that is slowest to fetch. The liars
+// and f+1 honest auditors have one version of all the liars' batches, and vote for
+// it before they can learn that the other f have another. The liars serve nothing.
+func heavyForHalf(w *world, liars, honest []*node) {
+	others := honest[len(liars)+1:]
+	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
+		if !slices.Contains(others, to) {
+			return p.Message
+		}
+		if header, ok := ownBatch(from, p); ok {
+			return &exchange.Batch{Raw: w.sign(from, p.Epoch, header.Slot, 1).Bytes()}
+		}
+		if kind := p.Message.Kind(); kind == KindVote || kind == KindReport || kind == KindAnswer || kind == KindQuestion {
+			return p.Message
+		}
+		return nil
+	})
+	w.edit(liars, func(_, _ *node, p Packet) exchange.Message {
+		if p.Message.Kind() == KindShare {
+			return nil
+		}
+		return p.Message
+	})
+}
+
 // blast has each liar send valid repeats to every honest auditor from 10 s
 // before cutoff, as fast as the transport's limit on reading lets them through.
 func blast(w *world, liars, honest []*node) {
@@ -258,6 +283,7 @@ func TestCombinedAttacksDelayLittle(t *testing.T) {
 		"fork, withhold and flood": forkWithholdAndFlood,
 		"stall, phantom and late":  stallSealPhantomsAndReportLate,
 		"hoard":                    hoard,
+		"heavy for half":           heavyForHalf,
 		"fork every slot":          forkEverySlot,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -311,6 +337,20 @@ func TestEachProofIsFetchedFromAFewSigners(t *testing.T) {
 		if got := n.received[exchange.KindListing]; got > len(honest)*(100+forkers*entryBytes) {
 			t.Fatalf("auditor %d received %d bytes of listings", n.id, got)
 		}
+	}
+}
+
+func TestLiarsCannotFillAnEpochBeforeItsTime(t *testing.T) {
+	w := newWorld(t, 4, 10).startAll()
+	victim, liar := w.nodes[0], w.nodes[1]
+	liar.faulty, liar.mute = true, true
+	w.runUntil(epochLength)
+	for slot := range w.lastSlot() + 1 {
+		w.inject(liar, victim, 2, &exchange.Batch{Raw: w.sign(liar, 2, slot, 0).Bytes()})
+	}
+	w.runUntil(w.now + 2*oneWay)
+	if b := victim.m.open[1].pool.Latest(1); b == nil || b.Slot != 1 {
+		t.Fatalf("at the start of the epoch, the last batch taken is %+v", b)
 	}
 }
 
