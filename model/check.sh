@@ -38,7 +38,8 @@ check broken "a quorum one too small" LIARS=1 ROUNDS=2 BUG_SMALL_QUORUM
 check broken "acknowledging before the sync" LIARS=1 ROUNDS=1 BUG_ACK_BEFORE_SYNC
 check broken "acknowledging after the seal" LIARS=1 ROUNDS=1 BUG_ACK_AFTER_SEAL
 check broken "a proposer that may drop a batch" LIARS=1 ROUNDS=1 BUG_DROP_BATCH
-check broken "voting for a batch that is not held" LIARS=1 ROUNDS=1 BUG_VOTE_UNHELD
+check broken "voting for a batch that nobody need hold" LIARS=1 ROUNDS=1 BUG_VOTE_UNHELD
+check broken "taking a liar's word that a value is held" LIARS=1 ROUNDS=1 BUG_LIARS_WORD
 check broken "a forgotten lock" LIARS=1 ROUNDS=2 BUG_FORGET_LOCK
 check broken "a lock released by an older quorum" LIARS=1 ROUNDS=3 NO_SEALS BUG_STALE_UNLOCK
 check broken "voting at once after a lost disk" LIARS=0 ROUNDS=2 LOSS NO_SEALS PACED BUG_NO_ABSTAINING

@@ -87,7 +87,18 @@ bit lost, recovering, unaware;
 #define round (me.at / 3)
 #define step  (me.at % 3)
 
-/* A value is the union of a quorum of seals. Nobody votes for what it lacks. */
+/*
+ * A value is the union of a quorum of seals. An auditor votes for one that it
+ * holds, or that is available: a quorum has said that it holds it, or a quorum has
+ * prevoted it. Saying that a value is available adds no case, since the first
+ * honest auditor to say so has seen one of those quorums.
+ */
+#define holders (disk[0].holds + disk[1].holds + disk[2].holds + (LIARS || disk[HONEST - 1].holds))
+#ifdef BUG_LIARS_WORD
+#define available (holders >= F)
+#else
+#define available (holders >= QUORUM || backed(0, WITH) || backed(1, WITH))
+#endif
 #if defined(NO_SEALS)
 #define votable(v) true
 #elif defined(BUG_DROP_BATCH)
@@ -96,7 +107,7 @@ bit lost, recovering, unaware;
 #define votable(v) (v == WITHOUT && quorum(seals[WITHOUT]) || v == WITH && quorum(seals[WITH] | seals[WITHOUT]))
 #else
 #define votable(v) (v == WITHOUT && quorum(seals[WITHOUT]) || \
-	v == WITH && me.holds && quorum(seals[WITH] | seals[WITHOUT]) && (LIARS || seals[WITH]))
+	v == WITH && (me.holds || available) && quorum(seals[WITH] | seals[WITHOUT]) && (LIARS || seals[WITH]))
 #endif
 
 /* The locking rule: another value needs a quorum of prevotes since the lock. */

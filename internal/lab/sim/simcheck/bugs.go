@@ -90,6 +90,24 @@ var bugs = []bug{
 		symptom: "while locked",
 	},
 	{
+		name:    "available-with-too-few-holders",
+		edits:   []edit{{"internal/agree/spread.go", "s.held >= in.quorum ||", "s.held > in.faulty ||"}},
+		tests:   []string{"./internal/agree"},
+		symptom: "neither it nor a quorum holds",
+	},
+	{
+		name:    "available-on-the-liars-word",
+		edits:   []edit{{"internal/agree/spread.go", "s.available > in.faulty {", "s.available >= max(in.faulty, 1) {"}},
+		tests:   []string{"./internal/agree"},
+		symptom: "neither it nor a quorum holds",
+	},
+	{
+		name:    "vote-for-any-proposal",
+		edits:   []edit{{"internal/agree/spread.go", "return in.backing != nil && in.backing.value == value ||", "return true ||"}},
+		tests:   []string{"./internal/agree"},
+		symptom: "neither it nor a quorum holds",
+	},
+	{
 		name:    "vote-not-stored",
 		edits:   []edit{{"internal/agree/replica/epoch.go", "if effects.Save != nil {", "if false {"}},
 		symptom: "promise 1|forgotten something",
