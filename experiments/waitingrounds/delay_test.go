@@ -1,0 +1,309 @@
+package waitingrounds
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// These liars want only to delay the decision. They never help to a quorum in
+// the open, so a round needs every honest vote.
+
+var (
+	auditors = flag.Int("auditors", 31, "size of the roster in BenchmarkDelay")
+	sites    = flag.Bool("sites", false, "in BenchmarkDelay, use three sites and not the longest trip for every message")
+)
+
+const trip = 100 * time.Millisecond
+
+// A tactic is the liars' answer to an honest status.
+type tactic func(from int, s *status)
+
+// A siege is an attack, and the conditions that it is mounted in.
+type siege struct {
+	name string
+	// setting prepares a world, and returns each seat's offer.
+	setting func(w *world) func(seat int) mesh.Hash
+	tactics func(a *adversary) []tactic
+}
+
+var sieges = []siege{
+	{"silent", allDiffer, silence},
+	{"silent+stragglers", stragglers, silence},
+	{"silent+laggard", laggard, silence},
+	{"silent+overloaded", overloaded, silence},
+	{"junk", allDiffer, func(a *adversary) []tactic { return a.spoil() }},
+	{"junk+overloaded", overloaded, func(a *adversary) []tactic { return a.spoil() }},
+	{"lead", allDiffer, func(a *adversary) []tactic { return a.spoil(a.lateLead(a.w.liars - 1)) }},
+	{"heavy-lead", allDiffer, func(a *adversary) []tactic {
+		return []tactic{a.bait(1, heavy), a.junk, a.lateLead(a.w.liars - 1)}
+	}},
+	{"heavy-for-half", allDiffer, func(a *adversary) []tactic { return []tactic{a.bait(a.w.liars+1, heavy), a.junk, a.second} }},
+	{"private-leads", allDiffer, func(a *adversary) []tactic { return []tactic{a.privateLeads} }},
+	{"rush", halves, func(a *adversary) []tactic { return a.spoil(a.rush) }},
+	{"head-start", oneDiffers, func(a *adversary) []tactic { return a.spoil(a.headStart) }},
+	{"late-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(2*a.w.liars+1, 240*time.Millisecond)) }},
+	{"last-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(2*a.w.liars+1, trip-time.Millisecond)) }},
+	{"hidden-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(a.w.liars+1, 0)) }},
+	{"two-common", bothHeld, func(a *adversary) []tactic { return []tactic{a.divide} }},
+}
+
+func silence(*adversary) []tactic { return nil }
+
+// spoil fails each round that a liar wins, as slowly as it can without a lead.
+func (a *adversary) spoil(more ...tactic) []tactic {
+	return append([]tactic{a.bait(1, 0), a.junk}, more...)
+}
+
+// heavy is the time to fetch a value that names every batch of every liar in a
+// version of its own. It outlasts any wait in the first rounds.
+const heavy = 5 * time.Second
+
+func allDiffer(*world) func(int) mesh.Hash { return value }
+
+// stragglers makes two seats 2 s slower to fetch.
+func stragglers(w *world) func(int) mesh.Hash {
+	for _, nd := range w.nodes[w.liars:][:2] {
+		nd.slowBy += 2 * time.Second
+	}
+	return value
+}
+
+// laggard makes one seat hear everything a second late.
+func laggard(w *world) func(int) mesh.Hash {
+	usual := w.delay
+	w.delay = func(from, to int) (time.Duration, bool) {
+		d, ok := usual(from, to)
+		if to == w.liars {
+			d += time.Second
+		}
+		return d, ok
+	}
+	return halves(w)
+}
+
+// overloaded makes every seat up to 2 s slower to fetch.
+func overloaded(w *world) func(int) mesh.Hash {
+	for _, nd := range w.nodes {
+		nd.slowBy += w.upTo(2 * time.Second)
+	}
+	return value
+}
+
+// halves gives the last honest seat and f others one offer, and the rest another.
+func halves(w *world) func(int) mesh.Hash {
+	return func(seat int) mesh.Hash { return value((len(w.nodes) - 1 - seat) % 2) }
+}
+
+func oneDiffers(w *world) func(int) mesh.Hash {
+	return func(seat int) mesh.Hash { return value((seat + 1) / len(w.nodes)) }
+}
+
+// bothHeld gives every seat two values, besides its offer.
+func bothHeld(w *world) func(int) mesh.Hash {
+	for _, nd := range w.nodes {
+		nd.held[value(0)], nd.held[value(1)] = true, true
+	}
+	return value
+}
+
+// divide proposes one of those to a few seats and the other to the rest.
+func (a *adversary) divide(from int, s *status) {
+	if entering(s) {
+		a.propose(from, s.at.round, value(from/(len(a.w.nodes)-2)))
+		a.tell(0, from, 0, &status{at: s.at, backed: s.at.round + 1})
+	}
+}
+
+// baitOf is a valid value that the liars make for one round, and serve to nobody who asks.
+func baitOf(round uint32) mesh.Hash { return mesh.Hash{1, byte(round), byte(round >> 8), 1} }
+
+func isBait(v mesh.Hash) bool { return v[3] == 1 }
+
+func (a *adversary) propose(to int, round uint32, v mesh.Hash) {
+	for liar := range a.pens {
+		if p := a.proposal(liar, round, v); p != nil {
+			a.tell(liar, to, 0, p)
+		}
+	}
+}
+
+// claim has every liar tell a seat how far it has come, with a prevote unless v is nil.
+func (a *adversary) claim(to int, after time.Duration, at position, v *mesh.Hash) {
+	for liar := range a.pens {
+		s := &status{at: at}
+		if v != nil {
+			s.prevote, s.goal = a.vote(liar, claim{prevoted, at.round, *v}), v
+		}
+		a.tell(liar, to, after, s)
+	}
+}
+
+func entering(s *status) bool { return s.at.step == waiting && s.at.round > 0 }
+
+// bait proposes a value to the last few seats, and gives it to them. Others
+// need extra time to fetch it from those.
+func (a *adversary) bait(seats int, extra time.Duration) tactic {
+	return func(from int, s *status) {
+		if v := baitOf(s.at.round); entering(s) && from >= len(a.w.nodes)-seats {
+			a.w.nodes[from].held[v], a.w.heavy[v] = true, extra
+			a.propose(from, s.at.round, v)
+		}
+	}
+}
+
+// junk proposes a value that does not exist, and claims a backing that does not.
+// A seat heeds only a liar's first proposal.
+func (a *adversary) junk(from int, s *status) {
+	if entering(s) {
+		a.propose(from, s.at.round, mesh.Hash{})
+		a.tell(0, from, 0, &status{at: s.at, backed: s.at.round + 1})
+	}
+}
+
+// lateLead makes a lead of the bait once it has an honest vote, just before the
+// first few seats give up on the junk. The rest vote for something else.
+func (a *adversary) lateLead(seats int) tactic {
+	made := map[uint32]bool{}
+	return func(_ int, s *status) {
+		round := s.at.round
+		if s.prevote == nil || s.prevote.value != baitOf(round) || made[round] {
+			return
+		}
+		made[round] = true
+		for to := a.w.liars; to < a.w.liars+seats; to++ {
+			in := a.w.nodes[to].in
+			a.claim(to, min(in.cur.quorumAt, a.w.now)+in.prevoteSteps()*in.patience-a.w.now-time.Millisecond, s.at, &s.prevote.value)
+		}
+	}
+}
+
+// second has the liars say that they sought the bait too, so that it is proposed again.
+func (a *adversary) second(from int, s *status) {
+	if v := baitOf(s.at.round); s.at.step == prevoted {
+		for liar := range a.pens {
+			a.tell(liar, from, 0, &status{at: position{round: s.at.round}, goal: &v})
+		}
+	}
+}
+
+// privateLeads gives each seat a heavy value of its own, and seconds whatever bait it prevotes.
+func (a *adversary) privateLeads(from int, s *status) {
+	if v := baitOf(s.at.round); entering(s) {
+		v[4], v[5] = byte(from), byte(from>>8)
+		a.w.nodes[from].held[v], a.w.heavy[v] = true, heavy
+		a.propose(from, s.at.round, v)
+	} else if s.prevote != nil && isBait(s.prevote.value) && s.prevote.value[4] == byte(from) {
+		a.claim(from, 0, s.at, &s.prevote.value)
+	}
+}
+
+// rush claims to have finished each round at once, so that honest auditors start
+// their timers when only half of them are ready.
+func (a *adversary) rush(from int, s *status) {
+	a.claim(from, 0, position{s.at.round, precommitted}, nil)
+}
+
+// headStart rushes half of the honest seats through the first step, and only the
+// last seat through the second. That one enters the next round before its
+// proposers, and hears only the liars.
+func (a *adversary) headStart(from int, s *status) {
+	switch last := len(a.w.nodes) - 1; {
+	case from == last:
+		a.claim(from, 0, position{s.at.round, precommitted}, nil)
+	case from >= last-a.w.liars:
+		a.claim(from, 0, position{s.at.round, prevoted}, nil)
+	}
+}
+
+// lateLock rushes the last few seats. It completes a quorum of prevotes in private,
+// and shows it to one seat some time after the others have given up. That seat
+// locks, and refuses the next proposal unless its proposer has heard.
+func (a *adversary) lateLock(seats int, after time.Duration) tactic {
+	shown := map[uint32]bool{}
+	return func(from int, s *status) {
+		round, rival := s.at.round, value(1)
+		victim := len(a.w.nodes) - 3 - 2*int(round%2)
+		if s.prevote != nil {
+			a.collect(from, s.prevote)
+		}
+		switch {
+		case from == victim && s.at.step != precommitted:
+		case from < len(a.w.nodes)-seats && round == 0:
+			a.claim(from, 0, position{round, prevoted}, &rival)
+		case from < len(a.w.nodes)-seats:
+		case round == 0:
+			a.claim(from, 0, position{round, precommitted}, &rival)
+		default:
+			a.rush(from, s)
+		}
+		i := slices.IndexFunc(a.complete, func(b *bundle) bool { return b.round == round })
+		if i >= 0 && s.at.step == precommitted && !shown[round] {
+			shown[round] = true
+			a.tell(0, victim, after, a.complete[i])
+		}
+	}
+}
+
+// threeSites puts the seats in places that are 80, 130 and 200 ms apart by round trip.
+func threeSites(w *world) {
+	trips := [3][3]time.Duration{{1, 40, 65}, {40, 1, 100}, {65, 100, 1}}
+	site := w.rng.Perm(len(w.nodes))
+	w.delay = func(from, to int) (time.Duration, bool) {
+		return trips[site[from]%3][site[to]%3] * time.Millisecond, true
+	}
+}
+
+// mount begins the attack, in a world where a value takes three round trips to fetch.
+func (s siege) mount(t testing.TB, seed uint64, n int) *world {
+	w := newWorld(t, seed, n, mesh.Faulty(n))
+	tactics := s.tactics(newAdversary(w))
+	w.overhear = func(from int, m message) {
+		if heard, ok := m.(*status); ok {
+			for _, answer := range tactics {
+				answer(from, heard)
+			}
+		}
+	}
+	for _, nd := range w.nodes {
+		nd.slowBy = 4 * trip
+	}
+	if *sites {
+		threeSites(w)
+	}
+	w.launch(s.setting(w))
+	return w
+}
+
+// BenchmarkDelay reports the virtual time from the offers to the last honest
+// decision, over one lottery for each iteration. It gives up after two minutes.
+func BenchmarkDelay(b *testing.B) {
+	for _, s := range sieges {
+		b.Run(s.name, func(b *testing.B) {
+			var took []time.Duration
+			for seed := uint64(0); b.Loop(); seed++ {
+				w := s.mount(b, seed, *auditors)
+				if _, late := w.undecidedAt(2 * time.Minute); late {
+					w.lastAt = w.now
+				}
+				took = append(took, w.lastAt)
+			}
+			reportSpread(b, took)
+		})
+	}
+}
+
+// reportSpread counts the runs over 8 s, which leaves 2 s of the 10 for the
+// seals before and the certificate after.
+func reportSpread(b *testing.B, took []time.Duration) {
+	slices.Sort(took)
+	prompt, _ := slices.BinarySearch(took, 8*time.Second)
+	b.ReportMetric(100*float64(len(took)-prompt)/float64(len(took)), "%over-8s")
+	b.ReportMetric(took[len(took)/2].Seconds(), "median-s")
+	b.ReportMetric(took[len(took)*9/10].Seconds(), "p90-s")
+	b.ReportMetric(took[len(took)*99/100].Seconds(), "p99-s")
+	b.ReportMetric(took[len(took)-1].Seconds(), "worst-s")
+}
