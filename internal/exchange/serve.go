@@ -27,27 +27,27 @@ const (
 	itemCost = 512
 )
 
-// allowance has two token buckets, each kept as the time at which it will be full again.
-type allowance struct{ batchesFullAt, otherFullAt time.Duration }
+// allowance is what a peer may still be served.
+type allowance struct{ batches, other Bucket }
 
 // afford charges a peer for an answer of size bytes, unless it is already in debt.
 func (p *Pool) afford(seat, size int) bool {
-	return p.charge(&p.peers[seat].otherFullAt, refillTime, otherBurst, size)
+	return p.charge(&p.peers[seat].other, refillTime, otherBurst, size)
 }
 
 // affordBatch is afford for the answer to a request for a batch.
 func (p *Pool) affordBatch(seat, size int) bool {
 	depth := refillTime * time.Duration(max(heldCopies*p.heldBytes, batchBurst)>>10) / (batchBurst >> 10)
-	return p.charge(&p.peers[seat].batchesFullAt, depth, batchBurst, size)
+	return p.charge(&p.peers[seat].batches, depth, batchBurst, size)
 }
 
 // charge draws on a bucket that takes depth to fill, at a share of total in each refillTime.
-func (p *Pool) charge(fullAt *time.Duration, depth time.Duration, total, size int) bool {
-	if *fullAt-p.now > depth {
+func (p *Pool) charge(b *Bucket, depth time.Duration, total, size int) bool {
+	if b.Spent(p.now) > depth {
 		return false
 	}
 	burst := min(total/p.Seats(), serveBurst)
-	*fullAt = max(*fullAt, p.now) + refillTime*time.Duration(size+itemCost)/time.Duration(burst)
+	*b = b.Spend(p.now, refillTime*time.Duration(size+itemCost)/time.Duration(burst), Never)
 	return true
 }
 

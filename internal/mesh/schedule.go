@@ -12,6 +12,10 @@ const (
 	MaxSlots      = 16
 )
 
+// standardGrace is the default time to answer, and a second in which the last
+// batch is signed, sent and stored.
+const standardGrace = 6 * time.Second
+
 // Schedule maps epochs and slots to wall-clock time. It is fixed at genesis.
 type Schedule struct {
 	First       Epoch `json:"first_epoch"`
@@ -29,7 +33,7 @@ func NewSchedule(start time.Time, epoch time.Duration) Schedule {
 		StartMillis: start.UnixMilli(),
 		EpochMillis: epoch.Milliseconds(),
 		Slots:       StandardSlots,
-		GraceMillis: min(8*time.Second, epoch/5).Milliseconds(),
+		GraceMillis: min(standardGrace, epoch/5).Milliseconds(),
 	}
 }
 

@@ -29,9 +29,8 @@ const (
 	keptLedgers = 4
 )
 
-// budgets has, for each peer that has spent any, when its budget is full again.
-// It outlasts connections and epochs.
-type budgets map[mesh.AuditorID]time.Duration
+// budgets outlast connections and epochs.
+type budgets map[mesh.AuditorID]exchange.Bucket
 
 // awaited reports whether a message costs its sender nothing if it is valid.
 func (m *Machine) awaited(from mesh.AuditorID, p Packet) bool {
@@ -89,7 +88,6 @@ func (m *Machine) charge(from mesh.AuditorID, size int, fined bool) time.Duratio
 	if fined {
 		cost += fine
 	}
-	debt := min(max(m.budgets[from]-m.now.Mono, 0)+cost, chatterBurst+maxRest)
-	m.budgets[from] = m.now.Mono + debt
-	return max(debt-chatterBurst, 0)
+	m.budgets[from] = m.budgets[from].Spend(m.now.Mono, cost, chatterBurst+maxRest)
+	return max(m.budgets[from].Spent(m.now.Mono)-chatterBurst, 0)
 }

@@ -67,7 +67,7 @@ func (m *Machine) trySeal(e *epoch) {
 	if m.starved {
 		m.starved, m.steadyAt = false, m.now.Mono+settleTime
 	}
-	if !m.due(passes[quorum-1]) || len(passes) < e.Seats() && !m.due(m.steadyAt) {
+	if !m.due(passes[quorum-1]) || m.now.Mono < m.steadyAt && m.awaitsPeers(e) && !m.due(m.steadyAt) {
 		return
 	}
 	if !e.ripe {
@@ -82,6 +82,16 @@ func (m *Machine) trySeal(e *epoch) {
 	}
 	e.pool.Seal(m.now.Mono, m.adoptable(e))
 	m.note(Sealed, e.Epoch, e.pool.SealOf(e.seat).Digest)
+}
+
+// awaitsPeers reports whether a seat that we have not heard from may have batches that we lack.
+func (m *Machine) awaitsPeers(e *epoch) bool {
+	for seat, id := range e.ids {
+		if seat != e.seat && !m.recent(m.peers[id]) && e.pool.Batch(seat, mesh.Slot(e.Slots-1)) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // peersLag reports whether a peer has yet to open e. While a backlog is worked

@@ -53,5 +53,6 @@ func New(n int) *Mesh {
 		Schedule: mesh.NewSchedule(time.Unix(1_800_000_000, 0), time.Hour),
 		Charter:  charter,
 	}
+	m.Genesis.Schedule.GraceMillis = 8000 // the published vectors have this genesis
 	return m
 }
