@@ -135,7 +135,9 @@ func TestEveryAlertAndDocumentedMetricExists(t *testing.T) {
 	c.expect(http.StatusNotFound, http.MethodGet, 0, "metrics", nil)
 	_, metrics := c.request(http.MethodGet, label(0, 3), "metrics", nil)
 	for _, file := range []string{"../../deploy/alerts.yaml", "../../docs/operations.md"} {
-		names := regexp.MustCompile(`auditmesh_[a-z_]+`).FindAll(must(os.ReadFile(file)), -1)
+		// The later groups of alerts are for other programs.
+		ours, _, _ := bytes.Cut(must(os.ReadFile(file)), []byte("- name: auditmesh-provider"))
+		names := regexp.MustCompile(`auditmesh_[a-z_]+`).FindAll(ours, -1)
 		for _, name := range names {
 			if !bytes.Contains(metrics, slices.Concat([]byte("# TYPE "), name, []byte(" "))) {
 				t.Errorf("%s names %s, which is not exported", file, name)

@@ -63,7 +63,7 @@ submit' gives them the catalog.`,
 	cmd.Flags().StringVar(&founding.Name, "name", "", "the mesh's `name`")
 	cmd.Flags().StringVar(&start, "start", "0s", "when the first epoch begins: an RFC 3339 `time`, or a wait such as 10m")
 	cmd.Flags().DurationVar(&founding.Epoch, "epoch", time.Hour, "length of an epoch")
-	cmd.Flags().DurationVar(&founding.Grace, "grace", 0, "time from an epoch's end to its cutoff (default: 8s, or a fifth of a short epoch)")
+	cmd.Flags().DurationVar(&founding.Grace, "grace", 0, "time from an epoch's end to its cutoff (default: 6s, or a fifth of a short epoch)")
 	cmd.Flags().IntVar(&founding.Slots, "slots", mesh.StandardSlots, "slots in an epoch")
 	cmd.Flags().StringSliceVar(&params, "param", nil, "set a parameter, as `name=value`")
 	cmd.Flags().BoolVar(&founding.Test, "test", false, "found a test mesh, which may have short epochs and times to answer")
