@@ -2,7 +2,7 @@ package audit
 
 import (
 	"cmp"
-	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -84,11 +84,16 @@ func ContestExtras(p Prospect, made int) int {
 // tally follows an epoch's batches closely enough to call contests and to spare
 // hopeless providers further questions. It decides nothing for the verdict.
 type tally struct {
-	plan                       *challenge.Plan
-	slots                      int
-	failed, inContest, missing []int32 // by provider; see Prospect
-	authors                    []author
+	plan      *challenge.Plan
+	slots     int
+	providers []counts
+	authors   []author
+	unasked   int // credited batches in which most runs were not asked; none of theirs is taken for a pass
+	unpacker  batch.Series
 }
+
+// counts is what has been heard of one provider. See Prospect.
+type counts struct{ failed, inContest, missing int32 }
 
 // author is what has been heard from one seat.
 type author struct {
@@ -101,51 +106,50 @@ type author struct {
 }
 
 func newTally(plan *challenge.Plan, auditors, slots int) *tally {
-	return &tally{
-		plan: plan, slots: slots, authors: make([]author, auditors),
-		failed: make([]int32, plan.Providers()), inContest: make([]int32, plan.Providers()), missing: make([]int32, plan.Providers()),
-	}
+	return &tally{plan: plan, slots: slots, authors: make([]author, auditors), providers: make([]counts, plan.Providers())}
 }
 
 // hear adds a batch. One drawn from another plan counts as not reported.
 func (t *tally) hear(seat int, b *batch.Batch) {
-	a := &t.authors[seat]
-	if b.Catalog != t.plan.Catalog.Ref().Seq || b.Results.Runs != t.plan.Runs() || int(b.Slot) < a.credited {
+	a, results := &t.authors[seat], &b.Results
+	if b.Catalog != t.plan.Catalog.Ref().Seq || results.Runs != t.plan.Runs() || int(b.Slot) < a.credited {
 		return
 	}
 	a.gap = a.gap || int(b.Slot) > a.credited
-	credit := !a.gap
 	if a.ended == nil {
 		a.ended = make([]uint64, (t.plan.Runs()+63)/64)
 	}
 	unlisted := a.failures
-	for run, result := range blemishes(&b.Results) {
-		switch word, bit := &a.ended[run/64], uint64(1)<<(run%64); {
-		case *word&bit != 0:
-			unlisted--
-		case result.End.Failed():
-			*word |= bit
-			a.failures++
-			t.failed[t.plan.Provider(run)]++
-			t.inContest[t.plan.Provider(run)] += int32(min(result.Passes, 1))
-			t.missing[t.plan.Provider(run)] += int32(t.slots - int(b.Slot))
-		case credit && result.Passes == 0:
-			t.missing[t.plan.Provider(run)]++
+	t.unpacker.Reset()
+	_, groups := t.unpacker.Next(b.Catalog, results)
+	for _, g := range groups {
+		for _, w := range g.Runs {
+			unlisted -= bits.OnesCount64(w.Bits & a.ended[w.Index])
+			switch w.Bits &^= a.ended[w.Index]; {
+			case g.Result.End.Failed():
+				a.ended[w.Index] |= w.Bits
+				a.failures += bits.OnesCount64(w.Bits)
+				t.add(w, counts{1, int32(min(g.Result.Passes, 1)), int32(t.slots - int(b.Slot))})
+			case !a.gap && g.Result.Passes == 0:
+				t.add(w, counts{missing: 1})
+			}
 		}
 	}
 	// A liar can void its own passes, by saying that more runs have ended than
 	// have. Believing them would keep a slandered provider from its contest.
-	if credit && unlisted >= b.Results.Ended {
-		a.credited++
+	if !a.gap && unlisted >= results.Ended {
+		if a.credited++; results.Usual.Passes == 0 {
+			t.unasked++
+		}
 	}
 }
 
-// blemishes yields at least every run that did more or less than pass.
-func blemishes(rs *batch.Results) iter.Seq2[int, batch.Result] {
-	if rs.Usual.Passes > 0 {
-		return rs.Unusual()
+// add adds to the counts of each run's provider.
+func (t *tally) add(runs batch.Word, more counts) {
+	for left := runs.Bits; left != 0; left &= left - 1 {
+		c := &t.providers[t.plan.Provider(64*runs.Index+bits.TrailingZeros64(left))]
+		*c = counts{c.failed + more.failed, c.inContest + more.inContest, c.missing + more.missing}
 	}
-	return slices.All(rs.Range(0, rs.Runs))
 }
 
 // failedPercent returns the share of a provider's runs that have ended in failure.
@@ -154,7 +158,7 @@ func (t *tally) failedPercent(p mesh.ProviderID) int {
 	if runs == 0 {
 		return 0
 	}
-	return 100 * int(t.failed[p]) / runs
+	return 100 * int(t.providers[p].failed) / runs
 }
 
 // down reports whether rule 2 fails p even if a third of the reports are void.
@@ -170,18 +174,19 @@ type contest struct {
 
 // contests returns those that a slot needs, neediest first. None is longer than longest.
 func (t *tally) contests(slot mesh.Slot, longest int) (contests []contest) {
-	withholders, unreported := 0, 0
+	withholders, unreported := 0, t.unasked
 	for _, a := range t.authors {
 		if behind := int(slot) + 1 - unheardSlots - a.credited; behind > 0 {
 			withholders, unreported = withholders+1, unreported+behind
 		}
 	}
-	for id := range mesh.ProviderID(len(t.failed)) {
+	for p, c := range t.providers {
+		id := mesh.ProviderID(p)
 		runs := t.plan.RunsOf(id)
 		need := ContestNeed(Prospect{
 			Auditors: len(t.authors), Slots: t.slots, Slot: int(slot), Runs: runs,
-			Failed: int(t.failed[id]), InContest: int(t.inContest[id]),
-			Withheld: withholders * runs, Missing: int(t.missing[id]) + unreported*runs,
+			Failed: int(c.failed), InContest: int(c.inContest),
+			Withheld: withholders * runs, Missing: int(c.missing) + unreported*runs,
 		})
 		if need >= 0 {
 			contests = append(contests, contest{id, need, min(contestLength(need, len(t.authors)), longest)})

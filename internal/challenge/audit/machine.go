@@ -56,6 +56,7 @@ type Machine struct {
 	tried    batch.Origin // the slot that was last opened, or given up on
 	refused  batch.Origin // the slot that last could not be opened
 	retry    time.Time
+	asks     []Ask    // due's
 	flights  []flight // by ReadID
 	free     []ReadID
 	silences []flight // of inquiries, until the link around them is judged
@@ -211,15 +212,7 @@ func (m *Machine) begin(now time.Time) {
 // dispatch starts the challenges whose moment has come. Planned ones begin even
 // while the link is down, since the bad data that they meet still raises a claim.
 func (m *Machine) dispatch(s *openSlot, now time.Time) {
-	tooLate := now.Add(-min(m.Genesis.Schedule.SlotLength()/2, longestDelay))
-	for m.inFlight() < m.MaxInFlight && len(m.out.Reads) < readsPerStep && !now.After(s.lastStart) {
-		ask, ok := s.Next(now)
-		if !ok {
-			return
-		}
-		if ask.Moment.Before(tooLate) || ask.Attempt > 0 && (m.crowded() || !m.link.up) {
-			continue
-		}
+	for _, ask := range m.due(s, now) {
 		lot := s.Lot(ask)
 		target, err := s.draw(ask, lot)
 		if errors.Is(err, challenge.ErrNothingToAsk) {
@@ -232,6 +225,25 @@ func (m *Machine) dispatch(s *openSlot, now time.Time) {
 		f.slot, f.ask, f.lot = s, ask, lot
 		s.inFlight++
 	}
+}
+
+// due takes the slot's challenges that are to begin now.
+func (m *Machine) due(s *openSlot, now time.Time) []Ask {
+	tooLate := now.Add(-min(m.Genesis.Schedule.SlotLength()/2, longestDelay))
+	room, extras := min(m.MaxInFlight-m.inFlight(), readsPerStep-len(m.out.Reads)), m.link.up && !m.crowded()
+	if s.Left() > 0 && !s.nextMoment().After(now) {
+		s.warm(max(0, room))
+	}
+	for m.asks = m.asks[:0]; len(m.asks) < room && !now.After(s.lastStart); {
+		ask, ok := s.Next(now)
+		if !ok {
+			break
+		}
+		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) {
+			m.asks = append(m.asks, ask)
+		}
+	}
+	return m.asks
 }
 
 // inquire starts the desk's other work.

@@ -23,6 +23,7 @@ type Sheet struct {
 	queue     []uint64      // phase, run and attempt of each challenge, packed so as to sort by moment
 	marks     []mark        // by run
 	lastBegan time.Duration // from start
+	warmed    uint8         // keeps the compiler from dropping warm's loads
 }
 
 // mark is what one run has met in the slot.
@@ -34,7 +35,9 @@ type mark struct {
 	failedAt uint8 // the least attempt that failed, if end says that one did
 	end      mesh.Outcome
 	ticket   challenge.Ticket
-	began    [LoadFactor]time.Duration // by attempt, from the slot's start
+	began    [LoadFactor]int32 // by attempt, in milliseconds from the slot's start
+	lot      challenge.Lot     // of the planned challenge
+	_        [8]byte           // so that each mark is one cache line
 }
 
 // Ask is one challenge to make.
@@ -60,9 +63,11 @@ func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
 		s.queue = make([]uint64, 0, len(quotas))
 	}
 	for run, q := range quotas {
-		s.marks[run].quota = q
+		if q.challenges > 0 {
+			s.marks[run] = mark{quota: q, lot: challenge.Cast(s.seed, run, 0)}
+		}
 		for attempt := range int(q.challenges) {
-			lot := challenge.Cast(s.seed, run, attempt)
+			lot := s.Lot(Ask{Run: run, Attempt: attempt})
 			if d.generate == nil || !d.settle(s, Ask{run, attempt, t.plan.Provider(run), s.window.Moment(lot.Phase())}, lot) {
 				s.queue = append(s.queue, uint64(lot.Phase())<<32|uint64(run)<<8|uint64(attempt))
 			}
@@ -86,6 +91,15 @@ func (s *Sheet) Left() int { return len(s.queue) }
 
 func (s *Sheet) nextMoment() time.Time { return s.window.Moment(uint32(s.queue[0] >> 32)) }
 
+// warm loads what the next few challenges need. Each has it at a random place in
+// memory, and in a loop of their own the loads overlap.
+func (s *Sheet) warm(count int) {
+	for _, packed := range s.queue[:min(count, len(s.queue))] {
+		run := int(uint32(packed) >> 8)
+		s.warmed += s.marks[run].made + uint8(s.runs.state[run]) + uint8(s.plan.Holdings(s.plan.Provider(run)).Placements)
+	}
+}
+
 // Next returns the next challenge whose moment has come. One that is never
 // recorded is reported as not asked.
 func (s *Sheet) Next(now time.Time) (Ask, bool) {
@@ -105,8 +119,13 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 	return Ask{}, false
 }
 
-// Lot returns the randomness of a challenge. It is safe for concurrent use.
-func (s *Sheet) Lot(a Ask) challenge.Lot { return challenge.Cast(s.seed, a.Run, a.Attempt) }
+// Lot returns the randomness of a challenge that the slot has.
+func (s *Sheet) Lot(a Ask) challenge.Lot {
+	if a.Attempt == 0 {
+		return s.marks[a.Run].lot
+	}
+	return challenge.Cast(s.seed, a.Run, a.Attempt)
+}
 
 // Target draws the range to ask for.
 func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.draw(a, s.Lot(a)) }
@@ -115,7 +134,7 @@ func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.draw(a, s.Lot(a))
 func (s *Sheet) began(a Ask, now time.Time) Kind {
 	m, after := &s.marks[a.Run], now.Sub(s.start)
 	m.made |= 1 << a.Attempt
-	m.began[a.Attempt], s.lastBegan = after, max(s.lastBegan, after)
+	m.began[a.Attempt], s.lastBegan = int32(after.Milliseconds()), max(s.lastBegan, after)
 	return m.kind(a.Attempt)
 }
 
@@ -128,7 +147,7 @@ func (s *Sheet) void(l *link) (voided int) {
 	for run := range s.marks {
 		m := &s.marks[run]
 		for attempt, after := range m.began {
-			if began := s.start.Add(after); m.made&(1<<attempt) != 0 && !l.covers(began, l.until(began, s.patience)) {
+			if began := s.start.Add(time.Duration(after) * time.Millisecond); m.made&(1<<attempt) != 0 && !l.covers(began, l.until(began, s.patience)) {
 				m.voided |= 1 << attempt
 				voided++
 			}
