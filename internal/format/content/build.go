@@ -101,6 +101,10 @@ func merge(hashes []cv, flags uint32) cv {
 	if len(hashes) == 1 {
 		return hashes[0]
 	}
+	if len(hashes) == guts.MaxSIMD { // the library hashes each of their levels side by side
+		spare := [guts.MaxSIMD]cv(hashes)
+		return guts.ChainingValue(withFlags(guts.MergeEigentree(spare[:], &guts.IV, 0), flags))
+	}
 	left, _ := span{0, uint64(len(hashes))}.split()
 	return hashParent(merge(hashes[:left.end], 0), merge(hashes[left.end:], 0), flags)
 }

@@ -92,13 +92,19 @@ const cvSize = 32
 
 // hashLeaf hashes a subtree of at most one group that starts at offset.
 func hashLeaf(data []byte, offset uint64, flags uint32) cv {
-	node := guts.CompressSlice(data, &guts.IV, offset/ChunkSize, 0)
+	return guts.ChainingValue(withFlags(guts.CompressSlice(data, &guts.IV, offset/ChunkSize, 0), flags))
+}
+
+func withFlags(node guts.Node, flags uint32) guts.Node {
 	node.Flags |= flags
-	return guts.ChainingValue(node)
+	return node
 }
 
 func hashParent(left, right cv, flags uint32) cv {
-	return guts.ChainingValue(guts.ParentNode(left, right, &guts.IV, flags))
+	var block, out [2 * len(left)]uint32
+	*(*cv)(block[:]), *(*cv)(block[len(left):]) = left, right
+	guts.Compress(&out, &guts.IV, &block, 0, guts.BlockSize, guts.FlagParent|flags)
+	return cv(out[:])
 }
 
 func readCV(b []byte) (v cv) {

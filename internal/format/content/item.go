@@ -73,7 +73,7 @@ type stored struct {
 	item    Item
 	tree    treeReader
 	loaded  span
-	group   [GroupSize]byte
+	group   [2 * GroupSize]byte // the library copies what has less than a group of room from its start
 	scratch [2 * cvSize]byte
 }
 
