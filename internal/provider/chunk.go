@@ -23,7 +23,7 @@ func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]b
 	proof := dst
 	files, err := folder.openFiles(id, true)
 	if err == nil {
-		proof, err = appendVerified(dst, content.Item{Size: files.size, Data: files.data, Tree: files.tree}, id, chunk)
+		proof, err = appendVerified(dst, content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}, id, chunk)
 		files.close()
 	}
 	if err != nil { // telling one trouble from another can take the disk too

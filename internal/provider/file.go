@@ -62,6 +62,7 @@ func uninterrupted(call func() (int, error)) (int, error) {
 type itemFiles struct {
 	size       uint64
 	data, tree file
+	top        *content.Top
 }
 
 func (f *Folder) openFiles(id mesh.ItemID, cached bool) (itemFiles, error) {
@@ -74,7 +75,7 @@ func (f *Folder) openFiles(id mesh.ItemID, cached bool) (itemFiles, error) {
 	_, err = uninterrupted(func() (int, error) { return 0, unix.Fstat(data.fd, &stat) })
 	if files.size = uint64(stat.Size); err == nil && files.size > content.GroupSize {
 		if files.tree, err = openFile(f.path(content.TreePath(id)), cached); err == nil {
-			err = content.CheckTree(files.tree, files.size)
+			files.top, err = f.tops.load(files.tree, id, files.size)
 		}
 	}
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 type Folder struct {
 	root string
 	disk *disk
+	tops tops
 	// away is a link that led into an unmounted disk, if one has been met.
 	away atomic.Pointer[string]
 	// mustWait is set once the system has shown that it cannot read without waiting.
@@ -47,7 +48,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, disk: newDisk()}
+	f := &Folder{root: root, disk: newDisk(), tops: tops{kept: map[mesh.ItemID]*content.Top{}}}
 	sweepScratch(f)
 	_ = durable.MkdirAll(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
@@ -82,7 +83,7 @@ func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (con
 	}); err != nil {
 		return content.Item{}, nil, err
 	}
-	item := content.Item{Size: files.size, Data: queuedFile{ctx, lane, files.data}, Tree: queuedFile{ctx, lane, files.tree}}
+	item := content.Item{Size: files.size, Data: queuedFile{ctx, lane, files.data}, Tree: queuedFile{ctx, lane, files.tree}, Top: files.top}
 	if !isDownload(r) {
 		return item, files.close, nil
 	}

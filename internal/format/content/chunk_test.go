@@ -130,3 +130,31 @@ func BenchmarkChunkProof(b *testing.B) {
 		}
 	})
 }
+
+func TestATopGivesTheSameProofsAndRefusesDamage(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for _, size := range []uint64{blockSize + 1, 3 * blockSize, 5*blockSize + 7, 17 * blockSize, 64*blockSize + 1, 75*blockSize + GroupSize} {
+		data := randomBytes(size)
+		id, tree := TreeOf(data)
+		plain := Item{Size: size, Data: bytes.NewReader(data), Tree: bytes.NewReader(tree)}
+		top, err := ReadTop(plain.Tree, id, size)
+		if err != nil {
+			t.Fatal(err)
+		}
+		wiped := slices.Clone(tree)
+		clear(wiped[:layoutOf(size).levels[0].start]) // so that only the top can give it
+		topped := Item{Size: size, Data: plain.Data, Tree: bytes.NewReader(wiped), Top: top}
+		for i := range uint64(40) {
+			r := Range{Offset: max(random.Uint64N(size), i%4/3*(size-1)), Grouped: i%2 == 0}
+			r.Length = random.Uint64N(min(size-r.Offset, 1<<(i/2+2)))
+			want, _ := plain.AppendChunkProof(nil, r.Offset/ChunkSize)
+			if got, err := topped.AppendChunkProof(nil, r.Offset/ChunkSize); err != nil || !bytes.Equal(got, want) || !bytes.Equal(sliceOf(t, topped, r), sliceOf(t, plain, r)) {
+				t.Fatalf("%+v of %d bytes differs (%v)", r, size, err)
+			}
+		}
+		tree[layoutOf(size).levels[1].end-1] ^= 1
+		if _, err := ReadTop(plain.Tree, id, size); !errors.Is(err, ErrMismatch) {
+			t.Errorf("a damaged top of %d bytes: %v", size, err)
+		}
+	}
+}

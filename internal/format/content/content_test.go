@@ -46,7 +46,7 @@ func TestSlicesMatchTheBaoLibrary(t *testing.T) {
 		blockSize + 1, 4*blockSize + 100, 5*blockSize + 3*GroupSize, 64*blockSize + 1, 65*blockSize + GroupSize + 7} {
 		data := randomBytes(size)
 		id, tree := TreeOf(data)
-		item := Item{size, bytes.NewReader(data), bytes.NewReader(tree)}
+		item := Item{Size: size, Data: bytes.NewReader(data), Tree: bytes.NewReader(tree)}
 		for _, group := range []int{0, 4} {
 			outboard, root := bao.EncodeBuf(data, group, true)
 			if id != root {
@@ -110,7 +110,7 @@ func (z *countingZeros) ReadAt(p []byte, _ int64) (int, error) {
 func TestASliceOfAHugeItemReadsOnePageALevel(t *testing.T) {
 	for size, levels := range map[uint64]int{10 << 30: 4, MaxSize: maxLevels} {
 		var data, tree countingZeros
-		sliceOf(t, Item{size, &data, &tree}, Range{Offset: size / 3, Length: 1024})
+		sliceOf(t, Item{Size: size, Data: &data, Tree: &tree}, Range{Offset: size / 3, Length: 1024})
 		if data.read != GroupSize || tree.read > levels*pageSize {
 			t.Errorf("%d bytes: read %d of data and %d of the tree", size, data.read, tree.read)
 		}
@@ -122,8 +122,8 @@ func TestDamagedFilesAreNamed(t *testing.T) {
 	id, tree := TreeOf(data)
 	size := uint64(len(data))
 	for name, item := range map[string]Item{
-		"item":      {size, bytes.NewReader(data[:size-1]), bytes.NewReader(tree)},
-		"tree file": {size, bytes.NewReader(data), bytes.NewReader(tree[:len(tree)-1])},
+		"item":      {Size: size, Data: bytes.NewReader(data[:size-1]), Tree: bytes.NewReader(tree)},
+		"tree file": {Size: size, Data: bytes.NewReader(data), Tree: bytes.NewReader(tree[:len(tree)-1])},
 	} {
 		if err := item.Copy(io.Discard, id, Range{Length: size}); !errors.Is(err, ErrMismatch) || !strings.HasPrefix(err.Error(), name) {
 			t.Errorf("a short %s gave %v", name, err)
@@ -152,7 +152,7 @@ func FuzzOnlyTrueBytesGetOut(f *testing.F) {
 		var asSlice, asTree bytes.Buffer
 		for out, err := range map[*bytes.Buffer]error{
 			&asSlice: ReadSlice(&asSlice, bytes.NewReader(input), id, item.Size, r),
-			&asTree:  Item{item.Size, item.Data, bytes.NewReader(input)}.Copy(&asTree, id, r),
+			&asTree:  Item{Size: item.Size, Data: item.Data, Tree: bytes.NewReader(input)}.Copy(&asTree, id, r),
 		} {
 			if !bytes.HasPrefix(want, out.Bytes()) || err == nil && out.Len() != len(want) {
 				t.Fatalf("wrong bytes got out, with error %v", err)

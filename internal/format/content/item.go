@@ -15,6 +15,7 @@ type Item struct {
 	Size uint64
 	Data io.ReaderAt
 	Tree io.ReaderAt
+	Top  *Top // spares reading the upper levels of Tree; may be nil
 }
 
 // SliceSize returns the length of the Bao slice for r.
@@ -82,12 +83,12 @@ var storedPool = sync.Pool{New: func() any { return new(stored) }}
 func (it Item) open() *stored {
 	s := storedPool.Get().(*stored)
 	s.item, s.loaded = it, span{}
-	s.tree.reset(it.Tree, it.Size)
+	s.tree.reset(it)
 	return s
 }
 
 func (s *stored) release() {
-	s.item, s.tree.file = Item{}, nil
+	s.item, s.tree.file, s.tree.top = Item{}, nil, nil
 	storedPool.Put(s)
 }
 

@@ -86,6 +86,10 @@ func CheckTree(tree io.ReaderAt, size uint64) error {
 	if err := readAt(tree, header, 0); err != nil {
 		return fmt.Errorf("tree file: %w", err)
 	}
+	return checkHeader(header, size)
+}
+
+func checkHeader(header []byte, size uint64) error {
 	if !bytes.HasPrefix(header[1:], []byte(treeMagic[1:])) {
 		return fmt.Errorf("%w: the tree file's header is damaged", ErrMismatch)
 	}
@@ -146,34 +150,38 @@ type page struct {
 // row returns the page's hashes at a height above the stored ones.
 func (p *page) row(height int) []cv { return p.nodes[pageWidth>>height:] }
 
-// fill computes the levels above the stored hashes, up to the page's two
-// halves. A hash with no partner moves up unchanged, which is BLAKE3's shape.
+// fill computes the levels above the stored hashes, up to the page's two halves.
 func (p *page) fill() {
 	n := int(p.at.len() / cvSize)
-	for height := 1; height < pageHeight; height++ {
-		below, row := p.row(height-1), p.row(height)
-		for i := range n / 2 {
-			row[i] = hashParent(below[2*i], below[2*i+1], 0)
-		}
-		if n%2 == 1 {
-			row[n/2] = below[n-1]
-		}
-		n = (n + 1) / 2
+	for height := 1; height < pageHeight; height, n = height+1, (n+1)/2 {
+		hashRow(p.row(height), p.row(height - 1)[:n])
 	}
 	p.filled = true
+}
+
+// hashRow stores the parents of a row's hashes in above. A hash with no partner
+// moves up unchanged, which is BLAKE3's shape.
+func hashRow(above, row []cv) {
+	for i := range len(row) / 2 {
+		above[i] = hashParent(row[2*i], row[2*i+1], 0)
+	}
+	if len(row)%2 == 1 {
+		above[len(row)/2] = row[len(row)-1]
+	}
 }
 
 // treeReader finds nodes in a tree file. Walks go left to right, so keeping
 // one page a level reads each page once.
 type treeReader struct {
 	file   io.ReaderAt
+	top    *Top // may be nil
 	layout layout
 	pages  [maxLevels]*page
 	buf    [pageSize]byte
 }
 
-func (t *treeReader) reset(file io.ReaderAt, size uint64) {
-	t.file, t.layout = file, layoutOf(size)
+func (t *treeReader) reset(it Item) {
+	t.file, t.top, t.layout = it.Tree, it.Top, layoutOf(it.Size)
 	for level := range t.layout.depth {
 		if t.pages[level] == nil {
 			t.pages[level] = new(page)
@@ -206,7 +214,10 @@ func (t *treeReader) find(start, width uint64) (p *page, height int, index uint6
 
 // children returns the hashes under a node that is larger than a group.
 func (t *treeReader) children(node span) (left, right cv, err error) {
-	half, _ := node.split()
+	half, rest := node.split()
+	if t.top != nil && half.len() >= blockSize {
+		return t.top.subtree(half, half.len()), t.top.subtree(rest, half.len()), nil
+	}
 	p, height, index, err := t.find(node.start, half.len())
 	if err != nil {
 		return left, right, err
@@ -220,6 +231,9 @@ func (t *treeReader) children(node span) (left, right cv, err error) {
 
 // subtree is stored.subtree for a place of at least a group.
 func (t *treeReader) subtree(node span, width uint64) (cv, error) {
+	if t.top != nil && width >= blockSize {
+		return t.top.subtree(node, width), nil
+	}
 	p, height, index, err := t.find(node.start, width)
 	if err != nil {
 		return cv{}, err
