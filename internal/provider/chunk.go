@@ -9,9 +9,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// AppendChunkProof appends the verified proof of one chunk of an item to dst,
-// if memory has all that it takes. Otherwise it returns dst and
-// content.ErrWouldBlock, and the caller should turn to AwaitChunkProof.
+// AppendChunkProof appends the proof of one chunk of an item to dst, if memory
+// has all that it takes. Otherwise it returns dst and content.ErrWouldBlock,
+// and the caller should turn to AwaitChunkProof.
+//
+// It leaves verifying to the reader, which saves a tenth of its work. Bytes are
+// verified on their way in from the disk, and by an auditor's follow-up.
 func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
 	if _, inMemory := s.config.Store.(Lent); inMemory {
 		return s.AwaitChunkProof(context.Background(), dst, id, chunk)
@@ -23,7 +26,7 @@ func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]b
 	proof := dst
 	files, err := folder.openFiles(id, true)
 	if err == nil {
-		proof, err = appendVerified(dst, content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}, id, chunk)
+		proof, err = content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}.AppendChunkProof(dst, chunk)
 		files.close()
 	}
 	if err != nil { // telling one trouble from another can take the disk too
@@ -36,8 +39,8 @@ func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]b
 	return proof, nil
 }
 
-// AwaitChunkProof is AppendChunkProof that waits for the store. A missing item
-// is fs.ErrNotExist. A damaged one, or a chunk past its end, is
+// AwaitChunkProof is AppendChunkProof that waits for the store, and verifies
+// the proof. A missing item is fs.ErrNotExist. A damaged one, or a chunk past its end, is
 // content.ErrMismatch. Any other error says nothing about the item.
 func (s *Server) AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
 	proof, r := dst, content.Range{Offset: min(chunk, content.MaxSize/content.ChunkSize) * content.ChunkSize, Length: 1}
@@ -48,7 +51,9 @@ func (s *Server) AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID
 			s.metrics.requests.WithLabelValues(chunkKind, "refused").Inc()
 			return dst, fmt.Errorf("%w: the item has %d bytes", content.ErrMismatch, item.Size)
 		}
-		proof, err = appendVerified(dst, item, id, chunk)
+		if proof, err = item.AppendChunkProof(dst, chunk); err == nil {
+			_, err = content.VerifyChunkProof(proof[len(dst):], id, item.Size, chunk)
+		}
 	}
 	if s.suspects.note(id, r, err) != nil {
 		s.failed(ctx, chunkKind, err, "item", id)
@@ -56,12 +61,4 @@ func (s *Server) AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID
 	}
 	s.metrics.countChunk(len(proof) - len(dst))
 	return proof, nil
-}
-
-func appendVerified(dst []byte, item content.Item, id mesh.ItemID, chunk uint64) ([]byte, error) {
-	proof, err := item.AppendChunkProof(dst, chunk)
-	if err == nil {
-		_, err = content.VerifyChunkProof(proof[len(dst):], id, item.Size, chunk)
-	}
-	return proof, err
 }

@@ -170,11 +170,7 @@ func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
 		"small read": func(d *daemon) {
 			_, _ = fetcher.Read(t.Context(), io.Discard, d.source, content.ID(data), 1<<20, damagedChunk<<10, 100)
 		},
-		"chunk": func(d *daemon) {
-			if _, err := d.AppendChunkProof(nil, content.ID(data), damagedChunk); errors.Is(err, content.ErrWouldBlock) {
-				_, _ = d.AwaitChunkProof(t.Context(), nil, content.ID(data), damagedChunk)
-			}
-		},
+		"chunk from the disk": func(d *daemon) { _, _ = d.AwaitChunkProof(t.Context(), nil, content.ID(data), damagedChunk) },
 	} {
 		d := start(t, nil)
 		id := d.add(data).ID

@@ -38,10 +38,6 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refusal{http.StatusBadRequest, err}
 	}
-	return s.suspects.note(id, want, s.sendSlice(w, r, id, want))
-}
-
-func (s *Server) sendSlice(w http.ResponseWriter, r *http.Request, id mesh.ItemID, want content.Range) error {
 	patient := &patientWriter{w: w}
 	out := io.Writer(patient)
 	if isDownload(want) {
@@ -52,7 +48,7 @@ func (s *Server) sendSlice(w http.ResponseWriter, r *http.Request, id mesh.ItemI
 	}
 	item, release, err := s.open(r.Context(), id, want)
 	if err != nil {
-		return err
+		return s.suspects.note(id, want, err)
 	}
 	defer release()
 	if !want.Within(item.Size) {
@@ -67,7 +63,7 @@ func (s *Server) sendSlice(w http.ResponseWriter, r *http.Request, id mesh.ItemI
 	buffer := answers.Get().(*bufio.Writer)
 	buffer.Reset(out)
 	// A wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
-	if err = item.WriteCheckedSlice(buffer, id, want); err == nil || errors.As(err, new(content.Damage)) {
+	if err = s.suspects.note(id, want, item.WriteCheckedSlice(buffer, id, want)); err == nil || errors.As(err, new(content.Damage)) {
 		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)

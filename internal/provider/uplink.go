@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -16,6 +17,8 @@ import (
 const (
 	// pollEvery is how often a download with a full window looks for room.
 	pollEvery = 4 * time.Millisecond
+	// maxRoom is the most that a download sends before it looks at its window again.
+	maxRoom = 512 << 10
 	// ratePiece is the most that a download sends at once under a limit on rate.
 	ratePiece = content.GroupSize
 )
@@ -58,6 +61,7 @@ type download struct {
 	w       *patientWriter
 	conn    *connection // nil under another server than Serve's
 	counted *traffic
+	room    int // bytes that the window has granted, and that are not yet sent
 }
 
 func (d *download) Write(p []byte) (sent int, err error) {
@@ -69,7 +73,7 @@ func (d *download) Write(p []byte) (sent int, err error) {
 		if n, err = d.w.Write(p[sent : sent+n]); err == nil {
 			err = http.NewResponseController(d.w.w).Flush() // the window counts only what the system has
 		}
-		sent += n
+		sent, d.room = sent+n, d.room-n
 		d.counted.add(n)
 	}
 	return sent, err
@@ -77,14 +81,17 @@ func (d *download) Write(p []byte) (sent int, err error) {
 
 // awaitRoom waits until some of want bytes may be sent, and returns how many.
 func (d *download) awaitRoom(want int) (int, error) {
-	for began := time.Now(); d.conn != nil; {
-		state, known := sendStateOf(d.conn.Conn)
+	for began := time.Now(); d.room == 0; {
+		state, known := sendState{}, false
+		if d.conn != nil {
+			state, known = sendStateOf(d.conn.Conn)
+		}
 		if !known {
+			d.room = math.MaxInt
 			break
 		}
 		now := time.Now()
-		if room := d.uplink.queue.room(now, &d.conn.window, state); room > 0 {
-			want = min(want, room)
+		if d.room = min(d.uplink.queue.room(now, &d.conn.window, state), maxRoom); d.room > 0 {
 			break
 		}
 		if now.Sub(began) > stallLimit {
@@ -94,8 +101,8 @@ func (d *download) awaitRoom(want int) (int, error) {
 		}
 	}
 	if d.uplink.limiter == nil {
-		return want, nil
+		return min(want, d.room), nil
 	}
-	want = min(want, ratePiece)
+	want = min(want, d.room, ratePiece)
 	return want, d.uplink.limiter.WaitN(d.ctx, want)
 }
