@@ -173,12 +173,19 @@ func (r *restorer) start(ctx context.Context, w wanted) error {
 }
 
 func (r *restorer) file(ctx context.Context, w wanted) error {
-	present, err := r.holds(ctx, w)
+	// A Root walks the whole path at each call, and a file takes six.
+	dir, err := r.root.OpenRoot(filepath.Dir(w.name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	inDir := wanted{w.File, filepath.Base(w.name)}
+	present, err := r.holds(ctx, dir, inDir)
 	if err == nil && !present {
-		err = r.fetch(ctx, w)
+		err = r.fetch(ctx, dir, inDir)
 	}
 	if err = cmp.Or(err, ctx.Err()); err == nil {
-		err = r.setAttributes(w)
+		err = setAttributes(dir, inDir)
 	}
 	if err != nil {
 		return err
@@ -197,15 +204,15 @@ func (r *restorer) file(ctx context.Context, w wanted) error {
 
 // holds reports whether the file is there, intact. It fails if something else is,
 // that may not be replaced.
-func (r *restorer) holds(ctx context.Context, w wanted) (bool, error) {
-	info, err := r.root.Lstat(w.name)
+func (r *restorer) holds(ctx context.Context, dir *os.Root, w wanted) (bool, error) {
+	info, err := dir.Lstat(w.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	if info.Mode().IsRegular() && uint64(info.Size()) == w.Size {
-		file, err := r.root.Open(w.name)
+		file, err := dir.Open(w.name)
 		if err != nil {
 			return false, err
 		}
@@ -221,7 +228,7 @@ func (r *restorer) holds(ctx context.Context, w wanted) (bool, error) {
 	return false, nil
 }
 
-func (r *restorer) fetch(ctx context.Context, w wanted) error {
+func (r *restorer) fetch(ctx context.Context, dir *os.Root, w wanted) error {
 	perm := fs.FileMode(0o600)
 	if w.Mode == 0 {
 		perm = 0o666 // none was recorded, so the umask decides
@@ -232,17 +239,17 @@ func (r *restorer) fetch(ctx context.Context, w wanted) error {
 		r.report.Bytes += uint64(n)
 		r.progress(r.report.Files, r.report.Bytes)
 	})
-	return durable.Resume(r.root, w.name, w.ID[:], perm, func(part *os.File) error {
+	return durable.Resume(dir, w.name, w.ID[:], perm, func(part *os.File) error {
 		return r.reader.read(w.ID, func(it download.Item) ([]download.Share, error) {
 			return download.Resume(ctx, r.Fetcher, it, part, progress)
 		})
 	})
 }
 
-func (r *restorer) setAttributes(w wanted) error {
-	err := r.root.Chtimes(w.name, time.Time{}, time.Unix(0, w.Modified))
+func setAttributes(dir *os.Root, w wanted) error {
+	err := dir.Chtimes(w.name, time.Time{}, time.Unix(0, w.Modified))
 	if err == nil && w.Mode != 0 {
-		err = r.root.Chmod(w.name, w.perm())
+		err = dir.Chmod(w.name, w.perm())
 	}
 	return err
 }
@@ -265,7 +272,7 @@ func (r *restorer) finish(ctx context.Context) {
 	r.note(ctx, wanted{File: File{Path: r.target}}, r.inFolder(".", (*os.File).Sync))
 	for _, w := range slices.Backward(r.folders) {
 		r.note(ctx, w, r.inFolder(w.name, (*os.File).Sync))
-		r.note(ctx, w, r.setAttributes(w))
+		r.note(ctx, w, setAttributes(r.root, w))
 	}
 }
 

@@ -13,9 +13,6 @@ import (
 // wrong. Every byte fetched is also written to progress.
 func Resume(ctx context.Context, r Reader, it Item, file *os.File, progress io.Writer) ([]Share, error) {
 	fetchFrom := func(offset uint64) ([]Share, error) {
-		if err := file.Truncate(int64(offset)); err != nil {
-			return nil, err
-		}
 		return Range(ctx, r, it, offset, it.Size-offset, io.MultiWriter(io.NewOffsetWriter(file, int64(offset)), progress))
 	}
 	info, err := file.Stat()
@@ -23,11 +20,19 @@ func Resume(ctx context.Context, r Reader, it Item, file *os.File, progress io.W
 		return nil, err
 	}
 	found := min(uint64(info.Size()), it.Size)
+	if uint64(info.Size()) > it.Size {
+		if err := file.Truncate(int64(it.Size)); err != nil {
+			return nil, err
+		}
+	}
 	shares, err := fetchFrom(found)
 	if err != nil || found == 0 {
 		return shares, err
 	}
 	if id, err := content.Hash(io.NewSectionReader(file, 0, int64(it.Size)), it.Size, nil); err != nil || id == it.ID {
+		return shares, err
+	}
+	if err := file.Truncate(0); err != nil {
 		return shares, err
 	}
 	again, err := fetchFrom(0)
