@@ -206,7 +206,7 @@ func (f *archiveFlags) rotateKeyCommand() *cobra.Command {
 			}
 			from := a.Genesis.Schedule.Cutoff(a.Earliest()).UTC()
 			return outcome{details: map[string]time.Time{"uploads_from": from}, text: func(w io.Writer) {
-				fmt.Fprintf(w, "Providers take uploads under the new key from the verdict of epoch %d, at about %s. Until then place, move and repair must wait.\n",
+				fmt.Fprintf(w, "Providers take uploads under the new key by the verdict of epoch %d, at about %s. Until then place, move and repair must wait.\n",
 					a.Earliest(), from.Format(time.RFC3339))
 			}}, nil
 		}),
