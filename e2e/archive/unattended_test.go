@@ -16,7 +16,8 @@ import (
 )
 
 func (s *site) metrics(name string) string {
-	resp := must(http.Get("http://" + s.host(name) + ":7602/metrics"))
+	resp, err := http.Get("http://" + s.host(name) + ":7602/metrics")
+	s.check(err)
 	defer resp.Body.Close()
 	return string(must(io.ReadAll(resp.Body)))
 }
