@@ -49,7 +49,7 @@ func (c *Client) withCatalog(ctx context.Context, want mesh.CatalogRef, use func
 	if ours {
 		goal.Keep = want.Seq - min(want.Seq, spareVersions)
 	}
-	if err := c.pool.CatalogTo(ctx, store, goal, &catalogProgress{report: c.options.Progress}); err != nil {
+	if err := c.pool.CatalogTo(ctx, store, goal, c.catalogProgress()); err != nil {
 		return err
 	}
 	if err := use(store); err != nil || !ours {
@@ -92,19 +92,4 @@ func (c *Client) waitForLock(ctx context.Context, dir, name string) (unlock func
 		return nil, err
 	}
 	return func() { _ = l.Unlock() }, nil // closing the file releases it anyway
-}
-
-// catalogProgress reports the bytes written to it, in steps.
-type catalogProgress struct {
-	report func(string)
-	total  int64
-}
-
-func (p *catalogProgress) Write(b []byte) (int, error) {
-	const step = 32 << 20
-	before := p.total
-	if p.total += int64(len(b)); p.total/step > before/step {
-		p.report(fmt.Sprintf("fetching the catalog: %d MiB so far", p.total>>20))
-	}
-	return len(b), nil
 }

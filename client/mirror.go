@@ -36,7 +36,7 @@ func (c *Client) Mirror(ctx context.Context, dir string, o MirrorOptions) (Mirro
 		return MirrorResult{}, err
 	}
 	m.Copying = func(e Epoch) { c.options.Progress(fmt.Sprint("copying verdict ", e)) }
-	m.CatalogProgress = &catalogProgress{report: c.options.Progress}
+	m.CatalogProgress = c.catalogProgress()
 	v, err := c.Latest(ctx)
 	if o.Follow != nil && errors.Is(err, ErrNoVerdict) {
 		v, err = c.Next(ctx, 0)

@@ -20,3 +20,7 @@ func (p *byteProgress) Write(b []byte) (int, error) {
 func (c *Client) readProgress() *byteProgress {
 	return &byteProgress{report: c.options.Progress, what: "reading", step: 1 << 20}
 }
+
+func (c *Client) catalogProgress() *byteProgress {
+	return &byteProgress{report: c.options.Progress, what: "fetching the catalog", step: 32 << 20}
+}
