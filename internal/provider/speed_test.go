@@ -33,6 +33,12 @@ func BenchmarkCachedItem(b *testing.B) {
 			check(b, err)
 		}
 	})
+	b.Run("challenge on a new connection, both ends", func(b *testing.B) {
+		for b.Loop() {
+			_, _, err := fetcher.Challenge(b.Context(), source, id, size, rand.N[uint64](size/content.ChunkSize)*content.ChunkSize, content.ChunkSize)
+			check(b, err)
+		}
+	})
 	b.Run("download", func(b *testing.B) {
 		b.SetBytes(size)
 		for b.Loop() {

@@ -1,10 +1,14 @@
 package content
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"lukechampine.com/blake3/guts"
 
@@ -55,6 +59,15 @@ func ChunkProofSize(size, chunk uint64) int {
 // VerifyChunkProof returns the chunk's bytes, as a part of proof, if they hash
 // up to id. Any other proof is ErrMismatch. A right one costs no allocation.
 func VerifyChunkProof(proof []byte, id mesh.ItemID, size, chunk uint64) ([]byte, error) {
+	var parents [maxDepth]children
+	return climb(&parents, proof, id, size, chunk)
+}
+
+// children is the two hashes under a node, as BLAKE3 compresses them.
+type children = [2 * len(cv{})]uint32
+
+// climb is VerifyChunkProof that leaves the nodes above the chunk in parents, lowest first.
+func climb(parents *[maxDepth]children, proof []byte, id mesh.ItemID, size, chunk uint64) ([]byte, error) {
 	leaf, err := chunkSpan(size, chunk)
 	if err != nil {
 		return nil, err
@@ -64,18 +77,19 @@ func VerifyChunkProof(proof []byte, id mesh.ItemID, size, chunk uint64) ([]byte,
 	}
 	data, path := proof[:leaf.len()], proof[leaf.len():]
 	hash := hashLeaf(data, leaf.start, rootIf(len(path) == 0))
-	var block, out [2 * len(hash)]uint32
-	for heights := siblingHeights(size, chunk); heights != 0; heights &= heights - 1 {
+	var out children
+	for level, heights := 0, siblingHeights(size, chunk); heights != 0; level, heights = level+1, heights&(heights-1) {
+		block := &parents[level]
 		own, other := (*cv)(block[:]), (*cv)(block[len(hash):])
 		if chunk>>bits.TrailingZeros64(heights)&1 == 1 {
 			own, other = other, own
 		}
 		*own, *other, path = hash, readCV(path), path[cvSize:]
-		guts.Compress(&out, &guts.IV, &block, 0, guts.BlockSize, guts.FlagParent|rootIf(len(path) == 0))
+		guts.Compress(&out, &guts.IV, block, 0, guts.BlockSize, guts.FlagParent|rootIf(len(path) == 0))
 		hash = cv(out[:])
 	}
 	if hash != readCV(id[:]) {
-		return nil, fmt.Errorf("%w: wrong proof of bytes %d to %d", ErrMismatch, leaf.start, leaf.end)
+		return nil, Damage{leaf.start, leaf.end, "proof of"}
 	}
 	return data, nil
 }
@@ -114,6 +128,33 @@ func (it Item) AppendChunkProof(dst []byte, chunk uint64) ([]byte, error) {
 	}
 	return proof, nil
 }
+
+// writeChunkSlice is WriteCheckedSlice for one chunk. Going by way of its proof
+// hashes each byte of the group once, where a walk from the root does so twice.
+func (it Item) writeChunkSlice(w io.Writer, id mesh.ItemID, chunk uint64) error {
+	buf := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buf)
+	proof, err := it.AppendChunkProof(buf.proof[:0], chunk)
+	if err != nil {
+		return err
+	}
+	_, damage := climb(&buf.parents, proof, id, it.Size, chunk)
+	levels := bits.OnesCount64(siblingHeights(it.Size, chunk))
+	slice := binary.LittleEndian.AppendUint64(buf.slice[:0], it.Size)
+	for _, node := range slices.Backward(buf.parents[:levels]) {
+		slice = appendCV(appendCV(slice, cv(node[:])), cv(node[len(cv{}):]))
+	}
+	_, err = w.Write(append(slice, proof[:len(proof)-levels*cvSize]...))
+	return cmp.Or(damage, err)
+}
+
+type chunkBuffer struct {
+	proof   [MaxChunkProof]byte
+	parents [maxDepth]children
+	slice   [8 + MaxChunkProof + maxDepth*cvSize]byte
+}
+
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 // subtree returns the hash of a node that is not the root. The node's place in
 // the tree is width bytes wide, and the last one may not fill it.

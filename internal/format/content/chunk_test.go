@@ -36,7 +36,12 @@ func TestChunkProofsAreTheSiblingsOfBaoSlices(t *testing.T) {
 			if i < min(chunks, 50) {
 				chunk = chunks - 1 - i // the right edge, where levels are skipped
 			}
-			want := siblingsOf(sliceOf(t, item, Range{Offset: chunk * ChunkSize, Length: 1}), size, chunk)
+			r := Range{Offset: chunk * ChunkSize, Length: 1}
+			var checked bytes.Buffer
+			if err := item.WriteCheckedSlice(&checked, id, r); err != nil || !bytes.Equal(checked.Bytes(), sliceOf(t, item, r)) {
+				t.Fatalf("chunk %d of %d bytes: wrong checked slice (%v)", chunk, size, err)
+			}
+			want := siblingsOf(checked.Bytes(), size, chunk)
 			proof, err := item.AppendChunkProof([]byte("head"), chunk)
 			if err != nil || string(proof) != "head"+string(want) || ChunkProofSize(size, chunk) != len(want) {
 				t.Fatalf("chunk %d of %d bytes: wrong proof (%v)", chunk, size, err)
@@ -74,20 +79,22 @@ func TestEveryDamagedByteOfAChunkProofIsCaught(t *testing.T) {
 }
 
 func TestACheckedSliceShowsItsDamageToBothSides(t *testing.T) {
-	data := randomBytes(5*GroupSize + 9)
-	id, item := InMemory(data)
-	r := Range{Offset: 100, Length: item.Size - 100, Grouped: true}
-	var sent bytes.Buffer
-	if err := item.WriteCheckedSlice(&sent, id, r); err != nil || !bytes.Equal(sent.Bytes(), sliceOf(t, item, r)) {
-		t.Fatalf("an intact item gave another slice (%v)", err)
-	}
-	data[3*GroupSize] ^= 1
-	sent.Reset()
-	if err := item.WriteCheckedSlice(&sent, id, r); !errors.Is(err, ErrMismatch) {
-		t.Errorf("the sender got %v", err)
-	}
-	if err := ReadSlice(io.Discard, &sent, id, item.Size, r); !errors.Is(err, ErrMismatch) {
-		t.Errorf("the reader got %v", err)
+	for _, r := range []Range{{Offset: 100, Length: 5 * GroupSize, Grouped: true}, {Offset: 3*GroupSize + 5000, Length: 10}} {
+		data := randomBytes(6*GroupSize + 9)
+		id, item := InMemory(data)
+		var sent bytes.Buffer
+		if err := item.WriteCheckedSlice(&sent, id, r); err != nil || !bytes.Equal(sent.Bytes(), sliceOf(t, item, r)) {
+			t.Fatalf("%+v: an intact item gave another slice (%v)", r, err)
+		}
+		data[3*GroupSize] ^= 1
+		sent.Reset()
+		damage, found := errors.AsType[Damage](item.WriteCheckedSlice(&sent, id, r))
+		if !found || !errors.Is(item.Copy(io.Discard, id, Range{Offset: damage.Start, Length: 1}), ErrMismatch) {
+			t.Errorf("%+v: the sender got %v", r, damage)
+		}
+		if err := ReadSlice(io.Discard, &sent, id, item.Size, r); !errors.Is(err, ErrMismatch) {
+			t.Errorf("%+v: the reader got %v", r, err)
+		}
 	}
 }
 

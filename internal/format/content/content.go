@@ -101,7 +101,7 @@ func withFlags(node guts.Node, flags uint32) guts.Node {
 }
 
 func hashParent(left, right cv, flags uint32) cv {
-	var block, out [2 * len(left)]uint32
+	var block, out children
 	*(*cv)(block[:]), *(*cv)(block[len(left):]) = left, right
 	guts.Compress(&out, &guts.IV, &block, 0, guts.BlockSize, guts.FlagParent|flags)
 	return cv(out[:])

@@ -51,6 +51,9 @@ func (it Item) WriteSlice(w io.Writer, r Range) error {
 // stops with ErrMismatch after it has written the first wrong one, so the
 // reader sees the damage too.
 func (it Item) WriteCheckedSlice(w io.Writer, id mesh.ItemID, r Range) error {
+	if leaves := r.leaves(it.Size, ChunkSize); leaves.len() <= ChunkSize && !r.Grouped { // a challenge
+		return it.writeChunkSlice(w, id, leaves.start/ChunkSize)
+	}
 	src := it.open()
 	defer src.release()
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(src.scratch[:0], it.Size)); err != nil {
