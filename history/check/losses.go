@@ -92,7 +92,7 @@ func lossCostsOnce(h *History, r *Result) {
 		for _, was := range known.table.Providers {
 			c, p := of(was.ID), v.table.Providers[was.ID]
 			news := func(item string) bool { return !known.table.Lost[format.Copy{Item: item, Provider: p.ID}] }
-			if was.Lost > 0 && !c.late && c.dropped() == 0 && !slices.ContainsFunc(c.missing, news) && c.served > 0 && p.Runs > 0 {
+			if was.Lost > 0 && !c.late && c.dropped() == 0 && !slices.ContainsFunc(c.missing, news) && p.Runs > 0 {
 				r.expect(p.BadData == 0 && !p.Failed(), "epoch %d charges provider %d again for losses of epoch %d: %+v", v.Epoch, p.ID, known.Epoch, p)
 			}
 		}
