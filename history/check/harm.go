@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
-	"github.com/auditmesh/auditmesh/history/record"
 )
 
 // The rules of promise 7: nothing is lost, and auditing does no harm.
@@ -16,8 +15,7 @@ const loadFactor = 3
 // demand is what the auditors asked of one provider in one slot.
 type demand struct{ provider, slot, asked, early, planned int }
 
-// loads counts the reads that were no longer than a challenge, less one for each
-// client that was getting so small an item.
+// loads returns what each provider was asked in each slot of an epoch.
 func (h *History) loads(v *verdict) (loads []demand) {
 	start, end := h.g.Start(v.Epoch), h.g.Start(v.Epoch+1)
 	first, slots := h.g.SlotAt(start), h.g.Schedule.Slots
@@ -29,20 +27,9 @@ func (h *History) loads(v *verdict) (loads []demand) {
 			early[[2]int{a.Provider, a.Slot}] += a.Early
 		}
 	}
-	catalog := h.catalogs[v.After.Catalog]
-	for _, c := range h.calls {
-		if c.Op != "get" || catalog == nil || c.ended.Before(start) || c.Began.After(end) || catalog.Items[c.Args[0]].Size > record.LongestChallenge {
-			continue
-		}
-		for holder := range catalog.Items[c.Args[0]].Due {
-			for slot := h.g.SlotAt(c.Began); slot <= h.g.SlotAt(c.ended); slot++ {
-				asked[[2]int{holder, slot}]--
-			}
-		}
-	}
 	for _, p := range v.table.Providers {
 		for slot := first; slot < first+slots; slot++ {
-			if key := [2]int{p.ID, slot}; h.conduct && len(h.pulses) > 0 && p.Runs > 0 {
+			if key := [2]int{p.ID, slot}; len(h.pulses) > 0 && p.Runs > 0 {
 				loads = append(loads, demand{p.ID, slot - first, asked[key], early[key], v.N() * p.Runs})
 			}
 		}

@@ -45,7 +45,7 @@ func challengesAreMade(h *History, r *Result) {
 		}
 		of := h.conductsIn(v.Epoch)
 		for _, p := range v.table.Providers {
-			if runs := v.N() * p.Runs; of(p.ID).perfect() && runs > 0 && !h.releases(v, p.ID) {
+			if runs := v.N() * p.Runs; of(p.ID).perfect() && runs > 0 && h.keeps(v, p.ID) && !h.excused(v, p.ID) {
 				r.expect(runs >= min(v.Params["min_runs"], h.charter(v.Epoch - 2).Params["min_runs"]) && 2*p.Challenges >= runs*h.g.Schedule.Slots,
 					"epoch %d had no trouble, and only %d challenges in %d runs to provider %d", v.Epoch, p.Challenges, runs, p.ID)
 			}

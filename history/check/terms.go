@@ -56,14 +56,14 @@ func (h *History) releases(v *verdict, provider int) bool {
 	return false
 }
 
-// keeps reports whether the newest catalog that an epoch's verdict knows leaves a provider any of its copies.
+// keeps reports whether a provider has any copy to be asked for throughout an epoch: one that is neither released nor lost.
 func (h *History) keeps(v *verdict, provider int) bool {
-	newest := h.catalogs[v.After.Catalog]
-	if !h.releases(v, provider) || newest == nil {
-		return newest != nil
+	planned, newest := h.catalogs[v.Terms.Catalog], h.catalogs[v.After.Catalog]
+	if planned == nil || newest == nil || len(h.pulses) == 0 { // the record has at most a sample of the items
+		return v.Terms.Catalog == v.After.Catalog && v.table.Providers[provider].Lost == 0
 	}
 	for item := range newest.Items {
-		if held := (format.Copy{Item: item, Provider: provider}); newest.Holds(held) && h.catalogs[v.Terms.Catalog].Holds(held) {
+		if held := (format.Copy{Item: item, Provider: provider}); newest.Holds(held) && planned.Holds(held) && !v.table.Lost[held] {
 			return true
 		}
 	}

@@ -18,9 +18,6 @@ const Tick = 250 * time.Millisecond
 // Settle is how long a mesh gets to recover from a fault.
 const Settle = 3 * time.Second
 
-// LongestChallenge is the most bytes that a challenge asks for.
-const LongestChallenge = 4096
-
 // EpochBudget is what the recorder has `rewards` pay out for each epoch.
 const EpochBudget = 1_000_000
 
@@ -66,7 +63,8 @@ type Run struct {
 // Item is the truth about a stored item.
 type Item struct {
 	Job     string `json:"job,omitempty"` // SHA-256 of the right result of the job
-	Holders []int  `json:"holders"`       // at the genesis
+	Size    int    `json:"size,omitempty"`
+	Holders []int  `json:"holders"` // at the genesis
 }
 
 // The files that an auditor serves.
@@ -132,7 +130,7 @@ type Answers struct {
 	Provider  int `json:"p"`
 	From      int `json:"from"`
 	Slot      int `json:"slot,omitempty"`  // in which they arrived, counted from the first of the mesh
-	Small     int `json:"small,omitempty"` // reads that were no longer than a challenge, whatever became of them
+	Small     int `json:"small,omitempty"` // reads of a part of an item no longer than a challenge, whatever became of them
 	Served    int `json:"served,omitempty"`
 	Datagrams int `json:"datagrams,omitempty"` // those of them that were asked for by datagram
 	Slow      int `json:"slow,omitempty"`      // served, but after half the time to answer

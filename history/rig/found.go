@@ -169,7 +169,7 @@ func (s *Setup) place(bySize map[string][]byte) error {
 	s.Run.Items = map[string]record.Item{}
 	for i, row := range rows[1:] {
 		id, data := row[0], bySize[row[1]]
-		item := record.Item{Job: record.Digest(data[:jobBytes])}
+		item := record.Item{Size: len(data), Job: record.Digest(data[:jobBytes])}
 		for k := range 3 {
 			holder := (i + k) % (s.Scenario.Providers - s.Scenario.SpareProviders)
 			item.Holders = append(item.Holders, holder)

@@ -21,6 +21,9 @@ import (
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
+// longestChallenge is the most bytes that a challenge asks for. Clients and re-run jobs read whole items.
+const longestChallenge = 4096
+
 // farm is a machine's real provider daemons, each behind a proxy that does the
 // scenario's misdeeds and counts what became of every read.
 type farm struct {
@@ -80,7 +83,7 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 		}
 		host, _, _ := net.SplitHostPort(r.RemoteAddr)
 		from, began := f.machineAt(host), time.Now()
-		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= record.LongestChallenge {
+		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= longestChallenge && length < f.Run.Items[item].Size {
 			f.count(id, from, f.noteSmall)
 		}
 		if f.acts("drop", id, "ordinary") {
