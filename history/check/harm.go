@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
+	"github.com/auditmesh/auditmesh/history/record"
 )
 
 // The rules of promise 7: nothing is lost, and auditing does no harm.
@@ -30,6 +31,9 @@ func (h *History) loads(v *verdict) (loads []demand) {
 	for _, p := range v.table.Providers {
 		for slot := first; slot < first+slots; slot++ {
 			if key := [2]int{p.ID, slot}; len(h.pulses) > 0 && p.Runs > 0 {
+				if h.delayed(v, p.ID, slot) {
+					early[key] = asked[key]
+				}
 				loads = append(loads, demand{p.ID, slot - first, asked[key], early[key], v.N() * p.Runs})
 			}
 		}
@@ -37,8 +41,14 @@ func (h *History) loads(v *verdict) (loads []demand) {
 	return loads
 }
 
-// loadIsBounded holds every stretch of an epoch's slots to the bound, apart from the reads that
-// came early in its first. It skips epochs with batches under several plans, which have no one
+// delayed reports whether a split may have held reads back until some time in a slot.
+func (h *History) delayed(v *verdict, provider, slot int) bool {
+	from, to := h.g.SlotStart(slot).Add(-v.AnswerTime()), h.g.SlotStart(slot+1)
+	return h.blips(from, to) || h.ever(h.farm(provider), from, to, func(p *record.Pulse) bool { return len(p.Heard) < len(h.pulses) })
+}
+
+// loadIsBounded holds every stretch of an epoch's slots to the bound, apart from the reads of
+// its first that may have left before it. It skips epochs with batches under several plans, which have no one
 // planned rate, and providers that stood still, since they see waiting reads all at once.
 func loadIsBounded(h *History, r *Result) {
 	for _, v := range h.verifying() {
