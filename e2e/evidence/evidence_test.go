@@ -12,6 +12,10 @@ func TestTwoThousandSeedsKeepThePromises(t *testing.T) {
 	run(t, "go", "run", "./internal/lab/sim/simcheck", "seeds")
 }
 
+func TestFiveHundredSeedsOfAuditingKeepThePromises(t *testing.T) {
+	run(t, "go", "run", "./internal/lab/sim/simcheck", "audit", "-seeds=500")
+}
+
 func TestTheModelKeepsPromises1And2(t *testing.T) {
 	run(t, "model/check.sh")
 }

@@ -1,0 +1,30 @@
+# Auditing as a step function, and its simulation
+
+## Problem
+
+The decisions that timed a slot lived in a loop with a goroutine for each read. They could be tested only by examples, in a bubble of virtual
+time, and each wrong verdict after a split had been found on real processes.
+
+## The machine
+
+`audit.Machine` takes a time and the outcomes of reads, and returns reads to begin, a round of pings, and signed batches. A flight table with
+a free list stands in for the goroutines. `audit.Runner` drives it for real, and `lab/auditsim` from a seed, with real scoring.
+
+Exchange and agreement are modelled by who reaches whom. Running the real replica too would tie two state spaces together, and that one has a simulation of its own.
+
+A first version stepped every 20 ms, and a seed cost 0.4 s. Sleeping until the next challenge's moment cut that to about 0.15 s, and spares a small real mesh the same wake-ups.
+
+## What it found
+
+Each of these was in code that had passed its own tests, minutes after it was written.
+
+| fault | first seen in |
+|---|---|
+| Scoring reused the last failed provider's accusers for each flawless one after it. All auditors then looked cut off, and a dead provider with 5 accusers of 5 was only disputed. | 7 of 3,000 seeds |
+| An auditor that lost its providers just as a backlog of batches arrived found their authors idle. Only one unreadable batch a slot now counts. | 1 of 3,000 |
+| With liars answering pings on both sides of a split, each side was linked, and found the other's tickets unreadable. Both must now have passed most of their runs. | 3 of 1,000, with 31 auditors |
+
+Three other failures were the checks' own: a stall in a read's last fifth, a roster that changed during a read, and an auditor that had lost its seat.
+
+`simcheck plant` has six faults for it. Three are the wrong verdicts that led to the present rules: liars judging alone after a split, a deaf
+auditor finding its peers idle, and failures excused while passes are kept. Five are caught within 25 seeds, and the deaf auditor at seed 231.
