@@ -6,7 +6,14 @@ import "slices"
 // mean what a Series says, since a batch need not list the runs that ended in
 // an earlier one. The zero value has read nothing.
 type Series struct {
-	plans []endedRuns
+	// Scratch, if not nil, is memory that s shares with other series. A group is then
+	// valid only until the next call on any of them.
+	Scratch *Scratch
+	plans   []endedRuns
+}
+
+// Scratch is where a Series unpacks a batch. The zero value is ready.
+type Scratch struct {
 	unpacker
 	groups []Listed
 }
@@ -44,10 +51,14 @@ func (s *Series) ended(catalog uint64, runs int) *endedRuns {
 // these results rely on is missing, since any of those runs may have ended in it.
 func (s *Series) Next(catalog uint64, rs *Results) (usual Result, groups []Listed) {
 	ended, listed := s.ended(catalog, rs.Runs), 0
-	s.words, s.groups = s.words[:0], s.groups[:0]
+	if s.Scratch == nil {
+		s.Scratch = new(Scratch)
+	}
+	u := s.Scratch
+	u.words, u.groups = u.words[:0], u.groups[:0]
 	for g := range rs.Groups.All() {
-		runs := s.unpack(g.Runs)
-		if s.groups = append(s.groups, Listed{g.Result, runs}); g.Result.End.Failed() {
+		runs := u.unpack(g.Runs)
+		if u.groups = append(u.groups, Listed{g.Result, runs}); g.Result.End.Failed() {
 			ended.total += ended.add(runs)
 			listed += g.Runs.Len()
 		} else if rs.Ended > 0 {
@@ -55,9 +66,9 @@ func (s *Series) Next(catalog uint64, rs *Results) (usual Result, groups []Liste
 		}
 	}
 	if ended.total-listed < rs.Ended {
-		return Result{}, s.groups
+		return Result{}, u.groups
 	}
-	return rs.Usual, s.groups
+	return rs.Usual, u.groups
 }
 
 // Read takes the next batch, and returns the results of count runs from first on.

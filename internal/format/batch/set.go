@@ -90,6 +90,9 @@ func (s Set) peek(at uint) uint64 {
 	return binary.LittleEndian.Uint64(tail[:]) >> (at % 8)
 }
 
+// endsAt reports whether so many bits fill the data, but for zeros in its last byte.
+func (s Set) endsAt(used uint) bool { return int(used+7)/8 == len(s.data) && s.peek(used) == 0 }
+
 // Write appends the set to w.
 func (s Set) Write(w *wire.Writer) {
 	w.Count(s.count)
@@ -106,7 +109,7 @@ func ReadSet(r *wire.Reader, limit int) Set {
 		}
 		return p < limit
 	})
-	if int(used+7)/8 != len(s.data) || s.peek(used) != 0 {
+	if !s.endsAt(used) {
 		r.Failf("a set of %d positions does not fill its %d bytes", s.count, len(s.data))
 	}
 	if r.Err() != nil {

@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"sync"
+
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -33,17 +35,21 @@ func (s Stretches) write(w *wire.Writer) {
 	s.lengths.Write(w)
 }
 
+// unpackers spares readStretches about 100 kB of garbage for each long batch.
+var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
+
 // readStretches refuses runs from limit on, and those in taken, to which it adds its own.
 func readStretches(r *wire.Reader, limit int, taken bitmap) Stretches {
-	s := Stretches{skips: ReadSet(r, limit), lengths: ReadSet(r, limit)}
-	if s.skips.count != s.lengths.count {
-		r.Failf("%d stretches have %d lengths", s.skips.count, s.lengths.count)
+	s := Stretches{skips: takeSet(r, limit), lengths: takeSet(r, limit)}
+	u := unpackers.Get().(*unpacker)
+	defer unpackers.Put(u)
+	if r.Err() != nil || s.skips.count != s.lengths.count || !u.load(s, limit) {
+		r.Failf("the codes of %d stretches and %d lengths do not match, are out of range, or do not fill their bytes", s.skips.count, s.lengths.count)
 		return Stretches{}
 	}
-	var u unpacker
-	words := u.unpack(s)
+	u.words = u.words[:0]
 	if n := s.skips.count; n > 0 {
-		if s.runs = int(u.lengths[n-1]) + 1; int(u.skips[n-1])+s.runs > limit || taken.add(words) != s.runs {
+		if s.runs = int(u.lengths[n-1]) + 1; int(u.skips[n-1])+s.runs > limit || taken.add(u.spell()) != s.runs {
 			r.Failf("a run is out of range or listed twice")
 			return Stretches{}
 		}

@@ -5,19 +5,27 @@ import (
 	"slices"
 )
 
-// appendTo appends the positions to dst. It is several times as fast as All,
-// because it takes as many gaps as it can from each word that it loads.
-func (s Set) appendTo(dst []int32) []int32 {
-	dst = slices.Grow(dst, s.count)
-	out := dst[len(dst) : len(dst)+s.count]
+// unpack returns the positions, in the memory of buf. It is several times as fast as
+// All, because it takes as many gaps as it can from each word that it loads. It
+// reports false for a set that ReadSet would refuse under that limit.
+func (s Set) unpack(buf []int32, limit int) (out []int32, valid bool) {
+	size := 8 * uint(len(s.data))
+	if s.count == 0 || uint(s.count) > size {
+		return buf[:0], s.count == 0 && size == 0
+	}
+	out = slices.Grow(buf[:0], s.count)[:s.count]
 	if s.shift == 0 { // The data is a bitmap of the positions.
 		i := 0
 		for at := 0; at < len(s.data); at += 8 {
-			for word := s.peek(8 * uint(at)); word != 0; word &= word - 1 {
+			word := s.peek(8 * uint(at))
+			if i+bits.OnesCount64(word) > len(out) {
+				return out, false
+			}
+			for ; word != 0; word &= word - 1 {
 				out[i], i = int32(8*at+bits.TrailingZeros64(word)), i+1
 			}
 		}
-		return dst[:len(dst)+s.count]
+		return out, i == len(out) && int(out[i-1]) < limit && s.endsAt(uint(out[i-1])+1)
 	}
 	shift, low := s.shift&63, uint64(1)<<s.shift-1
 	var at uint
@@ -25,7 +33,9 @@ func (s Set) appendTo(dst []int32) []int32 {
 	for i := 0; i < len(out); {
 		word, used := s.peek(at), uint(0)
 		if uint32(word) == 0 {
-			at, last = at+32, last+32<<shift
+			if at, last = at+32, last+32<<shift; at > size {
+				return out, false
+			}
 			continue
 		}
 		for i < len(out) {
@@ -40,7 +50,7 @@ func (s Set) appendTo(dst []int32) []int32 {
 		}
 		at += used
 	}
-	return dst[:len(dst)+s.count]
+	return out, last < uint64(limit) && s.endsAt(at)
 }
 
 // An unpacker reuses its memory from one set of stretches to the next.
@@ -51,7 +61,20 @@ type unpacker struct {
 
 // unpack appends the words that have any of s's runs to u.words, and returns them.
 func (u *unpacker) unpack(s Stretches) []Word {
-	u.skips, u.lengths = s.skips.appendTo(u.skips[:0]), s.lengths.appendTo(u.lengths[:0])
+	u.load(s, MaxRuns) // Only readStretches has any that may not be valid.
+	return u.spell()
+}
+
+// load reads the two sets of s, and reports whether both are valid under a limit.
+func (u *unpacker) load(s Stretches, limit int) bool {
+	var validSkips, validLengths bool
+	u.skips, validSkips = s.skips.unpack(u.skips, limit)
+	u.lengths, validLengths = s.lengths.unpack(u.lengths, limit)
+	return validSkips && validLengths
+}
+
+// spell is unpack for the stretches that were loaded last.
+func (u *unpacker) spell() []Word {
 	if len(u.skips) == 0 {
 		return nil
 	}
