@@ -95,7 +95,7 @@ func (c *conduct) add(row *verdict.ProviderRow, lastBand int, marks []mark, accu
 // present reports whether an auditor is among those that others are compared with.
 // Rules that wait leave out one whose batches are empty, as without a link.
 func (c *conduct) present(seat int) bool {
-	return c.reported[seat] > 0 && (!c.Waits || c.work[seat] > 0)
+	return c.testimonies[seat].reports > 0 && (!c.Waits || c.work[seat] > 0)
 }
 
 // comparable reports whether the median auditor is a standard for the others. Among

@@ -1,6 +1,8 @@
 package score
 
 import (
+	"math/bits"
+
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -13,57 +15,64 @@ const missedLine = mesh.FailLine
 // attendance counts the slots in which runs were asked. Extra challenges do not
 // make up for a missed slot, and a run that has failed misses no more of them.
 type attendance struct {
-	made   uint64  // slots of runs, over all auditors
-	usual  int     // auditors that attended to a provider whose runs no batch singled out
-	others []int32 // by provider: how many more did
+	made     uint64  // slots of runs, over all auditors
+	auditors int     // that reported at all
+	absent   []int32 // by provider: how many of those did not attend to it
 }
-
-func newAttendance(l Layout) attendance { return attendance{others: make([]int32, l.Providers())} }
 
 // attended returns how many auditors asked p through nearly all of the epoch.
 func (a *attendance) attended(p mesh.ProviderID) int {
-	if int(p) >= len(a.others) {
+	if int(p) >= len(a.absent) {
 		return 0
 	}
-	return a.usual + int(a.others[p])
+	return a.auditors - int(a.absent[p])
 }
 
-// attend enters the slots that the recorder's seat missed, and clears them.
-func (c *recorder) attend() {
-	c.missed += c.slots - c.next
-	attends := func(missed, runs int) int {
-		if missedLine*missed > c.slots*runs {
-			return 0
-		}
-		return 1
-	}
-	usual, made := attends(c.missed, 1), c.layout.Total()*(c.slots-c.missed)
-	p, more := 0, 0 // the provider at hand, and how many more slots than usual its runs missed
-	finish := func() {
-		if more != 0 {
-			runs := c.layout[p+1] - c.layout[p]
-			c.others[p] += int32(attends(c.missed*runs+more, runs) - usual)
-			made, more = made-more, 0
-		}
-	}
-	for i := range c.tiles {
-		t := &c.tiles[i]
-		unusual := t.gapped
-		if c.missed > 0 {
-			unusual |= t.closed
-		}
-		for ; unusual != 0; unusual &= unusual - 1 {
-			k := lowest(unusual)
-			for ; c.layout[p+1] <= i*tileRuns+k; p++ {
-				finish()
+// attend enters the slots that a testimony missed. Only a provider with a run that
+// missed too many can have missed too many in all, so it looks at no others.
+func (s *Sheet) attend(t *testimony) {
+	made, p := s.layout.Total()*s.slots, 0
+	for tile := range s.tiles {
+		runs := s.layout.runsIn(tile)
+		made -= t.missedIn(tile, runs, s.slots)
+		for short := runs & t.missedOver(tile, s.slots/missedLine, s.slots); short != 0; short &= short - 1 {
+			run := tile*tileRuns + bits.TrailingZeros64(short)
+			if run < s.layout[p] {
+				continue // Its provider has been counted.
 			}
-			more += int(t.gap[k]) - c.missed*int(t.closed>>k&1)
-			t.gap[k] = 0
+			for run >= s.layout[p+1] {
+				p++
+			}
+			if first, end := s.layout[p], s.layout[p+1]; end-first == 1 || missedLine*t.missedFrom(first, end, s.slots) > s.slots*(end-first) {
+				s.absent[p]++
+			}
+			p++
 		}
-		t.gapped = 0
 	}
-	finish()
-	c.attendance.usual, c.made = c.attendance.usual+usual, c.made+uint64(made)
+	s.auditors, s.made = s.auditors+1, s.made+uint64(made)
+}
+
+// missedIn adds up the slots that some of a tile's runs missed, in an epoch of so many.
+func (t *testimony) missedIn(tile int, runs uint64, slots int) int {
+	return t.missed.sum(tile, runs) + (slots-t.next)*bits.OnesCount64(runs&^t.closed.at(tile))
+}
+
+// missedFrom is missedIn for the runs from first up to end.
+func (t *testimony) missedFrom(first, end, slots int) (total int) {
+	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
+		total += t.missedIn(tile, runsBelow(tile, end)&^runsBelow(tile, first), slots)
+	}
+	return total
+}
+
+// missedOver returns the runs of a tile that missed more than so many slots.
+func (t *testimony) missedOver(tile, most, slots int) uint64 {
+	_, ifClosed := t.missed.compare(tile, most)
+	ifOpen := ^uint64(0)
+	if left := most - (slots - t.next); left >= 0 {
+		_, ifOpen = t.missed.compare(tile, left)
+	}
+	return ifClosed | ifOpen&^t.closed.at(tile)
 }
 
 // coverage sums up what judged rows rest on, apart from the pay that is held.

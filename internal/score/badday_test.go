@@ -3,6 +3,8 @@ package score
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -34,8 +36,8 @@ const (
 )
 
 // BenchmarkDay times a verdict from signed batches with generated outcomes: for an
-// auditor, which has checked the batches as they came, and for an outsider, who
-// starts from the published files. Run it with -cpu 1.
+// auditor, which has checked the batches as they came, with a draft and without; and
+// for an outsider, who starts from the published files. Run it with -cpu 1.
 func BenchmarkDay(b *testing.B) {
 	for _, d := range []day{
 		{"calm", 300, false, 21_000, 0},
@@ -46,29 +48,73 @@ func BenchmarkDay(b *testing.B) {
 	} {
 		b.Run(d.name, func(b *testing.B) {
 			in := d.input(b)
-			want := must(Compute(in))
+			all, want := in, must(Compute(in))
 			d.check(b, want)
-			b.Run("auditor", func(b *testing.B) {
+			same := func(b *testing.B, in Input, want *verdict.Table) {
+				if must(Compute(in)).Root() != want.Root() {
+					b.Fatal("another root")
+				}
+			}
+			b.Run("undrafted", func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					if must(Compute(in)).Root() != want.Root() {
-						b.Fatal("another root")
-					}
+					same(b, in, want)
 				}
 			})
+			b.Run("drafting", func(b *testing.B) {
+				var draft *Draft
+				for b.Loop() {
+					draft = draftOf(in)
+				}
+				with := liveBytes()
+				runtime.KeepAlive(draft)
+				draft = nil
+				b.ReportMetric(float64(with-liveBytes())/1e6, "MB-held")
+			})
+			// The worst for a draft is a set without the last batch that it has from each liar.
+			other := in
+			other.Set = inputs.New(in.Set.Epoch, in.Set.Adopt, slices.DeleteFunc(slices.Clone(in.Set.Batches), func(b *batch.Batch) bool {
+				return b.Slot == slots-1 && int(b.Author) < mesh.Faulty(d.auditors)
+			}), nil)
+			for name, in := range map[string]Input{"own-set": in, "other-set": other} {
+				want := must(Compute(in))
+				b.Run(name, func(b *testing.B) {
+					b.ReportAllocs()
+					for b.Loop() {
+						b.StopTimer()
+						in.Draft = draftOf(all)
+						b.StartTimer()
+						same(b, in, want)
+					}
+				})
+			}
 			prev, set := in.Prev.Encode(), in.Set.Encode()
 			b.Run("outsider", func(b *testing.B) {
 				scope := batch.Scope{Mesh: in.Prev.Mesh, Slots: slots, Charter: in.Genesis.Charter}
 				for b.Loop() {
 					read := Input{Genesis: in.Genesis, Prev: must(verdict.DecodeTable(prev)), Set: must(inputs.Open(scope, set)), Catalogs: in.Catalogs}
-					if must(Compute(read)).Root() != want.Root() {
-						b.Fatal("another root")
-					}
+					same(b, read, want)
 				}
 				b.ReportMetric(float64(len(set))/1e6, "MB")
 			})
 		})
 	}
+}
+
+// draftOf returns a draft that has heard a set's batches, slot by slot.
+func draftOf(in Input) *Draft {
+	draft := must(NewDraft(in.Genesis, in.Prev, in.Catalogs))
+	for _, b := range slices.SortedFunc(slices.Values(in.Set.Batches), func(a, b *batch.Batch) int { return a.Origin().Compare(b.Origin()) }) {
+		draft.Hear(b)
+	}
+	return draft
+}
+
+func liveBytes() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
 }
 
 func (d day) check(b *testing.B, t *verdict.Table) {

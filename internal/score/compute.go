@@ -23,9 +23,10 @@ type Input struct {
 	Set      *inputs.Set
 	Catalogs Catalogs
 
-	// Vouchers, if not nil, spares checking job records' signatures again. It
-	// changes only the time taken.
+	// These may be nil, and change only the time taken. Vouchers spares checking
+	// signatures again, and a Draft that follows Prev reading batches again.
 	Vouchers *docket.Vouchers
+	Draft    *Draft
 }
 
 // Compute returns the verdict of an epoch. No valid input set makes it fail:
@@ -44,18 +45,19 @@ func compute(in Input) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	cases := docket.Input{Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, Drawn: e.plans, Batches: e.batches, Vouchers: in.Vouchers}
+	if d := e.draft; d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		cases.Prev, cases.Tags = d.state, d.tags
+	} else if cases.Prev, err = docket.Load(in.Prev); err != nil {
+		return nil, err
+	}
+	settled, err := docket.Settle(cases)
+	if err != nil {
+		return nil, err
+	}
 	sheet, err := e.sheet(in.Genesis.Schedule.Slots)
-	if err != nil {
-		return nil, err
-	}
-	state, err := docket.Load(in.Prev)
-	if err != nil {
-		return nil, err
-	}
-	settled, err := docket.Settle(docket.Input{
-		Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, Drawn: e.plans,
-		Prev: state, Batches: e.batches, Vouchers: in.Vouchers,
-	})
 	if err != nil {
 		return nil, err
 	}

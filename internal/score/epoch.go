@@ -18,6 +18,7 @@ type epoch struct {
 	rules   Rules
 	batches []*batch.Batch // those that name a readable version, by author and slot
 
+	draft    *Draft // nil unless it is of this epoch
 	catalogs Catalogs
 	plans    map[uint64]*challenge.Plan // by version
 	usual    *challenge.Plan            // the one that most auditors followed
@@ -30,11 +31,11 @@ type epoch struct {
 // that again, since its reader sees no seals.
 func (e *epoch) adopted(in Input) (*catalog.Version, error) {
 	if in.Set.Adopt.Seq > in.Prev.After.Catalog.Seq {
-		if v, err := e.version(in.Set.Adopt); err != nil || v.NotBefore() <= in.Set.Epoch+2 {
+		if v, err := versionAt(e.catalogs, in.Set.Adopt); err != nil || v.NotBefore() <= in.Set.Epoch+2 {
 			return v, err
 		}
 	}
-	return e.version(in.Prev.After.Catalog)
+	return versionAt(e.catalogs, in.Prev.After.Catalog)
 }
 
 func openEpoch(in Input) (*epoch, error) {
@@ -42,12 +43,15 @@ func openEpoch(in Input) (*epoch, error) {
 		return nil, fmt.Errorf("the verdict given as the one before is of epoch %d", in.Prev.Epoch)
 	}
 	e := &epoch{catalogs: in.Catalogs, plans: map[uint64]*challenge.Plan{}}
+	if in.Draft.Follows(in.Prev) {
+		e.draft = in.Draft
+	}
 	adopted, err := e.adopted(in)
 	if err != nil {
 		return nil, err
 	}
 	e.header = in.Prev.Successor(in.Set.Root(), adopted.Ref(), adopted.CharterHash())
-	terms, err := e.version(e.header.Terms.Catalog)
+	terms, err := versionAt(e.catalogs, e.header.Terms.Catalog)
 	if err != nil {
 		return nil, err
 	}
@@ -89,10 +93,10 @@ func openEpoch(in Input) (*epoch, error) {
 	return e, err
 }
 
-// version returns a version of the catalog, which must be the one that the
+// versionAt returns a version of the catalog, which must be the one that the
 // verdicts adopted and not merely have its number.
-func (e *epoch) version(ref mesh.CatalogRef) (*catalog.Version, error) {
-	v, err := e.catalogs.At(ref.Seq)
+func versionAt(catalogs Catalogs, ref mesh.CatalogRef) (*catalog.Version, error) {
+	v, err := catalogs.At(ref.Seq)
 	if err == nil && v.Ref() != ref {
 		return nil, fmt.Errorf("catalog version %d has the root %s here, but the mesh adopted %s", ref.Seq, v.Ref().Root.Short(), ref.Root.Short())
 	}
@@ -100,8 +104,11 @@ func (e *epoch) version(ref mesh.CatalogRef) (*catalog.Version, error) {
 }
 
 func (e *epoch) plan(ref mesh.CatalogRef) (*challenge.Plan, error) {
+	if e.draft != nil && e.draft.plan.Catalog.Ref() == ref {
+		e.plans[ref.Seq] = e.draft.plan
+	}
 	if e.plans[ref.Seq] == nil {
-		v, err := e.version(ref)
+		v, err := versionAt(e.catalogs, ref)
 		if err != nil {
 			return nil, err
 		}
@@ -150,12 +157,16 @@ func (e *epoch) record(sheet *Sheet, release func(*batch.Batch, *Report)) {
 	reports := make([][]Report, len(e.charter.Roster))
 	for _, b := range e.batches {
 		if seat, ok := e.charter.Roster.Seat(b.Author); ok {
-			r := Report{Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog]}
+			r := Report{Batch: b.ID(), Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Layout: others[b.Catalog]}
 			release(b, &r)
 			reports[seat] = append(reports[seat], r)
 		}
 	}
 	for seat := range reports {
-		sheet.Record(seat, reports[seat])
+		if e.draft != nil && e.draft.plan == e.usual {
+			sheet.enter(seat, e.draft.testimony(seat, reports[seat]))
+		} else {
+			sheet.Record(seat, reports[seat])
+		}
 	}
 }

@@ -1,19 +1,67 @@
 package score
 
 import (
+	"encoding/binary"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A scanner reads some seats' cells from a sheet, provider by provider in order
-// of ID, and holds one tile of each seat at a time.
+// A cell is one run's whole epoch in a byte: its passes, and in this bit whether it
+// ended in failure.
+const failedBit = 7
+
+// A tile is one seat's cells for 64 runs. That of run i is at placeOf(i).
+type tile [tileRuns]uint8
+
+func placeOf(run int) uint { return uint(run%8*8+run/8%8) % tileRuns }
+
+// blockTiles is how many tiles are unpacked together: a cache line of each plane.
+const blockTiles = 8
+
+// unpack fills in the cells of one of t's tiles.
+func (t *testimony) unpack(cells *tile, index int) {
+	var w [8]uint64 // first bit k of every cell, and in the end eight cells each
+	for k, p := range t.passes {
+		if k < failedBit {
+			w[k] = p[index]
+			continue
+		}
+		for k := range failedBit { // More passes than a cell holds are as many as it does.
+			w[k] |= p[index]
+		}
+	}
+	w[failedBit] = t.failed(index)
+
+	// Three rounds of swaps transpose the 8 by 8 bits at each byte of the words.
+	swap := func(a, b, shift, mask uint64) (uint64, uint64) {
+		moved := (a>>shift ^ b) & mask
+		return a ^ moved<<shift, b ^ moved
+	}
+	const ones, twos, fours = 0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f
+	for i := 0; i < len(w); i += 4 {
+		a, b := swap(w[i], w[i+1], 1, ones)
+		c, d := swap(w[i+2], w[i+3], 1, ones)
+		w[i], w[i+2] = swap(a, c, 2, twos)
+		w[i+1], w[i+3] = swap(b, d, 2, twos)
+	}
+	for i := range 4 {
+		low, high := swap(w[i], w[i+4], 4, fours)
+		binary.LittleEndian.PutUint64(cells[8*i:], low)
+		binary.LittleEndian.PutUint64(cells[8*i+32:], high)
+	}
+}
+
+// A scanner reads some seats' cells from a sheet, provider by provider, and holds
+// one block of tiles of each seat at a time.
 type scanner struct {
 	*Sheet
-	chosen   []int
-	unread   []sheetRow // by place in chosen, as are tiles and marks
-	tiles    []tile
-	marks    []mark
-	unpacked int // runs
+	chosen    []int
+	block     [blockTiles][]tile // by place in chosen, as are marks
+	marks     []mark
+	unpacked  int // the index of block
+	cellMarks [256]mark
 
 	quiet map[int]summary // of a provider with no unusual run, by its number of runs
 	summarizer
@@ -21,45 +69,46 @@ type scanner struct {
 
 // scan returns a scanner of the seats that keep accepts, or of all if it is nil.
 func (s *Sheet) scan(keep func(seat int) bool) *scanner {
-	c := &scanner{Sheet: s, quiet: map[int]summary{}, summarizer: newSummarizer(s.seats)}
-	for seat, row := range s.rows {
+	c := &scanner{Sheet: s, unpacked: -1, quiet: map[int]summary{}, summarizer: newSummarizer(s.seats)}
+	for seat := range s.seats {
 		if keep == nil || keep(seat) {
-			c.chosen, c.unread = append(c.chosen, seat), append(c.unread, row)
+			c.chosen = append(c.chosen, seat)
 		}
 	}
-	c.tiles, c.marks = make([]tile, len(c.chosen)), make([]mark, len(c.chosen))
+	c.marks = make([]mark, len(c.chosen))
+	for i := range c.block {
+		c.block[i] = make([]tile, len(c.chosen))
+	}
+	for cell := range c.cellMarks {
+		passes, failures := min(cell&batch.MaxPasses, s.maxPasses), cell>>failedBit
+		c.cellMarks[cell] = Tally{int64(passes + failures), int64(failures)}.mark()
+	}
 	return c
-}
-
-// next moves a row's tile of the given index, which is its first unread one, to t.
-func (r *sheetRow) next(t *tile, index int) {
-	runs, cells, i := r.masks[index], r.cells, 0
-	if runs == allRuns {
-		*t, r.cells = tile(cells), cells[tileRuns:]
-		return
-	}
-	for t.fill(r.usual); runs != 0; i, runs = i+1, runs&(runs-1) {
-		t[lowest(runs)] = cells[i]
-	}
-	r.cells = cells[i:]
 }
 
 // read returns what each seat saw in some runs, which is valid until the next call.
 func (c *scanner) read(first, count int) []mark {
 	clear(c.marks)
 	for run := first; run < first+count; run++ {
-		for ; c.unpacked <= run; c.unpacked += tileRuns {
-			for place := range c.unread {
-				c.unread[place].next(&c.tiles[place], c.unpacked/tileRuns)
-			}
+		if block := run / tileRuns / blockTiles; block != c.unpacked {
+			c.unpack(block)
 		}
-		addCells(c.marks, c.tiles, uint(run))
+		addCells(c.marks, c.block[run/tileRuns%blockTiles], &c.cellMarks, placeOf(run))
 	}
 	return c.marks
 }
 
+func (c *scanner) unpack(block int) {
+	c.unpacked = block
+	for place, seat := range c.chosen {
+		for i := range min(blockTiles, c.tiles-block*blockTiles) {
+			c.testimonies[seat].unpack(&c.block[i][place], block*blockTiles+i)
+		}
+	}
+}
+
 // addCells takes four at a time, since the loop would cost as much as its body.
-func addCells(marks []mark, tiles []tile, run uint) {
+func addCells(marks []mark, tiles []tile, cellMarks *[256]mark, run uint) {
 	run %= tileRuns
 	for ; len(marks) > 4 && len(tiles) > 4; marks, tiles = marks[4:], tiles[4:] {
 		marks[0] += cellMarks[tiles[0][run]]

@@ -1,6 +1,9 @@
 package score
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -34,6 +37,7 @@ func (l Layout) Span(p mesh.ProviderID) (first, count int) {
 
 // Report is one slot's results from one auditor.
 type Report struct {
+	Batch   mesh.Hash // its ID, which only a Draft needs
 	Slot    mesh.Slot
 	Catalog uint64 // the version that its batch names
 	Results *batch.Results
@@ -49,88 +53,32 @@ type Report struct {
 	Excused func(run, attempt int) bool
 }
 
-// A cell is one run's whole epoch: its passes, and whether it ended in failure.
-type cell uint8
-
-const cellFailed cell = 1 << 7
-
-var cellMarks = func() (marks [256]mark) {
-	for c := range marks {
-		marks[c] = Tally{int64(c&^int(cellFailed) + c>>7), int64(c >> 7)}.mark()
-	}
-	return marks
-}()
-
-// A tile is one seat's cells for the runs of one batch.Word.
-type tile [tileRuns]cell
-
-const (
-	tileRuns = 64
-	allRuns  = ^uint64(0)
-)
-
-// fill gives every run the same cell.
-func (t *tile) fill(c cell) { *t = uniformTiles[c] }
-
-var uniformTiles = func() (tiles [256]tile) {
-	for c := range tiles {
-		for run := range tileRuns {
-			tiles[c][run] = cell(c)
-		}
-	}
-	return tiles
-}()
-
 // column counts, over all auditors, special failures of the run at one position.
 type column struct{ badData, inContest uint16 }
 
-func (c *column) add(other column) {
-	*c = column{c.badData + other.badData, c.inContest + other.inContest}
-}
-
-// A sheetRow is one seat's cells.
-type sheetRow struct {
-	usual cell     // of a run that no batch singled out
-	masks []uint64 // by tile: the runs that have a cell of their own
-	cells []cell   // those, in order
-}
-
-// Sheet is an epoch's reports reduced to a cell for each auditor and run. It
-// keeps only the unusual ones, so 17 million usually take 3 MB.
+// Sheet is an epoch's reports, as a testimony for each auditor and some sums over them.
 type Sheet struct {
-	waits     bool // as in Rules
-	layout    Layout
+	recorder
+	attendance
 	seats     int
-	slots     int
 	maxPasses int
 	columns   []column // by run
-	unusual   []uint64 // by tile: the runs that are unusual for any seat
-	excusable []uint64 // by tile
+	unusual   plane    // the runs that, for any seat, did not always have the usual result
 
 	// By seat.
-	rows     []sheetRow
-	reported []int    // slots
-	work     []uint64 // planned challenges that it made, or that a failure made needless
-
-	attendance
-	recorder recorder
+	testimonies []*testimony
+	work        []uint64 // planned challenges that it made, or that a failure made needless
 }
 
 // NewSheet returns an empty sheet for a roster of seats. A run counts for at
 // most slots + extra passes.
 func (r Rules) NewSheet(layout Layout, seats, slots, extra int) *Sheet {
-	tiles := (layout.Total() + tileRuns - 1) / tileRuns
 	s := &Sheet{
-		waits: r.Waits, attendance: newAttendance(layout),
-		layout: layout, seats: seats, slots: slots, maxPasses: min(slots+extra, batch.MaxPasses),
-		columns: make([]column, layout.Total()), unusual: make([]uint64, tiles), excusable: make([]uint64, tiles),
-		rows: make([]sheetRow, seats), reported: make([]int, seats), work: make([]uint64, seats),
+		recorder: r.newRecorder(layout, slots), attendance: attendance{absent: make([]int32, layout.Providers())},
+		seats: seats, maxPasses: min(slots+extra, batch.MaxPasses), columns: make([]column, layout.Total()),
+		testimonies: slices.Repeat([]*testimony{{}}, seats), work: make([]uint64, seats),
 	}
-	masks := make([]uint64, seats*tiles)
-	for seat := range s.rows {
-		s.rows[seat].masks = masks[seat*tiles:][:tiles]
-	}
-	s.recorder = recorder{Sheet: s, tiles: make([]tileState, tiles), translations: map[uint64]*translation{}}
+	s.unusual = make(plane, s.tiles)
 	return s
 }
 
@@ -138,17 +86,44 @@ func (r Rules) NewSheet(layout Layout, seats, slots, extra int) *Sheet {
 func (s *Sheet) MayExcuse(p mesh.ProviderID) {
 	first, count := s.layout.Span(p)
 	for run := first; run < first+count; run++ {
-		s.excusable[run/tileRuns] |= 1 << (run % tileRuns)
+		s.excusable.set(s.tiles, batch.Word{Index: run / tileRuns, Bits: 1 << (run % tileRuns)})
 	}
 }
 
 // Record enters all of one seat's reports, which are for rising slots. It is
 // called at most once a seat. Nothing after a run's first failure counts, nor
-// do runs that the sheet's layout lacks. It costs a step for each unusual result.
+// do runs that the sheet's layout lacks.
 func (s *Sheet) Record(seat int, reports []Report) {
+	t := new(testimony)
 	for i := range reports {
-		s.recorder.add(&reports[i])
+		s.add(t, &reports[i])
 	}
-	s.reported[seat] = len(reports)
-	s.recorder.flush(seat)
+	t.series = batch.Series{}
+	s.enter(seat, t)
+}
+
+// enter is Record for reports that are added up already. It does not change t.
+func (s *Sheet) enter(seat int, t *testimony) {
+	if t.reports == 0 {
+		return
+	}
+	work := 0
+	for tile := range s.tiles {
+		runs, failed := s.layout.runsIn(tile), t.failed(tile)
+		usual, _ := t.passes.compare(tile, t.usual)
+		s.unusual[tile] |= runs&^usual | failed
+
+		_, whole := t.passes.compare(tile, s.slots-1)
+		whole |= failed
+		work += s.slots*bits.OnesCount64(whole) + t.passes.sum(tile, ^whole)
+
+		for run := range (batch.Word{Index: tile, Bits: t.badData.at(tile)}).All() {
+			s.columns[run].badData++
+		}
+		for run := range (batch.Word{Index: tile, Bits: t.inContest.at(tile)}).All() {
+			s.columns[run].inContest++
+		}
+	}
+	s.testimonies[seat], s.work[seat] = t, uint64(work)
+	s.attend(t)
 }

@@ -81,6 +81,12 @@ func (t *translation) from(first int) []batch.Word {
 	return t.onSheet(t.rest)
 }
 
+// lacked returns a copy of lacking, which is valid until the next call of it or of from.
+func (t *translation) lacked() []batch.Word {
+	t.rest = append(t.rest[:0], t.lacking...)
+	return t.rest
+}
+
 // inReport returns the report's position for a run that onSheet gave.
 func (t *translation) inReport(run int) int {
 	if t.toReport != nil {

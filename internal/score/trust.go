@@ -15,7 +15,7 @@ func (r Rules) updateTrust(auditors []verdict.AuditorRow, c *conduct) {
 	pre := make([]uint64, len(auditors))
 	for seat := range auditors {
 		a := &auditors[seat]
-		a.Slots, a.Accused = uint32(c.reported[seat]), c.accused[seat]
+		a.Slots, a.Accused = uint32(c.testimonies[seat].reports), c.accused[seat]
 		pre[seat] = uint64(a.Trust) + 1 // never all zeros
 	}
 	if !c.comparable() {

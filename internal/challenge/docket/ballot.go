@@ -11,9 +11,7 @@ import (
 // change of roster needs no care.
 type ballot struct {
 	Filing
-	confirmers, refuters [batch.MaxClaims]int // by claim; those that did both only confirm
-	// The votes of the auditor being read, which may be spread over its batches.
-	confirmed, refuted uint32
+	confirmers, refuters [batch.MaxClaims]int // by open claim; those that did both only confirm
 }
 
 // hold returns the filings that are open in the epoch, oldest first, with their votes.
@@ -31,29 +29,98 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 		}
 	}
 	slices.SortFunc(ballots, func(a, b *ballot) int { return a.Compare(b.Origin) })
-	byOrigin := make(map[batch.Origin]*ballot, len(ballots))
-	for _, b := range ballots {
-		byOrigin[b.Origin] = b
-	}
+	box := newBallotBox(ballots, in.Tags)
 	for _, batches := range authors {
 		for _, b := range batches {
-			for v := range b.Votes.All() {
-				if on := byOrigin[v.Origin]; on != nil {
-					on.cast(b, v)
-				}
-			}
+			box.cast(b)
 		}
-		for _, b := range ballots {
-			b.count()
-		}
+		box.count()
 	}
+	box.finish()
 	return ballots
 }
 
-// cast records votes from the batch by.
-func (b *ballot) cast(by *batch.Batch, v batch.Votes) {
-	b.refuted |= v.Refuted
-	b.confirmed |= b.Confirmed(by, v)
+// A ballotBox counts an epoch's votes, one auditor at a time.
+type ballotBox struct {
+	ballots []*ballot // by origin, as are the next two
+	origins []batch.Origin
+	tallies []tally
+	tags    *Tags
+}
+
+// tally is the little of a ballot that every vote on it touches.
+type tally struct {
+	open uint32
+	// The votes of the auditor being read, which may be spread over its batches.
+	confirmed, refuted uint32
+	// Most auditors vote alike on every open claim, and are counted here, not by claim.
+	confirmers, refuters int32
+	tagsKnown            bool
+}
+
+func newBallotBox(ballots []*ballot, tags *Tags) *ballotBox {
+	box := &ballotBox{ballots: ballots, tags: tags}
+	for _, b := range ballots {
+		box.origins, box.tallies = append(box.origins, b.Origin), append(box.tallies, tally{open: b.Open, tagsKnown: tags.knows(&b.Filing)})
+	}
+	return box
+}
+
+// cast records the votes in a batch. Both they and the ballots rise by origin, and
+// an honest auditor votes on nearly all, so the next ballot is tried first.
+func (box *ballotBox) cast(by *batch.Batch) {
+	checks, place, next := box.tags.of(by), -1, 0
+	for v := range by.Votes.All() {
+		if place++; next == len(box.origins) || box.origins[next] != v.Origin {
+			skipped, found := slices.BinarySearchFunc(box.origins[next:], v.Origin, batch.Origin.Compare)
+			if next += skipped; !found {
+				continue
+			}
+		}
+		t, check := &box.tallies[next], unchecked
+		if checks != nil && t.tagsKnown {
+			check = checks[place]
+		}
+		if t.refuted |= v.Refuted; check == tagHolds {
+			t.confirmed |= v.Confirmed
+		} else if check == unchecked && v.Confirmed&t.open&^t.confirmed != 0 {
+			t.confirmed |= box.ballots[next].Confirmed(by, v)
+		}
+		next++
+	}
+}
+
+// count adds up one auditor's votes, and makes way for the next one's.
+func (box *ballotBox) count() {
+	for i := range box.tallies {
+		t := &box.tallies[i]
+		confirmed, refuted := t.confirmed&t.open, t.refuted&t.open&^t.confirmed
+		switch t.confirmed, t.refuted = 0, 0; {
+		case confirmed|refuted == 0:
+		case confirmed == t.open:
+			t.confirmers++
+		case refuted == t.open:
+			t.refuters++
+		default:
+			box.ballots[i].add(confirmed, refuted, 1, 1)
+		}
+	}
+}
+
+func (box *ballotBox) finish() {
+	for i, t := range box.tallies {
+		box.ballots[i].add(t.open, t.open, int(t.confirmers), int(t.refuters))
+	}
+}
+
+// add gives some claims so many more confirmers, and some so many more refuters.
+func (b *ballot) add(confirmed, refuted uint32, confirmers, refuters int) {
+	for i := range Members(confirmed) {
+		b.confirmers[i] += confirmers
+	}
+	for i := range Members(refuted) {
+		b.refuters[i] += refuters
+	}
 }
 
 // Confirmed returns the claims that votes in the batch by confirm: none, unless
@@ -65,15 +132,4 @@ func (f *Filing) Confirmed(by *batch.Batch, v batch.Votes) uint32 {
 		return v.Confirmed
 	}
 	return 0
-}
-
-// count adds up one auditor's votes, and makes way for the next one's.
-func (b *ballot) count() {
-	for i := range Members(b.confirmed) {
-		b.confirmers[i]++
-	}
-	for i := range Members(b.refuted &^ b.confirmed) {
-		b.refuters[i]++
-	}
-	b.confirmed, b.refuted = 0, 0
 }

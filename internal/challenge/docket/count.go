@@ -1,6 +1,7 @@
 package docket
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -79,16 +80,17 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // otherwise forgeries could cost seconds of signature checks.
 func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) {
 	clients, counted := job.ClientsOf(in.Charter), map[mesh.Hash]bool{}
+	vouchers := cmp.Or(in.Vouchers, new(Vouchers)) // so that liars' copies of a record cost no more checks
 	for _, batches := range authors {
 		for _, b := range batches {
-			records, ok := in.Vouchers.Check(in.Mesh, clients, b)
-			if !ok {
+			found := vouchers.jobsIn(in.Mesh, clients, b)
+			if found.forged {
 				break
 			}
-			for _, rec := range records {
-				if id := rec.ID(); !counted[id] && int(rec.Provider) < len(providers) {
-					counted[id] = true
-					providers[rec.Provider].Jobs++
+			for _, j := range found.jobs {
+				if !counted[j.id] && int(j.provider) < len(providers) {
+					counted[j.id] = true
+					providers[j.provider].Jobs++
 				}
 			}
 		}

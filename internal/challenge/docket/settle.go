@@ -23,8 +23,10 @@ type Input struct {
 	Prev  *State
 	// Batches are those that count, in any order: at most one for an author
 	// and slot, and none by an author that signed two.
-	Batches  []*batch.Batch
-	Vouchers *Vouchers // may be nil; it changes only the time taken
+	Batches []*batch.Batch
+	// These may be nil, and change only the time taken.
+	Vouchers *Vouchers
+	Tags     *Tags
 }
 
 // Findings are what an epoch's evidence shows.

@@ -1,6 +1,7 @@
 package docket
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -13,6 +14,7 @@ import (
 const (
 	vouchersKept  = 1 << 15 // in each of two generations
 	checkedAtOnce = 32      // signatures
+	epochsKept    = 2
 )
 
 // Vouchers remembers the signatures on job records and admissions that have
@@ -21,29 +23,103 @@ const (
 type Vouchers struct {
 	mu         sync.Mutex
 	young, old map[mesh.Hash]struct{}
+	batches    map[mesh.Epoch]map[mesh.Hash]*carried // of the newest epochsKept, by ID
+}
+
+// carried is what Check found in one batch, in a fifth of the records' own bytes.
+type carried struct {
+	clients []lookup
+	jobs    []paidJob
+	forged  bool
+}
+
+// lookup is what a list of clients had for a record's tag.
+type lookup struct {
+	tag   job.ClientTag
+	key   keys.SignKey
+	known bool
+}
+
+func lookUp(clients job.Clients, tag job.ClientTag) lookup {
+	key, known := clients[tag]
+	return lookup{tag, key, known}
+}
+
+type paidJob struct {
+	id       mesh.Hash
+	provider mesh.ProviderID
 }
 
 // Check returns the records in b that count in its epoch: those due then and
 // countersigned by one of clients. It reports false if any such is forged.
 func (v *Vouchers) Check(meshID mesh.Hash, clients job.Clients, b *batch.Batch) (records []*job.Record, ok bool) {
+	records, found := v.check(meshID, clients, b)
+	return records, !found.forged
+}
+
+// jobsIn is Check for a caller that needs only the jobs. It costs nothing after Check.
+func (v *Vouchers) jobsIn(meshID mesh.Hash, clients job.Clients, b *batch.Batch) *carried {
+	v.mu.Lock()
+	found := v.batches[b.Epoch][b.ID()]
+	v.mu.Unlock()
+	if found == nil || !found.checkedUnder(clients) {
+		_, found = v.check(meshID, clients, b)
+	}
+	return found
+}
+
+// checkedUnder reports whether clients has the same keys for the batch's records.
+func (c *carried) checkedUnder(clients job.Clients) bool {
+	return !slices.ContainsFunc(c.clients, func(l lookup) bool { return lookUp(clients, l.tag) != l })
+}
+
+func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, b *batch.Batch) (records []*job.Record, found *carried) {
+	all := b.Jobs.Records()
+	if len(all) == 0 {
+		return nil, new(carried)
+	}
+	found = &carried{jobs: make([]paidJob, 0, len(all))}
+	defer v.remember(b, found)
 	var unchecked []keys.Claim
-	carried := b.Jobs.Records()
-	for i := range carried {
-		rec := &carried[i]
-		if claim, known := rec.ClientClaim(meshID, clients); known && rec.Due == b.Epoch {
-			records = append(records, rec)
+	for i := range all {
+		rec := &all[i]
+		if rec.Due != b.Epoch {
+			continue
+		}
+		if l := lookUp(clients, rec.Client); !slices.Contains(found.clients, l) {
+			found.clients = append(found.clients, l)
+		}
+		if claim, known := rec.ClientClaim(meshID, clients); known {
+			records, found.jobs = append(records, rec), append(found.jobs, paidJob{rec.ID(), rec.Provider})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)
 			}
 		}
 	}
 	for claims := range slices.Chunk(unchecked, checkedAtOnce) {
-		if all, _ := keys.VerifyAll(claims); !all {
-			return nil, false
+		if valid, _ := keys.VerifyAll(claims); !valid {
+			found.jobs, found.forged = nil, true
+			return nil, found
 		}
 		v.add(claims)
 	}
-	return records, true
+	return records, found
+}
+
+func (v *Vouchers) remember(b *batch.Batch, found *carried) {
+	if v == nil {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.batches == nil {
+		v.batches = map[mesh.Epoch]map[mesh.Hash]*carried{}
+	}
+	if v.batches[b.Epoch] == nil {
+		maps.DeleteFunc(v.batches, func(e mesh.Epoch, _ map[mesh.Hash]*carried) bool { return e+epochsKept <= b.Epoch })
+		v.batches[b.Epoch] = map[mesh.Hash]*carried{}
+	}
+	v.batches[b.Epoch][b.ID()] = found
 }
 
 // verify checks one signature.

@@ -1,0 +1,126 @@
+package score
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A testimony is one auditor's reports so far, added up run by run. It depends on
+// no other auditor's, and takes from 6 to 23 bits a run whatever they say.
+type testimony struct {
+	series  batch.Series
+	reports int
+	next    int // the slot after the last report's
+	usual   int // the passes of a run that has always had the usual result
+
+	// Nothing is added to a run's counters after its first failure.
+	passes counter
+	missed counter // slots before next in which it was not asked
+
+	closed    plane // by a failure
+	excused   plane // of those, by one that is not held against the provider
+	badData   plane // of the others, by bad data
+	inContest plane // and by a failure that rule 2 does not count
+}
+
+// A recorder adds reports to testimonies, and keeps its memory from one to the next.
+type recorder struct {
+	waits     bool // as in Rules
+	layout    Layout
+	slots     int
+	tiles     int
+	excusable plane
+
+	scratch      *batch.Scratch
+	translations map[uint64]*translation // by catalog version
+	unlisted     []batch.Word
+}
+
+func (r Rules) newRecorder(layout Layout, slots int) recorder {
+	tiles := (layout.Total() + tileRuns - 1) / tileRuns
+	return recorder{
+		waits: r.Waits, layout: layout, slots: slots, tiles: tiles,
+		scratch: new(batch.Scratch), translations: map[uint64]*translation{}, unlisted: make([]batch.Word, tiles),
+	}
+}
+
+// runsIn returns the runs that a tile has, which is fewer than 64 only in the last.
+func (l Layout) runsIn(tile int) uint64 { return runsBelow(tile, l.Total()) }
+
+// add takes a report for a later slot than t has had. It costs a step for every 64
+// runs, beside unpacking the report.
+func (c *recorder) add(t *testimony, r *Report) {
+	for i := range c.unlisted {
+		c.unlisted[i] = batch.Word{Index: i, Bits: c.layout.runsIn(i) &^ t.closed.at(i)}
+	}
+	t.missed.add(c.tiles, c.unlisted, int(r.Slot)-t.next)
+
+	t.series.Scratch = c.scratch
+	usual, groups := t.series.Next(r.Catalog, r.Results)
+	plan := c.translation(r)
+	for _, g := range groups {
+		runs := plan.onSheet(g.Runs)
+		if g.Result.End.Failed() && g.Result.Passes == 0 && t.inContest != nil {
+			// A run that failed an extra challenge goes on with the planned ones, for rule 2.
+			for _, w := range runs {
+				t.inContest[w.Index] &^= w.Bits
+			}
+		}
+		if c.count(t, c.take(runs), g.Result); g.Result.End.Failed() {
+			c.end(t, r, runs, g.Result)
+		}
+	}
+	c.count(t, c.take(plan.from(r.Results.Runs)), batch.Result{})
+	c.count(t, c.take(plan.lacked()), batch.Result{})
+	c.count(t, c.unlisted, usual)
+	t.reports, t.next, t.usual = t.reports+1, int(r.Slot)+1, t.usual+int(usual.Passes)
+}
+
+func (c *recorder) translation(r *Report) *translation {
+	if c.translations[r.Catalog] == nil {
+		c.translations[r.Catalog] = newTranslation(r, c.layout)
+	}
+	return c.translations[r.Catalog]
+}
+
+// take removes runs from the unlisted ones, and cuts them down to those that are open.
+func (c *recorder) take(runs []batch.Word) []batch.Word {
+	for i, w := range runs {
+		runs[i].Bits &= c.unlisted[w.Index].Bits
+		c.unlisted[w.Index].Bits &^= w.Bits
+	}
+	return runs
+}
+
+func (c *recorder) count(t *testimony, runs []batch.Word, res batch.Result) {
+	if t.passes.add(c.tiles, runs, int(res.Passes)); res.Challenges() == 0 {
+		t.missed.add(c.tiles, runs, 1)
+	}
+}
+
+// end closes open runs at a failure. One that follows a pass in its slot was met by
+// an extra challenge, and rule 2 does not count it: under rules 1 and 2 only in the
+// last slot, where they held contests.
+func (c *recorder) end(t *testimony, r *Report, runs []batch.Word, res batch.Result) {
+	inContest := res.Passes > 0 && (c.waits || int(r.Slot) == c.slots-1)
+	for _, w := range runs {
+		t.closed.set(c.tiles, w)
+		if r.Excused != nil {
+			for run := range (batch.Word{Index: w.Index, Bits: w.Bits & c.excusable.at(w.Index)}).All() {
+				if r.Excused(c.translation(r).inReport(run), int(res.Passes)) {
+					t.excused.set(c.tiles, batch.Word{Index: w.Index, Bits: 1 << (run % tileRuns)})
+				}
+			}
+			w.Bits &^= t.excused.at(w.Index)
+		}
+		if res.End == mesh.BadData {
+			t.badData.set(c.tiles, w)
+		}
+		if inContest {
+			t.inContest.set(c.tiles, w)
+		}
+	}
+}
+
+// failed returns the runs of a tile that ended in a failure that counts.
+func (t *testimony) failed(tile int) uint64 { return t.closed.at(tile) &^ t.excused.at(tile) }
