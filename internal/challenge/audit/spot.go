@@ -60,9 +60,9 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 // higher the less a spot check should take it.
 func (d *Desk) demand(p mesh.ProviderID) int {
 	switch {
-	case d.exams.followed[p]+d.agenda.Backlog(p) > 0:
-		return 2
 	case d.spare(p) <= 0:
+		return 2
+	case d.exams.followed[p]+d.agenda.Backlog(p) > 0:
 		return 1
 	}
 	return 0
@@ -87,6 +87,9 @@ func (d *Desk) drawingOf(plan *challenge.Plan, b *batch.Batch) *challenge.Drawin
 
 // testTickets judges the peer by the first of runs that can be read.
 func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *batch.Batch, runs []int) {
+	if e.spare(plan.Provider(runs[0])) <= 0 { // waiting for room would keep it from rechecks
+		return
+	}
 	target, err := drawing.Target(runs[0], 0)
 	if e.note(err); err != nil {
 		return
