@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -38,24 +39,59 @@ func (l Lot) below(at int, n uint64) uint64 {
 // Draw returns what a lot asks of a provider that has runs. Half of all lots
 // pick evenly among its items, so that small ones are visited, and half among
 // its bytes, which rewards follow. It fails only on a damaged catalog.
-func (p *Plan) Draw(id mesh.ProviderID, lot Lot) (batch.Target, error) {
-	if lot.byItem() {
-		return p.DrawItem(id, lot)
+func (p *Plan) Draw(id mesh.ProviderID, lot Lot) (t batch.Target, err error) {
+	var pick catalog.Pick
+	if pick = p.pick(id, lot); pick.ByBytes {
+		pick.Placement, pick.At, err = p.Catalog.AtByte(id, p.Epoch, pick.At)
+	} else {
+		pick.Placement, err = p.Catalog.Nth(id, p.Epoch, pick.At)
 	}
-	pl, at, err := p.Catalog.AtByte(id, p.Epoch, lot.below(8, p.held[id].Bytes))
 	if err != nil {
-		return batch.Target{}, fmt.Errorf("drawing a byte of provider %d: %w", id, err)
+		return t, fmt.Errorf("drawing from provider %d: %w", id, err)
 	}
-	return batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(at, p.chunks(lot)), nil
+	return p.target(&pick, lot), nil
 }
 
-// DrawItem is Draw for a lot that picks evenly among items whatever its kind.
-func (p *Plan) DrawItem(id mesh.ProviderID, lot Lot) (batch.Target, error) {
-	pl, err := p.Catalog.Nth(id, p.Epoch, lot.below(8, p.held[id].Placements))
-	if err != nil {
-		return batch.Target{}, fmt.Errorf("drawing an item of provider %d: %w", id, err)
+// A Hand is several challenges that are drawn together, which is much faster than
+// one by one. The zero value is empty, and its memory is used again.
+type Hand struct {
+	lots  []Lot
+	picks []catalog.Pick
+}
+
+// HandSize is how many challenges a hand should have.
+const HandSize = catalog.PicksAtOnce
+
+// Clear empties the hand.
+func (h *Hand) Clear() { h.lots, h.picks = h.lots[:0], h.picks[:0] }
+
+// Add puts a challenge of a provider that has runs into a hand.
+func (p *Plan) Add(h *Hand, id mesh.ProviderID, lot Lot) {
+	h.lots, h.picks = append(h.lots, lot), append(h.picks, p.pick(id, lot))
+}
+
+// DrawAll is Draw for all of a hand. Call it once, and then Drawn.
+func (p *Plan) DrawAll(h *Hand) error { return p.Catalog.Pick(p.Epoch, h.picks) }
+
+// Lot returns the lot of a hand's challenge number i.
+func (h *Hand) Lot(i int) Lot { return h.lots[i] }
+
+// Drawn returns what a hand's challenge number i asks for.
+func (p *Plan) Drawn(h *Hand, i int) batch.Target { return p.target(&h.picks[i], h.lots[i]) }
+
+func (p *Plan) pick(id mesh.ProviderID, lot Lot) catalog.Pick {
+	if lot.byItem() {
+		return catalog.Pick{Provider: id, At: lot.below(8, p.held[id].Placements)}
 	}
-	return batch.Target{Provider: id, Item: pl.Item, Size: pl.Size}.Around(lot.below(16, pl.Size), p.chunks(lot)), nil
+	return catalog.Pick{Provider: id, At: lot.below(8, p.held[id].Bytes), ByBytes: true}
+}
+
+func (p *Plan) target(pick *catalog.Pick, lot Lot) batch.Target {
+	at := pick.At
+	if !pick.ByBytes {
+		at = lot.below(16, pick.Size)
+	}
+	return batch.Target{Provider: pick.Provider, Item: pick.Item, Size: pick.Size}.Around(at, p.chunks(lot))
 }
 
 func (l Lot) byItem() bool { return l[4]&1 == 0 }

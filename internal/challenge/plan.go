@@ -21,6 +21,7 @@ type Catalog interface {
 	Holdings(p mesh.ProviderID, epoch mesh.Epoch) (catalog.Holdings, error)
 	Nth(p mesh.ProviderID, epoch mesh.Epoch, k uint64) (catalog.Placement, error)
 	AtByte(p mesh.ProviderID, epoch mesh.Epoch, offset uint64) (catalog.Placement, uint64, error)
+	Pick(epoch mesh.Epoch, picks []catalog.Pick) error
 	Item(id mesh.ItemID) (catalog.Item, bool, error)
 	ReleasedSince(p mesh.ProviderID, olderSeq uint64) bool
 }

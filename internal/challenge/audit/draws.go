@@ -16,6 +16,10 @@ type draws struct {
 	drawing *challenge.Drawing
 	gone    func(batch.Target) bool
 	redraws map[[2]int]int // by run and attempt
+
+	hand challenge.Hand // the first draws of the next few challenges
+	held []Ask          // those challenges; the ones before next are spent
+	next int
 }
 
 func (d *Desk) newDraws(t *term, seed challenge.Seed) draws {
@@ -28,6 +32,11 @@ func (d *Desk) newDraws(t *term, seed challenge.Seed) draws {
 
 // draw returns what a challenge should ask for now, or challenge.ErrNothingToAsk.
 func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
+	if s.drawing.First(a.Run, a.Attempt) && s.inHand(a) {
+		if first := s.plan.Drawn(&s.hand, s.next); s.plan.Version() == batch.V1 || !s.gone(first) {
+			return first, nil
+		}
+	}
 	if s.plan.Version() >= batch.V2 && s.desk.agenda.Listed(a.Provider) >= int(s.plan.Holdings(a.Provider).Placements) {
 		return batch.Target{}, challenge.ErrNothingToAsk
 	}
@@ -38,6 +47,29 @@ func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
 		s.redraws[[2]int{a.Run, a.Attempt}] = redraw
 	}
 	return target, err
+}
+
+// inHand reports whether a challenge is in the hand, and makes it the next there.
+func (s *Sheet) inHand(a Ask) bool {
+	for i := s.next; i < len(s.held); i++ {
+		if s.held[i].Run == a.Run && s.held[i].Attempt == a.Attempt {
+			s.next = i
+			return true
+		}
+	}
+	return false
+}
+
+// deal makes the first draws of the challenges that are about to begin, together.
+// If that fails they are drawn one by one, so that a damaged node costs only its own.
+func (s *Sheet) deal(asks []Ask) {
+	s.hand.Clear()
+	for _, a := range asks {
+		s.plan.Add(&s.hand, a.Provider, s.Lot(a))
+	}
+	if s.held, s.next = append(s.held[:0], asks...), 0; s.plan.DrawAll(&s.hand) != nil {
+		s.held = s.held[:0]
+	}
 }
 
 // asked returns what a challenge asked for.

@@ -212,7 +212,9 @@ func (m *Machine) begin(now time.Time) {
 // dispatch starts the challenges whose moment has come. Planned ones begin even
 // while the link is down, since the bad data that they meet still raises a claim.
 func (m *Machine) dispatch(s *openSlot, now time.Time) {
-	for _, ask := range m.due(s, now) {
+	asks := m.due(s, now)
+	s.deal(asks)
+	for _, ask := range asks {
 		lot := s.Lot(ask)
 		target, err := s.draw(ask, lot)
 		if errors.Is(err, challenge.ErrNothingToAsk) {

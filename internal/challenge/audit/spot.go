@@ -48,24 +48,20 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		if d.termOf(b.Epoch) == nil {
 			return
 		}
-		slices.SortStableFunc(runs, func(x, y int) int { return d.demand(plan.Provider(x)) - d.demand(plan.Provider(y)) })
-		if drawing := d.drawingOf(plan, b); drawing != nil {
+		runs = slices.DeleteFunc(runs, func(run int) bool { return !d.idleRoom(plan.Provider(run)) })
+		if drawing := d.drawingOf(plan, b); drawing != nil && len(runs) > 0 {
 			e.testTickets(plan, drawing, b, runs[:min(len(runs), ticketTries)])
 		}
 	}
 	d.queue(e)
 }
 
-// demand is 0 for a provider whose room in this slot nothing else needs, and the
-// higher the less a spot check should take it.
-func (d *Desk) demand(p mesh.ProviderID) int {
-	switch {
-	case d.spare(p) <= 0:
-		return 2
-	case d.exams.followed[p]+d.agenda.Backlog(p) > 0:
-		return 1
+// idleRoom reports whether p has room for a read that finding its losses will not need.
+func (d *Desk) idleRoom(p mesh.ProviderID) bool {
+	if d.exams.followed[p]+d.agenda.Backlog(p) > 0 {
+		return d.spare(p) > LoadFactor
 	}
-	return 0
+	return d.spare(p) > 0
 }
 
 // drawingOf returns the drawing of a peer's batch, or nil if that needs a catalog
@@ -87,7 +83,7 @@ func (d *Desk) drawingOf(plan *challenge.Plan, b *batch.Batch) *challenge.Drawin
 
 // testTickets judges the peer by the first of runs that can be read.
 func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *batch.Batch, runs []int) {
-	if e.spare(plan.Provider(runs[0])) <= 0 { // waiting for room would keep it from rechecks
+	if e.spare(plan.Provider(runs[0])) <= 0 { // it has gone since the first try
 		return
 	}
 	target, err := drawing.Target(runs[0], 0)

@@ -76,37 +76,6 @@ func (v *Version) Holdings(p mesh.ProviderID, epoch mesh.Epoch) (Holdings, error
 	return Holdings{count, bytes}, err
 }
 
-// Nth returns placement k of those that p must hold in an epoch, counting from
-// 0 in the order (due epoch, item ID).
-func (v *Version) Nth(p mesh.ProviderID, epoch mesh.Epoch, k uint64) (Placement, error) {
-	defer runtime.KeepAlive(v)
-	entry, err := v.directory.Row(uint32(p)).Nth(v.indexes, k)
-	if err != nil {
-		return Placement{}, err
-	}
-	return v.placement(entry, epoch)
-}
-
-// AtByte lays end to end, in Nth's order, the items that p must hold in an
-// epoch. It returns the one that covers offset, and the offset within it.
-func (v *Version) AtByte(p mesh.ProviderID, epoch mesh.Epoch, offset uint64) (Placement, uint64, error) {
-	defer runtime.KeepAlive(v)
-	entry, within, err := v.directory.Row(uint32(p)).AtByte(v.indexes, offset)
-	if err != nil {
-		return Placement{}, 0, err
-	}
-	placement, err := v.placement(entry, epoch)
-	return placement, within, err
-}
-
-func (v *Version) placement(e holdings.Entry, epoch mesh.Epoch) (Placement, error) {
-	if e.Due > uint64(epoch) {
-		return Placement{}, ErrPastEnd
-	}
-	id, err := trie.KeyAt(v.trees, e.Item)
-	return Placement{id, e.Size, mesh.Epoch(e.Due)}, err
-}
-
 // LastRelease returns the newest change, up to this one, that took a placement
 // away from p, or 0 if none did. It takes constant time.
 func (v *Version) LastRelease(p mesh.ProviderID) uint64 {

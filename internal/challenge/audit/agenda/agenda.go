@@ -139,6 +139,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 	if epoch <= a.settled {
 		return
 	}
+	before := a.state
 	a.settled, a.state = epoch, state
 	carried := make([]*entry, len(state.Filings))
 	for i, f := range state.Filings {
@@ -156,7 +157,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 	for _, e := range carried {
 		a.insert(e)
 	}
-	a.learnLosses(owed)
+	a.learnLosses(before, owed)
 	a.recount(epoch + 1)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -310,5 +311,19 @@ func TestOnlyTheOldestClaimOfACopyIsRecheckedUnlessItStalls(t *testing.T) {
 	}
 	if !slices.Equal(accusers, []mesh.AuditorID{2, 5}) {
 		t.Fatalf("rechecked the claims of %v", accusers)
+	}
+}
+
+func TestALostCopyIsNotDrawnWhileItsReleaseTakesForce(t *testing.T) {
+	c := newCourt(t)
+	a := c.agenda()
+	c.admit(9, c.items[0])
+	c.settle()
+	a.Learn(1, c.state, allOwed)
+	for epoch := mesh.Epoch(2); epoch <= 2+releaseEpochs; epoch++ {
+		a.Learn(epoch, new(docket.State), func(batch.Target) bool { return false })
+		if want := epoch < 2+releaseEpochs; a.Lost(c.target(0)) != want || (a.Listed(0) == 1) != want {
+			t.Errorf("after verdict %d, %d copies count as lost", epoch, a.Listed(0))
+		}
 	}
 }

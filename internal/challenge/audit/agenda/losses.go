@@ -3,6 +3,7 @@ package agenda
 import (
 	"maps"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -12,33 +13,42 @@ import (
 // by showing auditors an admission that they then keep out of the input set.
 const waryEpochs = 24
 
+// releaseEpochs is how long after a verdict adopts a release the copy may still be drawn.
+const releaseEpochs = 3
+
 type copyID struct {
 	provider mesh.ProviderID
 	item     mesh.ItemID
 }
 
 // losses is the copies known to be lost: those in the latest verdict, and those
-// that the batches heard since will put in the next.
+// that the batches heard since will put in the next. A verdict drops a loss once
+// the copy is released, so those are remembered until no plan can have them.
 type losses struct {
-	listed   map[mesh.ProviderID]int // in the verdict
-	count    map[mesh.ProviderID]int // of both
+	listed   map[mesh.ProviderID]int // in the verdict, or released since
+	count    map[mesh.ProviderID]int // of all
 	expected map[copyID]mesh.Epoch   // in which each was admitted or confirmed
+	released map[copyID]mesh.Epoch   // by the verdict of that epoch
 	wary     map[mesh.ProviderID]mesh.Epoch
 }
 
 func newLosses() losses {
-	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]int{}, map[copyID]mesh.Epoch{}, map[mesh.ProviderID]mesh.Epoch{}}
+	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]int{}, map[copyID]mesh.Epoch{}, map[copyID]mesh.Epoch{}, map[mesh.ProviderID]mesh.Epoch{}}
 }
 
 // Lost reports whether a copy is known to be lost.
 func (a *Agenda) Lost(t batch.Target) bool {
-	return a.losses.count[t.Provider] > 0 && (a.expected[copyID{t.Provider, t.Item}] != 0 || a.state.Loss(t.Provider, t.Item) != nil)
+	if a.losses.count[t.Provider] == 0 {
+		return false
+	}
+	c := copyID{t.Provider, t.Item}
+	return a.expected[c] != 0 || a.released[c] != 0 || a.state.Loss(t.Provider, t.Item) != nil
 }
 
 // Losses returns how many of a provider's copies are known to be lost.
 func (a *Agenda) Losses(p mesh.ProviderID) int { return a.losses.count[p] }
 
-// Listed returns how many of them the latest verdict lists.
+// Listed returns how many of them verdicts have listed.
 func (a *Agenda) Listed(p mesh.ProviderID) int { return a.listed[p] }
 
 // Restorable reports whether the latest verdict lists a copy as lost, and the
@@ -79,9 +89,21 @@ func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
 	a.expected[c] = max(a.expected[c], epoch)
 }
 
-// learnLosses brings the losses up to date with a new verdict.
-func (a *Agenda) learnLosses(owed func(batch.Target) bool) {
+// learnLosses brings the losses up to date with a verdict that replaces the one before.
+func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool) {
+	for i := range before.Placements {
+		if row := &before.Placements[i]; row.Lost && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
+			a.released[copyID{row.Provider, row.Item}] = a.settled
+		}
+	}
 	clear(a.listed)
+	for c, epoch := range a.released {
+		if epoch+releaseEpochs <= a.settled || a.state.Loss(c.provider, c.item) != nil || owed(batch.Target{Provider: c.provider, Item: c.item}) {
+			delete(a.released, c)
+		} else {
+			a.listed[c.provider]++
+		}
+	}
 	for i := range a.state.Placements {
 		if row := &a.state.Placements[i]; row.Lost {
 			a.listed[row.Provider]++

@@ -154,22 +154,3 @@ func (t Tree) DueBy(src pack.Source, epoch uint64) (count, bytes uint64, err err
 	}
 	return t.Count, t.Bytes, err
 }
-
-// Nth returns entry k, counting from 0.
-func (t Tree) Nth(src pack.Source, k uint64) (Entry, error) {
-	if k >= t.Count {
-		return Entry{}, ErrPastEnd
-	}
-	e, _, err := seek(src, t, func(through Tree) bool { return through.Count > k })
-	return e, err
-}
-
-// AtByte returns the entry that covers an offset into all the entries' bytes
-// laid end to end, and the offset within that entry.
-func (t Tree) AtByte(src pack.Source, offset uint64) (Entry, uint64, error) {
-	if offset >= t.Bytes {
-		return Entry{}, 0, ErrPastEnd
-	}
-	e, before, err := seek(src, t, func(through Tree) bool { return through.Bytes > offset })
-	return e, offset - before.Bytes, err
-}

@@ -53,6 +53,16 @@ func (m *Mapped) Node(r Ref) (node []byte, err error) {
 	return node, err
 }
 
+// warmLines is how many cache lines cover a usual node of the holdings or bucket of items.
+const warmLines = 10
+
+// Warm starts bringing a node into the processor's cache, for a later call of Node.
+func (m *Mapped) Warm(r Ref) {
+	if data := m.files[r.Pack()].Load(); data != nil && r.offset() < int64(len(*data)) {
+		prefetch(&(*data)[r.offset()], warmLines)
+	}
+}
+
 // Overlay is a Source that reads one pack, not yet committed, from Data and
 // all the others from Rest.
 type Overlay struct {

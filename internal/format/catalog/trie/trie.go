@@ -51,6 +51,9 @@ type Loc uint64
 
 func locate(bucket pack.Ref, index int) Loc { return Loc(bucket)<<bucketBits | Loc(index) }
 
+// Bucket returns the node that holds the record.
+func (l Loc) Bucket() pack.Ref { return pack.Ref(l >> bucketBits) }
+
 // AppendRecord appends the encoding shared by buckets, edits and proofs.
 func AppendRecord(b []byte, key *Key, value []byte) []byte {
 	return append(binary.AppendUvarint(append(b, key[:]...), uint64(len(value))), value...)
@@ -154,7 +157,7 @@ func Get(src pack.Source, t Tree, key *Key) ([]byte, Loc, error) {
 
 // KeyAt returns the key of the record stored at loc.
 func KeyAt(src pack.Source, loc Loc) (Key, error) {
-	n, err := load(src, pack.Ref(loc>>bucketBits), 0)
+	n, err := load(src, loc.Bucket(), 0)
 	if err != nil {
 		return Key{}, err
 	}

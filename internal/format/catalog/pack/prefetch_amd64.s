@@ -1,0 +1,13 @@
+#include "textflag.h"
+
+// func prefetch(first *byte, lines int)
+TEXT ·prefetch(SB), NOSPLIT, $0-16
+	MOVQ first+0(FP), AX
+	MOVQ lines+8(FP), CX
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	DECQ       CX
+	JNZ        next
+	RET
