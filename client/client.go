@@ -34,6 +34,13 @@ var (
 	ErrNoHolder = errors.New("no passing holder")
 )
 
+// A client keeps up to maxKept connections to providers for its next reads, and
+// lets go before a daemon would.
+const (
+	maxKept = 64
+	keptFor = 2 * time.Second
+)
+
 // Options adjusts a client. The zero value suits most.
 type Options struct {
 	// StateDir is where the client records the highest epoch that it has seen.
@@ -67,6 +74,7 @@ type Client struct {
 	options  Options
 	pool     *remote.Pool
 	fetcher  *fetch.Fetcher
+	kept     *fetch.Pool
 	guarded  *http.Client // for addresses that the mesh lists
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
@@ -91,7 +99,8 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	if err := o.complete(genesis); err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: genesis, options: o, fetcher: fetch.New(fetch.Config{Allow: o.Allow}), refreshing: make(chan struct{}, 1)}
+	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
+	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
 	c.guarded = c.fetcher.HTTPClient()
 	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: http.DefaultClient, RosterHTTP: c.guarded, Now: o.Now}
 	if o.HTTPClient != nil {
@@ -127,7 +136,10 @@ func (o *Options) complete(g *Genesis) (err error) {
 }
 
 // Close releases idle connections. The client remains usable.
-func (c *Client) Close() { c.guarded.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.guarded.CloseIdleConnections()
+	c.kept.CloseIdle()
+}
 
 // At returns the verdict of a given epoch, for as long as servers keep it. It
 // is for looking into history: it never changes what Latest, Get or Run use,

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/auditmesh/auditmesh/experiments/datagram"
+	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/route"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -22,9 +23,10 @@ func (n *node) openRunner() {
 		Fetch:  fetch.Config{Allow: n.cfg.Allow, Sources: n.cfg.Sources, Dial: n.seams.DialProvider},
 		Module: n.module,
 	}
+	n.router = route.New(route.Config{Network: n.providers, Schedule: n.schedule, Redirect: n.seams.RedirectDatagrams, Log: n.log})
 	cfg := audit.Config{
-		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers, Records: n.records, Tips: &n.tips},
-		Publish: n.submit, Peers: pinger{n}, Probe: n.providers.Probe, Rerun: n.providers.Rerun,
+		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers, Records: n.records, Tips: &n.tips, Watch: n.router},
+		Publish: n.submit, Peers: pinger{n}, Transport: n.router, Rerun: n.providers.Rerun,
 		Log: n.log, Seams: audit.Seams{Now: n.seams.Now},
 	}
 	if n.seams.Audit != nil {
@@ -38,6 +40,7 @@ func (n *node) keepAuditing(ctx context.Context) {
 	select {
 	case <-n.replayed:
 		n.runner.Run(ctx)
+		n.router.Close()
 	case <-ctx.Done():
 	}
 }

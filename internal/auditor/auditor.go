@@ -31,6 +31,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/route"
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -119,6 +120,7 @@ type node struct {
 	rosterHTTP *http.Client
 	auditors   [2]*fetch.Fetcher // under the pool: the roster's URLs, the operator's
 	providers  *audit.Network
+	router     *route.Router
 
 	runner   *audit.Runner
 	replayed chan struct{} // closed once the runner has the stored batches

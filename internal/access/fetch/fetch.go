@@ -59,11 +59,12 @@ type Source struct {
 	Else *Source
 }
 
-// Fetcher makes verified reads. It is safe for concurrent use, and holds no
-// connection or goroutine between calls.
+// Fetcher makes verified reads. It is safe for concurrent use. Unless it is given
+// a Pool, it holds no connection or goroutine between calls.
 type Fetcher struct {
 	config Config
 	dialer *dialer
+	pool   *Pool // nil unless made by Keeping
 }
 
 // New returns a Fetcher.
@@ -124,6 +125,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	}
 	s.deadline = deadline
 	defer s.hangUp()
+	s.resume(from.URL)
 	if renew {
 		w = renewingWriter{w, s}
 	}
@@ -139,6 +141,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 			return err
 		}
 	}
+	s.suspend(from.URL)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -81,7 +82,7 @@ func (s *session) get(path []byte, header string) (*http.Response, error) {
 		// meets that is sent again on a new one, within the same time limit.
 		err := s.send(request)
 		if err == nil {
-			_, err = s.reader.Peek(1)
+			err = s.await()
 		}
 		if err == nil {
 			return s.response()
@@ -105,14 +106,23 @@ func (s *session) send(request []byte) error {
 	return err
 }
 
-func (s *session) response() (resp *http.Response, err error) {
+// await blocks until an answer begins.
+func (s *session) await() error {
 	if s.reader == nil {
 		// Thousands of reads wait on silent providers, so take no buffer yet.
 		if err := s.in.await(); err != nil {
-			return nil, err
+			return err
 		}
 		s.reader = readers.Get().(*bufio.Reader)
 		s.reader.Reset(&s.in)
+	}
+	_, err := s.reader.Peek(1)
+	return err
+}
+
+func (s *session) response() (resp *http.Response, err error) {
+	if err := s.await(); err != nil {
+		return nil, err
 	}
 	for resp == nil || resp.StatusCode/100 == 1 {
 		if resp, err = http.ReadResponse(s.reader, nil); err != nil {
@@ -131,30 +141,58 @@ func (s *session) body(resp *http.Response, length uint64) io.Reader {
 
 func (s *session) reusable() bool {
 	if s.last == nil || s.last.Close {
-		return false
+		return s.last == nil && s.socket != nil // one from the pool
 	}
 	n, err := s.last.Body.Read(make([]byte, 1))
 	return n == 0 && err == io.EOF
 }
 
 func (s *session) connect() error {
-	port := "80"
-	if s.base.Scheme == "https" {
-		port = "443"
+	place, err := placeOf(s.base)
+	if err != nil {
+		return err
 	}
-	address := net.JoinHostPort(s.base.Hostname(), cmp.Or(s.base.Port(), port))
+	address := net.JoinHostPort(place.host, strconv.Itoa(int(place.port)))
 	socket, err := s.fetcher.dialer.dial(s.ctx, address, s.deadline)
 	if err != nil {
 		return err
 	}
-	s.socket, s.in = socket.Conn, meteredReader{conn: socket}
-	s.unwatch = context.AfterFunc(s.ctx, func() { _ = socket.Close() })
-	if s.base.Scheme == "https" {
+	stream := net.Conn(socket)
+	if place.Secure {
 		config := cmp.Or(s.fetcher.config.TLS.Clone(), new(tls.Config))
-		config.ServerName = s.base.Hostname()
-		s.in.conn = tls.Client(socket, config)
+		config.ServerName = place.host
+		stream = tls.Client(socket, config)
 	}
+	return s.use(socket.Conn, stream)
+}
+
+func (s *session) use(socket, stream net.Conn) error {
+	s.socket, s.in = socket, meteredReader{conn: stream}
+	s.unwatch = context.AfterFunc(s.ctx, func() { _ = socket.Close() })
 	return socket.SetDeadline(s.deadline)
+}
+
+// resume takes the provider's connection from the pool, if there is one.
+func (s *session) resume(url string) {
+	if pool := s.fetcher.pool; pool != nil {
+		if c, ok := pool.take(url); ok {
+			_ = s.use(c.socket, c.stream) // a broken one fails its request, which is then sent again
+		}
+	}
+}
+
+// suspend leaves the connection in the pool, if it can carry another request.
+func (s *session) suspend(url string) {
+	if s.fetcher.pool == nil || !s.reusable() || s.reader.Buffered() > 0 || !s.unwatch() {
+		return
+	}
+	// A router may forget an idle connection, and then drop its packets in silence.
+	if tcp, ok := s.socket.(interface{ limitUnacknowledged(time.Duration) }); ok {
+		tcp.limitUnacknowledged(s.fetcher.config.Timeout / 4)
+	}
+	if s.fetcher.pool.put(url, kept{s.socket, s.in.conn, time.Now()}) {
+		s.forget()
+	}
 }
 
 // renew gives the provider its whole time limit again.
@@ -163,17 +201,24 @@ func (s *session) renew() {
 	_ = s.socket.SetDeadline(s.deadline) // a closed socket fails its next read
 }
 
-// hangUp resets the connection. An orderly close would hold our port in
-// TIME_WAIT for a minute, and a few hundred reads a second would use them all.
 func (s *session) hangUp() {
-	if s.socket == nil {
-		return
+	if s.socket != nil {
+		s.unwatch()
+		reset(s.socket)
+		s.forget()
 	}
-	s.unwatch()
-	if tcp, ok := s.socket.(interface{ SetLinger(int) error }); ok {
+}
+
+// reset ends a connection abruptly. An orderly close would hold our port in
+// TIME_WAIT for a minute, and a few hundred reads a second would use them all.
+func reset(socket net.Conn) {
+	if tcp, ok := socket.(interface{ SetLinger(int) error }); ok {
 		_ = tcp.SetLinger(0)
 	}
-	_ = s.socket.Close()
+	_ = socket.Close()
+}
+
+func (s *session) forget() {
 	if s.reader != nil {
 		s.reader.Reset(nil)
 		readers.Put(s.reader)

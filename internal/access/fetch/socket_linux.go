@@ -135,6 +135,13 @@ func (s *socket) SetLinger(seconds int) (err error) {
 	return cmp.Or(reached, err)
 }
 
+// limitUnacknowledged makes the connection fail if what it sends is not acknowledged in time.
+func (s *socket) limitUnacknowledged(limit time.Duration) {
+	_ = s.raw.Control(func(fd uintptr) { // a closed socket fails its next write
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
+}
+
 func (s *socket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.target) }
 
 // LocalAddr is unspecified: nothing that reads from providers needs it.

@@ -54,6 +54,8 @@ type Setup struct {
 	// with the version that the epoch should be planned under. It is called
 	// for every slot, and an error stops that slot from being run.
 	View func(epoch mesh.Epoch, seq uint64) (View, error)
+	// Watch may be nil.
+	Watch Watch
 	// Vouchers, if shared with scoring, spares that checking job records again.
 	Vouchers *docket.Vouchers
 	// Records holds the job records to carry. If it is nil, there are none.

@@ -201,6 +201,9 @@ func (m *Machine) begin(now time.Time) {
 		return
 	}
 	m.tried = at
+	if m.Watch != nil {
+		m.Watch.Open(slot, sheet.plan)
+	}
 	s := &openSlot{Sheet: sheet, end: schedule.SlotStart(epoch, slot+1)}
 	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / 4)
 	s.latest = s.lastStart.Add(s.patience)
@@ -314,6 +317,9 @@ func (m *Machine) close(s *openSlot) {
 			voided, s.Slot, s.Epoch)
 	}
 	body := m.Close(s.Sheet)
+	if m.Watch != nil {
+		body.Suspects = m.Watch.Suspects()
+	}
 	if m.seams.Edit != nil {
 		m.seams.Edit(s.Origin, s.plan, &body)
 	}

@@ -78,7 +78,13 @@ func NewRunner(config Config) *Runner {
 
 // Hear takes each valid batch once: peers', and the auditor's own from its disk
 // or from recovery. Those that the runner itself published may be left out.
-func (r *Runner) Hear(b *batch.Batch) { r.post(func(d *Desk) { d.Hear(b) }) }
+func (r *Runner) Hear(b *batch.Batch) {
+	r.post(func(d *Desk) {
+		if d.Hear(b); d.Watch != nil {
+			d.Watch.Hear(b)
+		}
+	})
+}
 
 func (r *Runner) post(event func(*Desk)) {
 	r.mu.Lock()
@@ -128,6 +134,11 @@ func (r *Runner) exchange(m *Machine) {
 		state, err := docket.Load(table)
 		if d.note(err); err == nil {
 			d.Learn(table, state)
+		}
+		if d.Watch != nil {
+			rows, err := table.ProviderRows()
+			d.note(err)
+			d.Watch.Learn(rows)
 		}
 	}
 	// A backlog must not break the link, but all stored batches come before the first.

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -19,6 +21,19 @@ type Transport interface {
 	// It returns after the given time, or when ctx ends. Each read gets one
 	// outcome, within its patience. Data is valid only during the call.
 	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte))
+}
+
+// A Watch follows the mesh's suspicion of providers that refuse ordinary reads, for
+// a Transport that has cheaper ones. It is called on the Transport's goroutine.
+type Watch interface {
+	// Open is told of each slot before its first challenge.
+	Open(mesh.Slot, *challenge.Plan)
+	// Hear takes each batch once.
+	Hear(*batch.Batch)
+	// Learn takes the rows of the latest verdict.
+	Learn([]verdict.ProviderRow)
+	// Suspects returns what to report in the batch that is being closed.
+	Suspects() batch.Set
 }
 
 // A Probe makes one verified read within the view's time to answer. It gives

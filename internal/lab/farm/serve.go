@@ -24,6 +24,7 @@ func (f *farm) serve(ctx context.Context, first world.Address) error {
 	for number := range f.Doors() {
 		d := &door{f, world.Door(number)}
 		doors.Go(func() error { return d.serveConnections(ctx, first.Plus(number).Listen()) })
+		doors.Go(func() error { return d.serveDatagrams(ctx, first.Plus(number).Listen()) })
 	}
 	return doors.Wait()
 }
@@ -31,7 +32,7 @@ func (f *farm) serve(ctx context.Context, first world.Address) error {
 // door is the farm as one group of auditors finds it.
 type door struct {
 	*farm
-	number world.Door
+	knocked world.Door
 }
 
 // serveConnections outlasts a lack of descriptors, since net/http waits and accepts again.
@@ -66,7 +67,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var twin content.Item
 	item, want, err := content.ParseRead(path, r.URL.RawQuery)
 	if err == nil {
-		refusal, twin = d.react(r.Context(), world.Request{Provider: p, Door: d.number, Item: item, Range: want})
+		refusal, twin = d.react(r.Context(), world.Request{Provider: p, Door: d.knocked, Item: item, Range: want})
 	}
 	switch refusal {
 	case "":

@@ -29,6 +29,9 @@ func (n *node) addTroubles(seams *auditor.Seams, reports *audit.Seams) {
 	if n.has(scenario.Lossy) || n.has(scenario.BadMemory) || n.DoorOf(n.id) != 0 {
 		seams.DialProvider = n.dialProvider
 	}
+	if !n.has(scenario.Lossy) && !n.has(scenario.BadMemory) { // those act on connections, so their auditors send no datagrams
+		seams.RedirectDatagrams = n.ownDoor
+	}
 	if n.Generated {
 		reports.Generate = n.generate
 	}
@@ -60,8 +63,7 @@ func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	door := netip.AddrPortFrom(farm.Addr(), farm.Port()+uint16(n.DoorOf(n.id)))
-	conn, err := fetch.Connect(ctx, door)
+	conn, err := fetch.Connect(ctx, n.ownDoor(farm))
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +71,10 @@ func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, e
 		return flipping{conn}, nil
 	}
 	return conn, nil
+}
+
+func (n *node) ownDoor(farm netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(farm.Addr(), farm.Port()+uint16(n.DoorOf(n.id)))
 }
 
 // flipping flips the last bit of whatever it reads.

@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditmesh/auditmesh/experiments/datagram"
+	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
@@ -26,6 +26,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// maxKept leaves room, among 20,000 descriptors, for the reads in flight, peers and clients.
+const maxKept = 6000
 
 // Config sets up a Router.
 type Config struct {
@@ -44,6 +47,7 @@ type Router struct {
 	config    Config
 	suspicion *suspicion
 	datagrams *datagram.Reader[flight]
+	kept      *fetch.Pool
 	daemons   []daemon // by provider
 	polled    time.Time
 	timer     *time.Timer
@@ -64,6 +68,7 @@ func New(config Config) *Router {
 	return &Router{
 		config: config, suspicion: newSuspicion(config.Schedule, rand.New(rand.NewChaCha8(seed))),
 		datagrams: datagram.NewReader[flight](config.Network.Fetch.Sources), timer: time.NewTimer(0),
+		kept: fetch.NewPool(maxKept, 2*config.Schedule.SlotLength()),
 	}
 }
 
@@ -71,6 +76,7 @@ func New(config Config) *Router {
 func (r *Router) Close() {
 	r.workers.Wait()
 	r.datagrams.Close()
+	r.kept.CloseIdle()
 }
 
 // Open is told of each slot before its first challenge.
@@ -139,7 +145,7 @@ func (r *Router) sample(ctx context.Context, read audit.Read, d *daemon) {
 func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle func(mesh.Outcome) bool) {
 	fetcher, count := r.fetcher(&read).Within(read.Patience), &r.stats.ordinary
 	if keep {
-		count = &r.stats.kept
+		fetcher, count = fetcher.Keeping(r.kept), &r.stats.kept
 	}
 	count.Add(1)
 	r.workers.Go(func() {

@@ -23,8 +23,8 @@ const (
 	// and one that drops 1% draws 1.5 from all of them.
 	enoughReports = 5
 	reportSlots   = 12
-	// runsPerRation sets how many runs one batch may put under suspicion: one for so
-	// many in the plan, and leastRation at least. A third of 300 auditors can then
+	// runsPerRation sets how many reports one batch may make: one for so many runs
+	// in the plan, and leastRation at least. A third of 300 auditors can then
 	// keep under a tenth of the plan on the ordinary path.
 	runsPerRation = 5000
 	leastRation   = 8
@@ -128,13 +128,13 @@ func (s *suspicion) report() batch.Set {
 	return batch.NewSet(slices.Compact(listed))
 }
 
-// rationed returns the reports, in order, that one batch's ration pays for. Each
-// costs its provider's runs, or the whole ration if that is less.
+// rationed returns the reports, in order, that one batch's ration pays for. One
+// about a larger provider costs more in proportion, up to the whole ration.
 func (s *suspicion) rationed(reports []mesh.ProviderID) (paid []mesh.ProviderID) {
 	ration := min(max(s.plan.Runs()/runsPerRation, leastRation), batch.MaxSuspects)
 	left := ration
 	for _, p := range reports {
-		if cost := min(s.plan.RunsOf(p), ration); cost > 0 && cost <= left {
+		if cost := min((s.meshRuns(p)+usualRuns-1)/usualRuns, ration); cost > 0 && cost <= left {
 			paid, left = append(paid, p), left-cost
 		}
 	}

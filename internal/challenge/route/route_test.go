@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/experiments/datagram"
+	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"

@@ -129,3 +129,14 @@ func TestOnlyAMeshThatNeedsCheapPathsAndCanReportTakesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditorOfASmallMeshHasAFullRation(t *testing.T) {
+	s := newSuspicion(every(time.Minute), rand.New(rand.NewPCG(5, 6)))
+	s.open(0, must(challenge.NewPlan(found(t, 4, 3, catalogtest.Providers(60), catalogtest.Items(60, 60, 1)), 1)))
+	for p := range mesh.ProviderID(60) {
+		s.sampleFailed(p)
+	}
+	if got := s.report().Len(); got != leastRation {
+		t.Errorf("it reported %d providers of 75 runs each", got)
+	}
+}

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/auditmesh/auditmesh/experiments/datagram"
+	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
