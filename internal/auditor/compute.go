@@ -30,7 +30,7 @@ func (s *session) startCompute(base *held, set *inputs.Set) {
 			<-previous
 		}
 		for ctx.Err() == nil {
-			h, err := s.compute(ctx, base, set)
+			h, err := s.compute(ctx, base, set, s.drafter.draft.Load())
 			if ctx.Err() != nil {
 				return
 			}
@@ -55,7 +55,7 @@ func (s *session) hearComputed(h *held) {
 
 // compute returns the verdict once it is stored, so that a signature on its
 // root is a promise that a copy exists.
-func (n *node) compute(ctx context.Context, base *held, set *inputs.Set) (*held, error) {
+func (n *node) compute(ctx context.Context, base *held, set *inputs.Set, draft *score.Draft) (*held, error) {
 	began := time.Now()
 	if rules := base.next.Params.Rules; !n.supports(rules) {
 		return nil, fmt.Errorf("%w: epoch %d is scored under version %d; upgrade this program", score.ErrUnknownRules, set.Epoch, rules)
@@ -69,7 +69,9 @@ func (n *node) compute(ctx context.Context, base *held, set *inputs.Set) (*held,
 	if err := n.requireCatalog(ctx, needed); err != nil {
 		return nil, err
 	}
-	table, err := score.Compute(score.Input{Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers})
+	table, err := score.ComputeUntil(ctx, score.Input{
+		Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
+	})
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}

@@ -175,6 +175,9 @@ func (s *session) release(st *step) {
 	for _, b := range st.Accepted {
 		s.runner.Hear(b)
 	}
+	if len(st.Accepted) > 0 {
+		s.drafter.hear(s.final.table, st.Accepted)
+	}
 	if st.Compute != nil && st.base == s.final {
 		s.startCompute(st.base, st.Compute)
 	}

@@ -59,6 +59,7 @@ type session struct {
 	// final is the machine's last final verdict, which may not be published
 	// yet. computed is the one last given to Computed.
 	final, computed *held
+	drafter         *drafter
 	results         chan *held
 	stopComputing   context.CancelFunc
 	computingEnded  <-chan struct{} // closed when the last computation has; nil before the first
@@ -86,6 +87,7 @@ func (n *node) runSession(ctx context.Context) error {
 	s := &session{
 		node: n, ctx: ctx, store: log, final: n.latest.Load(), wake: time.NewTimer(0), stopComputing: func() {},
 		results: make(chan *held), fetched: make(chan *held, 1), outbox: outbox{written: make(chan error, 1)},
+		drafter:    &drafter{due: make(chan struct{}, 1)},
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
 	s.machine = s.resume(replay)
@@ -98,6 +100,7 @@ func (n *node) runSession(ctx context.Context) error {
 		cancel()
 		s.tasks.Wait()
 	}()
+	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
 	s.apply(s.machine.Tick(s.now()))
 	return s.loop()
 }

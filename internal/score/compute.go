@@ -1,6 +1,8 @@
 package score
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -32,15 +34,19 @@ type Input struct {
 // Compute returns the verdict of an epoch. No valid input set makes it fail:
 // an error means a version of the catalog that is missing or damaged, rules that
 // this build does not know (ErrUnknownRules), or a set for another epoch.
-func Compute(in Input) (*verdict.Table, error) {
-	t, err := compute(in)
+func Compute(in Input) (*verdict.Table, error) { return ComputeUntil(context.Background(), in) }
+
+// ComputeUntil is Compute, but gives up between its steps once ctx has ended. The
+// set that was agreed then waits less for a wrong guess.
+func ComputeUntil(ctx context.Context, in Input) (*verdict.Table, error) {
+	t, err := compute(ctx, in)
 	if err != nil {
 		return nil, fmt.Errorf("computing verdict %d: %w", in.Set.Epoch, err)
 	}
 	return t, nil
 }
 
-func compute(in Input) (*verdict.Table, error) {
+func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	e, err := openEpoch(in)
 	if err != nil {
 		return nil, err
@@ -54,11 +60,11 @@ func compute(in Input) (*verdict.Table, error) {
 		return nil, err
 	}
 	settled, err := docket.Settle(cases)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	sheet, err := e.sheet(in.Genesis.Schedule.Slots)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 
@@ -71,6 +77,9 @@ func compute(in Input) (*verdict.Table, error) {
 		return nil, err
 	}
 	e.rules.Grade(sheet, &rows, findings, e.charter.Params.JobRewardPercent)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 
 	e.header.Plan, e.header.Unallocated = e.usual.Catalog.Ref().Seq, rows.Unallocated
 	sections := settled.State.Sections()
