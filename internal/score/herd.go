@@ -57,8 +57,8 @@ func (c *conduct) herding(witness []bool) []uint64 {
 				}
 			}
 			if size := max(len(herd)/herdFraction, 1); len(ties) >= size {
-				slices.Sort(ties)
-				next[j] = ties[len(ties)-size]
+				gatherLeast(ties, len(ties)-size)
+				next[j] = slices.Min(ties[len(ties)-size:])
 			}
 		}
 		herd = next

@@ -1,7 +1,6 @@
 package score
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -53,28 +52,28 @@ func Apportion(total uint64, claims []uint64) []uint64 {
 	if sum == 0 {
 		return parts
 	}
-	type remainder struct {
-		size  uint64
-		index int
-	}
-	remainders := make([]remainder, 0, len(claims))
-	left := total
+	remainders, left := make([]uint64, len(claims)), total
 	for i, claim := range claims {
 		hi, lo := bits.Mul64(total, claim>>shift)
-		part, rest := bits.Div64(hi, lo, sum)
-		parts[i], left = part, left-part
-		if rest > 0 {
-			remainders = append(remainders, remainder{rest, i})
+		parts[i], remainders[i] = bits.Div64(hi, lo, sum)
+		left -= parts[i]
+	}
+	if left == 0 {
+		return parts
+	}
+	// The remainders come to left times sum, so more than left of them are positive.
+	ranked := slices.Clone(remainders)
+	gatherLeast(ranked, len(ranked)-int(left))
+	least := slices.Min(ranked[len(ranked)-int(left):])
+	for i, rest := range remainders {
+		if rest > least {
+			parts[i], left = parts[i]+1, left-1
 		}
 	}
-	slices.SortFunc(remainders, func(a, b remainder) int {
-		if a.size != b.size {
-			return cmp.Compare(b.size, a.size)
+	for i := 0; left > 0; i++ {
+		if remainders[i] == least {
+			parts[i], left = parts[i]+1, left-1
 		}
-		return a.index - b.index
-	})
-	for _, r := range remainders[:left] {
-		parts[r.index]++
 	}
 	return parts
 }

@@ -2,7 +2,6 @@ package score
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -78,7 +77,7 @@ func (z summarizer) summarize(marks []mark, f int, planned int64) (s summary) {
 
 	disbelieve := func(marks []mark) {
 		if len(marks) > f && f > 0 {
-			slices.Sort(marks)
+			gatherLeast(marks, f)
 		}
 		for _, m := range marks[:min(len(marks), f)] {
 			excess, failures, f = excess-int64(m>>32), failures-m.failures(), f-1

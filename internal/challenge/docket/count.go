@@ -79,7 +79,7 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // check what they carry, so after one forgery its author's records are not read:
 // otherwise forgeries could cost seconds of signature checks.
 func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) {
-	clients, counted := job.ClientsOf(in.Charter), map[mesh.Hash]bool{}
+	clients, lists, records := job.ClientsOf(in.Charter), [][]paidJob{}, 0
 	vouchers := cmp.Or(in.Vouchers, new(Vouchers)) // so that liars' copies of a record cost no more checks
 	for _, batches := range authors {
 		for _, b := range batches {
@@ -87,11 +87,15 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 			if found.forged {
 				break
 			}
-			for _, j := range found.jobs {
-				if !counted[j.id] && int(j.provider) < len(providers) {
-					counted[j.id] = true
-					providers[j.provider].Jobs++
-				}
+			lists, records = append(lists, found.jobs), records+len(found.jobs)
+		}
+	}
+	counted := make(map[mesh.Hash]struct{}, records)
+	for _, jobs := range lists {
+		for _, j := range jobs {
+			before := len(counted)
+			if counted[j.id] = struct{}{}; len(counted) > before && int(j.provider) < len(providers) {
+				providers[j.provider].Jobs++
 			}
 		}
 	}
