@@ -1,0 +1,48 @@
+package agree
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// These liars get a value of their own past the spreading, but let only a few
+// seats learn that it is available. They need no second common value to divide a vote.
+
+func init() {
+	sieges = append(sieges,
+		siege{"half-available", allDiffer, func(a *adversary) []tactic { return a.halfAvailable(0, 0) }},
+		siege{"half-available+overloaded", overloaded, func(a *adversary) []tactic { return a.halfAvailable(0, 0) }},
+		siege{"half-available+laggard", laggard, func(a *adversary) []tactic { return a.halfAvailable(0, 0) }},
+		siege{"half-available+rush", allDiffer, func(a *adversary) []tactic { return append(a.halfAvailable(0, 0), a.rush) }},
+		siege{"half-available-then-heavy", allDiffer, func(a *adversary) []tactic { return a.halfAvailable(heavy, 3) }},
+	)
+}
+
+// halfAvailable gives a bait to f+1 seats, and tells one of them that the liars
+// hold it too. It proposes the bait in every round. From round reveal on, unless
+// that is 0, it lets everyone learn of it, so that a value is decided which most must still fetch.
+func (a *adversary) halfAvailable(fetch time.Duration, reveal uint32) []tactic {
+	bait, last := baitOf(1), len(a.w.nodes)-1
+	a.w.heavy[bait] = fetch
+	claim := func(to int, h *holding) {
+		for liar := range a.pens {
+			a.tell(liar, to, 0, h)
+		}
+	}
+	return []tactic{func(from int, s *status) {
+		if s.at == (position{0, prevoted}) && from >= last-a.w.liars {
+			a.w.nodes[from].held[bait] = true
+			if a.propose(from, 1, bait); from == last {
+				claim(from, &holding{held: []mesh.Hash{bait}})
+			}
+		}
+		if !entering(s) || s.at.round == 1 {
+			return
+		}
+		if reveal > 0 && s.at.round >= reveal {
+			claim(from, &holding{[]mesh.Hash{bait}, []mesh.Hash{bait}})
+		}
+		a.propose(from, s.at.round, bait)
+	}}
+}
