@@ -48,6 +48,7 @@ var sieges = []siege{
 	{"last-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(2*a.w.liars+1, trip-time.Millisecond)) }},
 	{"hidden-lock", halves, func(a *adversary) []tactic { return a.spoil(a.lateLock(a.w.liars+1, 0)) }},
 	{"early-junk+overloaded", overloaded, func(a *adversary) []tactic { return early(a.spoil()...) }},
+	{"double-junk+overloaded", overloaded, func(a *adversary) []tactic { return early(a.junk, a.moreJunk) }},
 	{"early-heavy-for-half", allDiffer, func(a *adversary) []tactic {
 		return append(early(a.bait(a.w.liars+1, heavy), a.junk), a.flatter)
 	}},
@@ -193,11 +194,19 @@ func (a *adversary) bait(seats int, extra time.Duration) tactic {
 }
 
 // junk proposes a value that does not exist, and claims a backing that does not.
-// A seat heeds only a liar's first proposal.
 func (a *adversary) junk(from int, s *status) {
 	if entering(s) {
 		a.propose(from, s.at.round, mesh.Hash{})
 		a.tell(0, from, 0, &status{at: s.at, backed: s.at.round + 1})
+	}
+}
+
+// moreJunk uses each liar's second proposal for another value that does not exist, and no other liar proposes.
+func (a *adversary) moreJunk(from int, s *status) {
+	for liar := range a.pens {
+		if p := a.proposal(liar, s.at.round, mesh.Hash{2, byte(liar)}); p != nil && entering(s) {
+			a.tell(liar, from, 0, p)
+		}
 	}
 }
 

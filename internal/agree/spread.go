@@ -155,12 +155,16 @@ func (in *Instance) spreadValues() {
 	}
 }
 
-// seekMore seeks the best proposal, and after two steps one more in each step.
+// seekMore seeks the best proposer's value, and after two steps one more in each step.
 // It does so even if it holds the best, which its proposer may show to nobody else.
 func (in *Instance) seekMore() {
+	place := 0
 	for i, c := range in.draw.candidates {
+		if i > 0 && c.from == in.draw.candidates[i-1].from {
+			continue // an honest seat's second proposal needs no spreading
+		}
 		in.seekAt = min(in.seekAt, in.now)
-		if len(in.sought) == maxSought || i > 0 && !in.due(in.seekAt+time.Duration(i+1)*in.cfg.Timing.Step) {
+		if place++; len(in.sought) == maxSought || place > 1 && !in.due(in.seekAt+time.Duration(place)*in.cfg.Timing.Step) {
 			return
 		}
 		if !slices.ContainsFunc(in.sought, func(old *candidate) bool { return old.value == c.value }) {
