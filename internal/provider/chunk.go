@@ -16,27 +16,33 @@ import (
 // It leaves verifying to the reader, which saves a tenth of its work. Bytes are
 // verified on their way in from the disk, and by an auditor's follow-up.
 func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
-	if _, inMemory := s.config.Store.(Lent); inMemory {
-		return s.AwaitChunkProof(context.Background(), dst, id, chunk)
-	}
-	folder, ok := s.config.Store.(*Folder)
-	if !ok || folder.mustWait.Load() {
-		return dst, content.ErrWouldBlock
-	}
-	proof := dst
-	files, err := folder.openFiles(id, true)
-	if err == nil {
-		proof, err = content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}.AppendChunkProof(dst, chunk)
-		files.close()
+	proof, err := dst, content.ErrWouldBlock
+	switch store := s.config.Store.(type) {
+	case *Folder:
+		proof, err = store.proveFromMemory(dst, id, chunk)
+	case Lent:
+		proof, err = store.proveFromMemory(dst, id, chunk)
 	}
 	if err != nil { // telling one trouble from another can take the disk too
-		if errors.Is(err, errors.ErrUnsupported) {
-			folder.mustWait.Store(true)
-		}
 		return dst, content.ErrWouldBlock
 	}
 	s.metrics.countChunk(len(proof) - len(dst))
 	return proof, nil
+}
+
+func (f *Folder) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	if f.mustWait.Load() {
+		return dst, content.ErrWouldBlock
+	}
+	files, err := f.openFiles(id, true)
+	if err == nil {
+		dst, err = content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}.AppendChunkProof(dst, chunk)
+		files.close()
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		f.mustWait.Store(true)
+	}
+	return dst, err
 }
 
 // AwaitChunkProof is AppendChunkProof that waits for the store, and verifies

@@ -20,6 +20,14 @@ func (l Lent) open(_ context.Context, id mesh.ItemID, _ content.Range) (content.
 	return item, func() {}, err
 }
 
+func (l Lent) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	item, err := l(id)
+	if err != nil {
+		return dst, err
+	}
+	return item.AppendChunkProof(dst, chunk)
+}
+
 func (Lent) health(context.Context) error       { return nil }
 func (Lent) used(context.Context) (bool, error) { return true, nil }
 func (Lent) scratch() string                    { return os.TempDir() }

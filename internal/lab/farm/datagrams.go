@@ -51,8 +51,11 @@ func (s *chunkStore) AppendChunkProof(dst []byte, item mesh.ItemID, chunk uint64
 	if !s.faultless {
 		return dst, content.ErrWouldBlock
 	}
-	s.ledger.served.Add(1)
-	return s.daemon.AppendChunkProof(dst, item, chunk)
+	proof, err := s.daemon.AppendChunkProof(dst, item, chunk)
+	if err == nil {
+		s.ledger.served.Add(1)
+	}
+	return proof, err
 }
 
 func (s *chunkStore) AwaitChunkProof(ctx context.Context, dst []byte, item mesh.ItemID, chunk uint64) ([]byte, error) {
