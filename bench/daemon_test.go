@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -43,7 +45,9 @@ func TestDaemon(t *testing.T) {
 	s.cold("later", sized(20, 300))
 	s.download("from disk")
 	s.download("cached")
-	s.cached("on a new connection", s.challenge)
+	s.connections()
+	s.datagrams(16)
+	s.datagrams(1)
 }
 
 func (s *store) fill(items int) {
@@ -126,17 +130,45 @@ func (s *store) download(what string) {
 	row("a download, "+what, "%.0f MB/s, CPU %v a GB", megabytes/time.Since(began).Seconds(), rounded(time.Duration(float64(s.server.cpu()-before)*1000/megabytes)))
 }
 
-func (s *store) cached(what string, challenge func(inventory.Row)) {
+func (s *store) connections() {
 	const workers = 16
 	each, before := sized(200, 4000), s.server.cpu()
 	var running sync.WaitGroup
 	for range workers {
 		running.Go(func() {
 			for range each {
-				challenge(s.items[rand.N(len(s.items))])
+				s.challenge(s.items[rand.N(len(s.items))])
 			}
 		})
 	}
 	running.Wait()
-	row("a cached challenge, "+what, "CPU %v", rounded((s.server.cpu()-before)/time.Duration(workers*each)))
+	row("a cached challenge, on a new connection", "CPU %v", rounded((s.server.cpu()-before)/time.Duration(workers*each)))
+}
+
+// datagrams keeps some challenges in flight. With one, the daemon sleeps between any two.
+func (s *store) datagrams(inFlight int) {
+	name := fmt.Sprintf("a cached challenge, by datagram, %d in flight", inFlight)
+	reader, peer := datagram.NewReader[struct{}](nil), &datagram.Peer{Addr: netip.MustParseAddrPort(s.address)}
+	defer reader.Close()
+	total, proved, heard, before := sized(3000, 100_000), 0, true, s.server.cpu()
+	for proved < total && heard {
+		for reader.Open() < inFlight {
+			item := s.items[rand.N(len(s.items))]
+			must(0, reader.Begin(time.Now(), &datagram.Read[struct{}]{
+				Peer: peer, Item: item.ID, Size: item.Size, Chunk: rand.N(item.Size / content.ChunkSize), Patience: time.Minute,
+			}))
+		}
+		reader.Poll(time.Now(), func(_ *datagram.Read[struct{}], event datagram.Event, _ []byte) {
+			if event == datagram.Proved {
+				proved++
+			} else if heard = false; event != datagram.Unheard || proved > 0 {
+				s.Errorf("after %d challenges, one ended with event %d", proved, event)
+			}
+		})
+	}
+	if proved == 0 {
+		row(name, "not answered by this program")
+	} else {
+		row(name, "CPU %v", rounded((s.server.cpu()-before)/time.Duration(proved)))
+	}
 }
