@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -302,10 +301,7 @@ func looksUnchanged(f File) bool {
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
-	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClient(), Secret: a.secret}
-	if t, ok := c.uploader.HTTP.Transport.(*http.Transport); ok {
-		t.MaxIdleConns = int(atOnce(c.Parallel))
-	}
+	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClientFor(int(atOnce(c.Parallel))), Secret: a.secret}
 	c.pool, err = newPool(a.Version, how.Targets, how.Trials)
 	return c, err
 }

@@ -171,7 +171,15 @@ func requests(r content.Range) iter.Seq[content.Range] {
 
 // HTTPClient returns a client for other calls to addresses from the catalog.
 // It has the same guard and sources, uses no proxy and follows no redirect.
-func (f *Fetcher) HTTPClient() *http.Client {
+func (f *Fetcher) HTTPClient() *http.Client { return f.HTTPClientFor(2) }
+
+// idlePerCall is how many idle connections are kept for each call at once. net/http
+// counts a connection as idle just before it hands over an answer with no body, and
+// loses that answer if the connection is evicted in between.
+const idlePerCall = 4
+
+// HTTPClientFor is HTTPClient for a caller that makes so many calls at once.
+func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: introducing{&http.Transport{
@@ -186,7 +194,7 @@ func (f *Fetcher) HTTPClient() *http.Client {
 			TLSHandshakeTimeout:    f.config.Timeout,
 			ExpectContinueTimeout:  f.config.Timeout,
 			IdleConnTimeout:        30 * time.Second,
-			MaxIdleConns:           8,
+			MaxIdleConns:           idlePerCall * calls,
 			MaxIdleConnsPerHost:    8,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			DisableCompression:     true,
