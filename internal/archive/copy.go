@@ -94,6 +94,7 @@ type copier struct {
 	Copying
 	archive  *Archive
 	pool     *pool
+	reader   *reader
 	files    map[mesh.ItemID][]string // of this round's items
 	outdated map[mesh.ItemID]bool     // of those, the ones that are only earlier versions
 	uploader upload.Uploader
@@ -301,6 +302,7 @@ func looksUnchanged(f File) bool {
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
+	c.reader = &reader{fetcher: how.Fetcher, version: a.Version}
 	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClientFor(int(atOnce(c.Parallel))), Secret: a.secret}
 	c.pool, err = newPool(a.Version, how.Targets, how.Trials)
 	return c, err
@@ -314,8 +316,8 @@ func (c *copier) admit(t task, underWay *sync.WaitGroup) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	size := t.item.Size
-	if len(t.sources)+len(c.files[t.item.ID]) == 0 && size > 0 {
-		if c.outdated[t.item.ID] && len(t.item.Holders) == 0 {
+	if len(t.item.Holders)+len(c.files[t.item.ID]) == 0 && size > 0 {
+		if c.outdated[t.item.ID] {
 			c.report.Outdated++
 		} else {
 			c.report.Failed.add(Problem{t.item.ID.String(), "no local file or holder is left to read it from"})

@@ -32,7 +32,7 @@ func (a *Archive) Place(ctx context.Context, copies int, how Copying) (*Copied, 
 		return nil, err
 	}
 	return a.work(ctx, todo, how, func(it catalog.Item) task {
-		return task{item: it, need: copies - len(it.Holders), sources: holderIDs(it)}
+		return task{item: it, need: copies - len(it.Holders)}
 	})
 }
 
@@ -73,7 +73,7 @@ func (a *Archive) Move(ctx context.Context, from string, ids []mesh.ItemID, how 
 	}
 	return a.work(ctx, todo, how, func(it catalog.Item) task {
 		// The provider that is leaving is the likeliest to be down, so it is asked last.
-		return task{item: it, need: 1, sources: holderIDs(it), doubtful: []mesh.ProviderID{p}, replace: []mesh.ProviderID{p}}
+		return task{item: it, need: 1, doubtful: []mesh.ProviderID{p}, replace: []mesh.ProviderID{p}}
 	})
 }
 

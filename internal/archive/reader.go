@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -21,8 +22,9 @@ type reader struct {
 	poor    sync.Map // a set of the names of providers that have failed it, or been slow
 }
 
-// read calls run with an item's holders, and learns from how they do.
-func (r *reader) read(id mesh.ItemID, run func(download.Item) ([]download.Share, error)) error {
+// read calls run with an item's holders, and learns from how they do. The doubtful
+// ones are asked last, as are those that the verdict does not pass.
+func (r *reader) read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(download.Item) ([]download.Share, error)) error {
 	it, err := listedIn(r.version, id)
 	if err != nil {
 		return err
@@ -30,12 +32,12 @@ func (r *reader) read(id mesh.ItemID, run func(download.Item) ([]download.Share,
 	from := download.Item{ID: id, Size: it.Size}
 	for _, i := range rand.Perm(len(it.Holders)) {
 		p, tier := &r.version.Providers()[it.Holders[i].Provider], download.Preferred
-		if h := r.health; h != nil && (!h.Usable(p.ID) || h.Lost[Placed{id, p.ID}] || it.Holders[i].Due > h.Epoch) {
+		if h := r.health; slices.Contains(doubtful, p.ID) || h != nil && (!h.Usable(p.ID) || h.Lost[Placed{id, p.ID}] || it.Holders[i].Due > h.Epoch) {
 			tier = download.LastResort
 		} else if _, poor := r.poor.Load(p.Name); poor {
 			tier = download.Backup
 		}
-		from.Holders = append(from.Holders, holder(p, tier))
+		from.Holders = append(from.Holders, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name, Tier: tier})
 	}
 	shares, err := run(from)
 	for _, s := range shares {
@@ -49,12 +51,8 @@ func (r *reader) read(id mesh.ItemID, run func(download.Item) ([]download.Share,
 // whole returns an item that fits in memory.
 func (r *reader) whole(ctx context.Context, id mesh.ItemID) ([]byte, error) {
 	var data bytes.Buffer
-	err := r.read(id, func(it download.Item) ([]download.Share, error) {
+	err := r.read(id, nil, func(it download.Item) ([]download.Share, error) {
 		return download.Range(ctx, r.fetcher, it, 0, it.Size, &data)
 	})
 	return data.Bytes(), err
-}
-
-func holder(p *catalog.Provider, tier download.Tier) download.Holder {
-	return download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name, Tier: tier}
 }

@@ -154,8 +154,8 @@ func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copy
 }
 
 func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
-	t := task{item: need.Item, need: need.Missing, sources: holderIDs(need.Item), replace: slices.Concat(need.Failed, need.Lost)}
-	for _, p := range t.sources {
+	t := task{item: need.Item, need: need.Missing, replace: slices.Concat(need.Failed, need.Lost)}
+	for _, p := range holderIDs(need.Item) {
 		// Every byte read is verified, so a failing holder is worth a try when it is
 		// the last hope. So is a lost copy, which may lack only what another has.
 		lost := slices.Contains(need.Lost, p)

@@ -240,7 +240,7 @@ func (r *restorer) fetch(ctx context.Context, dir *os.Root, w wanted) error {
 		r.progress(r.report.Files, r.report.Bytes)
 	})
 	return durable.Resume(dir, w.name, w.ID[:], perm, func(part *os.File) error {
-		return r.reader.read(w.ID, func(it download.Item) ([]download.Share, error) {
+		return r.reader.read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
 			return download.Resume(ctx, r.Fetcher, it, part, progress)
 		})
 	})

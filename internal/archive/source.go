@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -51,16 +50,9 @@ func (s *source) find(ctx context.Context) (err error) {
 }
 
 func (s *source) download(ctx context.Context) error {
-	it := download.Item{ID: s.task.item.ID, Size: s.task.item.Size}
-	for _, p := range s.task.sources {
-		tier := download.Preferred
-		if slices.Contains(s.task.doubtful, p) {
-			tier = download.LastResort
-		}
-		it.Holders = append(it.Holders, holder(s.copier.provider(p), tier))
-	}
-	_, err := download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, s.file)
-	return err
+	return s.copier.reader.read(s.task.item.ID, s.task.doubtful, func(it download.Item) ([]download.Share, error) {
+		return download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, s.file)
+	})
 }
 
 func (s *source) close() {

@@ -23,10 +23,9 @@ const (
 
 // A task asks for more copies of one item.
 type task struct {
-	item    catalog.Item
-	need    int
-	sources []mesh.ProviderID // holders to read from, if no local file has it
-	// doubtful lists the sources that are asked last.
+	item catalog.Item
+	need int
+	// doubtful lists the holders that are read last, if no local file has it.
 	doubtful []mesh.ProviderID
 	// replace lists holders, one of which is released for each copy made. A copy
 	// is thus never given up before its replacement is on disk.
