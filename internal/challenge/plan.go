@@ -22,6 +22,7 @@ type Catalog interface {
 	Nth(p mesh.ProviderID, epoch mesh.Epoch, k uint64) (catalog.Placement, error)
 	AtByte(p mesh.ProviderID, epoch mesh.Epoch, offset uint64) (catalog.Placement, uint64, error)
 	Pick(epoch mesh.Epoch, picks []catalog.Pick) error
+	Find(ids []mesh.ItemID, found func(i int, it catalog.Item)) error
 	Item(id mesh.ItemID) (catalog.Item, bool, error)
 	ReleasedSince(p mesh.ProviderID, olderSeq uint64) bool
 }

@@ -85,7 +85,7 @@ func TestAnAdmittedCopyIsRestoredByVotesUnlessAdmittedAgain(t *testing.T) {
 	for _, row := range c.state.Placements {
 		claims = append(claims, ClaimOn(batch.Restored, row.Target))
 	}
-	c.vote(c.accuse(8, 0, claims...), 1, 4, 0)
+	c.vote(c.accuse(8, 0, claims...), 1, 5, 0)
 	c.carry(9, c.admission(1))
 	c.settle()
 	c.expect(0, "intact", "restored")
@@ -96,7 +96,7 @@ func TestOnlyClaimsThatAVerdictCarriesAreConfirmedWithoutATag(t *testing.T) {
 	c := newCourtOfRules3(t, testAuditors)
 	votes := batch.NewVoteList([]batch.Votes{{Origin: c.accuse(9, 0, c.claim(batch.Lost, 0)).Origin(), Confirmed: batch.AllClaims}})
 	for _, want := range []string{"suspect", "lost"} {
-		for voter := range 4 {
+		for voter := range 5 {
 			c.addV2(voter, 1, batch.Body{Evidence: batch.Evidence{Votes: votes}})
 		}
 		c.settle()

@@ -3,6 +3,8 @@ package docket
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -16,8 +18,10 @@ type decider struct {
 	providers []ProviderFindings
 	next      *State
 	restored  map[*verdict.PlacementRow]bool // rows of Prev
-	lost      []verdict.PlacementRow         // newly, oldest claim first
-	suspect   []verdict.PlacementRow
+	rows      []verdict.PlacementRow         // new findings, oldest claim first, and then earlier losses
+	// The claims of loss in the filing being decided that need the catalog, and their numbers there.
+	located []batch.Claim
+	numbers []int
 }
 
 func (d *decider) decide(authors [][]*batch.Batch) error {
@@ -28,7 +32,12 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
-	for _, b := range hold(d.Input, authors) {
+	ballots, open := hold(d.Input, authors), 0
+	for _, b := range ballots {
+		open += bits.OnesCount32(b.Open)
+	}
+	d.rows = make([]verdict.PlacementRow, 0, open+len(d.Prev.Placements))
+	for _, b := range ballots {
 		if err := d.decideFiling(b); err != nil {
 			return err
 		}
@@ -36,28 +45,53 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 	if err := d.admit(authors); err != nil {
 		return err
 	}
-	d.next.WrongJobs = firstOfEach(d.next.WrongJobs, func(a, b *verdict.WrongJobRow) int { return bytes.Compare(a.Key(), b.Key()) })
-	kept, err := d.stillLost()
-	d.next.Placements = firstOfEach(slices.Concat(kept, d.lost, d.suspect), func(a, b *verdict.PlacementRow) int {
-		return comparePlacements(&a.Target, &b.Target)
-	})
+	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
+	earlier := len(d.rows)
+	err := d.keepLosses()
+	d.next.Placements = bestOfEach(d.rows, earlier)
 	return err
 }
 
 // firstOfEach sorts rows, and of equal ones keeps the first.
-func firstOfEach[T any](rows []T, compare func(a, b *T) int) []T {
-	order := make([]int, len(rows))
-	for i := range order {
-		order[i] = i
+func firstOfEach(rows []verdict.WrongJobRow) []verdict.WrongJobRow {
+	slices.SortStableFunc(rows, func(a, b verdict.WrongJobRow) int { return bytes.Compare(a.Key(), b.Key()) })
+	return slices.CompactFunc(rows, func(a, b verdict.WrongJobRow) bool { return bytes.Equal(a.Key(), b.Key()) })
+}
+
+// bestOfEach sorts rows, and keeps one for each copy: an earlier loss, which are
+// those from that index on; or else its first new loss; or else its first suspicion.
+func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow {
+	type key struct {
+		prefix      uint64 // of the item's ID, which nearly always decides
+		rank, index int32
 	}
-	slices.SortFunc(order, func(i, j int) int { return cmp.Or(compare(&rows[i], &rows[j]), i-j) })
-	var sorted []T
-	for n, i := range order {
-		if n == 0 || compare(&rows[order[n-1]], &rows[i]) != 0 {
-			sorted = append(sorted, rows[i])
+	keys := make([]key, len(rows))
+	for i := range rows {
+		keys[i] = key{binary.BigEndian.Uint64(rows[i].Item[:]), 2, int32(i)}
+		if i >= earlier {
+			keys[i].rank = 0
+		} else if rows[i].Lost {
+			keys[i].rank = 1
 		}
 	}
-	return sorted
+	compare := func(a, b key) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return comparePlacements(&rows[a.index].Target, &rows[b.index].Target)
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		if order := compare(a, b); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.index, b.index))
+	})
+	keys = slices.CompactFunc(keys, func(a, b key) bool { return compare(a, b) == 0 })
+	best := make([]verdict.PlacementRow, len(keys))
+	for i, k := range keys {
+		best[i] = rows[k.index]
+	}
+	return best
 }
 
 // decideFiling applies the claims that stand, and carries over those that are
@@ -68,29 +102,38 @@ func firstOfEach[T any](rows []T, compare func(a, b *T) int) []T {
 // slanderers from failing an intact copy with one unlucky honest recheck, as long
 // as every auditor rechecks. With V2 only some may, so the votes must be decisive.
 func (d *decider) decideFiling(b *ballot) error {
-	f, carried := d.Charter.Roster.Faulty(), b.Filing
-	carried.Open = 0
-	confirmers, refuters := &b.confirmers, &b.refuters
+	f, carried, standing := d.Charter.Roster.Faulty(), b.Filing, uint32(0)
+	carried.Open, d.located, d.numbers = 0, d.located[:0], d.numbers[:0]
 	for i := range Members(b.Open) {
-		stands := confirmers[i] >= d.needed(&b.Claims[i]) && confirmers[i] > refuters[i]
-		if b.Claims[i].Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
-			stands = stands && Decisive(confirmers[i], refuters[i], len(d.Charter.Roster))
+		c, yes, no := &b.Claims[i], b.confirmers[i], b.refuters[i]
+		stands := yes >= d.needed(c) && yes > no
+		if c.Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
+			stands = stands && Decisive(yes, no, len(d.Charter.Roster))
 		}
-		if !stands && (refuters[i] > f || d.Plan.Epoch+1 >= b.Epoch+d.lifetime(&b.Claims[i])) {
+		if stands {
+			standing |= 1 << i
+		} else if no > f || d.Plan.Epoch+1 >= b.Epoch+d.lifetime(c) {
 			continue
 		}
-		relevant, err := d.apply(&b.Claims[i], b.Epoch, uint32(confirmers[i]), stands)
-		if err != nil {
-			return err
-		}
-		if relevant && !stands {
+		if c.Kind != batch.Lost && d.apply(c, uint32(yes), stands) {
 			carried.Open |= 1 << i
+		} else if c.Kind == batch.Lost && (stands || d.Prev.Loss(c.Provider, c.Item) == nil) {
+			d.located, d.numbers = append(d.located, *c), append(d.numbers, i)
 		}
 	}
-	if carried.Open != 0 {
+	err := locateAll(d.Plan, d.located, func(n int, t batch.Target) {
+		i := d.numbers[n]
+		row := verdict.PlacementRow{Target: t, Lost: standing>>i&1 != 0, Since: b.Epoch, Confirmers: uint32(b.confirmers[i])}
+		if row.Lost {
+			row.Since = d.Plan.Epoch
+		}
+		d.rows = append(d.rows, row)
+		carried.Open |= 1 << i
+	})
+	if carried.Open &^= standing; carried.Open != 0 {
 		d.next.Filings = append(d.next.Filings, carried)
 	}
-	return nil
+	return err
 }
 
 // marginShare is the part of f by which decisive votes exceed f.
@@ -118,13 +161,14 @@ func (d *decider) admit(authors [][]*batch.Batch) error {
 		account := NewAccount(len(authors))
 		for _, b := range batches {
 			for a := range account.Admitted(d.Mesh, d.Drawn[b.Catalog], b, d.Vouchers) {
+				d.located = d.located[:0]
 				for _, item := range a.Items {
-					target, owed, err := Locate(d.Plan, &batch.Claim{Provider: a.Provider, Item: item, Chunks: 1})
-					if err != nil {
-						return err
-					} else if owed {
-						d.lost = append(d.lost, verdict.PlacementRow{Target: target, Lost: true, Since: d.Plan.Epoch})
-					}
+					d.located = append(d.located, batch.Claim{Provider: a.Provider, Item: item, Chunks: 1})
+				}
+				if err := locateAll(d.Plan, d.located, func(_ int, t batch.Target) {
+					d.rows = append(d.rows, verdict.PlacementRow{Target: t, Lost: true, Since: d.Plan.Epoch})
+				}); err != nil {
+					return err
 				}
 			}
 		}
@@ -142,52 +186,35 @@ func (d *decider) needed(c *batch.Claim) int {
 	return d.Charter.Roster.Faulty() + 1
 }
 
-// apply records a claim that stands or stays open. It reports false for one
-// that could change nothing.
-func (d *decider) apply(c *batch.Claim, made mesh.Epoch, confirmers uint32, stands bool) (relevant bool, err error) {
-	epoch := d.Plan.Epoch
-	if c.Kind == batch.WrongJob {
+// apply records a claim of a wrong job or a restoration that stands or stays
+// open. It reports false for one that could change nothing.
+func (d *decider) apply(c *batch.Claim, confirmers uint32, stands bool) (relevant bool) {
+	if epoch := d.Plan.Epoch; c.Kind == batch.WrongJob {
 		if stands {
 			d.next.WrongJobs = append(d.next.WrongJobs,
 				verdict.WrongJobRow{Record: *c.Job, Caught: epoch, OutUntil: epoch + mesh.Epoch(d.Charter.Params.CheatEpochs), Confirmers: confirmers})
 		}
-		return int(c.Provider) < d.Plan.Providers(), nil
+		return int(c.Provider) < d.Plan.Providers()
 	}
 	loss := d.Prev.Loss(c.Provider, c.Item)
-	if c.Kind == batch.Restored {
-		relevant = loss != nil && *c == ClaimOn(batch.Restored, loss.Target)
-		if relevant && stands {
-			d.restored[loss] = true
-		}
-		return relevant, nil
+	if relevant = loss != nil && *c == ClaimOn(batch.Restored, loss.Target); relevant && stands {
+		d.restored[loss] = true
 	}
-	if loss != nil && !stands {
-		return false, nil
-	}
-	target, owed, err := Locate(d.Plan, c)
-	switch {
-	case owed && stands:
-		d.lost = append(d.lost, verdict.PlacementRow{Target: target, Lost: true, Since: epoch, Confirmers: confirmers})
-	case owed:
-		d.suspect = append(d.suspect, verdict.PlacementRow{Target: target, Lost: false, Since: made, Confirmers: confirmers})
-	}
-	return owed, err
+	return relevant
 }
 
-// stillLost returns the earlier losses that are neither restored nor released.
-func (d *decider) stillLost() (kept []verdict.PlacementRow, err error) {
+// keepLosses adds the earlier losses that are neither restored nor released.
+func (d *decider) keepLosses() error {
+	var doubtful []*verdict.PlacementRow
+	d.located = d.located[:0]
 	for i := range d.Prev.Placements {
-		row := &d.Prev.Placements[i]
-		owed := row.Lost && !d.restored[row] && d.Plan.RunsOf(row.Provider) > 0
-		if owed && d.Plan.Catalog.ReleasedSince(row.Provider, d.Prev.Catalog) {
-			claim := ClaimOn(batch.Lost, row.Target)
-			if _, owed, err = Locate(d.Plan, &claim); err != nil {
-				return nil, err
-			}
-		}
-		if owed {
-			kept = append(kept, *row)
+		switch row := &d.Prev.Placements[i]; {
+		case !row.Lost || d.restored[row] || d.Plan.RunsOf(row.Provider) == 0:
+		case d.Plan.Catalog.ReleasedSince(row.Provider, d.Prev.Catalog):
+			d.located, doubtful = append(d.located, ClaimOn(batch.Lost, row.Target)), append(doubtful, row)
+		default:
+			d.rows = append(d.rows, *row)
 		}
 	}
-	return kept, nil
+	return locateAll(d.Plan, d.located, func(i int, _ batch.Target) { d.rows = append(d.rows, *doubtful[i]) })
 }

@@ -75,6 +75,42 @@ func (v *Version) pick(epoch mesh.Epoch, picks []Pick) (err error) {
 	return nil
 }
 
+// Find is Item for many IDs, whose waits for memory overlap as in Pick. It calls
+// found in order for those that are listed, and then overwrites the item's Holders.
+func (v *Version) Find(ids []mesh.ItemID, found func(i int, it Item)) error {
+	defer runtime.KeepAlive(v)
+	var room [PicksAtOnce]trie.Search
+	var it Item
+	for first := 0; first < len(ids); first += PicksAtOnce {
+		searches := room[:min(PicksAtOnce, len(ids)-first)]
+		for i := range searches {
+			searches[i] = trie.Search{Next: v.tree.Items.Ref, Key: (*trie.Key)(&ids[first+i])}
+		}
+		for going := true; going; {
+			going = false
+			for i := range searches {
+				if s := &searches[i]; s.Next != 0 {
+					if err := s.Step(v.trees); err != nil {
+						return err
+					}
+					v.trees.Warm(s.Next)
+					going = true
+				}
+			}
+		}
+		for i, s := range searches {
+			if s.Value == nil {
+				continue
+			}
+			if err := it.decode(ids[first+i], s.Value); err != nil {
+				return damaged(err)
+			}
+			found(first+i, it)
+		}
+	}
+	return nil
+}
+
 // Nth is Pick for one placement, by its number.
 func (v *Version) Nth(p mesh.ProviderID, epoch mesh.Epoch, k uint64) (Placement, error) {
 	pick := [1]Pick{{Provider: p, At: k}}

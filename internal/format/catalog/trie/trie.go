@@ -135,24 +135,42 @@ func sharePrefix(a, b *Key, depth int) bool {
 
 // Get returns key's value and where it is stored, or a nil value if it is absent.
 func Get(src pack.Source, t Tree, key *Key) ([]byte, Loc, error) {
-	for depth := 0; t.Ref != 0; depth++ {
-		n, err := load(src, t.Ref, depth)
-		if err != nil {
+	s := Search{Next: t.Ref, Key: key}
+	for s.Next != 0 {
+		if err := s.Step(src); err != nil {
 			return nil, 0, err
 		}
-		if n.inner {
-			t = n.child(nibble(key, depth))
-			continue
-		}
-		records, err := n.records(new([bucketSize]Record))
-		for i, r := range records {
-			if *r.Key == *key {
-				return r.Value, locate(n.ref, i), nil
-			}
-		}
-		return nil, 0, err
 	}
-	return nil, 0, nil
+	return s.Value, s.Loc, nil
+}
+
+// A Search is Get a node at a time, so that its caller can have many wait for memory together.
+type Search struct {
+	Next  pack.Ref // the node that Step reads; at first the root, and 0 at the end
+	Key   *Key
+	Value []byte
+	Loc   Loc
+	depth int
+}
+
+// Step reads the next node.
+func (s *Search) Step(src pack.Source) error {
+	n, err := load(src, s.Next, s.depth)
+	if s.Next = 0; err != nil {
+		return err
+	}
+	if n.inner {
+		s.Next = n.child(nibble(s.Key, s.depth)).Ref
+		s.depth++
+		return nil
+	}
+	records, err := n.records(new([bucketSize]Record))
+	for i, r := range records {
+		if *r.Key == *s.Key {
+			s.Value, s.Loc = r.Value, locate(n.ref, i)
+		}
+	}
+	return err
 }
 
 // KeyAt returns the key of the record stored at loc.
