@@ -129,10 +129,9 @@ func (a *Archive) work(ctx context.Context, todo *backlog, how Copying, plan fun
 	if err != nil {
 		return nil, err
 	}
-	began := a.Version
 	var tasks []task
 	err = todo.each(func(id mesh.ItemID) error {
-		it, _, err := began.Item(id)
+		it, _, err := c.reader.version.Item(id)
 		if err != nil {
 			return err
 		}
@@ -302,7 +301,9 @@ func looksUnchanged(f File) bool {
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {
 	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
-	c.reader = &reader{fetcher: how.Fetcher, version: a.Version}
+	if c.reader, err = a.newReader(how.Fetcher, nil); err != nil {
+		return nil, err
+	}
 	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClientFor(int(atOnce(c.Parallel))), Secret: a.secret}
 	c.pool, err = newPool(a.Version, how.Targets, how.Trials)
 	return c, err

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -52,7 +53,11 @@ func (found *sealedItems) keysBehind(key sealed.Key) []sealed.Key {
 
 // mergeNames takes into the local manifest each one in the mesh that s does not
 // list, and lists it. The caller holds the manifest's lock.
-func (a *Archive) mergeNames(ctx context.Context, r *reader, s *stored) (*sealedItems, error) {
+func (a *Archive) mergeNames(ctx context.Context, fetcher *fetch.Fetcher, s *stored) (*sealedItems, error) {
+	r, err := a.newReader(fetcher, nil)
+	if err != nil {
+		return nil, err
+	}
 	found, err := findSealed(r.version)
 	if err != nil {
 		return nil, err

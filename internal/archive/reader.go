@@ -22,6 +22,11 @@ type reader struct {
 	poor    sync.Map // a set of the names of providers that have failed it, or been slow
 }
 
+// newReader returns a reader of the newest version, which other commands may prune meanwhile.
+func (a *Archive) newReader(fetcher *fetch.Fetcher, health *Health) (*reader, error) {
+	return &reader{fetcher: fetcher, version: a.Version, health: health}, a.Version.KeepItems()
+}
+
 // read calls run with an item's holders, and learns from how they do. The doubtful
 // ones are asked last, as are those that the verdict does not pass.
 func (r *reader) read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(download.Item) ([]download.Share, error)) error {

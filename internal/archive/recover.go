@@ -157,7 +157,7 @@ func (a *Archive) recoverNames(ctx context.Context, fetcher *fetch.Fetcher, got 
 	}
 	// The local manifest may have been lost or replaced, whatever the folder's notes say.
 	s := &stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}
-	found, err := a.mergeNames(ctx, &reader{fetcher: fetcher, version: a.Version}, s)
+	found, err := a.mergeNames(ctx, fetcher, s)
 	if err != nil {
 		return err
 	}

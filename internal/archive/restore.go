@@ -59,7 +59,9 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 		return nil, err
 	}
 	r := &restorer{Restoring: how, target: target, progress: a.Progress, firsts: map[string]string{}}
-	r.reader = &reader{fetcher: how.Fetcher, version: a.Version, health: how.Health}
+	if r.reader, err = a.newReader(how.Fetcher, how.Health); err != nil {
+		return nil, err
+	}
 	r.room = semaphore.NewWeighted(atOnce(how.Parallel))
 	err = a.Entries(func(f File) error {
 		if f.Earlier || !within(f.Path, folder) {

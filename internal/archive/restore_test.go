@@ -128,3 +128,16 @@ func TestRestoreNeverWritesOutsideItsTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreOutlastsThePruningOfItsCatalog(t *testing.T) {
+	f := newFixture(t, 2)
+	for i := range 3 { // each leaves files of its own in the catalog
+		f.importFiles(30 * (i + 1))
+		f.place()
+	}
+	a := must(Open(f.dir, ""))
+	a.Progress = func(_, _ uint64) { check(t, os.RemoveAll(a.Path(CatalogDir))) }
+	if got := must(a.Restore(t.Context(), f.data, t.TempDir(), Restoring{Fetcher: f.how.Fetcher, Parallel: 1})); got.Files != 90 {
+		t.Errorf("%+v", got)
+	}
+}

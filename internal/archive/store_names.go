@@ -87,7 +87,7 @@ func (a *Archive) StoreNames(ctx context.Context, copies int, how Copying) (chan
 	if now, err := a.manifestStamp(); err != nil || current && now == s.Stamp {
 		return false, err
 	}
-	found, err := a.mergeNames(ctx, &reader{fetcher: how.Fetcher, version: a.Version}, s)
+	found, err := a.mergeNames(ctx, how.Fetcher, s)
 	if err != nil {
 		return false, err
 	}

@@ -94,6 +94,16 @@ func (v *Version) Holds(p mesh.ProviderID, id mesh.ItemID, epoch mesh.Epoch) (bo
 	return placed && h.Due <= epoch, err
 }
 
+// KeepItems lets Item and Items go on working after the version is pruned.
+func (v *Version) KeepItems() error {
+	for number := range int(v.ref.Seq-v.tree.Base) + 1 {
+		if err := v.trees.Load(number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Item looks an item up, and reports whether the catalog lists it.
 func (v *Version) Item(id mesh.ItemID) (it Item, found bool, err error) {
 	defer runtime.KeepAlive(v)

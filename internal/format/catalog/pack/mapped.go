@@ -34,16 +34,24 @@ func NewMapped(path func(pack int) string) *Mapped {
 	return m
 }
 
+// Load maps a pack now, after which deleting its file does no harm.
+func (m *Mapped) Load(pack int) error {
+	if m.files[pack].Load() != nil {
+		return nil
+	}
+	data, err := Map(m.path(pack))
+	if err == nil && !m.files[pack].CompareAndSwap(nil, &data) {
+		Unmap(data)
+	}
+	return err
+}
+
 // Node implements Source.
 func (m *Mapped) Node(r Ref) (node []byte, err error) {
 	slot := &m.files[r.Pack()]
 	if slot.Load() == nil {
-		data, err := Map(m.path(r.Pack()))
-		if err != nil {
+		if err := m.Load(r.Pack()); err != nil {
 			return nil, err
-		}
-		if !slot.CompareAndSwap(nil, &data) {
-			Unmap(data)
 		}
 	}
 	// Checking a node touches all its pages, so any bad one is met here.
