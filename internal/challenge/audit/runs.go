@@ -85,11 +85,6 @@ func (r *runs) anyEnded(p mesh.ProviderID) bool {
 	return slices.ContainsFunc(r.of(p), func(s runState) bool { return s >= failedExtra })
 }
 
-// served reports whether the provider has passed a challenge of this epoch, and failed none.
-func (r *runs) served(p mesh.ProviderID) bool {
-	return slices.Contains(r.of(p), clean) && !r.anyEnded(p)
-}
-
 // report settles a run's allotment against what its slot reported.
 func (r *runs) report(run int, allotted uint8, result batch.Result) {
 	r.spent[run] += uint8(result.Challenges()) - allotted

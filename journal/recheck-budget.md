@@ -1,0 +1,43 @@
+# Rechecks within a tenth of the plan
+
+## Problem
+
+Every auditor rechecked every claim, with up to five reads, and followed up every failure. With 800 providers silent on a part of their bytes
+that was half as many requests again as there were observations. The limits are now a tenth of the plan, and three times a provider's planned rate.
+
+The second is the tight one. A provider with one run has room for two more reads from each auditor in a slot.
+
+## Fewer voters
+
+Auditors recheck in waves and stop once the votes decide. The question is when that is. Results are from the cases of `meshlab attacks`, with 10 of 31 auditors lying.
+
+| stop, and let the claim stand, at | result |
+|---|---|
+| more than `f`, and fewer refute (the old rule) | liars and one unlucky recheck suffice once few others vote: 1 intact copy failed |
+| a majority, or a lead of more than `f` | liars refute after the honest have stopped, and undo it, so first losses were late |
+| **more than `f + f/5`, and fewer refute** | 0 intact copies; liars cannot undo it, and need `f/5` unlucky rechecks to fake it |
+
+With the margin, one patient silence and a control are enough on a large roster, which fits one slot. The same on 31 auditors failed 5 intact copies
+of providers that drop 2%, so rosters under 100 ask again. They have the runs for it, at the default `min_runs`.
+
+## What wasted a provider's room
+
+Each of these made first losses late, and none showed until the simulation had both liars and the cap.
+
+- Liars' claims were handed the room before the follow-up that would have found a true loss. A waiting follow-up now keeps it.
+- Spot checks that waited for room piled up on it. They now choose a ticket whose provider has room to spare, or are left out.
+- Up to 15 auditors claim one copy, each claim had its own waves, and the votes were split. Only the oldest is rechecked now.
+- One wrong claim made an accuser doubted. A provider that drops 30% does that to every honest auditor, so three an epoch are forgiven.
+
+## Slow is not lost
+
+A failure counts only beside a control that is served at once. For silence the control must also be prompt, and as long an answer:
+otherwise a path that drops large packets loses every large item. The control is a fresh range each time. Reusing one that had passed would be cheaper,
+but it would come from the provider's cache, and make a saturated disk look prompt.
+
+The price: a provider whose only copy is gone has no control, so it fails and the copy stays suspect.
+
+## Votes
+
+In version 2 a vote on all of a batch's claims takes 1 byte instead of 7, or 11 with its tag instead of 17, and claims that a verdict carries need no tag.
+Dropping the tag from a voter's second vote on a batch was considered and left: after a restart the two could be about different versions.
