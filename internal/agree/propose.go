@@ -134,7 +134,7 @@ func (in *Instance) usableBacking(b *bundle) (*bundle, error) {
 		return nil, nil
 	case in.backing != nil && in.backing.claim == b.claim:
 		return in.backing, nil
-	case !in.isNews(b.claim) && in.available(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
+	case !in.isNews(b.claim) && in.heeded(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
 		return nil, nil
 	}
 	if err := in.verifyBundle(b); err != nil {

@@ -93,8 +93,8 @@ func (in *Instance) tryPrecommit() bool {
 }
 
 // favourite returns the value to prevote now, if any. In round 0 that is our
-// offer, or for a straggler whatever is available. Later it is the best available
-// proposal, once every honest proposer has had time to find a common value and send it.
+// offer, or for a straggler whatever is available. Later it is the best proposal of a
+// common value, once every honest proposer has had time to find a common value and send it.
 func (in *Instance) favourite() *mesh.Hash {
 	if in.at.round == 0 {
 		if available := in.ownHolding().available; in.offer == nil && len(available) > 0 {
@@ -110,7 +110,7 @@ func (in *Instance) favourite() *mesh.Hash {
 	if !settled && !in.due(in.commonAt+in.patience*3/2) {
 		return nil
 	}
-	return cmp.Or(in.bestProposal(in.available), in.ownChoice())
+	return cmp.Or(in.bestProposal(in.heeded), in.ownChoice())
 }
 
 // ownChoice returns the value that a quorum prevoted most recently, or failing

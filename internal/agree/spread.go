@@ -19,7 +19,7 @@ import (
 //   - A value is common once a quorum say that it is available. Two trips later
 //     it is common to every honest auditor.
 //
-// Proposers suggest a common value, and voters heed only available ones. An
+// Proposers suggest a common value, and voters heed only those. An
 // auditor with a common value says that it holds nothing new. So a liar that wins
 // a later round can only pick among values that were fixed before.
 
@@ -46,8 +46,9 @@ type spread struct {
 	sought  []*candidate
 	seekAt  time.Duration // when fetching began for this round's proposals
 
-	common   []mesh.Hash
-	commonAt time.Duration // when the first became so
+	common      []mesh.Hash
+	commonAt    time.Duration // when the first became so
+	commonRound uint32        // and in which round
 
 	spreading bool // round 0 is in trouble, or over
 	changed   bool // our holding has news
@@ -98,7 +99,7 @@ func (in *Instance) makeAvailable(value mesh.Hash) {
 func (in *Instance) noteIfCommon(value mesh.Hash) {
 	if in.support[value].available >= in.quorum && !slices.Contains(in.common, value) && len(in.common) < maxAvailable {
 		if in.common = append(in.common, value); len(in.common) == 1 {
-			in.commonAt = in.now
+			in.commonAt, in.commonRound = in.now, in.draw.round
 		}
 	}
 }
@@ -107,6 +108,16 @@ func (in *Instance) noteIfCommon(value mesh.Hash) {
 // than f auditors or by an honest one in every quorum. A quorum of prevotes shows that too.
 func (in *Instance) available(value mesh.Hash) bool {
 	return in.backing != nil && in.backing.value == value || slices.Contains(in.ownHolding().available, value) || slices.Contains(in.common, value)
+}
+
+// heeded reports whether a proposal of value counts without a backing of its own.
+// Liars can make a value available to one auditor alone, so that is enough only
+// in the round that ends the spreading, when honest values are still becoming common.
+func (in *Instance) heeded(value mesh.Hash) bool {
+	if in.draw.round == in.commonRound {
+		return in.available(value)
+	}
+	return slices.Contains(in.common, value) || in.backing != nil && in.backing.value == value
 }
 
 // bestCommon returns a common value, one that we hold for choice, or nil.
