@@ -115,7 +115,7 @@ func (r Report) Print(w io.Writer) {
 // PrintEpochs writes a line for each verdict, with the trouble that was seen while it was audited and closed.
 func (h *History) PrintEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	defer table.Flush()
+	allLate := 0
 	fmt.Fprintln(table, "epoch\troot\twait\tseats\tplan\tload\tbatches\tblank\tforks\tlost\tunjust\tunverified\tdisputed\tlate\tfailed\twhich\ttrouble")
 	for _, v := range h.whole() {
 		var failed []int
@@ -145,6 +145,10 @@ func (h *History) PrintEpochs(w io.Writer) {
 		fmt.Fprintf(table, "%d\t%.8s\t%v\t%d\t%d\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.40s\t%s\n", v.Epoch, v.Root, v.seen.Sub(h.g.Cutoff(v.Epoch)).Round(time.Millisecond),
 			v.N(), v.Plan, h.peakLoad(v), len(v.inputs.Batches), h.blank(v), len(v.inputs.Forks), lost, unjust, unverified, disputed, late, len(failed), fmt.Sprint(failed),
 			h.trouble(h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch).Add(slack)))
+		allLate += late
+	}
+	if table.Flush(); allLate > 0 {
+		fmt.Fprintf(w, "WARNING: providers were failed %d times for being slow. If their machine was overloaded, this run shows little: try --slow.\n", allLate)
 	}
 }
 
