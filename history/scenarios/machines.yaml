@@ -38,8 +38,8 @@ acts:
   - {do: archive, run: archive release p002, providers: [2], percent: 80, from: cutoff 4 - 1s}
   - {do: archive, run: archive move p004, providers: [4], percent: 50, from: start 9 + 4s}
   - {do: archive, run: archive update a008-new.json, from: start 12 + 6s}
-  - {do: archive, run: archive params min_runs=40, from: start 14 + 3s}
-  - {do: archive, run: archive remove auditor a009, from: start 17}
+  - {do: archive, run: archive remove auditor a009, from: start 14 + 3s}
+  - {do: archive, run: archive params min_runs=40, from: start 17}
   - {do: erase, providers: [11], percent: 10, from: start 20}
   - {do: archive, run: archive params min_runs=30, from: start 21 + 3s}
   - {do: archive, run: archive add a009.json, from: start 24 + 2s}
