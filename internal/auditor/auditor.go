@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,8 +51,9 @@ func Run(ctx context.Context, cfg Config, seams Seams) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		// Most of the heap is batches and tables, which hold no pointers and cost little to mark.
-		debug.SetGCPercent(50)
+		pacing, stop := context.WithCancel(ctx)
+		defer stop()
+		go paceCollector(pacing)
 	}
 	if err := durable.MkdirAll(cfg.DataDir); err != nil {
 		return err
