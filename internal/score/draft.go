@@ -16,7 +16,7 @@ import (
 // time, and Compute redoes that only for authors of whom the set lacks a batch that
 // the draft has read. So a draft changes the time taken, and never the verdict.
 //
-// It holds a testimony for each auditor, and a bit or two for each vote. It is safe
+// It holds a testimony for each auditor, and a byte for each vote. It is safe
 // for concurrent use: Hear and Compute take turns.
 type Draft struct {
 	prev  *verdict.Table
@@ -62,10 +62,10 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, catalogs Catalogs) (*Draft, 
 func (d *Draft) Follows(prev *verdict.Table) bool { return d != nil && d.prev == prev }
 
 // Hear reads a valid batch, which may come in any order or more than once. It
-// ignores one of another epoch, and all but the first version of a slot.
+// ignores one of another epoch or plan, and all but the first version of a slot.
 func (d *Draft) Hear(b *batch.Batch) {
 	seat, seated := d.plan.Catalog.Charter().Roster.Seat(b.Author)
-	if !seated || b.Epoch != d.plan.Epoch || b.Catalog != d.plan.Catalog.Ref().Seq {
+	if !seated || b.Epoch != d.plan.Epoch || !d.fits(b.Catalog, &b.Results) {
 		return
 	}
 	d.mu.Lock()
@@ -81,14 +81,23 @@ func (d *Draft) Hear(b *batch.Batch) {
 	}
 }
 
+// fits reports whether results follow the draft's plan. Reading others takes a bit
+// for each run that they claim, which liars could make megabytes for each author.
+func (d *Draft) fits(catalog uint64, rs *batch.Results) bool {
+	return catalog == d.plan.Catalog.Ref().Seq && rs.Runs == d.plan.Runs()
+}
+
 func (d *Draft) read(a *author, r *Report) {
 	d.add(&a.testimony, r)
 	a.read = append(a.read, r.Batch)
 }
 
-// testimony returns that of a seat's reports, which are laid out as the draft's plan
-// is. The caller holds d.mu for as long as it uses the result.
+// testimony returns that of a seat's reports, or nil unless they all fit. The caller
+// holds d.mu for as long as it uses the result.
 func (d *Draft) testimony(seat int, reports []Report) *testimony {
+	if slices.ContainsFunc(reports, func(r Report) bool { return !d.fits(r.Catalog, r.Results) }) {
+		return nil
+	}
 	a := &d.authors[seat]
 	if len(a.read) > len(reports) || !slices.EqualFunc(a.read, reports[:len(a.read)], func(id mesh.Hash, r Report) bool { return id == r.Batch }) {
 		a.read, a.testimony = nil, testimony{}

@@ -2,6 +2,7 @@ package score
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestPromise3ADraftNeverChangesTheRoot(t *testing.T) {
 			lagging := 2 + r.IntN(5) // so that the usual plan is not always the draft's
 			batches := slices.Concat(c.lie(r, 0, 1),
 				c.audit(c.last.Terms.Catalog.Seq, flaky, everyone[2:lagging]...), c.audit(c.last.Next.Catalog.Seq, flaky, everyone[lagging:]...))
-			heard := slices.Concat(batches, c.lie(r, 0), batches[:9])
+			heard := slices.Concat(batches, c.lie(r, 0), c.audit(c.last.Next.Catalog.Seq, flaky, 5, 6), batches[:9])
 			if r.IntN(2) == 0 {
 				r.Shuffle(len(heard), func(i, j int) { heard[i], heard[j] = heard[j], heard[i] })
 			}
@@ -46,4 +47,27 @@ func TestPromise3ADraftNeverChangesTheRoot(t *testing.T) {
 			}
 		}
 	}
+}
+
+// One liar claims the most runs that a batch may have, another number in each slot.
+// The other reports as many passes as it can, so that its counters are the deepest.
+func TestADraftsMemoryDoesNotDependOnWhatLiarsSay(t *testing.T) {
+	c := newChain(t)
+	var batches []*batch.Batch
+	for slot := range slots {
+		runs := c.plan(1).Runs()
+		batches = append(batches,
+			c.sign(0, slot, 1, batch.Results{Runs: batch.MaxRuns - slot}),
+			c.sign(1, slot, 1, batch.Results{Runs: runs, Usual: batch.Result{Passes: batch.MaxPasses}}))
+	}
+	in := c.input(batches)
+	in.Draft = draftOf(in)
+	must(Compute(in))
+	with := liveBytes()
+	runtime.KeepAlive(in.Draft)
+	in.Draft = nil
+	if held := with - liveBytes(); held > batch.MaxRuns/8 {
+		t.Errorf("the draft of %d runs holds %d bytes", c.plan(1).Runs(), held)
+	}
+	runtime.KeepAlive(in)
 }

@@ -163,8 +163,12 @@ func (e *epoch) record(sheet *Sheet, release func(*batch.Batch, *Report)) {
 		}
 	}
 	for seat := range reports {
+		var drafted *testimony
 		if e.draft != nil && e.draft.plan == e.usual {
-			sheet.enter(seat, e.draft.testimony(seat, reports[seat]))
+			drafted = e.draft.testimony(seat, reports[seat])
+		}
+		if drafted != nil {
+			sheet.enter(seat, drafted)
 		} else {
 			sheet.Record(seat, reports[seat])
 		}

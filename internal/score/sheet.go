@@ -62,8 +62,9 @@ type Sheet struct {
 	attendance
 	seats     int
 	maxPasses int
-	columns   []column // by run
-	unusual   plane    // the runs that, for any seat, did not always have the usual result
+	series    batch.Series // which Record lends to one testimony after another
+	columns   []column     // by run
+	unusual   plane        // the runs that, for any seat, did not always have the usual result
 
 	// By seat.
 	testimonies []*testimony
@@ -94,11 +95,12 @@ func (s *Sheet) MayExcuse(p mesh.ProviderID) {
 // called at most once a seat. Nothing after a run's first failure counts, nor
 // do runs that the sheet's layout lacks.
 func (s *Sheet) Record(seat int, reports []Report) {
-	t := new(testimony)
+	s.series.Reset()
+	t := &testimony{series: s.series}
 	for i := range reports {
 		s.add(t, &reports[i])
 	}
-	t.series = batch.Series{}
+	s.series, t.series = t.series, batch.Series{}
 	s.enter(seat, t)
 }
 
