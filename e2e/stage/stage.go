@@ -56,9 +56,9 @@ func Port(t testing.TB) int {
 }
 
 // reserve keeps other test processes away from a free TCP port, even while its
-// server is not running, by holding the UDP port of the same number.
+// server is not running, by holding a local socket that is named after it.
 func reserve(t testing.TB, addr string) error {
-	claim, err := net.ListenPacket("udp", addr)
+	claim, err := net.Listen("unix", "@auditmesh-test-port-"+addr)
 	if err != nil {
 		return err
 	}

@@ -65,16 +65,22 @@ type Read[T any] struct {
 	Patience    time.Duration
 	Note        T
 
-	tag           uint64
-	socket        int
-	to            netip.AddrPort
-	due, deadline time.Time
-	sent          uint8 // tries on a timer
-	renewed       bool  // a cookie has been answered since the last of those
-	working       bool  // the daemon has the request, so a connection would be a second chance
-	ended         bool
-	pieces        uint8 // a bit for each that is in proof
-	proof         *[content.MaxChunkProof]byte
+	tag      uint64
+	socket   int
+	to       netip.AddrPort
+	deadline time.Time
+	sent     uint8 // tries on a timer
+	renewed  bool  // a cookie has been answered since the last of those
+	working  bool  // the daemon has the request, so a connection would be a second chance
+	ended    bool
+	pieces   uint8 // a bit for each that is in proof
+	proof    *[content.MaxChunkProof]byte
+}
+
+// timer is kept apart from its read, so that looking through thousands touches none.
+type timer[T any] struct {
+	due  time.Duration // from Reader.origin
+	read *Read[T]
 }
 
 // Reader makes many reads at once on its caller's goroutine, with no timer or
@@ -84,7 +90,8 @@ type Reader[T any] struct {
 	families [2]sockets // IPv4 and IPv6, opened when first needed
 	tags     *mathrand.ChaCha8
 	byTag    map[uint64]*Read[T]
-	open     []*Read[T] // with some that have ended since the last Poll
+	timers   []timer[T] // of open reads, and of those that ended before their timer was due
+	origin   time.Time
 	spare    []*[content.MaxChunkProof]byte
 	in, out  []byte
 
@@ -100,7 +107,7 @@ func NewReader[T any](sources []netip.Addr) *Reader[T] {
 	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
-	return &Reader[T]{sources: sources, tags: mathrand.NewChaCha8(seed), byTag: map[uint64]*Read[T]{}, in: make([]byte, wide+1)}
+	return &Reader[T]{sources: sources, origin: time.Now(), tags: mathrand.NewChaCha8(seed), byTag: map[uint64]*Read[T]{}, in: make([]byte, wide+1)}
 }
 
 // Close releases the sockets. Open reads get no further event.
@@ -134,8 +141,8 @@ func (r *Reader[T]) Begin(now time.Time, read *Read[T]) error {
 	}
 	read.tag, read.socket, read.deadline = r.tags.Uint64(), family.pick(), now.Add(read.Patience)
 	read.Peer.narrow = max(read.Peer.narrow-1, 0)
-	r.byTag[read.tag], r.open = read, append(r.open, read)
-	r.try(now, read)
+	r.byTag[read.tag] = read
+	r.timers = append(r.timers, timer[T]{r.try(now, read).Sub(r.origin), read})
 	return nil
 }
 
@@ -148,17 +155,15 @@ func (r *Reader[T]) End(read *Read[T]) {
 	delete(r.byTag, read.tag)
 }
 
-// try sends a read on its timer. A long datagram may be what went missing, so
-// every try but the first asks for pieces.
-func (r *Reader[T]) try(now time.Time, read *Read[T]) {
+// try sends a read and returns when its timer is next due. A long datagram may be
+// what went missing, so every try but the first asks for pieces.
+func (r *Reader[T]) try(now time.Time, read *Read[T]) (due time.Time) {
 	if read.sent == 1 && content.ChunkProofSize(read.Size, read.Chunk) > firstPiece {
 		read.Peer.narrow = narrowReads
 	}
 	read.sent, read.renewed = read.sent+1, false
-	if read.due = now.Add(read.Patience / triesPerAnswer); read.due.After(read.deadline) {
-		read.due = read.deadline
-	}
 	r.send(read)
+	return now.Add(min(read.Patience/triesPerAnswer, read.deadline.Sub(now)))
 }
 
 func (r *Reader[T]) send(read *Read[T]) {
@@ -188,20 +193,32 @@ func (r *Reader[T]) Poll(now time.Time, tell func(read *Read[T], event Event, da
 			}
 		}
 	}
-	r.open = slices.DeleteFunc(r.open, func(read *Read[T]) bool {
-		switch {
-		case read.ended || now.Before(read.due):
-		case !now.Before(read.deadline):
-			r.End(read)
-			tell(read, Expired, nil)
-		case read.sent >= unheardAfter && !read.working:
-			read.due = read.deadline
-			tell(read, Unheard, nil)
-		default:
-			r.try(now, read)
+	left, elapsed := r.timers[:0], now.Sub(r.origin)
+	for _, t := range r.timers {
+		if t.due <= elapsed {
+			if t.due = r.ring(now, t.read, tell).Sub(r.origin); t.read.ended {
+				continue
+			}
 		}
-		return read.ended
-	})
+		left = append(left, t)
+	}
+	clear(r.timers[len(left):])
+	r.timers = left
+}
+
+// ring acts on a timer that is due, and returns when it is due again.
+func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event, []byte)) (due time.Time) {
+	switch {
+	case read.ended:
+	case !now.Before(read.deadline):
+		r.End(read)
+		tell(read, Expired, nil)
+	case read.sent >= unheardAfter && !read.working:
+		tell(read, Unheard, nil)
+	default:
+		return r.try(now, read)
+	}
+	return read.deadline
 }
 
 // take acts on one datagram. Its sender is not checked: only the daemon knows the tag.

@@ -15,6 +15,8 @@ import (
 
 // A provider that datagrams did not reach is left to connections for one slot,
 // and for restGrowth times as long after each further miss, up to longestRest slots.
+// One miss after a proof costs no rest: that is more likely overload, which
+// connections would make worse.
 const (
 	restGrowth  = 4
 	longestRest = 256
@@ -140,8 +142,10 @@ func (d *daemon) speaksFor(f *flight) bool {
 // turnToConnection makes a read again as an ordinary one, and rests the provider's datagrams.
 func (r *Router) turnToConnection(ctx context.Context, now time.Time, exchange *datagram.Read[flight], patience time.Duration) {
 	f := &exchange.Note
-	if d := &r.daemons[f.Provider]; !now.Before(d.resume) {
-		d.proved, d.rest = false, min(max(d.rest*restGrowth, 1), longestRest)
+	if d := &r.daemons[f.Provider]; d.proved {
+		d.proved = false
+	} else if !now.Before(d.resume) {
+		d.rest = min(max(d.rest*restGrowth, 1), longestRest)
 		d.resume = now.Add(time.Duration(d.rest) * r.config.Schedule.SlotLength())
 	}
 	read := f.Read

@@ -184,12 +184,13 @@ func TestBlockedDatagramsCostNoStanding(t *testing.T) {
 		}
 		r.blocked.Store(true)
 		r.patience = 3 * time.Second
-		r.challenge(mesh.Pass)
+		if r.challenge(mesh.Pass); once {
+			r.challenge(mesh.Pass)
+		}
 		sent := r.packets.Load()
 		if r.challenge(mesh.Pass); r.packets.Load() != sent {
 			t.Error("datagrams were tried again at once")
 		}
-		r.made(2)
 	}
 }
 
