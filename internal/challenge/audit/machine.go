@@ -244,7 +244,8 @@ func (m *Machine) due(s *openSlot, now time.Time) []Ask {
 		if !ok {
 			break
 		}
-		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) {
+		// One that begins after the next slot has opened adds to that slot's load.
+		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) && (s == m.open[len(m.open)-1] || m.spend(ask.Provider)) {
 			m.asks = append(m.asks, ask)
 		}
 	}

@@ -12,8 +12,7 @@ import (
 type runState uint8
 
 const (
-	unasked runState = iota // no challenge of it has counted yet
-	clean
+	clean runState = iota
 	// A run that failed an extra challenge is over for rule 1. It goes on with its
 	// planned ones, and reports their first failure for rule 2. Otherwise extras
 	// would end the runs that an outage should.
@@ -78,11 +77,9 @@ func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) 
 	return quotas
 }
 
-func (r *runs) of(p mesh.ProviderID) []runState { return r.state[r.plan.First(p):][:r.plan.RunsOf(p)] }
-
 // anyEnded reports whether one of the provider's runs has met a failure.
 func (r *runs) anyEnded(p mesh.ProviderID) bool {
-	return slices.ContainsFunc(r.of(p), func(s runState) bool { return s >= failedExtra })
+	return slices.ContainsFunc(r.state[r.plan.First(p):][:r.plan.RunsOf(p)], func(s runState) bool { return s != clean })
 }
 
 // report settles a run's allotment against what its slot reported.
@@ -93,8 +90,6 @@ func (r *runs) report(run int, allotted uint8, result batch.Result) {
 		r.state[run] = ended
 	case result.End.Failed():
 		r.state[run] = max(r.state[run], failedExtra)
-	case result.Passes > 0:
-		r.state[run] = max(r.state[run], clean)
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 		s.queue = s.queue[1:]
 		run, attempt := int(uint32(packed)>>8), uint8(packed)
 		m, state := &s.marks[run], s.runs.state[run]
-		if (state < failedExtra || state == failedExtra && attempt == 0) && (!m.end.Failed() || attempt < m.failedAt) {
+		if (state == clean || state == failedExtra && attempt == 0) && (!m.end.Failed() || attempt < m.failedAt) {
 			return Ask{run, int(attempt), s.plan.Provider(run), moment}, true
 		}
 	}
@@ -180,7 +180,7 @@ func (s *Sheet) results() []batch.Result {
 		if m.failedAt == result.Passes && m.voided&(1<<m.failedAt) == 0 {
 			result.End = m.end
 		}
-		if state < failedExtra || state == failedExtra && result.Passes == 0 {
+		if state == clean || state == failedExtra && result.Passes == 0 {
 			results[run] = result
 		}
 	}

@@ -60,7 +60,6 @@ func (w *world) pickAuditors() {
 		a := &auditor{w: w, id: id, secret: secret, offset: w.between(-roundTrip, roundTrip), known: w.verdicts[0], made: map[position]read{}}
 		a.seams.Observe = func(o challenge.Observation) {
 			a.made[position{o.Epoch, o.Slot, o.Run, o.Attempt}] = a.answering
-			a.count(o.Provider, o.Epoch, o.Slot)
 		}
 		w.auditors = append(w.auditors, a)
 		w.at(-2*answerTime, a.start)
@@ -171,12 +170,11 @@ func (a *auditor) linked(roster mesh.Roster) bool {
 // begin decides what a read will meet, and when.
 func (a *auditor) begin(r audit.Read) {
 	w, m := a.w, a.machine
-	if !r.Kind.Challenge() {
-		epoch, slot, _ := w.schedule.At(a.clock())
-		if a.runs[epoch] == 0 { // it has lost its seat, and its last slot is still open
-			epoch, slot = epoch-1, mesh.Slot(w.schedule.Slots-1)
-		}
-		a.count(r.Provider, epoch, slot)
+	epoch, slot, _ := w.schedule.At(a.clock())
+	if a.runs[epoch] == 0 { // it has lost its seat, and its last slot is still open
+		epoch, slot = epoch-1, mesh.Slot(w.schedule.Slots-1)
+	}
+	if a.count(r.Provider, epoch, slot); !r.Kind.Challenge() {
 		a.countInquiry(epoch, slot, len(w.auditors))
 	}
 	// Pings go by the roster of the latest slot, which may change before the read ends.
