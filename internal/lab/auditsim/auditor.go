@@ -14,6 +14,8 @@ import (
 
 const (
 	roundTrip = 50 * time.Millisecond
+	// leastStep is a lateness that the link must bear.
+	leastStep = 240 * time.Millisecond
 	// retryTime is for how long a read is tried again while its path is cut.
 	retryTime = answerTime * 3 / 4
 )
@@ -147,7 +149,11 @@ func (a *auditor) step(m *audit.Machine) {
 	for _, b := range effects.Batches {
 		w.publish(a, b)
 	}
-	w.at(w.now+effects.Wake.Sub(a.clock()), again)
+	pause := effects.Wake.Sub(a.clock())
+	if !w.Punctual {
+		pause = max(pause, leastStep)
+	}
+	w.at(w.now+pause, again)
 }
 
 // Answers implements audit.Peers. A ping that is sent during a cut arrives as that ends.

@@ -29,6 +29,9 @@ const (
 type Options struct {
 	// Auditors is the size of the first roster, or 0 to leave it to the seed.
 	Auditors int
+	// Punctual has auditors step just when they ask to, as one seed in eight does
+	// anyway. The others step at most once in leastStep, and run several times as fast.
+	Punctual bool
 	// Trace, if not nil, is told what the seed picked, and each verdict.
 	Trace io.Writer
 }
@@ -74,6 +77,7 @@ type world struct {
 // Run runs one seed, and returns the first promise that it saw broken.
 func Run(archives *Archives, seed uint64, options Options) (Counts, error) {
 	w := &world{Options: options, rand: rand.New(rand.NewPCG(seed, 0))}
+	w.Punctual = w.Punctual || seed%8 == 0
 	var err error
 	if w.archive, err = archives.pick(w.rand, options.Auditors); err != nil {
 		return Counts{}, err

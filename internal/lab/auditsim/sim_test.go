@@ -51,7 +51,7 @@ func TestPromisesHoldOnEverySeed(t *testing.T) {
 func TestRunsThatOnceFailed(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
 	for seed, auditors := range map[uint64]int{526: 0, 231: 0, 1464: 0, 286: 31} {
-		if _, err := Run(archives, seed, Options{Auditors: auditors}); err != nil {
+		if _, err := Run(archives, seed, Options{Auditors: auditors, Punctual: true}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
