@@ -13,6 +13,7 @@ a free list stands in for the goroutines. `audit.Runner` drives it for real, and
 Exchange and agreement are modelled by who reaches whom. Running the real replica too would tie two state spaces together, and that one has a simulation of its own.
 
 A first version stepped every 20 ms, and a seed cost 0.4 s. Sleeping until the next challenge's moment cut that to about 0.15 s, and spares a small real mesh the same wake-ups.
+Stepping most auditors up to 240 ms late, which the link must bear anyway, halved it again.
 
 ## What it found
 
@@ -23,6 +24,7 @@ Each of these was in code that had passed its own tests, minutes after it was wr
 | Scoring reused the last failed provider's accusers for each flawless one after it. All auditors then looked cut off, and a dead provider with 5 accusers of 5 was only disputed. | 7 of 3,000 seeds |
 | An auditor that lost its providers just as a backlog of batches arrived found their authors idle. Only one unreadable batch a slot now counts. | 1 of 3,000 |
 | With liars answering pings on both sides of a split, each side was linked, and found the other's tickets unreadable. Both must now have passed most of their runs. | 3 of 1,000, with 31 auditors |
+| Spot checks came to prefer providers with room for a read, which are those that fail the checker. One such provider and `f` liars made an honest auditor idle. Only an unbiased choice now counts. | 2 of 1,000 |
 
 Three other failures were the checks' own: a stall in a read's last fifth, a roster that changed during a read, and an auditor that had lost its seat.
 

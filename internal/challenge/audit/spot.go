@@ -48,9 +48,13 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		if d.termOf(b.Epoch) == nil {
 			return
 		}
-		runs = slices.DeleteFunc(runs, func(run int) bool { return !d.idleRoom(plan.Provider(run)) })
+		// The providers with room are often those that fail this auditor, so a choice
+		// made by room can show a false ticket, but not that none can be read.
+		crowded := func(run int) bool { return !d.idleRoom(plan.Provider(run)) }
+		fair := !slices.ContainsFunc(runs[:min(len(runs), ticketTries)], crowded)
+		runs = slices.DeleteFunc(runs, crowded)
 		if drawing := d.drawingOf(plan, b); drawing != nil && len(runs) > 0 {
-			e.testTickets(plan, drawing, b, runs[:min(len(runs), ticketTries)])
+			e.testTickets(plan, drawing, b, runs[:min(len(runs), ticketTries)], fair)
 		}
 	}
 	d.queue(e)
@@ -82,7 +86,7 @@ func (d *Desk) drawingOf(plan *challenge.Plan, b *batch.Batch) *challenge.Drawin
 }
 
 // testTickets judges the peer by the first of runs that can be read.
-func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *batch.Batch, runs []int) {
+func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *batch.Batch, runs []int, fair bool) {
 	if e.spare(plan.Provider(runs[0])) <= 0 { // it has gone since the first try
 		return
 	}
@@ -103,8 +107,8 @@ func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *
 		case a.Outcome == mesh.Pass:
 			e.idle[b.Author] = true
 		case len(runs) > 1:
-			e.testTickets(plan, drawing, b, runs[1:])
-		case a.Outcome.Failed() && e.reaching && peerReaching && checks.slot != e.slot:
+			e.testTickets(plan, drawing, b, runs[1:], fair)
+		case a.Outcome.Failed() && fair && e.reaching && peerReaching && checks.slot != e.slot:
 			// Unless both reach most providers, they may be on two sides of a split.
 			checks.slot = e.slot
 			if checks.unreadable++; checks.unreadable >= unreadableBatches && checks.good == 0 {

@@ -50,8 +50,9 @@ func TestPromisesHoldOnEverySeed(t *testing.T) {
 // A dead provider was disputed in the first, and an honest auditor found idle in the others.
 func TestRunsThatOnceFailed(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
-	for seed, auditors := range map[uint64]int{526: 0, 231: 0, 1464: 0, 286: 31} {
-		if _, err := Run(archives, seed, Options{Auditors: auditors, Punctual: true}); err != nil {
+	punctual := Options{Punctual: true}
+	for seed, options := range map[uint64]Options{526: punctual, 231: punctual, 1464: punctual, 286: {Auditors: 31, Punctual: true}, 334: {}} {
+		if _, err := Run(archives, seed, options); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
