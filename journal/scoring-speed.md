@@ -55,3 +55,5 @@ Slanderers could have forced the same delay. Now a first pass finds whom the loo
 are always examined, unless silence alone fails them; the rest only within 20,000 look-ups, which covers all of a small mesh.
 The cost is the limit stated in `docs/scoring.md`. The first class has no bound: it costs 1.5 ms for each provider that has
 both released placements and enough bad data to fail.
+
+This entry describes the first release. [scoring-ahead.md](scoring-ahead.md) replaced its cells with bit planes, and rules 3 need no look-ups.

@@ -68,7 +68,6 @@ func BenchmarkDay(b *testing.B) {
 				}
 				with := liveBytes()
 				runtime.KeepAlive(draft)
-				draft = nil
 				b.ReportMetric(float64(with-liveBytes())/1e6, "MB-held")
 			})
 			// The worst for a draft is a set without the last batch that it has from each liar.

@@ -153,7 +153,7 @@ func slowRow(rules Rules, row verdict.ProviderRow, seen []slowCount, auditors []
 		weight := int64(auditors[seat].Weight)
 		passes, failures = passes+weight*c.Passes, failures+weight*c.Tally().Failures
 	}
-	if row.Score = 0; !row.Unverified && !(rules.Waits && row.Disputed) && passes > 0 {
+	if row.Score = 0; !row.Unverified && (!rules.Waits || !row.Disputed) && passes > 0 {
 		row.Score = uint32(passes * unit / (passes + failures))
 	}
 	return row
