@@ -94,10 +94,11 @@ func newRig(t *testing.T, secure bool, edit func(config *fetch.Config, url *stri
 	} else {
 		server.Start()
 	}
-	go (&datagram.Server{ //nolint:errcheck // it ends with the test
+	datagrams := &datagram.Server{
 		Store: func([]byte) datagram.Store { return h }, MaxWaiting: 8, Patience: time.Hour,
 		Lose: func(datagram.Store, int) bool { h.packets.Add(1); return h.blocked.Load() },
-	}).Serve(t.Context(), socket)
+	}
+	go func() { _ = datagrams.Serve(t.Context(), socket) }()
 
 	providers := catalogtest.Providers(1)
 	if providers[0].URL = server.URL; edit != nil {
