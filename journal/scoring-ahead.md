@@ -75,4 +75,7 @@ What each change gave, from the table and from profiles:
 
 ## What is left
 
-Liars that show their batches only at cutoff are read then. With their batches full of noise that should add up to 0.6 s, beside as much again to validate them; we did not measure it.
+Liars that show their batches only at cutoff are read then. On the bad day that costs no more than the other set above. In `Day/worst` all 99 give each
+run another result than its neighbours', which makes the set 50 MB. On a busy machine, where the bad day took 0.36 to 0.41 s and its outsider 3.3 s, that took
+0.41 s if they had been heard, 0.90 s if not, and the outsider 4.8 s. The draft held 23 MB. Nearly all of the excess is Rice decoding, at about 8 ns a stretch.
+A format that lists a dense group as a plain bitmap would remove it for honest auditors, but liars choose their coding.

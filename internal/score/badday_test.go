@@ -24,7 +24,8 @@ type day struct {
 	auditors int
 	bad      bool // a third of the auditors lie, and providers have the conditions below
 	jobs     int
-	losses   int // claims by honest auditors, which are confirmed; some are of the same copy
+	worst    bool // every liar gives each run another result than its neighbours', which is the most to unpack
+	losses   int  // claims by honest auditors, which are confirmed; some are of the same copy
 }
 
 // The conditions of providers on a bad day, each up to a percentile.
@@ -40,15 +41,16 @@ const (
 // for an outsider, who starts from the published files. Run it with -cpu 1.
 func BenchmarkDay(b *testing.B) {
 	for _, d := range []day{
-		{"calm", 300, false, 21_000, 0},
-		{"bad", 300, true, 63_000, 20_000},
-		{"bad-minute", 300, true, 1050, 20_000},
-		{"calm-1000", 1000, false, 21_000, 0},
-		{"bad-1000", 1000, true, 63_000, 20_000},
+		{name: "calm", auditors: 300, jobs: 21_000},
+		{name: "bad", auditors: 300, bad: true, jobs: 63_000, losses: 20_000},
+		{name: "worst", auditors: 300, bad: true, worst: true, jobs: 63_000, losses: 20_000},
+		{name: "bad-minute", auditors: 300, bad: true, jobs: 1050, losses: 20_000},
+		{name: "calm-1000", auditors: 1000, jobs: 21_000},
+		{name: "bad-1000", auditors: 1000, bad: true, jobs: 63_000, losses: 20_000},
 	} {
 		b.Run(d.name, func(b *testing.B) {
 			in := d.input(b)
-			all, want := in, must(Compute(in))
+			want := must(Compute(in))
 			d.check(b, want)
 			same := func(b *testing.B, in Input, want *verdict.Table) {
 				if must(Compute(in)).Root() != want.Root() {
@@ -70,20 +72,29 @@ func BenchmarkDay(b *testing.B) {
 				runtime.KeepAlive(draft)
 				b.ReportMetric(float64(with-liveBytes())/1e6, "MB-held")
 			})
-			// The worst for a draft is a set without the last batch that it has from each liar.
-			other := in
-			other.Set = inputs.New(in.Set.Epoch, in.Set.Adopt, slices.DeleteFunc(slices.Clone(in.Set.Batches), func(b *batch.Batch) bool {
-				return b.Slot == slots-1 && int(b.Author) < mesh.Faulty(d.auditors)
-			}), nil)
-			for name, in := range map[string]Input{"own-set": in, "other-set": other} {
-				want := must(Compute(in))
-				b.Run(name, func(b *testing.B) {
+			without := func(omit func(*batch.Batch) bool) Input {
+				less, liars := in, mesh.AuditorID(mesh.Faulty(d.auditors))
+				less.Set = inputs.New(in.Set.Epoch, in.Set.Adopt, slices.DeleteFunc(slices.Clone(in.Set.Batches), func(b *batch.Batch) bool {
+					return b.Author < liars && omit(b)
+				}), nil)
+				return less
+			}
+			for _, c := range []struct {
+				name          string
+				heard, agreed Input
+			}{
+				{"own-set", in, in},
+				{"other-set", in, without(func(b *batch.Batch) bool { return b.Slot == slots-1 })}, // so every liar is read again
+				{"liars-unheard", without(func(*batch.Batch) bool { return true }), in},
+			} {
+				b.Run(c.name, func(b *testing.B) {
+					want := must(Compute(c.agreed))
 					b.ReportAllocs()
 					for b.Loop() {
 						b.StopTimer()
-						in.Draft = draftOf(all)
+						c.agreed.Draft = draftOf(c.heard)
 						b.StartTimer()
-						same(b, in, want)
+						same(b, c.agreed, want)
 					}
 				})
 			}
@@ -192,7 +203,9 @@ func (r *reporter) epoch() (batches []*batch.Batch) {
 			}
 			for run := range results {
 				if results[run] = (batch.Result{}); !ended[seat][run] {
-					results[run] = r.result(seat, slot, r.luck[r.plan.Provider(run)])
+					if results[run] = r.result(seat, slot, r.luck[r.plan.Provider(run)]); r.worst && seat < r.liars() {
+						results[run] = batch.Result{Passes: uint8(1 + run%4)}
+					}
 					ended[seat][run] = results[run].End.Failed()
 				}
 			}
