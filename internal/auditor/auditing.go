@@ -23,7 +23,7 @@ func (n *node) openRunner() {
 		Fetch:  fetch.Config{Allow: n.cfg.Allow, Sources: n.cfg.Sources, Dial: n.seams.DialProvider},
 		Module: n.module,
 	}
-	n.router = route.New(route.Config{Network: n.providers, Schedule: n.schedule, Redirect: n.seams.RedirectDatagrams, Log: n.log})
+	n.router = route.New(route.Config{Network: n.providers, Schedule: n.schedule, View: n.view, Redirect: n.seams.RedirectDatagrams, Log: n.log})
 	cfg := audit.Config{
 		Setup:   audit.Setup{Genesis: n.cfg.Genesis, Secrets: n.cfg.secrets(), View: n.view, Vouchers: &n.vouchers, Records: n.records, Tips: &n.tips, Watch: n.router},
 		Publish: n.submit, Peers: pinger{n}, Transport: n.router, Rerun: n.providers.Rerun,

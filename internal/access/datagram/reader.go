@@ -17,7 +17,8 @@ import (
 const (
 	// triesPerAnswer is how many times a request may be sent, evenly spaced, within its patience.
 	triesPerAnswer = 8
-	// unheardAfter is how many tries may bring neither the proof nor word of it before that is reported.
+	// unheardAfter is how many tries may bring neither the proof nor word of it before
+	// that is reported. An Expected read has one more.
 	unheardAfter = 2
 	// narrowReads is for how many reads a daemon is asked for pieces, once a whole proof has gone missing.
 	narrowReads = 64
@@ -51,8 +52,10 @@ const (
 	// Unavailable means that the daemon's store failed.
 	Unavailable
 	// Unheard means that datagrams do not seem to get through. It comes at most
-	// once. Nothing more is sent, but a late answer is still taken.
+	// once. The read goes on, at half the pace.
 	Unheard
+	// Greeted ends a Greeting: a daemon is there, and its cookie is known.
+	Greeted
 	// Expired means that the read's patience has run out.
 	Expired
 )
@@ -63,7 +66,11 @@ type Read[T any] struct {
 	Item        mesh.ItemID
 	Size, Chunk uint64
 	Patience    time.Duration
-	Note        T
+	// Expected says that the daemon has answered before.
+	Expected bool
+	// Greeting asks for nothing but a cookie, of a daemon that has given none.
+	Greeting bool
+	Note     T
 
 	tag      uint64
 	socket   int
@@ -72,6 +79,7 @@ type Read[T any] struct {
 	sent     uint8 // tries on a timer
 	renewed  bool  // a cookie has been answered since the last of those
 	working  bool  // the daemon has the request, so a connection would be a second chance
+	unheard  bool
 	ended    bool
 	pieces   uint8 // a bit for each that is in proof
 	proof    *[content.MaxChunkProof]byte
@@ -213,12 +221,16 @@ func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event
 	case !now.Before(read.deadline):
 		r.End(read)
 		tell(read, Expired, nil)
-	case read.sent >= unheardAfter && !read.working:
-		tell(read, Unheard, nil)
-	default:
+	case read.working || read.sent < unheardAfter || read.sent == unheardAfter && read.Expected:
 		return r.try(now, read)
+	case read.unheard:
+		read.renewed = false
+		r.send(read)
+	default:
+		read.unheard = true
+		tell(read, Unheard, nil)
 	}
-	return read.deadline
+	return now.Add(min(2*read.Patience/triesPerAnswer, read.deadline.Sub(now)))
 }
 
 // take acts on one datagram. Its sender is not checked: only the daemon knows the tag.
@@ -232,6 +244,10 @@ func (r *Reader[T]) take(b []byte, tell func(*Read[T], Event, []byte)) {
 	event, data := Wrong, []byte(nil)
 	switch a.kind {
 	case kindCookie:
+		if read.Greeting {
+			event = Greeted
+			break
+		}
 		if !read.renewed {
 			read.renewed = true
 			r.send(read)

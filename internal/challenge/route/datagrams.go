@@ -13,11 +13,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A provider that datagrams did not reach is left to connections for one slot,
-// and for restGrowth times as long after each further miss, up to longestRest slots.
-// One miss after a proof costs no rest: that is more likely overload, which
-// connections would make worse.
+// A connection costs both sides five times what a datagram does. So if datagrams
+// are lost to overload, turning to connections makes it worse, and these limit that.
 const (
+	// fullCredit is how many reads in a row a daemon that has answered may miss
+	// before its datagrams count as blocked.
+	fullCredit = 2
+	// maxFallbacks caps the connections under way for daemons that have credit.
+	maxFallbacks = 256
+	// A provider with no credit, which then passes over a connection, is left to
+	// connections for one slot. Each further time it is restGrowth times as long,
+	// up to longestRest slots.
 	restGrowth  = 4
 	longestRest = 256
 )
@@ -27,9 +33,10 @@ type daemon struct {
 	url    string // that the rest is about
 	place  fetch.Place
 	peer   *datagram.Peer // nil if datagrams are never sent to it
-	proved bool           // its last datagram exchange that settled anything gave a proof
-	rest   int            // in slots, after its last miss
-	resume time.Time      // the end of that
+	credit int
+	proved bool      // it has given a proof since it last had no credit
+	rest   int       // in slots, the last time
+	resume time.Time // the end of that
 }
 
 // flight is a read that has been sent as a datagram.
@@ -39,6 +46,8 @@ type flight struct {
 	// hangUp is set once a connection is making the read too. The first to end settles it.
 	hangUp  context.CancelFunc
 	settled bool
+	// unaided is set if it needed a connection, and there was no room for one.
+	unaided bool
 }
 
 // daemon returns what is known of a read's provider, at its present address.
@@ -63,7 +72,7 @@ func (d *daemon) takes(read *audit.Read, now time.Time) bool {
 // send begins a read as a datagram, after looking up the provider's name if it must.
 func (r *Router) send(ctx context.Context, now time.Time, read *audit.Read, d *daemon) {
 	exchange := &datagram.Read[flight]{
-		Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize,
+		Expected: d.credit > 0, Greeting: read.Size == 0, Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize,
 		Note: flight{Read: *read, deadline: now.Add(read.Patience)},
 	}
 	if d.peer.Addr.IsValid() && !d.place.Named() {
@@ -94,9 +103,10 @@ func (r *Router) redirect(addr netip.AddrPort) netip.AddrPort {
 func (r *Router) sendTo(ctx context.Context, now time.Time, exchange *datagram.Read[flight], addr netip.AddrPort) {
 	exchange.Peer.Addr, exchange.Patience = addr, exchange.Note.deadline.Sub(now)
 	if addr.IsValid() && r.datagrams.Begin(now, exchange) == nil {
-		r.stats.datagram.Add(1)
-	} else {
-		r.turnToConnection(ctx, now, exchange, exchange.Patience)
+		return
+	}
+	if !exchange.Greeting {
+		r.turnToConnection(ctx, exchange, exchange.Patience)
 	}
 }
 
@@ -105,25 +115,34 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 	f := &exchange.Note
 	d, outcome := &r.daemons[f.Provider], mesh.NoAnswer
 	switch {
-	case event == datagram.Proved:
-		if outcome = mesh.Pass; f.hangUp == nil {
-			d.proved, d.rest = true, 0
+	case exchange.Greeting:
+		if r.datagrams.End(exchange); event == datagram.Greeted {
+			d.credit = fullCredit
 		}
+		return
+	case event == datagram.Proved:
+		outcome, d.credit, d.proved, d.rest = mesh.Pass, fullCredit, true, 0
 	case f.hangUp != nil:
 		return
+	case event == datagram.Expired && f.unaided: // only a connection could have shown whose fault it was
+		outcome = mesh.NotAsked
+		d.miss()
 	case event == datagram.Expired:
 	case event != datagram.Unheard && d.speaksFor(f):
 		if event == datagram.Wrong {
 			outcome = mesh.BadData
 		}
+	case event == datagram.Unheard && exchange.Expected && r.fallbacks >= maxFallbacks:
+		f.unaided = true
+		return
 	default:
 		// Trying a path that has not worked must not use up the provider's time.
 		patience := f.Patience
-		if d.proved {
+		if exchange.Expected {
 			patience = f.deadline.Sub(now)
 		}
 		r.stats.unheard.Add(1)
-		r.turnToConnection(ctx, now, exchange, patience)
+		r.turnToConnection(ctx, exchange, patience)
 		return
 	}
 	if f.settled = true; f.hangUp != nil {
@@ -139,21 +158,34 @@ func (d *daemon) speaksFor(f *flight) bool {
 	return d.proved && !d.place.Secure && f.View.Source(f.Provider).Else == nil
 }
 
-// turnToConnection makes a read again as an ordinary one, and rests the provider's datagrams.
-func (r *Router) turnToConnection(ctx context.Context, now time.Time, exchange *datagram.Read[flight], patience time.Duration) {
+func (d *daemon) miss() {
+	d.credit = max(d.credit-1, 0)
+	d.proved = d.proved && d.credit > 0
+}
+
+// turnToConnection makes a read again as an ordinary one.
+func (r *Router) turnToConnection(ctx context.Context, exchange *datagram.Read[flight], patience time.Duration) {
 	f := &exchange.Note
-	if d := &r.daemons[f.Provider]; d.proved {
-		d.proved = false
-	} else if !now.Before(d.resume) {
-		d.rest = min(max(d.rest*restGrowth, 1), longestRest)
-		d.resume = now.Add(time.Duration(d.rest) * r.config.Schedule.SlotLength())
-	}
 	read := f.Read
 	read.Patience = patience
+	if exchange.Expected {
+		r.fallbacks++
+	}
 	ctx, f.hangUp = context.WithCancel(ctx)
-	r.connect(ctx, read, false, func(mesh.Outcome) bool {
+	r.connect(ctx, read, false, func(outcome mesh.Outcome) bool {
+		if exchange.Expected {
+			r.fallbacks--
+		}
 		f.hangUp()
 		r.datagrams.End(exchange)
-		return !f.settled
+		if f.settled {
+			return false
+		}
+		d, now := &r.daemons[f.Provider], time.Now()
+		if d.miss(); d.credit == 0 && outcome == mesh.Pass && !now.Before(d.resume) {
+			d.rest = min(max(d.rest*restGrowth, 1), longestRest)
+			d.resume = now.Add(time.Duration(d.rest) * r.config.Schedule.SlotLength())
+		}
+		return true
 	})
 }

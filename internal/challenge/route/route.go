@@ -34,6 +34,8 @@ const maxKept = 6000
 type Config struct {
 	Network  *audit.Network
 	Schedule mesh.Schedule
+	// View is audit.Setup.View. If it is nil, no daemon is greeted.
+	View func(epoch mesh.Epoch, seq uint64) (audit.View, error)
 	// Redirect, if set, gives the address that datagrams go to in place of one that
 	// passed the guard. It is to them what fetch.Config.Dial is to connections, and
 	// none are sent if only that is set.
@@ -49,6 +51,8 @@ type Router struct {
 	datagrams *datagram.Reader[flight]
 	kept      *fetch.Pool
 	daemons   []daemon // by provider
+	fallbacks int      // connections under way for daemons that have credit
+	greeting  greeting
 	polled    time.Time
 	timer     *time.Timer
 	workers   sync.WaitGroup
@@ -82,7 +86,7 @@ func (r *Router) Close() {
 // Open is told of each slot before its first challenge.
 func (r *Router) Open(slot mesh.Slot, plan *challenge.Plan) {
 	r.suspicion.open(slot, plan)
-	r.stats.suspects.Store(uint64(len(r.suspicion.suspects)))
+	r.stats.suspects.Store(uint64(r.suspicion.count()))
 	if r.suspicion.cheap && len(r.daemons) < plan.Providers() {
 		r.daemons = append(r.daemons, make([]daemon, plan.Providers()-len(r.daemons))...)
 	}
@@ -96,27 +100,29 @@ func (r *Router) Suspects() batch.Set { return r.suspicion.report() }
 
 // Learn takes the rows of the latest verdict.
 func (r *Router) Learn(rows []verdict.ProviderRow) {
-	r.suspicion.failed = map[mesh.ProviderID]bool{}
+	var failed []mesh.ProviderID
 	for i := range rows {
 		if rows[i].Standing.Failed() {
-			r.suspicion.failed[rows[i].ID] = true
+			failed = append(failed, rows[i].ID)
 		}
 	}
+	r.suspicion.learn(failed)
 }
 
-// Begin starts reads. Those of inquiries are always ordinary.
+// Begin starts reads. A recheck is always ordinary, since it asks whether clients can have a copy.
 func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 	now := time.Now()
 	for i := range reads {
 		read, way := &reads[i], always
-		if read.Kind.Challenge() {
+		if read.Kind != audit.Recheck && int(read.Provider) < len(r.daemons) {
 			way = r.suspicion.choose(read.Provider)
 		}
 		if way == always {
 			r.connect(ctx, *read, false, nil)
-		} else if d := r.daemon(read); way == sample {
+		} else if d := r.daemon(read); way == sample && read.Kind.Challenge() {
 			r.sample(ctx, *read, d)
 		} else if d.takes(read, now) {
+			r.stats.datagram.Add(1)
 			r.send(ctx, now, read, d)
 		} else {
 			r.connect(ctx, *read, d.place.Secure, nil)
@@ -127,7 +133,7 @@ func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 // sample makes an ordinary read in place of a cheap one. Failing it is worth a
 // report only if the provider has a cheap path to hide behind.
 func (r *Router) sample(ctx context.Context, read audit.Read, d *daemon) {
-	if !d.proved && !d.place.Secure {
+	if d.credit == 0 && !d.place.Secure {
 		r.connect(ctx, read, false, nil)
 		return
 	}
@@ -192,6 +198,7 @@ func (r *Router) Wait(ctx context.Context, d time.Duration, tell answer) {
 	r.datagrams.Poll(now, func(read *datagram.Read[flight], event datagram.Event, data []byte) {
 		r.hearDatagram(ctx, now, read, event, data, tell)
 	})
+	r.greet(ctx, now)
 	r.stats.received.Store(r.datagrams.Received)
 	r.stats.sent.Store(r.datagrams.Sent)
 	r.mu.Lock()

@@ -148,7 +148,7 @@ func (r *rig) made(requests int32) {
 	}
 }
 
-func TestSamplesInquiriesAndFailedProvidersTakeTheOrdinaryPath(t *testing.T) {
+func TestSamplesRechecksAndSuspectsThatFailTakeTheOrdinaryPath(t *testing.T) {
 	r := newRig(t, false, nil)
 	r.refusing.Store(true)
 	r.challenge(mesh.Pass)
@@ -159,7 +159,17 @@ func TestSamplesInquiriesAndFailedProvidersTakeTheOrdinaryPath(t *testing.T) {
 	if r.expect(audit.Planned, sampling, mesh.NoAnswer); r.Suspects().Len() != 1 {
 		t.Error("a failed sample was not reported")
 	}
-	r.Learn([]verdict.ProviderRow{{Standing: verdict.FailedRate}})
+	failed := []verdict.ProviderRow{{Standing: verdict.FailedRate}}
+	r.Learn(failed)
+	r.expect(audit.FollowUp, sampling, mesh.Pass) // failing alone is no ground for suspicion
+	for range enoughReports {
+		report := new(batch.Batch)
+		report.Epoch, report.Suspects = 1, batch.NewSet([]int{0})
+		r.Hear(report)
+	}
+	r.Learn(failed)
+	r.Open(0, must(challenge.NewPlan(r.view.Catalog, 9)))
+	r.Learn(failed)
 	r.challenge(mesh.NoAnswer)
 	r.Learn([]verdict.ProviderRow{{Standing: verdict.Passing}})
 	r.challenge(mesh.Pass)
@@ -234,5 +244,42 @@ func TestDatagramsFollowNamesAndObeyTheGuard(t *testing.T) {
 				t.Errorf("named %v, allowed %v: %d datagrams", named, allowed, r.packets.Load())
 			}
 		}
+	}
+}
+
+func TestDatagramsLostToOverloadDoNotAllBecomeConnections(t *testing.T) {
+	r := newRig(t, false, nil)
+	r.challenge(mesh.Pass)
+	r.blocked.Store(true)
+	r.delay.Store(int64(3 * time.Second))
+	reads, outcomes := make([]audit.Read, maxFallbacks+50), map[mesh.Outcome]int{}
+	for i := range reads {
+		reads[i] = audit.Read{View: &r.view, Target: batch.Target{Item: r.id, Size: r.item.Size}.Around(0, 1), Patience: 2 * time.Second}
+	}
+	r.Begin(t.Context(), reads)
+	for ended := 0; ended < len(reads); {
+		r.Wait(t.Context(), time.Millisecond, func(_ audit.ReadID, outcome mesh.Outcome, _ []byte) { ended++; outcomes[outcome]++ })
+	}
+	if outcomes[mesh.NoAnswer] > maxFallbacks || r.Stats().Ordinary > maxFallbacks {
+		t.Errorf("%+v ended as %v", r.Stats(), outcomes)
+	}
+	r.blocked.Store(false)
+	before := r.Stats().Ordinary
+	if r.challenge(mesh.Pass); r.Stats().Ordinary != before {
+		t.Error("a provider that failed on both paths was left to connections")
+	}
+}
+
+func TestDaemonsAreGreetedBeforeTheFirstEpoch(t *testing.T) {
+	r := newRig(t, false, nil)
+	r.config.Schedule = mesh.NewSchedule(time.Now().Add(4*time.Minute), 10*time.Minute)
+	r.config.View = func(mesh.Epoch, uint64) (audit.View, error) { return r.view, nil }
+	r.greet(t.Context(), time.Now().Add(-time.Minute+time.Second))
+	for r.daemons[0].credit == 0 {
+		r.Wait(t.Context(), time.Millisecond, nil)
+	}
+	before := r.packets.Load()
+	if r.challenge(mesh.Pass); r.packets.Load() != before+2 {
+		t.Errorf("the first challenge took %d packets", r.packets.Load()-before)
 	}
 }

@@ -37,7 +37,7 @@ const (
 // A secret sample of all challenges is. An auditor reports the providers that
 // fail its samples. With enough reports a provider is suspect, and all its
 // challenges are ordinary, until a verdict has judged a whole epoch of them.
-// So are those of a provider that failed the last verdict.
+// If it fails that verdict they stay ordinary, until it passes one.
 type suspicion struct {
 	schedule mesh.Schedule
 	random   *rand.Rand // secret
@@ -49,9 +49,9 @@ type suspicion struct {
 
 	reports  map[mesh.ProviderID][]slotNumber
 	suspects map[mesh.ProviderID]slotNumber // the first slot in which each is clear
-	failed   map[mesh.ProviderID]bool
-	own      []mesh.ProviderID // to report
-	early    []*batch.Batch    // heard before there was a plan
+	failed   map[mesh.ProviderID]bool       // suspects that have failed every verdict since
+	own      []mesh.ProviderID              // to report
+	early    []*batch.Batch                 // heard before there was a plan
 }
 
 // slotNumber counts slots from epoch 0.
@@ -72,7 +72,7 @@ func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan) {
 	// Older batches have no room for reports.
 	s.cheap = batch.VersionUnder(charter) >= batch.V2 && float64(plan.Runs()) > affordableRate*s.schedule.SlotLength().Seconds()
 	for p, until := range s.suspects {
-		if until <= s.now {
+		if until+slotNumber(s.schedule.Slots) <= s.now { // a late verdict must still find it
 			delete(s.suspects, p)
 		}
 	}
@@ -85,6 +85,29 @@ func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan) {
 		s.hear(b)
 	}
 	s.early = nil
+}
+
+// learn takes the providers that failed the latest verdict. An auditor that has just
+// started cannot know which were suspects, and takes it that all were.
+func (s *suspicion) learn(failed []mesh.ProviderID) {
+	before := s.failed
+	s.failed = map[mesh.ProviderID]bool{}
+	for _, p := range failed {
+		if s.plan == nil || before[p] || s.suspects[p] != 0 {
+			s.failed[p] = true
+		}
+	}
+}
+
+// count returns how many providers are suspect.
+func (s *suspicion) count() int {
+	n := len(s.failed)
+	for p, until := range s.suspects {
+		if until > s.now && !s.failed[p] {
+			n++
+		}
+	}
+	return n
 }
 
 // stale allows for a batch being heard in the slot after its own, or the one after that.
@@ -102,7 +125,7 @@ const (
 // choose decides one challenge of the open slot.
 func (s *suspicion) choose(p mesh.ProviderID) way {
 	switch {
-	case !s.cheap || s.failed[p] || s.suspects[p] != 0:
+	case !s.cheap || s.failed[p] || s.suspects[p] > s.now:
 		return always
 	case s.random.IntN(sampleOdds*max(s.meshRuns(p), usualRuns)) < usualRuns:
 		return sample
@@ -159,7 +182,7 @@ func (s *suspicion) hear(b *batch.Batch) {
 		reports = append(reports, mesh.ProviderID(p))
 	}
 	for _, p := range s.rationed(reports) {
-		if s.suspects[p] != 0 {
+		if s.failed[p] || s.suspects[p] > s.now {
 			continue
 		}
 		s.reports[p] = append(s.reports[p], slot)

@@ -85,25 +85,26 @@ func TestRefusingOrdinaryReadsFailsWithinTwoEpochsAndLiarsCannotForceThemOnEvery
 				s.hear(b)
 			}
 			late = batches
-			if len(s.suspects) > all/10+cheats {
-				t.Fatalf("epoch %d: %d providers are suspect", epoch, len(s.suspects))
+			if s.count() > all/10+cheats {
+				t.Fatalf("epoch %d: %d providers are suspect", epoch, s.count())
 			}
 		}
-		s.failed = map[mesh.ProviderID]bool{}
+		var failed []mesh.ProviderID
 		for p, slots := range exposed {
 			if 15*slots >= 10*s.schedule.Slots {
-				s.failed[mesh.ProviderID(p)] = true
+				failed = append(failed, mesh.ProviderID(p))
 			} else if epoch >= 2 {
 				t.Errorf("epoch %d: cheat %d had only %d slots of ordinary reads", epoch, p, slots)
 			}
 		}
+		s.learn(failed)
 		suspectFlaky := 0
-		for p := range s.suspects {
-			if p >= cheats && p < flaky {
+		for p, until := range s.suspects {
+			if until > s.now && p >= cheats && p < flaky {
 				suspectFlaky++
 			}
 		}
-		t.Logf("epoch %d: %d cheats fail; %d providers are suspect, %d of them flaky", epoch, len(s.failed), len(s.suspects), suspectFlaky)
+		t.Logf("epoch %d: %d cheats fail; %d providers are suspect, %d of them flaky", epoch, len(s.failed), s.count(), suspectFlaky)
 		if suspectFlaky > (flaky-cheats)/10 {
 			t.Errorf("epoch %d: %d of those that drop 1%% are suspect", epoch, suspectFlaky)
 		}
