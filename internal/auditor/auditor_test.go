@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange"
@@ -342,5 +344,45 @@ func TestADamagedCertificateIsReplaced(t *testing.T) {
 	c.progress(3)
 	for path, data := range damaged {
 		c.eventually(path+" is replaced", func() bool { return !bytes.Equal(c.served(3, path), data) })
+	}
+}
+
+// The auditor starts from the verdict before the damaged one, and then jumps past that.
+func TestADamagedNewestVerdictIsReplacedAfterCatchingUpPastIt(t *testing.T) {
+	for name, at := range map[string]func(size int) int{"header": func(int) int { return 40 }, "certificate": func(size int) int { return size - 10 }} {
+		t.Run(name, func(t *testing.T) {
+			c := running(t, nil)
+			c.await(3, Final, 2)
+			c.stop(3)
+			e := must(verdict.DecodeHead(must(os.ReadFile(c.dataDir(3, PublicDir, layout.Latest))))).Epoch
+			files := []string{layout.Head(e), layout.Table(e), layout.Inputs(e), layout.Charter(c.Genesis.Charter.Hash())}
+			spoiled := map[string][]byte{}
+			for _, file := range files {
+				path := c.dataDir(3, PublicDir, file)
+				data, err := os.ReadFile(path)
+				if err != nil {
+					continue // an input set that it had yet to fetch
+				}
+				data[at(len(data))] ^= 1
+				spoiled[file] = data
+				if err := errors.Join(os.Remove(path), os.WriteFile(path, data, 0o600)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.await(1, Final, e+2)
+			c.start(3)
+			server := remote.NewServer("http://"+label(3, 2), asPeer(&http.Client{Transport: &http.Transport{DialContext: c.dial, DisableKeepAlives: true}}))
+			for _, file := range files[:3] { // even before it has fetched them
+				if data, _ := server.Get(t.Context(), file, 1<<20); spoiled[file] != nil && bytes.Equal(data, spoiled[file]) {
+					t.Errorf("the damaged %s is still served", file)
+				}
+			}
+			for _, file := range files[1:] {
+				c.eventually(file+" is replaced", func() bool { return bytes.Equal(c.served(3, file), c.served(1, file)) })
+			}
+			if err := verdict.NewPanel(c.Genesis.ID(), c.Genesis.Charter.Roster).VerifyHead(must(verdict.DecodeHead(c.served(3, files[0])))); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

@@ -70,18 +70,22 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 	d.latest.Store(&Announcement{Superseded: make(chan struct{})})
 	for _, e := range slices.Backward(d.epochs) {
 		head, err := d.Head(e)
-		if err != nil || !d.Has(layout.Table(e)) {
-			continue
+		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable && !errors.Is(err, fs.ErrNotExist) {
+			continue // it may be whole
 		}
-		if !d.Uncertified(head) {
+		intact := err == nil && !d.Uncertified(head)
+		if intact && d.Has(layout.Table(e)) {
 			// Pruning comes before any write, so that a lower keep frees a full disk.
 			if err := d.prune(head.Epoch); err != nil {
 				return nil, err
 			}
 			return d, d.announce(head)
 		}
-		if err := os.Remove(d.Path(layout.Head(e))); err != nil { // the gap is filled like any other
-			return nil, err
+		// Without its head an epoch is not served, and the gap is filled like any other.
+		if !intact {
+			if err := os.RemoveAll(d.Path(layout.Head(e))); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return d, nil

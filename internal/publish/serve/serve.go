@@ -128,7 +128,13 @@ func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalo
 		refuse(w, http.StatusBadRequest, "an epoch is a number")
 		return
 	}
-	switch e := mesh.Epoch(number); r.PathValue("file") {
+	e, file := mesh.Epoch(number), r.PathValue("file")
+	// Files without a head are left from a crash or from damage, and unchecked.
+	if (file == "table" || file == "inputs") && !d.Has(layout.Head(e)) {
+		refuseFor(w, fs.ErrNotExist)
+		return
+	}
+	switch file {
 	case "head":
 		serveFile(w, r, d.Path(layout.Head(e)), immutable)
 	case "table":
