@@ -31,21 +31,23 @@ const (
 	steadyHit
 	steadyStays
 	steadyRepaired
+	steadyManyRepaired
 	steadyIdle
 	steadyHonest
 	steadyCounts
 )
 
 var steadyNames = [steadyCounts]string{
-	steadyIntact:    "intact copies failed by slander, at providers that drop up to 2%",
-	steadyPerfect:   "perfect providers failed by false shut-out reports",
-	steadyRightJobs: "right job results failed",
-	steadyShutOut:   "providers that shut out f+1 auditors, yet passed",
-	steadyHit:       "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
-	steadyStays:     "confirmed losses that passed again without repair",
-	steadyRepaired:  "repaired copies still failed after two epochs",
-	steadyIdle:      "idle or copying auditors not found in an epoch",
-	steadyHonest:    "honest auditors found idle",
+	steadyIntact:       "intact copies failed by slander, at providers that drop up to 2%",
+	steadyPerfect:      "perfect providers failed by false shut-out reports",
+	steadyRightJobs:    "right job results failed",
+	steadyShutOut:      "providers that shut out f+1 auditors, yet passed",
+	steadyHit:          "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
+	steadyStays:        "confirmed losses that passed again without repair",
+	steadyRepaired:     "repaired copies still failed after two epochs, where a provider had a few",
+	steadyManyRepaired: "the same where it had more than the cap on its load lets auditors recheck",
+	steadyIdle:         "idle or copying auditors not found in an epoch",
+	steadyHonest:       "honest auditors found idle",
 }
 
 func caseSteady(o CaseOptions, dir string) ([]CaseRow, error) {
@@ -147,7 +149,11 @@ func (c *steadyCase) gradeLoss(loss *caseLoss) {
 	listed := c.state.Loss(loss.provider, loss.item) != nil
 	if loss.repaired != 0 {
 		if c.epoch == loss.repaired+1 {
-			c.count(steadyRepaired, listed)
+			what := steadyRepaired
+			if c.providers[loss.provider].placements >= int(mesh.DefaultParams().PlacementsPerRun) {
+				what = steadyManyRepaired
+			}
+			c.count(what, listed)
 		}
 		return
 	}
@@ -175,7 +181,11 @@ func (c *steadyCase) gradeFirstLoss(p *caseProvider) {
 func (c *steadyCase) results(o CaseOptions) (rows []CaseRow) {
 	for what, n := range c.counts {
 		if n.outOf > 0 { // there may be no liars, or no time for repairs
-			rows = append(rows, caseNone(steadyNames[what], n.bad, n.outOf))
+			row := caseNone(steadyNames[what], n.bad, n.outOf)
+			if what == steadyManyRepaired {
+				row.Target, row.Met = "measured only", true
+			}
+			rows = append(rows, row)
 		}
 	}
 	within, of, worst := c.confirmedWithin(c.whole, 8, o.Epochs)

@@ -15,8 +15,7 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	}
 	for _, row := range rows {
 		t.Logf("%s: %s", row.Name, row.Measured)
-		// The 99% is for 300 auditors: a tenth of them visit a copy a tenth as often.
-		if !row.Met && row.Target != "99%" {
+		if !row.Met {
 			t.Errorf("missed: %s", row.Name)
 		}
 	}
