@@ -36,11 +36,12 @@ type author struct {
 
 // Agenda is not safe for concurrent use.
 type Agenda struct {
-	mesh     mesh.Hash
-	vouchers *docket.Vouchers
-	state    *docket.State
-	settled  mesh.Epoch // of the verdict that state came from
-	tick     int32      // slots begun
+	mesh        mesh.Hash
+	vouchers    *docket.Vouchers
+	state       *docket.State
+	settled     mesh.Epoch // of the verdict that state came from
+	tick        int32      // slots begun
+	silentSlots int32      // of the latest Occasion
 
 	entries  []*entry // oldest first
 	filed    map[batch.Origin]*entry
@@ -189,7 +190,7 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 	for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
 		c := &e.Claims[i]
 		undecided := e.stands>>i&1 == 0
-		if undecided && e.confirmed>>i&1 != 0 && a.tick-e.reached[i] > stalledSlots {
+		if undecided && e.confirmed>>i&1 != 0 && a.tick-e.reached[i] > stalledSlots+2*a.silentSlots {
 			continue // few others can have heard it
 		}
 		first := a.claimed[subjectOf(c)]

@@ -16,7 +16,8 @@ const (
 	// nextWavePercent join every waveSlots, by when the last wave's votes are heard.
 	nextWavePercent = 20
 	waveSlots       = 2
-	// stalledSlots is how long after its first wave a claim should have been decided.
+	// stalledSlots is how long after its first wave a claim should have been decided, if
+	// rechecks take no time.
 	stalledSlots = 4 * waveSlots
 	// lastSlots of an epoch have no waves, so that none puts a decision off to a later verdict.
 	lastSlots = 3
@@ -41,6 +42,8 @@ type Occasion struct {
 	batch.Origin
 	Plan                  *challenge.Plan
 	Seat, Auditors, Slots int
+	// SilentSlots is how many whole slots the recheck of a silent copy takes.
+	SilentSlots int
 }
 
 // slotsLeft returns how many slots of the epoch follow this one.
@@ -79,6 +82,7 @@ func newHanded() handed {
 // leave goes to accusers in good standing. Otherwise the oldest go first, so that
 // all auditors work on the same claims.
 func (a *Agenda) Due(at Occasion, budget Budget) []Case {
+	a.silentSlots = int32(at.SilentSlots)
 	d := dealer{Agenda: a, Occasion: at, Budget: budget, room: map[mesh.ProviderID]int{}}
 	var trusted, doubted []*entry
 	for _, e := range a.entries {
@@ -165,9 +169,15 @@ func (a *Agenda) inWave(at Occasion, e *entry, i int) bool {
 	if e.reached[i] == 0 {
 		e.reached[i] = a.tick
 	}
-	percent := firstWavePercent + nextWavePercent*int((a.tick-e.reached[i])/waveSlots)
+	// Where slots are short, hurrying would have the whole roster begin before the
+	// first votes are heard. That is worth it only for a provider's first loss.
+	apart, hurried := waveSlots+at.SilentSlots, at.SilentSlots == 0 || a.Losses(e.Claims[i].Provider) == 0
+	if hurried {
+		apart = waveSlots
+	}
+	percent := firstWavePercent + nextWavePercent*(int(a.tick-e.reached[i])/apart)
 	place := (at.Seat + int(e.Batch[0])<<8 + int(e.Batch[1])) % at.Auditors
-	return at.slotsLeft() < lastSlots || place < leastWave || 100*place < percent*at.Auditors
+	return hurried && at.slotsLeft() < lastSlots || place < leastWave || 100*place < percent*at.Auditors
 }
 
 // takeJob reports whether a claim about a job is to be re-run now. A provider's
