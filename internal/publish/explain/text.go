@@ -167,6 +167,9 @@ func (x *Explanation) nameOf(id mesh.AuditorID) string {
 func describe(h *proof.Holder) string {
 	switch f := h.Finding; h.Status {
 	case proof.Lost:
+		if f.Confirmers == 0 {
+			return fmt.Sprintf("is LOST here: in epoch %d, the provider itself said so. It passes again once auditors read it back.", f.Since)
+		}
 		return fmt.Sprintf("is LOST here: in epoch %d, %d auditors confirmed that bytes %d to %d are not served. It passes again once they read it back.",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
 	case proof.Suspect:
