@@ -32,16 +32,17 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 		d.suspect(target)
 	}
 	e := &exam{term: s.term, kind: FollowUp, lane: followUpLane, target: target, at: a.Moment.Add(schedule.SlotLength() / 2)}
+	origin := s.Origin // the exam may wait for long, and must not keep the sheet
 	e.begin = func() {
 		p := target.Provider
 		switch {
-		case d.now.plan.Epoch > s.Epoch+1 || d.unreachable(p):
+		case d.now.plan.Epoch > origin.Epoch+1 || d.unreachable(p):
 		case e.lane == followUpLane && (d.rank(p) < 0 || d.agenda.Swamped(d.now.plan, p)):
 			e.lane = spareLane
 			d.queue(e)
 		case outcome == mesh.NoAnswer && !d.agenda.Claimed(target) && !d.gone(target):
 			e.test(suspicionProof, 1, uncontrolled, e.report)
-		case d.servedIn[p] <= slotNumber(s.Origin):
+		case d.servedIn[p] <= slotNumber(origin):
 			e.control(controlTries, func(c control, _ bool) {
 				if c == noneServed {
 					e.report(shutOut)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -381,4 +383,18 @@ func TestABacklogOfBatchesCostsNoSlot(t *testing.T) {
 			r.t.Errorf("%d slots were signed, and %d batches heard in order", signed, heard)
 		}
 	})
+}
+
+// On a bad day follow-ups wait for epochs, and a slot's marks take megabytes.
+func TestAWaitingFollowUpDoesNotKeepItsSlotInMemory(t *testing.T) {
+	m := rigMesh(t, 2, 5, 1)
+	d := NewDesk(setup(m.Mesh, 0))
+	s := must(d.Open(1, 0))
+	ask, _ := s.Next(m.Genesis.Schedule.Start(2))
+	s.Record(ask, mesh.NoAnswer, 0)
+	d.Close(s)
+	closed := weak.Make(s)
+	if runtime.GC(); closed.Value() != nil || len(d.exams.lanes[followUpLane].waiting) != 1 {
+		t.Errorf("the sheet is kept: %v; %d follow-ups wait", closed.Value() != nil, len(d.exams.lanes[followUpLane].waiting))
+	}
 }
