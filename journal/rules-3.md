@@ -102,3 +102,10 @@ The two rows that got worse both follow from the shorter contest, whose passes d
 The first version counted a provider that no batch singled out as accused by whoever had accused the one before it: the scan's shortcut for such
 providers left a buffer as it was. One dead provider among quiet ones then cut every auditor off, and was only disputed. The brute-force test missed
 it because its random liars single out every provider. The audit simulation found it, at seed 526.
+
+## A provider whose copies are all released
+
+Auditors go on drawing from it until the release is in force, or it would have no evidence and so no pay. An end-to-end test then showed it failed for
+deleting those copies at once, which the first release excused. Not drawing them would leave nobody paid for an epoch of every move. So if it would fail,
+with bad data and more than `f` accusers, its passes and failures are dropped together and it is unproven and unpaid. This depends on the outcome, but
+can flatter nobody: the provider neither passes nor earns. Silence still fails it, since deleting silences nobody.

@@ -143,7 +143,7 @@ func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings) ([]v
 			// also clears a loss, so that never comes to more than in the last epoch.
 			intact = max(intact, min(row.PassingBytes, audited-min(found.LostBytes, audited)))
 		}
-		findings[i] = Finding{Retired: p.Retired, ShutOut: found.ShutOut, IntactBytes: intact}
+		findings[i] = Finding{Retired: p.Retired, Emptied: e.newest.RunsOf(p.ID) == 0, ShutOut: found.ShutOut, IntactBytes: intact}
 	}
 	return rows, findings, nil
 }

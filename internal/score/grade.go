@@ -10,6 +10,7 @@ import (
 // Finding is what the catalog and the rechecks say about one provider.
 type Finding struct {
 	Retired     bool
+	Emptied     bool   // the newest version releases all that was due from it
 	ShutOut     bool   // more than f auditors were shut out
 	IntactBytes uint64 // due, and not confirmed lost
 }

@@ -10,10 +10,16 @@ import (
 // failure is disputed is known only once every provider is judged: see reach.
 func judge(row *verdict.ProviderRow, found Finding, n, attended int) {
 	f := mesh.Faulty(n)
+	left := found.Emptied && row.BadData > 0 && int(row.Accusers) > f && failureOf(row, found.ShutOut).Failed()
+	if left {
+		// Its copies were drawn only so that it could earn by them until the release is in
+		// force. It has deleted them, as it may, so neither passes nor failures count.
+		forgetReads(row)
+	}
 	switch {
 	case found.Retired:
 		row.Standing, row.Disputed, row.Unverified = verdict.Retired, false, false
-	case row.Runs == 0:
+	case row.Runs == 0, left:
 		// With nothing due it could never pass again, so it must not stay failed.
 		row.Standing, row.Disputed, row.Unverified, row.FailedEpochs = verdict.Unproven, false, true, 0
 	case int(row.Reporters) <= f:
@@ -25,6 +31,11 @@ func judge(row *verdict.ProviderRow, found Finding, n, attended int) {
 		row.Standing, row.Disputed = failureOf(row, found.ShutOut && int(row.Accusers) > f), false
 		row.Unverified = row.Standing.Passes() && attended < mesh.LinkSize(n)
 	}
+}
+
+func forgetReads(row *verdict.ProviderRow) {
+	row.Reporters, row.Accusers, row.Challenges, row.Silences, row.BadData = 0, 0, 0, 0, 0
+	row.HarshChallenges, row.HarshFailures, row.EndedRuns = 0, 0, 0
 }
 
 // failureOf returns the first rule that the counts in a row break, or Passing.

@@ -226,11 +226,19 @@ func TestAReleaseInForceVoidsPassesAndFailuresTogether(t *testing.T) {
 
 func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
 	c := newChain(t)
-	notSecond := func(target batch.Target) bool { return target.Provider != 1 }
-	before := c.finish(c.audit(1, notSecond, everyone...))[0].Share
+	secondIsDown := func() (batches []*batch.Batch) {
+		said := steady(evenly(4, 43), 1)
+		for _, seat := range everyone {
+			for slot, results := range said {
+				batches = append(batches, c.sign(seat, slot, 1, batch.Compress(results)))
+			}
+		}
+		return batches
+	}
+	before := c.finish(secondIsDown())[0].Share
 	c.Change(t, catalog.Draft{Drop: append(c.heldBy(0), c.heldBy(1)...)})
 	for range 2 {
-		if rows := c.finish(c.audit(1, notSecond, everyone...)); rows[0].Share != before || !rows[1].ProvenFailed() {
+		if rows := c.finish(secondIsDown()); rows[0].Share != before || !rows[1].ProvenFailed() {
 			t.Fatalf("epoch %d: the providers have the rows %+v and %+v", c.last.Epoch, rows[0], rows[1])
 		}
 	}
@@ -244,7 +252,23 @@ func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
 	}
 }
 
-// Four honest auditors have not heard of a change that doubles the runs.
+func TestAProviderMayDeleteItsCopiesOnceAllAreReleased(t *testing.T) {
+	c := newChain(t)
+	c.finish(c.audit(1, always, everyone...))
+	c.Change(t, catalog.Draft{Drop: append(c.heldBy(0), c.heldBy(1)...)})
+	// Provider 0 deletes them, and two liars say the same of provider 1.
+	rows := c.finish(append(
+		c.audit(1, func(target batch.Target) bool { return target.Provider > 1 }, 0, 1),
+		c.audit(1, func(target batch.Target) bool { return target.Provider > 0 }, everyone[2:]...)...))
+	if row := rows[0]; row.Standing != verdict.Unproven || row.Challenges != 0 || row.Score != unit || row.Share+must(c.last.HeldShares())[0] != 0 {
+		t.Errorf("the one that deleted them has the row %+v", row)
+	}
+	if row := rows[1]; !row.Standing.Passes() || row.Share == 0 {
+		t.Errorf("the one that kept them has the row %+v", row)
+	}
+}
+
+// Three honest auditors have not heard of a change that doubles the runs.
 func TestPromise6ALateChangeOfRunsCostsASlanderedProviderNothing(t *testing.T) {
 	c := newChain(t)
 	heavier := *c.Genesis.Charter
