@@ -49,17 +49,32 @@ failures. So a request has a tag, and a daemon that is still working on that tag
 the reader only waits. A provider that drops at the level of packets is hidden, as it always was by TCP, until the sample
 finds that it drops connections too.
 
-**A path that does not work must cost nothing.** After two silent tries the same read is made over a connection, and a late
+**A path that does not work must cost nothing.** After two or three silent tries the same read is made over a connection, and a late
 datagram still counts. At first that got only the rest of the time to answer, which fails a provider that is slow and has
 UDP blocked, at every auditor at once. Reporting such a timeout as not asked would excuse each auditor's first failure. So
 a provider whose datagrams have not been working gets the whole time on the connection. One whose datagrams stop suddenly
-gets three quarters of it, once.
+gets five eighths of it, twice.
 
 **No amplification.** Padding the request to the answer's size would double the bytes, and cannot fit 1,280. A cookie costs
 one round trip for each pair of auditor and provider, and then rides on every answer.
 
 **Fragments.** A proof of 1,600 bytes is one datagram where the route allows, and otherwise two. The daemon forbids
 fragments and lets its kernel say which. A path that swallows long packets in silence costs one resend in 65 reads.
+
+## The first design collapsed
+
+16 auditors ran at the full rate against 36 one-core provider machines, with round trips of 80 to 200 ms. Half of those machines
+held, 70 to 85% busy. The others never recovered from the first slot, and 19,000 good providers failed. That slot took two
+exchanges for each challenge, because of cookies. Datagrams that were lost became connections, at five times the cost. Each
+miss rested the provider's datagrams, and each failed provider got only ordinary reads, so the load could only rise. Auditors
+ended with 24% ordinary reads. The same had shown on one crowded machine, and was put down to the crowding.
+
+Falling back is right for one provider, and wrong for many at once. Now:
+
+- daemons are greeted before the first epoch, at less than the rate of auditing;
+- one that has answered has credit for two misses, and only 256 connections at once stand in for those with credit;
+- datagrams rest only when a connection did better;
+- failing keeps a provider on the ordinary path only if it was suspect.
 
 ## Suspicion
 
