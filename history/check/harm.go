@@ -123,7 +123,7 @@ func (h *History) erased() map[format.Copy]time.Time {
 // its provider's disk unless an act erased it. Scenarios drop no item, and end with no change under way.
 func copiesStay(h *History, r *Result) {
 	v := h.verdicts[h.run.Epochs]
-	if v == nil || h.catalogs[v.After.Catalog] == nil {
+	if v == nil || len(h.pulses) == 0 || h.catalogs[v.After.Catalog] == nil {
 		return
 	}
 	catalog, erased := h.catalogs[v.After.Catalog], h.erased()

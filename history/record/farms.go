@@ -12,6 +12,7 @@ type farmLine struct {
 	Time            time.Time
 	Kind            string
 	Epoch, Provider int
+	Refusals        struct{ Slots int } // a bit for each slot that had any
 }
 
 // AddFarms adds each misdeed that a farm confessed in a log under dir, as lasting
@@ -29,14 +30,15 @@ func AddFarms(events []Event, dir string) ([]Event, error) {
 	for _, line := range lines {
 		answers := []Answers{{Provider: line.Provider, From: -1}}
 		switch line.Kind {
-		case "served":
-			answers = nil
+		case "refused", "lost_copy":
+			answers[0].Refused = 1
 		case "wrong_job": // these lines name no epoch
 			answers[0].WrongJobs, line.Epoch = 1, g.EpochAt(line.Time)
 		default:
-			answers[0].Refused = 1
+			answers = nil
 		}
-		events = append(events, Event{Time: g.Start(line.Epoch + 1), Conduct: &Conduct{Since: g.Start(line.Epoch), Answers: answers}})
+		since := g.Start(line.Epoch - line.Refusals.Slots&1) // the first slot also gets the last challenges of the epoch before
+		events = append(events, Event{Time: g.Start(line.Epoch + 1), Conduct: &Conduct{Since: since, Answers: answers}})
 	}
 	return inOrder(events), nil
 }
