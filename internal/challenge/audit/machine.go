@@ -318,9 +318,6 @@ func (m *Machine) close(s *openSlot) {
 			voided, s.Slot, s.Epoch)
 	}
 	body := m.Close(s.Sheet)
-	if m.Watch != nil {
-		body.Suspects = m.Watch.Suspects()
-	}
 	if m.seams.Edit != nil {
 		m.seams.Edit(s.Origin, s.plan, &body)
 	}

@@ -21,6 +21,9 @@ const (
 	fullCredit = 2
 	// maxFallbacks caps the connections under way for daemons that have credit.
 	maxFallbacks = 256
+	// A read that finds no room under that cap may end as not asked. Providers can
+	// fill the room, so each has only maxExcuses such reads for each run in longestRest slots.
+	maxExcuses = 2
 	// A provider with no credit, which then passes over a connection, is left to
 	// connections for one slot. Each further time it is restGrowth times as long,
 	// up to longestRest slots.
@@ -37,6 +40,9 @@ type daemon struct {
 	proved bool      // it has given a proof since it last had no credit
 	rest   int       // in slots, the last time
 	resume time.Time // the end of that
+
+	excuses int
+	renewal time.Time // when those are forgotten
 }
 
 // flight is a read that has been sent as a datagram.
@@ -132,7 +138,7 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 		if event == datagram.Wrong {
 			outcome = mesh.BadData
 		}
-	case event == datagram.Unheard && exchange.Expected && r.fallbacks >= maxFallbacks:
+	case event == datagram.Unheard && exchange.Expected && r.fallbacks >= maxFallbacks && r.excuse(d, r.suspicion.plan.RunsOf(f.Provider), now):
 		f.unaided = true
 		return
 	default:
@@ -156,6 +162,15 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 // is moving, or if it chose https so that nobody on the way could speak for it.
 func (d *daemon) speaksFor(f *flight) bool {
 	return d.proved && !d.place.Secure && f.View.Source(f.Provider).Else == nil
+}
+
+// excuse spends one of a provider's excuses, if it has one.
+func (r *Router) excuse(d *daemon, runs int, now time.Time) bool {
+	if now.After(d.renewal) {
+		d.excuses, d.renewal = 0, now.Add(longestRest*r.config.Schedule.SlotLength())
+	}
+	d.excuses++
+	return d.excuses <= maxExcuses*runs
 }
 
 func (d *daemon) miss() {

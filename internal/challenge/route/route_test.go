@@ -252,7 +252,8 @@ func TestDatagramsLostToOverloadDoNotAllBecomeConnections(t *testing.T) {
 	r.challenge(mesh.Pass)
 	r.blocked.Store(true)
 	r.delay.Store(int64(3 * time.Second))
-	reads, outcomes := make([]audit.Read, maxFallbacks+50), map[mesh.Outcome]int{}
+	excuses := maxExcuses * r.suspicion.plan.RunsOf(0)
+	reads, outcomes := make([]audit.Read, maxFallbacks+excuses+10), map[mesh.Outcome]int{}
 	for i := range reads {
 		reads[i] = audit.Read{View: &r.view, Target: batch.Target{Item: r.id, Size: r.item.Size}.Around(0, 1), Patience: 2 * time.Second}
 	}
@@ -260,7 +261,7 @@ func TestDatagramsLostToOverloadDoNotAllBecomeConnections(t *testing.T) {
 	for ended := 0; ended < len(reads); {
 		r.Wait(t.Context(), time.Millisecond, func(_ audit.ReadID, outcome mesh.Outcome, _ []byte) { ended++; outcomes[outcome]++ })
 	}
-	if outcomes[mesh.NoAnswer] > maxFallbacks || r.Stats().Ordinary > maxFallbacks {
+	if outcomes[mesh.NotAsked] != excuses || r.Stats().Ordinary != maxFallbacks+10 {
 		t.Errorf("%+v ended as %v", r.Stats(), outcomes)
 	}
 	r.blocked.Store(false)
