@@ -49,3 +49,5 @@ download failed. The queue held 26 to 75 kB of a possible 250. On a simulated ha
 - Each download may always have two segments under way. So the queue grows by 12 ms for each one on 2 Mbit/s, until readers time out at about 75.
 - Behind a proxy, or on another system than Linux, only `--download-rate` protects the uplink.
 - Uploads are not held back.
+- One reader with a long queue of its own makes all downloads rest, for at most a tenth of the time.
+- The lanes are the store's, not each disk's. One hung disk of several can fill them.
