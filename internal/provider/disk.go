@@ -22,6 +22,9 @@ const (
 	downloadBlock = 256 << 10
 	// maxBlocks bounds the memory in blocks. Further downloads read by groups.
 	maxBlocks = 256
+	// maxStreams is how many downloads may have the system read ahead for them.
+	// That more than doubles their speed, but each keeps reads in the disk's queue.
+	maxStreams = 2
 	// hungAfter is how long one call may take before the disk counts as hung.
 	hungAfter = 10 * time.Second
 )
@@ -34,11 +37,11 @@ func isDownload(r content.Range) bool { return r.Length > content.GroupSize }
 // thread, so the lanes also bound the threads that a dead disk can take.
 type disk struct {
 	small, downloads *lane
-	blocks           *semaphore.Weighted
+	blocks, streams  *semaphore.Weighted
 }
 
 func newDisk() *disk {
-	return &disk{newLane(smallAtOnce), newLane(downloadAtOnce), semaphore.NewWeighted(maxBlocks)}
+	return &disk{newLane(smallAtOnce), newLane(downloadAtOnce), semaphore.NewWeighted(maxBlocks), semaphore.NewWeighted(maxStreams)}
 }
 
 func (d *disk) laneFor(r content.Range) *lane {
@@ -117,10 +120,19 @@ func (q queuedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// stream turns the system's readahead on for a file, if few downloads have it.
+func (d *disk) stream(f file) (release func()) {
+	if !d.streams.TryAcquire(1) {
+		return func() {}
+	}
+	f.readAhead()
+	return func() { d.streams.Release(1) }
+}
+
 var blockPool = sync.Pool{New: func() any { return new([downloadBlock]byte) }}
 
 // readAhead returns a reader of file that fetches whole blocks, up to byte end.
-// It stands in for the system's readahead, which would bypass the lane.
+// Unlike the system's readahead, it goes through the lane.
 func (d *disk) readAhead(file io.ReaderAt, end uint64) (_ io.ReaderAt, release func()) {
 	if !d.blocks.TryAcquire(1) {
 		return file, func() {}

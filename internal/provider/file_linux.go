@@ -24,3 +24,5 @@ func (f file) pread(p []byte, offset int64) (int, error) {
 	}
 	return unix.Preadv2(f.fd, [][]byte{p}, offset, unix.RWF_NOWAIT)
 }
+
+func (f file) readAhead() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_NORMAL) }

@@ -16,3 +16,5 @@ func openForReads(path string, cached bool) (int, error) {
 }
 
 func (f file) pread(p []byte, offset int64) (int, error) { return unix.Pread(f.fd, p, offset) }
+
+func (file) readAhead() {} // it was never turned off

@@ -89,7 +89,8 @@ func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (con
 	}
 	data, release := f.disk.readAhead(item.Data, min(r.Offset+r.Length, files.size))
 	item.Data = data
-	return item, func() { release(); files.close() }, nil
+	endStream := f.disk.stream(files.data)
+	return item, func() { endStream(); release(); files.close() }, nil
 }
 
 func (f *Folder) openTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {

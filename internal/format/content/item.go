@@ -77,7 +77,7 @@ type stored struct {
 	item    Item
 	tree    treeReader
 	loaded  span
-	group   [2 * GroupSize]byte // the library copies what has less than a group of room from its start
+	group   [GroupSize]byte
 	scratch [2 * cvSize]byte
 }
 
