@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,10 +36,7 @@ type farm struct {
 // Run serves the providers of farm number index until ctx ends.
 func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *record.Log) error {
 	f := &farm{World: w, meshID: g.ID(), params: g.Charter.Params, sandbox: sandbox.New(sandbox.Native), ledger: newLedger(w, index, log)}
-	f.numbers = make(map[uint64]uint32, w.Items)
-	for _, item := range w.Numbers() {
-		f.numbers[binary.LittleEndian.Uint64(item.ID[:])] = item.N
-	}
+	f.numbers = heldBy(w, index)
 	f.daemon = provider.NewServer(provider.Config{Store: provider.Lent(f.stored), Log: slog.New(slog.DiscardHandler)})
 	defer f.daemon.Close()
 	var keeping sync.WaitGroup
@@ -47,6 +45,20 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	defer stop()
 	keeping.Go(func() { f.ledger.keep(ctx) })
 	return f.serve(ctx, w.Farm(index))
+}
+
+// heldBy numbers the items that a farm's providers hold. A table of all items
+// took a gigabyte, and touching fresh memory is slow on a virtual machine.
+func heldBy(w *world.World, farm int) map[uint64]uint32 {
+	numbers, holders := map[uint64]uint32{}, []mesh.ProviderID(nil)
+	for n := range w.Items {
+		holders = w.Holders(holders[:0], n)
+		if slices.ContainsFunc(holders, func(p mesh.ProviderID) bool { return w.FarmOf(p) == farm }) {
+			id := w.Content.ID(n)
+			numbers[binary.LittleEndian.Uint64(id[:])] = uint32(n)
+		}
+	}
+	return numbers
 }
 
 // patience is longer than any caller waits for a challenge.
