@@ -79,6 +79,7 @@ Long rounds begin at round 9, not 3. A slow network used to need them, but now n
 
 - **Grace.** The last batch is signed at most 5.25 s after the epoch, so 6 s leaves 0.75 s to send and store it. A batch that misses its receipt is still included if any seal names it. The grace is in the genesis, so a running mesh keeps its own.
 - **Cost of a batch.** With 60 real auditors and hardly any providers, on a busy machine, the state machine took 0.5 ms a batch, two thirds of it for the signature and the seed's proof. With packets that is an estimated 2 s for 3,000, or 4 µs a challenge.
-  Reports now leave with batches, and batches share a sync for 0.2 s. In one run each, an auditor's epoch went from 1.6 to 1.5 s, which is within the noise: nine packets in ten were pings.
+  Batches now share a sync for 0.2 s. Reports were also sent with batches, to save a packet. In one run each, the two took an auditor's epoch from 1.6 to 1.5 s, which is within the noise: nine packets in ten were pings.
+  **Sending reports with batches was undone.** They queued behind everyone's batches, so peers' clocks seemed slow and seals came late. With 300 auditors in virtual time the calm wait rose from 0.64 to 0.81 s; with 61 it did not show.
 - **Memory.** Liars could fill the second open epoch ahead of its time, for 43 MB. Its slots are now refused until they begin. The heap grows by 32 MiB between collections, not by half.
   A bound of 200 MB with every limit reached was not achieved. It needs batch bodies off the heap: capping what is fetched for proposals would let liars starve honest ones.

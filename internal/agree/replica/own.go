@@ -22,7 +22,6 @@ func (m *Machine) Submit(now Now, b *batch.Batch) (Effects, error) {
 		err = errors.New("the epoch is final")
 	case e != nil && m.recovered:
 		err = m.publish(e, b, true)
-		m.pushed = err == nil
 	default:
 		m.park(b)
 		m.save(b.Epoch, &parked{b.Bytes()})

@@ -21,7 +21,6 @@ const (
 type heartbeat struct {
 	reportedAt time.Duration
 	reported   int  // what unsealed returned then
-	pushed     bool // this event sent a batch of ours to everyone
 	announce   bool // there is news that should not wait
 	// announceAt, unless zero, is when to tell of a verdict that peers are about to have anyway.
 	announceAt time.Duration
@@ -69,13 +68,10 @@ func (m *Machine) tellFinal() {
 }
 
 // beat reports to all peers when it is time. A healthy epoch closes before the
-// first hurried report. One that is nearly due leaves with our batch, and so costs no packet.
+// first hurried report.
 func (m *Machine) beat() {
 	cutoff := m.mono(m.schedule.Cutoff(m.open[0].Epoch))
-	next := m.reportedAt + m.calm() + m.calm()/2
-	if m.pushed {
-		next, m.pushed = m.reportedAt+m.calm()/2, false
-	}
+	next := m.reportedAt + m.calm()
 	if next > cutoff {
 		next = max(m.reportedAt, cutoff) + m.overdue()
 	}
