@@ -54,7 +54,8 @@ Rounds are spaced so that an auditor sends about 120 pings a second, until the b
 | 300 | 2.5 s | 120 | 22 |
 | 1,000 | 2.5 s | 400 | 72 |
 
-Heartbeats travel with pings, so they no longer cost packets. Two cheaper designs were not built. A random sample cannot prove 181 of 300
+Heartbeats travel with pings, so they no longer cost packets. Among 300 auditors with no providers, pings were about 90% of the packets between
+peers, and took about 1 s of processor time in a 60 s epoch: 2 µs for each challenge. Two cheaper designs were not built. A random sample cannot prove 181 of 300
 when just 181 answer. Pinging only those that answered last time saves a third at best, and lets liars break a round whenever they like by answering once.
 
 ## A provider that moves
@@ -68,4 +69,5 @@ connection, and the request is sent once.
 
 With two of four auditors stopped for 50 s, a third had no slot in some verdict, in 1 run of 6 before this change and 1 of 6 after. We
 suspected the rule that holds batches back under lag. The cause was in the close: an epoch of a backlog was sealed as it opened, before
-the running auditors' batches had arrived.
+the running auditors' batches had arrived. With that mended, none was missing in 10 runs. But one that had run throughout still fell to 19% trust in
+the epoch of the recovery, because its link came back last. Trust now stands still in a thin verdict.

@@ -56,7 +56,7 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 		rows.Coverage = s.coverage(rows, cutOff)
 	}
 
-	r.updateTrust(rows.Auditors, conduct)
+	r.updateTrust(rows.Auditors, conduct, r.Waits && rows.Coverage.Thin())
 
 	demoted := s.scan(func(seat int) bool { return rows.Auditors[seat].Weight < unit })
 	var discounts []uint64

@@ -291,3 +291,18 @@ func TestScoresAndTrustFollowTheClock(t *testing.T) {
 		}
 	}
 }
+
+// The mesh is split for four slots, and one auditor's link returns three slots after the others'.
+func TestTrustStandsStillInAThinVerdict(t *testing.T) {
+	layout := evenly(3, 2)
+	all := make([]said, 4)
+	for seat, from := range []int{4, 4, 4, 7} {
+		all[seat] = steady(layout)
+		for slot := range from {
+			clear(all[seat][slot])
+		}
+	}
+	if rows := grade(established(4, layout), layout, all); !rows.Coverage.Thin() || rows.Auditors[3].Trust != unit {
+		t.Errorf("with the coverage %+v, the last to return has the row %+v", rows.Coverage, rows.Auditors[3])
+	}
+}

@@ -10,15 +10,16 @@ import (
 
 // updateTrust moves each auditor's row from the last epoch to this one. Trust
 // falls at once, so a lie is discounted in the epoch that it is told, and
-// returns by at most r.TrustReturn an epoch.
-func (r Rules) updateTrust(auditors []verdict.AuditorRow, c *conduct) {
+// returns by at most r.TrustReturn an epoch. In a thin verdict it stands still:
+// who did more or less then shows only whose link came back first.
+func (r Rules) updateTrust(auditors []verdict.AuditorRow, c *conduct, thin bool) {
 	pre := make([]uint64, len(auditors))
 	for seat := range auditors {
 		a := &auditors[seat]
 		a.Slots, a.Accused = uint32(c.testimonies[seat].reports), c.accused[seat]
 		pre[seat] = uint64(a.Trust) + 1 // never all zeros
 	}
-	if !c.comparable() {
+	if thin || !c.comparable() {
 		// Trust stands as it was.
 		c.positions = make([]position, c.seats)
 		for seat := range auditors {
