@@ -23,9 +23,17 @@ func (h *History) readable() []*verdict {
 	return verdicts
 }
 
-// excused reports whether a release may have excused some of a provider's reads, as it could under the first rules.
+// excused reports whether a release may have excused some of a provider's reads. Under the first rules any
+// could. Now all of them are, if it has nothing left to keep and over f auditors found that it had begun to delete.
 func (h *History) excused(v *verdict, provider int) bool {
-	return !v.Verifies() && h.releases(v, provider)
+	if !v.Verifies() {
+		return h.releases(v, provider)
+	}
+	if p := v.table.Providers[provider]; p.Standing != "unproven" || p.Runs == 0 || p.Challenges > 0 || !h.emptied(v, provider) {
+		return false
+	}
+	h.g.Read(v.Head, v.table, v.inputs)
+	return v.inputs.Readings[provider].BadData > 0 && v.inputs.Readings[provider].Accusers > v.F()
 }
 
 // rowsFollowInputs works out each provider's counts and standing afresh.
@@ -44,7 +52,7 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	was, _ := h.before(v, p.ID)
 	p.Challenges, p.Silences, p.BadData = read.Challenges(), read.Silences, read.BadData
 	p.Reporters, p.Accusers, p.Unverified, p.Disputed = read.Reporters, read.Accusers, false, false
-	few, shutOut := read.Reporters <= v.F(), p.ShutOutBy > v.F() && (!v.Verifies() || read.Counted > v.F())
+	few, shutOut := read.Reporters <= v.F(), p.ShutOutBy > v.F() && (!v.Verifies() || read.Accusers > v.F())
 	switch {
 	case v.Verifies() && p.Runs == 0:
 		p.Standing, p.Unverified = "unproven", true
@@ -62,7 +70,7 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 		p.Standing, p.Unverified = "passing", v.Verifies() && read.Thorough < v.Link()
 	}
 	if !p.Unverified {
-		p.Disputed = p.Failed() && read.Counted <= v.F() && !shutOut
+		p.Disputed = p.Failed() && read.Counted <= v.F() && (!shutOut || v.Verifies())
 	}
 	return p
 }

@@ -56,6 +56,20 @@ func (h *History) releases(v *verdict, provider int) bool {
 	return false
 }
 
+// emptied reports whether the newest catalog that an epoch's verdict knows may leave a provider with no copy that is due.
+func (h *History) emptied(v *verdict, provider int) bool {
+	newest := h.catalogs[v.After.Catalog]
+	if newest == nil {
+		return true
+	}
+	for _, item := range newest.Items {
+		if due, holds := item.Due[provider]; holds && due <= v.Epoch {
+			return false
+		}
+	}
+	return v.Plan != newest.Seq
+}
+
 // keeps reports whether a provider has any copy to be asked for throughout an epoch: one that is neither released nor lost.
 func (h *History) keeps(v *verdict, provider int) bool {
 	planned, newest := h.catalogs[v.Terms.Catalog], h.catalogs[v.After.Catalog]
