@@ -29,4 +29,4 @@ Each of these was in code that had passed its own tests, minutes after it was wr
 Three other failures were the checks' own: a stall in a read's last fifth, a roster that changed during a read, and an auditor that had lost its seat.
 
 `simcheck plant` has six faults for it. Three are the wrong verdicts that led to the present rules: liars judging alone after a split, a deaf
-auditor finding its peers idle, and failures excused while passes are kept. Five are caught within 25 seeds, and the deaf auditor at seed 231.
+auditor finding its peers idle, and failures excused while passes are kept. Five are caught within 25 seeds, and the deaf auditor at seed 315.

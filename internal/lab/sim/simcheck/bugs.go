@@ -13,7 +13,7 @@ var bugs = []bug{
 	},
 	{
 		name: "deaf-auditor-finds-its-peers-idle", audit: true,
-		edits:   []edit{{"internal/challenge/audit/spot.go", "a.Outcome.Failed() && fair && e.reaching && peerReaching && checks.slot != e.slot:", "a.Outcome.Failed():"}},
+		edits:   []edit{{"internal/challenge/audit/spot.go", "a.Outcome.Failed() && fair && e.reaching && peerReaching && checks.slot != e.slot:", "a.Outcome.Failed() || false && peerReaching:"}},
 		symptom: "finds honest auditor",
 	},
 	{

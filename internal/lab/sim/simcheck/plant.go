@@ -53,7 +53,7 @@ func (b bug) try(dir string) (string, error) {
 	if b.tests == nil {
 		args = []string{"-timeout=30m", seedsTest, "./internal/lab/sim", "-seeds=20000", "-small", "-failures=10"}
 		if b.audit {
-			args = []string{"-timeout=30m", seedsTest, "./internal/lab/auditsim", "-seeds=20000", "-failures=10"}
+			args = []string{"-timeout=30m", seedsTest, "./internal/lab/auditsim", "-seeds=20000", "-failures=4"}
 		}
 		if o, err = standInKeys(); err != nil {
 			return "", err
