@@ -9,7 +9,19 @@ them. The rest was opening a connection, to a provider that this auditor will no
 
 For one 1 KiB chunk of a 160 MB item, which has 18 levels above it. Times are for one core of an AMD EPYC virtual machine.
 
-ROOFLINE
+| the auditor's step | least | now |
+|---|---|---|
+| draw an item from the catalog | 3 cache misses, each waiting for the last | about 2 µs, overlapped with its neighbours' |
+| verify | 34 compressions, each waiting for the last: 2.8 µs | about 4 µs, on cold caches |
+| system calls | 2, with the kernel's work about 5 µs | 2, or 3 for two pieces: about 8 µs. Entering the kernel is 1% of the process, so calls are not batched. |
+| packets | 2, or 3 where the MTU is under 1,650 | the same, and 5 or more for one read in 24 |
+| bytes received | 1,600 | 1,619, or 1,638 in pieces; about 2,300 for one read in 24 |
+| the ordinary sample | 52 µs / 24 = 2.2 µs | about 7 µs, with the runtime's monitor thread that its calls wake |
+| all the rest: tickets, batches, pings, timers, scoring | | about 6 µs |
+| **total** | **about 11 µs** | **27 to 28 µs** |
+
+The total is measured. Its parts are shares of a profile taken on a crowded machine, so they are rough. On loopback, sending
+includes the provider's receiving. [daemon-cost](daemon-cost.md) has the provider's side: 2 disk reads, and about 30 µs.
 
 ## The race
 
@@ -38,8 +50,38 @@ and never recovered; the cause was not traced. Under loss, each way blamed a liv
 in its other runs, and datagrams for at most 1. The providers' column was measured before their proofs were made cheaper, and
 about 30 µs of it is hashing.
 
-The lean connection halves the cost, but 25 µs is out of its reach: the kernel alone takes twice that. It would have saved
-2 µs a challenge on the sample below, for a second HTTP client. It stays in `experiments/`.
+The lean connection halves the cost, but 25 µs is out of its reach: the kernel alone takes twice that. It would save
+2 to 4 µs a challenge on the sample below, for a second HTTP client. It stays in `experiments/`.
+
+## In the product
+
+`meshlab run scenarios/minute-rate.yaml`, one epoch, three seeds, on loopback. The first release ran at the same time on other
+cores, with small items, since it has no large ones.
+
+| | an auditor's whole process, µs a challenge | planned challenges made | bytes received for each |
+|---|---|---|---|
+| first release, small items | 126 to 128 | 96 to 98.5% | 3,000 |
+| now, small items | 26.7 to 27.7 | 100% | 1,270 |
+| **now, with items of 160 MB** | **27.3 to 28.3** | 100% | 1,390 |
+
+The target of 25 µs is missed by a tenth. The lean connection of the race would about close that gap.
+
+Each kind of provider, by `go test -tags e2e ./e2e -run EveryKindOfProvider -v -costs`: one cached item of 160 MB, at most 2,000
+challenges a second, three runs. The cheapest path includes its sample. A provider's time includes its proxy. It is idle between
+bursts, which costs both sides more than a steady rate does.
+
+| provider | auditor, µs: ordinary | cheapest | provider, µs: ordinary | cheapest |
+|---|---|---|---|---|
+| daemon | 134 to 171 | 30 to 34 | 212 to 314 | 84 to 126 |
+| daemon without UDP | 131 to 161 | 142 to 143 | 206 to 224 | 212 to 226 |
+| daemon behind nginx with https, no UDP | 780 to 834 | 140 to 149 | 1,660 to 1,828 | 474 to 510 |
+| nginx | 205 to 238 | 232 to 239 | 130 to 146 | 130 to 138 |
+| nginx with https | 815 to 894 | 202 to 230 | 1,276 to 1,336 | 212 to 240 |
+| S3 (SeaweedFS) | 270 to 291 | 257 to 294 | 2,226 to 2,318 | 1,986 to 2,230 |
+
+The target of 100 µs for https is missed over connections: the sample's handshakes alone are 33 µs. It also holds for only 6,000
+providers. An https daemon whose UDP port is open should cost about 60 µs, which was not timed. Plain http keeps no
+connections, since a request that finds one closed must be sent again, and that hides a provider that drops by closing.
 
 ## What a datagram must not lose
 
@@ -100,6 +142,9 @@ Those are calculated. `TestRefusingOrdinaryReadsFailsWithinTwoEpochs…` simulat
 droppers, and 99 liars who spend their whole ration in gangs of five. All 200 cheats fail in the second epoch. 2.5% of the
 droppers are suspect at a time, and the liars keep 7% of all providers so. The ration also limits honest auditors: if
 thousands of providers began to cheat at once, they would be found some hundreds an epoch.
+
+A report first cost its provider's runs for one auditor. With four auditors that was the whole ration, and `scenarios/paths.yaml`
+saw a cheat pass its second epoch. It now costs by the provider's runs from the whole mesh.
 
 An hourly epoch is 132 challenges a second, under 2% of a core. There every read stays ordinary, since a cheat would
 otherwise last two hours in place of one.
