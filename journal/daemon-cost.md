@@ -70,4 +70,5 @@ ordinary reads gain too.
 - The library copies a short input into a full buffer, so a buffer with room after it was expected to save microseconds. It saved nothing measurable.
   Nor did unrolling the reading of hashes.
 - Blocks of 256 KiB were expected to replace the kernel's readahead for downloads. Reading and sending then took turns, and a download from disk fell from
-  1,090 to 1,220 MB/s to 435 to 460. Two downloads at a time now keep readahead.
+  1,090 to 1,220 MB/s to 435 to 460. Two downloads at a time now keep readahead. On the crowded machine that gave 556 and 230 MB/s
+  against 308 and 198. It has not been timed on an idle one.
