@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/gofrs/flock"
@@ -86,7 +87,9 @@ func (a *Archive) loadKey() (err error) {
 	if a.secret != nil && current() {
 		return nil
 	}
-	if a.secret, err = keys.Load(a.keyPath); err == nil && !current() {
+	if a.secret, err = keys.Load(a.keyPath); errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; put the archive's key there, or give --archive-secret", err)
+	} else if err == nil && !current() {
 		err = fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.keyPath, a.Version.Charter().Archive)
 	}
 	return err

@@ -68,7 +68,7 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 			return ctx.Err()
 		}
 		name := cmp.Or(f.Path[len(folder):], filepath.Base(folder))
-		return r.take(ctx, wanted{f, cmp.Or(strings.Trim(name, "/"), ".")})
+		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
 	})
 	if r.root == nil {
 		return nil, cmp.Or(err, fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder))
@@ -82,6 +82,7 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 type wanted struct {
 	File
 	name string
+	made bool // this restore has linked it, so it was not there already
 }
 
 type restorer struct {
@@ -181,7 +182,7 @@ func (r *restorer) file(ctx context.Context, w wanted) error {
 		return err
 	}
 	defer dir.Close()
-	inDir := wanted{w.File, filepath.Base(w.name)}
+	inDir := wanted{File: w.File, name: filepath.Base(w.name)}
 	present, err := r.holds(ctx, dir, inDir)
 	if err == nil && !present {
 		err = r.fetch(ctx, dir, inDir)
@@ -194,7 +195,7 @@ func (r *restorer) file(ctx context.Context, w wanted) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.report.Files++; present {
+	if r.report.Files++; present && !w.made {
 		r.report.Present++
 	}
 	if w.Linked {
@@ -261,7 +262,7 @@ func (r *restorer) finish(ctx context.Context) {
 	firsts := maps.Clone(r.firsts)
 	for _, w := range r.hardLinks {
 		if first, restored := firsts[w.Stamp]; restored {
-			_ = r.root.Link(first, w.name) // if it cannot be linked, it is fetched
+			w.made = r.root.Link(first, w.name) == nil // if it cannot be linked, it is fetched
 		}
 		_ = r.start(ctx, w) // it fails only once ctx has ended
 	}

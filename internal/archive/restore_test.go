@@ -58,7 +58,7 @@ func TestRestoreGivesBackTheFolderAsItWas(t *testing.T) {
 	f.place()
 	f.hosts[0].down.Store(true)
 	target := filepath.Join(t.TempDir(), "new", "place")
-	for _, present := range []uint64{1, 8} { // at first, only the hard link
+	for _, present := range []uint64{0, 8} {
 		if got := f.restore(target, false); got.Files != 8 || got.Links != 2 || got.Present != present || got.Failed.Count != 0 {
 			t.Errorf("%+v", got)
 		}

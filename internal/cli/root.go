@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -102,7 +103,11 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(root.ErrOrStderr(), "auditmesh: %v\n", err)
+	message := err.Error()
+	if ctx.Err() != nil { // a signal ended it, and Go's words for that mean nothing to users
+		message = strings.ReplaceAll(message, context.Canceled.Error(), "interrupted")
+	}
+	fmt.Fprintf(root.ErrOrStderr(), "auditmesh: %s\n", message)
 	code := exitFailure
 	if coded, ok := errors.AsType[codedError](err); ok {
 		code = coded.code

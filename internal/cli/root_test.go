@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -64,5 +66,20 @@ func TestShellsCompleteCommandsAndValues(t *testing.T) {
 		if _, out := try(t, append([]string{cobra.ShellCompNoDescRequestCmd}, strings.Fields(line)...)...); !strings.Contains(out, want+"\n") {
 			t.Errorf("%q completes to %q, want %s", line, out, want)
 		}
+	}
+}
+
+func TestAnInterruptedCommandSaysSo(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	root := newRoot()
+	root.AddCommand(&cobra.Command{Use: "work", RunE: func(cmd *cobra.Command, _ []string) error {
+		interrupt()
+		return fmt.Errorf("item 7: %w; 5 bytes are kept", cmd.Context().Err())
+	}})
+	var out strings.Builder
+	root.SetArgs([]string{"work"})
+	root.SetErr(&out)
+	if code := execute(ctx, root); code != exitFailure || out.String() != "auditmesh: item 7: interrupted; 5 bytes are kept\n" {
+		t.Errorf("exit code %d, and %q", code, out.String())
 	}
 }

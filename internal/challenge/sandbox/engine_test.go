@@ -3,6 +3,7 @@ package sandbox
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -176,15 +177,29 @@ func TestWaitingForInputIsNotTheJobsTime(t *testing.T) {
 	}
 }
 
-func TestStandardErrorKeepsItsEndAndStaysOutOfTheDigest(t *testing.T) {
-	var tail stderrTail
-	for _, part := range []string{strings.Repeat("a", 3*job.MaxStderrBytes), "the ", "cause"} {
-		_, _ = tail.Write([]byte(part))
+func TestStandardErrorKeepsBothEndsAndStaysOutOfTheDigest(t *testing.T) {
+	const half = job.MaxStderrBytes / 2
+	var text []byte
+	for i := range job.MaxStderrBytes {
+		text = fmt.Appendf(text, "%d,", i)
 	}
-	if len(tail) != job.MaxStderrBytes || !strings.HasSuffix(string(tail), "athe cause") {
-		t.Errorf("kept %d bytes, ending %q", len(tail), tail[len(tail)-10:])
+	var ends stderrEnds
+	for _, length := range []int{0, job.MaxStderrBytes, job.MaxStderrBytes + 1, len(text)} {
+		want := string(text[:length])
+		if length > job.MaxStderrBytes {
+			want = want[:half-len(cutMark)] + cutMark + want[length-half:]
+		}
+		for _, write := range []int{1, 700, half, 3000, len(text)} {
+			ends = nil
+			for part := range slices.Chunk(text[:length], write) {
+				_, _ = ends.Write(part)
+			}
+			if string(ends) != want {
+				t.Errorf("of %d bytes in writes of %d, it kept %q", length, write, ends)
+			}
+		}
 	}
-	if (job.Result{Stderr: tail}).Digest() != (job.Result{}).Digest() {
+	if (job.Result{Stderr: ends}).Digest() != (job.Result{}).Digest() {
 		t.Error("standard error changed the digest")
 	}
 }

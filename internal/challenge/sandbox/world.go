@@ -21,7 +21,7 @@ type world struct {
 	inputLeft   uint64
 	output      []byte
 	outputLimit uint64
-	stderr      stderrTail
+	stderr      stderrEnds
 	clock       int64
 }
 
@@ -72,12 +72,26 @@ func (w *world) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// stderrTail keeps the end of what is written to it.
-type stderrTail []byte
+// stderrEnds keeps what is written to it, less the middle once that is too long.
+// A program that crashes names the cause first, and one that logs names it last.
+type stderrEnds []byte
 
-func (t *stderrTail) Write(p []byte) (int, error) {
-	*t = append(*t, p[max(0, len(p)-job.MaxStderrBytes):]...)
-	*t = (*t)[max(0, len(*t)-job.MaxStderrBytes):]
+// cutMark stands for the middle that was left out.
+const cutMark = "\n[...]\n"
+
+func (e *stderrEnds) Write(p []byte) (int, error) {
+	const half = job.MaxStderrBytes / 2
+	all := append(*e, p[:min(len(p), job.MaxStderrBytes)]...)
+	if len(*e)+len(p) > job.MaxStderrBytes {
+		if len(p) < half {
+			copy(all[half:], all[len(all)-half:])
+		} else {
+			copy(all[half:], p[len(p)-half:])
+		}
+		copy(all[half-len(cutMark):], cutMark)
+		all = all[:job.MaxStderrBytes]
+	}
+	*e = all
 	return len(p), nil
 }
 

@@ -29,7 +29,7 @@ type Result struct {
 	Status   Status `json:"status"`
 	ExitCode uint32 `json:"exit_code"`
 	Output   []byte `json:"output"` // standard output
-	// Stderr is the end of a failed module's standard error. It is not signed.
+	// Stderr is a failed module's standard error, less its middle if it is long. It is not signed.
 	Stderr []byte `json:"stderr,omitempty"`
 }
 
