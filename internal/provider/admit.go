@@ -133,7 +133,9 @@ func (a *admitter) list(ctx context.Context, duty Duty) error {
 	for _, p := range placements {
 		a.placed[p.Item] = p
 	}
-	maps.DeleteFunc(a.lost, func(id mesh.ItemID, _ bool) bool { _, placed := a.placed[id]; return !placed })
+	placed := func(id mesh.ItemID) bool { _, listed := a.placed[id]; return listed }
+	a.server.suspects.keepOnly(placed)
+	maps.DeleteFunc(a.lost, func(id mesh.ItemID, _ bool) bool { return !placed(id) })
 	maps.DeleteFunc(a.tries, func(id mesh.ItemID, _ try) bool { return !a.lost[id] })
 	return nil
 }
@@ -207,5 +209,6 @@ func (a *admitter) admit(ctx context.Context, epoch mesh.Epoch) error {
 	if first > 0 {
 		a.log.Warn("copies are lost; telling the auditors, so that only those are repaired", "copies", first, "epoch", epoch)
 	}
+	a.server.saveDamage() // so that no crash takes an admission back
 	return a.verdicts.Admit(ctx, due)
 }

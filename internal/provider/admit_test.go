@@ -43,7 +43,7 @@ type owning struct {
 }
 
 func startOwning(t *testing.T) *owning {
-	o := &owning{daemon: start(t, nil), fakeVerdicts: &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1}}}
+	o := &owning{daemon: start(t, func(c *Config) { c.Notes = t.TempDir() }), fakeVerdicts: &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1}}}
 	for i := range byte(4) {
 		o.data = append(o.data, randomBytes(i, 50_000))
 		o.placed = append(o.placed, catalog.Placement{Item: o.add(o.data[i]).ID, Size: 50_000})
@@ -108,4 +108,34 @@ func TestNothingIsAdmittedThatIsUnmountedReleasedOrNotDue(t *testing.T) {
 	o.Duty.Catalog++
 	o.nextEpoch()
 	o.expectAdmitted("after a copy was released, and another placed")
+}
+
+// crash puts a new daemon, on the same store and notes, in the old one's place.
+func (o *owning) crash() {
+	next := NewServer(o.config)
+	o.t.Cleanup(next.Close)
+	o.admitter = next.newAdmitter(o.fakeVerdicts, o.admitter.schedule, o.admitter.log)
+}
+
+func TestDamageIsAdmittedAcrossRestartsUntilItIsMendedOrReleased(t *testing.T) {
+	o := startOwning(t)
+	for i := range 3 {
+		o.overwrite(content.ItemPath(o.id(i)), 40_000)
+		o.serves(o.data[i])
+	}
+	o.expectAdmitted("after reads met damage", o.id(0), o.id(1), o.id(2))
+	o.nextEpoch(o.id(0), o.id(1), o.id(2))
+	o.crash()
+	o.expectAdmitted("after a crash", o.id(0), o.id(1), o.id(2))
+
+	o.placed = o.placed[1:]
+	o.add(o.data[1])
+	o.Duty.Catalog++
+	o.nextEpoch(o.id(1), o.id(2))
+	o.crash()
+	o.expectAdmitted("after one was released and one mended", o.id(2))
+	o.crash()
+	if got := o.admitter.server.Suspects(); !slices.Equal(got, []mesh.ItemID{o.id(2)}) {
+		t.Errorf("it still remembers %v", got)
+	}
 }

@@ -17,13 +17,19 @@ const (
 	maxDamaged = 1 << 16
 	// maxMissed bounds the missing ones. Anyone can ask for an item that was never here.
 	maxMissed = 1 << 10
+	// damageNote, in Config.Notes, holds the damaged copies. Only a read that meets
+	// the damage can find it again, so one that was forgotten would pass for repaired.
+	damageNote = "damage.json"
 )
 
-// suspects is what reads have found wrong since the daemon started.
+// suspects is what reads have found wrong.
 type suspects struct {
 	mu      sync.Mutex
 	damaged map[mesh.ItemID]content.Range // where it showed
 	missed  map[mesh.ItemID]struct{}      // since the last call to Suspects
+
+	saving sync.Mutex
+	saved  map[mesh.ItemID]content.Range // what damageNote holds
 }
 
 func newSuspects() *suspects {
@@ -59,6 +65,39 @@ func (s *suspects) clear(id mesh.ItemID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damaged, id)
+}
+
+// keepOnly forgets the damage of copies that are not wanted.
+func (s *suspects) keepOnly(wanted func(mesh.ItemID) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.damaged, func(id mesh.ItemID, _ content.Range) bool { return !wanted(id) })
+}
+
+// recallDamage starts from the damage that the last run saved. Lost checks each again.
+func (s *Server) recallDamage() {
+	if err := s.readNote(damageNote, &s.suspects.saved); err != nil {
+		s.config.Log.Warn("cannot recall which copies are damaged; 'provider check --full' finds them", "error", err)
+	}
+	maps.Copy(s.suspects.damaged, s.suspects.saved)
+}
+
+// saveDamage saves the damaged copies, if they have changed.
+func (s *Server) saveDamage() {
+	found := s.suspects
+	found.saving.Lock()
+	defer found.saving.Unlock()
+	found.mu.Lock()
+	damaged := maps.Clone(found.damaged)
+	found.mu.Unlock()
+	if maps.Equal(damaged, found.saved) {
+		return
+	}
+	if err := s.writeNote(damageNote, damaged); err == nil {
+		found.saved = damaged
+	} else if s.logRate.Allow() {
+		s.config.Log.Warn("cannot save which copies are damaged", "error", err)
+	}
 }
 
 // Suspects returns the items that reads have found damaged, and those that

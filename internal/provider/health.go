@@ -97,6 +97,6 @@ func (s *Server) watch(ctx context.Context) {
 		}
 		ready = err == nil
 		s.metrics.ready.Set(oneIf(ready))
-		s.saveTraffic()
+		s.saveNotes()
 	}
 }

@@ -92,6 +92,7 @@ func NewServer(config Config) *Server {
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	s.recallUsed()
 	s.recallTraffic()
+	s.recallDamage()
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
@@ -130,7 +131,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { s.watch(watching) })
-	defer func() { stopWatching(); watcher.Wait(); s.saveTraffic() }()
+	defer func() { stopWatching(); watcher.Wait(); s.saveNotes() }()
 	var err error
 	select {
 	case err = <-stopped:

@@ -1,16 +1,10 @@
 package provider
 
 import (
-	"encoding/json"
-	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 const (
@@ -63,16 +57,8 @@ func (t *traffic) admit(answer http.Header, now time.Time) error {
 
 // recallTraffic goes on from the count that the last run saved.
 func (s *Server) recallTraffic() {
-	if s.config.Notes == "" {
-		return
-	}
-	path := filepath.Join(s.config.Notes, trafficNote)
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(data, &s.traffic.count)
-	}
-	if ignoreMissing(err) != nil {
-		s.config.Log.Warn("counting this month's downloads from zero", "error", fmt.Errorf("%s: %w", path, err))
+	if err := s.readNote(trafficNote, &s.traffic.count); err != nil {
+		s.config.Log.Warn("counting this month's downloads from zero", "error", err)
 	}
 	s.traffic.saved = s.traffic.count
 }
@@ -84,14 +70,10 @@ func (s *Server) saveTraffic() {
 	count, changed := t.count, t.count != t.saved
 	t.saved = count
 	t.mu.Unlock()
-	if !changed || t.limit == 0 || s.config.Notes == "" {
+	if !changed || t.limit == 0 {
 		return
 	}
-	data, err := json.Marshal(count)
-	if err == nil {
-		err = durable.WriteFile(filepath.Join(s.config.Notes, trafficNote), data)
-	}
-	if err != nil && s.logRate.Allow() {
+	if err := s.writeNote(trafficNote, count); err != nil && s.logRate.Allow() {
 		s.config.Log.Warn("cannot save the count of this month's downloads", "error", err)
 	}
 }

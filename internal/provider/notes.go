@@ -1,0 +1,44 @@
+package provider
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// readNote decodes a JSON file of Config.Notes. If there is none, it leaves value alone.
+func (s *Server) readNote(name string, value any) error {
+	if s.config.Notes == "" {
+		return nil
+	}
+	path := filepath.Join(s.config.Notes, name)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, value)
+	}
+	if ignoreMissing(err) != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// writeNote replaces a JSON file of Config.Notes, if there is such a folder.
+func (s *Server) writeNote(name string, value any) error {
+	if s.config.Notes == "" {
+		return nil
+	}
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(s.config.Notes, name), data)
+}
+
+// saveNotes saves what has changed since the last call.
+func (s *Server) saveNotes() {
+	s.saveTraffic()
+	s.saveDamage()
+}
