@@ -3,6 +3,7 @@
 auditors: 300
 providers: 40000
 items: 12000000
+large_percent: 0.05
 epochs: 11
 epoch: 60s
 warmup: 45s
