@@ -118,6 +118,10 @@ Falling back is right for one provider, and wrong for many at once. Now:
 - datagrams rest only when a connection did better;
 - failing keeps a provider on the ordinary path only if it was suspect.
 
+That is no cure for a machine that is simply full. In two later runs at 2,650 challenges a second for each provider machine, the
+median one was 75 to 80% busy, and 12 and then 5 of 39 fell behind and stayed there. Their providers failed. Only more or faster
+machines help then.
+
 ## Suspicion
 
 A provider could serve datagrams and refuse connections. So a secret sample of challenges are ordinary reads. A provider that
