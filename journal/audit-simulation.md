@@ -30,3 +30,22 @@ Three other failures were the checks' own: a stall in a read's last fifth, a ros
 
 `simcheck plant` has six faults for it. Three are the wrong verdicts that led to the present rules: liars judging alone after a split, a deaf
 auditor finding its peers idle, and failures excused while passes are kept. Five are caught within 25 seeds, and the deaf auditor at seed 315.
+
+## What the machine costs
+
+One core of an idle AMD EPYC, three alternate runs of each, with 300 auditors, 40,000 providers, 12 million items and a 60 s epoch. There is no network, and no
+signature is checked. `go test ./internal/challenge/audit -run xxx -bench Epoch -benchtime 3x -cpu 1 -items 12000000`.
+
+| | as first written | now |
+|---|---|---|
+| µs for each challenge, calm | 4.0 to 4.8 | 2.55 to 2.58 |
+| the same on a bad day | 4.5 to 4.6 | 2.76 to 2.83 |
+| hearing an epoch's 3,000 batches: calm; bad day | 6 to 7 ms; 125 to 137 ms | 6 ms; 38 to 40 ms |
+| allocations in an epoch, bad day | 1,248,000 | 59,000 |
+| the longest step, which opens a slot | 18 to 24 ms | 20 to 26 ms |
+
+The floor is about 0.5 µs: two short hashes, and loads from memory that overlap. Three-quarters of the first version's time went into the catalog, as three
+dependent cache misses for each draw. So a step now collects up to 64 challenges, and draws them together. Keeping each planned lot in its mark saves one hash of three.
+Peers' batches are tallied a word of 64 runs at a time. These were not timed apart on an idle machine.
+
+The benchmark hid one cost. On a real bad day follow-ups wait for epochs, and each kept its slot's marks alive: 55 MB in all. A heap profile of a real run showed it.

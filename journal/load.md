@@ -11,7 +11,8 @@ with room for three times its plan got eight, and failed.
 
 Each auditor has one allowance for each provider and slot: three reads a run, of every kind. Challenges are set aside as the slot opens,
 and other reads wait for what is left. No auditor needs to know what the others do. After the same split the provider got 905 requests in a slot where 301 are planned,
-and passed. The two over the cap were challenges that began just after their slot. Those now spend the next slot's allowance.
+and passed. The cap goes by when reads begin, so a few arrive across a slot's edge. At first a challenge that began just after its own slot was charged to
+neither, and the history checker saw 95 reads for a plan of 30. It now spends the next slot's allowance.
 
 ## Rule 2 under a contest
 
