@@ -29,6 +29,22 @@ Each of these made first losses late, and none showed until the simulation had b
 - Up to 15 auditors claim one copy, each claim had its own waves, and the votes were split. Only the oldest is rechecked now.
 - One wrong claim made an accuser doubted. A provider that drops 30% does that to every honest auditor, so three an epoch are forgiven.
 
+## More claims than the budget
+
+On real processes, 50 of 1,000 providers stayed silent on 15% of their copies, with 31 auditors, one run each and one-minute epochs. Single runs:
+
+| | requests for each observation | losses marked after epochs 1, 2, 3 |
+|---|---|---|
+| the budget alone | 1.07 to 1.09 | 40, 182, 238 |
+| waves spaced by how long a silence takes | the same | 45, 181, 228 |
+| and an auditor claims only what its share can decide | the same | 37, 179, 286 |
+
+The waves were the wrong guess. The input sets showed some 300 claims with about 7 votes each, where 13 are needed, and most of them then expired.
+With hourly epochs the same limit does harm, so it applies only where a silent recheck outlasts a slot. Of 30,000 copies lost at once, with 99 of 300
+auditors flooding, 3 were hit and still passing after two epochs without it, and 1,282 with it. Before there was a budget it was none.
+
+At one-minute epochs the 2,250 losses take about 20 epochs. A daemon that owns up takes one.
+
 ## Slow is not lost
 
 A failure counts only beside a control that is served at once. For silence the control must also be prompt, and as long an answer:

@@ -18,6 +18,7 @@ func (d *Desk) occasion(t *term, slot mesh.Slot) agenda.Occasion {
 	return agenda.Occasion{
 		Origin: batch.Origin{Epoch: t.plan.Epoch, Slot: slot, Author: t.self}, Plan: t.plan,
 		Seat: seat, Auditors: len(t.Charter.Roster), Slots: d.Genesis.Schedule.Slots,
+		Reads:       d.exams.lanes[recheckLane].share,
 		SilentSlots: int((1 + longPatience) * t.Charter.Params.AnswerTime() / d.Genesis.Schedule.SlotLength()),
 	}
 }

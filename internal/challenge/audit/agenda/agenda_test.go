@@ -327,3 +327,24 @@ func TestALostCopyIsNotDrawnWhileItsReleaseTakesForce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditorClaimsNoMoreThanItsShareCanDecideButForFirstLosses(t *testing.T) {
+	c := newCourt(t)
+	c.SetParams(t, func(p *mesh.Params) { p.MinRuns = 20 * testAuditors })
+	a := c.agenda()
+	c.hear(a, c.admit(9, c.items[0]))
+	for i := 1; i <= 20; i++ {
+		a.Suspect(c.claim(batch.Lost, i*testProviders), 1)
+	}
+	for slot, want := range []int{6, 0, 1} {
+		if slot == 2 {
+			a.Suspect(c.claim(batch.Lost, 1), 1)
+		}
+		at := c.occasion(testAuditors, mesh.Slot(slot))
+		at.SilentSlots, at.Reads = 3, 6*RecheckReads*testAuditors/at.Slots
+		claims := a.Raise(at, 0, func(mesh.ProviderID) int { return 0 })
+		if c.hear(a, c.accuse(0, mesh.Slot(slot), claims...)); len(claims) != want {
+			t.Errorf("slot %d: raised %d claims, want %d", slot, len(claims), want)
+		}
+	}
+}

@@ -44,6 +44,8 @@ type Occasion struct {
 	Seat, Auditors, Slots int
 	// SilentSlots is how many whole slots the recheck of a silent copy takes.
 	SilentSlots int
+	// Reads is how many a slot is sure to have for rechecks.
+	Reads int
 }
 
 // slotsLeft returns how many slots of the epoch follow this one.

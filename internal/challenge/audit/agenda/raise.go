@@ -16,6 +16,8 @@ const (
 	maxSuspicions = 4096
 	// firstFilers is how many auditors file at once when all find something new.
 	firstFilers = 16
+	// leastOpen is how many undecided claims an auditor may always have.
+	leastOpen = 4
 )
 
 // subject is what claims have in common if one of them standing is enough.
@@ -66,7 +68,7 @@ func (a *Agenda) Forget(t batch.Target) {
 // that it came to nothing.
 func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
 	queue, account := a.queue(at.Epoch, at.Author, rank), a.account(at.Epoch, at.Author, at.Auditors)
-	used := map[subject]int{}
+	used, room := map[subject]int{}, a.roomToClaim(at)
 	var ready []*suspicion
 	jobClaimed := false
 	for _, s := range queue {
@@ -74,6 +76,9 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 		quota, isJob := subject{kind: c.Kind, provider: c.Provider}, c.Kind == batch.WrongJob
 		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.claimed[subjectOf(c)] != nil && a.Losses(c.Provider) > 0) ||
 			s.echoes == 2 && s.found+1 > a.settled || c.Kind == batch.Lost && a.Losses(c.Provider) > 0 && a.Swamped(at.Plan, c.Provider)
+		if first := a.Losses(c.Provider)+a.Backlog(c.Provider) == 0; c.Kind == batch.Lost && !first && len(ready) >= room {
+			waits = true
+		}
 		s.waited = s.waited || s.echoes > 0
 		if !waits && used[quota] < account.Left(at.Plan, c) && (!isJob || !jobClaimed) {
 			ready, jobClaimed = append(ready, s), jobClaimed || isJob
@@ -91,6 +96,28 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 		delete(a.suspicions, subjectOf(&s.claim))
 	}
 	return claims
+}
+
+// roomToClaim returns how many more claims the auditor's share of the rechecks can
+// decide within about an epoch. More would be rechecked in part, and then expire.
+// What other accusers leave is not counted on, except for a provider's first loss.
+// With long slots claims are decided soon enough, and a limit only delays them.
+func (a *Agenda) roomToClaim(at Occasion) int {
+	if at.SilentSlots == 0 {
+		return maxSuspicions
+	}
+	room := max(leastOpen, at.Reads*at.Slots/RecheckReads/at.Auditors)
+	for _, e := range a.entries {
+		if e.Author != at.Author {
+			continue
+		}
+		for i := range docket.Members(e.undecided()) {
+			if c := &e.Claims[i]; a.claimed[subjectOf(c)] == e && !a.moot(c, at.Epoch) {
+				room--
+			}
+		}
+	}
+	return room
 }
 
 // hasTurn reports whether the auditor may file again. Its last turn is kept for
