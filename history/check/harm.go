@@ -41,10 +41,12 @@ func (h *History) loads(v *verdict) (loads []demand) {
 	return loads
 }
 
-// delayed reports whether a split may have held reads back until some time in a slot.
+// delayed reports whether a split, or a stall of the provider's machine, may have held reads back until some time in a slot.
 func (h *History) delayed(v *verdict, provider, slot int) bool {
 	from, to := h.g.SlotStart(slot).Add(-v.AnswerTime()), h.g.SlotStart(slot+1)
-	return h.blips(from, to) || h.ever(h.farm(provider), from, to, func(p *record.Pulse) bool { return len(p.Heard) < len(h.pulses) })
+	stall := record.Tick + h.g.SlotStart(slot+1).Sub(h.g.SlotStart(slot))/record.EarlyPart
+	return h.blips(from, to) || !h.steadily(h.farm(provider), from, to, stall, func(*record.Pulse) bool { return true }) ||
+		h.ever(h.farm(provider), from, to, func(p *record.Pulse) bool { return len(p.Heard) < len(h.pulses) })
 }
 
 // loadIsBounded holds every stretch of an epoch's slots to the bound, apart from the reads of

@@ -21,6 +21,9 @@ const Settle = 3 * time.Second
 // EpochBudget is what the recorder has `rewards` pay out for each epoch.
 const EpochBudget = 1_000_000
 
+// EarlyPart says that a read is early if it comes in the first fifth of a slot.
+const EarlyPart = 5
+
 // Event is one line. Exactly one of its pointers is set.
 type Event struct {
 	Time time.Time `json:"time"` // when it was complete, by a clock that never jumps
@@ -136,7 +139,7 @@ type Answers struct {
 	Slow      int `json:"slow,omitempty"`      // served, but after half the time to answer
 	Refused   int `json:"refused,omitempty"`
 	WrongJobs int `json:"wrong_jobs,omitempty"` // only the laboratory's providers cheat
-	Early     int `json:"early,omitempty"`      // those of them that came in the slot's first fifth, and may have left in the slot before
+	Early     int `json:"early,omitempty"`      // those of them that came early, and may have left in the slot before
 	// Missing lists the items of the refusals that were not mere silence.
 	Missing []string `json:"missing,omitempty"`
 }

@@ -121,7 +121,7 @@ func (f *farm) note(a *record.Answers, item string, began time.Time, served, mis
 // noteSmall counts a read that may be a challenge.
 func (f *farm) noteSmall(a *record.Answers) {
 	start := f.genesis.SlotStart(a.Slot)
-	if a.Small++; 5*f.log.Now().Sub(start) < f.genesis.SlotStart(a.Slot+1).Sub(start) {
+	if a.Small++; record.EarlyPart*f.log.Now().Sub(start) < f.genesis.SlotStart(a.Slot+1).Sub(start) {
 		a.Early++
 	}
 }
