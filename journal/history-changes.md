@@ -41,6 +41,9 @@ needs a history that a checkout may lack. The folders take 1 MB.
 | Challenges begun after their slot's end were not charged to the next. | `flap.yaml`: 93 and 95 reads for a plan of 30, in 2 of 2,080 slots. |
 | An auditor whose newest verdict was damaged, and which then skipped that epoch, served it damaged until its next start. | `machines.yaml`: `valid-files`. |
 
+One finding stands. A stranger's flood of two auditors in four, on the same five cores, kept them waiting past the link's tolerance of 150 ms. In two of four
+flooded epochs about half of the passes were then unverified, so their pay waited. No standing was wrong. It was not tried with the default tolerance of 1 s.
+
 ## Wrong guesses
 
 - Three scenarios seemed to fit on five cores. The providers' proxies stalled, the providers were rightly failed, and the rule for good providers
