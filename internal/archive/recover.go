@@ -168,8 +168,13 @@ func (a *Archive) recoverNames(ctx context.Context, fetcher *fetch.Fetcher, got 
 	if len(found.unread) > 0 {
 		return fmt.Errorf("the names in item %s cannot be read: %s", found.unread[0].What, found.unread[0].Why)
 	}
-	if got.Manifests == 0 && found.foreign > 0 {
-		return fmt.Errorf("%s does not open the names that the mesh holds; the archive's current key has the public half %x", a.keyPath, a.Version.Charter().Archive)
+	if got.Manifests > 0 || found.foreign == 0 {
+		return nil
 	}
-	return nil
+	current := a.Version.Charter().Archive
+	why := fmt.Sprintf("the archive's current key has the public half %x", current)
+	if a.secret.Public().Sign == current {
+		why = "another archive stored them, and this one has not run 'archive place' with a manifest since"
+	}
+	return fmt.Errorf("%s does not open the names that the mesh holds; %s", a.keyPath, why)
 }
