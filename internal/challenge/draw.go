@@ -52,7 +52,7 @@ func (p *Plan) Draw(id mesh.ProviderID, lot Lot) (t batch.Target, err error) {
 	return p.target(&pick, lot), nil
 }
 
-// A Hand is several challenges that are drawn together, which is much faster than
+// A Hand is several challenges that are drawn together, which is faster than
 // one by one. The zero value is empty, and its memory is used again.
 type Hand struct {
 	lots  []Lot

@@ -73,7 +73,7 @@ func Locate(plan *challenge.Plan, c *batch.Claim) (t batch.Target, owed bool, er
 	return t, owed, err
 }
 
-// locateAll is Locate for many claims, at half the cost each. It calls owed in order.
+// locateAll is Locate for many claims, whose look-ups overlap. It calls owed in order.
 func locateAll(plan *challenge.Plan, claims []batch.Claim, owed func(i int, t batch.Target)) error {
 	ids := make([]mesh.ItemID, len(claims))
 	for i := range claims {

@@ -10,7 +10,7 @@ import (
 )
 
 // PicksAtOnce is how many picks wait for memory together. Their nodes fit the
-// processor's first cache, and more gain nothing.
+// processor's first cache.
 const PicksAtOnce = 32
 
 // A Pick asks for one of the placements that a provider must hold in an epoch,
@@ -25,7 +25,7 @@ type Pick struct {
 }
 
 // Pick fills in each pick's placement. In a catalog larger than the processor's
-// cache, many at once take a third of the time each that one alone does.
+// cache, many at once are faster than one by one.
 func (v *Version) Pick(epoch mesh.Epoch, picks []Pick) (err error) {
 	defer runtime.KeepAlive(v)
 	for some := range slices.Chunk(picks, PicksAtOnce) {

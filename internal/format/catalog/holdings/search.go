@@ -67,7 +67,7 @@ func (s *Search) descend(children []byte) bool {
 	return false
 }
 
-// scan is node.next without a call for each entry, which takes a third as long.
+// scan is node.next without a call for each entry.
 func (s *Search) scan(entries []byte) bool {
 	var item, due uint64
 	for at, left := 0, s.Left; at < len(entries); {
