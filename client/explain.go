@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
 )
@@ -103,6 +104,9 @@ func (c *Client) searchChecks(ctx context.Context, held *explain.Copy, epoch exp
 		e := epoch.Header.Epoch
 		if limit--; limit == 0 || len(held.Checks) > 0 || e == c.genesis.Schedule.First {
 			return nil
+		}
+		if f := held.Holder.Finding; f != nil && f.Lost && batch.VersionUnder(epoch.Charter) >= batch.V2 {
+			e = min(e, f.Since+2) // it has not been drawn since auditors learnt of that verdict
 		}
 		c.options.Progress(fmt.Sprint("searching epoch ", e-1))
 		earlier, err := c.At(ctx, e-1)
