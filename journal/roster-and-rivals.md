@@ -39,7 +39,7 @@ filling in stopped at the first gap. History now has a pool of everyone who ever
 ## A backlog that left out reporters
 
 An auditor shows its batches for an epoch only once it has the verdict two before. On a fast network a quorum worked off a backlog sooner than a slower auditor could, and its batches were in
-no seal. A late seal now waits up to 0.6 s for connected peers that have not opened the epoch. Timely seals do not, or one liar could add that to every close.
+no seal. A late seal now waits up to 0.6 s, or a twentieth of a short epoch, for connected peers that have not opened the epoch. Timely seals do not, or one liar could add that to every close.
 
 ## Disk
 

@@ -16,6 +16,8 @@ const (
 	// at cutoff and when the seal is already late.
 	promptSync = exchange.Patience
 	lateSync   = 3 * time.Second
+	// lagsPerEpoch keeps the wait for peers that lag short beside an epoch, so that a backlog still shrinks.
+	lagsPerEpoch = 20
 	// lookGap lets a burst of messages share one look at all the clocks.
 	lookGap = 2 * time.Millisecond
 )
@@ -73,7 +75,8 @@ func (m *Machine) trySeal(e *epoch) {
 	if !e.ripe {
 		e.ripe, e.ripeAt, e.late = true, m.now.Mono, e.forgotten || m.now.Mono > m.mono(cutoff)+settleTime
 	}
-	if e.late && m.now.Mono < e.ripeAt+promptSync && m.peersLag(e) && !m.due(e.ripeAt+promptSync) {
+	lagUntil := e.ripeAt + min(promptSync, m.schedule.EpochLength()/lagsPerEpoch)
+	if e.late && m.now.Mono < lagUntil && m.peersLag(e) && !m.due(lagUntil) {
 		return
 	}
 	m.tickPool(e)
