@@ -31,6 +31,9 @@ Three other failures were the checks' own: a stall in a read's last fifth, a ros
 `simcheck plant` has six faults for it. Three are the wrong verdicts that led to the present rules: liars judging alone after a split, a deaf
 auditor finding its peers idle, and failures excused while passes are kept. Five are caught within 25 seeds, and the deaf auditor at seed 315.
 
+With those mended, seeds 1 to 100,000 broke no check, in 529 million reads. Of 1.6 million verdicts on good providers 83% were verified passes, 2.5% disputed,
+and 4.1% failures by a linked side that could not reach them. Of 138,000 on dead ones, 98.7% were verified failures.
+
 ## What the machine costs
 
 One core of an idle AMD EPYC, three alternate runs of each, with 300 auditors, 40,000 providers, 12 million items and a 60 s epoch. There is no network, and no
