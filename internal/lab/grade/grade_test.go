@@ -56,6 +56,16 @@ func TestCleanRunBreaksNothing(t *testing.T) {
 	}
 }
 
+func TestJudgementMayWaitOnTooFewReports(t *testing.T) {
+	r := gradeEdited(t, func(r *record.Review) []record.Entry {
+		r.Unjudged, r.Failed = r.Failed, nil
+		return nil
+	})
+	if r.PromisesBroken != 0 {
+		t.Fatal(r.Violations)
+	}
+}
+
 func TestEachBrokenPromiseIsCaught(t *testing.T) {
 	adding := func(e record.Entry) func(*record.Review) []record.Entry {
 		return func(*record.Review) []record.Entry { return []record.Entry{e} }
@@ -74,6 +84,8 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		"unreported":     {4, adding(record.Entry{Kind: record.Refused, Epoch: 1, Provider: 2, Refusals: &record.Refusals{Asked: 4, Refused: 4, Slots: 1}})},
 		"older epoch":    {5, adding(record.Entry{Kind: record.Followed})},
 		"good one fails": {6, changing(func(r *record.Review) { r.Failed = append(r.Failed, 1) })},
+		"few reports":    {6, changing(func(r *record.Review) { r.Unjudged = r.Failed })},
+		"other unjudged": {4, changing(func(r *record.Review) { r.Failed, r.Unjudged = nil, []mesh.ProviderID{1} })},
 		"intact copy":    {6, changing(func(r *record.Review) { r.FailedCopies = []record.Copy{{Provider: 1}} })},
 		"right job":      {6, changing(func(r *record.Review) { r.Cheats = []mesh.ProviderID{1} })},
 	} {

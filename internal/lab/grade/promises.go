@@ -59,7 +59,8 @@ func (g *grader) acknowledgedMeansIncluded(epoch mesh.Epoch, review *record.Revi
 
 // badProvidersFail checks the verdict against what honest auditors reported,
 // and against what providers logged. The latter includes rechecks and clients'
-// reads, so only refusals far above the line count there.
+// reads, so only refusals far above the line count there. Judgement waits for
+// a provider with too few reports.
 func (g *grader) badProvidersFail(epoch mesh.Epoch, review *record.Review) {
 	if g.liars() > mesh.Faulty(g.Auditors) {
 		return
@@ -82,6 +83,9 @@ func (g *grader) badProvidersFail(epoch mesh.Epoch, review *record.Review) {
 				bad[p] = fmt.Sprintf("has refused %v%% of ordinary reads for two epochs", 100*act.Share())
 			}
 		}
+	}
+	for _, p := range review.Unjudged {
+		delete(bad, p)
 	}
 	for p, why := range bad {
 		if !failed[p] {
@@ -106,7 +110,11 @@ func (g *grader) goodProvidersPass(epoch mesh.Epoch, review *record.Review) {
 		return now[p].Slots == 0 && before[p].Slots>>max(g.Slots-2, 0) == 0 && after[p].Slots&1 == 0 && !farmDown(p)
 	}
 	var unjust []string
+	unjudged := set(review.Unjudged)
 	for _, p := range review.Failed {
+		if unjudged[p] && g.liars() <= f {
+			g.broke(6, "epoch %d: provider %d was failed on reports that liars alone could have made", epoch, p)
+		}
 		if good(p) {
 			g.report.GoodProvidersFailed++
 			if !disputed[p] || g.liars() == 0 || g.faulty(review) <= f {

@@ -91,11 +91,17 @@ func (t *witness) count(r *record.Review, set *inputs.Set) error {
 		}
 	}
 	tallies := make([]record.Accusation, t.Providers)
+	reporters := make([]int, t.Providers)
 	plans := map[uint64]*challenge.Plan{}
 	for a := range mesh.AuditorID(t.Auditors) {
-		slots, err := t.countAuditor(r, set, a, plans, tallies)
+		slots, asked, err := t.countAuditor(r, set, a, plans, tallies)
 		if err != nil {
 			return err
+		}
+		for p := range asked {
+			if asked[p] {
+				reporters[p]++
+			}
 		}
 		if slots == t.Slots && t.Honest(a) {
 			r.Complete = append(r.Complete, a)
@@ -105,11 +111,17 @@ func (t *witness) count(r *record.Review, set *inputs.Set) error {
 		if tally.Provider = mesh.ProviderID(p); tally.Failures > 0 {
 			r.Accused = append(r.Accused, tally)
 		}
+		if reporters[p] <= mesh.Faulty(t.Auditors) {
+			r.Unjudged = append(r.Unjudged, tally.Provider)
+		}
 	}
 	return nil
 }
 
-func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.AuditorID, plans map[uint64]*challenge.Plan, tallies []record.Accusation) (slots int, err error) {
+// countAuditor adds one auditor's results to the tallies. It returns how many
+// slots the auditor reported, and whether it challenged each provider.
+func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.AuditorID, plans map[uint64]*challenge.Plan, tallies []record.Accusation) (slots int, asked []bool, err error) {
+	asked = make([]bool, t.Providers)
 	var ended []bool
 	var series batch.Series
 	honest := t.Honest(a)
@@ -121,10 +133,10 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 		if plans[b.Catalog] == nil {
 			version, err := t.catalog.At(b.Catalog)
 			if err != nil {
-				return 0, err
+				return 0, nil, err
 			}
 			if plans[b.Catalog], err = challenge.NewPlan(version, set.Epoch); err != nil {
-				return 0, err
+				return 0, nil, err
 			}
 		}
 		plan := plans[b.Catalog]
@@ -139,6 +151,7 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 				}
 				result := results[run]
 				ended[run] = result.End.Failed()
+				asked[p] = asked[p] || result.Challenges() > 0
 				if r.Observations += result.Challenges(); !honest {
 					continue
 				}
@@ -150,7 +163,7 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 			}
 		}
 	}
-	return slots, nil
+	return slots, asked, nil
 }
 
 // summarize notes whom the verdict fails.

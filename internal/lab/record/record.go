@@ -104,6 +104,8 @@ type Review struct {
 	Planned      int `json:"planned"`
 	// Accused lists the providers that honest auditors saw fail.
 	Accused []Accusation `json:"accused"`
+	// Unjudged lists the providers that f auditors or fewer reported on, liars included.
+	Unjudged []mesh.ProviderID `json:"unjudged"`
 
 	// Runs has the providers with more than one run from each auditor.
 	Runs map[mesh.ProviderID]int `json:"runs"`
