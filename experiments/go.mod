@@ -10,6 +10,7 @@ require (
 	go.etcd.io/bbolt v1.5.1
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.49.0
+	lukechampine.com/blake3 v1.5.3
 )
 
 require (
@@ -45,5 +46,4 @@ require (
 	golang.org/x/time v0.16.0 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
 	gopkg.in/ini.v1 v1.67.3 // indirect
-	lukechampine.com/blake3 v1.5.3 // indirect
 )
