@@ -17,7 +17,13 @@ var root, batchID = mesh.Hash{1}, mesh.Hash{2}
 // the outsider's review or added entries.
 func gradeEdited(t *testing.T, edit func(*record.Review) []record.Entry) *Report {
 	t.Helper()
-	s, err := scenario.Parse([]byte("{auditors: 4, providers: 3, items: 9, epoch: 1m, epochs: 1, clients: {count: 1}}"))
+	return gradeWith(t, "", edit)
+}
+
+// gradeWith is gradeEdited with more fields in the scenario.
+func gradeWith(t *testing.T, fields string, edit func(*record.Review) []record.Entry) *Report {
+	t.Helper()
+	s, err := scenario.Parse([]byte("{auditors: 4, providers: 3, items: 9, epoch: 1m, epochs: 1, clients: {count: 1}, " + fields + "}"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,6 +69,26 @@ func TestJudgementMayWaitOnTooFewReports(t *testing.T) {
 	})
 	if r.PromisesBroken != 0 {
 		t.Fatal(r.Violations)
+	}
+}
+
+func TestSlanderMayOnlyDisputeAndOnlyWhileChallengesAreMissing(t *testing.T) {
+	victim := []mesh.ProviderID{1}
+	for name, c := range map[string]struct {
+		disputed, underaudited []mesh.ProviderID
+		broken                 int
+	}{
+		"disputed, with challenges missing": {victim, victim, 0},
+		"disputed, with all made":           {victim, nil, 1},
+		"failed outright":                   {nil, victim, 1},
+	} {
+		r := gradeWith(t, "auditor_groups: {liar: 1}, acts: [{do: slander, auditors: liar}]", func(r *record.Review) []record.Entry {
+			r.Failed, r.Disputed, r.Underaudited = append(r.Failed, victim...), c.disputed, c.underaudited
+			return nil
+		})
+		if r.PromisesBroken != c.broken {
+			t.Errorf("%s: got %v", name, r.Violations)
+		}
 	}
 }
 

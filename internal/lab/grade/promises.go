@@ -97,6 +97,7 @@ func (g *grader) badProvidersFail(epoch mesh.Epoch, review *record.Review) {
 
 // goodProvidersPass checks every failure in the verdict against what providers
 // logged. A good provider may be disputed only if liars and missing auditors exceed f.
+// An auditor without its link is missing, though its batches arrive.
 func (g *grader) goodProvidersPass(epoch mesh.Epoch, review *record.Review) {
 	now, before, after, down := g.refusals(epoch), g.refusals(epoch-1), g.refusals(epoch+1), g.downFarms(epoch)
 	farmDown := func(p mesh.ProviderID) bool { return len(down) > 0 && down[g.FarmOf(p)] }
@@ -110,14 +111,14 @@ func (g *grader) goodProvidersPass(epoch mesh.Epoch, review *record.Review) {
 		return now[p].Slots == 0 && before[p].Slots>>max(g.Slots-2, 0) == 0 && after[p].Slots&1 == 0 && !farmDown(p)
 	}
 	var unjust []string
-	unjudged := set(review.Unjudged)
+	unjudged, underaudited := set(review.Unjudged), set(review.Underaudited)
 	for _, p := range review.Failed {
 		if unjudged[p] && g.liars() <= f {
 			g.broke(6, "epoch %d: provider %d was failed on reports that liars alone could have made", epoch, p)
 		}
 		if good(p) {
 			g.report.GoodProvidersFailed++
-			if !disputed[p] || g.liars() == 0 || g.faulty(review) <= f {
+			if !disputed[p] || g.liars() == 0 || g.faulty(review) <= f && !underaudited[p] {
 				unjust = append(unjust, fmt.Sprintf("provider %d answered every request", p))
 			}
 		}

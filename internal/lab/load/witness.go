@@ -91,16 +91,19 @@ func (t *witness) count(r *record.Review, set *inputs.Set) error {
 		}
 	}
 	tallies := make([]record.Accusation, t.Providers)
-	reporters := make([]int, t.Providers)
+	reporters, thorough := make([]int, t.Providers), make([]int, t.Providers)
 	plans := map[uint64]*challenge.Plan{}
 	for a := range mesh.AuditorID(t.Auditors) {
-		slots, asked, err := t.countAuditor(r, set, a, plans, tallies)
+		slots, work, err := t.countAuditor(r, set, a, plans, tallies)
 		if err != nil {
 			return err
 		}
-		for p := range asked {
-			if asked[p] {
+		for p, w := range work {
+			if w.made > 0 {
 				reporters[p]++
+			}
+			if w.made >= w.runs*t.Slots && w.made > 0 && t.Honest(a) {
+				thorough[p]++
 			}
 		}
 		if slots == t.Slots && t.Honest(a) {
@@ -114,14 +117,20 @@ func (t *witness) count(r *record.Review, set *inputs.Set) error {
 		if reporters[p] <= mesh.Faulty(t.Auditors) {
 			r.Unjudged = append(r.Unjudged, tally.Provider)
 		}
+		if thorough[p] < mesh.Quorum(t.Auditors) {
+			r.Underaudited = append(r.Underaudited, tally.Provider)
+		}
 	}
 	return nil
 }
 
+// effort is what one auditor did for one provider. The slots after a failure count as made.
+type effort struct{ runs, made int }
+
 // countAuditor adds one auditor's results to the tallies. It returns how many
-// slots the auditor reported, and whether it challenged each provider.
-func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.AuditorID, plans map[uint64]*challenge.Plan, tallies []record.Accusation) (slots int, asked []bool, err error) {
-	asked = make([]bool, t.Providers)
+// slots the auditor reported, and its effort for each provider.
+func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.AuditorID, plans map[uint64]*challenge.Plan, tallies []record.Accusation) (slots int, work []effort, err error) {
+	work = make([]effort, t.Providers)
 	var ended []bool
 	var series batch.Series
 	honest := t.Honest(a)
@@ -145,13 +154,16 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 		}
 		results := series.Read(b, 0, plan.Runs())
 		for p := range mesh.ProviderID(plan.Providers()) {
+			work[p].runs = plan.RunsOf(p)
 			for run := plan.First(p); run < plan.First(p)+plan.RunsOf(p); run++ {
 				if ended[run] {
 					continue
 				}
 				result := results[run]
 				ended[run] = result.End.Failed()
-				asked[p] = asked[p] || result.Challenges() > 0
+				if work[p].made += result.Challenges(); ended[run] {
+					work[p].made += t.Slots - 1 - int(slot)
+				}
 				if r.Observations += result.Challenges(); !honest {
 					continue
 				}
@@ -163,7 +175,7 @@ func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.Auditor
 			}
 		}
 	}
-	return slots, asked, nil
+	return slots, work, nil
 }
 
 // summarize notes whom the verdict fails.

@@ -106,6 +106,8 @@ type Review struct {
 	Accused []Accusation `json:"accused"`
 	// Unjudged lists the providers that f auditors or fewer reported on, liars included.
 	Unjudged []mesh.ProviderID `json:"unjudged"`
+	// Underaudited lists those for which no quorum of honest auditors made as many challenges as planned.
+	Underaudited []mesh.ProviderID `json:"underaudited"`
 
 	// Runs has the providers with more than one run from each auditor.
 	Runs map[mesh.ProviderID]int `json:"runs"`
