@@ -34,8 +34,11 @@ test: tools $(NODE_MODULES)
 	$(MAKE) e2e
 	$(MAKE) scenarios
 
+# The auditor's tests run whole meshes with one-second epochs. Beside the other
+# packages they get too little processor time, and fall behind their clocks.
 unit:
-	$(GO_TEST) -race ./...
+	$(GO_TEST) -race $$(go list ./... | grep -v '/internal/auditor$$')
+	$(GO_TEST) -race ./internal/auditor
 	cd history && $(GO_TEST) -race ./...
 
 web: $(NODE_MODULES)
