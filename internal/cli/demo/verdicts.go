@@ -13,7 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// maxVerdicts is how many verdicts the demo waits for the corrupted copy to be met.
+// maxVerdicts is how many verdicts the demo waits for one that is not thin, and shows the damage.
 const maxVerdicts = 4
 
 func (d *demo) nextVerdict() (*client.Verdict, error) {
@@ -46,8 +46,8 @@ func (d *demo) firstVerdict() error {
 
 func (d *demo) secondVerdict() error {
 	d.heading("Wait for a verdict that shows it")
-	s, failed := &d.summary, false
-	for i := 0; i < maxVerdicts && (!failed || !s.LossFound); i++ {
+	s, failed, thin := &d.summary, false, false
+	for i := 0; i < maxVerdicts && (!failed || !s.LossFound || thin); i++ {
 		v, err := d.nextVerdict()
 		if err != nil {
 			return err
@@ -56,6 +56,7 @@ func (d *demo) secondVerdict() error {
 		if err != nil {
 			return err
 		}
+		thin = v.Thin
 		failed = slices.ContainsFunc(item.Holders, func(h client.Holder) bool { return h.Provider.Name == s.Emptied && h.Provider.Standing.Failed() })
 		s.LossFound = slices.ContainsFunc(item.Holders, func(h client.Holder) bool {
 			return h.Provider.Name == s.Corrupted && (h.Status == client.CopyLost || h.Status == client.CopyProviderFailed)
@@ -64,6 +65,9 @@ func (d *demo) secondVerdict() error {
 	err := d.showAt([]string{"verdict"}, []string{"show", "providers"}, []string{"show", "item", s.Item.String()}, []string{"show", "auditors"})
 	if err == nil && !failed {
 		return fmt.Errorf("%s has lost everything, and %d verdicts have not failed it", s.Emptied, maxVerdicts)
+	}
+	if thin {
+		d.say("\nThis machine is too busy for epochs of %v. An auditor counts no read while it runs late, so standings are unverified and pay is held.", epoch)
 	}
 	if !s.LossFound {
 		d.say("\nNo challenge has met the corrupted copy yet: it is one of very many. Readers check every byte, so it cannot mislead them.")
