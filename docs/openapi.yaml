@@ -13,7 +13,7 @@ servers:
 tags:
   - {name: files, description: Served by auditors and by static mirrors.}
   - {name: live, description: Served by auditors only.}
-  - {name: intake, description: What the archive and clients send to auditors. All of it is signed or named by a hash.}
+  - {name: intake, description: "What the archive, providers and clients send to auditors. Apart from reports of damage, it is signed or named by a hash."}
 paths:
   /v1/genesis.json:
     get:
@@ -175,6 +175,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Refused"}
+        "429": {description: "This auditor has no room left in the record's epoch. Ask another, or countersign for a later epoch."}
         "503": {$ref: "#/components/responses/Busy"}
   /v1/admissions:
     post:
@@ -235,7 +236,10 @@ paths:
                   mesh: {type: string}
                   genesis: {$ref: "#/components/schemas/Hash"}
                   name: {type: string}
+                  keys: {type: array, items: {type: string}, description: The signing keys that the auditor holds.}
                   ready: {type: boolean}
+                  thin: {type: boolean, description: Whether the final epoch's verdict verifies under half of the providers.}
+                  fetching_history: {type: boolean}
                   final_epoch: {type: integer}
                   root: {$ref: "#/components/schemas/Hash"}
                   auditors: {type: integer}

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `a74802c`, tagged `baseline`, is the first that runs the whole job and has a test suite that passes, on two cores too.
+Commit `a74802c` is the first that runs the whole job and has a test suite that passes, on two cores too.
 Later versions are measured against it.
 
     make build && bin/meshlab run scenarios/colluders.yaml --out out

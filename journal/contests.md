@@ -1,5 +1,7 @@
 # Contests are called once, for the last slot, from two counts a provider
 
+The timing here is superseded by [load](load.md).
+
 ## Problem
 
 Under 99 slanderers a perfect provider stands at 8.8%, so about nine real failures fail it. One that drops 1% of requests has

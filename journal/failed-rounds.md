@@ -1,5 +1,7 @@
 # Liars could fail rounds that they lose
 
+Superseded by [spread-then-vote](spread-then-vote.md).
+
 ## Problem
 
 A liar that wins a round's lottery can fail that round, so about one epoch in `3^k` loses `k` rounds. [Following the lead](unlike-seals.md)

@@ -14,7 +14,7 @@ At `4c749d2`, 26 runs were made on one machine. No rule broke in 24. **The other
 
 The rules also let these by:
 
-- After a split, make-up challenges and contests can [multiply the load](history-checker.md#breaking-the-roll-call), so that providers
+- After a split, make-up challenges and contests can [multiply the load](load.md), so that providers
   answer late and fail. None did in those 24 runs.
 - A short split can leave silences that fail nobody: 171 in `blips.yaml`, and 9 in `real-timing.yaml`.
 - In a split, providers are judged on few challenges. So one that has lost a single copy can fail as a whole.

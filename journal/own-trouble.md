@@ -1,5 +1,7 @@
 # Telling the providers' silence from the auditor's deafness
 
+Superseded by [link](link.md).
+
 ## Problem
 
 With no liars at all, an even split of the network has half the auditors accuse every provider, which is over rule 2's 45%.

@@ -1,5 +1,7 @@
 # Calling the roll
 
+Superseded by [link](link.md).
+
 ## Problem
 
 An auditor [discards a slot](own-trouble.md) that has unusual silence if it has lost its quorum. It used to judge that by when it

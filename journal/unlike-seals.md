@@ -1,5 +1,7 @@
 # When no two seals are alike: follow the lead
 
+Following the lead is superseded by [spread-then-vote](spread-then-vote.md).
+
 ## Problem
 
 On separate machines, 300 auditors took 19.3 to 20.8 s to decide the epoch of `scenarios/full-faults.yaml` in which 60 fork,
