@@ -52,6 +52,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 
 - [pass-or-fail](pass-or-fail.md): How contests, rule 2 and rewards fit around the 10% line. *Partly superseded by [rules-3](rules-3.md) and [load](load.md).*
 - [rules-3](rules-3.md): Judgement needs more than liars could say, and pay waits for evidence.
+- [attack-results](attack-results.md): Rules 3 beside the mean, the median, EigenTrust and Yuma, under attack.
 - [trust-survey](trust-survey.md): Survey of EigenTrust and its variants. None withstands a colluding third as published.
 - [trust-measure](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.
 - [scoring-speed](scoring-speed.md): Scoring a full epoch on one core. *Continued in [scoring-ahead](scoring-ahead.md).*

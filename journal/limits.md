@@ -103,7 +103,7 @@ Going through what a liar could choose to make us hold found far more than the s
 The first row is `go test ./internal/exchange/batch -run Decoded -v`. Job records and groups of results now stay encoded, as votes did, and are
 decoded for each use. A tighter rule on arguments would have changed the format, and left the groups.
 
-**The limits still add up to more than 200 MB:** about 250 MB on top of a healthy auditor, by the [table](../docs/exchange.md#what-a-faulty-peer-can-cost), if
+**The limits still add up to more than 200 MB:** about 250 MB on top of a healthy auditor, by the [table](../internal/agree/replica/README.md#memory), if
 liars reached all at once. No such attack was built. Filled batches are the largest part, and cutting them means serving batches from disk.
 
 A stranger's [flood](history-checker.md) is another cost. A held connection takes about 23 kB in `net/http`, so the 2,048 allowed take 47 MB, and

@@ -31,7 +31,7 @@ type Scenario struct {
 	Acts           []Act
 }
 
-// Act is one fault. docs/history-checker.md lists them.
+// Act is one fault. history/README.md lists them.
 type Act struct {
 	Do          string
 	From, Until Moment

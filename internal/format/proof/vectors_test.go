@@ -25,7 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
-// The shapes of the vectors are described in docs/protocol.md. Those of the first
+// The shapes of the vectors are described in their README.md. Those of the first
 // release, under rules 1, are never written again.
 const (
 	firstVectors  = "../../../testdata/vectors"

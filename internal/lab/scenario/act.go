@@ -34,7 +34,7 @@ type Act struct {
 	OneWay  bool          `yaml:"one_way"` // lose only what Auditors send
 }
 
-// Verb names a behaviour or a fault. docs/meshlab.md describes each.
+// Verb names a behaviour or a fault. scenarios/README.md describes each.
 type Verb string
 
 // What providers do.
