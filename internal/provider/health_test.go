@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -223,6 +224,16 @@ func TestMetricsShowTheProvidersOwnStanding(t *testing.T) {
 	for _, want := range []string{"failed 1", "lost_copies 3", "score 0.5", "verdict_epoch 7", `standing{standing="` + verdict.FailedRate.String() + `"} 1`} {
 		if !strings.Contains(d.admin("/metrics").Body.String(), "\n"+metricPrefix+want+"\n") {
 			t.Errorf("metrics lack %s", want)
+		}
+	}
+	alerts, err := os.ReadFile("../../deploy/alerts.yaml")
+	_, ours, found := strings.Cut(string(alerts), "- name: auditmesh-provider")
+	if !found {
+		t.Fatalf("found no alerts for providers: %v", err)
+	}
+	for _, name := range regexp.MustCompile(`auditmesh_[a-z_]+`).FindAllString(ours, -1) {
+		if !strings.Contains(d.admin("/metrics").Body.String(), "# TYPE "+name+" ") {
+			t.Errorf("an alert names %s, which is not exported", name)
 		}
 	}
 }

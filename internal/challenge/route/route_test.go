@@ -189,7 +189,7 @@ func TestADaemonsOwnRefusalOrSilenceGetsNoSecondChance(t *testing.T) {
 
 func TestBlockedDatagramsCostNoStanding(t *testing.T) {
 	for _, once := range []bool{false, true} { // whether they ever worked
-		r := newRig(t, false, nil)
+		r, blockedReads := newRig(t, false, nil), int32(2)
 		if once {
 			r.challenge(mesh.Pass)
 		}
@@ -197,11 +197,13 @@ func TestBlockedDatagramsCostNoStanding(t *testing.T) {
 		r.patience = 3 * time.Second
 		if r.challenge(mesh.Pass); once {
 			r.challenge(mesh.Pass)
+			blockedReads++
 		}
 		sent := r.packets.Load()
 		if r.challenge(mesh.Pass); r.packets.Load() != sent {
 			t.Error("datagrams were tried again at once")
 		}
+		r.made(blockedReads)
 	}
 }
 

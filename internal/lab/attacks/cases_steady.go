@@ -29,6 +29,7 @@ const (
 	steadyRightJobs
 	steadyShutOut
 	steadyHit
+	steadyFewHit
 	steadyStays
 	steadyRepaired
 	steadyManyRepaired
@@ -43,6 +44,7 @@ var steadyNames = [steadyCounts]string{
 	steadyRightJobs:    "right job results failed",
 	steadyShutOut:      "providers that shut out f+1 auditors, yet passed",
 	steadyHit:          "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
+	steadyFewHit:       "lost copies hit, yet not failed by then, where a provider had a few",
 	steadyStays:        "confirmed losses that passed again without repair",
 	steadyRepaired:     "repaired copies still failed after two epochs, where a provider had a few",
 	steadyManyRepaired: "the same where it had more than the cap on its load lets auditors recheck",
@@ -147,10 +149,11 @@ func (c *steadyCase) grade() error {
 
 func (c *steadyCase) gradeLoss(loss *caseLoss) {
 	listed := c.state.Loss(loss.provider, loss.item) != nil
+	many := c.providers[loss.provider].placements >= int(mesh.DefaultParams().PlacementsPerRun)
 	if loss.repaired != 0 {
 		if c.epoch == loss.repaired+1 {
 			what := steadyRepaired
-			if c.providers[loss.provider].placements >= int(mesh.DefaultParams().PlacementsPerRun) {
+			if many {
 				what = steadyManyRepaired
 			}
 			c.count(what, listed)
@@ -162,16 +165,25 @@ func (c *steadyCase) gradeLoss(loss *caseLoss) {
 	} else if listed {
 		loss.listed = c.epoch
 	}
+	if !many && int(c.epoch) == c.dueIn(loss) {
+		c.count(steadyFewHit, !c.failed(loss))
+	}
+}
+
+// dueIn returns the epoch whose verdict must show a loss, or MaxInt if no challenge has hit it.
+func (c *steadyCase) dueIn(loss *caseLoss) int {
+	if hit := int(loss.hit.Load()) - 1; hit >= 0 {
+		return (hit+2)/c.Genesis.Schedule.Slots + 1
+	}
+	return math.MaxInt
 }
 
 // gradeFirstLoss checks that a provider's losses of the first wave have begun to
 // show in time.
 func (c *steadyCase) gradeFirstLoss(p *caseProvider) {
-	due, slots := math.MaxInt, c.Genesis.Schedule.Slots
+	due := math.MaxInt
 	for _, loss := range p.losses {
-		if hit := int(loss.hit.Load()) - 1; hit >= 0 {
-			due = min(due, (hit+2)/slots+1)
-		}
+		due = min(due, c.dueIn(loss))
 	}
 	if int(c.epoch) == due {
 		c.count(steadyHit, c.rows[p.id].Lost == 0 && !c.rows[p.id].Standing.Failed())
@@ -182,7 +194,7 @@ func (c *steadyCase) results(o CaseOptions) (rows []CaseRow) {
 	for what, n := range c.counts {
 		if n.outOf > 0 { // there may be no liars, or no time for repairs
 			row := caseNone(steadyNames[what], n.bad, n.outOf)
-			if what == steadyManyRepaired {
+			if what == steadyFewHit || what == steadyManyRepaired {
 				row.Target, row.Met = "measured only", true
 			}
 			rows = append(rows, row)

@@ -3,6 +3,7 @@ package attacks
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -15,7 +16,9 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	}
 	for _, row := range rows {
 		t.Logf("%s: %s", row.Name, row.Measured)
-		if !row.Met {
+		// The cap on a provider's load delays some of these at full scale, and none in this mesh.
+		capped := row.Name == steadyNames[steadyFewHit] || row.Name == steadyNames[steadyManyRepaired]
+		if !row.Met || capped && !strings.HasPrefix(row.Measured, "0 of ") {
 			t.Errorf("missed: %s", row.Name)
 		}
 	}
