@@ -31,7 +31,8 @@ func reachableAreJudged(h *History, r *Result) {
 		of, blip := h.conductsIn(v.Epoch), v.Verifies() && h.blips(from, to)
 		for _, p := range v.table.Providers {
 			if len(able) >= need && !blip && of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
-				r.expect(!p.Unverified || flooded && p.Reporters > v.F(), "epoch %d leaves provider %d %s and unverified, though %d sound auditors could reach it", v.Epoch, p.ID, p.Standing, len(able))
+				freshPass := v.Verifies() && p.Reporters > v.F() && p.Standing == "passing"
+				r.expect(!p.Unverified || flooded && freshPass, "epoch %d leaves provider %d %s and unverified, though %d sound auditors could reach it", v.Epoch, p.ID, p.Standing, len(able))
 			}
 		}
 	}
