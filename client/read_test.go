@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -206,6 +207,16 @@ func TestExplainSaysWhoSawWhatAndWhenAndItsEvidenceHoldsOffline(t *testing.T) {
 	file[(at+len(file))/2] ^= 1
 	if _, err := client.CheckEvidence(w.Genesis, file); err == nil {
 		t.Error("altered reports were accepted")
+	}
+}
+
+func TestExplainTellsBadDataFromSilence(t *testing.T) {
+	w := newWorld(t)
+	w.Close(failing(1))
+	x := must(must(w.open(client.Options{}).At(t.Context(), 1)).Explain(t.Context(), client.Subject{Provider: 1}))
+	want := regexp.MustCompile(`(?s)FAILED in epoch.* 0 got no answer, [1-9]\d* got bad data.*The line is 10%.*auditor-\d\s+X`)
+	if !want.MatchString(text(x)) {
+		t.Errorf("got:\n%s", text(x))
 	}
 }
 
