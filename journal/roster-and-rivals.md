@@ -18,6 +18,10 @@ new one, and either end may have dialed it, so it says nothing of a new address.
 **A wrong guess:** that this was the whole fix. The mistaken change now waited, but undoing it with `archive add` stopped the mesh again. The two auditors came back under new IDs,
 so each had two IDs in the two open epochs, and one connection. That was possible before too. The connection now serves both IDs.
 
+**Another:** that an auditor need not probe its own record. With two of four given wrong addresses, each of the two counted itself, saw a quorum ready, and named the change.
+That was harmless until the archive mended the mistake: a seal that names the later change covers the earlier, so the wrong roster was adopted and the mesh stopped.
+It showed only under load, when the mending change reached one auditor an epoch before the others. An auditor now dials its own new address.
+
 Liars can still look ready and then fall silent. They count towards the new roster's `f`.
 
 ## Two changes with one number

@@ -104,7 +104,7 @@ func (n *node) probeAuditors(ctx context.Context) {
 				}
 				asked[a] = true
 				probes.Go(func() error {
-					p, err := n.probeAuditor(ctx, a)
+					p, err := n.probeAuditor(ctx, old, a)
 					mu.Lock()
 					defer mu.Unlock()
 					if err == nil {
@@ -122,13 +122,28 @@ func (n *node) probeAuditors(ctx context.Context) {
 }
 
 // probeAuditor checks that an auditor runs in this mesh with the key of its record, and
-// that its peer address takes connections.
-func (n *node) probeAuditor(ctx context.Context, a mesh.Auditor) (probe, error) {
-	if slices.Contains(n.cfg.signKeys(), a.Keys.Sign) {
-		return probe{n.historyTried.Load()}, nil
-	}
+// that its peer address takes connections. This auditor knows its own keys, but
+// tries a new address of its own like any other: the record may be mistaken.
+func (n *node) probeAuditor(ctx context.Context, old mesh.Roster, a mesh.Auditor) (p probe, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	if slices.Contains(n.cfg.signKeys(), a.Keys.Sign) {
+		p = probe{n.historyTried.Load()}
+		if slices.ContainsFunc(old, func(was mesh.Auditor) bool { return n.isSelf(was) && was.Peer == a.Peer }) {
+			return p, nil
+		}
+	} else if p, err = n.probeStatus(ctx, a); err != nil {
+		return probe{}, err
+	}
+	conn, err := n.dialPeer(ctx, a.ID, a.Peer)
+	if err != nil {
+		return probe{}, err
+	}
+	return p, conn.Close()
+}
+
+// probeStatus checks the mesh and the key that another auditor shows at its URL.
+func (n *node) probeStatus(ctx context.Context, a mesh.Auditor) (probe, error) {
 	data, err := remote.NewServer(a.URL, n.rosterHTTP).Get(ctx, StatusPath, maxStatusBytes)
 	if err != nil {
 		return probe{}, err
@@ -140,9 +155,5 @@ func (n *node) probeAuditor(ctx context.Context, a mesh.Auditor) (probe, error) 
 	if status.Genesis != n.mesh || !slices.Contains(status.Keys, a.Keys.Sign) {
 		return probe{}, fmt.Errorf("%s does not run this mesh with the key in its record", a.URL)
 	}
-	conn, err := n.dialPeer(ctx, a.ID, a.Peer)
-	if err != nil {
-		return probe{}, err
-	}
-	return probe{!status.FetchingHistory}, conn.Close()
+	return probe{!status.FetchingHistory}, nil
 }

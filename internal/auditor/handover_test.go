@@ -88,6 +88,12 @@ func TestARosterThatCouldNotCarryOnWaitsUntilItCan(t *testing.T) {
 			if s := c.status(0); s.Adopted != 1 || len(s.Problems) != 1 || !strings.Contains(s.Problems[0], "change 2 waits") {
 				t.Fatalf("change %d is adopted, and the problems are %q", s.Adopted, s.Problems)
 			}
+			// Those that the change alters must not take it on trust: a later change would cover their seals.
+			for id := mesh.AuditorID(1); id < 4; id++ {
+				if problems := strings.Join(c.status(id).Problems, "; "); !strings.Contains(problems, "change 2 waits") {
+					t.Fatalf("auditor %d would adopt change 2: its problems are %q", id, problems)
+				}
+			}
 			if spoil == nil {
 				c.start(4)
 			} else {
