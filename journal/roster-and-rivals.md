@@ -40,6 +40,8 @@ The auditor that hung with the *winning* chain was computing a guess that named 
 A newcomer took its servers from the two open rosters. On catching up with the old roster's last verdict it dropped the only auditors that had its input set, and
 filling in stopped at the first gap. History now has a pool of everyone who ever had a seat, and passes up to 8 gaps in a row. A roster of mostly newcomers is not ready until they have asked for all of it.
 
+Filling in waited while an epoch was closing. A newcomer gets each verdict late, so with short epochs on a slow machine one was always closing, and the roster never became ready. Only seated auditors wait now.
+
 ## A backlog that left out reporters
 
 An auditor shows its batches for an epoch only once it has the verdict two before. On a fast network a quorum worked off a backlog sooner than a slower auditor could, and its batches were in

@@ -130,6 +130,22 @@ func TestAFullHandoverLosesNoEpoch(t *testing.T) {
 	}
 }
 
+// A newcomer only follows, so each verdict reaches it late. Here it is so late that
+// the next epoch is always closing.
+func TestNewcomersFetchHistoryThoughEveryVerdictReachesThemLate(t *testing.T) {
+	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
+		if id == 4 {
+			seams.Now = func() time.Time { return time.Now().Add(2 * time.Second) }
+		}
+	})
+	c.await(0, Final, 3)
+	c.start(4)
+	c.eventually("the newcomer has the history", func() bool { return !c.status(4).FetchingHistory })
+	if _, err := os.Stat(c.dataDir(4, PublicDir, layout.Inputs(1))); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRivalChangesStopNoVerdictAndOneChainIsLeft(t *testing.T) {
 	c := newCluster(t, nil)
 	dir := t.TempDir()
