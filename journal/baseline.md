@@ -21,4 +21,4 @@ virtual machine with 32 threads:
 | the whole run: wall; processor | 62 s; 756 s | 62 s; 728 s | 61 s; 708 s |
 
 The mesh closed epochs well before this commit, but its tests did not yet pass reliably. So the first round of speed work
-precedes the baseline, and is measured against `17e87da` in [performance.md](../docs/performance.md).
+precedes the baseline, and is measured against `17e87da` in [earlier-runs.md](earlier-runs.md).

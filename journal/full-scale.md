@@ -3,7 +3,7 @@
 ## Problem
 
 The headline is 300 auditors making 120 million challenges in five minutes. Its parts had been measured, and never the whole.
-That takes about 500 cores, and we could get 474, for about half an hour. The figures are in [performance.md](../docs/performance.md).
+That takes about 500 cores, and we could get 474, for about half an hour. The figures are in [earlier-runs.md](earlier-runs.md).
 
 ## One machine for each auditor, or shared ones
 
