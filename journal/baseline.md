@@ -22,3 +22,19 @@ virtual machine with 32 threads:
 
 The mesh closed epochs well before this commit, but its tests did not yet pass reliably. So the first round of speed work
 precedes the baseline, and is measured against `17e87da` in [earlier-runs.md](earlier-runs.md).
+
+## Against the datagram path
+
+`a74802c` and `f0b5e13` ran in turn on an idle 32-core AMD EPYC virtual machine, with no warm-up. The scenario has small items only, at the rate of a one-minute epoch:
+
+    {seed: 604117, auditors: 4, providers: 40000, items: 1200000, epochs: 1, epoch: 60s, warmup: 10s, farms: 8,
+     params: {min_runs: 4, placements_per_run: 180}, clients: {count: 4}}
+
+| three runs each | `a74802c` | `f0b5e13` |
+|---|---|---|
+| the busiest auditor's processor time for an observation, µs | 202.6, 195.0, 187.3 | 34.0, 32.9, 31.1 |
+| planned challenges made, % | 63.9, 66.0, 69.3 | 100, 100, 100 |
+| good providers failed | 0 | 0 |
+
+The medians differ 5.9 times. The baseline's one core was full, so its figure is a cost under overload, and flatters the ratio: the first release needs 126 to 130 µs.
+Both figures include start-up and the next epoch's challenges during the grace, which add a tenth. In each later run 27 providers were unverified, and we did not find why.

@@ -45,6 +45,20 @@ auditors flooding, 3 were hit and still passing after two epochs without it, and
 
 At one-minute epochs the 2,250 losses take about 20 epochs. A daemon that owns up takes one.
 
+## What the budget costs a small mesh
+
+The unit test's mesh of 31 now has ten times the runs. On its old setup, with one run, the cap on a provider's load makes losses wait:
+
+| late cases | first release | with the budget |
+|---|---|---|
+| lost copies that were hit, and not failed in time | 0 of 1,053 | 279 of 873 |
+| a provider's first loss | | 5 of 81 |
+| repaired copies still failed after two epochs | 0 of 1,740 | 653 of 1,740 |
+| mass loss: hit, yet passing | 0 of 518 | 10 of 542 |
+
+Whole losses confirmed within 8 epochs rose from 53% to 68%. With ten times the runs, large providers still have 54 of 1,799 late.
+At 300 auditors, providers with few losses have 2 of 112 late, where the first release had none of 1,197. A first loss was meant never to be later than before, so this is a miss.
+
 ## Slow is not lost
 
 A failure counts only beside a control that is served at once. For silence the control must also be prompt, and as long an answer:
