@@ -55,12 +55,12 @@ flooded epochs about half of the passes were then unverified, so their pay waite
 
 ## The last runs
 
-At `53cf0bb`, 23 scenarios ran once each on eight-core machines, and `machines.yaml` on twelve separate ones. Those had 25 to 35 ms of delay each way, real power cuts, splits and
+At `53cf0bb`, 23 scenarios ran once each on eight-core machines, and `machines.yaml` on twelve separate ones. There auditors had 25 to 35 ms added to what they sent, and real power cuts, splits and
 clock jumps of 30 days. No rule broke in 22. **Two broke one rule each, and both findings stand.** We changed neither rule.
 
 | scenario | what broke | how |
 |---|---|---|
-| `datagrams.yaml` | `intact-items-pass`, in 2 of 59 | A provider that drops 30% at random, and fails for it, had one intact copy marked lost. Three of the four auditors each met three silences in a row on that copy. Each reads every copy about 27 times an epoch here, so chance can do that. Promise 6 does not cover this provider, and the cost is a needless repair. |
+| `datagrams.yaml` | `intact-items-pass`, in 2 of 59 | A provider that drops 30% at random, and fails for it, had one intact copy marked lost. By the times in their logs, three of the four auditors each met three silences in a row on that copy. Each reads every copy about 7 times an epoch here, so chance can do that. Promise 6 does not cover this provider, and the cost is a needless repair. |
 | `machines.yaml` | `reachable-are-judged`, in 20 of 330 | Three clocks of nine jumped, which left exactly the six auditors that a link needs. Some of those six then reported two slots as not asked, so that epoch's passes were unverified and their pay waited. No standing was wrong. |
 
 A second run of `machines.yaml` broke the same rule at the same jump, in 34 of 330. In both, auditor 8 was the first of the six to lose reads. We did not find whether its machine stalled.
