@@ -29,6 +29,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 
 ## Exchange
 
+- [one-holder](one-holder.md): Catching up asks the auditor that claims a verdict, since it may be the only one with it.
 - [batches-or-gossip](batches-or-gossip.md): An auditor pushes one signed batch a slot to all, and gossips no single records.
 - [batch-coding](batch-coding.md): A batch lists its unusual outcomes as Rice-coded stretches, and only counts the runs that have ended.
 - [seals-as-differences](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.

@@ -2,8 +2,10 @@ package auditor
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,6 +50,45 @@ func TestAcknowledgedMeansIncludedAcrossAStopOfTheWholeMesh(t *testing.T) {
 	if !c.inputs(2, got.Epoch).Includes(1, got.Slot, id) {
 		t.Error("a batch with a receipt is not in the input set")
 	}
+}
+
+// Auditor 3 alone gathers a certificate, and the mesh stops before it can tell
+// anyone. Afterwards it is needed for a quorum, and is the slowest to answer.
+func TestAVerdictThatOnlyOneAuditorHasIsFetchedFromIt(t *testing.T) {
+	var secret atomic.Uint64 // the epoch, unless zero
+	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
+		seams.Outgoing = func(to mesh.AuditorID, _ peer.Lane, msg []byte) []byte {
+			p, e := must(replica.Decode(msg)), mesh.Epoch(secret.Load())
+			if kind := p.Message.Kind(); e != 0 && p.Epoch == e && (kind == replica.KindShare && to != 3 || kind == replica.KindReport && id == 3) {
+				return nil
+			}
+			return msg
+		}
+		dial := seams.DialAuditor
+		seams.DialAuditor = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, network, addr)
+			if err == nil && addr == label(3, 2) {
+				conn = slowConn{conn}
+			}
+			return conn, err
+		}
+	})
+	c.progress(0, 1, 2, 3)
+	e := c.current() + 1
+	secret.Store(uint64(e))
+	c.await(3, Final, e)
+	c.stop(3, 0, 1, 2)
+	secret.Store(0)
+	c.start(0, 2, 3)
+	c.progress(0, 2, 3)
+}
+
+// slowConn sends each request later than a search turns to another server.
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Write(p []byte) (int, error) {
+	time.Sleep(remote.Small.Hedge)
+	return c.Conn.Write(p)
 }
 
 // testStore is slow, remembers what it has synced, and fails on demand.

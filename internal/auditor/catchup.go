@@ -23,10 +23,11 @@ const (
 
 // catchUp fetches, checks and publishes the newest verdict after base.
 func (n *node) catchUp(ctx context.Context, base *held, hints []mesh.Auditor) (*held, error) {
-	if !n.glance(ctx, base.table.Epoch, hints) {
+	leads := n.glance(ctx, base.table.Epoch, hints)
+	if leads == nil {
 		return nil, remote.ErrNothingNewer
 	}
-	found, err := n.pool.Latest(ctx, &base.table.Header)
+	found, err := n.pool.Latest(ctx, &base.table.Header, leads...)
 	if err != nil {
 		return nil, err
 	}
@@ -59,10 +60,12 @@ func (n *node) fetchVerdict(ctx context.Context, head *verdict.Head) (h *held, e
 	return h, err
 }
 
-// glance reports whether any of a few servers claims a verdict after base. The
-// machine asks to catch up every second of a partition, and a full search hears
+// glance asks a few servers for a verdict after base. If one claims it, glance returns
+// that one and those yet to answer, since a liar may be the quickest.
+//
+// The machine asks to catch up every second of a partition, and a full search hears
 // a third of the roster each time before it concludes that there is nothing.
-func (n *node) glance(ctx context.Context, base mesh.Epoch, hints []mesh.Auditor) bool {
+func (n *node) glance(ctx context.Context, base mesh.Epoch, hints []mesh.Auditor) []remote.Server {
 	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
 	wanted := slices.Clone(n.cfg.Bootstrap)
@@ -71,19 +74,25 @@ func (n *node) glance(ctx context.Context, base mesh.Epoch, hints []mesh.Auditor
 	}
 	// One more at random, since the pool knows rosters that the machine does not.
 	servers := n.pool.Servers()
-	extra, asked, claims := rand.N(max(len(servers), 1)), 0, make(chan bool, len(servers))
+	type answer struct {
+		remote.Server
+		newer bool
+	}
+	var asked []remote.Server
+	extra, answers := rand.N(max(len(servers), 1)), make(chan answer, len(servers))
 	for i, s := range servers {
 		if i == extra || slices.ContainsFunc(wanted, func(url string) bool { return strings.TrimRight(url, "/") == s.URL }) {
-			asked++
-			go func() { claims <- claimsNewer(ctx, s, base) }()
+			asked = append(asked, s)
+			go func() { answers <- answer{s, claimsNewer(ctx, s, base)} }()
 		}
 	}
-	for range asked {
-		if <-claims {
-			return true
+	for len(asked) > 0 {
+		a := <-answers
+		if asked = slices.DeleteFunc(asked, func(s remote.Server) bool { return s == a.Server }); a.newer {
+			return slices.Insert(asked, 0, a.Server)
 		}
 	}
-	return false
+	return nil
 }
 
 func claimsNewer(ctx context.Context, s remote.Server, base mesh.Epoch) bool {

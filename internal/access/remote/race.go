@@ -28,7 +28,12 @@ var (
 // success. So an attempt must verify what it fetches. Attempts run
 // concurrently, and losers may still be ending when Race returns. If all fail,
 // the error is an *Unserved.
-func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.Context, Server) (T, error)) (winner T, err error) {
+func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.Context, Server) (T, error)) (T, error) {
+	return race(ctx, p, p.Servers(), pace, attempt)
+}
+
+// race is Race, in the given order.
+func race[T any](ctx context.Context, p *Pool, waiting []Server, pace Pace, attempt func(context.Context, Server) (T, error)) (winner T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -37,7 +42,6 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 		err    error
 		cutOff bool
 	}
-	waiting := p.Servers()
 	results := make(chan result, pace.Width)
 	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
