@@ -197,10 +197,10 @@ paths:
       summary: Say that a copy is missing or wrong, so that the auditor reads it. The body is one claim of kind 0.
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
-        "204": {description: The report waits for the auditor's spare reads.}
+        "204": {description: The report waits for the auditor's spare reads. The network with the most waiting may lose its oldest.}
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
-        "429": {description: Too many reports are waiting. Ask another.}
+        "429": {description: Too many reports from this sender are waiting. Ask another.}
   /v1/modules/{hash}:
     parameters: [{$ref: "#/components/parameters/Hash"}]
     get:

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -75,7 +77,18 @@ func (n *node) takeDamage(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	answerTip(w, n.tips.Damaged(claim))
+	answerTip(w, n.tips.Damaged(claim, senders(r)...))
+}
+
+// senders returns the address that a request came from, and the one that it was
+// forwarded for if it names any. Of those, a reverse proxy writes the last.
+func senders(r *http.Request) []netip.Addr {
+	nearest, _ := netip.ParseAddrPort(r.RemoteAddr) // the server wrote it
+	forwarded := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
+	if origin, err := netip.ParseAddr(strings.TrimSpace(forwarded[strings.LastIndex(forwarded, ",")+1:])); err == nil {
+		return []netip.Addr{nearest.Addr(), origin}
+	}
+	return []netip.Addr{nearest.Addr()}
 }
 
 func answerTip(w http.ResponseWriter, err error) {

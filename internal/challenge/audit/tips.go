@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -11,8 +12,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// maxDamaged bounds the reports of damage that wait, since anyone may make them.
-const maxDamaged = 256
+// reportsPercent is how much of a slot's budget may go to first reads of reported damage.
+const reportsPercent = 25
 
 // ErrFull means that an auditor has no room for a tip. Another may have.
 var ErrFull = errors.New("this auditor has no room for it now; ask another")
@@ -24,7 +25,7 @@ type Tips struct {
 	mu         sync.Mutex
 	admissions []batch.Admission
 	used       map[mesh.Epoch]int // of the auditor's share
-	damaged    []batch.Claim
+	damaged    reportTree
 }
 
 // Admit takes an admission whose signature has been checked, if it is within the
@@ -46,14 +47,15 @@ func (t *Tips) Admit(a batch.Admission, auditors int) error {
 	return nil
 }
 
-// Damaged takes someone's word that a range was not served right.
-func (t *Tips) Damaged(c batch.Claim) error {
+// Damaged takes someone's word that a range was not served right. It came by way
+// of the given addresses, nearest first. Each only divides the share of the one
+// before it, so all but the first may be hearsay.
+func (t *Tips) Damaged(c batch.Claim, from ...netip.Addr) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.damaged) >= maxDamaged {
+	if !t.damaged.add(c, from) {
 		return ErrFull
 	}
-	t.damaged = append(t.damaged, c)
 	return nil
 }
 
@@ -84,18 +86,26 @@ func (d *Desk) admissionsFor(s *Sheet, room int) batch.AdmissionList {
 }
 
 // followTips queues a slot's share of the reports of damage. A report proves
-// nothing, so the auditor reads the range itself.
+// nothing, so the auditor reads the range itself. A provider gets one such read for
+// each of its runs: more would wait in the lane, which is not fair to senders.
 func (d *Desk) followTips(start time.Time) {
 	t := d.Tips
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	lane := &d.exams.lanes[spareLane]
-	for taken := 0; len(t.damaged) > 0 && taken < d.exams.budget/4 && len(lane.waiting) < d.exams.budget; taken++ {
-		claim := t.damaged[0]
-		t.damaged = t.damaged[1:]
-		target, owed, err := docket.Locate(d.now.plan, &claim)
-		if d.note(err); owed {
-			d.look(FollowUp, target, start)
+	left := min(d.exams.budget*reportsPercent/100, d.exams.budget-len(d.exams.lanes[spareLane].waiting))
+	taken := map[mesh.ProviderID]int{}
+	for _, r := range t.damaged.inTurn(d.rand) {
+		if left <= 0 {
+			break
+		}
+		if n := taken[r.Provider]; n > 0 && n >= d.now.plan.RunsOf(r.Provider) {
+			continue
+		}
+		r.remove()
+		target, owed, err := docket.Locate(d.now.plan, &r.Claim)
+		if d.note(err); owed && d.look(FollowUp, target, start) {
+			taken[r.Provider]++
+			left--
 		}
 	}
 }
