@@ -35,9 +35,10 @@ func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) 
 		Provider: provider, From: last + 1 - min(Epoch(max(epochs, 1)), last+1-c.genesis.Schedule.First), To: last,
 		Wrong: append([]WrongJob{}, answer.WrongJobs...), Records: []JobRecord{}, Missing: []Epoch{},
 	}
+	seen := map[Hash]bool{}
 	for e := r.To; e >= r.From; e-- {
 		c.options.Progress(fmt.Sprint("searching epoch ", e))
-		records, err := c.recordsIn(ctx, e, provider)
+		records, err := c.recordsIn(ctx, e, provider, seen)
 		if errors.Is(err, fs.ErrNotExist) {
 			r.Missing = append(r.Missing, e)
 		} else if err != nil {
@@ -48,9 +49,9 @@ func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) 
 	return r, nil
 }
 
-// recordsIn returns the provider's records that count in an epoch. A batch may
+// recordsIn returns the provider's records in an epoch, apart from those seen. A batch may
 // carry anything, so only those that an authorized client signed are believed.
-func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID) (records []JobRecord, err error) {
+func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, seen map[Hash]bool) (records []JobRecord, err error) {
 	v, err := c.At(ctx, e)
 	if err != nil {
 		return nil, err
@@ -59,10 +60,10 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID) (r
 	if err != nil {
 		return nil, err
 	}
-	clients, seen := job.ClientsOf(v.charter), map[Hash]bool{}
+	clients := job.ClientsOf(v.charter)
 	for _, b := range set.Batches {
 		for _, record := range b.Jobs.Records() {
-			if record.Provider == provider && record.Due == e && !seen[record.ID()] && record.VerifyClient(v.head.Mesh, clients) {
+			if record.Provider == provider && b.MayCount(&record) && !seen[record.ID()] && record.VerifyClient(v.head.Mesh, clients) {
 				seen[record.ID()], records = true, append(records, record)
 			}
 		}

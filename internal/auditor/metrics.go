@@ -88,7 +88,7 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	gauge("suspect_providers", "Providers that are suspected of refusing ordinary reads, and so get no others.", float64(paths.Suspects))
 	records := n.records.Counts()
 	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed} {
-		count("job_records_total", "Job records accepted, refused for lack of room, and accepted but seen in no batch.", total, prometheus.Labels{"fate": fate})
+		count("job_records_total", "Job records accepted, refused for lack of room, and accepted but counted by no verdict.", total, prometheus.Labels{"fate": fate})
 	}
 	count("reruns_total", "Jobs run again.", s.Audit.Reruns, nil)
 	count("refused_handshakes_total", "Connections to the peer port that were not from a member.", n.network.Stats().Refused, nil)

@@ -18,7 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// recordsDir holds the job records that were accepted, until their epoch's verdict.
+// recordsDir holds the job records that were accepted, until no verdict can count them.
 const recordsDir = "jobs"
 
 // takeRecord accepts the record of a job. Its rank is this auditor's place
@@ -73,18 +73,19 @@ func (h *held) charterFor(e mesh.Epoch) *mesh.Charter {
 	return h.after
 }
 
-// restoreRecords takes up the records that were accepted before this start.
+// restoreRecords takes up the records that were accepted before this start. Those that
+// a verdict has counted go again when auditing learns of it, which is before its first batch.
 func (n *node) restoreRecords() {
-	latest, overdue := n.latest.Load(), 0
+	latest := n.latest.Load()
 	err := n.recordFiles.read(latest.table.Epoch, func(record job.Record) {
 		charter := latest.charterFor(record.Due)
 		// A forged record, which a torn write could make, would void the later ones.
-		if record.VerifyClient(n.mesh, job.ClientsOf(charter)) && n.records.Restore(record, charter, n.seams.Now()) != nil {
-			overdue++
+		if record.VerifyClient(n.mesh, job.ClientsOf(charter)) {
+			n.records.Restore(record, charter, n.seams.Now())
 		}
 	})
-	if overdue > 0 || err != nil {
-		n.log.Warn("job records that were accepted before this start rest on their other witnesses", "overdue", overdue, "error", err)
+	if err != nil {
+		n.log.Warn("job records that were accepted before this start rest on their other witnesses", "error", err)
 	}
 }
 
@@ -143,7 +144,7 @@ func (f *recordFiles) file(due, final mesh.Epoch) (*os.File, error) {
 	return file, nil
 }
 
-// sweep deletes the files of epochs up to final, and returns the paths of the rest.
+// sweep deletes the files whose records can count in no epoch after final, and returns the paths of the rest.
 func (f *recordFiles) sweep(final mesh.Epoch) (kept []string, err error) {
 	entries, err := os.ReadDir(f.dir)
 	if errors.Is(err, os.ErrNotExist) {
@@ -154,7 +155,7 @@ func (f *recordFiles) sweep(final mesh.Epoch) (kept []string, err error) {
 		path := filepath.Join(f.dir, entry.Name())
 		if _, notOurs := fmt.Sscanf(entry.Name(), "%d-", &due); notOurs != nil {
 			continue
-		} else if due <= final {
+		} else if due+job.LateEpochs <= final {
 			err = errors.Join(err, os.Remove(path))
 		} else {
 			kept = append(kept, path)
@@ -163,7 +164,7 @@ func (f *recordFiles) sweep(final mesh.Epoch) (kept []string, err error) {
 	return kept, err
 }
 
-// read visits the records that are due after epoch final.
+// read visits the records that may count after epoch final.
 func (f *recordFiles) read(final mesh.Epoch, visit func(job.Record)) error {
 	paths, err := f.sweep(final)
 	for _, path := range paths {

@@ -143,6 +143,7 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 		return
 	}
 	d.final, d.readable = h.Epoch, h.Readable
+	d.Records.Learn(h.Epoch, state.Paid.Has)
 	d.learnLosses(h.Epoch, h.After.Catalog.Seq, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.unheard, func(o batch.Origin, _ bool) bool { return o.Epoch <= h.Epoch })

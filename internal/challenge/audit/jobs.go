@@ -25,7 +25,7 @@ const rerunTries = 3
 func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
 	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[id] })
 	if missed > 0 {
-		d.note(fmt.Errorf("%d accepted job records missed their epoch here, and rest on their other witnesses", missed))
+		d.note(fmt.Errorf("%d job records that this auditor accepted are in no verdict, and it is too late to carry them", missed))
 	}
 	return batch.NewJobList(records...)
 }
@@ -39,11 +39,12 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 	if t.forgers[b.Author] {
 		return
 	}
-	records, ok := d.Vouchers.Check(d.mesh, t.clients, b)
+	records, ok := d.Vouchers.Check(d.mesh, t.clients, d.agenda.State().Paid, b)
 	t.forgers[b.Author] = !ok
 	for _, rec := range records {
 		id := rec.ID()
-		if t.jobs[id] {
+		// Until the last verdict is known, a late record may be a liar's copy of one that it counts.
+		if t.jobs[id] || d.before != nil && d.before != t && d.before.jobs[id] {
 			continue
 		}
 		tenths := establishedTenths

@@ -209,9 +209,15 @@ func (r *rig) batches(keep func(*batch.Batch) bool) (kept []*batch.Batch) {
 // verdict waits for the next epoch's cutoff, and gives everyone its verdict.
 func (r *rig) verdict() {
 	r.t.Helper()
+	r.verdictWith(nil)
+}
+
+// verdictWith is verdict for an epoch in which some auditors forked.
+func (r *rig) verdictWith(forks []inputs.Fork) {
+	r.t.Helper()
 	epoch := r.table.Epoch + 1
 	time.Sleep(r.schedule.Cutoff(epoch).Sub(r.now()))
-	set := inputs.New(epoch, r.Genesis.Catalog, r.batches(func(b *batch.Batch) bool { return b.Epoch == epoch }), nil)
+	set := inputs.New(epoch, r.Genesis.Catalog, r.batches(func(b *batch.Batch) bool { return b.Epoch == epoch }), forks)
 	table, err := score.Compute(score.Input{Genesis: r.Genesis, Prev: r.table, Set: set, Catalogs: r.Store})
 	if err == nil {
 		r.rows, err = table.ProviderRows()

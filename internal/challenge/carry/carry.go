@@ -1,17 +1,22 @@
 // Package carry holds the job records that an auditor has promised to put into
 // its batches, and decides which promises it can make.
 //
-// A client hands each record to a few auditors, ranked from 0. Rank 0 carries
-// it at once. The others are backups, and carry it only if nobody has. Every
-// record that a Book accepts, a backup too, has room in a batch of the epoch in
-// which it is due.
+// A client hands each record to a few auditors, ranked from 0. Rank 0 carries it at
+// once. The others are backups, and carry it in its due epoch only if nobody has.
+//
+// A batch that was seen can still miss the input set, as when its author forks. So
+// every auditor keeps a record until a verdict has counted it, and otherwise carries
+// it again in the late epochs. Each record has room reserved in one epoch: a first
+// copy in the due one, and a backup in the latest that is not full. That room is
+// nearly always given back before first copies ask for it.
+//
+// Rules 1 and 2 have no late epochs. There a record is let go once a batch has it.
 package carry
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -43,30 +48,40 @@ var (
 type Book struct {
 	schedule mesh.Schedule
 
-	mu      sync.Mutex
-	waiting map[mesh.Epoch]map[mesh.Hash]*entry
-	weight  map[mesh.Epoch]int // of those waiting
-	counts  Counts
+	mu       sync.Mutex
+	held     map[key]*entry
+	reserved map[mesh.Epoch]int // weight
+	final    mesh.Epoch         // of the last verdict learnt
+	counts   Counts
+	told     uint64 // of counts.Missed, by Take
 }
 
 // Counts says what has become of records.
 type Counts struct {
 	Accepted, Refused uint64
-	// Missed records were accepted and seen in no batch: this auditor was stopped
-	// for the rest of their epoch, or a new charter took away their room.
+	// Missed records were accepted, and no verdict is known to have counted them: this
+	// auditor was stopped or cut off to their last epoch's end, or a new charter shut them out.
 	Missed uint64
+}
+
+type key struct {
+	due mesh.Epoch
+	id  mesh.Hash
 }
 
 type entry struct {
 	job.Record
-	id     mesh.Hash
-	weight int
-	ripe   int // the first slot in which it is this auditor's turn
+	key
+	weight  int
+	ripe    int        // the first slot of its due epoch in which it is this auditor's turn
+	last    mesh.Epoch // in which it can count
+	roomIn  mesh.Epoch // where its weight is reserved, or 0
+	carried mesh.Epoch // the last epoch in which a batch is known to have it, or 0
 }
 
 // New returns an empty book.
 func New(schedule mesh.Schedule) *Book {
-	return &Book{schedule: schedule, waiting: map[mesh.Epoch]map[mesh.Hash]*entry{}, weight: map[mesh.Epoch]int{}}
+	return &Book{schedule: schedule, held: map[key]*entry{}, reserved: map[mesh.Epoch]int{}}
 }
 
 // usable returns the weight that one batch can be counted on to carry: two
@@ -79,21 +94,32 @@ func usable(c *mesh.Charter) int {
 // Accept promises to carry a record whose countersignature the caller has
 // verified under charter c. It leaves one slot spare, unless only one is left.
 func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) error {
-	e, slot, err := b.prepare(rec, rank, c, now)
-	if err != nil {
-		return err
+	epoch, slot, _ := b.schedule.At(now)
+	if rec.Due < epoch || rec.Due > epoch+job.MaxAhead {
+		return fmt.Errorf("%w: in epoch %d, and this is epoch %d", ErrNotDue, rec.Due, epoch)
 	}
-	room := max(1, b.schedule.Slots-slot-1) * usable(c)
-	if rank > 0 {
-		room = room * backupPercent / 100
-	}
+	e := b.newEntry(rec, rank, c, now)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.waiting[rec.Due][e.id]; old != nil {
+	if old := b.held[e.key]; old != nil {
 		old.ripe = min(old.ripe, e.ripe)
 		return nil
 	}
-	if b.weight[rec.Due]+e.weight > room {
+	fits := func(in mesh.Epoch) bool {
+		slots := b.schedule.Slots
+		if in == epoch {
+			slots -= int(slot)
+		}
+		room := max(1, slots-1) * usable(c)
+		if rank > 0 {
+			room = room * backupPercent / 100
+		}
+		return b.reserved[in]+e.weight <= room
+	}
+	for e.roomIn > rec.Due && !fits(e.roomIn) {
+		e.roomIn--
+	}
+	if !fits(rec.Due) {
 		b.counts.Refused++
 		return fmt.Errorf("%w in epoch %d", ErrFull, rec.Due)
 	}
@@ -104,76 +130,132 @@ func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) 
 
 // Restore takes a record that was accepted before a restart. It may have been
 // carried since, so it waits as a backup does.
-func (b *Book) Restore(rec job.Record, c *mesh.Charter, now time.Time) error {
-	e, _, err := b.prepare(rec, 1, c, now)
+func (b *Book) Restore(rec job.Record, c *mesh.Charter, now time.Time) {
+	e := b.newEntry(rec, 1, c, now)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err == nil && b.waiting[rec.Due][e.id] == nil {
+	if b.held[e.key] == nil {
 		b.add(e)
 	}
-	return err
 }
 
-// prepare returns a record's entry, and the first slot that could carry it.
-func (b *Book) prepare(rec job.Record, rank int, c *mesh.Charter, now time.Time) (*entry, int, error) {
-	epoch, current, _ := b.schedule.At(now)
-	if rec.Due < epoch || rec.Due > epoch+job.MaxAhead {
-		return nil, 0, fmt.Errorf("%w: in epoch %d, and this is epoch %d", ErrNotDue, rec.Due, epoch)
+func (b *Book) newEntry(rec job.Record, rank int, c *mesh.Charter, now time.Time) *entry {
+	e := &entry{
+		Record: rec, key: key{rec.Due, rec.ID()}, weight: max(len(rec.Encode()), leastWeight),
+		ripe: rank * slotsPerRank, last: rec.Due + batch.VersionUnder(c).LateEpochs(), roomIn: rec.Due,
 	}
-	slot := 0
-	if rec.Due == epoch {
-		slot = int(current)
+	if epoch, slot, _ := b.schedule.At(now); rec.Due == epoch {
+		e.ripe += int(slot)
 	}
-	weight := max(len(rec.Encode()), leastWeight)
-	return &entry{rec, rec.ID(), weight, min(slot+rank*slotsPerRank, b.schedule.Slots-1)}, slot, nil
+	if e.ripe = min(e.ripe, b.schedule.Slots-1); rank > 0 {
+		e.roomIn = e.last
+	}
+	return e
 }
 
 func (b *Book) add(e *entry) {
-	if b.waiting[e.Due] == nil {
-		b.waiting[e.Due] = map[mesh.Hash]*entry{}
+	b.held[e.key] = e
+	b.reserved[e.roomIn] += e.weight
+}
+
+// release gives back an entry's room.
+func (b *Book) release(e *entry) {
+	if e.roomIn == 0 {
+		return
 	}
-	b.waiting[e.Due][e.id] = e
-	b.weight[e.Due] += e.weight
+	if b.reserved[e.roomIn] -= e.weight; b.reserved[e.roomIn] == 0 {
+		delete(b.reserved, e.roomIn)
+	}
+	e.roomIn = 0
 }
 
 func (b *Book) remove(e *entry) {
-	delete(b.waiting[e.Due], e.id)
-	b.weight[e.Due] -= e.weight
+	b.release(e)
+	delete(b.held, e.key)
 }
 
-// Take returns the records for a slot's batch, within room bytes. seen
-// reports whether a batch of this epoch has carried a record already. A backup
-// goes before its turn if later batches would not have room for it. missed
-// counts the records of earlier epochs that were still waiting.
+// mayRely reports whether another auditor's batch of the due epoch spares carrying the
+// record in it: if there is room to make up for that batch later, or nothing later counts.
+func (e *entry) mayRely() bool { return e.roomIn > e.due || e.last == e.due }
+
+// noteCarried takes word that a batch of an epoch has a record.
+func (b *Book) noteCarried(e *entry, epoch mesh.Epoch) {
+	if e.carried = epoch; e.last == e.due {
+		b.remove(e) // no verdict will say more
+	} else if e.roomIn == epoch {
+		b.release(e)
+	}
+}
+
+// Learn takes the verdict of an epoch, and lets go of the records that paid shows it
+// or an earlier one to have counted.
+func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.final = final
+	for _, e := range b.held {
+		if paid(e.id) {
+			b.remove(e)
+		} else if e.last <= final {
+			b.remove(e)
+			b.counts.Missed++
+		}
+	}
+}
+
+// Take returns the records for a slot's batch, within room bytes. seen reports
+// whether a batch of this epoch has carried a record already. A record whose room is
+// in this epoch goes before its turn if later batches could not take it. missed
+// counts the records that were given up since the last call.
 func (b *Book) Take(epoch mesh.Epoch, slot mesh.Slot, c *mesh.Charter, room int, seen func(id mesh.Hash) bool) (records []job.Record, missed int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for due, entries := range b.waiting {
-		if due < epoch {
-			missed += len(entries)
-			delete(b.waiting, due)
-			delete(b.weight, due)
+	var waiting []*entry
+	for _, e := range b.held {
+		switch {
+		case epoch < e.due, e.carried == epoch:
+		case epoch > e.last:
+			if e.last == e.due {
+				b.remove(e)
+				b.counts.Missed++
+			}
+		case epoch == e.due && e.mayRely() && seen(e.id):
+			b.noteCarried(e, epoch)
+		default:
+			waiting = append(waiting, e)
 		}
 	}
-	b.counts.Missed += uint64(missed)
-	for _, e := range b.waiting[epoch] {
-		if seen(e.id) {
-			b.remove(e)
-		}
-	}
+	slices.SortFunc(waiting, func(x, y *entry) int {
+		return cmp.Or(cmp.Compare(b.turn(x, epoch), b.turn(y, epoch)), slices.Compare(x.id[:], y.id[:]))
+	})
 	later := (b.schedule.Slots - 1 - int(slot)) * usable(c)
-	for _, e := range slices.SortedFunc(maps.Values(b.waiting[epoch]), byTurn) {
-		if e.weight > room || len(records) == batch.MaxJobs || e.ripe > int(slot) && b.weight[epoch] <= later {
-			break
+	// Those that have room here go first if they must, and then all whose turn has come.
+	for _, urgent := range [...]bool{true, false} {
+		for _, e := range waiting {
+			if e.carried == epoch || urgent && (e.roomIn != epoch || b.reserved[epoch] <= later) || !urgent && b.turn(e, epoch) > int(slot) {
+				continue
+			}
+			if e.weight > room || len(records) == batch.MaxJobs {
+				break
+			}
+			records, room = append(records, e.Record), room-e.weight
+			b.noteCarried(e, epoch)
 		}
-		records, room = append(records, e.Record), room-e.weight
-		b.remove(e)
 	}
+	missed, b.told = int(b.counts.Missed-b.told), b.counts.Missed
 	return records, missed
 }
 
-func byTurn(a, b *entry) int {
-	return cmp.Or(cmp.Compare(a.ripe, b.ripe), slices.Compare(a.id[:], b.id[:]))
+// turn returns the first slot of an epoch in which to carry a record. A late one
+// waits for the verdict on the batch that had it, unless this is its last chance.
+func (b *Book) turn(e *entry, epoch mesh.Epoch) int {
+	switch {
+	case epoch == e.due:
+		return e.ripe
+	case epoch == e.last, e.carried <= b.final:
+		return -1
+	}
+	return b.schedule.Slots
 }
 
 // Counts returns the totals so far.

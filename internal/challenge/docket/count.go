@@ -77,13 +77,13 @@ func tooFewTickets(batches []*batch.Batch) bool {
 
 // countJobs counts each job that a client vouched for once. Honest auditors
 // check what they carry, so after one forgery its author's records are not read:
-// otherwise forgeries could cost seconds of signature checks.
-func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) {
+// otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
+func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) Paid {
 	clients, lists, records := job.ClientsOf(in.Charter), [][]paidJob{}, 0
 	vouchers := cmp.Or(in.Vouchers, new(Vouchers)) // so that liars' copies of a record cost no more checks
 	for _, batches := range authors {
 		for _, b := range batches {
-			found := vouchers.jobsIn(in.Mesh, clients, b)
+			found := vouchers.jobsIn(in.Mesh, clients, in.Prev.Paid, b)
 			if found.forged {
 				break
 			}
@@ -91,12 +91,20 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 		}
 	}
 	counted := make(map[mesh.Hash]struct{}, records)
+	paid := make([]uint64, 0, records)
 	for _, jobs := range lists {
 		for _, j := range jobs {
 			before := len(counted)
-			if counted[j.id] = struct{}{}; len(counted) > before && int(j.provider) < len(providers) {
+			if counted[j.id] = struct{}{}; len(counted) == before {
+				continue
+			}
+			if paid = append(paid, shortID(j.id)); int(j.provider) < len(providers) {
 				providers[j.provider].Jobs++
 			}
 		}
 	}
+	if batch.VersionUnder(in.Charter).LateEpochs() == 0 {
+		return nil
+	}
+	return in.Prev.Paid.then(in.Plan.Epoch, paid)
 }

@@ -57,9 +57,9 @@ func Settle(in Input) (*Findings, error) {
 	authors := byAuthor(in.Charter.Roster, in.Batches)
 	out := &Findings{Providers: make([]ProviderFindings, in.Plan.Providers()), Idle: findIdle(in, authors)}
 	countShutOuts(authors, out.Providers)
-	countJobs(in, authors, out.Providers)
+	paid := countJobs(in, authors, out.Providers)
 
-	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq}}
+	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq, Paid: paid}}
 	if err := d.decide(authors); err != nil {
 		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
 	}

@@ -21,6 +21,7 @@ type State struct {
 	WrongJobs  []verdict.WrongJobRow  // in key order
 	Filings    []Filing               // with open claims, oldest first
 	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
+	Paid       Paid
 }
 
 // The first byte of a key in verdict.Cases says what its row holds.
@@ -28,6 +29,7 @@ const (
 	catalogRow = iota
 	filingRow  // then the origin
 	jobsRow    // then the first of jobsPerRow providers
+	paidRow    // then the epoch, and the place of the row's first job
 )
 
 const jobsPerRow = 4096
@@ -81,6 +83,7 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 		counts := s.Jobs[first:min(first+jobsPerRow, len(s.Jobs))]
 		cases.Add(binary.BigEndian.AppendUint32([]byte{jobsRow}, uint32(first)), slices.Concat([]byte{rowVersion}, counts))
 	}
+	s.Paid.addTo(&cases)
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(),
 	}
@@ -127,6 +130,8 @@ func (s *State) addCase(key, value []byte) error {
 		s.Catalog = r.Uint()
 	case len(key) == 5 && key[0] == jobsRow && int(binary.BigEndian.Uint32(key[1:])) == len(s.Jobs):
 		s.Jobs = append(s.Jobs, r.Take(min(r.Left(), jobsPerRow))...)
+	case len(key) == 13 && key[0] == paidRow:
+		s.Paid.read(mesh.Epoch(binary.BigEndian.Uint64(key[1:])), r)
 	default:
 		r.Failf("key %x is unknown or out of place", key)
 	}

@@ -31,6 +31,9 @@ type carried struct {
 	clients []lookup
 	jobs    []paidJob
 	forged  bool
+	// What the batch's late records come to, if it has any, depends on the verdict of this epoch.
+	late bool
+	asOf mesh.Epoch
 }
 
 // lookup is what a list of clients had for a record's tag.
@@ -50,20 +53,20 @@ type paidJob struct {
 	provider mesh.ProviderID
 }
 
-// Check returns the records in b that count in its epoch: those due then and
-// countersigned by one of clients. It reports false if any such is forged.
-func (v *Vouchers) Check(meshID mesh.Hash, clients job.Clients, b *batch.Batch) (records []*job.Record, ok bool) {
-	records, found := v.check(meshID, clients, b)
+// Check returns the records in b that count in its epoch: those that one of clients
+// countersigned, and that are due then or that paid shows to be owed. It reports false if any such is forged.
+func (v *Vouchers) Check(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) (records []*job.Record, ok bool) {
+	records, found := v.check(meshID, clients, paid, b)
 	return records, !found.forged
 }
 
 // jobsIn is Check for a caller that needs only the jobs. It costs nothing after Check.
-func (v *Vouchers) jobsIn(meshID mesh.Hash, clients job.Clients, b *batch.Batch) *carried {
+func (v *Vouchers) jobsIn(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) *carried {
 	v.mu.Lock()
 	found := v.batches[b.Epoch][b.ID()]
 	v.mu.Unlock()
-	if found == nil || !found.checkedUnder(clients) {
-		_, found = v.check(meshID, clients, b)
+	if found == nil || !found.checkedUnder(clients) || found.late && found.asOf != paid.last() {
+		_, found = v.check(meshID, clients, paid, b)
 	}
 	return found
 }
@@ -73,24 +76,30 @@ func (c *carried) checkedUnder(clients job.Clients) bool {
 	return !slices.ContainsFunc(c.clients, func(l lookup) bool { return lookUp(clients, l.tag) != l })
 }
 
-func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, b *batch.Batch) (records []*job.Record, found *carried) {
+func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) (records []*job.Record, found *carried) {
 	all := b.Jobs.Records()
 	if len(all) == 0 {
 		return nil, new(carried)
 	}
-	found = &carried{jobs: make([]paidJob, 0, len(all))}
+	found = &carried{jobs: make([]paidJob, 0, len(all)), asOf: paid.last()}
 	defer v.remember(b, found)
 	var unchecked []keys.Claim
 	for i := range all {
 		rec := &all[i]
-		if rec.Due != b.Epoch {
+		if !b.MayCount(rec) {
 			continue
+		}
+		id := rec.ID()
+		if rec.Due < b.Epoch {
+			if found.late = true; !paid.owes(id, rec.Due) {
+				continue
+			}
 		}
 		if l := lookUp(clients, rec.Client); !slices.Contains(found.clients, l) {
 			found.clients = append(found.clients, l)
 		}
 		if claim, known := rec.ClientClaim(meshID, clients); known {
-			records, found.jobs = append(records, rec), append(found.jobs, paidJob{rec.ID(), rec.Provider})
+			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)
 			}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -32,6 +33,19 @@ func VersionUnder(c *mesh.Charter) Version {
 		return V2
 	}
 	return V1
+}
+
+// LateEpochs returns how long after its due epoch a job's record may count, in a batch of this version.
+func (v Version) LateEpochs() mesh.Epoch {
+	if v == V1 {
+		return 0
+	}
+	return job.LateEpochs
+}
+
+// MayCount reports whether the batch is in time for a job's record.
+func (h *Header) MayCount(rec *job.Record) bool {
+	return rec.Due <= h.Epoch && h.Epoch <= rec.Due+h.Version.LateEpochs()
 }
 
 // ErrInvalid is wrapped by errors for a well-formed batch that does not verify.

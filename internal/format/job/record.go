@@ -14,6 +14,9 @@ const (
 	MaxDelay = 32
 	// MaxAhead is how many epochs before it is due that auditors take a record.
 	MaxAhead = 4
+	// LateEpochs is how many epochs after it was due a record may still count, if
+	// no verdict has counted it. That needs rules 3.
+	LateEpochs = 2
 	// MaxRecordBytes bounds one encoded record. A usual one has about 190
 	// bytes, and 47 more if it is the first in its list with its program.
 	MaxRecordBytes = 320 + 2*MaxArgBytes
@@ -23,13 +26,13 @@ const (
 //
 // The provider's signature makes it answerable for the result. The client's
 // shows that an authorized party wanted the job and got this very result, so a
-// provider cannot invent work. It also names the one epoch in which the record
-// counts, so nobody else can have it paid again.
+// provider cannot invent work. It also names the epoch in which the record is
+// due. Verdicts remember it for as long as it could count, so nobody can have it paid again.
 type Record struct {
 	Job
 	Result            Digest         `json:"result"`
 	ProviderSignature keys.Signature `json:"provider_signature"`
-	Due               mesh.Epoch     `json:"due"` // the only epoch whose input set may count it
+	Due               mesh.Epoch     `json:"due"` // the first epoch whose input set may count it
 	ClientSignature   keys.Signature `json:"client_signature"`
 }
 

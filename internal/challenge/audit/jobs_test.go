@@ -1,0 +1,39 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func TestPromise7ARecordIsPaidOnceThoughItsCarriersFork(t *testing.T) {
+	withRig(t, 4, 5, 2, func(r *rig) {
+		r.startAll()
+		r.until(1, 1.5)
+		r.carry(r.record(0, 0, job.Digest{1}, 1), 0, 2, 3)
+		r.carry(r.record(1, 0, job.Digest{1}, 1), 0, 1, 3) // Only its last witness is honest.
+		r.carry(r.record(2, 0, job.Digest{1}, 1), 2, 0, 1)
+		// The forks come to light only in the input set, when no slot is left.
+		fork := func(author mesh.AuditorID) inputs.Fork {
+			h := batch.Header{Version: batch.V2, Epoch: r.table.Epoch + 1, Author: author}
+			sign := func(newest uint64) batch.Signed {
+				return batch.Sign(r.Auditors[author], r.Genesis.ID(), h, batch.Body{Newest: newest}).Signed
+			}
+			return inputs.Fork{Proof: [2]batch.Signed{sign(0), sign(1)}}
+		}
+		for _, want := range [][]uint32{{0, 0, 1, 0}, {1, 1, 0, 0}, {0, 0, 0, 0}, {0, 0, 0, 0}} {
+			r.verdictWith([]inputs.Fork{fork(0), fork(1)})
+			for p, row := range r.rows {
+				if row.Jobs != want[p] {
+					r.t.Errorf("verdict %d: provider %d has %d jobs, want %d", r.table.Epoch, p, row.Jobs, want[p])
+				}
+			}
+		}
+		if counts := r.runners[3].config.Records.Counts(); counts.Missed > 0 {
+			r.t.Errorf("the honest witness counts %+v", counts)
+		}
+	})
+}
