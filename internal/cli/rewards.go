@@ -30,7 +30,8 @@ if any is missing. Each epoch gets an equal part of the budget. The decimals of
 
 Pay for an epoch in which a provider was unverified or disputed is settled by the
 next verdict that verifies it, which may come after the range. Until then it is
-held: run the command again later, and pay the difference.`,
+held: run the command again later, and pay the difference. If it is retired or
+emptied first, the last reports on it decide.`,
 		Example: "  auditmesh rewards --budget 2500.00 --from 1 --to 720",
 		Args:    cobra.NoArgs,
 		RunE:    f.run,
@@ -99,7 +100,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", epoch, f.from, f.to))
 		table, err := tableAt(ctx, c, epoch)
 		if err == nil {
-			err = ledger.Add(table.Epoch, table.Providers, table.Held, table.Unallocated)
+			err = ledger.Add(table.Epoch, len(table.Auditors), table.Providers, table.Held, table.Unallocated)
 		}
 		if err != nil {
 			return nil, err
@@ -118,7 +119,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 		if err != nil {
 			return nil, err
 		}
-		ledger.Settle(table.Providers)
+		ledger.Settle(len(table.Auditors), table.Providers)
 	}
 	return ledger, nil
 }

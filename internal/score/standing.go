@@ -51,6 +51,16 @@ func failureOf(row *verdict.ProviderRow, shutOut bool) verdict.Standing {
 	return verdict.Passing
 }
 
+// Speaks reports whether more than f of the n auditors reported on a row's provider,
+// and if so whether that speaks for it: they found no failure, or one that promise 6
+// may not hold against it. It reads the counts, so it serves for a retired provider too.
+func Speaks(row *verdict.ProviderRow, n int) (heard, forIt bool) {
+	f := mesh.Faulty(n)
+	fails := failureOf(row, int(row.ShutOutBy) > f).Failed() && int(row.Accusers) > f && !row.Disputed
+	heard = int(row.Reporters) > f
+	return heard, heard && !fails && row.Accusers < row.Reporters
+}
+
 // conclude sets what follows from a row's standing and flags.
 func conclude(row *verdict.ProviderRow, found Finding) {
 	if row.Verified() {

@@ -28,13 +28,21 @@ type Ledger struct {
 	first, last mesh.Epoch
 	shares      map[string]uint64
 	unallocated uint64
-	held        map[mesh.ProviderID]map[string]uint64 // by payee; part of unallocated
+	held        map[mesh.ProviderID]*account // part of unallocated
+}
+
+// account is what is held for one provider.
+type account struct {
+	// Shares by payee: from the epochs up to the last in which more than f auditors
+	// reported on it, and from those since.
+	heard, unheard map[string]uint64
+	good           bool // those last reports spoke for it
 }
 
 // Add counts the next verdict, which the caller has verified. A provider's
 // share goes to the payee that it had in that epoch. The shares that the verdict
 // holds, by provider ID, are part of unallocated until a later verdict settles them.
-func (l *Ledger) Add(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64, unallocated uint64) error {
+func (l *Ledger) Add(epoch mesh.Epoch, auditors int, rows []verdict.ProviderRow, held []uint64, unallocated uint64) error {
 	if l.last != 0 && epoch != l.last+1 {
 		return fmt.Errorf("%w: the verdict of epoch %d does not follow that of epoch %d", ErrGap, epoch, l.last)
 	}
@@ -53,15 +61,14 @@ func (l *Ledger) Add(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64
 		return fmt.Errorf("the shares of epoch %d do not sum to one whole", epoch)
 	}
 	if l.last == 0 {
-		l.first, l.shares, l.held = epoch, map[string]uint64{}, map[mesh.ProviderID]map[string]uint64{}
+		l.first, l.shares, l.held = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}
 	}
-	l.Settle(rows)
 	for i, share := range held {
 		if id := mesh.ProviderID(i); share > 0 {
 			if l.held[id] == nil {
-				l.held[id] = map[string]uint64{}
+				l.held[id] = &account{heard: map[string]uint64{}, unheard: map[string]uint64{}}
 			}
-			l.held[id][payee(&rows[id])] += share
+			l.held[id].unheard[payee(&rows[id])] += share
 		}
 	}
 	for _, row := range rows {
@@ -70,6 +77,7 @@ func (l *Ledger) Add(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64
 		}
 	}
 	l.last, l.unallocated = epoch, l.unallocated+unallocated
+	l.Settle(auditors, rows)
 	return nil
 }
 
@@ -79,20 +87,50 @@ func payee(row *verdict.ProviderRow) string { return cmp.Or(row.Payee, row.Name)
 // through the verdicts after the range, in order, and give each to Settle.
 func (l *Ledger) Waiting() bool { return len(l.held) > 0 }
 
-// Settle decides on the held shares that a later verdict's rows settle: they are
-// paid if the provider passes, and otherwise stay unallocated for good.
-func (l *Ledger) Settle(rows []verdict.ProviderRow) {
-	for id, shares := range l.held {
-		if int(id) >= len(rows) || !rows[id].Settles() {
+// Settle takes the rows of a verdict with a roster of so many auditors. A verified
+// row settles all that is held for its provider: that is paid if it passes, and
+// otherwise stays unallocated for good.
+//
+// A provider that is retired or emptied gets no such row, so the last reports on it
+// decide. They say nothing of the epochs after them, in which it may have been dead.
+// Those are never paid to one that is retired, and wait for an emptied one's return.
+func (l *Ledger) Settle(auditors int, rows []verdict.ProviderRow) {
+	for id, a := range l.held {
+		if int(id) >= len(rows) {
 			continue
 		}
-		if rows[id].Standing.Passes() && rows[id].Verified() {
-			for payee, share := range shares {
-				l.shares[payee], l.unallocated = l.shares[payee]+share, l.unallocated-share
+		row := &rows[id]
+		retired := row.Standing == verdict.Retired
+		verified := row.Verified() && !retired
+		if heard, forIt := score.Speaks(row, auditors); heard || verified {
+			for payee, share := range a.unheard {
+				a.heard[payee] += share
+			}
+			clear(a.unheard)
+			a.good = verified && row.Standing.Passes() || !verified && forIt
+		}
+		if verified || retired || row.Runs == 0 {
+			if a.good {
+				l.pay(a.heard)
+			}
+			if clear(a.heard); retired || len(a.unheard) == 0 {
+				delete(l.held, id)
 			}
 		}
-		delete(l.held, id)
 	}
+}
+
+func (l *Ledger) pay(shares map[string]uint64) {
+	for payee, share := range shares {
+		l.shares[payee], l.unallocated = l.shares[payee]+share, l.unallocated-share
+	}
+}
+
+func sum(shares map[string]uint64) (total uint64) {
+	for _, share := range shares {
+		total += share
+	}
+	return total
 }
 
 // Payout is a budget, split. The payments and Unallocated sum to Budget.
@@ -133,10 +171,8 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 		out.Payments[i] = Payment{payee, Amount{parts[i], budget.decimals}}
 	}
 	var held uint64
-	for _, shares := range l.held {
-		for _, share := range shares {
-			held += share
-		}
+	for _, a := range l.held {
+		held += sum(a.heard) + sum(a.unheard)
 	}
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
 	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, l.unallocated - held})[0], budget.decimals}

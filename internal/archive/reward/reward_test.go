@@ -18,7 +18,7 @@ func add(t *testing.T, ledger *Ledger, epoch mesh.Epoch, rows []verdict.Provider
 	for _, row := range rows {
 		unallocated -= row.Share
 	}
-	if err := ledger.Add(epoch, rows, nil, unallocated); err != nil {
+	if err := ledger.Add(epoch, auditors, rows, nil, unallocated); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -91,18 +91,71 @@ func TestHeldPayIsSettledByTheNextVerifiedVerdict(t *testing.T) {
 	}
 	// The range is two epochs. The first provider changes its payee in the second.
 	err := errors.Join(
-		ledger.Add(1, named("abcde", unverified, disputed, unverified, unverified, unverified), []uint64{tenth, tenth, tenth, tenth, tenth}, verdict.Whole),
-		ledger.Add(2, named("zbcde", disputed, passing, unverified, unverified, unverified), []uint64{tenth, 0, tenth, tenth, tenth}, verdict.Whole))
+		ledger.Add(1, auditors, named("abcde", unverified, disputed, unverified, unverified, unverified), []uint64{tenth, tenth, tenth, tenth, tenth}, verdict.Whole),
+		ledger.Add(2, auditors, named("zbcde", disputed, passing, unverified, unverified, unverified), []uint64{tenth, 0, tenth, tenth, tenth}, verdict.Whole))
 	if err != nil {
 		t.Fatal(err)
 	}
 	expect("[{b 1}] 19 8", true)
-	ledger.Settle(named("zbcde", passing, failed, failed, emptied, disputed))
-	expect("[{a 1} {b 1} {z 1}] 17 2", true)
-	ledger.Settle(named("zbcde", passing, passing, passing, passing, passing))
-	expect("[{a 1} {b 1} {e 2} {z 1}] 15 0", false)
-	if ledger.Add(3, []verdict.ProviderRow{{Share: verdict.Whole}}, []uint64{1}, 0) == nil {
+	ledger.Settle(auditors, named("zbcde", passing, failed, failed, emptied, disputed))
+	expect("[{a 1} {b 1} {z 1}] 17 4", true)
+	ledger.Settle(auditors, named("zbcde", passing, passing, passing, passing, passing))
+	expect("[{a 1} {b 1} {d 2} {e 2} {z 1}] 13 0", false)
+	if ledger.Add(3, auditors, []verdict.ProviderRow{{Share: verdict.Whole}}, []uint64{1}, 0) == nil {
 		t.Error("more was held than is unallocated")
+	}
+}
+
+const auditors = 7
+
+func TestPromise6TheLastReportsSettleForAProviderThatLeaves(t *testing.T) {
+	reported := func(standing verdict.Standing, reporters, accusers uint32) verdict.ProviderRow {
+		return verdict.ProviderRow{
+			Name: "p", Runs: 1, Standing: standing, Reporters: reporters, Accusers: accusers,
+			Unverified: standing.Passes(), Disputed: standing.Failed(),
+			HarshChallenges: uint64(reporters), HarshFailures: uint64(accusers),
+		}
+	}
+	var (
+		seen, unseen    = reported(verdict.Passing, 4, 0), reported(verdict.Passing, 2, 0)
+		slandered       = reported(verdict.FailedRate, 5, 2)
+		silentToAll     = reported(verdict.FailedRate, 7, 7)
+		retiredAlive    = reported(verdict.Retired, 7, 2)
+		retiredDead     = reported(verdict.Retired, 7, 5)
+		retiredUnseen   = reported(verdict.Retired, 2, 0)
+		emptied         = verdict.ProviderRow{Name: "p", Standing: verdict.Unproven, Unverified: true}
+		passes, failure = verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Passing}, verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.FailedRuns}
+	)
+	type rows = []verdict.ProviderRow
+	for name, c := range map[string]struct {
+		held, later rows
+		paid, waits uint64 // in epochs
+	}{
+		"unverified, then emptied":               {rows{seen, seen}, rows{emptied}, 2, 0},
+		"disputed, then emptied":                 {rows{slandered, slandered}, rows{emptied}, 2, 0},
+		"disputed, then retired in a split":      {rows{unseen, slandered}, rows{retiredUnseen}, 2, 0},
+		"unseen, then alive as it is retired":    {rows{unseen, unseen}, rows{retiredAlive, retiredDead}, 2, 0},
+		"dead as it is retired":                  {rows{seen, unseen}, rows{retiredDead, retiredAlive}, 0, 0},
+		"silent to all, then emptied":            {rows{seen, silentToAll}, rows{emptied, passes}, 0, 0},
+		"never seen again, and retired":          {rows{seen, unseen}, rows{retiredUnseen, passes}, 1, 0},
+		"never seen again, and emptied":          {rows{seen, unseen}, rows{emptied, emptied}, 1, 1},
+		"emptied unseen, and passes with others": {rows{seen, unseen}, rows{emptied, passes}, 2, 0},
+		"emptied unseen, and fails with others":  {rows{seen, unseen}, rows{emptied, failure}, 1, 0},
+		"a verified failure comes first":         {rows{seen, slandered}, rows{failure, emptied}, 0, 0},
+	} {
+		var ledger Ledger
+		for i, row := range c.held {
+			if err := ledger.Add(mesh.Epoch(i+1), auditors, rows{row}, []uint64{verdict.Whole}, verdict.Whole); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, row := range c.later {
+			ledger.Settle(auditors, rows{row})
+		}
+		payout, _ := ledger.Split(Amount{units: 2})
+		if paid := 2 - payout.Unallocated.units; paid != c.paid || payout.Held.units != c.waits || ledger.Waiting() != (c.waits > 0) {
+			t.Errorf("%s: %d epochs are paid and %s wait, want %d and %d", name, paid, payout.Held, c.paid, c.waits)
+		}
 	}
 }
 
@@ -113,11 +166,11 @@ func TestARangeWithAGapIsRefused(t *testing.T) {
 	}
 	add(t, &ledger, 5, nil)
 	for _, epoch := range []mesh.Epoch{4, 5, 7} {
-		if err := ledger.Add(epoch, nil, nil, verdict.Whole); !errors.Is(err, ErrGap) {
+		if err := ledger.Add(epoch, auditors, nil, nil, verdict.Whole); !errors.Is(err, ErrGap) {
 			t.Errorf("epoch %d after 5: %v", epoch, err)
 		}
 	}
-	if err := ledger.Add(6, []verdict.ProviderRow{{Share: 1}}, nil, verdict.Whole); err == nil {
+	if err := ledger.Add(6, auditors, []verdict.ProviderRow{{Share: 1}}, nil, verdict.Whole); err == nil {
 		t.Error("shares above one whole were accepted")
 	}
 }
