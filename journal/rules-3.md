@@ -27,7 +27,7 @@ Verdicts could carry a running balance, and pay it out in the epoch that settles
 in another month's budget. Instead each verdict says only what it holds, and `rewards` reads on past its range. The price is that a range can be
 unsettled, which the command reports. Held shares are apportioned with the rest, so nobody's pay depends on another's outcome.
 
-A provider that is retired or emptied before any verdict verifies it forfeits what is held. Paying it would pay a provider that died in a split and was then removed by hand.
+At first a provider that was retired or emptied before any verdict verified it forfeited what was held. [Leaving with held pay](leaving-with-held-pay.md) replaces that.
 
 ## Releases
 
@@ -51,7 +51,7 @@ really are all down. So nothing is dropped. Such an auditor only stops counting 
 
 It is measured against providers that more than `f` auditors reached, so a total outage cuts nobody off. The line is three-quarters: at one half, a mesh
 whose providers all drop 7% would cut off half of its honest auditors (0.93¹⁰ = 48% of runs stay clean). An outage under three-quarters of a slot, with one run a
-provider, is not recognised, and that auditor counts towards `f`.
+provider, is not recognised, and that auditor counts towards `f`. [Peers before providers](peers-before-providers.md) extends this to the return from a split.
 
 ## When a dispute can hide a bad provider
 

@@ -93,6 +93,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	sections[verdict.TotalsSection] = totals.Section()
 	if e.rules.Waits {
 		rows.Coverage.AddTo(sections)
+		sections[verdict.AwaySection] = sheet.awaySection(e.charter.Roster)
 		sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
 		if sections[verdict.CopiesSection], err = e.copies(in.Prev); err != nil {
 			return nil, err

@@ -55,6 +55,10 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, catalogs Catalogs) (*Draft, 
 		return nil, err
 	}
 	d.recorder, d.tags = rules.newRecorder(layoutOf(d.plan), g.Schedule.Slots), docket.NewTags(d.state)
+	d.away = awayAfter(prev, terms.Charter().Roster)
+	for seat := range d.authors {
+		d.authors[seat].testimony = d.blank(seat)
+	}
 	return d, nil
 }
 
@@ -100,7 +104,7 @@ func (d *Draft) testimony(seat int, reports []Report) *testimony {
 	}
 	a := &d.authors[seat]
 	if len(a.read) > len(reports) || !slices.EqualFunc(a.read, reports[:len(a.read)], func(id mesh.Hash, r Report) bool { return id == r.Batch }) {
-		a.read, a.testimony = nil, testimony{}
+		a.read, a.testimony = nil, d.blank(seat)
 	}
 	for i := len(a.read); i < len(reports); i++ {
 		d.read(a, &reports[i])

@@ -17,6 +17,7 @@ type epoch struct {
 	charter *mesh.Charter
 	rules   Rules
 	batches []*batch.Batch // those that name a readable version, by author and slot
+	away    []bool         // by seat, as the last verdict left them
 
 	draft    *Draft // nil unless it is of this epoch
 	catalogs Catalogs
@@ -56,6 +57,7 @@ func openEpoch(in Input) (*epoch, error) {
 		return nil, err
 	}
 	e.charter = terms.Charter()
+	e.away = awayAfter(in.Prev, e.charter.Roster)
 	if e.rules, err = RulesOf(e.charter.Params.Rules); err != nil {
 		return nil, err
 	}
@@ -125,6 +127,7 @@ func (e *epoch) sheet(slots int) (*Sheet, error) {
 		return e.excusedSheet(slots)
 	}
 	sheet := e.newSheet(slots)
+	sheet.away = e.away
 	e.record(sheet, func(b *batch.Batch, r *Report) {
 		if b.Catalog >= e.usual.Catalog.Ref().Seq {
 			return

@@ -192,7 +192,8 @@ func TestPromise6HoldsAtEveryRosterSize(t *testing.T) {
 }
 
 // slowCutOff returns, by seat, who accuses over three-quarters of the providers
-// that more than f auditors asked without a failure, and at least two.
+// that more than f auditors asked without a failure, or met silence from over a
+// tenth of all while it was away. Either takes at least two.
 func slowCutOff(layout Layout, all []said) []bool {
 	reached, accused := 0, make([]int, len(all))
 	for p := range layout.Providers() {
@@ -214,8 +215,50 @@ func slowCutOff(layout Layout, all []said) []bool {
 	cutOff := make([]bool, len(all))
 	for seat, count := range accused {
 		cutOff[seat] = count >= 2 && float64(count) > 0.75*float64(reached)
+		silent, audited := slowSilentOnReturn(layout, all[seat])
+		cutOff[seat] = cutOff[seat] || silent >= 2 && float64(silent) > 0.1*float64(audited)
 	}
 	return cutOff
+}
+
+func slowSilentOnReturn(layout Layout, s said) (silent, audited int) {
+	away, ended, met := false, make([]bool, layout.Total()), make([]bool, layout.Total())
+	for _, results := range s {
+		if results == nil {
+			away = true
+			continue
+		}
+		unasked, passed, silences := 0, false, []int{}
+		for run := range ended {
+			var result batch.Result
+			if run < len(results) {
+				result = results[run]
+			}
+			switch {
+			case ended[run]:
+				continue
+			case result.Passes > 0:
+				passed = true
+			case result.End == mesh.NoAnswer:
+				silences = append(silences, run)
+			case result.End == mesh.NotAsked:
+				unasked++
+			}
+			ended[run] = result.End.Failed()
+		}
+		isBreak := float64(unasked) > float64(len(ended))/2
+		for _, run := range silences {
+			met[run] = away || isBreak
+		}
+		away = isBreak || away && !passed
+	}
+	for p := range layout.Providers() {
+		audited += min(1, layout[p+1]-layout[p])
+		if slices.Contains(met[layout[p]:layout[p+1]], true) {
+			silent++
+		}
+	}
+	return silent, audited
 }
 
 func FuzzStandingMatchesBruteForce(f *testing.F) {

@@ -7,12 +7,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// An auditor is cut off if it accuses more than cutOffPercent of the providers
-// that others reached, and at least cutOffLeast of them: one provider alone must
-// not be able to discount the auditors that it shuts out.
+// An auditor is cut off if it accuses too many of the providers that should have
+// answered it, and at least cutOffLeast of them: one provider alone must not be able
+// to discount the auditors that it shuts out.
 const (
+	cutOffLeast = 2
+	// cutOffPercent is of the providers that others reached in the epoch. It is high,
+	// since flaky providers are accused by chance over a whole epoch.
 	cutOffPercent = 75
-	cutOffLeast   = 2
+	// returnPercent is of the providers that had not failed before, and counts only
+	// silence while the auditor was away. Fewer silences than this would fail nobody.
+	returnPercent = 100 / mesh.FailLine
 )
 
 // reach finds the auditors that had their peers and hardly any provider, which
@@ -21,8 +26,12 @@ const (
 // that rests on them and on f liars is disputed.
 //
 // A provider was reached if more than f auditors, and so an honest one, reported on
-// it without a failure. If every provider is down, nobody is cut off.
+// it without a failure. If all auditors come back from a break before the providers
+// do, none was, and the last verdict stands in. With no break, silence from every
+// provider is their outage, and nobody is cut off.
 type reach struct {
+	cutOff []bool // by seat: on its return from a break
+
 	reached int
 	accused []int // by seat: of the providers that were reached
 
@@ -30,7 +39,24 @@ type reach struct {
 	accusers []uint64               // for each of failed in turn, a bit for each seat
 }
 
-func newReach(seats int) *reach { return &reach{accused: make([]int, seats)} }
+// newReach takes the last verdict's rows.
+func newReach(s *Sheet, last []verdict.ProviderRow) *reach {
+	c := &reach{cutOff: make([]bool, s.seats), accused: make([]int, s.seats)}
+	expected, count := make([]bool, s.layout.Providers()), 0
+	for p := range min(len(last), len(expected)) {
+		if s.layout[p+1] > s.layout[p] && !last[p].ProvenFailed() {
+			expected[p], count = true, count+1
+		}
+	}
+	for seat := range c.cutOff {
+		c.cutOff[seat] = tooMany(s.silentOnReturn(seat, expected), count, returnPercent)
+	}
+	return c
+}
+
+func tooMany(accused, of, percent int) bool {
+	return accused >= cutOffLeast && 100*accused > percent*of
+}
 
 // add enters a judged provider, with its accusers as a bit for each seat.
 func (c *reach) add(row *verdict.ProviderRow, accusers []uint64) {
@@ -53,7 +79,7 @@ func (c *reach) add(row *verdict.ProviderRow, accusers []uint64) {
 func (c *reach) dispute() (cutOff []int) {
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	for seat, accused := range c.accused {
-		if accused >= cutOffLeast && 100*accused > cutOffPercent*c.reached {
+		if c.cutOff[seat] || tooMany(accused, c.reached, cutOffPercent) {
 			cutOff = append(cutOff, seat)
 			discounted[seat/64] |= 1 << (seat % 64)
 		}

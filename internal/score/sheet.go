@@ -96,7 +96,8 @@ func (s *Sheet) MayExcuse(p mesh.ProviderID) {
 // do runs that the sheet's layout lacks.
 func (s *Sheet) Record(seat int, reports []Report) {
 	s.series.Reset()
-	t := &testimony{series: s.series}
+	t := new(s.blank(seat))
+	t.series = s.series
 	for i := range reports {
 		s.add(t, &reports[i])
 	}

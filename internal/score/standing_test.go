@@ -179,6 +179,54 @@ func TestAuditorsAreCutOffOnlyFromProvidersThatOthersReach(t *testing.T) {
 	}
 }
 
+// All 31 auditors miss slots 1 to 6, and then meet silence in slot 7.
+func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
+	const n, providers = 31, 100
+	layout, r := evenly(providers, 1), rand.New(rand.NewPCG(7, 7))
+	for name, c := range map[string]struct {
+		silent       func(p int) bool
+		liars        int
+		noBreak      bool
+		failedBefore int
+		disputed     bool
+	}{
+		"the providers return a slot late":            {silent: func(int) bool { return true }, disputed: true},
+		"they return in half a slot":                  {silent: func(int) bool { return r.IntN(2) == 0 }, disputed: true},
+		"they return in a quarter, and liars slander": {silent: func(int) bool { return r.IntN(4) == 0 }, liars: 10, disputed: true},
+		"a tenth of them have died":                   {silent: func(p int) bool { return p < 10 }},
+		"a third had failed before":                   {silent: func(p int) bool { return p < 35 }, failedBefore: 33},
+		"all fall silent with no break":               {silent: func(int) bool { return true }, noBreak: true},
+	} {
+		rows, all := established(n, layout), make([]said, n)
+		for p := range c.failedBefore {
+			rows.Providers[p].Standing = verdict.FailedRate
+		}
+		for seat := range all {
+			s := steady(layout)
+			for p := range providers {
+				if seat < c.liars || c.silent(p) {
+					s[7][p], s[8][p], s[9][p] = batch.Result{End: mesh.NoAnswer}, batch.Result{}, batch.Result{}
+				}
+			}
+			for slot := 1; slot < 7 && !c.noBreak; slot++ {
+				clear(s[slot])
+			}
+			all[seat] = s
+		}
+		failed := 0
+		for p, row := range grade(rows, layout, all).Providers {
+			if row.Standing.Failed() {
+				if failed++; row.Disputed != c.disputed {
+					t.Errorf("%s: provider %d has %+v", name, p, row)
+				}
+			}
+		}
+		if failed == 0 {
+			t.Errorf("%s: nobody is marked failed", name)
+		}
+	}
+}
+
 func TestADisputedNewcomerStartsWithItsOwnScore(t *testing.T) {
 	layout, rows := evenly(3, 1), freshRows(7, 3)
 	grade(rows, layout, []said{steady(layout, 0), steady(layout, 0), steady(layout), {}, {}, {}, {}})
@@ -243,7 +291,7 @@ func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
 		}
 	}
 	for _, row := range c.finish(c.audit(2, always, everyone...))[:2] {
-		if row.Standing != verdict.Unproven || row.FailedEpochs != 0 || row.Share != 0 || !row.Settles() {
+		if row.Standing != verdict.Unproven || row.FailedEpochs != 0 || row.Share != 0 || row.Runs != 0 {
 			t.Errorf("an empty provider has the row %+v", row)
 		}
 	}

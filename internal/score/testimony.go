@@ -6,7 +6,7 @@ import (
 )
 
 // A testimony is one auditor's reports so far, added up run by run. It depends on
-// no other auditor's, and takes from 6 to 23 bits a run whatever they say.
+// no other auditor's, and takes from 6 to 24 bits a run whatever they say.
 type testimony struct {
 	series  batch.Series
 	reports int
@@ -21,6 +21,8 @@ type testimony struct {
 	excused   plane // of those, by one that is not held against the provider
 	badData   plane // of the others, by bad data
 	inContest plane // and by a failure that rule 2 does not count
+
+	absence
 }
 
 // A recorder adds reports to testimonies, and keeps its memory from one to the next.
@@ -30,10 +32,18 @@ type recorder struct {
 	slots     int
 	tiles     int
 	excusable plane
+	away      []bool // by seat, as the epoch began; nil if none was
 
 	scratch      *batch.Scratch
 	translations map[uint64]*translation // by catalog version
 	unlisted     []batch.Word
+	slot         slotSum      // of the report in hand
+	silent       []batch.Word // its runs that ended in silence
+}
+
+// blank returns a seat's testimony before its first report.
+func (c *recorder) blank(seat int) testimony {
+	return testimony{absence: absence{away: c.away != nil && c.away[seat]}}
 }
 
 func (r Rules) newRecorder(layout Layout, slots int) recorder {
@@ -55,6 +65,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	}
 	t.missed.add(c.tiles, c.unlisted, int(r.Slot)-t.next)
 
+	c.slot, c.silent = slotSum{}, c.silent[:0]
 	t.series.Scratch = c.scratch
 	usual, groups := t.series.Next(r.Catalog, r.Results)
 	plan := c.translation(r)
@@ -73,6 +84,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	c.count(t, c.take(plan.from(r.Results.Runs)), batch.Result{})
 	c.count(t, c.take(plan.lacked()), batch.Result{})
 	c.count(t, c.unlisted, usual)
+	t.follow(c.slot, c.silent, int(r.Slot) > t.next, c.layout.Total(), c.tiles)
 	t.reports, t.next, t.usual = t.reports+1, int(r.Slot)+1, t.usual+int(usual.Passes)
 }
 
@@ -93,6 +105,7 @@ func (c *recorder) take(runs []batch.Word) []batch.Word {
 }
 
 func (c *recorder) count(t *testimony, runs []batch.Word, res batch.Result) {
+	c.slot.add(runs, res)
 	if t.passes.add(c.tiles, runs, int(res.Passes)); res.Challenges() == 0 {
 		t.missed.add(c.tiles, runs, 1)
 	}
@@ -103,6 +116,9 @@ func (c *recorder) count(t *testimony, runs []batch.Word, res batch.Result) {
 // last slot, where they held contests.
 func (c *recorder) end(t *testimony, r *Report, runs []batch.Word, res batch.Result) {
 	inContest := res.Passes > 0 && (c.waits || int(r.Slot) == c.slots-1)
+	if res == (batch.Result{End: mesh.NoAnswer}) {
+		c.silent = append(c.silent, runs...)
+	}
 	for _, w := range runs {
 		t.closed.set(c.tiles, w)
 		if r.Excused != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -129,6 +130,10 @@ func TestPeersThatReturnBeforeProvidersProveNoFailure(t *testing.T) {
 		"peers return as a slot begins": {4, 4.95, 9},
 		"the outage is brief":           {4, 2.5, 9},
 		"a few get them back mid-slot":  {4, 4.5, 7.5},
+		"all stay deaf for a slot":      {7, 4.5, 6.1},
+		"providers return mid-slot":     {7, 4.7, 5.5},
+		"all stay deaf into the next":   {7, 8.2, 11.5},
+		"the split ends with the epoch": {7, 9.95, 11.5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 4, 5, 5, func(r *rig) {
@@ -142,8 +147,17 @@ func TestPeersThatReturnBeforeProvidersProveNoFailure(t *testing.T) {
 				r.verdict()
 				r.until(2, c.peers)
 				r.cut.Store(false)
+				for range 2 {
+					r.verdict()
+					r.expectNoneProvenFailed()
+				}
 				r.verdict()
-				r.expectNoneProvenFailed()
+				r.expectFailed()
+				for _, row := range r.rows {
+					if !row.Verified() || row.Score != verdict.Unit {
+						r.t.Errorf("afterwards a provider has %+v", row)
+					}
+				}
 			})
 		})
 	}
@@ -184,8 +198,16 @@ func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
 		r.verdict()
 		r.until(2, 4.5)
 		r.cut.Store(false)
-		r.verdict()
-		r.expectFailed(0, 1, 2, 3)
+		for range 3 {
+			r.verdict()
+			r.expectFailed(0, 1, 2, 3)
+		}
+		// The doubt lasts for the epoch of the break and the next.
+		for _, row := range r.rows {
+			if !row.ProvenFailed() {
+				r.t.Errorf("a dead provider has %+v", row)
+			}
+		}
 	})
 }
 

@@ -18,7 +18,7 @@ const (
 // Account is what a verdict says of a provider beside its row.
 type Account struct {
 	// Held is what an unverified or disputed provider would have earned in this
-	// epoch, of Whole. It is paid if the next row that Settles passes.
+	// epoch, of Whole. It is paid if the next row that is Verified passes.
 	Held uint64 `json:"held"`
 	// Copies counts its placements in the newest adopted catalog, due or not,
 	// apart from that of the empty item.

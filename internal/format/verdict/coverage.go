@@ -27,8 +27,8 @@ type Coverage struct {
 	// Held is the part of Whole that waits for later verdicts. The header's
 	// Unallocated includes it.
 	Held uint64 `json:"held"`
-	// CutOff lists the auditors that accused most of the providers that others
-	// reached. They are not counted as accusers.
+	// CutOff lists the auditors that kept or regained their peers, and not the
+	// providers. They are not counted as accusers.
 	CutOff []mesh.AuditorID `json:"cut_off"`
 }
 

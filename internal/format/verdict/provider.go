@@ -98,11 +98,6 @@ func (p *ProviderRow) Verified() bool { return !p.Unverified && !p.Disputed }
 // ProvenFailed reports a failure that is not disputed. Only that calls for repair.
 func (p *ProviderRow) ProvenFailed() bool { return p.Standing.Failed() && !p.Disputed }
 
-// Settles reports whether the row decides on the pay that earlier verdicts held
-// for the provider, which it then gets if it passes. A provider that is no
-// longer audited can never be verified, so its row settles too.
-func (p *ProviderRow) Settles() bool { return p.Verified() || p.Runs == 0 }
-
 // TakesJobs reports whether clients may send the provider a job.
 func (p *ProviderRow) TakesJobs() bool {
 	return p.RunsJobs && p.Standing.Passes() && p.BarredUntil == 0

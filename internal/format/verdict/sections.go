@@ -20,12 +20,15 @@ const (
 	Placements SectionName = "placements" // PlacementKey; only those that are suspect or lost
 	Cases      SectionName = "cases"      // open suspicions
 	WrongJobs  SectionName = "wrong jobs" // starts with ProviderKey
+	// AwaySection has an empty row, by AuditorKey, for each auditor that had a break
+	// and has not been seen to reach providers since. Only the next verdict reads it.
+	AwaySection SectionName = "away"
 )
 
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements, HeldSection, CopiesSection:
+	case Names, Placements, HeldSection, CopiesSection, AwaySection:
 		return 256
 	case Providers, Auditors:
 		return 1536

@@ -1,0 +1,42 @@
+# When the peers come back before the providers
+
+## Problem
+
+After a split or a power cut, auditors can have their peers back while providers are still out of reach. The link is proven, so every silence counts.
+The [cut-off rule](rules-3.md#an-auditor-with-peers-and-no-provider) measures an auditor against providers that more than `f` others reached, and there are none.
+With seven auditors and providers 0.8 or 1.6 slots late, every perfect provider failed, undisputed. It would have lost its pay and score, and its copies to repair.
+
+## What cannot be told apart
+
+Take two worlds with the same split. In one, the paths to the providers heal a slot after those between auditors. In the other all paths heal together, and the providers
+are down for that slot. Every auditor sends the same packets and gets the same answers in both. So the input sets are equal, and so are the verdicts, under any rules.
+
+In the second world the providers fail well over a tenth of the honest challenges, and promise 4 has them marked failed. So they are marked failed in the first world too.
+Voiding those reads is no way out: a run ends at its first failure, so the set is also that of providers which stay down to the end of the epoch.
+What is left to choose is the cost. A failure that is *disputed* keeps promise 4, and costs a good provider nothing in the end, as promise 6 asks.
+
+With no break before it, the same argument ends differently. A quorum made its challenges and all met silence, and that must stay an outage.
+Otherwise one operator's providers could take every other epoch off, and be paid.
+
+## The rule
+
+An auditor is cut off if, while away after a break, it met silence from over a tenth of the providers that had not failed before.
+[Scoring](../docs/scoring.md#standing) has the exact words. No read is voided, and the consequence is the one that *cut off* already had.
+
+| choice | the other option | why |
+|---|---|---|
+| In scoring. | The link waits for a first pass after each break. | That voids by outcome, and needs a timeout for providers that are really gone. |
+| A break is a slot with most runs not asked. | Any run not asked. | A provider that owns up to losing everything is not asked either, so it could make breaks. |
+| Over a tenth of the providers. | Three-quarters, as over a whole epoch. | With one run each, providers half a slot late are silent to half of the auditors. All would still fail. |
+| | Any silence on return. | A lone dead provider would then be only disputed after each split. |
+| The verdict lists who is still away. | Each epoch stands alone. | A split that ends near cutoff leaves the next epoch with silence and no break. |
+| Only a break of that epoch puts it on the list. | It stays listed until it has a pass. | Providers that never return would be disputed for ever, and paid for it all if they did. |
+
+## What it gives away
+
+Providers cannot make a break, and liars can only where they and the missing auditors can break the link. Whoever can do that can already hide an outage
+in the break itself. So the gain is small: if over a tenth of the providers die during a split, their failure is proven up to two epochs later, and those
+that are back by then are paid.
+
+A break of under half a slot does not show, nor does one of under a slot that falls evenly on two. Silence that follows it is an outage, and fails providers
+if it is over about 45% of a slot. An auditor that is deaf for under a tenth of a slot is not cut off, and counts towards `f`.
