@@ -5,47 +5,38 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/fan"
 )
 
 // Tendermint assumes that what one honest auditor has seen, all soon will.
 // Relaying every vote would cost n times the traffic. Instead each auditor
 // repeats a short status that says what it can prove, and peers ask for it.
 
-// How many seats are asked for one thing at first, and at most.
-const (
-	firstFanOut = 2
-	maxFanOut   = 64
-)
+// chaseFan is how a chase widens: 2, 8, 32 and then 64 seats at a time.
+var chaseFan = fan.Rule{First: 2, Growth: 3, Most: 64}
 
-// A chase asks for something that several seats claim to have. Each attempt
-// asks more of them, so liars that claim and never deliver cost little time,
-// and honest ones few duplicates.
+// A chase asks for something that several seats claim to have, until it is dropped.
 type chase struct {
-	next   time.Duration
-	fanOut int
-	cursor int
+	begun      bool
+	next       time.Duration
+	unanswered int // the widths of the attempts so far
+	cursor     fan.Cursor
 }
 
 // pursue calls ask for the next few seats that have the thing, if it is time.
 func (in *Instance) pursue(c *chase, has func(seat int) bool, ask func(seat int)) {
-	if c.fanOut == 0 {
-		c.fanOut, c.cursor, c.next = firstFanOut, in.cfg.Seat, in.now
+	if !c.begun {
+		c.begun, c.cursor, c.next = true, fan.Cursor(in.cfg.Seat), in.now
 	}
 	if !in.due(c.next) {
 		return
 	}
-	asked := 0
-	for range in.peers {
-		c.cursor = (c.cursor + 1) % len(in.peers)
-		if c.cursor == in.cfg.Seat || in.peers[c.cursor].forged || !has(c.cursor) {
-			continue
-		}
-		ask(c.cursor)
-		if asked++; asked == c.fanOut {
-			break
-		}
+	width := chaseFan.Width(c.unanswered)
+	eligible := func(seat int) bool { return seat != in.cfg.Seat && !in.peers[seat].forged && has(seat) }
+	for _, seat := range c.cursor.Pick(len(in.peers), width, eligible) {
+		ask(seat)
 	}
-	c.fanOut = min(4*c.fanOut, maxFanOut)
+	c.unanswered += width
 	c.next = in.now + min(2*in.patience, in.cfg.Timing.Resend)
 	in.due(c.next)
 }
@@ -75,7 +66,7 @@ func (in *Instance) wantValueOf(b *bundle, c *chase) {
 	if in.cfg.Holds(b.value) {
 		return
 	}
-	anySigner := in.support[b.value].held <= in.faulty || c.fanOut == maxFanOut
+	anySigner := in.support[b.value].held <= in.faulty || chaseFan.Width(c.unanswered) == chaseFan.Most
 	in.pursue(c,
 		func(seat int) bool { return in.claimsToHold(seat, b.value) || anySigner && b.signedBy(seat) },
 		func(seat int) { in.out.Want = append(in.out.Want, Want{b.value, seat}) })

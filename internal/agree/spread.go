@@ -195,7 +195,7 @@ func (in *Instance) wantProposed(c *candidate) {
 		func(seat int) bool { return seat == c.from || widely && in.claimsToHold(seat, c.value) },
 		func(seat int) { in.out.Want = append(in.out.Want, Want{c.value, seat}) })
 	if !widely {
-		c.fetch.fanOut = firstFanOut
+		c.fetch.unanswered = 0
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/auditmesh/auditmesh/internal/system/fan"
 )
 
 const (
@@ -19,9 +21,12 @@ const (
 	window = 32
 	// maxStall bounds the extra time given to a peer that is still delivering.
 	maxStall = 5 * Patience
-	// maxFanOut is how many peers are asked for one batch at a time.
-	maxFanOut = 64
+	// goldenStep is the golden ratio of goldenTurn. Such steps spread any run of seats evenly.
+	goldenStep, goldenTurn = 633, 1024
 )
+
+// batchFan is how the search for one batch widens.
+var batchFan = fan.Rule{First: 1, Growth: 1, Most: 64}
 
 // fetcher gets each batch that a peer claims and we lack, ideally once.
 //
@@ -33,7 +38,7 @@ type fetcher struct {
 	missing  *bitset.BitSet // claimed by somebody, and not settled
 	requests []request      // by position
 	syncing  bool           // a peer with a clean record has something that we lack
-	cursor   int            // rotates the choice among equal peers
+	cursor   fan.Cursor     // rotates the choice among equal peers
 }
 
 // request is the search for one missing batch.
@@ -41,7 +46,7 @@ type request struct {
 	asked    []int // seats that have not answered yet
 	askedAt  time.Duration
 	due      time.Duration // when to ask, or to give up on those asked
-	lapses   int           // attempts that came to nothing
+	lapses   int           // requests that went unanswered
 	letdowns int           // peers that lost their clean record over this batch
 }
 
@@ -145,8 +150,7 @@ func (p *Pool) requestMissing() {
 	wants := make([][]uint, p.Seats())
 	// Auditors start at different places, so that when one peer alone has many
 	// batches, they can soon serve each other.
-	// Steps of the golden ratio spread any run of seats evenly.
-	start := len(ready) * (p.cfg.Seat * 633 % 1024) / 1024
+	start := len(ready) * (p.cfg.Seat * goldenStep % goldenTurn) / goldenTurn
 	available := p.claimedBy(free)
 	for _, pos := range slices.Concat(ready[start:], ready[:start]) {
 		if !available.Test(pos) {
@@ -197,7 +201,7 @@ func (p *Pool) giveUp(r *request) {
 			pr.strikes, pr.struckAt = min(pr.strikes+1, maxStrikes), p.now
 		}
 	}
-	r.lapses++
+	r.lapses += len(r.asked)
 	p.release(r)
 }
 
@@ -236,8 +240,8 @@ func (p *Pool) assign(pos uint, free []int) []int {
 	author := p.seatAt(pos)
 	if r.lapses == 0 && !p.peers[author].failed && p.claims(author, pos) && slices.Contains(free, author) {
 		r.asked = []int{author}
-	} else if r.asked = p.choose(pos, free, false, 1+r.letdowns); r.asked == nil {
-		r.asked = p.choose(pos, free, true, 1<<min(r.lapses, 6))
+	} else if r.asked = p.choose(pos, free, false, r.letdowns); r.asked == nil {
+		r.asked = p.choose(pos, free, true, r.lapses)
 	}
 	for _, seat := range r.asked {
 		p.peers[seat].load++
@@ -249,17 +253,14 @@ func (p *Pool) assign(pos uint, free []int) []int {
 	return r.asked
 }
 
-// choose returns up to count peers that claim pos, and have failed or not.
-func (p *Pool) choose(pos uint, free []int, failed bool, count int) (chosen []int) {
-	for range free {
-		p.cursor++
-		seat := free[(p.cursor+p.cfg.Seat)%len(free)]
-		if p.peers[seat].failed != failed || !p.claims(seat, pos) {
-			continue
-		}
-		if chosen = append(chosen, seat); len(chosen) == min(count, maxFanOut) {
-			break
-		}
+// choose returns the next peers that claim pos and have failed, or have not:
+// as many as are due after so many unanswered requests.
+func (p *Pool) choose(pos uint, free []int, failed bool, unanswered int) []int {
+	chosen := p.cursor.Pick(len(free), batchFan.Width(unanswered), func(i int) bool {
+		return p.peers[free[i]].failed == failed && p.claims(free[i], pos)
+	})
+	for k, i := range chosen {
+		chosen[k] = free[i]
 	}
 	return chosen
 }

@@ -184,4 +184,7 @@ func (p *Pool) dropListing(digest mesh.Hash) {
 }
 
 // size estimates the memory that a listing takes.
-func (l *listing) size() int { return int(l.positions.Len())/8 + 40*len(l.others) }
+func (l *listing) size() int { return int(l.positions.Len())/8 + otherBytes*len(l.others) }
+
+// otherBytes is the memory for one of a listing's other versions: a position and a hash.
+const otherBytes = 8 + len(mesh.Hash{})

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/fan"
 )
 
 const (
@@ -89,13 +90,17 @@ type peer struct {
 	up   bool
 	echo []uint64 // rising
 	supplier
-	allowance
+	allowances
 }
 
 // New returns an empty pool. It stores and fetches, but acknowledges nothing
 // until Start.
 func New(cfg Config) *Pool {
 	size := uint(cfg.Positions())
+	peers := make([]peer, cfg.Seats())
+	for seat := range peers {
+		peers[seat].allowances = newAllowances()
+	}
 	return &Pool{
 		Scope:     cfg.Scope,
 		cfg:       cfg,
@@ -108,9 +113,9 @@ func New(cfg Config) *Pool {
 		horizon:   size,
 		owed:      bitset.New(size),
 		own:       make([]collection, cfg.Slots),
-		peers:     make([]peer, cfg.Seats()),
+		peers:     peers,
 		ledger:    &Ledger{cfg.Scope, make([]debts, cfg.Seats())},
-		fetcher:   fetcher{missing: bitset.New(size), requests: make([]request, size)},
+		fetcher:   fetcher{missing: bitset.New(size), requests: make([]request, size), cursor: fan.Cursor(cfg.Seat)},
 		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never},
 		proposals: proposals{valid: map[mesh.Hash]*Proposal{}, spares: map[mesh.Hash]*spare{}, askedAt: map[mesh.Hash]time.Duration{}},
 		echoes:    echoes{echoers: map[uint64]int{}},

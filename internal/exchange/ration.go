@@ -1,18 +1,21 @@
 package exchange
 
-import "time"
+import (
+	"time"
 
-const (
-	// firstRation is how many peers are asked at once for a thing that many have.
-	firstRation = 3
-	// rationGap is a round trip and a little more.
-	rationGap = Patience / 2
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/fan"
 )
 
+// rationGap is a round trip and a little more.
+const rationGap = Patience / 2
+
+// rationFan is how many more peers may be asked in each rationGap. Even if all the
+// liars are asked first, they cost three gaps at 300 auditors, and four at 1,000.
+var rationFan = fan.Rule{First: 3, Growth: 2, Most: mesh.MaxAuditors}
+
 // A ration limits the requests for something that hundreds of peers can supply,
-// such as the proof of one fork. After each rationGap the limit becomes four
-// times the requests so far. So even if all the liars are asked first, they cost
-// three gaps at 300 auditors, and four at 1,000.
+// such as the proof of one fork.
 type ration struct {
 	asked, limit int
 	until        time.Duration
@@ -21,7 +24,7 @@ type ration struct {
 // allows reports whether another peer may be asked now, and if not asks to be woken when one may.
 func (p *Pool) allows(r *ration) bool {
 	if p.now >= r.until {
-		r.limit, r.until = max(4*r.asked, firstRation), p.now+rationGap
+		r.limit, r.until = r.asked+rationFan.Width(r.asked), p.now+rationGap
 	}
 	return r.asked < r.limit || p.due(r.until)
 }

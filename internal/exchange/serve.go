@@ -27,27 +27,32 @@ const (
 	itemCost = 512
 )
 
-// allowance is what a peer may still be served.
-type allowance struct{ batches, other Bucket }
+// allowances are what a peer may still be served.
+type allowances struct{ batches, other Allowance }
+
+func newAllowances() allowances {
+	return allowances{NewAllowance(refillTime), NewAllowance(refillTime)}
+}
 
 // afford charges a peer for an answer of size bytes, unless it is already in debt.
 func (p *Pool) afford(seat, size int) bool {
-	return p.charge(&p.peers[seat].other, refillTime, otherBurst, size)
+	return p.charge(p.peers[seat].other, 0, otherBurst, size)
 }
 
 // affordBatch is afford for the answer to a request for a batch.
 func (p *Pool) affordBatch(seat, size int) bool {
-	depth := refillTime * time.Duration(max(heldCopies*p.heldBytes, batchBurst)>>10) / (batchBurst >> 10)
-	return p.charge(&p.peers[seat].batches, depth, batchBurst, size)
+	credit := refillTime * time.Duration(max(heldCopies*p.heldBytes-batchBurst, 0)>>10) / (batchBurst >> 10)
+	return p.charge(p.peers[seat].batches, credit, batchBurst, size)
 }
 
-// charge draws on a bucket that takes depth to fill, at a share of total in each refillTime.
-func (p *Pool) charge(b *Bucket, depth time.Duration, total, size int) bool {
-	if b.Spent(p.now) > depth {
+// charge draws on an allowance that gains a share of total bytes in each
+// refillTime, unless its debt is already over credit.
+func (p *Pool) charge(a Allowance, credit time.Duration, total, size int) bool {
+	if a.Balance(p.now) < -credit {
 		return false
 	}
-	burst := min(total/p.Seats(), serveBurst)
-	*b = b.Spend(p.now, refillTime*time.Duration(size+itemCost)/time.Duration(burst), Never)
+	share := min(total/p.Seats(), serveBurst)
+	a.Spend(p.now, refillTime*time.Duration(size+itemCost)/time.Duration(share))
 	return true
 }
 

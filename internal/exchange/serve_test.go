@@ -141,7 +141,7 @@ func TestARationGrowsWithRequestsAndNotWithTime(t *testing.T) {
 	for _, step := range []struct {
 		at   time.Duration
 		want int
-	}{{0, 3}, {rationGap - 1, 3}, {rationGap, 12}, {time.Hour, 48}} {
+	}{{0, 3}, {rationGap - 1, 3}, {rationGap, 12}, {time.Hour, 39}} {
 		for p.now = step.at; p.allows(r); {
 			r.asked++
 		}

@@ -33,6 +33,8 @@ const (
 	// Past the cutoff, a request is held for between leastHold and patience. A
 	// server that lost power says nothing, and looks like one that is waiting.
 	leastHold = 3 * time.Second
+	// holdGrowth lengthens holds with each beat, by 2 s a minute, so that a long outage costs servers little.
+	holdGrowth = beat / 30
 )
 
 // vigil is one wait for a verdict. Only its own goroutine touches it.
@@ -41,7 +43,7 @@ type vigil struct {
 	trusted *verdict.Header
 	name    string // what is asked for
 	beats   int    // since the cutoff, or since the wait began if that was later
-	width   *fan
+	width   *width
 	tries   *rate.Limiter
 	answers chan answer
 
@@ -72,7 +74,7 @@ func (p *Pool) Next(ctx context.Context, trusted *verdict.Header, question *proo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := &vigil{
-		Pool: p, trusted: trusted, name: name, width: newFan(maxWatched), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
+		Pool: p, trusted: trusted, name: name, width: newWidth(maxWatched), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
 		held: map[string]time.Time{}, asked: map[string]bool{}, causes: map[string]error{},
 	}
 	if v.untilCutoff() > 0 {
@@ -118,7 +120,7 @@ func (v *vigil) nextBeat() time.Duration {
 // that outlasts its hold has begun to answer. It goes on, but frees its place,
 // so that liars cannot take all places by dripping.
 func (v *vigil) fill(ctx context.Context) {
-	free, now := v.width.now, time.Now()
+	free, now := v.width.now(), time.Now()
 	for _, until := range v.held {
 		if until.After(now) {
 			free--
@@ -134,8 +136,7 @@ func (v *vigil) fill(ctx context.Context) {
 		if free--; free < 0 || ctx.Err() != nil || !v.tries.Allow() {
 			return
 		}
-		// Holds lengthen by 2 s a minute, so that a long outage costs servers little.
-		hold := min(v.untilCutoff()+leastHold+rand.N(patience-leastHold)+time.Duration(v.beats)*beat/30, longPoll)
+		hold := min(v.untilCutoff()+leastHold+rand.N(patience-leastHold)+time.Duration(v.beats)*holdGrowth, longPoll)
 		v.held[s.URL], v.asked[s.URL] = now.Add(hold), true
 		go func() {
 			found, err := v.ask(ctx, s, v.name, v.trusted, hold)

@@ -46,9 +46,9 @@ func race[T any](ctx context.Context, p *Pool, waiting []Server, pace Pace, atte
 	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
 	failures := new(Unserved)
-	width := newFan(pace.Width)
+	width := newWidth(pace.Width)
 	for flying, cutOff := 0, 0; ; {
-		for ; flying < width.now && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
+		for ; flying < width.now() && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
 			s := waiting[0]
 			turn, end := pace.turn(ctx, cutOff, len(waiting)-1)
 			go func() {

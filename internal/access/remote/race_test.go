@@ -166,14 +166,14 @@ func pause(ctx context.Context, d time.Duration) error {
 
 func TestAProcessThatIsShortOfProcessorTimeDoesNotAskMoreServers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		f := newFan(4)
+		f := newWidth(4)
 		for i, c := range []struct {
 			lag  time.Duration
 			want int
 		}{{time.Second, 1}, {time.Second / 20, 1}, {time.Second / 20, 2}, {time.Second / 20, 2}, {0, 4}, {0, 4}} {
 			time.Sleep(Small.Hedge)
-			if f.double(time.Now().Add(-c.lag)); f.now != c.want {
-				t.Fatalf("hedge %d, %v late: %d servers, want %d", i, c.lag, f.now, c.want)
+			if f.double(time.Now().Add(-c.lag)); f.now() != c.want {
+				t.Fatalf("hedge %d, %v late: %d servers, want %d", i, c.lag, f.now(), c.want)
 			}
 		}
 	})

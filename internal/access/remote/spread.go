@@ -35,10 +35,10 @@ func Spread(ctx context.Context, servers []Server, count int, pace Pace, attempt
 	results := make(chan result, count*pace.Width)
 	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
-	failures, width := new(Unserved), newFan(pace.Width)
+	failures, width := new(Unserved), newWidth(pace.Width)
 	for taken < count {
 		for ; len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
-			rank := neediest(ranks, width.now)
+			rank := neediest(ranks, width.now())
 			if rank < 0 {
 				break
 			}

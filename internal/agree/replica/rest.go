@@ -30,7 +30,7 @@ const (
 )
 
 // budgets outlast connections and epochs.
-type budgets map[mesh.AuditorID]exchange.Bucket
+type budgets map[mesh.AuditorID]exchange.Allowance
 
 // awaited reports whether a message costs its sender nothing if it is valid.
 func (m *Machine) awaited(from mesh.AuditorID, p Packet) bool {
@@ -88,6 +88,11 @@ func (m *Machine) charge(from mesh.AuditorID, size int, fined bool) time.Duratio
 	if fined {
 		cost += fine
 	}
-	m.budgets[from] = m.budgets[from].Spend(m.now.Mono, cost, chatterBurst+maxRest)
-	return max(m.budgets[from].Spent(m.now.Mono)-chatterBurst, 0)
+	budget, known := m.budgets[from]
+	if !known {
+		budget = exchange.NewAllowance(chatterBurst)
+		m.budgets[from] = budget
+	}
+	budget.Spend(m.now.Mono, min(cost, budget.Balance(m.now.Mono)+maxRest))
+	return max(-budget.Balance(m.now.Mono), 0)
 }

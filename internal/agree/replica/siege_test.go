@@ -402,9 +402,10 @@ func TestLateAnswersCostAnHonestPeerNothing(t *testing.T) {
 	asker.m.open[0].pool.Seek(w.now, sought, int(server))
 	w.expectFinal(1, w.cutoff(1)+time.Second)
 	answer := Packet{1, &exchange.Proposal{Value: sought}}.Encode()
+	balance := func() time.Duration { return asker.m.budgets[server].Balance(w.clock(asker).Mono) }
 	for _, free := range []bool{true, false} {
-		before := asker.m.budgets[server]
-		if _, err := asker.m.Receive(w.clock(asker), server, answer); err != nil || (asker.m.budgets[server] == before) != free {
+		before := balance()
+		if _, err := asker.m.Receive(w.clock(asker), server, answer); err != nil || (balance() == before) != free {
 			t.Fatalf("error %v; want free to be %v", err, free)
 		}
 	}
