@@ -82,11 +82,11 @@ func (a *gossiper) publish(first int, results []batch.Result) {
 
 // hear drops repeats before it checks any signature.
 func (a *gossiper) hear(f frame) {
-	var claims []keys.Claim
+	var claims []keys.Check
 	fresh := f.data[:0]
 	for record := range slices.Chunk(f.data, recordBytes) {
 		if author, run := origin(record); record[0] == byte(a.trial.Number) && !a.seen[author*a.trial.Size+run] {
-			claims = append(claims, keys.Claim{
+			claims = append(claims, keys.Check{
 				Key:    a.keyed.Genesis.Charter.Roster[author].Keys.Sign,
 				Digest: mesh.Sum("record", record[:bodyBytes]), Signature: keys.Signature(record[bodyBytes:]),
 			})

@@ -49,10 +49,10 @@ func (s ed) counter(digest mesh.Hash) func(ballot) *proof {
 }
 
 func (s ed) verify(digest mesh.Hash, p *proof) bool {
-	claims := make([]keys.Claim, len(p.seats))
+	claims := make([]keys.Check, len(p.seats))
 	for i, seat := range p.seats {
 		signature := keys.Signature(p.signatures[i*len(keys.Signature{}):])
-		claims[i] = keys.Claim{Key: s.nodes[seat].secret.Public().Sign, Digest: digest, Signature: signature}
+		claims[i] = keys.Check{Key: s.nodes[seat].secret.Public().Sign, Digest: digest, Signature: signature}
 	}
 	ok, _ := keys.VerifyAll(claims)
 	return ok

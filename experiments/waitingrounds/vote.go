@@ -86,9 +86,9 @@ func (in *Instance) verify(seat int, v *vote) (verifiedVote, error) {
 // quorum of distinct seats.
 func (in *Instance) verifyBundle(b *bundle) error {
 	digest := in.voteDigest(b.claim)
-	claims := make([]keys.Claim, len(b.signers))
+	claims := make([]keys.Check, len(b.signers))
 	for i, s := range b.signers {
-		claims[i] = keys.Claim{Key: in.cfg.Roster[s.seat].Keys.Sign, Digest: digest, Signature: s.signature}
+		claims[i] = keys.Check{Key: in.cfg.Roster[s.seat].Keys.Sign, Digest: digest, Signature: s.signature}
 	}
 	if ok, _ := keys.VerifyAll(claims); !ok {
 		return ErrForged

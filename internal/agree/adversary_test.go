@@ -12,7 +12,7 @@ import (
 type adversary struct {
 	w     *world
 	pens  []*Instance // by liar; used only to sign
-	votes map[claim]*bundle
+	votes map[motion]*bundle
 	// complete lists the claims for which it can show a quorum.
 	complete []*bundle
 	signed   map[ballotFor]*vote
@@ -20,18 +20,18 @@ type adversary struct {
 
 type ballotFor struct {
 	seat int
-	claim
+	motion
 }
 
 func newAdversary(w *world) *adversary {
-	a := &adversary{w: w, votes: map[claim]*bundle{}, signed: map[ballotFor]*vote{}}
+	a := &adversary{w: w, votes: map[motion]*bundle{}, signed: map[ballotFor]*vote{}}
 	for seat := range w.liars {
 		a.pens = append(a.pens, w.instance(seat))
 	}
 	return a
 }
 
-func (a *adversary) vote(seat int, c claim) *vote {
+func (a *adversary) vote(seat int, c motion) *vote {
 	key := ballotFor{seat, c}
 	if a.signed[key] == nil {
 		a.signed[key] = a.pens[seat].sign(c).vote
@@ -39,15 +39,15 @@ func (a *adversary) vote(seat int, c claim) *vote {
 	return a.signed[key]
 }
 
-// collect adds an honest vote to the liars' own for the same claim.
+// collect adds an honest vote to the liars' own for the same motion.
 func (a *adversary) collect(from int, v *vote) {
-	b := a.votes[v.claim]
+	b := a.votes[v.motion]
 	if b == nil {
-		b = &bundle{claim: v.claim}
+		b = &bundle{motion: v.motion}
 		for seat := range a.pens {
-			b.signers = append(b.signers, signer{seat, a.vote(seat, v.claim).signature})
+			b.signers = append(b.signers, signer{seat, a.vote(seat, v.motion).signature})
 		}
-		a.votes[v.claim] = b
+		a.votes[v.motion] = b
 	}
 	quorum := mesh.Quorum(len(a.w.nodes))
 	if i, known := b.find(from); !known && len(b.signers) < quorum {
@@ -98,10 +98,10 @@ func (a *adversary) confuse(from int, m message) {
 		}
 		story := &status{at: position{s.at.round, max(s.at.step, prevoted)}, backed: rng.Uint32N(s.at.round + 2), decided: rng.IntN(20) == 0}
 		if rng.IntN(3) > 0 {
-			story.prevote = a.vote(liar, claim{prevoted, s.at.round, v})
+			story.prevote = a.vote(liar, motion{prevoted, s.at.round, v})
 		}
 		if story.at.step == precommitted && rng.IntN(4) == 0 {
-			story.precommit = a.vote(liar, claim{precommitted, s.at.round, v})
+			story.precommit = a.vote(liar, motion{precommitted, s.at.round, v})
 		}
 		if rng.IntN(50) == 0 {
 			story = &status{at: position{round: rng.Uint32N(maxRound)}}

@@ -67,9 +67,9 @@ type Effects struct {
 	Want []Want
 }
 
-// ErrForged reports a signature or lottery ticket that does not verify. Its
+// ErrForged reports a signature or lottery credential that does not verify. Its
 // sender is faulty, and the Instance ignores it from then on.
-var ErrForged = errors.New("agree: forged vote or ticket")
+var ErrForged = errors.New("agree: forged vote or credential")
 
 const never = time.Duration(math.MaxInt64)
 

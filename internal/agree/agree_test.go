@@ -118,7 +118,7 @@ func lockedSeat(t *testing.T, seed uint64) (*world, *adversary) {
 	a := newAdversary(w)
 	w.launch(same)
 	for liar := range 2 {
-		a.tell(liar, 3, 0, &status{at: position{0, precommitted}, prevote: a.vote(liar, claim{prevoted, 0, value(0)})})
+		a.tell(liar, 3, 0, &status{at: position{0, precommitted}, prevote: a.vote(liar, motion{prevoted, 0, value(0)})})
 	}
 	w.runUntil(trip)
 	w.nodes[3].held[value(1)] = true
@@ -133,8 +133,8 @@ func TestALockSurvivesARestartAndYieldsOnlyToALaterQuorum(t *testing.T) {
 		for _, backed := range []bool{false, true} {
 			w, a := lockedSeat(t, seed)
 			if backed {
-				a.collect(2, a.vote(2, claim{prevoted, 1, value(1)}))
-				a.complete = append(a.complete, a.votes[claim{prevoted, 1, value(1)}])
+				a.collect(2, a.vote(2, motion{prevoted, 1, value(1)}))
+				a.complete = append(a.complete, a.votes[motion{prevoted, 1, value(1)}])
 			}
 			for liar := range 3 {
 				a.tell(liar, 3, 0, a.proposal(liar, 2, value(1)))
@@ -163,7 +163,7 @@ func TestNoChoiceOfValueGetsAVoteAgainstTheLock(t *testing.T) {
 		w.nodes[3].held[other] = true
 		in.enter(in.at.round + 1)
 		if v := in.pass(s, &other); v != nil {
-			t.Errorf("it signed %v while locked on %s", v.claim, in.lock.value.Short())
+			t.Errorf("it signed %v while locked on %s", v.motion, in.lock.value.Short())
 		}
 	}
 }
@@ -175,7 +175,7 @@ func TestLiarsCannotStartOrAdvanceRounds(t *testing.T) {
 	w.overhear = func(_ int, m message) { t.Fatalf("sent %+v", m) }
 	for round := range uint32(300) {
 		for liar := range 2 {
-			a.tell(liar, 6, 0, &status{at: position{round, prevoted}, prevote: a.vote(liar, claim{prevoted, round, value(int(round))})})
+			a.tell(liar, 6, 0, &status{at: position{round, prevoted}, prevote: a.vote(liar, motion{prevoted, round, value(int(round))})})
 			a.tell(liar, 6, 0, &proposal{round: round + 1})
 		}
 	}
@@ -188,10 +188,10 @@ func TestLiarsCannotStartOrAdvanceRounds(t *testing.T) {
 func TestForgeriesAreRefusedAndNotCounted(t *testing.T) {
 	w := newWorld(t, 1, 4, 3)
 	a := newAdversary(w)
-	c := claim{precommitted, 0, value(0)}
+	c := motion{precommitted, 0, value(0)}
 	good := func(seat int) signer { return signer{seat, a.vote(seat, c).signature} }
 	otherEpoch := newAdversary(newWorld(t, 2, 4, 3)).vote(0, c)
-	prevote := a.vote(2, claim{prevoted, 0, value(0)})
+	prevote := a.vote(2, motion{prevoted, 0, value(0)})
 	for name, tc := range map[string]struct {
 		m    message
 		want error
@@ -212,7 +212,7 @@ func TestForgeriesAreRefusedAndNotCounted(t *testing.T) {
 	in := w.instance(3)
 	in.enter(1)
 	if _, err := in.Receive(0, 0, encodeMessage(a.proposal(1, 1, value(0)))); !errors.Is(err, ErrForged) {
-		t.Errorf("another's ticket: error %v", err)
+		t.Errorf("another's credential: error %v", err)
 	}
 }
 

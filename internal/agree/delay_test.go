@@ -173,7 +173,7 @@ func (a *adversary) claim(to int, after time.Duration, at position, v *mesh.Hash
 	for liar := range a.pens {
 		s := &status{at: at}
 		if v != nil {
-			s.prevote = a.vote(liar, claim{prevoted, at.round, *v})
+			s.prevote = a.vote(liar, motion{prevoted, at.round, *v})
 			a.tell(liar, to, after, &holding{[]mesh.Hash{*v}, []mesh.Hash{*v}})
 		}
 		a.tell(liar, to, after, s)
@@ -324,7 +324,7 @@ func (s siege) mount(t testing.TB, seed uint64, n int) *world {
 	return w
 }
 
-// honestWin returns the k-th round whose best ticket is honest.
+// honestWin returns the k-th round whose best credential is honest.
 func (w *world) honestWin(k int) uint32 {
 	for round := uint32(1); ; round++ {
 		var ranks []mesh.Hash

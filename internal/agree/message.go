@@ -149,7 +149,7 @@ func readProposal(r *wire.Reader, n int) *proposal {
 }
 
 func (b *bundle) write(w *wire.Writer) {
-	b.claim.write(w)
+	b.motion.write(w)
 	for _, s := range b.signers {
 		w.Count(s.seat)
 		w.Fixed(s.signature[:])
@@ -158,7 +158,7 @@ func (b *bundle) write(w *wire.Writer) {
 
 // readBundle reads exactly a quorum of votes.
 func readBundle(r *wire.Reader, n int) *bundle {
-	b := &bundle{claim: readClaim(r)}
+	b := &bundle{motion: readMotion(r)}
 	for i := 0; i < mesh.Quorum(n) && r.Err() == nil; i++ {
 		s := signer{seat: int(r.UintUpTo(uint64(n - 1)))}
 		r.Fixed(s.signature[:])
@@ -198,28 +198,28 @@ func readBallot(r *wire.Reader, at position, s step) *vote {
 	if at.step < s {
 		r.Failf("a vote for a step that its sender has not reached")
 	}
-	v := &vote{claim: claim{step: s, round: at.round}}
+	v := &vote{motion: motion{step: s, round: at.round}}
 	r.Fixed(v.value[:])
 	r.Fixed(v.signature[:])
 	return v
 }
 
-func (c claim) write(w *wire.Writer) {
-	c.position().write(w)
-	w.Fixed(c.value[:])
+func (m motion) write(w *wire.Writer) {
+	m.position().write(w)
+	w.Fixed(m.value[:])
 }
 
-func readClaim(r *wire.Reader) claim {
+func readMotion(r *wire.Reader) motion {
 	at := readPosition(r)
 	if at.step == waiting {
 		r.Failf("a vote must be a prevote or a precommit")
 	}
-	c := claim{step: at.step, round: at.round}
-	r.Fixed(c.value[:])
-	return c
+	m := motion{step: at.step, round: at.round}
+	r.Fixed(m.value[:])
+	return m
 }
 
-func (c claim) position() position { return position{c.round, c.step} }
+func (m motion) position() position { return position{m.round, m.step} }
 
 func (p position) write(w *wire.Writer) {
 	w.Uint(uint64(p.round))

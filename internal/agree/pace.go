@@ -133,7 +133,7 @@ func (in *Instance) openRound() {
 	in.patience = in.cfg.Timing.patience(in.at.round)
 	in.cur = roundState{enteredAt: in.now, quorumAt: never}
 	if round := max(in.at.round, 1); round != in.draw.round {
-		in.draw = draw{round: round, heard: make([]uint8, len(in.peers)), ticket: in.draw.nextTicket}
+		in.draw = draw{round: round, heard: make([]uint8, len(in.peers)), credential: in.draw.nextCredential}
 		in.spreadAfresh()
 	}
 	in.count(in.at, +1)

@@ -10,13 +10,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// proposersPerRound is how many tickets win in an average round. With a third
+// proposersPerRound is how many credentials win in an average round. With a third
 // of the roster dead, no live auditor wins in about one round in 3,000.
 const proposersPerRound = 12
 
-// A ticket is an auditor's draw in a round's lottery. Nobody can choose their
+// A credential is an auditor's draw in a round's lottery. Nobody can choose their
 // rank or know another's in advance, so the best is honest two times in three.
-type ticket struct {
+type credential struct {
 	round uint32
 	rank  mesh.Hash // the lowest is best
 	proof keys.VRFProof
@@ -37,16 +37,16 @@ const proposalsPerSeat = 2
 // A draw is the lottery and the proposals of one round. That of round 1 begins
 // in round 0, so that its values can spread as soon as round 0 is in trouble.
 type draw struct {
-	round      uint32
-	candidates []*candidate // best first
-	heard      []uint8      // by seat: how many proposals have been examined
-	proposed   *proposal    // our latest
-	firm       bool         // it needs no replacing
-	ticket     *ticket      // ours for this round, once drawn
-	nextTicket *ticket      // ours for the next
+	round          uint32
+	candidates     []*candidate // best first
+	heard          []uint8      // by seat: how many proposals have been examined
+	proposed       *proposal    // our latest
+	firm           bool         // it needs no replacing
+	credential     *credential  // ours for this round, once drawn
+	nextCredential *credential  // ours for the next
 }
 
-// A candidate is a proposal with a winning ticket.
+// A candidate is a proposal with a winning credential.
 type candidate struct {
 	rank  mesh.Hash
 	value mesh.Hash
@@ -65,16 +65,16 @@ func (in *Instance) wins(rank mesh.Hash) bool {
 	return share <= proposersPerRound*math.MaxUint32
 }
 
-// ticketFor returns our ticket for a round, drawing it into slot only once.
-func (in *Instance) ticketFor(round uint32, slot **ticket) *ticket {
+// credentialFor returns our credential for a round, drawing it into slot only once.
+func (in *Instance) credentialFor(round uint32, slot **credential) *credential {
 	if *slot == nil || (*slot).round != round {
 		rank, proof := in.cfg.Secret.Prove(in.lottery(round))
-		*slot = &ticket{round, rank, proof}
+		*slot = &credential{round, rank, proof}
 	}
 	return *slot
 }
 
-// propose suggests a value if our ticket wins: our choice, or until we have one, our offer.
+// propose suggests a value if our credential wins: our choice, or until we have one, our offer.
 func (in *Instance) propose() {
 	d := &in.draw
 	if d.firm || in.backedThisRound() {
@@ -92,7 +92,7 @@ func (in *Instance) propose() {
 	if d.proposed != nil && p.backing == nil && slices.Contains(in.common, d.proposed.value) {
 		return
 	}
-	t := in.ticketFor(d.round, &d.ticket)
+	t := in.credentialFor(d.round, &d.credential)
 	if p.proof = t.proof; !in.wins(t.rank) {
 		d.firm = true
 		return
@@ -126,15 +126,15 @@ func (in *Instance) hearProposal(from int, p *proposal) error {
 	return err
 }
 
-// usableBacking returns a verified bundle with the same claim as b, or nil if
+// usableBacking returns a verified bundle with the same motion as b, or nil if
 // b is too old to matter.
 func (in *Instance) usableBacking(b *bundle) (*bundle, error) {
 	switch {
 	case b == nil:
 		return nil, nil
-	case in.backing != nil && in.backing.claim == b.claim:
+	case in.backing != nil && in.backing.motion == b.motion:
 		return in.backing, nil
-	case !in.isNews(b.claim) && in.heeded(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
+	case !in.isNews(b.motion) && in.heeded(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
 		return nil, nil
 	}
 	if err := in.verifyBundle(b); err != nil {

@@ -97,7 +97,7 @@ func (in *Instance) Recall(from int, shown []byte) (lost bool, err error) {
 	at := readPosition(r)
 	var own *vote
 	if r.Bool() {
-		own = &vote{claim: readClaim(r)}
+		own = &vote{motion: readMotion(r)}
 		r.Fixed(own.signature[:])
 	}
 	b := readOptional(r, len(in.peers))
@@ -133,7 +133,7 @@ func (in *Instance) ownVoteIn(b *bundle) *vote {
 	if !ok {
 		return nil
 	}
-	return &vote{b.claim, b.signers[i].signature}
+	return &vote{b.motion, b.signers[i].signature}
 }
 
 // remembers reports whether the record accounts for a vote of ours.
@@ -141,7 +141,7 @@ func (in *Instance) remembers(v *vote) bool {
 	if v.round != in.at.round {
 		return v.round < in.at.round
 	}
-	return in.prevote != nil && in.prevote.claim == v.claim || in.precommit != nil && in.precommit.claim == v.claim
+	return in.prevote != nil && in.prevote.motion == v.motion || in.precommit != nil && in.precommit.motion == v.motion
 }
 
 // Abstain is for an auditor that has lost state and has Recalled a quorum of

@@ -76,11 +76,11 @@ func (in *Instance) wantValueOf(b *bundle, c *chase) {
 // recently as every honest lock gets every honest prevote. So it asks everyone in
 // advance, and in case that was lost, again those that claim a later backing than its own.
 func (in *Instance) askForBacking() {
-	next := &in.draw.nextTicket
+	next := &in.draw.nextCredential
 	if in.at.round == 0 {
-		next = &in.draw.ticket
+		next = &in.draw.credential
 	}
-	if in.backedThisRound() || !in.wins(in.ticketFor(in.at.round+1, next).rank) {
+	if in.backedThisRound() || !in.wins(in.credentialFor(in.at.round+1, next).rank) {
 		return
 	}
 	if !in.cur.asked {
@@ -133,7 +133,7 @@ func (in *Instance) strongest() *bundle {
 }
 
 func (in *Instance) hearBundle(b *bundle) error {
-	if !in.isNews(b.claim) {
+	if !in.isNews(b.motion) {
 		return nil
 	}
 	if err := in.verifyBundle(b); err != nil {

@@ -177,14 +177,14 @@ func (in *Instance) pass(s step, value *mesh.Hash) *vote {
 	if value == nil {
 		return nil
 	}
-	v := in.sign(claim{s, in.at.round, *value})
+	v := in.sign(motion{s, in.at.round, *value})
 	in.tally(v)
 	return v.vote
 }
 
 // learn takes in a verified bundle. Precommits decide, whatever their round.
 func (in *Instance) learn(b *bundle) {
-	if !in.isNews(b.claim) {
+	if !in.isNews(b.motion) {
 		return
 	}
 	in.fetch = chase{}
@@ -198,11 +198,11 @@ func (in *Instance) learn(b *bundle) {
 	in.resendAt = in.now + in.cfg.Timing.Step
 }
 
-// isNews reports whether a quorum for c would change anything. Signatures are
+// isNews reports whether a quorum for m would change anything. Signatures are
 // checked only if it would.
-func (in *Instance) isNews(c claim) bool {
+func (in *Instance) isNews(m motion) bool {
 	if in.decision != nil {
 		return false
 	}
-	return c.step == precommitted || in.backing == nil || c.round > in.backing.round
+	return m.step == precommitted || in.backing == nil || m.round > in.backing.round
 }

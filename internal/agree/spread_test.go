@@ -61,7 +61,7 @@ func TestVotersFetchOnlyTheBestProposalWhileItIsOnItsWay(t *testing.T) {
 func TestALeadIsNotPrevotedAgainstALock(t *testing.T) {
 	w, a := lockedSeat(t, 1)
 	for liar := range 2 {
-		a.tell(liar, 3, 0, &status{at: position{2, prevoted}, prevote: a.vote(liar, claim{prevoted, 2, value(1)})})
+		a.tell(liar, 3, 0, &status{at: position{2, prevoted}, prevote: a.vote(liar, motion{prevoted, 2, value(1)})})
 		a.tell(liar, 3, 0, &holding{available: []mesh.Hash{value(1)}})
 	}
 	w.runUntil(10 * time.Second)

@@ -8,16 +8,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// A claim is what a vote says: a prevote or a precommit for a value in a round.
-type claim struct {
+// A motion is what a vote says: a prevote or a precommit for a value in a round.
+type motion struct {
 	step  step // the step that casting it leads to
 	round uint32
 	value mesh.Hash
 }
 
-// A vote is a signed claim. Its signer is known from the context.
+// A vote is a signed motion. Its signer is known from the context.
 type vote struct {
-	claim
+	motion
 	signature keys.Signature
 }
 
@@ -28,10 +28,10 @@ type verifiedVote struct {
 	*vote
 }
 
-// A bundle is a quorum of votes for one claim, which convinces anyone. Prevotes
+// A bundle is a quorum of votes for one motion, which convinces anyone. Prevotes
 // make a backing, and precommits a decision.
 type bundle struct {
-	claim
+	motion
 	signers []signer // by rising seat
 }
 
@@ -65,19 +65,19 @@ func (in *Instance) digest(domain string, round uint32, rest []byte) mesh.Hash {
 	return mesh.Sum(domain, in.cfg.Mesh[:], numbers[:], rest)
 }
 
-func (in *Instance) voteDigest(c claim) mesh.Hash {
-	if c.step == prevoted {
-		return in.digest("1/prevote", c.round, c.value[:])
+func (in *Instance) voteDigest(m motion) mesh.Hash {
+	if m.step == prevoted {
+		return in.digest("1/prevote", m.round, m.value[:])
 	}
-	return in.digest("1/precommit", c.round, c.value[:])
+	return in.digest("1/precommit", m.round, m.value[:])
 }
 
-func (in *Instance) sign(c claim) verifiedVote {
-	return verifiedVote{in.cfg.Seat, &vote{c, in.cfg.Secret.Sign(in.voteDigest(c))}}
+func (in *Instance) sign(m motion) verifiedVote {
+	return verifiedVote{in.cfg.Seat, &vote{m, in.cfg.Secret.Sign(in.voteDigest(m))}}
 }
 
 func (in *Instance) verify(seat int, v *vote) (verifiedVote, error) {
-	if !in.cfg.Roster[seat].Keys.Sign.Verify(in.voteDigest(v.claim), v.signature) {
+	if !in.cfg.Roster[seat].Keys.Sign.Verify(in.voteDigest(v.motion), v.signature) {
 		return verifiedVote{}, ErrForged
 	}
 	return verifiedVote{seat, v}, nil
@@ -86,12 +86,12 @@ func (in *Instance) verify(seat int, v *vote) (verifiedVote, error) {
 // verifyBundle checks the signatures. Decoding has checked that they are a
 // quorum of distinct seats.
 func (in *Instance) verifyBundle(b *bundle) error {
-	digest := in.voteDigest(b.claim)
-	claims := make([]keys.Claim, len(b.signers))
+	digest := in.voteDigest(b.motion)
+	checks := make([]keys.Check, len(b.signers))
 	for i, s := range b.signers {
-		claims[i] = keys.Claim{Key: in.cfg.Roster[s.seat].Keys.Sign, Digest: digest, Signature: s.signature}
+		checks[i] = keys.Check{Key: in.cfg.Roster[s.seat].Keys.Sign, Digest: digest, Signature: s.signature}
 	}
-	if ok, _ := keys.VerifyAll(claims); !ok {
+	if ok, _ := keys.VerifyAll(checks); !ok {
 		return ErrForged
 	}
 	return nil
@@ -101,7 +101,7 @@ func (in *Instance) verifyBundle(b *bundle) error {
 // signature once a step has its quorum.
 func (in *Instance) countVotes(from int, s *status) error {
 	for _, v := range []*vote{s.prevote, s.precommit} {
-		if v == nil || !in.isNews(v.claim) || in.cur.tallies[v.step].counted[from] {
+		if v == nil || !in.isNews(v.motion) || in.cur.tallies[v.step].counted[from] {
 			continue
 		}
 		verified, err := in.verify(from, v)
@@ -120,7 +120,7 @@ func (in *Instance) tally(v verifiedVote) {
 	}
 	b := t.byValue[v.value]
 	if b == nil {
-		b = &bundle{claim: v.claim}
+		b = &bundle{motion: v.motion}
 		t.byValue[v.value] = b
 	}
 	if t.counted[v.seat] || len(b.signers) == in.quorum {

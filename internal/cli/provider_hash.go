@@ -65,10 +65,10 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	rows, progress := inventory.NewWriter(file, false), slowProgress(cmd)
 	totals, err := provider.Hash(cmd.Context(), provider.HashConfig{
 		Store: store, Under: under, Workers: f.workers,
-		Ledger: f.inventory + ".progress",
-		Ignore: []string{f.inventory, f.inventory + partialSuffix, file.Name()},
-		Item:   func(id mesh.ItemID, size uint64) error { return rows.Write(id, size, f.name) },
-		Failed: func(name string, err error) { cmd.PrintErrf("left out %q: %v\n", name, err) },
+		ProgressFile: f.inventory + ".progress",
+		Ignore:       []string{f.inventory, f.inventory + partialSuffix, file.Name()},
+		Item:         func(id mesh.ItemID, size uint64) error { return rows.Write(id, size, f.name) },
+		Failed:       func(name string, err error) { cmd.PrintErrf("left out %q: %v\n", name, err) },
 		Progress: func(t provider.HashTotals) {
 			progress(fmt.Sprintf("%d files, %s", t.Files, humanize.IBytes(t.Bytes)))
 		},

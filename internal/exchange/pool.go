@@ -72,8 +72,8 @@ type Pool struct {
 	owed    *bitset.BitSet // to acknowledge at Start
 	own     []collection   // by slot
 
-	peers  []peer
-	ledger *Ledger
+	peers []peer
+	debts *Debts
 	fetcher
 	sealing
 	echoes
@@ -114,7 +114,7 @@ func New(cfg Config) *Pool {
 		owed:      bitset.New(size),
 		own:       make([]collection, cfg.Slots),
 		peers:     peers,
-		ledger:    &Ledger{cfg.Scope, make([]debts, cfg.Seats())},
+		debts:     &Debts{cfg.Scope, make([]debt, cfg.Seats())},
 		fetcher:   fetcher{missing: bitset.New(size), requests: make([]request, size), cursor: fan.Cursor(cfg.Seat)},
 		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never},
 		proposals: proposals{valid: map[mesh.Hash]*Proposal{}, spares: map[mesh.Hash]*spare{}, askedAt: map[mesh.Hash]time.Duration{}},
@@ -294,7 +294,7 @@ func (p *Pool) due(t time.Duration) bool {
 }
 
 func (p *Pool) send(to int, m Message) {
-	p.ledger.note(to, m, p.sealed != nil)
+	p.debts.note(to, m, p.sealed != nil)
 	p.out.Send = append(p.out.Send, Send{to, m})
 }
 

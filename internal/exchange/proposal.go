@@ -279,13 +279,13 @@ func (p *Pool) verifyProposal(pr *Proposal) error {
 	if len(pr.Seals) < p.quorum {
 		return invalidf("proposal: %d seals, and a quorum is %d", len(pr.Seals), p.quorum)
 	}
-	var claims []keys.Claim
+	var claims []keys.Check
 	for i, s := range pr.Seals {
 		if s.Seat >= p.Seats() || i > 0 && s.Seat <= pr.Seals[i-1].Seat {
 			return invalidf("proposal: seat %d is out of order or not on the roster", s.Seat)
 		}
 		if known := p.seals[s.Seat]; known == nil || known.Seal != s {
-			claims = append(claims, keys.Claim{Key: p.Charter.Roster[s.Seat].Keys.Sign, Digest: p.SealDigest(&s), Signature: s.Signature})
+			claims = append(claims, keys.Check{Key: p.Charter.Roster[s.Seat].Keys.Sign, Digest: p.SealDigest(&s), Signature: s.Signature})
 		}
 	}
 	if all, _ := keys.VerifyAll(claims); !all {

@@ -43,12 +43,12 @@ func (rc *Receipt) Verify(sc batch.Scope) (mesh.Hash, error) {
 	if len(rc.Acks) < roster.Quorum() {
 		return mesh.Hash{}, invalidf("receipt: %d acknowledgements, and a quorum is %d", len(rc.Acks), roster.Quorum())
 	}
-	claims, digest := make([]keys.Claim, len(rc.Acks)), AckDigest(id)
+	claims, digest := make([]keys.Check, len(rc.Acks)), AckDigest(id)
 	for i, a := range rc.Acks {
 		if a.Seat < 0 || a.Seat >= len(roster) || i > 0 && a.Seat <= rc.Acks[i-1].Seat {
 			return mesh.Hash{}, invalidf("receipt: seat %d is out of order or not on the roster", a.Seat)
 		}
-		claims[i] = keys.Claim{Key: roster[a.Seat].Keys.Sign, Digest: digest, Signature: a.Signature}
+		claims[i] = keys.Check{Key: roster[a.Seat].Keys.Sign, Digest: digest, Signature: a.Signature}
 	}
 	if all, each := keys.VerifyAll(claims); !all {
 		return mesh.Hash{}, invalidf("receipt: the signature for seat %d is forged", rc.Acks[slices.Index(each, false)].Seat)

@@ -137,7 +137,7 @@ func TestABucketsItemIsMissingOnlyIfItsListingAgrees(t *testing.T) {
 func TestAFailedPageOfAListingFailsTheHashing(t *testing.T) {
 	s3, d := startBucket(t, randomBytes(1, 100_000))
 	config := d.hashConfig("films/")
-	config.Store, config.Ledger = d.config.Store, filepath.Join(t.TempDir(), "progress")
+	config.Store, config.ProgressFile = d.config.Store, filepath.Join(t.TempDir(), "progress")
 	if got, err := Hash(t.Context(), config); err != nil || got.Items != 7 {
 		t.Fatalf("got %+v, %v", got, err)
 	}

@@ -19,8 +19,8 @@ type HashConfig struct {
 	Store Store
 	// Under is a folder, or for a Bucket a prefix of keys.
 	Under string
-	// Ledger is a file that remembers what has been hashed, between runs.
-	Ledger string
+	// ProgressFile is a file that remembers what has been hashed, between runs.
+	ProgressFile string
 	// Ignore lists files to leave out, such as the inventory being written.
 	Ignore []string
 	// Workers is how many files are read at once.
@@ -45,13 +45,13 @@ type HashTotals struct {
 // Hash makes existing data servable where it lies, without changing it. A run
 // after an interruption or a change reads only the files that it must.
 func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
-	ledger, err := openLedger(config.Ledger)
+	progress, err := openProgress(config.ProgressFile)
 	if err != nil {
 		return HashTotals{}, err
 	}
-	h := hasher{HashConfig: config, ledger: ledger, seen: make(map[mesh.ItemID]struct{})}
+	h := hasher{HashConfig: config, progress: progress, seen: make(map[mesh.ItemID]struct{})}
 	var ignore []string
-	for _, name := range append(slices.Clone(config.Ignore), config.Ledger) {
+	for _, name := range append(slices.Clone(config.Ignore), config.ProgressFile) {
 		if path, err := realPath(name); err == nil {
 			ignore = append(ignore, path)
 		}
@@ -71,7 +71,7 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 			workers.Go(func() error { return h.file(running, o) })
 		}
 	}
-	err = errors.Join(unlisted, workers.Wait(), ledger.close())
+	err = errors.Join(unlisted, workers.Wait(), progress.close())
 	if ctx.Err() != nil {
 		err = fmt.Errorf("interrupted; run it again to go on: %w", ctx.Err())
 	}
@@ -80,7 +80,7 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 
 type hasher struct {
 	HashConfig
-	ledger *ledger
+	progress *progress
 
 	mu     sync.Mutex
 	seen   map[mesh.ItemID]struct{}
@@ -90,7 +90,7 @@ type hasher struct {
 // file handles one original. Trouble reading it is reported and passed over;
 // trouble writing the store ends the run.
 func (h *hasher) file(ctx context.Context, o original) error {
-	id, known := h.ledger.find(o)
+	id, known := h.progress.find(o)
 	if known && h.treeIsRight(ctx, id, o.size) {
 		return h.serve(ctx, id, o, 0)
 	}
@@ -105,7 +105,7 @@ func (h *hasher) file(ctx context.Context, o original) error {
 	if err := installTree(ctx, h.Store, id, o.size, tree); err != nil {
 		return fmt.Errorf("storing the tree of %q: %w", o.name, err)
 	}
-	if err := h.ledger.add(o, id); err != nil {
+	if err := h.progress.add(o, id); err != nil {
 		return err
 	}
 	return h.serve(ctx, id, o, o.size)

@@ -24,7 +24,7 @@ func writeFiles(t *testing.T, dir string, files map[string][]byte) {
 
 func (d *daemon) hashConfig(under string) HashConfig {
 	return HashConfig{
-		Store: d.folder, Under: under, Ledger: filepath.Join(under, "progress"),
+		Store: d.folder, Under: under, ProgressFile: filepath.Join(under, "progress"),
 		Item:     func(mesh.ItemID, uint64) error { return nil },
 		Failed:   func(name string, err error) { d.t.Errorf("%s: %v", name, err) },
 		Progress: func(HashTotals) {},
@@ -120,13 +120,13 @@ func TestADamagedProgressFileCostsOnlyTime(t *testing.T) {
 	writeFiles(t, dir, files)
 	d.hash(dir, HashTotals{Files: 5, Items: 5, Bytes: 500, BytesHashed: 500})
 	config := d.hashConfig(dir)
-	intact, err := os.ReadFile(config.Ledger)
+	intact, err := os.ReadFile(config.ProgressFile)
 	check(t, err)
 	for at := 0; at < len(intact); at += 11 {
 		flipped := slices.Clone(intact)
 		flipped[at] ^= 0x10
 		for _, damaged := range [][]byte{flipped, intact[:at]} {
-			check(t, os.WriteFile(config.Ledger, damaged, 0o600))
+			check(t, os.WriteFile(config.ProgressFile, damaged, 0o600))
 			config.Item = func(id mesh.ItemID, _ uint64) error {
 				if !slices.ContainsFunc(slices.Collect(maps.Values(files)), func(data []byte) bool { return content.ID(data) == id }) {
 					t.Errorf("damage at byte %d gave the false ID %v", at, id)

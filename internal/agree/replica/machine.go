@@ -61,7 +61,7 @@ type Machine struct {
 	peers   map[mesh.AuditorID]*peer // those connected
 	up      []mesh.AuditorID         // their IDs, sorted; replaced and never edited
 	budgets budgets
-	ledgers []*exchange.Ledger // of the last final epochs
+	debts   []*exchange.Debts // of the last final epochs
 
 	recovery
 	heartbeat
@@ -291,7 +291,7 @@ func (m *Machine) advanceTo(v Verdict) {
 		m.lateFloor = 0
 	}
 	m.final = v
-	m.keepLedgers()
+	m.keepDebts()
 	maps.DeleteFunc(m.shelved, func(e mesh.Epoch, _ []exchange.Message) bool { return e <= v.Epoch })
 	maps.DeleteFunc(m.parked, func(e mesh.Epoch, _ []*batch.Batch) bool { return e <= v.Epoch })
 	m.openEpochs()

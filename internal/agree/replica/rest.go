@@ -25,8 +25,8 @@ const (
 	fine = chatterBurst / 2
 	// maxRest bounds how long a peer that has mended its ways stays unread.
 	maxRest = time.Minute
-	// keptLedgers covers a backlog of epochs that become final within one trip.
-	keptLedgers = 4
+	// keptDebts covers a backlog of epochs that become final within one trip.
+	keptDebts = 4
 )
 
 // budgets outlast connections and epochs.
@@ -39,9 +39,9 @@ func (m *Machine) awaited(from mesh.AuditorID, p Packet) bool {
 	}
 	e := m.epoch(p.Epoch)
 	if seat, ok := e.peerSeat(from); ok {
-		return e.pool.Ledger().Awaited(seat, p.Message) || e.pool.Invited(seat, p.Message)
+		return e.pool.Debts().Awaited(seat, p.Message) || e.pool.Invited(seat, p.Message)
 	}
-	for _, l := range m.ledgers {
+	for _, l := range m.debts {
 		if seat, ok := l.Charter.Roster.Seat(from); ok && l.Epoch == p.Epoch {
 			return l.Awaited(seat, p.Message)
 		}
@@ -49,14 +49,14 @@ func (m *Machine) awaited(from mesh.AuditorID, p Packet) bool {
 	return false
 }
 
-// keepLedgers remembers what was asked for in the epochs that have just become final.
-func (m *Machine) keepLedgers() {
+// keepDebts remembers what was asked for in the epochs that have just become final.
+func (m *Machine) keepDebts() {
 	for _, e := range m.open {
 		if e.seated() && e.Epoch <= m.final.Epoch {
-			m.ledgers = append(m.ledgers, e.pool.Ledger())
+			m.debts = append(m.debts, e.pool.Debts())
 		}
 	}
-	m.ledgers = slices.Delete(m.ledgers, 0, max(len(m.ledgers)-keptLedgers, 0))
+	m.debts = slices.Delete(m.debts, 0, max(len(m.debts)-keptDebts, 0))
 }
 
 // takeAnswer reports whether one of our questions was still open, and closes it.

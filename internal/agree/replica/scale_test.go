@@ -197,7 +197,7 @@ func (m *Machine) receiveOpened(now Now, from mesh.AuditorID, b *batch.Batch) (E
 	var err error
 	e := m.epoch(b.Epoch)
 	if seat, ok := e.peerSeat(from); ok {
-		if !e.pool.Ledger().Awaited(seat, &exchange.Batch{Raw: b.Bytes()}) {
+		if !e.pool.Debts().Awaited(seat, &exchange.Batch{Raw: b.Bytes()}) {
 			m.charge(from, len(b.Bytes()), false)
 		}
 		err = e.pool.Accept(now.Mono, seat, b)

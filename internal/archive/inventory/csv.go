@@ -13,8 +13,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/export"
 )
 
-// A sheet says how a CSV file is laid out.
-type sheet struct {
+// A csvLayout says how a CSV file is laid out.
+type csvLayout struct {
 	comma     rune
 	at        [columns]int
 	header    []string // nil if there is none
@@ -29,9 +29,9 @@ func newCSVReader(r io.Reader, comma rune) *csv.Reader {
 	return rows
 }
 
-// findSheet looks at the start of a file for the first line that, under some
+// findLayout looks at the start of a file for the first line that, under some
 // separator, is a header or a row.
-func findSheet(start string) (sheet, error) {
+func findLayout(start string) (csvLayout, error) {
 	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(start), "\n")
 	for i, line := range lines {
 		for _, comma := range ",;\t|" {
@@ -41,28 +41,28 @@ func findSheet(start string) (sheet, error) {
 			}
 			at, err := findColumns(cells)
 			if err != nil {
-				return sheet{}, fmt.Errorf("line %d: %w", i+1, err)
+				return csvLayout{}, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			if at[hashColumn] >= 0 && at[sizeColumn] >= 0 {
 				if err := checkTitle(strings.Join(lines[:i], " ") + " " + cells[at[hashColumn]]); err != nil {
-					return sheet{}, fmt.Errorf("the title: %w", err)
+					return csvLayout{}, fmt.Errorf("the title: %w", err)
 				}
-				return sheet{comma, at, cells, findAlgorithmColumns(cells), i + 2}, nil
+				return csvLayout{comma, at, cells, findAlgorithmColumns(cells), i + 2}, nil
 			}
 			if err := checkTitle(line); at[sizeColumn] >= 0 && err != nil {
-				return sheet{}, fmt.Errorf("line %d: %w", i+1, err)
+				return csvLayout{}, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			// With no header, nothing above is taken for a title: it could be a row with a typo.
 			if _, err := mesh.ParseItemID(strings.TrimSpace(cells[0])); err == nil {
-				return sheet{comma, [columns]int{0, 1, 2}, nil, nil, 1}, nil
+				return csvLayout{comma, [columns]int{0, 1, 2}, nil, nil, 1}, nil
 			}
 		}
 	}
-	return sheet{}, errors.New("line 1: no header names the columns hash and size, and no line starts with a hash")
+	return csvLayout{}, errors.New("line 1: no header names the columns hash and size, and no line starts with a hash")
 }
 
 func (p *parser) readCSV(r io.Reader, start string) error {
-	s, err := findSheet(start)
+	s, err := findLayout(start)
 	if err != nil {
 		return err
 	}
@@ -88,13 +88,13 @@ func (p *parser) readCSV(r io.Reader, start string) error {
 		if line < s.firstLine || blank(cells) || slices.Equal(cells, s.header) {
 			continue
 		}
-		if err := p.sheetRow(s, line, cells); err != nil {
+		if err := p.csvRow(s, line, cells); err != nil {
 			return err
 		}
 	}
 }
 
-func (p *parser) sheetRow(s sheet, line int, cells []string) error {
+func (p *parser) csvRow(s csvLayout, line int, cells []string) error {
 	// An unquoted "1,024" would otherwise be read as a size of 1.
 	if width := cmp.Or(len(s.header), columns); len(cells) > width && !blank(cells[width:]) {
 		return p.fail(line, fmt.Errorf("it has %d cells, more than there are columns", len(cells)))

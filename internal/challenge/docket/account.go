@@ -91,5 +91,5 @@ func (a *Account) Admitted(meshID mesh.Hash, plan *challenge.Plan, b *batch.Batc
 func (v *Vouchers) Signed(meshID mesh.Hash, catalog challenge.Catalog, a *batch.Admission) bool {
 	providers := catalog.Providers()
 	return int(a.Provider) < len(providers) && providers[a.Provider].Key != keys.SignKey{} &&
-		v.verify(keys.Claim{Key: providers[a.Provider].Key, Digest: a.Digest(meshID), Signature: a.Signature})
+		v.verify(keys.Check{Key: providers[a.Provider].Key, Digest: a.Digest(meshID), Signature: a.Signature})
 }

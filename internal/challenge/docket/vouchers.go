@@ -83,7 +83,7 @@ func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *ba
 	}
 	found = &carried{jobs: make([]paidJob, 0, len(all)), asOf: paid.last()}
 	defer v.remember(b, found)
-	var unchecked []keys.Claim
+	var unchecked []keys.Check
 	for i := range all {
 		rec := &all[i]
 		if !b.MayCount(rec) {
@@ -132,22 +132,22 @@ func (v *Vouchers) remember(b *batch.Batch, found *carried) {
 }
 
 // verify checks one signature.
-func (v *Vouchers) verify(c keys.Claim) bool {
+func (v *Vouchers) verify(c keys.Check) bool {
 	if v.has(c) {
 		return true
 	}
 	valid := c.Key.Verify(c.Digest, c.Signature)
 	if valid {
-		v.add([]keys.Claim{c})
+		v.add([]keys.Check{c})
 	}
 	return valid
 }
 
-func voucherKey(c keys.Claim) mesh.Hash {
+func voucherKey(c keys.Check) mesh.Hash {
 	return mesh.Sum("voucher", c.Key[:], c.Digest[:], c.Signature[:])
 }
 
-func (v *Vouchers) has(c keys.Claim) bool {
+func (v *Vouchers) has(c keys.Check) bool {
 	if v == nil {
 		return false
 	}
@@ -159,7 +159,7 @@ func (v *Vouchers) has(c keys.Claim) bool {
 	return young || old
 }
 
-func (v *Vouchers) add(claims []keys.Claim) {
+func (v *Vouchers) add(claims []keys.Check) {
 	if v == nil {
 		return
 	}

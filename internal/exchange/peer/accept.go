@@ -22,14 +22,14 @@ func (n *Network) accept() {
 			continue
 		}
 		ctx, conn := crowd.Watch(n.ctx, raw)
-		ticket := n.lobby.Admit(conn)
-		n.tasks.Go(func() { n.welcome(ctx, conn, ticket) })
+		guest := n.lobby.Admit(conn)
+		n.tasks.Go(func() { n.welcome(ctx, conn, guest) })
 	}
 }
 
-func (n *Network) welcome(ctx context.Context, raw net.Conn, ticket *crowd.Ticket) {
+func (n *Network) welcome(ctx context.Context, raw net.Conn, guest *crowd.Guest) {
 	l, err := n.answer(ctx, raw)
-	ticket.Leave()
+	guest.Leave()
 	if err != nil {
 		n.refused.Add(1)
 		n.cfg.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)

@@ -80,9 +80,9 @@ func (rec Record) VerifyClient(meshID mesh.Hash, clients Clients) bool {
 
 // ClientClaim returns what VerifyClient checks, for keys.VerifyAll, or false
 // if the record names none of clients.
-func (rec Record) ClientClaim(meshID mesh.Hash, clients Clients) (keys.Claim, bool) {
+func (rec Record) ClientClaim(meshID mesh.Hash, clients Clients) (keys.Check, bool) {
 	key, ok := clients[rec.Client]
-	return keys.Claim{Key: key, Digest: rec.clientDigest(meshID), Signature: rec.ClientSignature}, ok
+	return keys.Check{Key: key, Digest: rec.clientDigest(meshID), Signature: rec.ClientSignature}, ok
 }
 
 // Clients holds the keys that may submit jobs.

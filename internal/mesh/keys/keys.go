@@ -134,8 +134,8 @@ func (k SignKey) Verify(digest [32]byte, sig Signature) bool {
 	return voi.VerifyWithOptions(k[:], digest[:], sig[:], zip215)
 }
 
-// Claim says that Key signed Digest.
-type Claim struct {
+// A Check asks whether Key signed Digest.
+type Check struct {
 	Key       SignKey
 	Digest    [32]byte
 	Signature Signature
@@ -145,14 +145,14 @@ type Claim struct {
 // roster's and a few clients', so nearly all come again.
 var expanded = cache.NewVerifier(cache.NewLRUCache(2048))
 
-// VerifyAll gives Verify's answer for each claim, in about half the time.
-func VerifyAll(claims []Claim) (all bool, each []bool) {
-	if len(claims) == 0 {
+// VerifyAll gives Verify's answer for each check, in about half the time.
+func VerifyAll(checks []Check) (all bool, each []bool) {
+	if len(checks) == 0 {
 		return true, nil
 	}
-	v := voi.NewBatchVerifierWithCapacity(len(claims))
-	for i := range claims {
-		c := &claims[i]
+	v := voi.NewBatchVerifierWithCapacity(len(checks))
+	for i := range checks {
+		c := &checks[i]
 		expanded.AddWithOptions(v, c.Key[:], c.Digest[:], c.Signature[:], zip215)
 	}
 	return v.Verify(nil)

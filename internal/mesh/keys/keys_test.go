@@ -17,18 +17,18 @@ var alice, bob = FromSeed([32]byte{1}), FromSeed([32]byte{2})
 
 func TestBatchedVerificationFindsTheForgery(t *testing.T) {
 	digest := [32]byte{7}
-	claims := []Claim{
+	checks := []Check{
 		{alice.Public().Sign, digest, alice.Sign(digest)},
 		{bob.Public().Sign, digest, alice.Sign(digest)},
 		{bob.Public().Sign, digest, bob.Sign(digest)},
 	}
-	all, each := VerifyAll(claims)
+	all, each := VerifyAll(checks)
 	if all || !slices.Equal(each, []bool{true, false, true}) {
 		t.Fatalf("got %v, %v", all, each)
 	}
-	for i, c := range claims {
+	for i, c := range checks {
 		if c.Key.Verify(c.Digest, c.Signature) != each[i] {
-			t.Errorf("single and batched verification differ on claim %d", i)
+			t.Errorf("single and batched verification differ on check %d", i)
 		}
 	}
 }
@@ -121,12 +121,12 @@ func FuzzKeyFile(f *testing.F) {
 	})
 }
 
-func TestAKeyThatIsNoPointFailsOnlyItsOwnClaim(t *testing.T) {
+func TestAKeyThatIsNoPointFailsOnlyItsOwnCheck(t *testing.T) {
 	s := Generate()
-	good := Claim{s.Public().Sign, [32]byte{1}, s.Sign([32]byte{1})}
-	bad := Claim{SignKey{2}, good.Digest, good.Signature}
+	good := Check{s.Public().Sign, [32]byte{1}, s.Sign([32]byte{1})}
+	bad := Check{SignKey{2}, good.Digest, good.Signature}
 	for range 2 { // the second time, the good key is cached
-		if all, each := VerifyAll([]Claim{good, bad, good}); all || !each[0] || each[1] || !each[2] {
+		if all, each := VerifyAll([]Check{good, bad, good}); all || !each[0] || each[1] || !each[2] {
 			t.Errorf("got %t, %v", all, each)
 		}
 	}

@@ -42,17 +42,17 @@ func TestHashToCurveMatchesRFC9380(t *testing.T) {
 func TestSingleAndBatchedVerificationAgreeOnSmallOrders(t *testing.T) {
 	zeros, ones := strings.Repeat("00", 30), strings.Repeat("ff", 30)
 	points := []string{"01" + zeros + "00", "01" + zeros + "80", "00" + zeros + "00", "ec" + ones + "7f", "ed" + ones + "7f", "ee" + ones + "ff"}
-	var claims []Claim
+	var checks []Check
 	for _, key := range points {
 		for _, r := range points {
-			c := Claim{Key: SignKey(unhex(t, key))}
+			c := Check{Key: SignKey(unhex(t, key))}
 			copy(c.Signature[:], unhex(t, r))
-			if claims = append(claims, c); !c.Key.Verify(c.Digest, c.Signature) {
+			if checks = append(checks, c); !c.Key.Verify(c.Digest, c.Signature) {
 				t.Errorf("key %s refuses %s", key, r)
 			}
 		}
 	}
-	if all, each := VerifyAll(claims); !all {
+	if all, each := VerifyAll(checks); !all {
 		t.Errorf("together they give %v", each)
 	}
 }

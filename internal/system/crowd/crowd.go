@@ -21,7 +21,7 @@ type Room struct {
 	sources map[netip.Prefix]*party
 }
 
-// party is one source's tickets, oldest first.
+// party is one source's guests, oldest first.
 type party struct {
 	list.List
 	places int
@@ -32,8 +32,8 @@ func NewRoom(limit int) *Room {
 	return &Room{limit: limit, sources: map[netip.Prefix]*party{}}
 }
 
-// Ticket is one connection's place in a Room.
-type Ticket struct {
+// A Guest is one connection in a Room.
+type Guest struct {
 	room   *Room
 	conn   net.Conn
 	source netip.Prefix
@@ -42,73 +42,73 @@ type Ticket struct {
 }
 
 // Admit gives conn a place, closing another connection if the room is full.
-func (r *Room) Admit(conn net.Conn) *Ticket {
-	t := &Ticket{room: r, conn: conn, source: Source(conn.RemoteAddr().String())}
+func (r *Room) Admit(conn net.Conn) *Guest {
+	g := &Guest{room: r, conn: conn, source: Source(conn.RemoteAddr().String())}
 	r.mu.Lock()
 	evicted := r.makeRoom(1)
-	if r.sources[t.source] == nil {
-		r.sources[t.source] = new(party)
+	if r.sources[g.source] == nil {
+		r.sources[g.source] = new(party)
 	}
-	t.place = r.sources[t.source].PushBack(t)
-	r.resize(t, 1)
+	g.place = r.sources[g.source].PushBack(g)
+	r.resize(g, 1)
 	r.mu.Unlock()
 	closeAll(evicted)
-	return t
+	return g
 }
 
 // Grow gives the connection more places. To make room, it may itself be closed.
-func (t *Ticket) Grow(places int) {
-	t.room.mu.Lock()
-	if t.place != nil {
-		t.room.resize(t, places)
+func (g *Guest) Grow(places int) {
+	g.room.mu.Lock()
+	if g.place != nil {
+		g.room.resize(g, places)
 	}
-	evicted := t.room.makeRoom(0)
-	t.room.mu.Unlock()
+	evicted := g.room.makeRoom(0)
+	g.room.mu.Unlock()
 	closeAll(evicted)
 }
 
-func (r *Room) resize(t *Ticket, by int) {
-	t.places += by
-	r.sources[t.source].places += by
+func (r *Room) resize(g *Guest, by int) {
+	g.places += by
+	r.sources[g.source].places += by
 	r.size += by
 }
 
 // makeRoom frees places. A connection that has the room to itself may outgrow it.
-func (r *Room) makeRoom(places int) (evicted []*Ticket) {
+func (r *Room) makeRoom(places int) (evicted []*Guest) {
 	for r.size+places > r.limit {
-		t := r.largestSource().Front().Value.(*Ticket)
-		if places == 0 && t.places == r.size {
+		g := r.largestSource().Front().Value.(*Guest)
+		if places == 0 && g.places == r.size {
 			break
 		}
-		r.remove(t)
-		evicted = append(evicted, t)
+		r.remove(g)
+		evicted = append(evicted, g)
 	}
 	return evicted
 }
 
-func closeAll(evicted []*Ticket) {
-	for _, t := range evicted {
-		_ = t.conn.Close()
+func closeAll(evicted []*Guest) {
+	for _, g := range evicted {
+		_ = g.conn.Close()
 	}
 }
 
 // Leave frees the place without closing the connection. It may be called twice.
-func (t *Ticket) Leave() {
-	t.room.mu.Lock()
-	defer t.room.mu.Unlock()
-	t.room.remove(t)
+func (g *Guest) Leave() {
+	g.room.mu.Lock()
+	defer g.room.mu.Unlock()
+	g.room.remove(g)
 }
 
-func (r *Room) remove(t *Ticket) {
-	if t.place == nil {
+func (r *Room) remove(g *Guest) {
+	if g.place == nil {
 		return
 	}
-	queue := r.sources[t.source]
-	queue.Remove(t.place)
-	t.place = nil
-	r.resize(t, -t.places)
+	queue := r.sources[g.source]
+	queue.Remove(g.place)
+	g.place = nil
+	r.resize(g, -g.places)
 	if queue.Len() == 0 {
-		delete(r.sources, t.source)
+		delete(r.sources, g.source)
 	}
 }
 

@@ -42,9 +42,9 @@ func TestAFloodEvictsOnlyItself(t *testing.T) {
 func TestLeavingFreesOnePlace(t *testing.T) {
 	room := NewRoom(1)
 	first, second := &fakeConn{from: "192.0.2.1:1"}, &fakeConn{from: "192.0.2.1:2"}
-	ticket := room.Admit(first)
-	ticket.Leave()
-	ticket.Leave()
+	guest := room.Admit(first)
+	guest.Leave()
+	guest.Leave()
 	room.Admit(second)
 	room.Admit(&fakeConn{from: "192.0.2.1:3"})
 	if first.closed || !second.closed {
@@ -57,11 +57,11 @@ func TestASourceIsJudgedByItsPlaces(t *testing.T) {
 	first, second, heavy := &fakeConn{from: "192.0.2.1:1"}, &fakeConn{from: "192.0.2.1:2"}, &fakeConn{from: "192.0.2.2:1"}
 	room.Admit(first)
 	room.Admit(second)
-	ticket := room.Admit(heavy)
-	if ticket.Grow(2); heavy.closed {
+	guest := room.Admit(heavy)
+	if guest.Grow(2); heavy.closed {
 		t.Error("a connection that fits was closed")
 	}
-	if ticket.Grow(1); first.closed || second.closed || !heavy.closed || room.size != 2 {
+	if guest.Grow(1); first.closed || second.closed || !heavy.closed || room.size != 2 {
 		t.Errorf("closed: %v, %v, heavy %v; %d places taken", first.closed, second.closed, heavy.closed, room.size)
 	}
 }

@@ -99,7 +99,7 @@ func (w *weighed) Write(p []byte) (int, error) {
 
 func (w *weighed) need(extra int) {
 	if places := 1 + (extra-spareBytes+placeBytes-1)/placeBytes; places > w.places {
-		w.ticket.Grow(places - w.places)
+		w.guest.Grow(places - w.places)
 		w.places = places
 	}
 }

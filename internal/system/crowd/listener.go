@@ -25,11 +25,11 @@ func (l listener) Accept() (net.Conn, error) {
 
 type seated struct {
 	net.Conn
-	ticket *Ticket
+	guest *Guest
 }
 
 func (s *seated) Close() error {
-	s.ticket.Leave()
+	s.guest.Leave()
 	return s.Conn.Close()
 }
 

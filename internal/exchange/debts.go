@@ -16,18 +16,18 @@ const maxOwed = 4 * maxWanted
 // maxRepeats is how many repeated requests are remembered for one peer.
 const maxRepeats = 2 * window
 
-// A Ledger knows what each peer is due to send in an epoch: its own batches,
+// Debts are what each peer is due to send in an epoch: its own batches,
 // acknowledgements of ours, and what it has been asked for. An answer may come
 // late, or after another peer's copy, through no fault of its sender. All else
 // that an honest peer sends is small and slow, so the caller can hold it to a low rate.
 //
-// A Ledger is small, and can be kept after its Pool for the answers still on their way.
-type Ledger struct {
+// Debts are small, and can be kept after their Pool for the answers still on their way.
+type Debts struct {
 	Scope
-	peers []debts
+	peers []debt
 }
 
-type debts struct {
+type debt struct {
 	pushed  bitset.BitSet      // by slot
 	acked   bitset.BitSet      // by slot
 	batches bitset.BitSet      // by position
@@ -42,15 +42,15 @@ type thing struct {
 	pos  uint
 }
 
-// Ledger returns the pool's ledger.
-func (p *Pool) Ledger() *Ledger { return p.ledger }
+// Debts returns the pool's debts.
+func (p *Pool) Debts() *Debts { return p.debts }
 
 // note records what an outgoing message asks a seat for. A slow peer answers
 // every repeat of a request, so those count too once we have sealed. Before
 // that they are rare, and a liar could save them up for a whole epoch.
-func (l *Ledger) note(to int, msg Message, sealed bool) {
+func (all *Debts) note(to int, msg Message, sealed bool) {
 	owe := func(t thing) {
-		if d := &l.peers[to]; !d.add(t) && sealed {
+		if d := &all.peers[to]; !d.add(t) && sealed {
 			d.repeats = append(d.repeats[max(0, len(d.repeats)+1-maxRepeats):], t)
 		}
 	}
@@ -58,7 +58,7 @@ func (l *Ledger) note(to int, msg Message, sealed bool) {
 	case *Query:
 		owe(thing{hash: m.Digest})
 	case *Want:
-		d := &l.peers[to]
+		d := &all.peers[to]
 		// A request for a forker's batch is answered with the proof.
 		d.proofs = min(d.proofs+len(m.Headers)+len(m.Batches), maxOwed)
 		for _, pos := range m.Batches {
@@ -74,21 +74,21 @@ func (l *Ledger) note(to int, msg Message, sealed bool) {
 }
 
 // Awaited reports whether a seat was due to send this message, and strikes it off.
-func (l *Ledger) Awaited(from int, msg Message) bool {
-	d := &l.peers[from]
+func (all *Debts) Awaited(from int, msg Message) bool {
+	d := &all.peers[from]
 	switch m := msg.(type) {
 	case *Batch:
-		header, pos, ok := l.peek(m.Raw)
-		return ok && (l.seatAt(pos) == from && first(&d.pushed, header.Slot) || d.pay(thing{pos: pos}))
+		header, pos, ok := all.peek(m.Raw)
+		return ok && (all.seatAt(pos) == from && first(&d.pushed, header.Slot) || d.pay(thing{pos: pos}))
 	case *Ack:
 		return first(&d.acked, m.Slot)
 	case *Spare:
-		header, _, ok := l.peek(m.Raw)
-		return ok && d.pay(thing{hash: header.ID(l.Mesh)})
+		header, _, ok := all.peek(m.Raw)
+		return ok && d.pay(thing{hash: header.ID(all.Mesh)})
 	case *Listing:
-		return len(m.Explicit) <= l.Positions() && d.pay(thing{hash: m.Digest})
+		return len(m.Explicit) <= all.Positions() && d.pay(thing{hash: m.Digest})
 	case *Proposal:
-		return len(m.Seals) <= l.Seats() && len(m.Forks) <= l.Seats() && d.pay(thing{hash: m.Value})
+		return len(m.Seals) <= all.Seats() && len(m.Forks) <= all.Seats() && d.pay(thing{hash: m.Value})
 	case *Headers:
 		owed := 2*d.proofs >= len(m.Signed) && len(m.Signed) > 0
 		d.proofs = max(d.proofs-(len(m.Signed)+1)/2, 0)
@@ -97,12 +97,12 @@ func (l *Ledger) Awaited(from int, msg Message) bool {
 	return false
 }
 
-func (l *Ledger) peek(raw []byte) (header batch.Signed, pos uint, ok bool) {
+func (all *Debts) peek(raw []byte) (header batch.Signed, pos uint, ok bool) {
 	header, err := batch.Peek(raw)
 	if err == nil {
-		pos, err = l.locate(&header.Header)
+		pos, err = all.locate(&header.Header)
 	}
-	return header, pos, err == nil && len(raw) <= batch.Limit(l.Charter)
+	return header, pos, err == nil && len(raw) <= batch.Limit(all.Charter)
 }
 
 // first adds a slot to those seen, and reports whether it is new.
@@ -113,7 +113,7 @@ func first(seen *bitset.BitSet, slot mesh.Slot) bool {
 }
 
 // add reports whether t was not owed already.
-func (d *debts) add(t thing) (isNew bool) {
+func (d *debt) add(t thing) (isNew bool) {
 	if isNew = !d.owes(t); t.hash == (mesh.Hash{}) {
 		d.batches.Set(t.pos)
 		return isNew
@@ -125,12 +125,12 @@ func (d *debts) add(t thing) (isNew bool) {
 	return isNew
 }
 
-func (d *debts) owes(t thing) bool {
+func (d *debt) owes(t thing) bool {
 	return d.hashes[t.hash] || t.hash == mesh.Hash{} && d.batches.Test(t.pos)
 }
 
 // pay strikes off one request for t, and reports whether there was any.
-func (d *debts) pay(t thing) bool {
+func (d *debt) pay(t thing) bool {
 	if i := slices.Index(d.repeats, t); i >= 0 {
 		d.repeats = slices.Delete(d.repeats, i, i+1)
 		return true

@@ -1,0 +1,108 @@
+package provider
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// A progress file is progressTag and then records of one size: the key of an
+// original, its ID, and a CRC-32 of both. It only saves time, so a record that
+// is damaged, or a file of another format, counts as nothing.
+const (
+	progressTag = "auditmesh progress 2\n"
+	recordSize  = len(progressKey{}) + len(mesh.ItemID{}) + crc32.Size
+)
+
+// A progressKey stands for an original's name, size and stamp.
+type progressKey [16]byte
+
+func (o original) key() progressKey {
+	sum := mesh.Sum("hashed original", fmt.Appendf(nil, "%q %d %q", o.name, o.size, o.stamp))
+	return progressKey(sum[:])
+}
+
+// progress remembers the IDs of originals, in about 100 bytes of memory each.
+type progress struct {
+	known map[progressKey]mesh.ItemID // from earlier runs
+
+	mu   sync.Mutex
+	file *os.File
+}
+
+// openProgress reads a progress file, and writes it anew without what is damaged.
+func openProgress(path string) (*progress, error) {
+	p := &progress{known: map[progressKey]mesh.ItemID{}}
+	old, err := os.Open(path)
+	if err == nil {
+		p.load(bufio.NewReader(old))
+		err = old.Close()
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = durable.Replace(path, 0o600, p.save)
+	}
+	if err == nil {
+		p.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("progress file: %w", err)
+	}
+	return p, nil
+}
+
+func (p *progress) load(in io.Reader) {
+	record := make([]byte, recordSize)
+	if _, err := io.ReadFull(in, record[:len(progressTag)]); err != nil || !bytes.HasPrefix(record, []byte(progressTag)) {
+		return
+	}
+	for {
+		if _, err := io.ReadFull(in, record); err != nil {
+			return
+		}
+		key, id := progressKey(record), mesh.ItemID(record[len(progressKey{}):])
+		if bytes.Equal(record, encodeRecord(key, id)) {
+			p.known[key] = id
+		}
+	}
+}
+
+func (p *progress) save(file *os.File) error {
+	out := bufio.NewWriter(file)
+	_, _ = out.WriteString(progressTag) // Flush reports any error
+	for key, id := range p.known {
+		_, _ = out.Write(encodeRecord(key, id))
+	}
+	return out.Flush()
+}
+
+func encodeRecord(key progressKey, id mesh.ItemID) []byte {
+	record := append(key[:], id[:]...)
+	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
+}
+
+// find returns the ID of an original that has not changed since an earlier run added it.
+func (p *progress) find(o original) (mesh.ItemID, bool) {
+	id, found := p.known[o.key()]
+	return id, found
+}
+
+func (p *progress) add(o original, id mesh.ItemID) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, err := p.file.Write(encodeRecord(o.key(), id)); err != nil {
+		return fmt.Errorf("saving progress: %w", err)
+	}
+	return nil
+}
+
+func (p *progress) close() error { return errors.Join(p.file.Sync(), p.file.Close()) }
