@@ -26,9 +26,9 @@ func (s *Secret) Sign(digest [32]byte) Signature { return s.public.Sign.signatur
 
 func (k SignKey) Verify(digest [32]byte, sig Signature) bool { return sig == k.signature(digest) }
 
-func VerifyAll(claims []Claim) (all bool, each []bool) {
+func VerifyAll(checks []Check) (all bool, each []bool) {
 	all = true
-	for _, c := range claims {
+	for _, c := range checks {
 		ok := c.Key.Verify(c.Digest, c.Signature)
 		all, each = all && ok, append(each, ok)
 	}
