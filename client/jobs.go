@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 	// fullAuditors is how many must say that an epoch's batches are full for the
 	// client to believe it, and ask no others.
 	fullAuditors = 3 * witnesses
+	// jobRounds is how often a holder is tried that is busy or out of reach. The pause between rounds doubles.
+	jobRounds     = 4
+	firstJobPause = 250 * time.Millisecond
 	// uploadRate, in bytes a second, is the least at which a module goes to no further auditor.
 	uploadRate = 100 << 10
 )
@@ -60,8 +65,9 @@ type JobRun struct {
 }
 
 // Run sends a job to the best passing holder of its input that takes jobs,
-// moving on if one fails by no fault of the module, and hands the signed record to auditors, who re-run
-// a secret sample. The archive must have authorized key.
+// moving on if one fails by no fault of the module, and coming back to those that were
+// busy or out of reach. It hands the signed record to auditors, who re-run a secret
+// sample. The archive must have authorized key.
 //
 // The result is signed, not verified: if its provider is later caught cheating,
 // Results lists what to redo. With ErrUnaudited the JobRun is still complete.
@@ -99,26 +105,35 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 		return nil, fmt.Errorf("%w: %w", ErrJobRefused, err)
 	}
 	run := &JobRun{Epoch: v.Epoch}
-	var failures []error
-	for _, h := range c.ranked(item.Passing()) {
-		p := &h.Provider
-		if !p.TakesJobs() {
-			continue
+	holders := slices.DeleteFunc(c.ranked(item.Passing()), func(h Holder) bool { return !h.Provider.TakesJobs() })
+	if len(holders) == 0 {
+		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
+	}
+	failures := make([]error, len(holders)) // the latest of each
+	for round := range jobRounds {
+		for i := range holders {
+			if round > 0 && !errors.Is(failures[i], job.ErrTryAgain) {
+				continue
+			}
+			p := &holders[i].Provider
+			order = order.Program.On(c.epochIn(0), p.ID, item.ID, item.Size, j.Args...) // A provider takes an order once.
+			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params)
+			if run.Attempts = append(run.Attempts, attempt(p, uint64(len(run.Result.Output)), err)); err == nil {
+				return run, c.handOver(ctx, key, run, j.Module, v.charter.Roster)
+			}
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			if failures[i] = fmt.Errorf("%s: %w", p.Name, err); errors.Is(err, ErrUnrunnable) {
+				return nil, errors.Join(failures...)
+			}
 		}
-		order.Provider, order.Epoch = p.ID, c.epochIn(0)
-		run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params)
-		if run.Attempts = append(run.Attempts, attempt(p, uint64(len(run.Result.Output)), err)); err == nil {
-			return run, c.handOver(ctx, key, run, j.Module, v.charter.Roster)
+		if round == jobRounds-1 || !errors.Is(errors.Join(failures...), job.ErrTryAgain) {
+			break
 		}
-		if ctx.Err() != nil {
+		if !wait.For(ctx, firstJobPause<<round) {
 			return nil, ctx.Err()
 		}
-		if failures = append(failures, fmt.Errorf("%s: %w", p.Name, err)); errors.Is(err, ErrUnrunnable) {
-			return nil, errors.Join(failures...)
-		}
-	}
-	if failures == nil {
-		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
 	}
 	return nil, fmt.Errorf("no passing holder ran the job:\n%w", errors.Join(failures...))
 }

@@ -6,12 +6,13 @@ import (
 	rtmetrics "runtime/metrics"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/system/spill"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// The heap may grow by heapRoom between collections, within these percentages of
-// what is live. Most of it is batches and tables, which hold no pointers and cost
-// little to mark. So what liars make an auditor hold earns no garbage on top.
+// The heap may grow by heapRoom between collections, within these percentages of what
+// is live in memory. Much of that is tables, which hold no pointers and cost little to
+// mark. What is spilled to files earns no garbage on top.
 const (
 	heapRoom       = 32 << 20
 	leastGCPercent = 15
@@ -19,8 +20,11 @@ const (
 	heapCheckEvery = time.Second
 )
 
-func gcPercent(live uint64) int {
-	return int(min(max(100*heapRoom/max(live, 1), leastGCPercent), mostGCPercent))
+// gcPercent takes the live bytes, of which some are spilled.
+func gcPercent(live, spilled uint64) int {
+	inMemory := max(live-min(spilled, live), 1)
+	percent := min(max(100*heapRoom/inMemory, leastGCPercent), mostGCPercent)
+	return int(max(percent*inMemory/max(live, 1), 1))
 }
 
 // paceCollector keeps the collector to gcPercent until ctx ends.
@@ -28,7 +32,7 @@ func paceCollector(ctx context.Context) {
 	live := []rtmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for set := 0; ; {
 		rtmetrics.Read(live)
-		if percent := gcPercent(live[0].Value.Uint64()); percent != set {
+		if percent := gcPercent(live[0].Value.Uint64(), spill.Bytes()); percent != set {
 			debug.SetGCPercent(percent)
 			set = percent
 		}

@@ -109,11 +109,7 @@ func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
 	if err := n.shelf.AddPath(found.Path); err != nil {
 		return err
 	}
-	// Publishing would displace the verdict that is being signed. A newcomer signs none,
-	// and must not wait: it gets verdicts late, so in short epochs its brake stays on.
-	if slices.ContainsFunc(n.latest.Load().next.Roster, n.isSelf) {
-		n.brake.wait(ctx)
-	}
+	n.brake.wait(ctx) // Publishing would displace the verdict that is being signed.
 	return n.shelf.publish(h)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/spill"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -52,6 +53,7 @@ type session struct {
 	machine *replica.Machine
 	store   Store
 	outbox  outbox
+	arena   *spill.Arena // for batches
 
 	wake   *time.Timer
 	wakeAt time.Duration
@@ -90,6 +92,7 @@ func (n *node) runSession(ctx context.Context) error {
 		drafter:    &drafter{due: make(chan struct{}, 1)},
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
+	s.arena = spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) }) // The store reports a failing disk.
 	s.machine = s.resume(replay)
 	s.connect()
 	defer func() {
@@ -99,6 +102,7 @@ func (n *node) runSession(ctx context.Context) error {
 		n.brake.set(false)
 		cancel()
 		s.tasks.Wait()
+		s.arena.Wait()
 	}()
 	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
 	s.apply(s.machine.Tick(s.now()))
@@ -131,7 +135,7 @@ func (s *session) resume(replay store.Replay) *replica.Machine {
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	records := make([]replica.Record, len(replay.Records))
 	for i, r := range replay.Records {
-		records[i] = replica.Record(r)
+		records[i] = replica.Record{Epoch: r.Epoch, Data: s.arena.Keep(r.Data)}
 	}
 	s.replay(records)
 	// Records were dropped for a verdict that is no longer on the shelf.
@@ -193,6 +197,10 @@ func (s *session) hear(e peer.Event) {
 	}
 	if e.Kind == peer.Message && s.seams.Incoming != nil && !s.seams.Incoming(e.Peer, e.Data) {
 		return
+	}
+	// Batches are all that liars can make an auditor hold in bulk, so they are kept in files.
+	if replica.CarriesBatch(e.Data) {
+		e.Data = s.arena.Keep(e.Data)
 	}
 	rest := s.hearAs(e.Peer, e)
 	if older, ok := s.renamed.older[e.Peer]; ok {

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
@@ -35,7 +36,7 @@ func (s *session) watch() {
 	s.snapshot.Store(&snapshot{status, now, s.machine.ClockOffsets(now)})
 	// The brake goes on early, so that the flood has drained by cutoff.
 	late := now.Wall.Sub(s.schedule.Cutoff(status.Final + 1))
-	s.brake.set(late > -min(2*watchEvery, s.schedule.Grace()) && late < closingWindow)
+	s.brake.set(s.signs() && late > -min(2*watchEvery, s.schedule.Grace()) && late < closingWindow)
 
 	if quorum := status.Connected >= status.Quorum; quorum != s.hadQuorum {
 		s.hadQuorum = quorum
@@ -54,6 +55,9 @@ func (s *session) watch() {
 		s.log.Warn("verdict is late", "epoch", s.lateEpoch, "why", status.Why)
 	}
 }
+
+// signs reports whether this auditor has a seat in the epoch that closes next.
+func (s *session) signs() bool { return slices.ContainsFunc(s.final.next.Roster, s.isSelf) }
 
 func (s *session) change(good bool, goodNews, badNews string, args ...any) {
 	if good {

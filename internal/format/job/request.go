@@ -29,6 +29,9 @@ const (
 // needs too much time, stack or memory. Another provider would fare the same.
 var ErrUnrunnable = errors.New("the module gave no result")
 
+// ErrTryAgain means that a provider was busy or its connection failed, either of which may pass.
+var ErrTryAgain = errors.New("no result from the provider")
+
 // Request is a client's signed order to one provider.
 type Request struct {
 	Job
@@ -125,23 +128,38 @@ func (c Caller) Submit(ctx context.Context, url string, provider keys.SignKey, j
 	}
 	resp, err := c.HTTP.Do(post)
 	if err != nil {
-		return Result{}, Record{}, err
+		return Result{}, Record{}, broken(ctx, err)
 	}
 	defer resp.Body.Close()
 	const framing = 128
 	body, err := io.ReadAll(io.LimitReader(resp.Body, int64(j.OutputBytes)+framing))
 	if err != nil {
-		return Result{}, Record{}, fmt.Errorf("reading the job's result: %w", err)
-	}
-	if resp.StatusCode == http.StatusUnprocessableEntity {
-		return Result{}, Record{}, fmt.Errorf("%w (status %d): %.300q", ErrUnrunnable, resp.StatusCode, bytes.TrimSpace(body))
+		return Result{}, Record{}, broken(ctx, fmt.Errorf("reading the job's result: %w", err))
 	}
 	if resp.StatusCode != http.StatusOK {
-		return Result{}, Record{}, fmt.Errorf("provider refused the job (status %d): %.300q", resp.StatusCode, bytes.TrimSpace(body))
+		return Result{}, Record{}, fmt.Errorf("%w (status %d): %.300q", refusal(resp.StatusCode), resp.StatusCode, bytes.TrimSpace(body))
 	}
 	result, rec, err := OpenReply(body, c.Mesh, provider, j)
 	if stderr, garbled := base64.StdEncoding.DecodeString(resp.Header.Get(StderrHeader)); garbled == nil && result.Failed() && len(stderr) > 0 {
 		result.Stderr = stderr[max(0, len(stderr)-MaxStderrBytes):]
 	}
 	return result, rec, err
+}
+
+// broken marks a connection's failure as one that may pass, unless the time is up.
+func broken(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrTryAgain, err)
+}
+
+func refusal(status int) error {
+	switch status {
+	case http.StatusUnprocessableEntity:
+		return ErrUnrunnable
+	case http.StatusServiceUnavailable:
+		return ErrTryAgain
+	}
+	return errors.New("provider refused the job")
 }

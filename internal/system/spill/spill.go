@@ -1,0 +1,112 @@
+// Package spill keeps immutable bytes in files, while they remain ordinary slices.
+//
+// An Arena copies them into chunks of the Go heap. When a chunk is full, it is
+// written to a nameless file, which is then mapped over the chunk's own addresses.
+// Readers see no change, and the kernel may drop the pages as it does any file's.
+// The collector still knows every slice into the chunk, so a mapping cannot end while
+// one is left, and callers need not say when they are done. That needs Linux.
+// See journal/bounded-memory.md.
+package spill
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+const (
+	// chunkBytes makes a chunk a large object, which shares no page with any other.
+	chunkBytes = 2 << 20
+	// maxWriting bounds the full chunks that wait for the disk.
+	maxWriting = 4
+)
+
+type chunk [chunkBytes]byte
+
+var mapped atomic.Int64
+
+// Bytes returns how much of what the runtime counts as heap is in files.
+func Bytes() uint64 { return uint64(mapped.Load()) }
+
+// An Arena holds at most maxWriting+1 chunks in memory, unless its disk fails. It is not
+// safe for concurrent use.
+type Arena struct {
+	dir     string
+	failed  func(error)
+	current *chunk
+	free    []byte // of current's pages
+	places  chan struct{}
+	writing sync.WaitGroup
+}
+
+// New returns an arena whose files are in dir. A chunk that cannot be written
+// stays in memory, and failed is told why, on any goroutine.
+func New(dir string, failed func(error)) *Arena {
+	return &Arena{dir: dir, failed: failed, places: make(chan struct{}, maxWriting)}
+}
+
+// Keep returns a copy of data that must not be written to. It returns data itself if
+// that is more than a chunk holds, and waits only if the disk is behind.
+func (a *Arena) Keep(data []byte) []byte {
+	if !supported || len(data) > chunkBytes-os.Getpagesize() {
+		return data
+	}
+	if len(data) > len(a.free) {
+		if full := a.current; full != nil {
+			a.places <- struct{}{}
+			a.writing.Go(func() {
+				defer func() { <-a.places }()
+				if err := full.spill(a.dir); err != nil {
+					a.failed(err)
+				}
+			})
+		}
+		a.current = new(chunk)
+		a.free = a.current.pages()
+	}
+	n := copy(a.free, data)
+	kept := a.free[:n:n]
+	a.free = a.free[n:]
+	return kept
+}
+
+// Wait returns once no chunk is being written. What was kept stays readable.
+func (a *Arena) Wait() { a.writing.Wait() }
+
+// pages returns the whole pages of c. The runtime's pages may be smaller than the kernel's.
+func (c *chunk) pages() []byte {
+	size := uintptr(os.Getpagesize())
+	skip := -uintptr(unsafe.Pointer(c)) % size
+	return c[skip : skip+(chunkBytes-skip)/size*size]
+}
+
+func (c *chunk) spill(dir string) error {
+	file, err := durable.Nameless(dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.Write(c.pages()); err != nil {
+		return err
+	}
+	if err := mapFile(c.pages(), file); err != nil {
+		return err
+	}
+	mapped.Add(chunkBytes)
+	// Unlike a cleanup, a finalizer runs before the runtime can reuse the addresses.
+	runtime.SetFinalizer(c, (*chunk).giveBack)
+	return nil
+}
+
+// giveBack makes c plain memory again, or else keeps it from being reused.
+func (c *chunk) giveBack() {
+	if mapMemory(c.pages()) != nil {
+		runtime.SetFinalizer(c, (*chunk).giveBack)
+		return
+	}
+	mapped.Add(-chunkBytes)
+}

@@ -1,0 +1,55 @@
+package spill
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func filled(n int) []byte { return bytes.Repeat([]byte{byte(n)}, n) }
+
+// awaitBytes returns once the finalizers have left so many bytes in files.
+func awaitBytes(want uint64) {
+	for Bytes() != want {
+		runtime.GC()
+	}
+}
+
+func TestKeptBytesStayWhileAnySliceDoesAndTheirMemoryIsThenReused(t *testing.T) {
+	for range 3 {
+		arena := New(t.TempDir(), func(err error) { t.Error(err) })
+		tail := arena.Keep(filled(1000))[999:]
+		var readers sync.WaitGroup
+		for total := 0; total < 8*chunkBytes; {
+			size := rand.IntN(200_000)
+			kept := arena.Keep(filled(size))
+			total += size
+			readers.Go(func() { // as the chunk is being replaced
+				if runtime.Gosched(); !bytes.Equal(kept, filled(size)) {
+					t.Errorf("%d bytes came back changed", size)
+				}
+			})
+		}
+		readers.Wait()
+		arena.Wait()
+		awaitBytes(chunkBytes)
+		if tail[0] != filled(1000)[0] {
+			t.Fatal("the first chunk changed while a slice of it was left")
+		}
+		awaitBytes(0)
+	}
+}
+
+func TestBytesStayInMemoryIfTheDiskFails(t *testing.T) {
+	var failures atomic.Int32
+	arena := New(filepath.Join(t.TempDir(), "missing"), func(error) { failures.Add(1) })
+	first := arena.Keep(filled(chunkBytes/2 + 1))
+	arena.Keep(first)
+	if arena.Wait(); failures.Load() != 1 || !bytes.Equal(first, filled(len(first))) {
+		t.Errorf("%d failures were reported, or the bytes changed", failures.Load())
+	}
+}
