@@ -113,6 +113,7 @@ type Desk struct {
 	agenda    *agenda.Agenda
 	allowance allowance
 	exams     exams
+	conduct   conduct
 	reruns    jobQueue
 	sweeps    map[mesh.ProviderID]*sweep
 	servedIn  map[mesh.ProviderID]uint64     // the slotNumber in which an exam was last served
@@ -131,6 +132,7 @@ func NewDesk(setup Setup) *Desk {
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
 		exams:    exams{busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}},
+		conduct:  conduct{trouble: map[mesh.ProviderID]*trouble{}},
 		sweeps:   map[mesh.ProviderID]*sweep{}, servedIn: map[mesh.ProviderID]uint64{},
 		shutOut: map[mesh.ProviderID]mesh.Epoch{}, idle: map[mesh.AuditorID]bool{},
 	}

@@ -113,6 +113,7 @@ func (d *Desk) learnLosses(epoch mesh.Epoch, adopted uint64, state *docket.State
 	d.beginSweeps(epoch, state)
 	d.exams.fresh = true
 	clear(d.servedIn)
+	d.conduct.age()
 }
 
 // openNewest gets the newest adopted catalog version. While it is not at hand, the last one serves.

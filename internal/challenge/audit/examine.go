@@ -2,11 +2,11 @@ package audit
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -22,10 +22,6 @@ const (
 	// very little time gets leastPrompt, or half of that time.
 	promptShare = 5
 	leastPrompt = 250 * time.Millisecond
-	// manyAuditors is the least roster on which liars need eight unlucky rechecks.
-	manyAuditors = 100
-	// proofBytesPerLevel is what each level of an item's tree adds to an answer.
-	proofBytesPerLevel = 64
 )
 
 // finding is what testing a copy shows.
@@ -45,54 +41,69 @@ const (
 	uncontrolled control = iota
 	noneServed
 	anyServed
-	// comparableServed means promptly, with no smaller an answer, and after no other
-	// copy's silence. Otherwise a silence may be owed to the provider's load, to its
-	// dropping requests at random, or to a path that drops large packets.
+	// comparableServed means promptly, and with no smaller an answer. Otherwise a silence
+	// may be owed to the provider's load, or to a path that drops large packets.
 	comparableServed
 )
 
-// proof is how many reads of a range must fail to show that its copy is lost.
-// Another copy is served after the first, and between any two.
-type proof struct {
-	refusals, silences int
-	patient            bool // the last silence lasts for longPatience
-}
-
 // test asks for the exam's range until that is served or proved lost. It has
-// already failed so many times, and since is the control after that. A provider
-// may stay silent on what it has lost, so silence earns the same range again, never an easier one.
-func (e *exam) test(need proof, failed int, since control, done func(finding)) {
+// already failed so many times, and since is the control after that: another copy
+// is served after the first failure, and between any two. A provider may stay silent
+// on what it has lost, so silence earns the same range again, never an easier one.
+func (e *exam) test(need standard, failed int, since control, done func(finding)) {
+	enough := func(last mesh.Outcome, controlsToCome int) bool {
+		served, others := e.conduct.beside(e.target, e.agenda.Lost)
+		if !need.metBy(failed+1, last, served+controlsToCome, others) {
+			return false
+		}
+		// A control that fails may mean that the provider's conduct has changed just now.
+		return !need.unaided && e.controls.failed == 0 || need.metBy(failed+1, last, e.controls.served+controlsToCome, e.controls.failed)
+	}
 	patience := e.term.Charter.Params.AnswerTime()
-	if need.patient && failed+1 >= need.silences {
+	lastSilence := !need.patient || enough(mesh.NoAnswer, 1)
+	if need.patient && lastSilence {
 		patience *= longPatience
 	}
 	e.ask(e.target, patience, func(a Answer) {
-		failures, wanted := need.refusals, anyServed
-		if a.Outcome == mesh.NoAnswer {
-			failures, wanted = need.silences, comparableServed
-		}
-		switch enough := failed+1 >= failures; {
-		case a.Outcome == mesh.Pass:
+		if a.Outcome == mesh.Pass {
+			e.conduct.noteCure(e.target)
 			done(served)
-		case !a.Outcome.Failed():
+			return
+		} else if !a.Outcome.Failed() {
 			done(nothing)
-		case enough && since >= wanted:
-			done(lost)
-		default:
-			e.control(controlTries, func(c control, atOnce bool) {
-				switch {
-				case c == noneServed:
-					done(shutOut)
-				case c < wanted:
-					done(nothing)
-				case enough && atOnce: // or an outage may have ended in between
-					done(lost)
-				default:
-					e.test(need, failed+1, c, done)
-				}
-			})
+			return
 		}
+		wanted := anyServed
+		if a.Outcome == mesh.NoAnswer {
+			wanted = comparableServed
+		}
+		proved := func() bool { return (lastSilence || a.Outcome == mesh.BadData) && enough(a.Outcome, 0) }
+		if since >= wanted && proved() || e.onlyCopyRefused(e.target.Provider) {
+			e.conduct.noteLoss(e.target)
+			done(lost)
+			return
+		}
+		e.control(controlTries, func(c control, atOnce bool) {
+			switch {
+			case c == noneServed:
+				done(shutOut)
+			case c < wanted || failed+1 >= maxFailures:
+				done(nothing)
+			case atOnce && proved(): // or an outage may have ended in between
+				e.conduct.noteLoss(e.target)
+				done(lost)
+			default:
+				e.test(need, failed+1, c, done)
+			}
+		})
 	})
+}
+
+// onlyCopyRefused reports whether p has one copy left, and has given only bad data for
+// a whole epoch. There is no control for that copy, so time must tell loss from an outage.
+func (d *Desk) onlyCopyRefused(p mesh.ProviderID) bool {
+	return d.conduct.refusedFor(p, d.slotNow()) >= d.Genesis.Schedule.Slots &&
+		d.now.plan.Holdings(p).Placements == uint64(d.agenda.Losses(p))+1
 }
 
 // control asks for other copies than the exam's until one is served. It also
@@ -106,15 +117,19 @@ func (e *exam) control(tries int, done func(c control, atOnce bool)) {
 	answer := e.term.Charter.Params.AnswerTime()
 	prompt := max(answer/promptShare, min(leastPrompt, answer/2))
 	e.ask(other, answer, func(a Answer) {
+		if a.Outcome == mesh.Pass {
+			e.controls.served++
+		} else if a.Outcome.Failed() {
+			e.controls.failed++
+		}
 		switch atOnce := tries == controlTries && !e.waited; {
-		case a.Outcome == mesh.Pass && !e.silentControl && a.Took <= prompt && answerBytes(other) >= answerBytes(e.target):
+		case a.Outcome == mesh.Pass && a.Took <= prompt && answerBytes(other) >= answerBytes(e.target):
 			done(comparableServed, atOnce)
 		case a.Outcome == mesh.Pass:
 			done(anyServed, atOnce)
 		case !a.Outcome.Failed():
 			done(uncontrolled, false)
 		case tries > 1:
-			e.silentControl = e.silentControl || a.Outcome == mesh.NoAnswer
 			e.control(tries-1, done)
 		default:
 			done(noneServed, false)
@@ -122,9 +137,9 @@ func (e *exam) control(tries int, done func(c control, atOnce bool)) {
 	})
 }
 
-// answerBytes returns about how long the answer to a read is.
+// answerBytes returns the length of the answer to an ordinary read of t.
 func answerBytes(t batch.Target) uint64 {
-	return t.Length + proofBytesPerLevel*uint64(bits.Len64((t.Size-1)/batch.ChunkBytes))
+	return content.SliceSize(t.Size, content.Range{Offset: t.Offset, Length: t.Length})
 }
 
 // otherCopy draws a fresh range of another copy that the provider should serve,
@@ -159,31 +174,12 @@ func (d *Desk) randomLot() (lot challenge.Lot) {
 	return lot
 }
 
-// thorough reports whether so few rechecks decide a claim that each should make
-// more reads, and the cap on the provider's load has room for them.
-func (e *exam) thorough() bool {
-	return len(e.term.Charter.Roster) < manyAuditors && e.term.plan.RunsOf(e.target.Provider) > 1
-}
-
-// confirmation returns what a recheck must see. With f liars ready to agree, a few
-// unlucky honest rechecks can make a claim stand that few others have seen. The
-// smaller the roster, the fewer it takes, so the more failures each must meet.
-func (e *exam) confirmation() proof {
-	switch {
-	case e.thorough():
-		return proof{refusals: 2, silences: 3, patient: true}
-	case len(e.term.Charter.Roster) < manyAuditors:
-		return proof{refusals: 1, silences: 2, patient: true}
-	}
-	return proof{refusals: 1, silences: 1, patient: true}
-}
-
 // testRepair asks for the range that was lost, and for others that the provider
 // could not have known to fetch.
 func (e *exam) testRepair(done func(finding)) {
 	t := e.target
 	ranges := []batch.Target{t, e.randomLot().Within(t)}
-	if e.thorough() {
+	if thorough(len(e.term.Charter.Roster), e.term.plan.RunsOf(t.Provider)) {
 		ranges = append(ranges, e.randomLot().Within(t), t.Around(t.Size-1, 1))
 	}
 	e.askAll(ranges, done)

@@ -57,8 +57,8 @@ type exam struct {
 	then           func(Answer) // nil once the exam is over
 	reads, retries int
 	// waited says that the latest read did not follow the one before at once.
-	waited        bool
-	silentControl bool // another copy has met silence too
+	waited   bool
+	controls struct{ served, failed int }
 }
 
 // ask makes the exam's next read. An exam ends with a then that asks nothing.
@@ -219,7 +219,7 @@ func (d *Desk) beginExam(now time.Time) bool {
 				}
 				continue
 			}
-			e.silentControl = false
+			e.controls.served, e.controls.failed = 0, 0
 			if e.begin(); e.then != nil {
 				l.running++
 				x.busy[e.next.Provider]++
@@ -238,6 +238,11 @@ func (d *Desk) FinishRead(r Read, a Answer) {
 	then := e.then
 	e.then = nil
 	decrement(x.busy, r.Provider)
+	if a.Outcome == mesh.Pass {
+		d.conduct.notePasses(r.Provider, 1)
+	} else if a.Outcome.Failed() && e.kind != SpotCheck { // a liar can list tickets that fail
+		d.conduct.noteFailure(r.Target, a.Outcome, d.slotNow())
+	}
 	if then(a); e.then != nil {
 		e.waited = false
 		x.busy[e.next.Provider]++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,29 @@ func TestOneLossIsPunishedOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOnlyCopyIsLostOnceItHasBeenRefusedForAnEpoch(t *testing.T) {
+	withRig(t, 4, 1, 10, func(r *rig) {
+		var repaired atomic.Bool
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			outage := r.now().After(r.at(1, 5)) && r.now().Before(r.at(2, 3))
+			return []mesh.Outcome{outcomeIf(!repaired.Load(), mesh.BadData), outcomeIf(outage, mesh.BadData), mesh.NoAnswer, mesh.Pass}[t.Provider]
+		}
+		r.startAll()
+		for epoch := range 4 {
+			if r.verdict(); !slices.Equal(r.lostItems(), []mesh.ItemID{r.items[0].ID}[:min(epoch, 1)]) {
+				r.t.Fatalf("verdict %d has %+v", r.table.Epoch, r.state.Placements)
+			}
+		}
+		if len(r.state.Placements) != 1 {
+			r.t.Errorf("copies are still suspect: %+v", r.state.Placements)
+		}
+		repaired.Store(true)
+		if r.verdict(); len(r.state.Placements) != 0 {
+			r.t.Errorf("after repair the verdict has %+v", r.state.Placements)
+		}
+	})
 }
 
 func TestOwningUpStopsTheDrawsAndErasesNoFailure(t *testing.T) {

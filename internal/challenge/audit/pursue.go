@@ -17,9 +17,6 @@ const ruinedPercent = 60
 // followUpRetries is in how many later slots a follow-up that showed nothing is made again.
 const followUpRetries = 3
 
-// suspicionProof is what an auditor must see before it makes a claim.
-var suspicionProof = proof{refusals: 1, silences: 3}
-
 // pursue follows up a challenge that failed. Bad data implicates the copy at
 // once. Either kind of failure may be the start of shutting the auditor out.
 func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
@@ -28,7 +25,7 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 		return
 	}
 	schedule := d.Genesis.Schedule
-	if outcome == mesh.BadData {
+	if d.conduct.noteFailure(target, outcome, d.slotNow()); outcome == mesh.BadData {
 		d.suspect(target)
 	}
 	e := &exam{term: s.term, kind: FollowUp, lane: followUpLane, target: target, at: a.Moment.Add(schedule.SlotLength() / 2)}
@@ -41,8 +38,8 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 			e.lane = spareLane
 			d.queue(e)
 		case outcome == mesh.NoAnswer && !d.agenda.Claimed(target) && !d.gone(target):
-			e.test(suspicionProof, 1, uncontrolled, e.report)
-		case d.servedIn[p] <= slotNumber(origin):
+			e.test(toClaim, 1, uncontrolled, e.report)
+		case d.servedIn[p] <= d.slotNumber(origin):
 			e.control(controlTries, func(c control, _ bool) {
 				if c == noneServed {
 					e.report(shutOut)
@@ -83,16 +80,23 @@ func (d *Desk) suspect(t batch.Target) {
 }
 
 // slotNumber counts slots from the beginning of time.
-func slotNumber(o batch.Origin) uint64 { return uint64(o.Epoch)*mesh.MaxSlots + uint64(o.Slot) }
+func (d *Desk) slotNumber(o batch.Origin) uint64 {
+	return uint64(o.Epoch)*uint64(d.Genesis.Schedule.Slots) + uint64(o.Slot)
+}
+
+func (d *Desk) slotNow() uint64 {
+	return d.slotNumber(batch.Origin{Epoch: d.now.plan.Epoch, Slot: d.slot})
+}
 
 // noteServed records that a provider has just served a copy, so it has not shut the auditor out.
 func (d *Desk) noteServed(p mesh.ProviderID) {
-	d.servedIn[p] = slotNumber(batch.Origin{Epoch: d.now.plan.Epoch, Slot: d.slot})
+	d.servedIn[p] = d.slotNow()
 	delete(d.shutOut, p)
 }
 
 // notePass takes a challenge that passed in a slot which is being closed.
 func (d *Desk) notePass(s *Sheet, p mesh.ProviderID) {
+	d.conduct.notePasses(p, 1)
 	if len(d.shutOut) > 0 {
 		delete(d.shutOut, p)
 	}
@@ -114,7 +118,7 @@ func (d *Desk) rank(p mesh.ProviderID) int {
 	if d.before != nil && d.slot < unheardSlots {
 		percent = max(percent, d.before.tally.failedPercent(p))
 	}
-	if percent > ruinedPercent && d.agenda.Losses(p) == 0 {
+	if percent > ruinedPercent && d.agenda.Losses(p) == 0 && !d.onlyCopyRefused(p) {
 		return -1
 	}
 	return percent / 10
@@ -144,7 +148,7 @@ func (d *Desk) look(kind Kind, t batch.Target, at time.Time) bool {
 	e := &exam{term: d.now, kind: kind, lane: spareLane, target: t, at: at}
 	e.begin = func() {
 		if d.now.plan.Epoch <= e.term.plan.Epoch+1 && !d.unreachable(t.Provider) && !d.gone(t) && !d.agenda.Claimed(t) {
-			e.test(suspicionProof, 0, uncontrolled, e.report)
+			e.test(toClaim, 0, uncontrolled, e.report)
 		}
 	}
 	return d.queue(e)

@@ -103,7 +103,10 @@ func (e *exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 		votes[served], votes[lost] = agenda.Confirm, agenda.Refute
 		e.testRepair(done)
 	default:
-		e.test(e.confirmation(), 0, uncontrolled, done)
+		need := toConfirm(len(e.term.Charter.Roster), e.term.plan.RunsOf(c.Provider))
+		// Liars that make many false claims would have one waiting whenever a good provider turns bad.
+		need.unaided = e.agenda.Doubted(c, e.now.plan.Epoch)
+		e.test(need, 0, uncontrolled, done)
 	}
 }
 

@@ -109,7 +109,7 @@ func TestUnderRules3AClaimStandsOnlyOnDecisiveVotes(t *testing.T) {
 	for i, tc := range []struct {
 		confirm, refute int
 		want            string
-	}{{4, 0, "suspect"}, {5, 0, "lost"}, {4, 3, "suspect"}, {5, 4, "lost"}, {5, 5, "intact"}, {4, 4, "intact"}} {
+	}{{4, 0, "suspect"}, {5, 0, "lost"}, {4, 3, "suspect"}, {5, 3, "lost"}, {6, 4, "intact"}, {5, 4, "intact"}, {5, 5, "intact"}, {4, 4, "intact"}} {
 		c.vote(c.accuse(9, 0, c.claim(batch.Lost, i)), 1, tc.confirm, tc.refute)
 		c.settle()
 		c.expect(i, tc.want, fmt.Sprint(tc))

@@ -108,7 +108,7 @@ func (d *decider) decideFiling(b *ballot) error {
 		c, yes, no := &b.Claims[i], b.confirmers[i], b.refuters[i]
 		stands := yes >= d.needed(c) && yes > no
 		if c.Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
-			stands = stands && Decisive(yes, no, len(d.Charter.Roster))
+			stands = stands && Stands(c.Kind, yes, no, len(d.Charter.Roster))
 		}
 		if stands {
 			standing |= 1 << i
@@ -139,12 +139,26 @@ func (d *decider) decideFiling(b *ballot) error {
 // marginShare is the part of f by which decisive votes exceed f.
 const marginShare = 5
 
-// Decisive reports whether these votes on a claim settle it against the others.
-// They are more than liars could cast with the help of a few unlucky rechecks, and
-// so also more than liars could outvote.
-func Decisive(these, others, auditors int) bool {
+// DecisiveVotes returns how many votes settle a claim. They are more than liars could
+// cast with the help of a few unlucky rechecks, and so also more than liars could outvote.
+func DecisiveVotes(auditors int) int {
 	f := mesh.Faulty(auditors)
-	return these > others && these > f+(f+marginShare-1)/marginShare
+	return f + (f+marginShare-1)/marginShare + 1
+}
+
+// Stands reports whether the votes on a claim settle it as true.
+func Stands(kind batch.ClaimKind, yes, no, auditors int) bool {
+	return yes > no && yes >= DecisiveVotes(auditors) && !Falls(kind, yes, no, auditors)
+}
+
+// Falls reports whether the votes on a claim settle it as false. No number of
+// confirmations saves a claim of loss that more than f refute, since an honest
+// auditor was then served that very range.
+func Falls(kind batch.ClaimKind, yes, no, auditors int) bool {
+	if kind == batch.Lost {
+		return no > mesh.Faulty(auditors)
+	}
+	return no > yes && no >= DecisiveVotes(auditors)
 }
 
 func (d *decider) lifetime(c *batch.Claim) mesh.Epoch {

@@ -25,7 +25,10 @@ type CaseOptions struct {
 	// whose time goes into rechecking them. 0 means all that a batch may hold,
 	// as in the other simulations.
 	Flood int
-	Seed  uint64
+	// OneRun gives a small mesh the parameters of a large one, so that most providers
+	// get one run from each auditor, and the cap on their load is at its tightest.
+	OneRun bool
+	Seed   uint64
 	// Progress, if not nil, is told as each epoch of a simulation starts.
 	Progress func(simulation string, epoch mesh.Epoch)
 }
@@ -45,7 +48,7 @@ func Cases(o CaseOptions) (rows []CaseRow, err error) {
 	if o.Liars < 0 || o.Liars > mesh.Faulty(o.Auditors) {
 		return nil, fmt.Errorf("%d auditors tolerate 0 to %d liars, not %d", o.Auditors, mesh.Faulty(o.Auditors), o.Liars)
 	}
-	for _, simulate := range []func(CaseOptions, string) ([]CaseRow, error){caseSteady, caseMassLoss, caseAdmissions, caseCheats} {
+	for _, simulate := range []func(CaseOptions, string) ([]CaseRow, error){caseSteady, caseMassLoss, caseDrops, caseAdmissions, caseCheats} {
 		dir, err := os.MkdirTemp("", "auditmesh-cases-")
 		if err != nil {
 			return nil, err

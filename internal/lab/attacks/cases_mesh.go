@@ -27,6 +27,8 @@ import (
 const (
 	// caseSteps is how often in a slot an auditor is asked for its next reads.
 	caseSteps = 6
+	// leastPlacementsPerRun is the least that a charter may have.
+	leastPlacementsPerRun = 100
 	// caseReads is an auditor's budget in a slot. The providers here stand for the
 	// troubled few of a full-scale mesh, whose plan has 58,000 runs.
 	caseReads = 58_000 * audit.InquiryPercent / 100
@@ -72,8 +74,12 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	m := &caseMesh{rand: rand.New(rand.NewPCG(o.Seed, uint64(len(providers)))), providers: providers, name: name, progress: o.Progress}
 	test := meshtest.New(o.Auditors)
 	test.Genesis.Name = fmt.Sprintf("cases %d", o.Seed)
-	// Each provider gets the runs that it would from a full roster, and so the same cap on its load.
-	test.Genesis.Charter.Params.PlacementsPerRun /= uint64(max(1, (caseAuditors+o.Auditors/2)/o.Auditors))
+	if o.OneRun {
+		test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
+	} else { // each provider gets the runs that it would from a full roster, and so the same cap on its load
+		params := &test.Genesis.Charter.Params
+		params.PlacementsPerRun = max(leastPlacementsPerRun, params.PlacementsPerRun/uint64(max(1, (caseAuditors+o.Auditors/2)/o.Auditors)))
+	}
 	test.Genesis.Charter.Params.BatchProviders *= uint64(max(1, caseAuditors/o.Auditors)) // so fewer can carry as many jobs
 	listed, items := caseCatalog(m.rand, providers)
 	var err error

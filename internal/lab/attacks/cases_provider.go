@@ -22,11 +22,12 @@ type caseProvider struct {
 	sizes      uint64 // if not 0, providers that share it have items of the same sizes
 	items      []catalog.Item
 
-	drops    float64      // share of requests
-	shutsOut int          // the seats below this get refusal, from slot shutFrom of each epoch
-	shutFrom int          //
-	refusal  mesh.Outcome //
-	losses   map[mesh.ItemID]*caseLoss
+	drops     float64      // share of requests
+	dropsFrom int          // the tick at which that begins
+	shutsOut  int          // the seats below this get refusal, from slot shutFrom of each epoch
+	shutFrom  int          //
+	refusal   mesh.Outcome //
+	losses    map[mesh.ItemID]*caseLoss
 }
 
 // caseLoss is a copy that is lost from some offset on.
@@ -78,7 +79,7 @@ func (p *caseProvider) answer(a *caseAuditor, t batch.Target) (mesh.Outcome, *ca
 	if a.seat < p.shutsOut && a.m.tick%a.m.Genesis.Schedule.Slots >= p.shutFrom {
 		return p.refusal, nil
 	}
-	if p.drops > 0 && a.rand.Float64() < p.drops {
+	if p.drops > 0 && a.m.tick >= p.dropsFrom && a.rand.Float64() < p.drops {
 		return mesh.NoAnswer, nil
 	}
 	if loss := p.losses[t.Item]; loss != nil && loss.repaired == 0 && t.Offset+t.Length > loss.from {

@@ -24,6 +24,15 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	}
 }
 
+func TestRandomDropsLoseNoCopyOnASmallRoster(t *testing.T) {
+	for _, o := range []CaseOptions{{Auditors: 4}, {Auditors: 4, OneRun: true}, {Auditors: 7, OneRun: true}, {Auditors: 31, OneRun: true}} {
+		o.Liars, o.Seed = mesh.Faulty(o.Auditors), 1
+		if rows, err := caseDrops(o, t.TempDir()); err != nil || !rows[0].Met {
+			t.Errorf("%+v: %v, %v", o, rows, err)
+		}
+	}
+}
+
 // BenchmarkGrowth plays two epochs after a loss of copies, with 2,000 jobs in
 // each. It reports the first epoch's costs for one honest auditor. With liars,
 // a third of the roster floods claims and does no work.

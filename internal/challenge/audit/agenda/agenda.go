@@ -16,7 +16,7 @@ import (
 type entry struct {
 	docket.Filing
 	pinned             bool   // a verdict carries it, so it has one version
-	jobs               uint32 // claims of wrong jobs
+	jobs, losses       uint32 // claims of wrong jobs, and of lost copies
 	busy, tried        uint32 // being rechecked; handed out in this slot
 	confirmed, refuted uint32
 	unsaid             uint32 // decided, and not yet in a batch
@@ -109,8 +109,10 @@ func (a *Agenda) account(epoch mesh.Epoch, id mesh.AuditorID, auditors int) *doc
 
 func (a *Agenda) insert(e *entry) {
 	for i := range docket.Members(e.Open) {
-		if e.Claims[i].Kind == batch.WrongJob {
+		if kind := e.Claims[i].Kind; kind == batch.WrongJob {
 			e.jobs |= 1 << i
+		} else if kind == batch.Lost {
+			e.losses |= 1 << i
 		}
 	}
 	at, _ := slices.BinarySearchFunc(a.entries, e.Origin, func(e *entry, o batch.Origin) int { return e.Compare(o) })

@@ -255,7 +255,7 @@ func TestRechecksEndOnlyOnceLiarsCannotHaveDecided(t *testing.T) {
 	for _, tc := range []struct {
 		confirm, refute int
 		due, lost       bool
-	}{{4, 0, true, false}, {5, 0, false, true}, {4, 3, true, false}, {5, 3, false, true}, {3, 4, true, false}, {3, 5, false, false}} {
+	}{{4, 0, true, false}, {5, 0, false, true}, {4, 3, true, false}, {5, 3, true, true}, {7, 3, false, true}, {3, 4, false, false}, {3, 5, false, false}} {
 		c := newCourt(t)
 		a, claim := c.agenda(), c.accuse(9, 0, c.claim(batch.Lost, 0))
 		c.hear(a, claim)

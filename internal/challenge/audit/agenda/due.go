@@ -35,7 +35,7 @@ type Case struct {
 }
 
 // Decided reports whether the votes heard since the case was handed out decide it.
-func (c Case) Decided() bool { return c.entry.undecided()&c.bit == 0 }
+func (c Case) Decided() bool { return (c.entry.undecided()|c.entry.shaky)&c.bit == 0 }
 
 // Occasion is a slot, as one auditor is in it.
 type Occasion struct {
@@ -83,6 +83,9 @@ func newHanded() handed {
 // ignored, because a provider can make an honest accuser look wrong. What the shares
 // leave goes to accusers in good standing. Otherwise the oldest go first, so that
 // all auditors work on the same claims.
+//
+// Liars and a few unlucky rechecks can make a false claim of loss stand before most have
+// voted. So one that some refute is still rechecked, with reads that no trusted claim needs.
 func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	a.silentSlots = int32(at.SilentSlots)
 	d := dealer{Agenda: a, Occasion: at, Budget: budget, room: map[mesh.ProviderID]int{}}
@@ -104,17 +107,20 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 		}
 	}
 	share := max(RecheckReads, budget.Reads/at.Auditors)
-	d.deal(trusted, share, func(c *batch.Claim) bool { // first losses and restorations
-		return a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored || a.Losses(c.Provider) == 0)
+	undecided := func(c Case) bool { return c.entry.shaky&c.bit == 0 }
+	d.deal(trusted, share, func(c Case) bool { // first losses and restorations
+		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored || a.Losses(c.Provider) == 0)
 	})
-	d.deal(trusted, share, nil)
-	d.deal(doubted, share, nil)
-	d.deal(trusted, budget.Reads, nil)
+	d.deal(trusted, share, undecided)
+	d.deal(doubted, budget.Reads, func(c Case) bool { return !undecided(c) })
+	d.deal(doubted, share, undecided)
+	d.deal(trusted, budget.Reads, undecided)
+	d.deal(trusted, budget.Reads, func(Case) bool { return true })
 	return d.due
 }
 
 func (e *entry) waiting() uint32 {
-	return e.undecided() &^ (e.busy | e.tried | e.confirmed | e.refuted)
+	return (e.undecided() | e.Open&e.shaky) &^ (e.busy | e.tried | e.confirmed | e.refuted)
 }
 
 func (e *entry) claim(i int) Case { return Case{&e.Claims[i], e.Author, e, 1 << i} }
@@ -129,8 +135,8 @@ type dealer struct {
 }
 
 // deal hands out claims about copies, up to so many reads for each accuser in the
-// slot. If only is not nil, it takes just those.
-func (d *dealer) deal(entries []*entry, share int, only func(*batch.Claim) bool) {
+// slot, and only those that it is told to.
+func (d *dealer) deal(entries []*entry, share int, only func(Case) bool) {
 	for _, e := range entries {
 		spent := d.handed.accusers[e.Author]
 		for i := range docket.Members(e.waiting()) {
@@ -143,11 +149,12 @@ func (d *dealer) deal(entries []*entry, share int, only func(*batch.Claim) bool)
 				room = d.Room(c.Provider)
 				d.room[c.Provider] = room
 			}
-			if room <= 0 || only != nil && !only(c.Claim) {
+			if room <= 0 || !only(c) {
 				continue
 			}
 			e.tried |= c.bit
-			if first := d.claimed[subjectOf(c.Claim)]; first != nil && first != e || d.moot(c.Claim, d.Epoch) || !d.inWave(d.Occasion, e, i) {
+			first := d.claimed[subjectOf(c.Claim)]
+			if e.shaky&c.bit == 0 && (first != nil && first != e || d.moot(c.Claim, d.Epoch)) || !d.inWave(d.Occasion, e, i) {
 				continue
 			}
 			d.room[c.Provider], d.Left, spent = room-RecheckReads, d.Left-RecheckReads, spent+RecheckReads

@@ -89,8 +89,11 @@ func (e *entry) votes(plan *challenge.Plan, seed challenge.Seed) batch.Votes {
 // tally is the votes on a filing that have been heard in one epoch.
 type tally struct {
 	epoch         mesh.Epoch
-	stands, falls uint32 // claims that need no more votes
-	*counts              // nil until the first vote, and once every claim is decided
+	stands, falls uint32 // claims that the votes so far decide
+	// shaky has the claims of loss that stand although some refute them. Those who have
+	// not voted could still bring such a claim down.
+	shaky   uint32
+	*counts // nil until the first vote, and once no vote can change anything
 }
 
 type counts struct {
@@ -98,36 +101,44 @@ type counts struct {
 	voted                []uint32 // by seat
 }
 
+// votable returns the open claims on which a vote can still count.
+func (e *entry) votable() uint32 { return e.undecided() | e.Open&e.stands&e.losses }
+
 // count adds votes from a batch by the auditor in a seat.
 func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors int) {
-	if by.Epoch < e.tally.epoch || e.undecided() == 0 {
+	if by.Epoch < e.tally.epoch || e.votable() == 0 {
 		return
 	}
 	if by.Epoch > e.tally.epoch || e.counts == nil {
 		e.tally.epoch, e.counts = by.Epoch, &counts{voted: make([]uint32, auditors)}
 	}
-	if seat >= len(e.voted) || (v.Confirmed|v.Refuted)&e.undecided()&^e.voted[seat] == 0 {
+	if seat >= len(e.voted) || (v.Confirmed|v.Refuted)&e.votable()&^e.voted[seat] == 0 {
 		return
 	}
 	confirmed := e.Confirmed(by, v)
-	fresh := (confirmed | v.Refuted) & e.undecided() &^ e.voted[seat]
+	fresh := (confirmed | v.Refuted) & e.votable() &^ e.voted[seat]
 	e.voted[seat] |= fresh
 	for i := range docket.Members(fresh) {
-		if confirmed>>i&1 != 0 {
+		c, bit := &e.Claims[i], uint32(1)<<i
+		if confirmed&bit != 0 {
 			e.confirmers[i]++
 		} else {
 			e.refuters[i]++
 		}
-		if yes, no := int(e.confirmers[i]), int(e.refuters[i]); docket.Decisive(yes, no, auditors) {
-			e.stands |= 1 << i
-			a.noteStanding(&e.Claims[i], by.Epoch)
-		} else if docket.Decisive(no, yes, auditors) {
-			if e.falls |= 1 << i; e.refuted>>i&1 == 0 {
-				a.noteMistake(e, &e.Claims[i])
+		yes, no := int(e.confirmers[i]), int(e.refuters[i])
+		if docket.Falls(c.Kind, yes, no, auditors) {
+			if e.stands, e.falls = e.stands&^bit, e.falls|bit; e.refuted&bit == 0 {
+				a.noteMistake(e, c)
 			}
+		} else if e.stands&bit == 0 && docket.Stands(c.Kind, yes, no, auditors) {
+			e.stands |= bit
+			a.noteStanding(c, by.Epoch)
+		}
+		if e.shaky &^= bit; no > 0 && docket.Falls(c.Kind, yes, auditors-yes, auditors) {
+			e.shaky |= bit & e.stands & e.losses
 		}
 	}
-	if e.undecided() == 0 {
+	if e.votable() == 0 {
 		e.counts = nil
 	}
 }

@@ -1,0 +1,122 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// recentPasses is how far back a provider's conduct goes, in reads that it
+	// served. No record, however long, counts for more.
+	recentPasses = 32
+	// maxFailures bounds those that are kept for one provider.
+	maxFailures = 32
+	// maxCured is how many cured failures count after they are no longer recent.
+	maxCured = 16
+)
+
+// conduct is how each provider has lately answered this auditor's own reads,
+// which no liar can touch. It tells how often reads there fail by chance.
+type conduct struct {
+	passes  []uint32 // by provider, since the auditor started
+	trouble map[mesh.ProviderID]*trouble
+}
+
+// trouble is the part of a provider's conduct that only failures need.
+type trouble struct {
+	failures []failure // oldest first
+	// cured counts the failures on copies that were served when asked for again, and
+	// halves with each epoch. Passes do not age it, since they may come by another path.
+	cured int
+	// refusedFrom is the slot from which the provider has given only bad data, if
+	// it has had refusedAfter passes to this day.
+	refusedFrom  uint64
+	refusedAfter uint32
+	refusing     bool
+}
+
+// failure is a read that failed.
+type failure struct {
+	item  mesh.ItemID // zero once it is cured
+	after uint32      // so many passes
+}
+
+func (c *conduct) passesOf(p mesh.ProviderID) *uint32 {
+	if short := int(p) + 1 - len(c.passes); short > 0 {
+		c.passes = append(c.passes, make([]uint32, short)...)
+	}
+	return &c.passes[p]
+}
+
+func (c *conduct) notePasses(p mesh.ProviderID, n int) { *c.passesOf(p) += uint32(n) }
+
+func (c *conduct) troubleOf(p mesh.ProviderID) *trouble {
+	if c.trouble[p] == nil {
+		c.trouble[p] = new(trouble)
+	}
+	return c.trouble[p]
+}
+
+// noteFailure takes a read that failed in a slot, which is counted by slotNumber.
+func (c *conduct) noteFailure(t batch.Target, outcome mesh.Outcome, slot uint64) {
+	r, passes := c.troubleOf(t.Provider), *c.passesOf(t.Provider)
+	if len(r.failures) == maxFailures {
+		r.failures = slices.Delete(r.failures, 0, 1)
+	}
+	r.failures = append(r.failures, failure{t.Item, passes})
+	if !r.refusing || r.refusedAfter != passes {
+		r.refusedFrom, r.refusedAfter = slot, passes
+	}
+	r.refusing = outcome == mesh.BadData
+}
+
+// noteCure records that a range which had failed was served after all.
+func (c *conduct) noteCure(t batch.Target) {
+	r := c.troubleOf(t.Provider)
+	for i := range r.failures {
+		if f := &r.failures[i]; f.item == t.Item {
+			f.item, r.cured = mesh.ItemID{}, min(r.cured+1, maxCured)
+		}
+	}
+}
+
+// noteLoss drops the failures on a copy that has proved lost: they were not by chance.
+func (c *conduct) noteLoss(t batch.Target) {
+	r := c.troubleOf(t.Provider)
+	r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return f.item == t.Item })
+}
+
+// beside returns how many recent reads of t's provider were served, and how many
+// failed that were neither of t's copy nor of one that is known to be lost.
+func (c *conduct) beside(t batch.Target, lost func(batch.Target) bool) (served, failed int) {
+	passes, r := *c.passesOf(t.Provider), c.trouble[t.Provider]
+	if served = int(min(passes, recentPasses)); r == nil {
+		return served, 0
+	}
+	for _, f := range r.failures {
+		if passes-f.after < recentPasses && f.item != t.Item && !lost(batch.Target{Provider: t.Provider, Item: f.item}) {
+			failed++
+		}
+	}
+	return served, max(failed, r.cured)
+}
+
+// refusedFor returns for how many slots up to now p has given bad data and nothing else.
+func (c *conduct) refusedFor(p mesh.ProviderID, now uint64) int {
+	if r := c.trouble[p]; r != nil && r.refusing && r.refusedAfter == *c.passesOf(p) && now > r.refusedFrom {
+		return int(now - r.refusedFrom)
+	}
+	return 0
+}
+
+// age is called for each verdict.
+func (c *conduct) age() {
+	for p, r := range c.trouble {
+		r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return c.passes[p]-f.after >= recentPasses })
+		if r.cured /= 2; r.cured == 0 && len(r.failures) == 0 {
+			delete(c.trouble, p)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"math"
+	"sort"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// falseMarkOdds is the chance that a false claim may have of standing, when f
+	// liars confirm it and its provider drops requests at the worst rate.
+	falseMarkOdds = 1e-4
+	// falseClaimOdds is the chance that a follow-up may have of claiming an intact
+	// copy. Each such claim costs over f rechecks, and counts against its accuser.
+	falseClaimOdds = 1e-2
+	// manyAuditors is the least roster on which one failure can confirm a loss.
+	manyAuditors = 100
+)
+
+// A standard is how much evidence shows that a copy is lost.
+type standard struct {
+	// odds is the most that luck may be.
+	odds float64
+	// refusals and silences are the fewest failures, whatever the provider's
+	// conduct has been: it may have changed just now.
+	refusals, silences int
+	patient            bool // a last silence lasts for longPatience
+	// unaided means that the test's own controls must meet it too, without the provider's earlier conduct.
+	unaided bool
+}
+
+// metBy reports whether so many failures of one range in a row, of which the last
+// had that outcome, meet the standard beside the provider's other reads.
+func (s standard) metBy(failures int, last mesh.Outcome, served, failed int) bool {
+	least := s.refusals
+	if last == mesh.NoAnswer {
+		least = s.silences
+	}
+	return failures >= least && luck(failures, served, failed) <= s.odds
+}
+
+// luck returns the chance that so many reads of an intact copy fail in a row, at a
+// provider that has served and failed so many others. It is the mean of
+// rate^failures over the rates that fit those reads, from Jeffreys' prior.
+func luck(failures, served, failed int) float64 {
+	chance := 1.0
+	for i := range failures {
+		chance *= (float64(failed+i) + 0.5) / float64(served+failed+i+1)
+	}
+	return chance
+}
+
+// falseMark returns the chance that a false claim of loss can be made to stand, if
+// each honest recheck confirms it with that chance and otherwise refutes it.
+// All f liars confirm, and rechecks stop when it suits them. So it stands if the few
+// honest confirmations that they lack come before f+1 refutations.
+func falseMark(auditors int, unlucky float64) (chance float64) {
+	f := mesh.Faulty(auditors)
+	lacking := docket.DecisiveVotes(auditors) - f
+	term := math.Pow(unlucky, float64(lacking))
+	for refuted := 0; refuted <= f; refuted++ {
+		chance += term
+		term *= (1 - unlucky) * float64(lacking+refuted) / float64(refuted+1)
+	}
+	return chance
+}
+
+// recheckOdds returns the most luck that a recheck may rest on, on a roster of that
+// many: 0.6% for 4, 0.7% for 31 and 7% for 300.
+func recheckOdds(auditors int) float64 {
+	const steps = 1e6
+	return float64(sort.Search(steps, func(i int) bool { return falseMark(auditors, float64(i+1)/steps) > falseMarkOdds })) / steps
+}
+
+// toClaim is what an auditor must see before it makes a claim.
+var toClaim = standard{odds: falseClaimOdds, refusals: 1, silences: 3}
+
+// thorough reports whether so few rechecks decide a claim that each should make
+// more reads, and the cap on the load of a provider with so many runs has room for them.
+func thorough(auditors, runs int) bool { return auditors < manyAuditors && runs > 1 }
+
+// toConfirm returns what a recheck must see.
+func toConfirm(auditors, runs int) standard {
+	s := standard{odds: recheckOdds(auditors), refusals: 1, silences: 1, patient: true}
+	if thorough(auditors, runs) {
+		s.refusals, s.silences = 2, 3
+	} else if auditors < manyAuditors {
+		s.silences = 2
+	}
+	return s
+}
