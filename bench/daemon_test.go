@@ -156,6 +156,7 @@ func (s *store) datagrams(inFlight int) {
 			item := s.items[rand.N(len(s.items))]
 			must(0, reader.Begin(time.Now(), &datagram.Read[struct{}]{
 				Peer: peer, Item: item.ID, Size: item.Size, Chunk: rand.N(item.Size / content.ChunkSize), Patience: time.Minute,
+				Resends: datagram.Turns, UnheardAfter: 2,
 			}))
 		}
 		reader.Poll(time.Now(), func(_ *datagram.Read[struct{}], event datagram.Event, _ []byte) {

@@ -60,7 +60,7 @@ func newDatagrams(at netip.AddrPort) *datagrams {
 }
 
 func (d *datagrams) begin(c *challenge) {
-	check(d.reader.Begin(c.began, &datagram.Read[*challenge]{Peer: &d.peers[c.provider], Item: c.item, Size: c.size, Chunk: c.chunk, Patience: patience, Note: c}))
+	check(d.reader.Begin(c.began, &datagram.Read[*challenge]{Peer: &d.peers[c.provider], Item: c.item, Size: c.size, Chunk: c.chunk, Patience: patience, Resends: 4, Note: c}))
 }
 
 func (d *datagrams) poll(done func(*challenge, bool)) {

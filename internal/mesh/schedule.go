@@ -56,6 +56,14 @@ func (s Schedule) SlotStart(e Epoch, slot Slot) time.Time {
 	return s.Start(e).Add(time.Duration(slot) * s.SlotLength())
 }
 
+// SlotNumber counts slots from the first of epoch 0, so that any two can be compared.
+type SlotNumber int64
+
+// Number returns the number of a slot.
+func (s Schedule) Number(e Epoch, slot Slot) SlotNumber {
+	return SlotNumber(e)*SlotNumber(s.Slots) + SlotNumber(slot)
+}
+
 // Cutoff returns when auditors stop acknowledging batches of epoch e.
 func (s Schedule) Cutoff(e Epoch) time.Time { return s.Start(e + 1).Add(s.Grace()) }
 

@@ -99,7 +99,7 @@ func newTrial(t *testing.T, s *shelf, at netip.AddrPort) *trial {
 }
 
 func (r *trial) begin() *Read[int] {
-	read := &Read[int]{Peer: &r.peer, Item: r.shelf.id, Size: r.shelf.item.Size, Chunk: 700, Patience: triesPerAnswer * gap}
+	read := &Read[int]{Peer: &r.peer, Item: r.shelf.id, Size: r.shelf.item.Size, Chunk: 700, Patience: Turns * gap, Resends: Turns, UnheardAfter: 2}
 	if err := r.Begin(r.now, read); err != nil {
 		r.t.Fatal(err)
 	}
@@ -191,8 +191,8 @@ func TestARequestThatArrivedGetsNoSecondChance(t *testing.T) {
 	read := r.begin()
 	r.until(func() bool { return s.reads.Load() == 1 })
 	r.pass(gap)
-	r.until(func() bool { return read.working })
-	for range triesPerAnswer - 1 {
+	r.until(func() bool { return read.Working })
+	for range Turns - 1 {
 		r.pass(gap)
 	}
 	if r.expect(Expired); s.reads.Load() != 1 {
@@ -208,7 +208,7 @@ func TestSilenceIsReportedOnceAndALateProofStillCounts(t *testing.T) {
 	r.begin()
 	r.until(func() bool { return s.reads.Load() == 1 })
 	blocked.Store(true)
-	for range triesPerAnswer - 1 {
+	for range Turns - 1 {
 		r.pass(gap)
 	}
 	close(s.disk)

@@ -2,32 +2,29 @@ package datagram
 
 import (
 	"crypto/rand"
-	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
-	// triesPerAnswer is how many times a request may be sent, evenly spaced, within its patience.
-	triesPerAnswer = 8
-	// unheardAfter is how many tries may bring neither the proof nor word of it before
-	// that is reported. An Expected read has one more.
-	unheardAfter = 2
+	// Turns is how many equal parts a read's patience has. A request is sent at most once in each.
+	Turns = 8
 	// narrowReads is for how many reads a daemon is asked for pieces, once a whole proof has gone missing.
 	narrowReads = 64
-	// maxPerPoll bounds the datagrams that one Poll takes from a socket, so that a flood cannot hold it.
-	maxPerPoll = 4096
 )
 
-// ErrNoSource means that none of the Reader's source addresses is of the daemon's family.
-var ErrNoSource = errors.New("no source address can reach it")
+// Network carries a Reader's datagrams. No call may wait.
+type Network interface {
+	// Send fails only if this machine has no socket to send from. Any other trouble is a lost datagram.
+	Send(to netip.AddrPort, datagram []byte) error
+	// Receive hands over datagrams that have arrived, each good only during its call.
+	Receive(take func(datagram []byte))
+	Close()
+}
 
 // Peer is what a Reader remembers of one provider between reads.
 type Peer struct {
@@ -35,6 +32,9 @@ type Peer struct {
 	Addr netip.AddrPort
 	// Base is the path of its URL, with no final slash.
 	Base []byte
+	// Surplus counts the proofs that came for a read that already had one, since
+	// the request was sent again needlessly. The caller may reset it.
+	Surplus int
 
 	cookie uint64
 	narrow int // reads that are still to ask for pieces
@@ -52,7 +52,7 @@ const (
 	// Unavailable means that the daemon's store failed.
 	Unavailable
 	// Unheard means that datagrams do not seem to get through. It comes at most
-	// once. The read goes on, at half the pace.
+	// once, and the read goes on.
 	Unheard
 	// Greeted ends a Greeting: a daemon is there, and its cookie is known.
 	Greeted
@@ -60,28 +60,36 @@ const (
 	Expired
 )
 
-// Read asks for one chunk. The caller sets the exported fields, and Note is its own.
+// Read asks for one chunk. Note is the caller's own.
 type Read[T any] struct {
 	Peer        *Peer
 	Item        mesh.ItemID
 	Size, Chunk uint64
 	Patience    time.Duration
-	// Expected says that the daemon has answered before.
-	Expected bool
+	// Resends is how many times the request may be sent again into silence. Answers to
+	// a cookie, and to a daemon that says it is working, are not counted.
+	Resends int
+	// UnheardAfter is how many turns may bring neither the proof nor word of it before
+	// that is reported. It is never reported if this is 0.
+	UnheardAfter int
 	// Greeting asks for nothing but a cookie, of a daemon that has given none.
 	Greeting bool
 	Note     T
 
-	tag      uint64
-	socket   int
-	to       netip.AddrPort
-	deadline time.Time
-	sent     uint8 // tries on a timer
-	renewed  bool  // a cookie has been answered since the last of those
-	working  bool  // the daemon has the request, so a connection would be a second chance
-	unheard  bool
+	// The Reader sets the rest. Resent is how many of the Resends were made.
+	Resent int
+	// Heard says that the daemon has sent something.
+	Heard bool
+	// Working says that it has the request, so a connection would be a second chance.
+	Working bool
+
+	renewed  bool // a cookie has been answered in this turn
 	ended    bool
 	pieces   uint8 // a bit for each that is in proof
+	turn     int
+	tag      uint64
+	to       netip.AddrPort
+	deadline time.Time
 	proof    *[content.MaxChunkProof]byte
 }
 
@@ -94,64 +102,50 @@ type timer[T any] struct {
 // Reader makes many reads at once on its caller's goroutine, with no timer or
 // goroutine of its own. It is not safe for concurrent use.
 type Reader[T any] struct {
-	sources  []netip.Addr
-	families [2]sockets // IPv4 and IPv6, opened when first needed
-	tags     *mathrand.ChaCha8
-	byTag    map[uint64]*Read[T]
-	timers   []timer[T] // of open reads, and of those that ended before their timer was due
-	origin   time.Time
-	spare    []*[content.MaxChunkProof]byte
-	in, out  []byte
+	network Network
+	tags    *mathrand.ChaCha8
+	byTag   map[uint64]*Read[T]
+	resent  map[uint64]*Peer // by tag, for reads that have ended after a resend, until their deadlines
+	timers  []timer[T]       // of open reads, and of those that ended before their timer was due
+	origin  time.Time
+	spare   []*[content.MaxChunkProof]byte
+	out     []byte
 
 	// Received and Sent count the bytes of datagrams.
 	Received, Sent uint64
 }
 
-// NewReader returns a Reader, which must be closed. If there are sources, it
-// sends only from the first of each family, and so gives no other away.
-func NewReader[T any](sources []netip.Addr) *Reader[T] {
-	if len(sources) == 0 {
-		sources = []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()}
-	}
+// NewReader returns a Reader on the system's sockets, which must be closed. If there
+// are sources, it sends only from the first of each family, and so gives no other away.
+func NewReader[T any](sources []netip.Addr) *Reader[T] { return NewReaderOn[T](newSystem(sources)) }
+
+// NewReaderOn returns a Reader on any network.
+func NewReaderOn[T any](network Network) *Reader[T] {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
-	return &Reader[T]{sources: sources, origin: time.Now(), tags: mathrand.NewChaCha8(seed), byTag: map[uint64]*Read[T]{}, in: make([]byte, wide+1)}
+	return &Reader[T]{network: network, origin: time.Now(), tags: mathrand.NewChaCha8(seed), byTag: map[uint64]*Read[T]{}, resent: map[uint64]*Peer{}}
 }
 
-// Close releases the sockets. Open reads get no further event.
-func (r *Reader[T]) Close() {
-	r.families[0].close()
-	r.families[1].close()
-}
+// Close closes the network. Open reads get no further event.
+func (r *Reader[T]) Close() { r.network.Close() }
 
 // Open returns the number of reads that have not ended.
 func (r *Reader[T]) Open() int { return len(r.byTag) }
 
-func (r *Reader[T]) family(addr netip.Addr) *sockets {
-	if addr.Is4() {
-		return &r.families[0]
-	}
-	return &r.families[1]
-}
-
 // Begin sends a read. It fails only if this machine has no socket to send it from.
 func (r *Reader[T]) Begin(now time.Time, read *Read[T]) error {
-	read.to = read.Peer.Addr
-	family := r.family(read.to.Addr())
-	if len(family.fds) == 0 {
-		i := slices.IndexFunc(r.sources, func(source netip.Addr) bool { return source.Is4() == read.to.Addr().Is4() })
-		if i < 0 {
-			return ErrNoSource
-		}
-		if err := family.open(r.sources[i]); err != nil {
-			return err
-		}
-	}
-	read.tag, read.socket, read.deadline = r.tags.Uint64(), family.pick(), now.Add(read.Patience)
+	read.to, read.tag, read.deadline = read.Peer.Addr, r.tags.Uint64(), now.Add(read.Patience)
 	read.Peer.narrow = max(read.Peer.narrow-1, 0)
+	if err := r.send(read); err != nil {
+		return err
+	}
 	r.byTag[read.tag] = read
-	r.timers = append(r.timers, timer[T]{r.try(now, read).Sub(r.origin), read})
+	r.timers = append(r.timers, timer[T]{read.turnEnd(now).Sub(r.origin), read})
 	return nil
+}
+
+func (read *Read[T]) turnEnd(now time.Time) time.Time {
+	return now.Add(min(read.Patience/Turns, read.deadline.Sub(now)))
 }
 
 // End stops a read, unless it has ended, with no event.
@@ -159,54 +153,39 @@ func (r *Reader[T]) End(read *Read[T]) {
 	if read.proof != nil {
 		r.spare = append(r.spare, read.proof)
 	}
+	if !read.ended && read.Resent > 0 {
+		r.resent[read.tag] = read.Peer
+	}
 	read.ended, read.proof = true, nil
 	delete(r.byTag, read.tag)
 }
 
-// try sends a read and returns when its timer is next due. A long datagram may be
-// what went missing, so every try but the first asks for pieces.
-func (r *Reader[T]) try(now time.Time, read *Read[T]) (due time.Time) {
-	if read.sent == 1 && content.ChunkProofSize(read.Size, read.Chunk) > firstPiece {
-		read.Peer.narrow = narrowReads
-	}
-	read.sent, read.renewed = read.sent+1, false
-	r.send(read)
-	return now.Add(min(read.Patience/triesPerAnswer, read.deadline.Sub(now)))
-}
-
-func (r *Reader[T]) send(read *Read[T]) {
+func (r *Reader[T]) send(read *Read[T]) error {
 	req := request{tag: read.tag, cookie: read.Peer.cookie, room: wide, item: read.Item, chunk: read.Chunk, base: read.Peer.Base}
 	if read.Peer.narrow > 0 {
 		req.room = Narrow
 	}
 	r.out = req.append(r.out[:0])
-	if unix.Sendto(read.socket, r.out, 0, r.family(read.to.Addr()).address(read.to)) == nil { // otherwise it is as if lost
-		r.Sent += uint64(len(r.out))
-	}
+	r.Sent += uint64(len(r.out))
+	return r.network.Send(read.to, r.out)
 }
 
 // Poll takes the answers that have arrived, and then acts on the timers that are
 // due. It never waits. The data given to tell is good only during that call, in
 // which reads may be ended but not begun.
 func (r *Reader[T]) Poll(now time.Time, tell func(read *Read[T], event Event, data []byte)) {
-	for f := range r.families {
-		for _, fd := range r.families[f].fds {
-			for range maxPerPoll {
-				n, err := unix.Read(fd, r.in)
-				if err != nil {
-					break
-				}
-				r.Received += uint64(n)
-				r.take(r.in[:n], tell)
-			}
-		}
-	}
+	r.network.Receive(func(b []byte) {
+		r.Received += uint64(len(b))
+		r.take(b, tell)
+	})
 	left, elapsed := r.timers[:0], now.Sub(r.origin)
 	for _, t := range r.timers {
 		if t.due <= elapsed {
-			if t.due = r.ring(now, t.read, tell).Sub(r.origin); t.read.ended {
+			if r.ring(now, t.read, tell); t.read.ended && (t.read.Resent == 0 || !now.Before(t.read.deadline)) {
+				delete(r.resent, t.read.tag)
 				continue
 			}
+			t.due = t.read.turnEnd(now).Sub(r.origin)
 		}
 		left = append(left, t)
 	}
@@ -214,23 +193,29 @@ func (r *Reader[T]) Poll(now time.Time, tell func(read *Read[T], event Event, da
 	r.timers = left
 }
 
-// ring acts on a timer that is due, and returns when it is due again.
-func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event, []byte)) (due time.Time) {
-	switch {
-	case read.ended:
+// ring ends a read's turn.
+func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event, []byte)) {
+	if read.ended {
+		return
+	}
+	// A long datagram may be what went missing.
+	if read.turn++; read.turn == 1 && content.ChunkProofSize(read.Size, read.Chunk) > firstPiece {
+		read.Peer.narrow = narrowReads
+	}
+	switch read.renewed = false; {
 	case !now.Before(read.deadline):
 		r.End(read)
 		tell(read, Expired, nil)
-	case read.working || read.sent < unheardAfter || read.sent == unheardAfter && read.Expected:
-		return r.try(now, read)
-	case read.unheard:
-		read.renewed = false
-		r.send(read)
-	default:
-		read.unheard = true
+	case read.Working:
+		if read.turn%2 == 0 { // the proof may yet be lost
+			_ = r.send(read) // it had a socket the first time
+		}
+	case read.turn == read.UnheardAfter:
 		tell(read, Unheard, nil)
+	case read.Resent < read.Resends:
+		read.Resent++
+		_ = r.send(read)
 	}
-	return now.Add(min(2*read.Patience/triesPerAnswer, read.deadline.Sub(now)))
 }
 
 // take acts on one datagram. Its sender is not checked: only the daemon knows the tag.
@@ -238,9 +223,12 @@ func (r *Reader[T]) take(b []byte, tell func(*Read[T], Event, []byte)) {
 	a, ok := parseAnswer(b)
 	read := r.byTag[a.tag]
 	if !ok || read == nil {
+		if peer := r.resent[a.tag]; ok && peer != nil && a.kind == kindPiece && a.offset == 0 {
+			peer.Surplus++
+		}
 		return
 	}
-	read.Peer.cookie = a.cookie
+	read.Peer.cookie, read.Heard = a.cookie, true
 	event, data := Wrong, []byte(nil)
 	switch a.kind {
 	case kindCookie:
@@ -250,11 +238,11 @@ func (r *Reader[T]) take(b []byte, tell func(*Read[T], Event, []byte)) {
 		}
 		if !read.renewed {
 			read.renewed = true
-			r.send(read)
+			_ = r.send(read)
 		}
 		return
 	case kindWorking:
-		read.working = true
+		read.Working = true
 		return
 	case kindUnavailable:
 		event = Unavailable

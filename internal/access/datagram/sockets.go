@@ -1,14 +1,74 @@
 package datagram
 
 import (
+	"errors"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxSockets bounds the sockets that make up for a small limit on buffers.
-const maxSockets = 16
+const (
+	// maxSockets bounds the sockets that make up for a small limit on buffers.
+	maxSockets = 16
+	// maxPerPoll bounds the datagrams that one Receive takes from a socket, so that a flood cannot hold it.
+	maxPerPoll = 4096
+)
+
+// ErrNoSource means that none of the Reader's source addresses is of the daemon's family.
+var ErrNoSource = errors.New("no source address can reach it")
+
+// system is the Network of real sockets.
+type system struct {
+	sources  []netip.Addr
+	families [2]sockets // IPv4 and IPv6, opened when first needed
+	in       []byte
+}
+
+func newSystem(sources []netip.Addr) *system {
+	if len(sources) == 0 {
+		sources = []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()}
+	}
+	return &system{sources: sources, in: make([]byte, wide+1)}
+}
+
+func (s *system) Send(to netip.AddrPort, datagram []byte) error {
+	family := &s.families[1]
+	if to.Addr().Is4() {
+		family = &s.families[0]
+	}
+	if len(family.fds) == 0 {
+		i := slices.IndexFunc(s.sources, func(source netip.Addr) bool { return source.Is4() == to.Addr().Is4() })
+		if i < 0 {
+			return ErrNoSource
+		}
+		if err := family.open(s.sources[i]); err != nil {
+			return err
+		}
+	}
+	_ = unix.Sendto(family.pick(), datagram, 0, family.address(to))
+	return nil
+}
+
+func (s *system) Receive(take func([]byte)) {
+	for f := range s.families {
+		for _, fd := range s.families[f].fds {
+			for range maxPerPoll {
+				n, err := unix.Read(fd, s.in)
+				if err != nil {
+					break
+				}
+				take(s.in[:n])
+			}
+		}
+	}
+}
+
+func (s *system) Close() {
+	s.families[0].close()
+	s.families[1].close()
+}
 
 // sockets are a Reader's for one address family. They stay outside Go's poller,
 // which would wake the process for each packet; that costs more than the packet.

@@ -13,48 +13,58 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A connection costs both sides five times what a datagram does. So if datagrams
-// are lost to overload, turning to connections makes it worse, and these limit that.
+// silentSlots is for how long a daemon that has been heard is still expected to
+// answer datagrams. It spans the starts of two epochs, by when any overload has ended.
+const silentSlots = 2*mesh.StandardSlots + 2
+
+// The turns of a read after which a connection stands in for its datagrams.
 const (
-	// fullCredit is how many reads in a row a daemon that has answered may miss
-	// before its datagrams count as blocked.
-	fullCredit = 2
-	// maxFallbacks caps the connections under way for daemons that have credit.
-	maxFallbacks = 256
-	// A read that finds no room under that cap may end as not asked. Providers can
-	// fill the room, so each has only maxExcuses such reads for each run in longestRest slots.
-	maxExcuses = 2
-	// A provider with no credit, which then passes over a connection, is left to
-	// connections for one slot. Each further time it is restGrowth times as long,
-	// up to longestRest slots.
-	restGrowth  = 4
-	longestRest = 256
+	// usualTurns lets a daemon that has stalled for half its time to answer catch up first.
+	usualTurns = 6
+	// earlyTurns is for a daemon that is slow, or is not expected.
+	earlyTurns = 2
+	// detourTurns is for one whose last read passed only over a connection.
+	detourTurns = 1
 )
 
 // daemon is what is known of a provider's cheap paths.
 type daemon struct {
-	url    string // that the rest is about
-	place  fetch.Place
-	peer   *datagram.Peer // nil if datagrams are never sent to it
-	credit int
-	proved bool      // it has given a proof since it last had no credit
-	rest   int       // in slots, the last time
-	resume time.Time // the end of that
+	url   string // that the rest is about
+	place fetch.Place
+	peer  *datagram.Peer // nil if datagrams are never sent to it
+	debt  debt
 
-	excuses int
-	renewal time.Time // when those are forgotten
+	expectedUntil mesh.SlotNumber
+	proved        bool // it has given a proof since a read last passed without one
+	// slow is set if its last sample took over a turn, or it has since said that it was working.
+	slow bool
+	// detour is the epoch in which its last read passed only over a connection, or 0.
+	// It ends with the epoch, when all auditors begin again with datagrams together.
+	detour mesh.Epoch
+	// strained is until when it gets no make-up or contest. Each read that meets
+	// silence, if only for a turn, adds one run's share of a slot.
+	strained time.Time
 }
 
 // flight is a read that has been sent as a datagram.
 type flight struct {
 	audit.Read
 	deadline time.Time
+	// expected is set if the daemon was. Otherwise connections may be its only
+	// path, so they are no debt, and have the whole time to answer.
+	expected   bool
+	mayConnect bool
 	// hangUp is set once a connection is making the read too. The first to end settles it.
 	hangUp  context.CancelFunc
 	settled bool
-	// unaided is set if it needed a connection, and there was no room for one.
-	unaided bool
 }
+
+func (r *Router) expects(d *daemon) bool { return r.suspicion.now < d.expectedUntil }
+
+// runs counts a provider with none as having one, as the desk's allowance does.
+func (r *Router) runs(p mesh.ProviderID) int { return max(1, r.suspicion.plan.RunsOf(p)) }
+
+func (r *Router) detours(d *daemon) bool { return d.detour == r.suspicion.plan.Epoch }
 
 // daemon returns what is known of a read's provider, at its present address.
 func (r *Router) daemon(read *audit.Read) *daemon {
@@ -70,22 +80,38 @@ func (r *Router) daemon(read *audit.Read) *daemon {
 }
 
 // takes reports whether a read should be sent as a datagram, which carries exactly one chunk.
-func (d *daemon) takes(read *audit.Read, now time.Time) bool {
-	return d.peer != nil && !now.Before(d.resume) &&
+func (r *Router) takes(d *daemon, read *audit.Read) bool {
+	return d.peer != nil && (r.expects(d) || !r.detours(d)) &&
 		read.Offset%content.ChunkSize == 0 && read.Length > 0 && read.Length == min(content.ChunkSize, read.Size-read.Offset)
 }
 
-// send begins a read as a datagram, after looking up the provider's name if it must.
-func (r *Router) send(ctx context.Context, now time.Time, read *audit.Read, d *daemon) {
+// prepare returns a read's exchange, with the aid that it may have.
+func (r *Router) prepare(now time.Time, read *audit.Read, d *daemon) *datagram.Read[flight] {
 	exchange := &datagram.Read[flight]{
-		Expected: d.credit > 0, Greeting: read.Size == 0, Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize,
-		Note: flight{Read: *read, deadline: now.Add(read.Patience)},
+		Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize, Resends: earlyTurns, UnheardAfter: earlyTurns,
+		Note: flight{Read: *read, deadline: now.Add(read.Patience), expected: r.expects(d), mayConnect: true},
 	}
+	if !exchange.Note.expected {
+		return exchange
+	}
+	d.debt.work, d.peer.Surplus = d.debt.work+d.peer.Surplus*datagramWork, 0
+	aid := d.debt.grant(r.suspicion.now, r.runs(read.Provider), read.Kind == audit.Planned)
+	exchange.Resends, exchange.UnheardAfter, exchange.Note.mayConnect = aid.resends, usualTurns, aid.connection
+	if aid.connection && r.detours(d) {
+		exchange.Resends, exchange.UnheardAfter = 0, detourTurns
+	} else if d.slow {
+		exchange.UnheardAfter = earlyTurns
+	}
+	return exchange
+}
+
+// send begins an exchange, after looking up the provider's name if it must.
+func (r *Router) send(ctx context.Context, now time.Time, exchange *datagram.Read[flight], d *daemon) {
 	if d.peer.Addr.IsValid() && !d.place.Named() {
 		r.sendTo(ctx, now, exchange, d.peer.Addr)
 		return
 	}
-	fetcher := r.fetcher(read)
+	fetcher := r.fetcher(&exchange.Note.Read)
 	if addr, known := fetcher.Located(&d.place); known || !d.place.Named() {
 		r.sendTo(ctx, now, exchange, r.redirect(addr))
 		return
@@ -112,7 +138,7 @@ func (r *Router) sendTo(ctx context.Context, now time.Time, exchange *datagram.R
 		return
 	}
 	if !exchange.Greeting {
-		r.turnToConnection(ctx, exchange, exchange.Patience)
+		r.standIn(ctx, now, exchange)
 	}
 }
 
@@ -123,37 +149,26 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 	switch {
 	case exchange.Greeting:
 		if r.datagrams.End(exchange); event == datagram.Greeted {
-			d.credit = fullCredit
+			d.expectedUntil = r.suspicion.now + silentSlots
 		}
 		return
 	case event == datagram.Proved:
-		outcome, d.credit, d.proved, d.rest = mesh.Pass, fullCredit, true, 0
+		outcome, d.proved, d.detour, d.slow = mesh.Pass, true, 0, d.slow || exchange.Working
 	case f.hangUp != nil:
 		return
-	case event == datagram.Expired && f.unaided: // only a connection could have shown whose fault it was
-		outcome = mesh.NotAsked
-		d.miss()
 	case event == datagram.Expired:
 	case event != datagram.Unheard && d.speaksFor(f):
 		if event == datagram.Wrong {
 			outcome = mesh.BadData
 		}
-	case event == datagram.Unheard && exchange.Expected && r.fallbacks >= maxFallbacks && r.excuse(d, r.suspicion.plan.RunsOf(f.Provider), now):
-		f.unaided = true
-		return
-	default:
-		// Trying a path that has not worked must not use up the provider's time.
-		patience := f.Patience
-		if exchange.Expected {
-			patience = f.deadline.Sub(now)
-		}
+	case f.mayConnect:
 		r.stats.unheard.Add(1)
-		r.turnToConnection(ctx, exchange, patience)
+		r.standIn(ctx, now, exchange)
+		return
+	case event == datagram.Unheard:
 		return
 	}
-	if f.settled = true; f.hangUp != nil {
-		f.hangUp()
-	}
+	r.settle(now, exchange, outcome, false)
 	tell(f.ID, outcome, data)
 }
 
@@ -164,43 +179,51 @@ func (d *daemon) speaksFor(f *flight) bool {
 	return d.proved && !d.place.Secure && f.View.Source(f.Provider).Else == nil
 }
 
-// excuse spends one of a provider's excuses, if it has one.
-func (r *Router) excuse(d *daemon, runs int, now time.Time) bool {
-	if now.After(d.renewal) {
-		d.excuses, d.renewal = 0, now.Add(longestRest*r.config.Schedule.SlotLength())
-	}
-	d.excuses++
-	return d.excuses <= maxExcuses*runs
-}
-
-func (d *daemon) miss() {
-	d.credit = max(d.credit-1, 0)
-	d.proved = d.proved && d.credit > 0
-}
-
-// turnToConnection makes a read again as an ordinary one.
-func (r *Router) turnToConnection(ctx context.Context, exchange *datagram.Read[flight], patience time.Duration) {
+// standIn makes a read again over a connection.
+func (r *Router) standIn(ctx context.Context, now time.Time, exchange *datagram.Read[flight]) {
 	f := &exchange.Note
 	read := f.Read
-	read.Patience = patience
-	if exchange.Expected {
-		r.fallbacks++
+	if f.expected {
+		read.Patience = f.deadline.Sub(now)
 	}
 	ctx, f.hangUp = context.WithCancel(ctx)
-	r.connect(ctx, read, false, func(outcome mesh.Outcome) bool {
-		if exchange.Expected {
-			r.fallbacks--
-		}
-		f.hangUp()
-		r.datagrams.End(exchange)
+	r.connect(ctx, read, r.daemons[f.Provider].place.Secure, func(outcome mesh.Outcome) bool {
 		if f.settled {
 			return false
 		}
-		d, now := &r.daemons[f.Provider], time.Now()
-		if d.miss(); d.credit == 0 && outcome == mesh.Pass && !now.Before(d.resume) {
-			d.rest = min(max(d.rest*restGrowth, 1), longestRest)
-			d.resume = now.Add(time.Duration(d.rest) * r.config.Schedule.SlotLength())
+		r.datagrams.End(exchange)
+		r.settle(time.Now(), exchange, outcome, true)
+		if d := &r.daemons[f.Provider]; outcome == mesh.Pass {
+			d.proved, d.detour = false, r.suspicion.plan.Epoch
+		} else if outcome == mesh.NoAnswer && f.expected {
+			d.detour = 0
 		}
 		return true
 	})
+}
+
+// settle ends a read, and adds what it wasted to the provider's debt. If datagrams
+// brought the answer, the other requests were lost or count as surplus later. If the
+// connection did, or the daemon said that it was working, it is keeping up.
+func (r *Router) settle(now time.Time, exchange *datagram.Read[flight], outcome mesh.Outcome, byConnection bool) {
+	f := &exchange.Note
+	d, wasted, silent := &r.daemons[f.Provider], 0, outcome == mesh.NoAnswer && !exchange.Working
+	if silent {
+		wasted = exchange.Resent * datagramWork
+	}
+	if f.settled = true; f.hangUp != nil {
+		if f.hangUp(); outcome == mesh.NoAnswer || !byConnection {
+			wasted += connectionWork
+		}
+	}
+	if exchange.Heard {
+		d.expectedUntil = r.suspicion.now + silentSlots
+	}
+	if f.expected {
+		d.debt.work += wasted
+	}
+	if silent || exchange.Resent > 0 && !exchange.Working && !byConnection {
+		slot := r.config.Schedule.SlotLength()
+		d.strained = now.Add(min(max(0, d.strained.Sub(now))+slot/time.Duration(r.runs(f.Provider)), slot))
+	}
 }

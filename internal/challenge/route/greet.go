@@ -14,11 +14,15 @@ import (
 // from all auditors at once.
 const greetingSlots = 5
 
+// viewTries is how many times in a slot the first epoch's view is tried for.
+const viewTries = 4
+
 // greeting is how far that has come.
 type greeting struct {
 	view   *audit.View
 	since  time.Time
-	passed int // providers, counting each round anew
+	retry  time.Time // after the view could not be had
+	passed int       // providers, counting each round anew
 }
 
 // greet asks for the cookies that are due and missing. Each provider's turn comes
@@ -29,6 +33,10 @@ func (r *Router) greet(ctx context.Context, now time.Time) {
 		return
 	}
 	if g.view == nil {
+		if now.Before(g.retry) {
+			return
+		}
+		g.retry = now.Add(schedule.SlotLength() / viewTries)
 		view, err := r.config.View(schedule.First, 0)
 		if err != nil { // the Runner reports it, if it lasts
 			return
@@ -48,8 +56,10 @@ func (r *Router) greet(ctx context.Context, now time.Time) {
 		if read.Provider = mesh.ProviderID(g.passed % len(r.daemons)); r.suspicion.plan.RunsOf(read.Provider) == 0 {
 			continue
 		}
-		if d := r.daemon(&read); d.peer != nil && d.credit == 0 {
-			r.send(ctx, now, &read, d)
+		if d := r.daemon(&read); d.peer != nil && !r.expects(d) {
+			exchange := r.prepare(now, &read, d)
+			exchange.Greeting = true
+			r.send(ctx, now, exchange, d)
 		}
 	}
 }

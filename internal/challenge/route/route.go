@@ -51,12 +51,11 @@ type Router struct {
 	datagrams *datagram.Reader[flight]
 	kept      *fetch.Pool
 	daemons   []daemon // by provider
-	fallbacks int      // connections under way for daemons that have credit
 	greeting  greeting
 	polled    time.Time
 	timer     *time.Timer
 	workers   sync.WaitGroup
-	stats     struct{ datagram, kept, ordinary, unheard, suspects, received, sent atomic.Uint64 }
+	stats     struct{ datagram, kept, ordinary, unheard, spared, suspects, received, sent atomic.Uint64 }
 
 	mu   sync.Mutex
 	done []func(answer) // what the workers have left for the Runner's goroutine
@@ -119,11 +118,15 @@ func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 		}
 		if way == always {
 			r.connect(ctx, *read, false, nil)
-		} else if d := r.daemon(read); way == sample && read.Kind.Challenge() {
+		} else if d := r.daemon(read); read.Kind != audit.Planned && read.Kind.Challenge() && now.Before(d.strained) {
+			id := read.ID
+			r.stats.spared.Add(1)
+			r.leave(func(tell answer) { tell(id, mesh.NotAsked, nil) })
+		} else if way == sample && read.Kind.Challenge() {
 			r.sample(ctx, *read, d)
-		} else if d.takes(read, now) {
+		} else if r.takes(d, read) {
 			r.stats.datagram.Add(1)
-			r.send(ctx, now, read, d)
+			r.send(ctx, now, r.prepare(now, read, d), d)
 		} else {
 			r.connect(ctx, *read, d.place.Secure, nil)
 		}
@@ -133,13 +136,16 @@ func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 // sample makes an ordinary read in place of a cheap one. Failing it is worth a
 // report only if the provider has a cheap path to hide behind.
 func (r *Router) sample(ctx context.Context, read audit.Read, d *daemon) {
-	if d.credit == 0 && !d.place.Secure {
+	if !r.expects(d) && !d.place.Secure {
 		r.connect(ctx, read, false, nil)
 		return
 	}
+	began := time.Now()
 	r.connect(ctx, read, false, func(outcome mesh.Outcome) bool {
 		if outcome.Failed() {
 			r.suspicion.sampleFailed(read.Provider)
+		} else if outcome == mesh.Pass {
+			r.daemons[read.Provider].slow = time.Since(began) > read.Patience/datagram.Turns
 		}
 		return true
 	})
@@ -218,6 +224,8 @@ type Stats struct {
 	Ordinary uint64 `json:"ordinary"`
 	// Unheard counts the datagram reads that had to turn to a connection.
 	Unheard uint64 `json:"unheard"`
+	// Spared counts the make-ups and contests that were not asked, of daemons that seemed to be behind.
+	Spared uint64 `json:"spared"`
 	// Suspects is how many providers are suspect now.
 	Suspects uint64 `json:"suspects"`
 	// Received and Sent count the bytes of datagrams.
@@ -228,5 +236,5 @@ type Stats struct {
 // Stats returns the counts so far.
 func (r *Router) Stats() Stats {
 	s := &r.stats
-	return Stats{s.datagram.Load(), s.kept.Load(), s.ordinary.Load(), s.unheard.Load(), s.suspects.Load(), s.received.Load(), s.sent.Load()}
+	return Stats{s.datagram.Load(), s.kept.Load(), s.ordinary.Load(), s.unheard.Load(), s.spared.Load(), s.suspects.Load(), s.received.Load(), s.sent.Load()}
 }

@@ -107,7 +107,7 @@ func newRig(t *testing.T, secure bool, edit func(config *fetch.Config, url *stri
 	version := found(t, 4, 3, providers, []catalog.Item{{ID: h.id, Size: h.item.Size, Holders: []catalog.Holder{{}}}})
 	router := New(Config{Network: &audit.Network{Fetch: config}, Schedule: every(time.Hour), Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(router.Close)
-	router.suspicion.schedule = every(time.Second) // a rate that calls for cheap paths, with rests that outlast the test
+	router.suspicion.schedule = every(time.Second) // a rate that calls for cheap paths
 	router.Open(0, must(challenge.NewPlan(version, 1)))
 	return &rig{router, h, t, audit.View{Catalog: version, Charter: version.Charter()}, time.Minute}
 }
@@ -188,23 +188,15 @@ func TestADaemonsOwnRefusalOrSilenceGetsNoSecondChance(t *testing.T) {
 }
 
 func TestBlockedDatagramsCostNoStanding(t *testing.T) {
-	for _, once := range []bool{false, true} { // whether they ever worked
-		r, blockedReads := newRig(t, false, nil), int32(2)
-		if once {
-			r.challenge(mesh.Pass)
-		}
-		r.blocked.Store(true)
-		r.patience = 3 * time.Second
-		if r.challenge(mesh.Pass); once {
-			r.challenge(mesh.Pass)
-			blockedReads++
-		}
-		sent := r.packets.Load()
-		if r.challenge(mesh.Pass); r.packets.Load() != sent {
-			t.Error("datagrams were tried again at once")
-		}
-		r.made(blockedReads)
+	r := newRig(t, false, nil)
+	r.blocked.Store(true)
+	r.patience = 3 * time.Second
+	r.challenge(mesh.Pass)
+	sent := r.Stats().Datagram
+	if r.challenge(mesh.Pass); r.Stats().Datagram != sent {
+		t.Error("datagrams were tried again at once")
 	}
+	r.made(2)
 }
 
 func TestAFirstTryOfDatagramsTakesNoneOfASlowProvidersTime(t *testing.T) {
@@ -249,36 +241,12 @@ func TestDatagramsFollowNamesAndObeyTheGuard(t *testing.T) {
 	}
 }
 
-func TestDatagramsLostToOverloadDoNotAllBecomeConnections(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.challenge(mesh.Pass)
-	r.blocked.Store(true)
-	r.delay.Store(int64(3 * time.Second))
-	excuses := maxExcuses * r.suspicion.plan.RunsOf(0)
-	reads, outcomes := make([]audit.Read, maxFallbacks+excuses+10), map[mesh.Outcome]int{}
-	for i := range reads {
-		reads[i] = audit.Read{View: &r.view, Target: batch.Target{Item: r.id, Size: r.item.Size}.Around(0, 1), Patience: 2 * time.Second}
-	}
-	r.Begin(t.Context(), reads)
-	for ended := 0; ended < len(reads); {
-		r.Wait(t.Context(), time.Millisecond, func(_ audit.ReadID, outcome mesh.Outcome, _ []byte) { ended++; outcomes[outcome]++ })
-	}
-	if outcomes[mesh.NotAsked] != excuses || r.Stats().Ordinary != maxFallbacks+10 {
-		t.Errorf("%+v ended as %v", r.Stats(), outcomes)
-	}
-	r.blocked.Store(false)
-	before := r.Stats().Ordinary
-	if r.challenge(mesh.Pass); r.Stats().Ordinary != before {
-		t.Error("a provider that failed on both paths was left to connections")
-	}
-}
-
 func TestDaemonsAreGreetedBeforeTheFirstEpoch(t *testing.T) {
 	r := newRig(t, false, nil)
 	r.config.Schedule = mesh.NewSchedule(time.Now().Add(4*time.Minute), 10*time.Minute)
 	r.config.View = func(mesh.Epoch, uint64) (audit.View, error) { return r.view, nil }
 	r.greet(t.Context(), time.Now().Add(-time.Minute+time.Second))
-	for r.daemons[0].credit == 0 {
+	for !r.expects(&r.daemons[0]) {
 		r.Wait(t.Context(), time.Millisecond, nil)
 	}
 	before := r.packets.Load()

@@ -44,35 +44,28 @@ type suspicion struct {
 
 	plan     *challenge.Plan // nil until a slot opens
 	auditors int
-	now      slotNumber
+	now      mesh.SlotNumber
 	cheap    bool // whether any challenge may take a cheap path
 
-	reports  map[mesh.ProviderID][]slotNumber
-	suspects map[mesh.ProviderID]slotNumber // the first slot in which each is clear
-	failed   map[mesh.ProviderID]bool       // suspects that have failed every verdict since
-	own      []mesh.ProviderID              // to report
-	early    []*batch.Batch                 // heard before there was a plan
+	reports  map[mesh.ProviderID][]mesh.SlotNumber
+	suspects map[mesh.ProviderID]mesh.SlotNumber // the first slot in which each is clear
+	failed   map[mesh.ProviderID]bool            // suspects that have failed every verdict since
+	own      []mesh.ProviderID                   // to report
+	early    []*batch.Batch                      // heard before there was a plan
 }
-
-// slotNumber counts slots from epoch 0.
-type slotNumber int64
 
 func newSuspicion(schedule mesh.Schedule, random *rand.Rand) *suspicion {
-	return &suspicion{schedule: schedule, random: random, reports: map[mesh.ProviderID][]slotNumber{}, suspects: map[mesh.ProviderID]slotNumber{}}
-}
-
-func (s *suspicion) number(e mesh.Epoch, slot mesh.Slot) slotNumber {
-	return slotNumber(e)*slotNumber(s.schedule.Slots) + slotNumber(slot)
+	return &suspicion{schedule: schedule, random: random, reports: map[mesh.ProviderID][]mesh.SlotNumber{}, suspects: map[mesh.ProviderID]mesh.SlotNumber{}}
 }
 
 // open begins a slot.
 func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan) {
 	charter := plan.Catalog.Charter()
-	s.plan, s.auditors, s.now = plan, len(charter.Roster), s.number(plan.Epoch, slot)
+	s.plan, s.auditors, s.now = plan, len(charter.Roster), s.schedule.Number(plan.Epoch, slot)
 	// Older batches have no room for reports.
 	s.cheap = batch.VersionUnder(charter) >= batch.V2 && float64(plan.Runs()) > affordableRate*s.schedule.SlotLength().Seconds()
 	for p, until := range s.suspects {
-		if until+slotNumber(s.schedule.Slots) <= s.now { // a late verdict must still find it
+		if until+mesh.SlotNumber(s.schedule.Slots) <= s.now { // a late verdict must still find it
 			delete(s.suspects, p)
 		}
 	}
@@ -111,7 +104,7 @@ func (s *suspicion) count() int {
 }
 
 // stale allows for a batch being heard in the slot after its own, or the one after that.
-func (s *suspicion) stale(slot slotNumber) bool { return slot < s.now-reportSlots-1 }
+func (s *suspicion) stale(slot mesh.SlotNumber) bool { return slot < s.now-reportSlots-1 }
 
 // way is why a challenge is an ordinary read, if it is one.
 type way uint8
@@ -173,7 +166,7 @@ func (s *suspicion) hear(b *batch.Batch) {
 		s.early = append(s.early, b)
 		return
 	}
-	slot := s.number(b.Epoch, b.Slot)
+	slot := s.schedule.Number(b.Epoch, b.Slot)
 	if s.stale(slot) {
 		return
 	}
@@ -187,7 +180,7 @@ func (s *suspicion) hear(b *batch.Batch) {
 		}
 		s.reports[p] = append(s.reports[p], slot)
 		if len(s.reports[p])*usualRuns >= enoughReports*min(s.meshRuns(p), usualRuns) {
-			s.suspects[p] = s.number(s.plan.Epoch+2, verdictSlots)
+			s.suspects[p] = s.schedule.Number(s.plan.Epoch+2, verdictSlots)
 			delete(s.reports, p)
 		}
 	}

@@ -20,10 +20,14 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func found(t *testing.T, auditors int, rules uint64, providers []catalog.Provider, items []catalog.Item) *catalog.Version {
+func foundWith(auditors int, rules uint64) *meshtest.Mesh {
 	m := meshtest.New(auditors)
 	m.Genesis.Charter.Params.Rules = rules
-	return catalogtest.Found(t, m, providers, items).Version
+	return m
+}
+
+func found(t *testing.T, auditors int, rules uint64, providers []catalog.Provider, items []catalog.Item) *catalog.Version {
+	return catalogtest.Found(t, foundWith(auditors, rules), providers, items).Version
 }
 
 // fullScale returns a catalog in which 300 auditors have one run to each of 40,000 providers.
