@@ -26,14 +26,21 @@ type Transport interface {
 // A Watch follows the mesh's suspicion of providers that refuse ordinary reads, for
 // a Transport that has cheaper ones. It is called on the Transport's goroutine.
 type Watch interface {
-	// Open is told of each slot before its first challenge.
-	Open(mesh.Slot, *challenge.Plan)
+	// Open is told of each slot before its first challenge. Failing reports whether
+	// the batches so far fail a provider by its ended runs.
+	Open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool)
 	// Hear takes each batch once.
 	Hear(*batch.Batch)
 	// Learn takes the rows of the latest verdict.
 	Learn([]verdict.ProviderRow)
 	// Suspects returns what to report in the batch that is being closed.
 	Suspects() batch.Set
+}
+
+// failing is for Watch.Open. Until this epoch's first reports are in, the last's stand in.
+func (d *Desk) failing(p mesh.ProviderID) bool {
+	return d.now.tally.failedPercent(p) > mesh.EndedPercent ||
+		d.before != nil && d.slot <= unheardSlots && d.before.tally.failedPercent(p) > mesh.EndedPercent
 }
 
 // A Probe makes one verified read within the view's time to answer. It gives

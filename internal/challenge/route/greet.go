@@ -25,6 +25,8 @@ type greeting struct {
 	passed int       // providers, counting each round anew
 }
 
+func noneFailing(mesh.ProviderID) bool { return false }
+
 // greet asks for the cookies that are due and missing. Each provider's turn comes
 // once a slot, so it is less than the load of auditing.
 func (r *Router) greet(ctx context.Context, now time.Time) {
@@ -46,7 +48,7 @@ func (r *Router) greet(ctx context.Context, now time.Time) {
 			return
 		}
 		g.view, g.since = &view, now
-		r.Open(0, plan)
+		r.Open(0, plan, noneFailing)
 	}
 	if !r.suspicion.cheap {
 		return

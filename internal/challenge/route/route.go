@@ -83,8 +83,8 @@ func (r *Router) Close() {
 }
 
 // Open is told of each slot before its first challenge.
-func (r *Router) Open(slot mesh.Slot, plan *challenge.Plan) {
-	r.suspicion.open(slot, plan)
+func (r *Router) Open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool) {
+	r.suspicion.open(slot, plan, failing)
 	r.stats.suspects.Store(uint64(r.suspicion.count()))
 	if r.suspicion.cheap && len(r.daemons) < plan.Providers() {
 		r.daemons = append(r.daemons, make([]daemon, plan.Providers()-len(r.daemons))...)

@@ -108,7 +108,7 @@ func newRig(t *testing.T, secure bool, edit func(config *fetch.Config, url *stri
 	router := New(Config{Network: &audit.Network{Fetch: config}, Schedule: every(time.Hour), Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(router.Close)
 	router.suspicion.schedule = every(time.Second) // a rate that calls for cheap paths
-	router.Open(0, must(challenge.NewPlan(version, 1)))
+	router.Open(0, must(challenge.NewPlan(version, 1)), noneFailing)
 	return &rig{router, h, t, audit.View{Catalog: version, Charter: version.Charter()}, time.Minute}
 }
 
@@ -168,7 +168,7 @@ func TestSamplesRechecksAndSuspectsThatFailTakeTheOrdinaryPath(t *testing.T) {
 		r.Hear(report)
 	}
 	r.Learn(failed)
-	r.Open(0, must(challenge.NewPlan(r.view.Catalog, 9)))
+	r.Open(0, must(challenge.NewPlan(r.view.Catalog, 9)), noneFailing)
 	r.Learn(failed)
 	r.challenge(mesh.NoAnswer)
 	r.Learn([]verdict.ProviderRow{{Standing: verdict.Passing}})

@@ -216,7 +216,7 @@ func (s *site) run(t *testing.T, epochs int) {
 		if slot := tick / siteProviders; tick < ticks {
 			if tick%siteProviders == 0 {
 				plan = must(challenge.NewPlan(s.view.Catalog, mesh.Epoch(1+slot/mesh.StandardSlots)))
-				s.Open(mesh.Slot(slot%mesh.StandardSlots), plan)
+				s.Open(mesh.Slot(slot%mesh.StandardSlots), plan, noneFailing)
 			}
 			if ask(audit.Planned, tick); s.extras != nil && s.extras(s.now()) {
 				ask(audit.MakeUp, tick+siteProviders/2)

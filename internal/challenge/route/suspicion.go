@@ -30,6 +30,8 @@ const (
 	leastRation   = 8
 	// verdictSlots is how far into the next epoch a verdict may take to arrive.
 	verdictSlots = 2
+	// unheardSlots is how many slots are not yet reported when one opens: itself and the one before.
+	unheardSlots = 2
 )
 
 // suspicion decides which challenges are ordinary reads. It has no clock or socket.
@@ -38,6 +40,9 @@ const (
 // fail its samples. With enough reports a provider is suspect, and all its
 // challenges are ordinary, until a verdict has judged a whole epoch of them.
 // If it fails that verdict they stay ordinary, until it passes one.
+//
+// A provider that its cheap reads fail anyway is hiding nothing, and does not become
+// suspect. It may be overloaded, and connections would keep it so.
 type suspicion struct {
 	schedule mesh.Schedule
 	random   *rand.Rand // secret
@@ -48,29 +53,35 @@ type suspicion struct {
 	cheap    bool // whether any challenge may take a cheap path
 
 	reports  map[mesh.ProviderID][]mesh.SlotNumber
-	suspects map[mesh.ProviderID]mesh.SlotNumber // the first slot in which each is clear
-	failed   map[mesh.ProviderID]bool            // suspects that have failed every verdict since
-	own      []mesh.ProviderID                   // to report
-	early    []*batch.Batch                      // heard before there was a plan
+	suspects map[mesh.ProviderID]spell
+	failed   map[mesh.ProviderID]bool // suspects that have failed every verdict since
+	own      []mesh.ProviderID        // to report
+	early    []*batch.Batch           // heard before there was a plan
 }
+
+// spell is the slots in which a provider is suspect.
+type spell struct{ from, until mesh.SlotNumber }
+
+func (s spell) has(slot mesh.SlotNumber) bool { return s.from <= slot && slot < s.until }
 
 func newSuspicion(schedule mesh.Schedule, random *rand.Rand) *suspicion {
-	return &suspicion{schedule: schedule, random: random, reports: map[mesh.ProviderID][]mesh.SlotNumber{}, suspects: map[mesh.ProviderID]mesh.SlotNumber{}}
+	return &suspicion{schedule: schedule, random: random, reports: map[mesh.ProviderID][]mesh.SlotNumber{}, suspects: map[mesh.ProviderID]spell{}}
 }
 
-// open begins a slot.
-func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan) {
+// open begins a slot. Failing is as in audit.Watch.
+func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool) {
 	charter := plan.Catalog.Charter()
 	s.plan, s.auditors, s.now = plan, len(charter.Roster), s.schedule.Number(plan.Epoch, slot)
 	// Older batches have no room for reports.
 	s.cheap = batch.VersionUnder(charter) >= batch.V2 && float64(plan.Runs()) > affordableRate*s.schedule.SlotLength().Seconds()
-	for p, until := range s.suspects {
-		if until+mesh.SlotNumber(s.schedule.Slots) <= s.now { // a late verdict must still find it
+	for p, spell := range s.suspects {
+		// A late verdict must still find one that has ended. No batch shows a spell's first slots yet.
+		if spell.until+mesh.SlotNumber(s.schedule.Slots) <= s.now || s.now < spell.from+unheardSlots && failing(p) {
 			delete(s.suspects, p)
 		}
 	}
 	for p, slots := range s.reports {
-		if s.reports[p] = slices.DeleteFunc(slots, s.stale); len(s.reports[p]) == 0 {
+		if s.reports[p] = slices.DeleteFunc(slots, s.stale); len(s.reports[p]) == 0 || failing(p) {
 			delete(s.reports, p)
 		}
 	}
@@ -86,7 +97,7 @@ func (s *suspicion) learn(failed []mesh.ProviderID) {
 	before := s.failed
 	s.failed = map[mesh.ProviderID]bool{}
 	for _, p := range failed {
-		if s.plan == nil || before[p] || s.suspects[p] != 0 {
+		if s.plan == nil || before[p] || s.suspects[p].until != 0 {
 			s.failed[p] = true
 		}
 	}
@@ -95,8 +106,8 @@ func (s *suspicion) learn(failed []mesh.ProviderID) {
 // count returns how many providers are suspect.
 func (s *suspicion) count() int {
 	n := len(s.failed)
-	for p, until := range s.suspects {
-		if until > s.now && !s.failed[p] {
+	for p, spell := range s.suspects {
+		if spell.has(s.now) && !s.failed[p] {
 			n++
 		}
 	}
@@ -118,7 +129,7 @@ const (
 // choose decides one challenge of the open slot.
 func (s *suspicion) choose(p mesh.ProviderID) way {
 	switch {
-	case !s.cheap || s.failed[p] || s.suspects[p] > s.now:
+	case !s.cheap || s.failed[p] || s.suspects[p].has(s.now):
 		return always
 	case s.random.IntN(sampleOdds*max(s.meshRuns(p), usualRuns)) < usualRuns:
 		return sample
@@ -175,12 +186,12 @@ func (s *suspicion) hear(b *batch.Batch) {
 		reports = append(reports, mesh.ProviderID(p))
 	}
 	for _, p := range s.rationed(reports) {
-		if s.failed[p] || s.suspects[p] > s.now {
+		if s.failed[p] || s.suspects[p].until > s.now {
 			continue
 		}
 		s.reports[p] = append(s.reports[p], slot)
 		if len(s.reports[p])*usualRuns >= enoughReports*min(s.meshRuns(p), usualRuns) {
-			s.suspects[p] = s.schedule.Number(s.plan.Epoch+2, verdictSlots)
+			s.suspects[p] = spell{s.now + 1, s.schedule.Number(s.plan.Epoch+2, verdictSlots)}
 			delete(s.reports, p)
 		}
 	}
