@@ -21,6 +21,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [claims-and-votes](claims-and-votes.md): Claims about copies and jobs are spelled out, and votes on them are bits. *Who rechecks, and how many votes decide, is superseded by [recheck-budget](recheck-budget.md).*
 - [claim-budget](claim-budget.md): The mesh has a fixed budget of batches with claims, and a few auditors claim first.
 - [lost-copies](lost-copies.md): A loss stops the draws, and a provider may own up.
+- [reports-of-damage](reports-of-damage.md): Senders' networks share the reads, so a flood cannot starve a true report.
 - [recheck-budget](recheck-budget.md): Rechecks go in waves, within a tenth of the plan.
 - [idle-auditors](idle-auditors.md): Winning tickets show that an auditor read what it reports.
 - [job-sandbox](job-sandbox.md): Modules are rewritten before wazero runs them, so that re-runs are exact.
@@ -86,6 +87,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [provider-farms](provider-farms.md): Simulated providers answer from one loop, and are spread over farms by load.
 - [provider-store](provider-store.md): One store layout serves folders, buckets and stock servers.
 - [busy-providers](busy-providers.md): Downloads give way to small reads, on the disk and on the uplink.
+- [several-disks](several-disks.md): Each disk has its own lanes, found without touching it, so one that hangs holds up no other.
 - [daemon-cost](daemon-cost.md): What a challenge costs the daemon, against its roofline.
 - [pruning](pruning.md): A provider deletes a copy only once it is released, and after reading the item from another holder.
 

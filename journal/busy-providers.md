@@ -50,4 +50,4 @@ download failed. The queue held 26 to 75 kB of a possible 250. On a simulated ha
 - Behind a proxy, or on another system than Linux, only `--download-rate` protects the uplink.
 - Uploads are not held back.
 - One reader with a long queue of its own makes all downloads rest, for at most a tenth of the time.
-- The lanes are the store's, not each disk's. One hung disk of several can fill them.
+- Each mounted file system has [its own lanes](several-disks.md), even if two share a drive.

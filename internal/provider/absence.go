@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -46,7 +47,7 @@ func (f *Folder) itemFolders() ([]string, error) {
 }
 
 func (f *Folder) used(ctx context.Context) (used bool, err error) {
-	err = f.disk.small.do(ctx, func() error {
+	err = f.disks.do(ctx, f.path(itemsDir), func() error {
 		folders, err := f.itemFolders()
 		used = len(folders) > 0
 		return err
@@ -100,38 +101,58 @@ func (f *Folder) explainAbsence(id mesh.ItemID, err error) error {
 	return err
 }
 
+// health also returns to service what a prune that crashed has left aside.
 func (f *Folder) health(ctx context.Context) error {
-	if err := f.disk.hung(); err != nil {
+	f.disks.refresh()
+	err := f.visit(ctx, f.scratch(), func() error {
+		if _, err := os.Stat(f.scratch()); err != nil {
+			return unavailable("the store has vanished: %v", err)
+		}
+		if err := f.recoverPrune(); err != nil {
+			return unavailable("cannot put back the copies that prune left in %s: %v", f.path(asideDir), err)
+		}
+		return nil
+	})
+	if err = cmp.Or(f.disks.hung(), err); err != nil {
 		return err
 	}
-	return f.disk.small.do(ctx, f.checkDisks)
+	return f.checkLinks(ctx)
 }
 
-// checkDisks looks at the link that last led nowhere, and at a few others. It
-// also returns to service what a prune that crashed has left aside.
-func (f *Folder) checkDisks() error {
-	if _, err := os.Stat(f.scratch()); err != nil {
-		return unavailable("the store has vanished: %v", err)
-	}
-	if err := f.recoverPrune(); err != nil {
-		return unavailable("cannot put back the copies that prune left in %s: %v", f.path(asideDir), err)
-	}
+// visit is disks.do that returns when ctx ends, even if the call hangs.
+func (f *Folder) visit(ctx context.Context, path string, call func() error) error {
+	_, err := orGiveUp(ctx, func() (any, error) { return nil, f.disks.do(ctx, path, call) })
+	return err
+}
+
+// checkLinks looks at the link that last led nowhere, and at a few others.
+func (f *Folder) checkLinks(ctx context.Context) error {
 	if away := f.away.Load(); away != nil {
-		if err := unmounted(*away); err != nil {
+		if err := f.visit(ctx, *away, func() error { return unmounted(*away) }); err != nil {
 			return err
 		}
 		f.away.CompareAndSwap(away, nil)
 	}
-	folders, err := f.itemFolders()
+	var folders []string
+	if err := f.visit(ctx, f.path(itemsDir), func() (err error) { folders, err = f.itemFolders(); return err }); err != nil {
+		return err
+	}
 	rand.Shuffle(len(folders), func(i, j int) { folders[i], folders[j] = folders[j], folders[i] })
 	for _, name := range folders[:min(len(folders), sampledFolders)] {
-		dir := f.path(itemsDir + "/" + name)
-		items, _ := someNames(dir, 1) // a read will show any trouble with one folder
-		if err := f.checkMounted(filepath.Join(dir, append(items, "none")[0])); err != nil {
+		dir, sample := f.path(itemsDir+"/"+name), ""
+		err := f.visit(ctx, dir, func() error {
+			items, _ := someNames(dir, 1) // a read will show any trouble with one folder
+			sample = filepath.Join(dir, append(items, "none")[0])
+			return nil
+		})
+		if err == nil {
+			err = f.visit(ctx, sample, func() error { return f.checkMounted(sample) })
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // AcceptLoss records that what the store cannot reach is gone for good. From

@@ -31,10 +31,11 @@ func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]b
 }
 
 func (f *Folder) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
-	if f.mustWait.Load() {
+	if f.mustWait.Load() || !f.fromMemory.TryLock() {
 		return dst, content.ErrWouldBlock
 	}
-	files, err := f.openFiles(id, true)
+	defer f.fromMemory.Unlock()
+	files, err := f.openFiles(id, true, func(_ string, open func() error) error { return open() })
 	if err == nil {
 		dst, err = content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}.AppendChunkProof(dst, chunk)
 		files.close()

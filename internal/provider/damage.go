@@ -119,7 +119,19 @@ func (s *Server) Suspects() []mesh.ItemID {
 // Lost reports whether the copy of an item is gone, has the wrong length, or
 // is still wrong where a read found it so. It reads no other bytes. An error
 // means that there is no telling, as when a disk is hung or not mounted.
+// It returns in time even then, and at once when the disk is known to be hung.
 func (s *Server) Lost(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
+	return orGiveUp(ctx, func() (bool, error) { return s.checkCopy(ctx, id, size) })
+}
+
+func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
+	if folder, ok := s.config.Store.(*Folder); ok {
+		if err := folder.hungUnder(ctx, id); err != nil {
+			return false, err
+		}
+	}
 	r, damaged := s.suspects.damage(id)
 	item, release, err := s.open(ctx, id, r)
 	if err == nil {

@@ -1,8 +1,10 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,15 +35,16 @@ const (
 // slowed or refused, and nothing but the length decides.
 func isDownload(r content.Range) bool { return r.Length > content.GroupSize }
 
-// disk admits the calls that may wait for a disk. A call that hangs keeps its
-// thread, so the lanes also bound the threads that a dead disk can take.
+// disk admits the calls that may wait for one mounted file system. A call that hangs
+// keeps its thread, so the lanes also bound the threads that a dead disk can take.
 type disk struct {
+	name             string // a mount point
 	small, downloads *lane
-	blocks, streams  *semaphore.Weighted
+	streams          *semaphore.Weighted
 }
 
-func newDisk() *disk {
-	return &disk{newLane(smallAtOnce), newLane(downloadAtOnce), semaphore.NewWeighted(maxBlocks), semaphore.NewWeighted(maxStreams)}
+func newDisk(name string) *disk {
+	return &disk{name, newLane(smallAtOnce), newLane(downloadAtOnce), semaphore.NewWeighted(maxStreams)}
 }
 
 func (d *disk) laneFor(r content.Range) *lane {
@@ -53,8 +56,10 @@ func (d *disk) laneFor(r content.Range) *lane {
 
 // hung returns an error if some call has been waiting for the disk too long.
 func (d *disk) hung() error {
-	if wait := max(d.small.longest(), d.downloads.longest()); wait > hungAfter {
-		return unavailable("the disk has not answered a read for %v", wait.Round(time.Second))
+	_, small := d.small.running()
+	_, download := d.downloads.running()
+	if wait := max(small, download); wait > hungAfter {
+		return unavailable("the disk at %s has not answered a read for %v", d.name, wait.Round(time.Second))
 	}
 	return nil
 }
@@ -73,7 +78,7 @@ func newLane(places int) *lane {
 	return l
 }
 
-// do runs call when a place is free. It gives up if none is for too long.
+// do runs call when a place is free. It gives up if none is for too long, or has been.
 func (l *lane) do(ctx context.Context, call func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -82,11 +87,12 @@ func (l *lane) do(ctx context.Context, call func() error) error {
 	select {
 	case place = <-l.free:
 	default:
+		stalled, _ := l.running()
 		select {
 		case place = <-l.free:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(stallLimit):
+		case <-time.After(stallLimit - stalled):
 			return unavailable("the disk had no time for this read in %v", stallLimit)
 		}
 	}
@@ -95,14 +101,14 @@ func (l *lane) do(ctx context.Context, call func() error) error {
 	return call()
 }
 
-// longest returns how long the oldest running call has taken so far.
-func (l *lane) longest() (wait time.Duration) {
+// running returns the least and the most that a place has been taken for so far.
+func (l *lane) running() (least, most time.Duration) {
+	now, least := time.Now().UnixNano(), time.Duration(math.MaxInt64)
 	for i := range l.began {
-		if began := l.began[i].Load(); began != 0 {
-			wait = max(wait, time.Since(time.Unix(0, began)))
-		}
+		wait := time.Duration(now - cmp.Or(l.began[i].Load(), now))
+		least, most = min(least, wait), max(most, wait)
 	}
-	return wait
+	return least, most
 }
 
 // queuedFile reads a file through a lane.
@@ -133,7 +139,7 @@ var blockPool = sync.Pool{New: func() any { return new([downloadBlock]byte) }}
 
 // readAhead returns a reader of file that fetches whole blocks, up to byte end.
 // Unlike the system's readahead, it goes through the lane.
-func (d *disk) readAhead(file io.ReaderAt, end uint64) (_ io.ReaderAt, release func()) {
+func (d *disks) readAhead(file io.ReaderAt, end uint64) (_ io.ReaderAt, release func()) {
 	if !d.blocks.TryAcquire(1) {
 		return file, func() {}
 	}

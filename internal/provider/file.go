@@ -44,6 +44,12 @@ func (f file) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
+func (f file) size() (uint64, error) {
+	var stat unix.Stat_t
+	_, err := uninterrupted(func() (int, error) { return 0, unix.Fstat(f.fd, &stat) })
+	return uint64(stat.Size), err
+}
+
 func (f file) close() {
 	if f != noFile {
 		_ = unix.Close(f.fd) // nothing was written
@@ -65,18 +71,23 @@ type itemFiles struct {
 	top        *content.Top
 }
 
-func (f *Folder) openFiles(id mesh.ItemID, cached bool) (itemFiles, error) {
-	data, err := openFile(f.path(content.ItemPath(id)), cached)
-	if err != nil {
-		return itemFiles{}, err
-	}
-	files := itemFiles{data: data, tree: noFile}
-	var stat unix.Stat_t
-	_, err = uninterrupted(func() (int, error) { return 0, unix.Fstat(data.fd, &stat) })
-	if files.size = uint64(stat.Size); err == nil && files.size > content.GroupSize {
-		if files.tree, err = openFile(f.path(content.TreePath(id)), cached); err == nil {
-			files.top, err = f.tops.load(files.tree, id, files.size)
+// openFiles opens an item's files. The work on each is handed to run, with its path.
+func (f *Folder) openFiles(id mesh.ItemID, cached bool, run func(path string, open func() error) error) (itemFiles, error) {
+	files, path := itemFiles{data: noFile, tree: noFile}, f.path(content.ItemPath(id))
+	err := run(path, func() (err error) {
+		if files.data, err = openFile(path, cached); err == nil {
+			files.size, err = files.data.size()
 		}
+		return err
+	})
+	if err == nil && files.size > content.GroupSize {
+		path = f.path(content.TreePath(id))
+		err = run(path, func() (err error) {
+			if files.tree, err = openFile(path, cached); err == nil {
+				files.top, err = f.tops.load(files.tree, id, files.size)
+			}
+			return err
+		})
 	}
 	if err != nil {
 		files.close()

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
@@ -23,11 +24,14 @@ import (
 // Folder is a Store on a local disk. Data hashed in place is a symbolic link.
 // Files are readable by all, so a stock web server can serve the same folder.
 type Folder struct {
-	root string
-	disk *disk
-	tops tops
+	root  string
+	disks *disks
+	tops  tops
 	// away is a link that led into an unmounted disk, if one has been met.
 	away atomic.Pointer[string]
+	// fromMemory is held by the one read that goes through no lane. Even memory can wait
+	// for a disk, as when opening asks a server. Others then take the lanes.
+	fromMemory sync.Mutex
 	// mustWait is set once the system has shown that it cannot read without waiting.
 	mustWait atomic.Bool
 }
@@ -48,7 +52,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, disk: newDisk(), tops: tops{kept: map[mesh.ItemID]*content.Top{}}}
+	f := &Folder{root: root, disks: newDisks(systemMounts), tops: tops{kept: map[mesh.ItemID]*content.Top{}}}
 	sweepScratch(f)
 	_ = durable.MkdirAll(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
@@ -75,22 +79,44 @@ func (f *Folder) lock() *flock.Flock { return flock.New(f.scratch(), flock.SetFl
 func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(asideDir + "/" + id.String()) }
 
 func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
-	lane := f.disk.laneFor(r)
-	var files itemFiles
-	if err := lane.do(ctx, func() (err error) {
-		files, err = f.openFiles(id, false)
-		return f.explainAbsence(id, err)
-	}); err != nil {
+	var on []*disk // the item's, and then its tree file's
+	files, err := f.openFiles(id, false, func(path string, open func() error) error {
+		holder, err := f.disks.holding(ctx, path)
+		if err != nil {
+			return err
+		}
+		on = append(on, holder)
+		return holder.small.do(ctx, func() error { return f.explainAbsence(id, open()) })
+	})
+	if err != nil {
 		return content.Item{}, nil, err
 	}
-	item := content.Item{Size: files.size, Data: queuedFile{ctx, lane, files.data}, Tree: queuedFile{ctx, lane, files.tree}, Top: files.top}
+	dataDisk, treeDisk := on[0], on[len(on)-1]
+	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), files.data}, Tree: queuedFile{ctx, treeDisk.laneFor(r), files.tree}, Top: files.top}
 	if !isDownload(r) {
 		return item, files.close, nil
 	}
-	data, release := f.disk.readAhead(item.Data, min(r.Offset+r.Length, files.size))
+	data, release := f.disks.readAhead(item.Data, min(r.Offset+r.Length, files.size))
 	item.Data = data
-	endStream := f.disk.stream(files.data)
+	endStream := dataDisk.stream(files.data)
 	return item, func() { endStream(); release(); files.close() }, nil
+}
+
+// hungUnder returns an error if an item or its tree file is on a disk that is hung.
+func (f *Folder) hungUnder(ctx context.Context, id mesh.ItemID) error {
+	if f.disks.hung() == nil {
+		return nil
+	}
+	for _, path := range []string{content.ItemPath(id), content.TreePath(id)} {
+		holder, err := f.disks.holding(ctx, f.path(path))
+		if err == nil {
+			err = holder.hung()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *Folder) openTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {

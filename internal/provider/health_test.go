@@ -106,7 +106,7 @@ func TestLinksIntoAnUnmountedDiskAreNotLosses(t *testing.T) {
 
 func TestAHungDiskIsNoticedAndTakesFewThreads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		disk, back := newDisk(), make(chan struct{})
+		disk, back := newDisk("/"), make(chan struct{})
 		var inDisk, refused atomic.Int32
 		var readers sync.WaitGroup
 		for i := range 1000 {
@@ -142,12 +142,12 @@ func (d fifoDisk) ReadAt(p []byte, _ int64) (int, error) {
 
 func TestDownloadsLeaveRoomOnTheDisk(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		disk, hardDisk := newDisk(), make(fifoDisk, 1)
+		disks, disk, hardDisk := newDisks(systemMounts), newDisk("/"), make(fifoDisk, 1)
 		ctx, stop := context.WithCancel(t.Context())
 		defer func() { stop(); time.Sleep(time.Second) }()
 		for range 500 {
 			go func() {
-				file, release := disk.readAhead(queuedFile{ctx, disk.downloads, hardDisk}, 1<<30)
+				file, release := disks.readAhead(queuedFile{ctx, disk.downloads, hardDisk}, 1<<30)
 				defer release()
 				_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(file, 0, 1<<30), make([]byte, content.GroupSize))
 			}()

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,7 +20,8 @@ import (
 // Store proves chunks. An absent item is fs.ErrNotExist, and a damaged one
 // content.ErrMismatch.
 type Store interface {
-	// AppendChunkProof never waits, and gives content.ErrWouldBlock instead.
+	// AppendChunkProof gives content.ErrWouldBlock rather than wait. If it waits all
+	// the same, it holds up other requests for a second at most.
 	AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error)
 	// AwaitChunkProof waits for the disk until ctx ends.
 	AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error)
@@ -28,8 +31,8 @@ type Store interface {
 type Server struct {
 	// Store returns the store that is served under a base path, or nil to ignore the request.
 	Store func(base []byte) Store
-	// MaxWaiting caps the requests that wait for the disk. Further ones are
-	// ignored, so their readers turn to connections.
+	// MaxWaiting caps the requests that wait for the disk. A further one ends
+	// the oldest unanswered, so those for a hung disk cannot keep out the rest.
 	MaxWaiting int
 	// Patience is how long one may wait.
 	Patience time.Duration
@@ -40,9 +43,18 @@ type Server struct {
 	socket  *net.UDPConn
 	cookies cookies
 	workers sync.WaitGroup
+	// steps counts the reading goroutine's calls of the store and their returns, so
+	// it is odd during a call. Whoever makes it even again reads the socket from then on.
+	steps atomic.Uint64
 
 	mu      sync.Mutex
-	waiting map[readName]bool
+	waiting map[readName]*list.Element
+	line    list.List // of waiter, oldest first
+}
+
+type waiter struct {
+	name   readName
+	cancel context.CancelFunc
 }
 
 type readName struct {
@@ -65,24 +77,46 @@ func Listen(ctx context.Context, address string) (*net.UDPConn, error) {
 	return socket, nil
 }
 
+// stuckAfter is how often a Server looks whether a call of the store has hung.
+const stuckAfter = 500 * time.Millisecond
+
 // Serve answers until ctx ends or the socket fails, and closes the socket. Call it once.
 func (s *Server) Serve(ctx context.Context, socket *net.UDPConn) error {
-	s.socket, s.waiting = socket, map[readName]bool{}
+	s.socket, s.waiting = socket, map[readName]*list.Element{}
 	defer s.workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	closed := make(chan struct{})
-	context.AfterFunc(ctx, func() { _ = socket.Close(); close(closed) })
+	defer socket.Close()
+	serving, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	read := func() {
+		if err := s.read(serving); err != nil {
+			fail(err)
+		}
+	}
+	s.workers.Go(read)
+	for before, looks := uint64(0), time.Tick(stuckAfter); ; {
+		select {
+		case <-serving.Done():
+			if ctx.Err() != nil {
+				return nil
+			}
+			return context.Cause(serving)
+		case <-looks:
+		}
+		if before%2 == 1 && s.steps.CompareAndSwap(before, before+1) {
+			s.workers.Go(read)
+		}
+		before = s.steps.Load()
+	}
+}
+
+// read answers requests until the socket fails, or another goroutine has taken it over.
+func (s *Server) read(ctx context.Context) error {
 	in, control, out := make([]byte, requestHead+mesh.MaxAddress*3), make([]byte, 64), make([]byte, 0, wide)
 	for {
-		n, controlLength, _, from, err := socket.ReadMsgUDPAddrPort(in, control)
-		if ctx.Err() != nil {
-			<-closed
-			return nil
-		} else if err != nil {
+		n, controlLength, _, from, err := s.socket.ReadMsgUDPAddrPort(in, control)
+		if err != nil || !s.take(ctx, in[:n], caller{from: from, control: replyControl(control[:controlLength])}, out) {
 			return err
 		}
-		s.take(ctx, in[:n], caller{from: from, control: replyControl(control[:controlLength])}, out)
 	}
 }
 
@@ -93,52 +127,66 @@ type caller struct {
 	store   Store
 }
 
-// take answers one datagram, with out as scratch space, and never waits.
-func (s *Server) take(ctx context.Context, in []byte, c caller, out []byte) {
+// take answers one datagram, with out as scratch space. It reports false if the
+// store took so long that another goroutine has taken over the socket.
+func (s *Server) take(ctx context.Context, in []byte, c caller, out []byte) (goOn bool) {
 	req, ok := parseRequest(in)
 	if !ok {
-		return
+		return true
 	}
 	if c.store = s.Store(req.base); c.store == nil || s.Lose != nil && s.Lose(c.store, len(in)) {
-		return
+		return true
 	}
 	// Until the address is proven, the only answer is shorter than the request.
 	if req.cookie, ok = s.cookies.check(time.Now(), c.from.Addr(), req.cookie); !ok {
 		_ = s.send(c, appendHead(out, kindCookie, req.tag, req.cookie))
-		return
+		return true
 	}
 	name := readName{c.from.Addr(), req.tag}
 	s.mu.Lock()
-	repeated, full := s.waiting[name], len(s.waiting) >= s.MaxWaiting
+	_, repeated := s.waiting[name]
 	s.mu.Unlock()
 	if repeated {
 		_ = s.send(c, appendHead(out, kindWorking, req.tag, req.cookie))
-		return
+		return true
 	}
+	step := s.steps.Add(1)
 	whole, err := c.store.AppendChunkProof(out[:pieceHead], req.item, req.chunk)
-	if !errors.Is(err, content.ErrWouldBlock) {
-		s.reply(c, req, whole, err)
-	} else if !full {
+	goOn = s.steps.CompareAndSwap(step, step+1)
+	if errors.Is(err, content.ErrWouldBlock) {
 		s.await(ctx, name, c, req)
+	} else {
+		s.reply(c, req, whole, err)
 	}
+	return goOn
 }
 
 // await answers once the disk has. Until then the request is not served again.
 func (s *Server) await(ctx context.Context, name readName, c caller, req request) {
 	c.control, req.base = slices.Clone(c.control), nil
+	ctx, cancel := context.WithTimeout(ctx, s.Patience)
 	s.mu.Lock()
-	s.waiting[name] = true
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	place := s.line.PushBack(waiter{name, cancel})
+	if s.waiting[name] = place; s.line.Len() > s.MaxWaiting {
+		s.dismiss(s.line.Front())
+	}
 	s.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, s.Patience)
-		defer cancel()
 		if whole, err := c.store.AwaitChunkProof(ctx, make([]byte, pieceHead), req.item, req.chunk); ctx.Err() == nil {
 			s.reply(c, req, whole, err)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.waiting, name)
+		s.dismiss(place)
 	})
+}
+
+// dismiss ends a request's wait, if it has not ended. The caller holds mu.
+func (s *Server) dismiss(place *list.Element) {
+	w := s.line.Remove(place).(waiter)
+	if w.cancel(); s.waiting[w.name] == place {
+		delete(s.waiting, w.name)
+	}
 }
 
 // reply sends the store's result. Whole is room for a piece's head, and then the proof.
