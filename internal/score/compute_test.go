@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/lab/day"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
@@ -57,19 +58,9 @@ func (c *chain) heldBy(p mesh.ProviderID) (held []mesh.ItemID) {
 	return held
 }
 
-// ticketsFor returns as many tickets as a working auditor would have.
-func ticketsFor(results batch.Results) batch.Set {
-	passed := results.PassedRuns()
-	tickets := make([]int, passed/challenge.Odds(passed))
-	for i := range tickets {
-		tickets[i] = i
-	}
-	return batch.NewSet(tickets)
-}
-
 // sign returns a batch for the next epoch.
 func (c *chain) sign(seat, slot int, seq uint64, results batch.Results) *batch.Batch {
-	body := batch.Body{Results: results, Evidence: batch.Evidence{Tickets: ticketsFor(results)}}
+	body := batch.Body{Results: results, Evidence: batch.Evidence{Tickets: day.Tickets(results)}}
 	h := batch.Header{Epoch: c.last.Epoch + 1, Slot: mesh.Slot(slot), Author: mesh.AuditorID(seat), Catalog: seq}
 	return batch.Sign(c.Auditors[seat], c.last.Mesh, h, body)
 }

@@ -1,0 +1,177 @@
+// Command standin measures one real auditor of a full-scale mesh on one machine.
+//
+// The auditor has a core to itself, and makes every challenge of one-minute epochs
+// against a farm. A chorus plays its 299 peers over real connections. Run it on four
+// cores or more:
+//
+//	go run ./internal/lab/standin -day bad -dir /tmp/standin -core 0
+//
+// It leaves out rounds of agreement after the first, clients, re-runs of jobs, and
+// what a network costs the kernel beyond loopback.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/lab/day"
+	"github.com/auditmesh/auditmesh/internal/lab/farm"
+	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A seventh of the full catalog, with the same 58,000 runs.
+const calmScenario = `
+auditors: 300
+providers: 40000
+items: 1620000
+large_percent: 0.05
+epochs: 1
+epoch: 60s
+farms: 1
+params: {placements_per_run: 243}
+provider_groups: {shy: 2000, holed: 800, dead: 1200, flaky: 8000, giant: 1}
+largest: giant
+`
+
+const badActs = `acts:
+  - {do: drop, providers: shy}
+  - {do: lose, providers: holed, percent: 10, how: silence}
+  - {do: drop, providers: dead}
+  - {do: drop, providers: flaky, percent: 1}
+  - {do: drop, providers: giant}
+`
+
+// warmUp is the time for the farm to start and the chorus to connect.
+const warmUp = 12 * time.Second
+
+var days = map[string]day.Day{
+	"calm":   {Jobs: 21_000},
+	"bad":    {Bad: true, Jobs: 63_000, Losses: 20_000},
+	"limits": {Bad: true, Worst: true, Jobs: 63_000, Losses: 20_000},
+}
+
+var (
+	dayName = flag.String("day", "bad", "calm, bad, or limits, on which liars take all the memory that they can")
+	dir     = flag.String("dir", "out/standin", "folder for the catalog, which later runs reuse, and for logs and profiles")
+	core    = flag.String("core", "0", "the auditor's core, which this process should not use")
+	port    = flag.Int("port", 10000, "lowest of the 1,000 ports to use")
+	epochs  = flag.Int("epochs", 3, "epochs to run")
+	profile = flag.String("profile", "", "profile the auditor: close, epoch or heap")
+	part    = flag.String("role", "", "for the processes that this one starts")
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	run := supervise
+	if *part != "" {
+		run = play
+	}
+	if err := run(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "standin:", err)
+		os.Exit(1)
+	}
+}
+
+// supervise runs the chorus, and starts the farm and the auditor.
+func supervise(ctx context.Context) error {
+	d, known := days[*dayName]
+	if !known {
+		return fmt.Errorf("no day is named %q", *dayName)
+	}
+	w, founding, err := found(d)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	g := w.Genesis(founding)
+	if err := os.WriteFile(filepath.Join(runDir(), world.GenesisFile), g.Encode(), 0o644); err != nil {
+		return err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	farmer := exec.CommandContext(ctx, self, append(os.Args[1:], "-role=farm")...)
+	subject := exec.CommandContext(ctx, "taskset", append([]string{"-c", *core, self, "-role=auditor"}, os.Args[1:]...)...)
+	subject.Stdout, subject.Stderr, farmer.Stderr = os.Stdout, os.Stderr, os.Stderr
+	if err := errors.Join(farmer.Start(), subject.Start()); err != nil {
+		return err
+	}
+	go func() {
+		if err := runChorus(ctx, w, g, founding, d); err != nil {
+			fmt.Fprintln(os.Stderr, "chorus:", err)
+			stop()
+		}
+	}()
+	err = subject.Wait()
+	stop()
+	_ = farmer.Wait() // it was killed
+	return err
+}
+
+func runDir() string { return filepath.Join(*dir, "run") }
+
+// found prepares the run's folder, with the catalog in the auditor's.
+func found(d day.Day) (*world.World, *catalog.Version, error) {
+	text := calmScenario
+	if d.Bad {
+		text += badActs
+	}
+	s, err := scenario.Parse([]byte(text))
+	if err := errors.Join(err, os.RemoveAll(runDir()), os.MkdirAll(runDir(), 0o755)); err != nil {
+		return nil, nil, err
+	}
+	local := []string{"127.0.0.1"}
+	plan := world.Plan{Hosts: world.Hosts{Auditors: local, Providers: local, Clients: local, Port: *port, Allow: fetch.Loopback}, Slow: 1}
+	w := world.New(s, plan.Hosts, time.Now())
+	kept := filepath.Join(*dir, "catalog-"+w.CatalogKey())
+	store, err := catalog.Open(kept)
+	if err != nil {
+		return nil, nil, err
+	}
+	founding, err := store.Latest()
+	if err != nil {
+		draft, invalid := w.Founding()
+		if founding, err = store.Commit(world.ArchiveKey(), draft); errors.Join(invalid, err) != nil {
+			return nil, nil, errors.Join(invalid, err)
+		}
+	}
+	if err := os.CopyFS(filepath.Join(runDir(), "data", auditor.CatalogDir), os.DirFS(kept)); err != nil {
+		return nil, nil, err
+	}
+	plan.Start = time.Now().Add(warmUp)
+	return world.New(s, plan.Hosts, plan.Start), founding, plan.Save(runDir(), []byte(text))
+}
+
+// play is the farm's process or the auditor's.
+func play(ctx context.Context) error {
+	w, _, worldErr := world.Load(runDir())
+	g, genesisErr := mesh.LoadGenesis(filepath.Join(runDir(), world.GenesisFile))
+	if err := errors.Join(worldErr, genesisErr); err != nil {
+		return err
+	}
+	if *part == "auditor" {
+		return runSubject(ctx, w, g)
+	}
+	log, err := record.Open(runDir(), "farm")
+	if err != nil {
+		return err
+	}
+	return farm.Run(ctx, w, g, 0, log)
+}

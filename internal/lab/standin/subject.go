@@ -1,0 +1,129 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/metrics"
+	"runtime/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	sampleEvery = 50 * time.Millisecond
+	// closeLead is how long before cutoff a profile of the close begins.
+	closeLead = 1500 * time.Millisecond
+)
+
+// A subject is the real auditor, which has the last seat. It prints a line for each verdict.
+type subject struct {
+	schedule mesh.Schedule
+	done     context.CancelFunc
+	self     procfs.Proc
+
+	mu           sync.Mutex
+	handle       auditor.Handle
+	steps        string // of the epoch that is closing
+	peak         uint64
+	cpu          float64 // at the last verdict, as are the counts
+	made, unmade uint64
+}
+
+func runSubject(ctx context.Context, w *world.World, g *mesh.Genesis) error {
+	log, err := os.Create(filepath.Join(runDir(), "auditor.log"))
+	if err != nil {
+		return err
+	}
+	s, id := &subject{schedule: g.Schedule}, mesh.AuditorID(w.Auditors-1)
+	if s.self, err = procfs.Self(); err != nil {
+		return err
+	}
+	ctx, s.done = context.WithDeadline(ctx, g.Schedule.Start(mesh.Epoch(*epochs)+2))
+	defer s.done()
+	go s.sample(ctx)
+	go s.profile(ctx)
+	_, secret := meshtest.Auditor(id)
+	return auditor.Run(ctx, auditor.Config{
+		Genesis: g, Secret: secret, DataDir: filepath.Join(runDir(), "data"), Allow: w.Hosts.Allow,
+		PeerListen: w.Peer(id).Listen(), HTTPListen: w.HTTP(id).Listen(), AdminListen: w.Admin(id).Listen(),
+		Log: slog.New(slog.NewTextHandler(log, nil)),
+	}, auditor.Seams{Observe: s.observe, Started: s.started})
+}
+
+func (s *subject) started(h auditor.Handle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.handle = h
+}
+
+// sample keeps the peak of resident memory, apart from mapped files.
+func (s *subject) sample(ctx context.Context) {
+	for wait.For(ctx, sampleEvery) {
+		pages, _ := s.self.Statm()
+		s.mu.Lock()
+		s.peak = max(s.peak, (pages.Resident-pages.Shared)*uint64(os.Getpagesize()))
+		s.mu.Unlock()
+	}
+}
+
+func (s *subject) observe(e auditor.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	after := e.Time.Sub(s.schedule.Cutoff(e.Epoch)).Seconds()
+	switch e.Step {
+	case auditor.Sealed, auditor.Decided, auditor.RootSigned:
+		s.steps += fmt.Sprintf("%s %.2f, ", e.Step, after)
+	case auditor.Computed:
+		s.steps += fmt.Sprintf("computed %.2f in %.2f, ", after, e.Took.Seconds())
+	case auditor.Final:
+		stat, _ := s.self.Stat()
+		counts := s.handle.Audit()
+		made := counts.Passed + counts.NoAnswer + counts.BadData
+		fmt.Printf("epoch %d: %sfinal %.2f s after cutoff; %.1f s of processor; %d challenges, %d not made; peak %d MB\n",
+			e.Epoch, s.steps, after, stat.CPUTime()-s.cpu, made-s.made, counts.NotAsked-s.unmade, s.peak/1e6)
+		s.steps, s.peak, s.cpu, s.made, s.unmade = "", 0, stat.CPUTime(), made, counts.NotAsked
+		if int(e.Epoch) == *epochs {
+			pprof.StopCPUProfile()
+			s.done()
+		}
+	}
+}
+
+// profile covers the last epoch or its close, or else the heap at its largest.
+func (s *subject) profile(ctx context.Context) {
+	file, last := filepath.Join(*dir, *profile+".prof"), mesh.Epoch(*epochs)
+	if *profile == "heap" {
+		profileHeap(ctx, file)
+	} else if from, asked := map[string]time.Time{"close": s.schedule.Cutoff(last).Add(-closeLead), "epoch": s.schedule.Cutoff(last - 1)}[*profile]; asked && wait.Until(ctx, from) {
+		if out, err := os.Create(file); err == nil {
+			_ = pprof.StartCPUProfile(out) // it is the only one
+		}
+	}
+}
+
+func profileHeap(ctx context.Context, file string) {
+	runtime.MemProfileRate = 32 << 10
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for peak := uint64(0); wait.For(ctx, sampleEvery); {
+		if metrics.Read(live); live[0].Value.Uint64() > peak+peak/50 {
+			peak = live[0].Value.Uint64()
+			runtime.GC() // a profile lags by one collection
+			var heap bytes.Buffer
+			_ = pprof.WriteHeapProfile(&heap)
+			_ = os.WriteFile(file, heap.Bytes(), 0o644)
+		}
+	}
+}
