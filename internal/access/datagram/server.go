@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -42,6 +41,7 @@ type Server struct {
 
 	socket  *net.UDPConn
 	cookies cookies
+	backlog backlog // belongs to the reading goroutine
 	workers sync.WaitGroup
 	// steps counts the reading goroutine's calls of the store and their returns, so
 	// it is odd during a call. Whoever makes it even again reads the socket from then on.
@@ -110,12 +110,25 @@ func (s *Server) Serve(ctx context.Context, socket *net.UDPConn) error {
 }
 
 // read answers requests until the socket fails, or another goroutine has taken it over.
+// It empties the socket before it serves, so that it knows a repeat from a new request.
 func (s *Server) read(ctx context.Context) error {
-	in, control, out := make([]byte, requestHead+mesh.MaxAddress*3), make([]byte, 64), make([]byte, 0, wide)
+	in, out := newIntake(s.socket), make([]byte, 0, wide)
 	for {
-		n, controlLength, _, from, err := s.socket.ReadMsgUDPAddrPort(in, control)
-		if err != nil || !s.take(ctx, in[:n], caller{from: from, control: replyControl(control[:controlLength])}, out) {
+		full, err := in.receive(s.backlog.empty(), func(b []byte, c caller) { s.admit(in.now, b, c, out) })
+		if err != nil {
 			return err
+		}
+		turn := servedPerLook
+		if full { // there is more, but a flood must not stop all answers
+			turn = 1
+		}
+		for range turn {
+			next, ok := s.backlog.pop(in.now)
+			if !ok {
+				break
+			} else if !s.serve(ctx, next, out) {
+				return nil
+			}
 		}
 	}
 }
@@ -123,38 +136,43 @@ func (s *Server) read(ctx context.Context) error {
 // caller is where a request's answers go.
 type caller struct {
 	from    netip.AddrPort
-	control []byte // makes them leave from the address that was asked
+	control control // makes them leave from the address that was asked
 	store   Store
 }
 
-// take answers one datagram, with out as scratch space. It reports false if the
-// store took so long that another goroutine has taken over the socket.
-func (s *Server) take(ctx context.Context, in []byte, c caller, out []byte) (goOn bool) {
+// admit takes one datagram into the backlog, unless it needs no store. Out is scratch space.
+func (s *Server) admit(now time.Time, in []byte, c caller, out []byte) {
 	req, ok := parseRequest(in)
 	if !ok {
-		return true
+		return
 	}
 	if c.store = s.Store(req.base); c.store == nil || s.Lose != nil && s.Lose(c.store, len(in)) {
-		return true
+		return
 	}
 	// Until the address is proven, the only answer is shorter than the request.
-	if req.cookie, ok = s.cookies.check(time.Now(), c.from.Addr(), req.cookie); !ok {
+	if req.cookie, ok = s.cookies.check(now, c.from.Addr(), req.cookie); !ok {
 		_ = s.send(c, appendHead(out, kindCookie, req.tag, req.cookie))
-		return true
+		return
 	}
-	name := readName{c.from.Addr(), req.tag}
 	s.mu.Lock()
-	_, repeated := s.waiting[name]
+	_, repeated := s.waiting[readName{c.from.Addr(), req.tag}]
 	s.mu.Unlock()
-	if repeated {
+	if req.base = nil; repeated {
 		_ = s.send(c, appendHead(out, kindWorking, req.tag, req.cookie))
-		return true
+	} else {
+		s.backlog.push(admitted{req, c, now})
 	}
+}
+
+// serve answers one request, with out as scratch space. It reports false if the
+// store took so long that another goroutine has taken over the socket.
+func (s *Server) serve(ctx context.Context, a admitted, out []byte) (goOn bool) {
+	c, req := a.caller, a.request
 	step := s.steps.Add(1)
 	whole, err := c.store.AppendChunkProof(out[:pieceHead], req.item, req.chunk)
 	goOn = s.steps.CompareAndSwap(step, step+1)
 	if errors.Is(err, content.ErrWouldBlock) {
-		s.await(ctx, name, c, req)
+		s.await(ctx, a.name(), c, req)
 	} else {
 		s.reply(c, req, whole, err)
 	}
@@ -163,7 +181,6 @@ func (s *Server) take(ctx context.Context, in []byte, c caller, out []byte) (goO
 
 // await answers once the disk has. Until then the request is not served again.
 func (s *Server) await(ctx context.Context, name readName, c caller, req request) {
-	c.control, req.base = slices.Clone(c.control), nil
 	ctx, cancel := context.WithTimeout(ctx, s.Patience)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -216,6 +233,6 @@ func (s *Server) send(c caller, b []byte) error {
 	if s.Lose != nil && s.Lose(c.store, len(b)) {
 		return nil
 	}
-	_, _, err := s.socket.WriteMsgUDPAddrPort(b, c.control, c.from)
+	_, _, err := s.socket.WriteMsgUDPAddrPort(b, c.control.bytes[:c.control.length], c.from)
 	return err
 }
