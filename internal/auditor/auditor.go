@@ -28,6 +28,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/challenge/route"
@@ -128,7 +129,7 @@ type node struct {
 	deferred *batch.Batch // taken from own by a session, and not yet submitted
 	clock    clockGuard   // only the runner's goroutine touches it
 	vouchers docket.Vouchers
-	tips     audit.Tips
+	tips     exam.Tips
 	modules  modules
 
 	records     *carry.Book

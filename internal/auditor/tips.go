@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 )
 
@@ -92,7 +92,7 @@ func senders(r *http.Request) []netip.Addr {
 }
 
 func answerTip(w http.ResponseWriter, err error) {
-	if errors.Is(err, audit.ErrFull) {
+	if errors.Is(err, exam.ErrFull) {
 		answer(w, http.StatusTooManyRequests, err.Error())
 		return
 	}

@@ -23,13 +23,13 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		}
 		s.runs.report(run, m.challenges, result)
 		if result.Passes > 0 {
-			d.notePass(s, s.plan.Provider(run))
+			d.exams.Passed(s.Epoch, s.plan.Provider(run))
 		}
 	}
 	passed := body.Results.PassedRuns()
 	body.Tickets, d.reaching = s.tickets(results, passed), 2*passed > len(results)
 	body.Idle = d.idleSeats(s.term)
-	body.Claims = d.agenda.Raise(d.occasion(s.term, s.Slot), d.rand.IntN(len(s.Charter.Roster)), d.rank)
+	body.Claims = d.exams.Raise(d.slotOf(s.term, s.Origin))
 	d.stats.Claims += uint64(len(body.Claims))
 	if d.Watch != nil {
 		body.Suspects = d.Watch.Suspects()
@@ -37,7 +37,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 
 	left := func() int { return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.Encode())-countBytes) }
 	body.Jobs = d.recordsFor(s, left()-batch.VoteBytes(s.Charter))
-	body.Admissions = d.admissionsFor(s, left()-batch.VoteBytes(s.Charter)/2)
+	body.Admissions = d.exams.Admissions(d.slotOf(s.term, s.Origin), left()-batch.VoteBytes(s.Charter)/2)
 	room := left()
 	body.Votes = d.agenda.Votes(s.plan, s.seed, room*3/4)
 	body.ShutOut = d.shutOutReports(s.term, room/4/3) // a position takes at most 3 bytes

@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -65,8 +66,8 @@ type Setup struct {
 	// MaxInFlight caps the reads that await an answer. 0 means the default.
 	MaxInFlight int
 	// Tips holds what others have said of lost copies. If it is nil, there are none.
-	Tips *Tips
-	// LeastReads replaces DefaultLeastReads, for a simulation of part of a large mesh.
+	Tips *exam.Tips
+	// LeastReads replaces exam.DefaultLeastReads, for a simulation of part of a large mesh.
 	LeastReads int
 }
 
@@ -81,10 +82,9 @@ type term struct {
 
 	runs    *runs
 	tally   *tally
-	jobs    map[mesh.Hash]bool       // IDs seen in a batch
-	jobsBy  map[mesh.ProviderID]int  // the same, counted by provider
-	forgers map[mesh.AuditorID]bool  // carried a forged record
-	shutOut map[mesh.ProviderID]bool // those reported; false once one has answered again
+	jobs    map[mesh.Hash]bool      // IDs seen in a batch
+	jobsBy  map[mesh.ProviderID]int // the same, counted by provider
+	forgers map[mesh.AuditorID]bool // carried a forged record
 	peers   map[mesh.AuditorID]*spotChecks
 	idle    map[mesh.AuditorID]bool // those reported
 }
@@ -110,32 +110,30 @@ type Desk struct {
 	adopted uint64            // the newest catalog version that a verdict has adopted
 	newest  challenge.Catalog // that one, or the last that was at hand; nil before any
 
-	agenda    *agenda.Agenda
-	allowance allowance
-	exams     exams
-	conduct   conduct
-	reruns    jobQueue
-	sweeps    map[mesh.ProviderID]*sweep
-	servedIn  map[mesh.ProviderID]uint64     // the slotNumber in which an exam was last served
-	reaching  bool                           // most runs passed in the slot that was last closed
-	shutOut   map[mesh.ProviderID]mesh.Epoch // found in that epoch, and not yet reported
-	idle      map[mesh.AuditorID]bool        // found, and not yet reported
+	agenda   *agenda.Agenda
+	exams    *exam.Examiner
+	reruns   jobQueue
+	reaching bool                    // most runs passed in the slot that was last closed
+	idle     map[mesh.AuditorID]bool // found, and not yet reported
 }
 
 // NewDesk returns a desk that has heard nothing.
 func NewDesk(setup Setup) *Desk {
 	setup.ExtraPerSecond = cmp.Or(setup.ExtraPerSecond, DefaultExtraPerSecond)
 	setup.Records = cmp.Or(setup.Records, carry.New(setup.Genesis.Schedule))
-	setup.Tips, setup.LeastReads = cmp.Or(setup.Tips, new(Tips)), cmp.Or(setup.LeastReads, DefaultLeastReads)
-	return &Desk{
+	setup.Tips, setup.LeastReads = cmp.Or(setup.Tips, new(exam.Tips)), cmp.Or(setup.LeastReads, exam.DefaultLeastReads)
+	d := &Desk{
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: agenda.New(setup.Genesis.ID(), setup.Vouchers),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		exams:    exams{busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}},
-		conduct:  conduct{trouble: map[mesh.ProviderID]*trouble{}},
-		sweeps:   map[mesh.ProviderID]*sweep{}, servedIn: map[mesh.ProviderID]uint64{},
-		shutOut: map[mesh.ProviderID]mesh.Epoch{}, idle: map[mesh.AuditorID]bool{},
+		idle:     map[mesh.AuditorID]bool{},
 	}
+	d.exams = exam.New(exam.Setup{
+		Schedule: setup.Genesis.Schedule, Agenda: d.agenda, Tips: setup.Tips, LeastReads: setup.LeastReads,
+		Released: d.released, FailedPercent: d.failedPercent, RecheckJob: d.recheckJob, Note: d.note,
+		Down: func(p mesh.ProviderID) bool { return d.now.tally.down(p) },
+	})
+	return d
 }
 
 // Learn takes a verdict and the state that docket.Load found in it.
@@ -172,6 +170,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	d.reseed(origin)
 	d.agenda.BeginSlot(epoch)
 	d.slot = slot
+	d.exams.Enter(d.slotOf(t, origin))
 	d.openNewest(epoch)
 	d.hearEarly()
 	if d.signed[origin] != nil {
@@ -181,8 +180,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
 	d.stats.Contests += uint64(len(contests))
 	quotas := t.runs.allot(slot, schedule.Slots, contests, int(schedule.SlotLength().Seconds()*float64(d.ExtraPerSecond)))
-	d.allowance.reset(t.plan, quotas)
-	d.openExams(schedule.SlotStart(epoch, slot))
+	d.exams.Open(func(run int) int { return int(quotas[run].challenges) })
 	return d.newSheet(origin, quotas), nil
 }
 
@@ -191,7 +189,7 @@ func (d *Desk) begin(epoch mesh.Epoch, view View) error {
 	t := &term{
 		View: view, others: map[uint64]*challenge.Plan{}, clients: job.ClientsOf(view.Charter),
 		jobs: map[mesh.Hash]bool{}, jobsBy: map[mesh.ProviderID]int{}, forgers: map[mesh.AuditorID]bool{},
-		shutOut: map[mesh.ProviderID]bool{}, peers: map[mesh.AuditorID]*spotChecks{}, idle: map[mesh.AuditorID]bool{},
+		peers: map[mesh.AuditorID]*spotChecks{}, idle: map[mesh.AuditorID]bool{},
 	}
 	for _, secret := range d.Secrets {
 		public := secret.Public()
@@ -256,7 +254,9 @@ func (d *Desk) Hear(b *batch.Batch) {
 func (d *Desk) take(t *term, b *batch.Batch) {
 	under := cmp.Or(t, d.now)
 	d.agenda.Hear(under.plan, under.Charter.Roster, b)
-	d.exams.fresh = d.exams.fresh || len(b.Claims) > 0
+	if len(b.Claims) > 0 {
+		d.exams.Heard()
+	}
 	if t == nil {
 		return
 	}

@@ -88,9 +88,6 @@ func (s *Sheet) redrawn(results []batch.Result) batch.RedrawList {
 	return batch.NewRedrawList(list)
 }
 
-// gone reports whether a copy is released or known to be lost.
-func (d *Desk) gone(t batch.Target) bool { return d.agenda.Lost(t) || d.released(t) }
-
 // released reports whether the newest adopted catalog version no longer has a
 // copy that the epoch's plan has.
 func (d *Desk) released(t batch.Target) bool {
@@ -110,10 +107,7 @@ func (d *Desk) learnLosses(epoch mesh.Epoch, adopted uint64, state *docket.State
 	d.adopted = adopted
 	d.openNewest(epoch + 1)
 	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.released(t) })
-	d.beginSweeps(epoch, state)
-	d.exams.fresh = true
-	clear(d.servedIn)
-	d.conduct.age()
+	d.exams.Learn(epoch, state)
 }
 
 // openNewest gets the newest adopted catalog version. While it is not at hand, the last one serves.

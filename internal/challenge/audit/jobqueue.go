@@ -1,9 +1,9 @@
 package audit
 
 import (
-	"container/heap"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
@@ -26,31 +26,32 @@ type Inquiry struct {
 	conclude func()
 }
 
-func (q *Inquiry) due() time.Time { return q.at }
+// Due returns when the re-run is to begin.
+func (q *Inquiry) Due() time.Time { return q.at }
 
 // Run does the work, on any goroutine. Hand the inquiry to Desk.Finish afterwards.
 func (q *Inquiry) Run(w World) { q.conclude = q.run(w) }
 
 // jobQueue is the re-runs.
 type jobQueue struct {
-	waiting waitingLine[*Inquiry]
+	waiting exam.Line[*Inquiry]
 	running bool
 }
 
 // schedule queues a re-run, and reports false if too many wait.
 func (d *Desk) schedule(q *Inquiry) bool {
-	fits := len(d.reruns.waiting) < maxWaitingJobs
+	fits := d.reruns.waiting.Len() < maxWaitingJobs
 	if fits {
-		heap.Push(&d.reruns.waiting, q)
+		d.reruns.waiting.Add(q)
 	}
 	return fits
 }
 
 // NextInquiry returns a re-run to start now, or nil.
 func (d *Desk) NextInquiry(now time.Time) *Inquiry {
-	d.handOut(now)
-	for !d.reruns.running && d.reruns.waiting.ripe(now, d.Genesis.Schedule) {
-		if q := heap.Pop(&d.reruns.waiting).(*Inquiry); !q.moot() {
+	d.exams.HandOut(now)
+	for !d.reruns.running && d.reruns.waiting.Ripe(now, d.Genesis.Schedule) {
+		if q := d.reruns.waiting.Take(); !q.moot() {
 			d.reruns.running = true
 			return q
 		}

@@ -86,9 +86,9 @@ const doubtedJobs = 8
 // the sampling of results, and those of doubted accusers from delaying others.
 func (d *Desk) hasRoomFor(c agenda.Case) bool {
 	if d.agenda.Doubted(c, d.now.plan.Epoch) {
-		return len(d.reruns.waiting) < doubtedJobs
+		return d.reruns.waiting.Len() < doubtedJobs
 	}
-	return len(d.reruns.waiting) < maxWaitingJobs/2
+	return d.reruns.waiting.Len() < maxWaitingJobs/2
 }
 
 func (d *Desk) recheckJob(c agenda.Case, at time.Time) {

@@ -2,16 +2,19 @@ package audit
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -94,7 +97,7 @@ func TestOwningUpStopsTheDrawsAndErasesNoFailure(t *testing.T) {
 			r.answer = func(_ int, t batch.Target) mesh.Outcome {
 				return outcomeIf(r.now().After(r.at(1, 2)) && slices.Contains(admission.Items, t.Item), mesh.BadData)
 			}
-			tips := new(Tips)
+			tips := new(exam.Tips)
 			r.adjust = func(seat int, c *Config) {
 				if seat == 3 {
 					c.Tips = tips
@@ -127,7 +130,7 @@ func TestTroubleIsNotLoss(t *testing.T) {
 		},
 		"the path drops large packets": func(r *rig) {
 			r.answer = func(_ int, t batch.Target) mesh.Outcome {
-				return outcomeIf(t.Provider == 0 && answerBytes(t) > 1400, mesh.NoAnswer)
+				return outcomeIf(t.Provider == 0 && content.SliceSize(t.Size, content.Range{Offset: t.Offset, Length: t.Length}) > 1400, mesh.NoAnswer)
 			}
 		},
 		"an item takes a fifth longer than the time to answer": func(r *rig) {
@@ -200,7 +203,7 @@ func TestOneReportOfDamageLeadsToTheProvidersOtherLosses(t *testing.T) {
 			}
 			return outcomeIf(lost, mesh.BadData)
 		}
-		tips := new(Tips)
+		tips := new(exam.Tips)
 		r.adjust = func(_ int, c *Config) { c.Tips = tips }
 		for _, item := range r.items[:2] { // the second report is false
 			_ = tips.Damaged(docket.ClaimOn(batch.Lost, batch.Target{Item: item.ID, Size: item.Size}.Around(item.Size-1, 1)))
@@ -256,4 +259,42 @@ func TestReleasedCopiesAreNeitherDrawnNorTakenForAShutOut(t *testing.T) {
 			t.Errorf("%d copies kept: %d failures, and %d claims or reports of a shut-out", kept, failures, shutOuts)
 		}
 	}
+}
+
+func TestReportedDamageReachesTheVerdictThroughAFloodOfFalseReports(t *testing.T) {
+	withRig(t, 1, 700, 1, func(r *rig) {
+		damaged := r.items[0]
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Item == damaged.ID && t.Offset+t.Length == t.Size, mesh.BadData)
+		}
+		tips, sent := new(exam.Tips), 0
+		r.adjust = func(seat int, c *Config) {
+			if seat == 0 {
+				c.Tips = tips
+			}
+		}
+		flood := func(reports int) {
+			for range reports {
+				item := r.items[sent%len(r.items)]
+				_ = tips.Damaged(docket.ClaimOn(batch.Lost, batch.Target{Item: item.ID, Size: item.Size}.Around(0, 1)),
+					netip.AddrFrom4([4]byte{192, 168, byte(sent >> 8), byte(sent)}))
+				sent++
+			}
+		}
+		flood(exam.MaxReports)
+		truth := docket.ClaimOn(batch.Lost, batch.Target{Item: damaged.ID, Size: damaged.Size}.Around(damaged.Size-1, 1))
+		if err := tips.Damaged(truth, netip.MustParseAddr("192.0.2.1")); err != nil {
+			r.t.Fatal(err)
+		}
+		r.startAll()
+		for range 3 { // one auditor takes it with a chance of a half in each of ten slots
+			for end := r.schedule.Cutoff(r.table.Epoch + 1); end.Sub(r.now()) > r.schedule.SlotLength(); time.Sleep(r.schedule.SlotLength()) {
+				flood(50)
+			}
+			r.verdict()
+		}
+		if lost := r.lostItems(); !slices.Equal(lost, []mesh.ItemID{damaged.ID}) {
+			r.t.Errorf("%d copies are marked lost, want only the damaged one", len(lost))
+		}
+	})
 }

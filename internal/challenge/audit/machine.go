@@ -156,9 +156,9 @@ func (m *Machine) Answer(now time.Time, id ReadID, outcome mesh.Outcome, data []
 			})
 		}
 	} else {
-		m.answerInquiry(f, Answer{outcome, data, now.Sub(f.began)})
+		m.answerInquiry(f, Answer{Outcome: outcome, Data: data, Took: now.Sub(f.began)})
 	}
-	f.slot, f.View, f.Tag = nil, nil, nil
+	f.slot, f.View, f.exam = nil, nil, nil
 	m.free = append(m.free, id)
 }
 
@@ -245,7 +245,7 @@ func (m *Machine) due(s *openSlot, now time.Time) []Ask {
 			break
 		}
 		// One that begins after the next slot has opened adds to that slot's load.
-		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) && (s == m.open[len(m.open)-1] || m.spend(ask.Provider)) {
+		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) && (s == m.open[len(m.open)-1] || m.exams.Spend(ask.Provider)) {
 			m.asks = append(m.asks, ask)
 		}
 	}

@@ -3,15 +3,15 @@ package audit
 import (
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Kind is why a read is made.
 type Kind uint8
 
 // The kinds of read. The first three are challenges, and count towards a
-// provider's failure rate. The others belong to inquiries.
+// provider's failure rate. The others are the purposes of exams, in their order.
 const (
 	Planned Kind = iota
 	MakeUp
@@ -36,13 +36,11 @@ type Read struct {
 	batch.Target
 	// Patience is how long the provider has to answer.
 	Patience time.Duration
-	// Tag tells the desk which inquiry the read belongs to.
-	Tag any
+	exam     *exam.Exam // nil for a challenge
 }
 
 // Answer is what a read met.
-type Answer struct {
-	Outcome mesh.Outcome
-	Data    []byte // of a pass; valid only during the call that takes it
-	Took    time.Duration
-}
+type Answer = exam.Answer
+
+// LoadFactor is how many reads of all kinds a provider may get in a slot, for each of its runs.
+const LoadFactor = exam.LoadFactor

@@ -394,7 +394,7 @@ func TestAWaitingFollowUpDoesNotKeepItsSlotInMemory(t *testing.T) {
 	s.Record(ask, mesh.NoAnswer, 0)
 	d.Close(s)
 	closed := weak.Make(s)
-	if runtime.GC(); closed.Value() != nil || len(d.exams.lanes[followUpLane].waiting) != 1 {
-		t.Errorf("the sheet is kept: %v; %d follow-ups wait", closed.Value() != nil, len(d.exams.lanes[followUpLane].waiting))
+	if runtime.GC(); closed.Value() != nil || !d.exams.Wanted(ask.Provider) {
+		t.Errorf("the sheet is kept: %v; a follow-up waits: %v", closed.Value() != nil, d.exams.Wanted(ask.Provider))
 	}
 }

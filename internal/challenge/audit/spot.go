@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -42,9 +43,7 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		return
 	}
 	d.rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
-	schedule := d.Genesis.Schedule
-	e := &exam{term: t, kind: SpotCheck, lane: spotLane, at: d.within(schedule.SlotStart(d.now.plan.Epoch, d.slot), schedule.SlotLength())}
-	e.begin = func() {
+	d.exams.SpotCheck(func(e *exam.Exam) {
 		if d.termOf(b.Epoch) == nil {
 			return
 		}
@@ -54,18 +53,18 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		fair := !slices.ContainsFunc(runs[:min(len(runs), ticketTries)], crowded)
 		runs = slices.DeleteFunc(runs, crowded)
 		if drawing := d.drawingOf(plan, b); drawing != nil && len(runs) > 0 {
-			e.testTickets(plan, drawing, b, runs[:min(len(runs), ticketTries)], fair)
+			e.Catalog = plan.Catalog
+			(&ticketTest{d, e, t, plan, drawing, b, fair}).try(runs[:min(len(runs), ticketTries)])
 		}
-	}
-	d.queue(e)
+	})
 }
 
 // idleRoom reports whether p has room for a read that finding its losses will not need.
 func (d *Desk) idleRoom(p mesh.ProviderID) bool {
-	if d.exams.followed[p]+d.agenda.Backlog(p) > 0 {
-		return d.spare(p) > LoadFactor
+	if d.exams.Wanted(p) {
+		return d.exams.Spare(p) > LoadFactor
 	}
-	return d.spare(p) > 0
+	return d.exams.Spare(p) > 0
 }
 
 // drawingOf returns the drawing of a peer's batch, or nil if that needs a catalog
@@ -85,40 +84,49 @@ func (d *Desk) drawingOf(plan *challenge.Plan, b *batch.Batch) *challenge.Drawin
 	return drawing
 }
 
-// testTickets judges the peer by the first of runs that can be read.
-func (e *exam) testTickets(plan *challenge.Plan, drawing *challenge.Drawing, b *batch.Batch, runs []int, fair bool) {
-	if e.spare(plan.Provider(runs[0])) <= 0 { // it has gone since the first try
+// ticketTest is one spot check.
+type ticketTest struct {
+	*Desk
+	exam    *exam.Exam
+	term    *term
+	plan    *challenge.Plan
+	drawing *challenge.Drawing
+	batch   *batch.Batch
+	fair    bool // its tickets were not chosen by their providers' room
+}
+
+// try judges the peer by the first of runs that can be read.
+func (t *ticketTest) try(runs []int) {
+	plan, b := t.plan, t.batch
+	if t.exams.Spare(plan.Provider(runs[0])) <= 0 { // it has gone since the first try
 		return
 	}
-	target, err := drawing.Target(runs[0], 0)
-	if e.note(err); err != nil {
+	target, err := t.drawing.Target(runs[0], 0)
+	if t.note(err); err != nil {
 		return
 	}
-	e.ask(target, e.term.Charter.Params.AnswerTime(), func(a Answer) {
-		checks := e.term.peers[b.Author]
+	t.exam.Ask(target, t.term.Charter.Params.AnswerTime(), func(a Answer) {
+		checks := t.term.peers[b.Author]
 		if checks == nil {
 			checks = &spotChecks{slot: mesh.MaxSlots}
-			e.term.peers[b.Author] = checks
+			t.term.peers[b.Author] = checks
 		}
 		peerReaching := 2*b.Results.PassedRuns() > plan.Runs()
 		switch {
-		case a.Outcome == mesh.Pass && plan.Ticket(drawing.Lot(runs[0], 0), a.Data).Wins(challenge.Odds(b.Results.PassedRuns())):
+		case a.Outcome == mesh.Pass && plan.Ticket(t.drawing.Lot(runs[0], 0), a.Data).Wins(challenge.Odds(b.Results.PassedRuns())):
 			checks.good++
 		case a.Outcome == mesh.Pass:
-			e.idle[b.Author] = true
+			t.idle[b.Author] = true
 		case len(runs) > 1:
-			e.testTickets(plan, drawing, b, runs[1:], fair)
-		case a.Outcome.Failed() && fair && e.reaching && peerReaching && checks.slot != e.slot:
+			t.try(runs[1:])
+		case a.Outcome.Failed() && t.fair && t.reaching && peerReaching && checks.slot != t.slot:
 			// Unless both reach most providers, they may be on two sides of a split.
-			checks.slot = e.slot
+			checks.slot = t.slot
 			if checks.unreadable++; checks.unreadable >= unreadableBatches && checks.good == 0 {
-				e.idle[b.Author] = true
+				t.idle[b.Author] = true
 			}
 		}
 	})
-	if plan != e.term.plan {
-		e.next.View = &View{Catalog: plan.Catalog, Charter: e.term.Charter, Listings: e.term.Listings}
-	}
 }
 
 // idleSeats returns those found idle that the epoch's batches do not name yet.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -31,7 +32,7 @@ const (
 	leastPlacementsPerRun = 100
 	// caseReads is an auditor's budget in a slot. The providers here stand for the
 	// troubled few of a full-scale mesh, whose plan has 58,000 runs.
-	caseReads = 58_000 * audit.InquiryPercent / 100
+	caseReads = 58_000 * exam.BudgetPercent / 100
 )
 
 // caseMesh is a mesh without a network. Each honest auditor is the product's

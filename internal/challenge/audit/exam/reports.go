@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"math/rand/v2"
@@ -15,8 +15,8 @@ import (
 // and the fullest gives way when room runs out. Sending more reports, or sending
 // them from more hosts of one network, takes nothing from other networks.
 
-// maxReports bounds the reports of damage that wait.
-const maxReports = 4096
+// MaxReports bounds the reports of damage that wait.
+const MaxReports = 4096
 
 // The lengths of the prefixes by which addresses are grouped.
 var (
@@ -65,7 +65,7 @@ func (t *reportTree) add(c batch.Claim, from []netip.Addr) bool {
 	}
 	leaf.claims = append(leaf.claims, c)
 	leaf.count(1)
-	if t.waiting <= maxReports {
+	if t.waiting <= MaxReports {
 		return true
 	}
 	fullest := t.fullest()

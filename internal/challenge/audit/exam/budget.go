@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -14,30 +14,30 @@ const LoadFactor = 3
 // One with no run has the allowance of one, so that a repair can be seen.
 type allowance []int32
 
-// reset begins a slot, and sets aside each run's quota of challenges.
-func (a *allowance) reset(plan *challenge.Plan, quotas []quota) {
+// reset begins a slot, and sets aside each run's challenges.
+func (a *allowance) reset(plan *challenge.Plan, challenges func(run int) int) {
 	*a = (*a)[:0]
 	for p := range mesh.ProviderID(plan.Providers()) {
 		*a = append(*a, int32(LoadFactor*max(1, plan.RunsOf(p))))
 	}
-	for run, q := range quotas {
-		(*a)[plan.Provider(run)] -= int32(q.challenges)
+	for run := range plan.Runs() {
+		(*a)[plan.Provider(run)] -= int32(challenges(run))
 	}
 }
 
 // room returns how many more reads p may get in this slot.
-func (d *Desk) room(p mesh.ProviderID) int {
-	for int(p) >= len(d.allowance) { // it is of a later catalog version than the plan
-		d.allowance = append(d.allowance, LoadFactor)
+func (x *Examiner) room(p mesh.ProviderID) int {
+	for int(p) >= len(x.allowance) { // it is of a later catalog version than the plan
+		x.allowance = append(x.allowance, LoadFactor)
 	}
-	return int(d.allowance[p])
+	return int(x.allowance[p])
 }
 
-// spend takes one read from p's allowance, and reports whether there was one.
-func (d *Desk) spend(p mesh.ProviderID) bool {
-	if d.room(p) == 0 {
+// Spend takes one read from p's allowance, and reports whether there was one.
+func (x *Examiner) Spend(p mesh.ProviderID) bool {
+	if x.room(p) == 0 {
 		return false
 	}
-	d.allowance[p]--
+	x.allowance[p]--
 	return true
 }

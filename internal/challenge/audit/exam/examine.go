@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"encoding/binary"
@@ -50,23 +50,23 @@ const (
 // already failed so many times, and since is the control after that: another copy
 // is served after the first failure, and between any two. A provider may stay silent
 // on what it has lost, so silence earns the same range again, never an easier one.
-func (e *exam) test(need standard, failed int, since control, done func(finding)) {
+func (e *Exam) test(need standard, failed int, since control, done func(finding)) {
 	enough := func(last mesh.Outcome, controlsToCome int) bool {
-		served, others := e.conduct.beside(e.target, e.agenda.Lost)
+		served, others := e.x.conduct.beside(e.target, e.x.Agenda.Lost)
 		if !need.metBy(failed+1, last, served+controlsToCome, others) {
 			return false
 		}
 		// A control that fails may mean that the provider's conduct has changed just now.
 		return !need.unaided && e.controls.failed == 0 || need.metBy(failed+1, last, e.controls.served+controlsToCome, e.controls.failed)
 	}
-	patience := e.term.Charter.Params.AnswerTime()
+	patience := e.x.answerTime()
 	lastSilence := !need.patient || enough(mesh.NoAnswer, 1)
 	if need.patient && lastSilence {
 		patience *= longPatience
 	}
-	e.ask(e.target, patience, func(a Answer) {
+	e.Ask(e.target, patience, func(a Answer) {
 		if a.Outcome == mesh.Pass {
-			e.conduct.noteCure(e.target)
+			e.x.conduct.noteCure(e.target)
 			done(served)
 			return
 		} else if !a.Outcome.Failed() {
@@ -78,8 +78,8 @@ func (e *exam) test(need standard, failed int, since control, done func(finding)
 			wanted = comparableServed
 		}
 		proved := func() bool { return (lastSilence || a.Outcome == mesh.BadData) && enough(a.Outcome, 0) }
-		if since >= wanted && proved() || e.onlyCopyRefused(e.target.Provider) {
-			e.conduct.noteLoss(e.target)
+		if since >= wanted && proved() || e.x.onlyCopyRefused(e.target.Provider) {
+			e.x.conduct.noteLoss(e.target)
 			done(lost)
 			return
 		}
@@ -90,7 +90,7 @@ func (e *exam) test(need standard, failed int, since control, done func(finding)
 			case c < wanted || failed+1 >= maxFailures:
 				done(nothing)
 			case atOnce && proved(): // or an outage may have ended in between
-				e.conduct.noteLoss(e.target)
+				e.x.conduct.noteLoss(e.target)
 				done(lost)
 			default:
 				e.test(need, failed+1, c, done)
@@ -101,22 +101,22 @@ func (e *exam) test(need standard, failed int, since control, done func(finding)
 
 // onlyCopyRefused reports whether p has one copy left, and has given only bad data for
 // a whole epoch. There is no control for that copy, so time must tell loss from an outage.
-func (d *Desk) onlyCopyRefused(p mesh.ProviderID) bool {
-	return d.conduct.refusedFor(p, d.slotNow()) >= d.Genesis.Schedule.Slots &&
-		d.now.plan.Holdings(p).Placements == uint64(d.agenda.Losses(p))+1
+func (x *Examiner) onlyCopyRefused(p mesh.ProviderID) bool {
+	return x.conduct.refusedFor(p, x.slotNow()) >= x.Schedule.Slots &&
+		x.now.Plan.Holdings(p).Placements == uint64(x.Agenda.Losses(p))+1
 }
 
 // control asks for other copies than the exam's until one is served. It also
 // tells whether that was the first, asked straight after the exam's last read.
-func (e *exam) control(tries int, done func(c control, atOnce bool)) {
+func (e *Exam) control(tries int, done func(c control, atOnce bool)) {
 	other, ok := e.otherCopy()
 	if !ok {
 		done(uncontrolled, false)
 		return
 	}
-	answer := e.term.Charter.Params.AnswerTime()
+	answer := e.x.answerTime()
 	prompt := max(answer/promptShare, min(leastPrompt, answer/2))
-	e.ask(other, answer, func(a Answer) {
+	e.Ask(other, answer, func(a Answer) {
 		if a.Outcome == mesh.Pass {
 			e.controls.served++
 		} else if a.Outcome.Failed() {
@@ -144,20 +144,23 @@ func answerBytes(t batch.Target) uint64 {
 
 // otherCopy draws a fresh range of another copy that the provider should serve,
 // and if it can, one whose answer is as long as that for the exam's range.
-func (e *exam) otherCopy() (best batch.Target, ok bool) {
+func (e *Exam) otherCopy() (best batch.Target, ok bool) {
+	if e.x.now.Plan.RunsOf(e.target.Provider) == 0 {
+		return best, false
+	}
 	want := answerBytes(e.target)
 	for range controlDraws {
-		t, err := e.term.plan.Draw(e.target.Provider, e.randomLot())
-		if e.note(err); err != nil {
+		t, err := e.x.now.Plan.Draw(e.target.Provider, e.x.randomLot())
+		if e.x.Note(err); err != nil {
 			break
 		}
-		if t.Item == e.target.Item || e.gone(t) {
+		if t.Item == e.target.Item || e.x.gone(t) {
 			continue
 		}
 		for chunks := uint64(1); chunks <= batch.MaxChunks && answerBytes(t) < want; chunks++ {
 			t = t.Around(min(t.Offset, t.Size-min(t.Size, chunks*batch.ChunkBytes)), chunks)
 		}
-		if answerBytes(t) >= want && !e.agenda.Claimed(t) {
+		if answerBytes(t) >= want && !e.x.Agenda.Claimed(t) {
 			return t, true
 		}
 		if !ok || answerBytes(t) > answerBytes(best) {
@@ -167,26 +170,26 @@ func (e *exam) otherCopy() (best batch.Target, ok bool) {
 	return best, ok
 }
 
-func (d *Desk) randomLot() (lot challenge.Lot) {
+func (x *Examiner) randomLot() (lot challenge.Lot) {
 	for i := 0; i < len(lot); i += 8 {
-		binary.LittleEndian.PutUint64(lot[i:], d.rand.Uint64())
+		binary.LittleEndian.PutUint64(lot[i:], x.now.Rand.Uint64())
 	}
 	return lot
 }
 
 // testRepair asks for the range that was lost, and for others that the provider
 // could not have known to fetch.
-func (e *exam) testRepair(done func(finding)) {
+func (e *Exam) testRepair(done func(finding)) {
 	t := e.target
-	ranges := []batch.Target{t, e.randomLot().Within(t)}
-	if thorough(len(e.term.Charter.Roster), e.term.plan.RunsOf(t.Provider)) {
-		ranges = append(ranges, e.randomLot().Within(t), t.Around(t.Size-1, 1))
+	ranges := []batch.Target{t, e.x.randomLot().Within(t)}
+	if thorough(e.x.auditors(), e.x.now.Plan.RunsOf(t.Provider)) {
+		ranges = append(ranges, e.x.randomLot().Within(t), t.Around(t.Size-1, 1))
 	}
 	e.askAll(ranges, done)
 }
 
-func (e *exam) askAll(ranges []batch.Target, done func(finding)) {
-	e.ask(ranges[0], e.term.Charter.Params.AnswerTime(), func(a Answer) {
+func (e *Exam) askAll(ranges []batch.Target, done func(finding)) {
+	e.Ask(ranges[0], e.x.answerTime(), func(a Answer) {
 		switch {
 		case a.Outcome.Failed():
 			done(lost)

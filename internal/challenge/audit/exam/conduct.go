@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"slices"
@@ -32,7 +32,7 @@ type trouble struct {
 	cured int
 	// refusedFrom is the slot from which the provider has given only bad data, if
 	// it has had refusedAfter passes to this day.
-	refusedFrom  uint64
+	refusedFrom  mesh.SlotNumber
 	refusedAfter uint32
 	refusing     bool
 }
@@ -50,7 +50,7 @@ func (c *conduct) passesOf(p mesh.ProviderID) *uint32 {
 	return &c.passes[p]
 }
 
-func (c *conduct) notePasses(p mesh.ProviderID, n int) { *c.passesOf(p) += uint32(n) }
+func (c *conduct) notePass(p mesh.ProviderID) { *c.passesOf(p)++ }
 
 func (c *conduct) troubleOf(p mesh.ProviderID) *trouble {
 	if c.trouble[p] == nil {
@@ -59,8 +59,8 @@ func (c *conduct) troubleOf(p mesh.ProviderID) *trouble {
 	return c.trouble[p]
 }
 
-// noteFailure takes a read that failed in a slot, which is counted by slotNumber.
-func (c *conduct) noteFailure(t batch.Target, outcome mesh.Outcome, slot uint64) {
+// noteFailure takes a read that failed in a slot.
+func (c *conduct) noteFailure(t batch.Target, outcome mesh.Outcome, slot mesh.SlotNumber) {
 	r, passes := c.troubleOf(t.Provider), *c.passesOf(t.Provider)
 	if len(r.failures) == maxFailures {
 		r.failures = slices.Delete(r.failures, 0, 1)
@@ -104,7 +104,7 @@ func (c *conduct) beside(t batch.Target, lost func(batch.Target) bool) (served, 
 }
 
 // refusedFor returns for how many slots up to now p has given bad data and nothing else.
-func (c *conduct) refusedFor(p mesh.ProviderID, now uint64) int {
+func (c *conduct) refusedFor(p mesh.ProviderID, now mesh.SlotNumber) int {
 	if r := c.trouble[p]; r != nil && r.refusing && r.refusedAfter == *c.passesOf(p) && now > r.refusedFrom {
 		return int(now - r.refusedFrom)
 	}

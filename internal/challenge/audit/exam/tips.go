@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"errors"
@@ -18,7 +18,7 @@ const reportsPercent = 25
 // ErrFull means that an auditor has no room for a tip. Another may have.
 var ErrFull = errors.New("this auditor has no room for it now; ask another")
 
-// Tips holds what others have told an auditor about lost copies, until its desk
+// Tips holds what others have told an auditor about lost copies, until its examiner
 // takes it. It is in memory only: a provider owns up again if a verdict lacks its
 // losses. The zero value is ready, and it is safe for concurrent use.
 type Tips struct {
@@ -59,18 +59,18 @@ func (t *Tips) Damaged(c batch.Claim, from ...netip.Addr) error {
 	return nil
 }
 
-// admissionsFor returns the admissions for a slot's batch, within room bytes.
+// Admissions returns those for a slot's batch, within room bytes.
 // Those that another batch has carried give their part of the share back.
-func (d *Desk) admissionsFor(s *Sheet, room int) batch.AdmissionList {
-	t := d.Tips
+func (x *Examiner) Admissions(s Slot, room int) batch.AdmissionList {
+	t := x.Tips
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var taken []batch.Admission
 	t.admissions = slices.DeleteFunc(t.admissions, func(a batch.Admission) bool {
 		switch size := len(a.Encode()); {
-		case a.Epoch < s.Epoch || d.agenda.Admitted(&a):
+		case a.Epoch < s.Epoch || x.Agenda.Admitted(&a):
 			t.used[a.Epoch] -= docket.Weight(&a)
-		case a.Epoch > s.Epoch || size > room || s.plan.Version() < batch.V2:
+		case a.Epoch > s.Epoch || size > room || s.Plan.Version() < batch.V2:
 			return false
 		default:
 			taken, room = append(taken, a), room-size
@@ -88,22 +88,22 @@ func (d *Desk) admissionsFor(s *Sheet, room int) batch.AdmissionList {
 // followTips queues a slot's share of the reports of damage. A report proves
 // nothing, so the auditor reads the range itself. A provider gets one such read for
 // each of its runs: more would wait in the lane, which is not fair to senders.
-func (d *Desk) followTips(start time.Time) {
-	t := d.Tips
+func (x *Examiner) followTips(start time.Time) {
+	t := x.Tips
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	left := min(d.exams.budget*reportsPercent/100, d.exams.budget-len(d.exams.lanes[spareLane].waiting))
+	left := min(x.budget*reportsPercent/100, x.budget-x.lane[spareLane].waiting.Len())
 	taken := map[mesh.ProviderID]int{}
-	for _, r := range t.damaged.inTurn(d.rand) {
+	for _, r := range t.damaged.inTurn(x.now.Rand) {
 		if left <= 0 {
 			break
 		}
-		if n := taken[r.Provider]; n > 0 && n >= d.now.plan.RunsOf(r.Provider) {
+		if n := taken[r.Provider]; n > 0 && n >= x.now.Plan.RunsOf(r.Provider) {
 			continue
 		}
 		r.remove()
-		target, owed, err := docket.Locate(d.now.plan, &r.Claim)
-		if d.note(err); owed && d.look(FollowUp, target, start) {
+		target, owed, err := docket.Locate(x.now.Plan, &r.Claim)
+		if x.Note(err); owed && x.look(FollowUp, target, start) {
 			taken[r.Provider]++
 			left--
 		}

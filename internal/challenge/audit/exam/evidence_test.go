@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"math/rand/v2"

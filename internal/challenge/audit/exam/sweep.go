@@ -1,4 +1,4 @@
-package audit
+package exam
 
 import (
 	"maps"
@@ -20,41 +20,41 @@ type sweep struct {
 
 // beginSweeps takes the losses that an epoch's verdict confirmed. A provider that
 // has owned up to its own has checked the rest already.
-func (d *Desk) beginSweeps(epoch mesh.Epoch, state *docket.State) {
+func (x *Examiner) beginSweeps(epoch mesh.Epoch, state *docket.State) {
 	for i := range state.Placements {
-		if row := &state.Placements[i]; row.Lost && row.Since == epoch && row.Confirmers > 0 && d.sweeps[row.Provider] == nil {
-			d.sweeps[row.Provider] = &sweep{began: epoch}
+		if row := &state.Placements[i]; row.Lost && row.Since == epoch && row.Confirmers > 0 && x.sweeps[row.Provider] == nil {
+			x.sweeps[row.Provider] = &sweep{began: epoch}
 		}
 	}
 }
 
 // sweep queues a slot's part of the sweeps: for each provider as many copies as
 // it has runs, while they fit the budget and its claims can be decided.
-func (d *Desk) sweep(start time.Time) {
-	t, lane := d.now, &d.exams.lanes[spareLane]
-	at := d.occasion(t, d.slot)
-	providers := slices.Sorted(maps.Keys(d.sweeps))
-	d.rand.Shuffle(len(providers), func(i, j int) { providers[i], providers[j] = providers[j], providers[i] })
+func (x *Examiner) sweep(start time.Time) {
+	t, lane := x.now, &x.lane[spareLane]
+	at := x.occasion(t)
+	providers := slices.Sorted(maps.Keys(x.sweeps))
+	x.now.Rand.Shuffle(len(providers), func(i, j int) { providers[i], providers[j] = providers[j], providers[i] })
 	for _, p := range providers {
-		if d.unreachable(p) || d.agenda.Swamped(t.plan, p) {
+		if x.unreachable(p) || x.Agenda.Swamped(t.Plan, p) {
 			continue
 		}
-		s, n := d.sweeps[p], uint64(at.Auditors)
+		s, n := x.sweeps[p], uint64(at.Auditors)
 		first := (uint64(at.Seat) + uint64(s.began)*uint64(t.Charter.Roster.Faulty()+1)) % n
-		for range max(1, t.plan.RunsOf(p)) {
+		for range max(1, t.Plan.RunsOf(p)) {
 			k := first + s.done*n
-			if k >= t.plan.Holdings(p).Placements {
-				delete(d.sweeps, p)
+			if k >= t.Plan.Holdings(p).Placements {
+				delete(x.sweeps, p)
 				break
 			}
-			if len(lane.waiting) >= d.exams.budget/2 {
+			if lane.waiting.Len() >= x.budget/2 {
 				return
 			}
 			s.done++
-			held, err := t.Catalog.Nth(p, t.plan.Epoch, k)
-			if d.note(err); err == nil { // its end, where a copy that is cut short shows too
+			held, err := t.Plan.Catalog.Nth(p, t.Plan.Epoch, k)
+			if x.Note(err); err == nil { // its end, where a copy that is cut short shows too
 				whole := batch.Target{Provider: p, Item: held.Item, Size: held.Size}
-				d.look(Sweep, whole.Around(held.Size-1, 1), d.within(start, d.Genesis.Schedule.SlotLength()/2))
+				x.look(Sweep, whole.Around(held.Size-1, 1), x.within(start, x.Schedule.SlotLength()/2))
 			}
 		}
 	}

@@ -1,0 +1,272 @@
+package exam
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// BudgetPercent caps an auditor's reads in a slot that are not challenges, as a
+	// share of its planned ones.
+	BudgetPercent = 10
+	// DefaultLeastReads is what a tiny mesh gets instead, beside a spot check of each peer.
+	DefaultLeastReads = 64
+)
+
+// Each kind of exam waits in a lane of its own, which is sure of a share of the
+// budget. What a lane does not need goes to the others, in this order.
+type laneID int
+
+const (
+	spotLane laneID = iota
+	followUpLane
+	recheckLane
+	spareLane // looking for repairs, sweeps, tips, and providers that fail anyway
+	laneCount
+)
+
+// laneLimits has each lane's percentage of what spot checks leave of the budget,
+// and how many exams may wait in it.
+var laneLimits = [laneCount]struct{ percent, waiting int }{
+	spotLane:     {0, 1 << 12},
+	followUpLane: {30, 1 << 14},
+	recheckLane:  {60, 1 << 14},
+	spareLane:    {10, 1 << 14},
+}
+
+// Purpose is why an exam is made.
+type Purpose uint8
+
+// The purposes. A sweep also looks for repairs.
+const (
+	FollowUp Purpose = iota
+	Recheck
+	SpotCheck
+	Sweep
+)
+
+// Read is an exam's next read.
+type Read struct {
+	Purpose
+	batch.Target
+	// Patience is how long the provider has to answer.
+	Patience time.Duration
+	// Catalog, if not nil, has the provider's address in place of the latest slot's.
+	Catalog challenge.Catalog
+}
+
+// Answer is what a read met.
+type Answer struct {
+	Outcome mesh.Outcome
+	Data    []byte // of a pass; valid only during the call that takes it
+	Took    time.Duration
+}
+
+// Exam is one exam, and the read that it is at.
+type Exam struct {
+	Read
+	x      *Examiner
+	lane   laneID
+	at     time.Time
+	epoch  mesh.Epoch   // of its cause
+	target batch.Target // the range in doubt
+	// begin makes the first Ask, or none if the exam is no longer needed.
+	begin func()
+	// expire, if not nil, is called instead if the exam has not begun in its slot.
+	expire func()
+
+	then           func(Answer) // nil once the exam is over
+	reads, retries int
+	// waited says that the latest read did not follow the one before at once.
+	waited   bool
+	controls struct{ served, failed int }
+}
+
+// Ask sets the exam's next read. An exam ends with a then that asks nothing.
+func (e *Exam) Ask(t batch.Target, patience time.Duration, then func(Answer)) {
+	e.Target, e.Patience, e.then = t, patience, then
+}
+
+// Due returns when the exam is to begin.
+func (e *Exam) Due() time.Time { return e.at }
+
+func (x *Examiner) newExam(purpose Purpose, lane laneID, t batch.Target, at time.Time) *Exam {
+	return &Exam{Read: Read{Purpose: purpose}, x: x, lane: lane, target: t, at: at, epoch: x.now.Epoch}
+}
+
+// SpotCheck queues an exam for some time in the latest slot. Begin makes its first
+// Ask, or none. The budget is sure to have one read for each peer.
+func (x *Examiner) SpotCheck(begin func(*Exam)) {
+	e := x.newExam(SpotCheck, spotLane, batch.Target{}, x.within(x.Schedule.SlotStart(x.now.Epoch, x.now.Slot), x.Schedule.SlotLength()))
+	e.begin = func() { begin(e) }
+	x.queue(e)
+}
+
+type lane struct {
+	waiting        Line[*Exam]
+	running, spent int // exams; reads in this slot
+	share          int
+}
+
+// owed returns how much of its share the lane is likely to need yet.
+func (l *lane) owed() int {
+	return max(0, min(l.share-l.spent, agenda.RecheckReads*l.waiting.Len()+l.running))
+}
+
+// lanes is the state of all exams.
+type lanes struct {
+	lane          [laneCount]lane
+	budget, spent int     // reads in this slot
+	ready         []*Exam // have a read to make
+	parked        []*Exam // likewise, once the next slot renews the budgets
+	// busy counts the exams of each provider that are running, and the rechecks that wait.
+	busy map[mesh.ProviderID]int
+	// followed counts the follow-ups of each provider that wait.
+	followed map[mesh.ProviderID]int
+	// handOutAt is when the agenda is next asked for claims to recheck, if fresh
+	// says that it may have some. Until the first time in a slot, their share is kept.
+	handOutAt        time.Time
+	fresh, handedOut bool
+}
+
+// openLanes renews the budget for a slot.
+func (x *Examiner) openLanes(start time.Time) {
+	x.budget, x.spent = max(x.now.Plan.Runs()*BudgetPercent/100, x.LeastReads+x.auditors()), 0
+	for id := range x.lane {
+		l := &x.lane[id]
+		l.spent, l.share = 0, (x.budget-x.auditors())*laneLimits[id].percent/100
+		l.waiting.drop(func(e *Exam) bool {
+			expired := e.expire != nil && e.at.Before(start)
+			if expired {
+				e.expire()
+			}
+			return expired
+		})
+	}
+	x.lane[spotLane].share = x.auditors()
+	x.ready, x.parked = append(x.parked, x.ready...), nil
+	for _, e := range x.ready {
+		e.waited = true
+	}
+	// The last slot's claims compete for the budget once its batches are in.
+	slot := x.Schedule.SlotLength()
+	x.handOutAt, x.fresh, x.handedOut = start.Add(min(x.answerTime()+slot/10, slot/2)), true, false
+}
+
+// unowed returns how much of the budget is left once the other lanes have their shares.
+func (x *lanes) unowed(id laneID) int {
+	left := x.budget - x.spent
+	for other := range x.lane {
+		if l := &x.lane[other]; laneID(other) == id {
+			continue
+		} else if laneID(other) == recheckLane && !x.handedOut {
+			left -= max(0, l.share-l.spent)
+		} else {
+			left -= l.owed()
+		}
+	}
+	return left
+}
+
+// queue has an exam wait for its time, and reports false if its lane is full.
+func (x *Examiner) queue(e *Exam) bool {
+	l := &x.lane[e.lane]
+	fits := l.waiting.Len() < laneLimits[e.lane].waiting
+	if fits {
+		l.waiting.Add(e)
+		if e.lane == followUpLane {
+			x.followed[e.target.Provider]++
+		}
+	}
+	return fits
+}
+
+// Next returns an exam whose read is to begin now, or nil. Hand each to Finish.
+func (x *Examiner) Next(now time.Time) *Exam {
+	x.HandOut(now)
+	for x.spent < x.budget && (len(x.ready) > 0 || x.beginExam(now)) {
+		e := x.ready[0]
+		if x.ready[0], x.ready = nil, x.ready[1:]; !x.Spend(e.Provider) {
+			x.parked = append(x.parked, e)
+			continue
+		}
+		x.spent++
+		x.lane[e.lane].spent++
+		e.reads++
+		return e
+	}
+	return nil
+}
+
+// beginExam readies the next exam that is due and within the budget.
+func (x *Examiner) beginExam(now time.Time) bool {
+	schedule := x.Schedule
+	for id := range laneCount {
+		l := &x.lane[id]
+		for l.waiting.Ripe(now, schedule) && (l.spent+l.running < l.share || l.running < x.unowed(id)) {
+			e := l.waiting.Take()
+			if id == followUpLane {
+				decrement(x.followed, e.target.Provider)
+			}
+			if id == spareLane && !x.handedOut { // it would take a provider's room from rechecks
+				e.at = x.within(x.handOutAt, schedule.SlotLength()/3).Add(1)
+				if x.queue(e); !e.at.After(now) {
+					break
+				}
+				continue
+			}
+			if p := e.target.Provider; (id == followUpLane || id == spareLane) && x.Spare(p) <= 0 {
+				if e.at = x.within(x.slotEnd(), schedule.SlotLength()/2); e.expire == nil && e.at.After(now) {
+					x.queue(e)
+				}
+				continue
+			}
+			e.controls.served, e.controls.failed = 0, 0
+			if e.begin(); e.then != nil {
+				l.running++
+				x.busy[e.Provider]++
+				x.ready = append(x.ready, e)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Finish takes what an exam's read met, and reports whether the exam is over. What
+// it finds goes into the next batch to be closed.
+func (x *Examiner) Finish(e *Exam, a Answer) (over bool) {
+	r, then := e.Read, e.then
+	e.then = nil
+	decrement(x.busy, r.Provider)
+	if a.Outcome == mesh.Pass {
+		x.conduct.notePass(r.Provider)
+	} else if a.Outcome.Failed() && e.Purpose != SpotCheck { // a liar can list tickets that fail
+		x.conduct.noteFailure(r.Target, a.Outcome, x.slotNow())
+	}
+	if then(a); e.then != nil {
+		e.waited = false
+		x.busy[e.Provider]++
+		x.ready = append(x.ready, e)
+		return false
+	}
+	x.lane[e.lane].running--
+	return true
+}
+
+func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) {
+	if counts[p]--; counts[p] == 0 {
+		delete(counts, p)
+	}
+}
+
+// Spare returns how many more reads p can take in this slot, once the exams that
+// it is busy with have had theirs.
+func (x *Examiner) Spare(p mesh.ProviderID) int { return x.room(p) - x.busy[p] }
+
+// Wanted reports whether finding p's losses has need of its room.
+func (x *Examiner) Wanted(p mesh.ProviderID) bool { return x.followed[p]+x.Agenda.Backlog(p) > 0 }

@@ -1,0 +1,98 @@
+package exam
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// ruinedPercent is the share of failed runs above which a provider's lost copies
+// wait for all others': they fail with it for now.
+const ruinedPercent = 60
+
+// followUpRetries is in how many later slots a follow-up that showed nothing is made again.
+const followUpRetries = 3
+
+// Failed follows up a challenge of a slot that is being closed, which failed at that
+// moment. Bad data implicates the copy at once. Either kind of failure may be the
+// start of shutting the auditor out.
+func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh.Outcome, moment time.Time) {
+	if x.conduct.noteFailure(target, outcome, x.slotNow()); outcome == mesh.BadData {
+		x.suspect(target)
+	}
+	e := x.newExam(FollowUp, followUpLane, target, moment.Add(x.Schedule.SlotLength()/2))
+	e.epoch = origin.Epoch
+	e.begin = func() {
+		p := target.Provider
+		switch {
+		case x.now.Epoch > origin.Epoch+1 || x.unreachable(p):
+		case e.lane == followUpLane && (x.rank(p) < 0 || x.Agenda.Swamped(x.now.Plan, p)):
+			e.lane = spareLane
+			x.queue(e)
+		case outcome == mesh.NoAnswer && !x.Agenda.Claimed(target) && !x.gone(target):
+			e.test(toClaim, 1, uncontrolled, e.report)
+		case x.servedIn[p] <= x.Schedule.Number(origin.Epoch, origin.Slot):
+			e.control(controlTries, func(c control, _ bool) {
+				if c == noneServed {
+					e.report(shutOut)
+				} else if c >= anyServed {
+					x.noteServed(p)
+				} else {
+					e.report(nothing)
+				}
+			})
+		}
+	}
+	x.queue(e)
+}
+
+// report acts on what a follow-up, sweep or tip found.
+func (e *Exam) report(found finding) {
+	switch p := e.target.Provider; found {
+	case lost:
+		e.x.suspect(e.target)
+		e.x.noteServed(p)
+	case served:
+		e.x.noteServed(p)
+	case nothing: // its run has ended, so nothing else would ask again
+		if e.retries++; e.retries <= followUpRetries {
+			e.at = e.x.within(e.x.slotEnd(), e.x.Schedule.SlotLength()/2)
+			e.x.queue(e)
+		}
+	case shutOut:
+		e.x.Agenda.Forget(e.target)
+		e.x.found[p] = e.epoch
+	}
+}
+
+func (x *Examiner) suspect(t batch.Target) {
+	if !x.gone(t) {
+		x.Agenda.Suspect(docket.ClaimOn(batch.Lost, t), x.now.Epoch)
+	}
+}
+
+// unreachable reports whether looking for p's losses would probably be in vain.
+func (x *Examiner) unreachable(p mesh.ProviderID) bool { return x.shutsOut(p) || x.Down(p) }
+
+// rank orders providers by how much has gone wrong with them, and is negative
+// for ruined ones that are not known to serve anything.
+func (x *Examiner) rank(p mesh.ProviderID) int {
+	percent := x.FailedPercent(p)
+	if percent > ruinedPercent && x.Agenda.Losses(p) == 0 && !x.onlyCopyRefused(p) {
+		return -1
+	}
+	return percent / 10
+}
+
+// look queues a test of a copy on no more than a guess, with reads that nothing else needs.
+func (x *Examiner) look(purpose Purpose, t batch.Target, at time.Time) bool {
+	e := x.newExam(purpose, spareLane, t, at)
+	e.begin = func() {
+		if x.now.Epoch <= e.epoch+1 && !x.unreachable(t.Provider) && !x.gone(t) && !x.Agenda.Claimed(t) {
+			e.test(toClaim, 0, uncontrolled, e.report)
+		}
+	}
+	return x.queue(e)
+}

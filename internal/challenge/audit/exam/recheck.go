@@ -1,0 +1,125 @@
+package exam
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// handOutsPerSlot bounds how often the agenda is searched for claims to recheck.
+const handOutsPerSlot = 10
+
+// HandOut, when it is time to, spreads the claims that fit the budget over a third of a slot.
+func (x *Examiner) HandOut(now time.Time) {
+	slot := x.Schedule.SlotLength()
+	if x.now.Plan == nil || !x.fresh || now.Before(x.handOutAt) {
+		return
+	}
+	x.handOutAt, x.fresh, x.handedOut = now.Add(slot/handOutsPerSlot), false, true
+	l := &x.lane[recheckLane]
+	due := x.Agenda.Due(x.occasion(x.now), agenda.Budget{
+		Reads: x.unowed(recheckLane) + l.spent,
+		Left:  x.unowed(recheckLane) - l.running - agenda.RecheckReads*l.waiting.Len(),
+		Room: func(p mesh.ProviderID) int {
+			if x.shutsOut(p) {
+				return 0
+			}
+			if x.followed[p] > 0 && x.Agenda.Backlog(p) == 0 { // it may find a first loss
+				return x.Spare(p) - LoadFactor
+			}
+			return x.Spare(p)
+		},
+	})
+	for _, c := range due {
+		at := x.within(now, max(0, min(slot/3, x.slotEnd().Sub(now)/2)))
+		if c.Kind == batch.WrongJob {
+			x.RecheckJob(c, at)
+		} else {
+			x.recheckCopy(c, at)
+		}
+	}
+}
+
+func (x *Examiner) recheckCopy(c agenda.Case, at time.Time) {
+	e := x.newExam(Recheck, recheckLane, batch.Target{}, at)
+	x.busy[c.Provider] += agenda.RecheckReads
+	free := func() {
+		for range agenda.RecheckReads {
+			decrement(x.busy, c.Provider)
+		}
+	}
+	conclude := func(vote agenda.Vote) {
+		x.Agenda.Conclude(c, vote)
+		x.Agenda.Charge(c, e.reads)
+		x.fresh = x.fresh || e.reads < agenda.RecheckReads
+	}
+	e.expire = func() {
+		free()
+		conclude(agenda.Undecided)
+	}
+	e.begin = func() {
+		free()
+		e.recheck(c, conclude)
+	}
+	if !x.queue(e) {
+		e.expire()
+	}
+}
+
+// recheck tests a claim about a copy.
+func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
+	target, owed, err := docket.Locate(e.x.now.Plan, c.Claim)
+	e.x.Note(err)
+	e.target = target
+	votes := [shutOut + 1]agenda.Vote{served: agenda.Refute, lost: agenda.Confirm}
+	done := func(found finding) {
+		if conclude(votes[found]); found == shutOut {
+			e.report(found)
+		}
+	}
+	switch {
+	case err != nil || c.Decided():
+		conclude(agenda.Undecided)
+	case !owed:
+		conclude(agenda.Refute)
+	case e.x.Released(target):
+		conclude(agenda.Overtaken)
+	case c.Kind == batch.Restored:
+		votes[served], votes[lost] = agenda.Confirm, agenda.Refute
+		e.testRepair(done)
+	default:
+		need := toConfirm(e.x.auditors(), e.x.now.Plan.RunsOf(c.Provider))
+		// Liars that make many false claims would have one waiting whenever a good provider turns bad.
+		need.unaided = e.x.Agenda.Doubted(c, e.x.now.Epoch)
+		e.test(need, 0, uncontrolled, done)
+	}
+}
+
+// lookForRepairs tries a few lost copies in a slot. The whole mesh tries each
+// about ten times an epoch, as far as the budget goes, and only one that is
+// served is put to everyone.
+func (x *Examiner) lookForRepairs(start time.Time) {
+	rows, most := x.Agenda.State().Placements, x.budget/4
+	stride := max(x.now.Charter.Roster.Quorum(), len(rows)/most)
+	for i := x.now.Rand.IntN(stride); i < len(rows); i += 1 + x.now.Rand.IntN(2*stride-1) {
+		if !rows[i].Lost {
+			continue
+		}
+		e := x.newExam(Sweep, spareLane, rows[i].Target, x.within(start, x.Schedule.SlotLength()/2))
+		e.expire = func() {}
+		e.begin = func() {
+			if x.unreachable(e.target.Provider) || x.Agenda.Restoring(e.target) || !x.Agenda.Restorable(e.target.Provider, e.target.Item) {
+				return
+			}
+			e.testRepair(func(found finding) {
+				if found == served {
+					x.Agenda.Suspect(docket.ClaimOn(batch.Restored, e.target), x.now.Epoch)
+				}
+			})
+		}
+		x.queue(e)
+	}
+}
