@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -20,6 +21,10 @@ const (
 	// being closed, for at most closingWindow after its cutoff.
 	closingRate   = 1000
 	closingWindow = 10 * time.Second
+	// Clients are slowed, to no less than leastRate requests a second, while they make
+	// the process late by more than one in toleranceShares of the link's tolerance.
+	leastRate       = 500
+	toleranceShares = 8
 )
 
 // meter counts bytes.
@@ -64,6 +69,21 @@ func (c *meteredConn) CloseWrite() error {
 		return half.CloseWrite()
 	}
 	return nil
+}
+
+// governed keeps clients from making the auditor so late that its reads do not count.
+func (n *node) governed(start func(func(context.Context)), next http.Handler) http.Handler {
+	governor := crowd.NewGovernor(leastRate)
+	start(func(ctx context.Context) {
+		governor.Run(ctx, func() time.Duration { return audit.Tolerance(n.latest.Load().next) / toleranceShares })
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if governor.Pass(r.Context(), r.RemoteAddr) != nil {
+			busy(w, "this auditor is overloaded; ask another")
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // brake slows clients down while the auditor closes an epoch. Go has no thread

@@ -59,7 +59,14 @@ func (l *link) follow(c *mesh.Charter) {
 	answer := c.Params.AnswerTime()
 	l.roster = c.Roster
 	l.beat = min(max(time.Duration(len(c.Roster))*time.Second/pingsPerSecond, answer/mostRounds), answer/fewestRounds)
-	l.tolerance = max(answer/roundTrips, min(answer/fewestRounds, leastTolerance))
+	l.tolerance = Tolerance(c)
+}
+
+// Tolerance returns how late the answers to a round of pings, or the process
+// itself, may be before the link breaks.
+func Tolerance(c *mesh.Charter) time.Duration {
+	answer := c.Params.AnswerTime()
+	return max(answer/roundTrips, min(answer/fewestRounds, leastTolerance))
 }
 
 // judge settles the rounds that have held or run out of time.
