@@ -71,14 +71,15 @@ func ContestNeed(p Prospect) int {
 // that is believed, which is a good fifth of all.
 func contestLength(need, auditors int) int { return max(leastContest, leastContest/2+4*need/auditors) }
 
-// ContestExtras returns how many extra challenges a clean run makes in the slot,
-// if it has made so many in the earlier ones and no budget is short.
-func ContestExtras(p Prospect, made int) int {
+// ContestExtras returns how many extra challenges a clean run makes in the slot, if it
+// has made so many in the earlier ones: those that it needs, and the most that
+// it may get while few other providers are contested.
+func ContestExtras(p Prospect, made int) (needed, most int) {
 	need := ContestNeed(p)
 	if need < 0 {
-		return 0
+		return 0, 0
 	}
-	return pace(contestLength(need, p.Auditors)-made, p.Slots-1-p.Slot)
+	return pace(contestLength(need, p.Auditors)-made, p.Slots-1-p.Slot), LoadFactor - 1
 }
 
 // tally follows an epoch's batches closely enough to call contests and to spare
@@ -170,6 +171,7 @@ func (t *tally) down(p mesh.ProviderID) bool {
 type contest struct {
 	provider     mesh.ProviderID
 	need, length int
+	longest      int // the length that it may reach with reads that nothing else needs
 }
 
 // contests returns those that a slot needs, neediest first. None is longer than longest.
@@ -189,7 +191,7 @@ func (t *tally) contests(slot mesh.Slot, longest int) (contests []contest) {
 			Withheld: withholders * runs, Missing: int(c.missing) + unreported*runs,
 		})
 		if need >= 0 {
-			contests = append(contests, contest{id, need, min(contestLength(need, len(t.authors)), longest)})
+			contests = append(contests, contest{id, need, min(contestLength(need, len(t.authors)), longest), longest})
 		}
 	}
 	slices.SortStableFunc(contests, func(a, b contest) int { return cmp.Compare(b.need, a.need) })

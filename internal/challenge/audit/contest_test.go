@@ -45,7 +45,7 @@ func (s slander) play(r *rand.Rand, contests bool) (extras int, fails bool) {
 			}
 		}
 		if contests {
-			extra = ContestExtras(p, extras)
+			extra, _ = ContestExtras(p, extras)
 		}
 		extras += extra
 		for i := liars; i < len(runs); i++ {

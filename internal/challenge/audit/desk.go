@@ -178,6 +178,11 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	}
 
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
+	for i, c := range contests {
+		if d.exams.Wanted(c.provider) { // finding its losses needs the room more
+			contests[i].longest = 0
+		}
+	}
 	d.stats.Contests += uint64(len(contests))
 	quotas := t.runs.allot(slot, schedule.Slots, contests, int(schedule.SlotLength().Seconds()*float64(d.ExtraPerSecond)))
 	d.exams.Open(func(run int) int { return int(quotas[run].challenges) })

@@ -8,6 +8,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// A contest that is longer than it need be dilutes slander further, so that it costs
+// less pay. Such challenges may add this share to a slot's plan, or leastSurplus.
+const (
+	surplusPercent = 2
+	leastSurplus   = 16
+)
+
 // runState is how one of the auditor's own runs stands.
 type runState uint8
 
@@ -51,7 +58,8 @@ func pace(owed, laterSlots int) int {
 }
 
 // allot returns each run's quota in a slot. Extras come from one budget, first
-// for the contests in their order, and then to make up for missed slots.
+// for the contests in their order, and then to make up for missed slots. A part
+// of what is left takes contests beyond their need.
 func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) []quota {
 	quotas := make([]quota, len(r.state))
 	grant := func(run, contested int) {
@@ -73,6 +81,15 @@ func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) 
 	}
 	for run := range quotas {
 		grant(run, 0)
+	}
+	budget = min(budget, max(leastSurplus, len(quotas)*surplusPercent/100))
+	for _, c := range contests {
+		for run := r.plan.First(c.provider); run < r.plan.First(c.provider)+r.plan.RunsOf(c.provider); run++ {
+			if q := &quotas[run]; r.state[run] == clean {
+				more := max(0, min(LoadFactor-int(q.challenges), int(slot)+1+c.longest-int(r.spent[run]), budget))
+				q.challenges, r.spent[run], budget = q.challenges+uint8(more), r.spent[run]+uint8(more), budget-more
+			}
+		}
 	}
 	return quotas
 }

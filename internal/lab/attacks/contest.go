@@ -46,7 +46,8 @@ func (t *trial) contest(p int, heard *hearing) {
 	c, made := t.cohortOf[p], 0
 	first, runs := t.layout.Span(mesh.ProviderID(p))
 	for slot := range slots {
-		extras := min(audit.ContestExtras(heard.prospect(slot, runs), made), int(t.params.ContestExtra)-made)
+		_, most := audit.ContestExtras(heard.prospect(slot, runs), made)
+		extras := min(most, int(t.params.ContestExtra)-made)
 		t.extras[p][slot], made = uint8(extras), made+extras
 		for seat := 0; extras > 0 && c.drop > 0 && seat < auditors; seat++ {
 			for run := first; run < first+runs && t.joins(c, t.liar(seat)); run++ {
