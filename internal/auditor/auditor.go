@@ -106,7 +106,7 @@ type node struct {
 	catalog    *catalog.Store
 	pending    pendingChanges
 	probed     probedAuditors
-	notice     atomic.Pointer[notice] // of the last adoption
+	notices    atomic.Pointer[notices]
 	moves      moves
 	catalogDue chan struct{}
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte

@@ -75,6 +75,9 @@ func (c *Config) signKeys() (public []keys.SignKey) {
 	return public
 }
 
+// heartbeatsPerEpoch gives an hourly mesh one every 30 s, unless the time to answer needs more.
+const heartbeatsPerEpoch = 120
+
 func (c *Config) complete() error {
 	if c.Genesis == nil || c.Secret == nil || c.DataDir == "" {
 		return errors.New("an auditor needs a genesis, a key and a data folder")
@@ -96,7 +99,7 @@ func (c *Config) complete() error {
 	if c.Heartbeat == 0 {
 		// Pings carry the heartbeats while the auditor is auditing, so they cost no packets then.
 		charter := c.Genesis.Charter
-		c.Heartbeat = min(max(c.Genesis.Schedule.EpochLength()/120, time.Second, mesh.BroadcastGap(len(charter.Roster))), charter.Params.AnswerTime()/2)
+		c.Heartbeat = min(max(c.Genesis.Schedule.EpochLength()/heartbeatsPerEpoch, time.Second, mesh.BroadcastGap(len(charter.Roster))), charter.Params.AnswerTime()/2)
 	}
 	if c.Log == nil {
 		c.Log = slog.Default()

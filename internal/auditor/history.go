@@ -117,6 +117,9 @@ func (n *node) oldestKept() mesh.Epoch {
 	return max(n.shelf.Horizon(n.shelf.Latest().Epoch), n.schedule.First)
 }
 
+// scrubRest is how many times as long as an epoch took to read the scrub then rests.
+const scrubRest = 9
+
 // scrubHistory reads once through the verdicts that were on disk at the start,
 // using a tenth of the time. It deletes damaged files, which makes them gaps
 // for keepHistory: they are copies, and of no use to anyone.
@@ -134,7 +137,7 @@ func (n *node) scrubHistory(ctx context.Context) {
 		default:
 			n.dropDamaged(head)
 		}
-		if !wait.For(ctx, 9*time.Since(began)) {
+		if !wait.For(ctx, scrubRest*time.Since(began)) {
 			return
 		}
 	}

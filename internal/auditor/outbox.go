@@ -89,12 +89,15 @@ func (s *session) apply(effects replica.Effects) {
 	}
 }
 
+// gathersPerSlot shortens longestGather where slots are short.
+const gathersPerSlot = 20
+
 // scheduleWrite starts a write now, or makes sure that one starts soon.
 func (s *session) scheduleWrite(hurried bool) {
 	if o := &s.outbox; hurried || o.full() {
 		s.startWrite()
 	} else if o.gathered == nil && len(o.steps) > o.writing {
-		o.gathered = time.After(min(longestGather, s.schedule.SlotLength()/20))
+		o.gathered = time.After(min(longestGather, s.schedule.SlotLength()/gathersPerSlot))
 	}
 }
 

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -11,19 +12,19 @@ import (
 type notice struct {
 	adopted, before uint64     // catalog versions
 	from            mesh.Epoch // the first to be audited under the adopted one
-	earlier         *notice    // of the adoption before, which may not have run out
 }
+
+// notices are those of the last adoption and of the one before, which may not have run out.
+type notices [2]notice
 
 // giveNotice must see a verdict before it becomes the latest.
 func (n *node) giveNotice(h *held) {
 	if adopted, before := h.table.After.Catalog.Seq, h.table.Next.Catalog.Seq; adopted != before {
-		given := notice{adopted: adopted, before: before, from: n.schedule.Upcoming(n.now().Wall)}
-		if last := n.notice.Load(); last != nil {
-			given.earlier = &notice{adopted: last.adopted, before: last.before, from: last.from}
-		}
-		n.notice.Store(&given)
+		n.notices.Store(&notices{{adopted, before, n.schedule.Upcoming(n.now().Wall)}, n.givenNotices()[0]})
 	}
 }
+
+func (n *node) givenNotices() *notices { return cmp.Or(n.notices.Load(), &notices{}) }
 
 // terms returns the catalog version to audit an epoch under, and the charter
 // that seats this auditor in it, as far as a verdict knows.
@@ -32,7 +33,7 @@ func (n *node) terms(h *held, e mesh.Epoch) (seq uint64, charter *mesh.Charter) 
 	if e <= h.table.Epoch+1 {
 		seq, charter = h.table.Next.Catalog.Seq, h.next
 	}
-	for given := n.notice.Load(); given != nil; given = given.earlier {
+	for _, given := range n.givenNotices() {
 		if seq == given.adopted && e < given.from {
 			seq = given.before
 		}

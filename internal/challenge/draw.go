@@ -107,12 +107,18 @@ func (p *Plan) chunks(l Lot) uint64 {
 // Within returns the lot's chunk of t's placement.
 func (l Lot) Within(t batch.Target) batch.Target { return t.Around(l.below(16, t.Size), 1) }
 
+// A hush lasts longestHush, or less if hushesPerSlot of them would not fit in a slot.
+const (
+	longestHush   = 2 * time.Second
+	hushesPerSlot = 10
+)
+
 // Hush returns when the pause in challenges begins and ends that follows the
 // cutoff of the epoch before e. It leaves the processor to agreement. It is
 // public, so it is kept to a tenth of a slot: hiding in it gains under 1%.
 func Hush(s mesh.Schedule, e mesh.Epoch) (from, to time.Time) {
 	from = s.Cutoff(e - 1)
-	return from, from.Add(min(2*time.Second, s.SlotLength()/10))
+	return from, from.Add(min(longestHush, s.SlotLength()/hushesPerSlot))
 }
 
 // Window is the part of a slot in which challenges begin: all of it, to its

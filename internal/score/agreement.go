@@ -151,6 +151,9 @@ func (c *conduct) compare(auditors []verdict.AuditorRow) [][]uint64 {
 	return local
 }
 
+// enoughWorkPercent of the usual work costs an auditor no agreement.
+const enoughWorkPercent = 90
+
 // agree sets one auditor's agreement: its closeness to the usual position, or
 // its share of the usual work, squared, if that is less.
 func (c *conduct) agree(a *verdict.AuditorRow, seat int, usualWork uint64) {
@@ -167,7 +170,7 @@ func (c *conduct) agree(a *verdict.AuditorRow, seat int, usualWork uint64) {
 		a.Doubt = c.positions[seat].leaning()
 	}
 	// Missing work also looks like covering, so it is the better explanation.
-	if enough := usualWork * 9 / 10; c.work[seat] < enough {
+	if enough := usualWork * enoughWorkPercent / 100; c.work[seat] < enough {
 		share := mulDiv(c.work[seat], unit, enough)
 		agreement, a.Doubt = min(agreement, share*share/unit), verdict.Absent
 	}

@@ -41,13 +41,16 @@ func (c *conduct) locate() {
 	}
 }
 
+// An auditor's count may lie so many standard deviations, and so many accusations more, from the median.
+const toleratedDeviations, toleratedAccusations = 5, 5
+
 // measure fills in the positions for some groups, from an index on.
 func (c *conduct) measure(groups []group, first int) {
 	for k, g := range groups {
 		m := c.median(g.accused)
-		// Five standard deviations, plus five. Each of the three bounds an honest
-		// count's variance; liars can inflate the last, but not the other two.
-		tolerance := 5*sqrt(min(m, g.size-m, g.variance)*accusation) + 5*accusation
+		// Each of the three bounds an honest count's variance;
+		// liars can inflate the last, but not the other two.
+		tolerance := toleratedDeviations*sqrt(min(m, g.size-m, g.variance)*accusation) + toleratedAccusations*accusation
 		for seat, count := range g.accused {
 			c.positions[seat][first+k] = int64(count*oneTolerance/tolerance) - int64(m*oneTolerance/tolerance)
 		}

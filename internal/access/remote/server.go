@@ -51,10 +51,13 @@ func (s Server) Stream(ctx context.Context, name string) (io.ReadCloser, error) 
 	return body, nil
 }
 
+// uploadBytes of an upload add one patience to the wait for its answer.
+const uploadBytes = 16 * minBytes
+
 // Send uploads data on a connection that is not kept, since uploads go to a
 // different server each time. It returns the status, which is one of success.
 func (s Server) Send(ctx context.Context, method, name string, data []byte) (status int, err error) {
-	body, err := s.do(ctx, method, name, http.Header{"Connection": {"close"}}, data, patience*time.Duration(1+len(data)/(16*minBytes)))
+	body, err := s.do(ctx, method, name, http.Header{"Connection": {"close"}}, data, patience*time.Duration(1+len(data)/uploadBytes))
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,13 @@ import (
 // countBytes covers the counts and padding of votes, shut-outs and jobs.
 const countBytes = 32
 
+const (
+	// votesPercent of the room that is left last goes to votes, and the rest to reports of being shut out.
+	votesPercent = 75
+	// positionBytes is the most that one such report takes.
+	positionBytes = 3
+)
+
 // Close ends a slot and returns what to report, within the size limit. What
 // does not fit waits for the next slot.
 func (d *Desk) Close(s *Sheet) batch.Body {
@@ -39,8 +46,8 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	body.Jobs = d.recordsFor(s, left()-batch.VoteBytes(s.Charter))
 	body.Admissions = d.exams.Admissions(d.slotOf(s.term, s.Origin), left()-batch.VoteBytes(s.Charter)/2)
 	room := left()
-	body.Votes = d.agenda.Votes(s.plan, s.seed, room*3/4)
-	body.ShutOut = d.shutOutReports(s.term, room/4/3) // a position takes at most 3 bytes
+	body.Votes = d.agenda.Votes(s.plan, s.seed, room*votesPercent/100)
+	body.ShutOut = d.shutOutReports(s.term, room*(100-votesPercent)/100/positionBytes)
 	return body
 }
 

@@ -62,6 +62,9 @@ func (in Input) idleSeats(b *batch.Batch) iter.Seq[int] {
 	}
 }
 
+// shortDeviations is how many standard deviations too few tickets an auditor may list.
+const shortDeviations = 6
+
 // tooFewTickets reports a shortfall of more than six standard deviations, which
 // an auditor that read all it reported meets in under one epoch in 10^9.
 func tooFewTickets(batches []*batch.Batch) bool {
@@ -72,7 +75,7 @@ func tooFewTickets(batches []*batch.Batch) bool {
 		listed += b.Tickets.Len()
 	}
 	short := expected - listed
-	return short > 0 && short*short > 36*expected
+	return short > 0 && short*short > shortDeviations*shortDeviations*expected
 }
 
 // countJobs counts each job that a client vouched for once. Honest auditors

@@ -120,10 +120,13 @@ func (p *parent) Read(b []byte) (int, error) {
 	return p.piece.Read(b)
 }
 
+// watchEvery is how often the process looks at its memory and its parent.
+const watchEvery = 10 * time.Millisecond
+
 // watch ends the process once it holds more than limit bytes, or has no parent
 // left to time it.
 func (p *parent) watch(ctx context.Context, limit uint64) {
-	for ticks := time.Tick(10 * time.Millisecond); ; {
+	for ticks := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
