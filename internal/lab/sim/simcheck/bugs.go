@@ -13,7 +13,7 @@ var bugs = []bug{
 	},
 	{
 		name: "deaf-auditor-finds-its-peers-idle", audit: true,
-		edits:   []edit{{"internal/challenge/audit/spot.go", "a.Outcome.Failed() && fair && e.reaching && peerReaching && checks.slot != e.slot:", "a.Outcome.Failed() || false && peerReaching:"}},
+		edits:   []edit{{"internal/challenge/audit/spot.go", "a.Outcome.Failed() && t.fair && t.reaching && peerReaching && checks.slot != t.slot:", "a.Outcome.Failed() || false && peerReaching:"}},
 		symptom: "finds honest auditor",
 	},
 	{
@@ -33,7 +33,7 @@ var bugs = []bug{
 	},
 	{
 		name: "make-ups-all-at-once", audit: true,
-		edits:   []edit{{"internal/challenge/audit/budget.go", "const LoadFactor = 3", "const LoadFactor = 6"}},
+		edits:   []edit{{"internal/challenge/audit/exam/budget.go", "const LoadFactor = 3", "const LoadFactor = 6"}},
 		symptom: "load: ",
 	},
 	{
