@@ -94,8 +94,8 @@ finds that it drops connections too.
 **A path that does not work must cost nothing.** After two or three silent tries the same read is made over a connection, and a late
 datagram still counts. At first that got only the rest of the time to answer, which fails a provider that is slow and has
 UDP blocked, at every auditor at once. Reporting such a timeout as not asked would excuse each auditor's first failure. So
-a provider whose datagrams have not been working gets the whole time on the connection. One whose datagrams stop suddenly
-gets five eighths of it, twice.
+a provider whose datagrams have not been working gets the whole time on the connection. [overload](overload.md) has the
+times for one whose datagrams stop suddenly.
 
 **No amplification.** Padding the request to the answer's size would double the bytes, and cannot fit 1,280. A cookie costs
 one round trip for each pair of auditor and provider, and then rides on every answer.
@@ -111,7 +111,7 @@ exchanges for each challenge, because of cookies. Datagrams that were lost becam
 miss rested the provider's datagrams, and each failed provider got only ordinary reads, so the load could only rise. Auditors
 ended with 24% ordinary reads. The same had shown on one crowded machine, and was put down to the crowding.
 
-Falling back is right for one provider, and wrong for many at once. Now:
+Falling back is right for one provider, and wrong for many at once. The first cure, which [a debt](overload.md) has since replaced but for the greeting, was:
 
 - daemons are greeted before the first epoch, at less than the rate of auditing;
 - one that has answered has credit for two misses, and only 256 connections at once stand in for those with credit;

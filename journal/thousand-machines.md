@@ -45,7 +45,7 @@ compete for their hosts; we did not separate the two. Clients and jobs begin aft
 
 Failures rose in steps of about a hundred, which is one machine's providers. **An overloaded provider does not recover.** A request that is not answered in 0.6 s is sent up to four more times, and
 then by connection. Those packets are outside the budget of three reads a run, and one provider logged 4.3 times its plan. A real provider of ordinary size has 50 challenges a second and a machine to
-itself, so mostly the laboratory and the largest providers meet this. It is still a fault of the product, and the first thing to mend. Rationing the resends [did not cure it](overload.md).
+itself, so mostly the laboratory and the largest providers meet this. It is still a fault of the product, and the first thing to mend. [overload](overload.md) has the cure.
 
 In one auditor's profile, system calls were 32%, ordinary reads 22%, deciding what to ask 12%, and peers and agreement under 15%. Its tunnel took more than it did.
 

@@ -51,8 +51,8 @@ const (
 	Wrong
 	// Unavailable means that the daemon's store failed.
 	Unavailable
-	// Unheard means that datagrams do not seem to get through. It comes at most
-	// once, and the read goes on.
+	// Unheard means that datagrams do not seem to get through. The read goes on,
+	// and it comes again only if UnheardAfter is raised.
 	Unheard
 	// Greeted ends a Greeting: a daemon is there, and its cookie is known.
 	Greeted

@@ -41,6 +41,9 @@ type daemon struct {
 	// detour is the epoch in which its last read passed only over a connection, or 0.
 	// It ends with the epoch, when all auditors begin again with datagrams together.
 	detour mesh.Epoch
+	// doubted is the last epoch in which it refused a datagram and was not believed. It
+	// gets no more in that epoch, or each refusal would be asked for twice.
+	doubted mesh.Epoch
 	// strained is until when it gets no make-up or contest. Each read that meets
 	// silence, if only for a turn, adds one run's share of a slot.
 	strained time.Time
@@ -81,7 +84,7 @@ func (r *Router) daemon(read *audit.Read) *daemon {
 
 // takes reports whether a read should be sent as a datagram, which carries exactly one chunk.
 func (r *Router) takes(d *daemon, read *audit.Read) bool {
-	return d.peer != nil && (r.expects(d) || !r.detours(d)) &&
+	return d.peer != nil && d.doubted != r.suspicion.plan.Epoch && (r.expects(d) || !r.detours(d)) &&
 		read.Offset%content.ChunkSize == 0 && read.Length > 0 && read.Length == min(content.ChunkSize, read.Size-read.Offset)
 }
 
@@ -89,20 +92,25 @@ func (r *Router) takes(d *daemon, read *audit.Read) bool {
 func (r *Router) prepare(now time.Time, read *audit.Read, d *daemon) *datagram.Read[flight] {
 	exchange := &datagram.Read[flight]{
 		Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize, Resends: earlyTurns, UnheardAfter: earlyTurns,
-		Note: flight{Read: *read, deadline: now.Add(read.Patience), expected: r.expects(d), mayConnect: true},
+		Note: flight{Read: *read, deadline: now.Add(read.Patience), mayConnect: true},
 	}
-	if !exchange.Note.expected {
-		return exchange
+	if r.expects(d) {
+		r.support(exchange, d)
 	}
+	return exchange
+}
+
+// support gives a read of an expected daemon what its debt allows.
+func (r *Router) support(exchange *datagram.Read[flight], d *daemon) {
+	f := &exchange.Note
 	d.debt.work, d.peer.Surplus = d.debt.work+d.peer.Surplus*datagramWork, 0
-	aid := d.debt.grant(r.suspicion.now, r.runs(read.Provider), read.Kind == audit.Planned)
-	exchange.Resends, exchange.UnheardAfter, exchange.Note.mayConnect = aid.resends, usualTurns, aid.connection
+	aid := d.debt.grant(r.suspicion.now, r.runs(f.Provider), f.Kind == audit.Planned)
+	exchange.Resends, exchange.UnheardAfter, f.expected, f.mayConnect = aid.resends, usualTurns, true, aid.connection
 	if aid.connection && r.detours(d) {
 		exchange.Resends, exchange.UnheardAfter = 0, detourTurns
 	} else if d.slow {
 		exchange.UnheardAfter = earlyTurns
 	}
-	return exchange
 }
 
 // send begins an exchange, after looking up the provider's name if it must.
@@ -161,8 +169,15 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 		if event == datagram.Wrong {
 			outcome = mesh.BadData
 		}
+	case event == datagram.Unheard && exchange.Heard && !f.expected: // its cookie shows that datagrams get through
+		d.expectedUntil = r.suspicion.now + silentSlots
+		r.support(exchange, d)
+		exchange.UnheardAfter = usualTurns
+		return
 	case f.mayConnect:
-		r.stats.unheard.Add(1)
+		if r.stats.unheard.Add(1); event != datagram.Unheard {
+			d.doubted = r.suspicion.plan.Epoch
+		}
 		r.standIn(ctx, now, exchange)
 		return
 	case event == datagram.Unheard:

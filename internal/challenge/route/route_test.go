@@ -216,6 +216,10 @@ func TestARefusalByDatagramIsNotBelievedOfAStrangerOrOverHTTPS(t *testing.T) {
 		r.missing.Store(true)
 		r.challenge(mesh.Pass)
 		r.made(1)
+		sent := r.Stats().Datagram
+		if r.challenge(mesh.Pass); r.Stats().Datagram != sent {
+			t.Error("the next read was made on both paths too")
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func (s *chunkStore) AppendChunkProof(dst []byte, item mesh.ItemID, chunk uint64
 	}
 	proof, err := s.daemon.AppendChunkProof(dst, item, chunk)
 	if err == nil {
-		s.ledger.served.Add(1)
+		s.ledger.count(s.id, content.ChunkSize)
 	}
 	return proof, err
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -19,7 +20,7 @@ type ledger struct {
 	log    *record.Log
 	honest []bool // by door
 	served atomic.Int64
-	// inSlot counts each provider's requests in this slot.
+	// inSlot counts each provider's requests from auditors in this slot.
 	inSlot []atomic.Uint32
 
 	mu       sync.Mutex
@@ -41,9 +42,18 @@ func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 	return l
 }
 
+// longestAudit is the most that an auditor's read asks for. Clients read whole items, which are longer.
+const longestAudit = 4 * content.ChunkSize
+
+// count takes a request for so many bytes.
+func (l *ledger) count(p mesh.ProviderID, length uint64) {
+	if l.served.Add(1); length <= longestAudit {
+		l.inSlot[p].Add(1)
+	}
+}
+
 func (l *ledger) note(req world.Request, reaction world.Reaction, outcome mesh.Outcome) {
-	l.served.Add(1)
-	l.inSlot[req.Provider].Add(1)
+	l.count(req.Provider, req.Range.Length)
 	if len(l.world.Conduct(req.Provider)) == 0 {
 		return
 	}
