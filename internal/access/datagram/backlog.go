@@ -18,9 +18,10 @@ const (
 	servedPerLook = 16
 	// maxBacklog bounds the memory of the requests that wait for the processor, at about 10 MB.
 	maxBacklog = 1 << 15
-	// staleAfter is when a request that still waits for it is dropped. The default
-	// time to answer is then over, or so nearly that the proof would come late.
-	staleAfter = 4 * time.Second
+	// usualAnswerTime stands for a zero Server.AnswerTime.
+	usualAnswerTime = 5 * time.Second
+	// stalePercent is how much of that a request may wait for it. A later proof would be of no use.
+	stalePercent = 80
 )
 
 // backlog is the requests that a Server has taken from its socket and not yet served.
@@ -57,11 +58,11 @@ func (b *backlog) push(a admitted) {
 }
 
 // pop returns the oldest request that is not stale.
-func (b *backlog) pop(now time.Time) (admitted, bool) {
+func (b *backlog) pop(now time.Time, answerTime time.Duration) (admitted, bool) {
 	for !b.empty() {
 		a := &b.line[b.next]
 		b.next++
-		if delete(b.names, a.name()); now.Sub(a.arrived) < staleAfter {
+		if delete(b.names, a.name()); now.Sub(a.arrived) < answerTime*stalePercent/100 {
 			return *a, true
 		}
 	}

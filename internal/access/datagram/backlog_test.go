@@ -14,7 +14,7 @@ func TestAServerThatIsBehindServesEachRequestOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := newShelf()
-	server := &Server{Store: func([]byte) Store { return s }, MaxWaiting: 8, Patience: time.Hour}
+	server := &Server{Store: func([]byte) Store { return s }, MaxWaiting: 8, Patience: time.Hour, AnswerTime: time.Hour}
 	conn, err := net.Dial("udp", socket.LocalAddr().String())
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +47,7 @@ func TestABacklogIsBoundedAndDropsWhatIsStale(t *testing.T) {
 	for tag := range uint64(maxBacklog + 1) {
 		b.push(admitted{request: request{tag: tag}, arrived: now.Add(time.Duration(tag))})
 	}
-	if a, ok := b.pop(now.Add(staleAfter + maxBacklog - 2)); !ok || a.request.tag != maxBacklog-1 || !b.empty() {
+	if a, ok := b.pop(now.Add(stalePercent*time.Second+maxBacklog-2), 100*time.Second); !ok || a.request.tag != maxBacklog-1 || !b.empty() {
 		t.Errorf("request %d came next, and %d are left", a.request.tag, len(b.names))
 	}
 	if b.push(admitted{arrived: now}); b.empty() {

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -35,6 +36,8 @@ type Server struct {
 	MaxWaiting int
 	// Patience is how long one may wait.
 	Patience time.Duration
+	// AnswerTime is how long readers wait. If it is 0, it is the default of a mesh.
+	AnswerTime time.Duration
 	// Lose, if set, is asked of every datagram in either direction. It lets a
 	// laboratory stand in for the network.
 	Lose func(store Store, length int) bool
@@ -123,7 +126,7 @@ func (s *Server) read(ctx context.Context) error {
 			turn = 1
 		}
 		for range turn {
-			next, ok := s.backlog.pop(in.now)
+			next, ok := s.backlog.pop(in.now, cmp.Or(s.AnswerTime, usualAnswerTime))
 			if !ok {
 				break
 			} else if !s.serve(ctx, next, out) {

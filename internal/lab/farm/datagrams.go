@@ -25,7 +25,7 @@ func (d *door) serveDatagrams(ctx context.Context, address string) error {
 		stores[p] = chunkStore{d, p, len(d.Conduct(p)) == 0}
 	}
 	server := &datagram.Server{
-		MaxWaiting: maxWaiting, Patience: d.patience(),
+		MaxWaiting: maxWaiting, Patience: d.patience(), AnswerTime: d.params.AnswerTime(),
 		Store: func(base []byte) datagram.Store {
 			if p, rest, ok := d.provider(string(base)); ok && rest == "" {
 				return &stores[p]
