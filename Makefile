@@ -5,7 +5,7 @@ export PATH := $(TOOLS)/bin:$(PATH)
 LINTER := $(TOOLS)/bin/golangci-lint
 NODE_MODULES := web/node_modules/.package-lock.json
 # Each module comes after those that it requires.
-MODULES := . history experiments experiments/cometbft
+MODULES := . experiments experiments/cometbft
 GO_TEST := go test -count 1 -timeout 40m
 # How many suites run at once: one for every eight cores.
 LANES ?= $(shell echo $$((($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8)))
@@ -17,8 +17,7 @@ DIST ?= dist
 .PHONY: build release page test unit web evidence experiments e2e scenarios bench soak lint tidy tools
 
 build:
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
-	CGO_ENABLED=0 go build -C history -o ../bin/ .
+	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
 
 release:
 	scripts/release.sh "$(VERSION)" "$(DIST)" $(PLATFORMS)
@@ -39,7 +38,6 @@ test: tools $(NODE_MODULES)
 unit:
 	$(GO_TEST) -race $$(go list ./... | grep -v '/internal/auditor$$')
 	$(GO_TEST) -race ./internal/auditor
-	cd history && $(GO_TEST) -race ./...
 
 web: $(NODE_MODULES)
 	cd web && npm test

@@ -13,7 +13,7 @@ const module = "github.com/auditmesh/auditmesh/"
 // layers lists the top folders from the bottom up. A package may import its own
 // folder and those of lower layers.
 var layers = [][]string{
-	{"system"}, {"mesh"}, {"format"}, {"access"},
+	{"system", "history"}, {"mesh"}, {"format"}, {"access"},
 	{"challenge"}, {"exchange"}, {"agree"}, {"score"}, {"publish"},
 	{"archive", "auditor", "provider", "client"},
 	{"cli", "lab"},
@@ -38,7 +38,7 @@ func list(t *testing.T, args ...string) []string {
 }
 
 func TestImportsRunDownwards(t *testing.T) {
-	for _, line := range list(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...", "../client/...") {
+	for _, line := range list(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...", "../client/...", "../history/...") {
 		pkg, imports, _ := strings.Cut(line, " ")
 		if layer(pkg) < 0 && pkg != module+"internal" {
 			t.Errorf("%s is in no layer", pkg)
@@ -47,6 +47,16 @@ func TestImportsRunDownwards(t *testing.T) {
 			if strings.HasPrefix(imported, module) && folder(imported) != folder(pkg) && layer(imported) >= layer(pkg) {
 				t.Errorf("%s imports %s, which is not below it", pkg, imported)
 			}
+		}
+	}
+}
+
+func TestTheJudgeSharesNoCodeWithTheProduct(t *testing.T) {
+	product := list(t, "-deps", "-f", "{{if .Module}}{{.ImportPath}}{{end}}", "../cmd/auditmesh")
+	for _, pkg := range list(t, "-deps", "-f", "{{if .Module}}{{.ImportPath}}{{end}}", "../history/...") {
+		general := strings.HasPrefix(pkg, "golang.org/x/") || strings.Contains(pkg, "/cpuid/")
+		if slices.Contains(product, pkg) && !general || strings.HasPrefix(pkg, module) && folder(pkg) != "history" {
+			t.Errorf("the judge uses %s", pkg)
 		}
 	}
 }

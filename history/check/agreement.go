@@ -1,22 +1,59 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/history/format"
+	"github.com/auditmesh/auditmesh/history/record"
 )
 
 // The rules of promises 1, 2 and 3.
 
 func validFiles(h *History, r *Result) { r.Cases, r.Violations = h.files, h.invalid }
 
+// oneRoot compares every certified head, and every root that an honest auditor or a client says that it had.
 func oneRoot(h *History, r *Result) {
-	for _, s := range h.heads {
-		first := h.verdicts[s.Epoch].Root
-		r.expect(s.Root == first, "epoch %d has the certified roots %.12s and %.12s", s.Epoch, first, s.Root)
+	roots := map[int]string{}
+	saw := func(who string, number, epoch int, root string) {
+		roots[epoch] = cmp.Or(roots[epoch], root)
+		r.expect(strings.HasPrefix(roots[epoch], root) || strings.HasPrefix(root, roots[epoch]),
+			"epoch %d has the root %.12s, and %s %d has %.12s", epoch, roots[epoch], who, number, root)
 	}
+	for _, s := range h.heads {
+		saw("a certificate from auditor", s.machine, s.Epoch, s.Root.String())
+	}
+	for _, e := range h.events {
+		if e.Said != nil && (e.Said.Msg == record.SaidSigned || e.Said.Msg == record.SaidFinal) {
+			saw("auditor", e.Machine, e.Said.Epoch, e.Said.Root)
+		}
+	}
+	for _, c := range h.calls {
+		if c.machine < 0 && c.Output != nil { // clientsRight has the commands
+			saw("client", c.Client, c.answer.Epoch, c.answer.Root)
+		}
+	}
+}
+
+// reached returns the last epoch that each auditor said was final.
+func (h *History) reached() map[int]int {
+	epochs := map[int]int{}
+	for _, e := range h.events {
+		if e.Said != nil && e.Said.Msg == record.SaidFinal {
+			epochs[e.Machine] = max(epochs[e.Machine], e.Said.Epoch)
+		}
+	}
+	return epochs
+}
+
+// unwitnessed reports whether an epoch of a simulated run became final, and yet the record has no head of it.
+func (h *History) unwitnessed(epoch int) bool {
+	return h.run.Script != nil && h.verdicts[epoch] == nil &&
+		slices.ContainsFunc(slices.Collect(maps.Values(h.reached())), func(last int) bool { return last >= epoch })
 }
 
 // signsOnce finds two versions in receipts, input sets and the auditors' logs.
@@ -74,20 +111,34 @@ func acknowledgedIncluded(h *History, r *Result) {
 	}
 	for _, b := range h.receipts {
 		if b.Epoch <= h.run.Epochs && h.verdicts[b.Epoch] != nil {
-			r.expect(included[b.ID] == b.Epoch, "epoch %d lacks slot %d of auditor %d, which %d acknowledged", b.Epoch, b.Slot, b.Seat, b.Signers)
+			r.expect(included[b.ID] == b.Epoch, "epoch %d lacks slot %d of seat %d, which has a receipt", b.Epoch, b.Slot, b.Seat)
 		}
 	}
 }
 
-// recomputes wants `auditmesh verify` to arrive at the certified root. With
-// liars, the laboratory may stop its auditors before the last epoch is verified.
+// Recomputed counts the run's epochs that an outsider recomputed, with whatever result.
+func (h *History) Recomputed() int {
+	epochs := map[int]bool{}
+	for _, c := range h.calls {
+		if c.Op == "verify" && c.Output != nil {
+			epochs[c.answer.Epoch] = true
+		}
+	}
+	return len(epochs)
+}
+
+// recomputes wants an outsider to arrive at the certified root. A watcher
+// on a machine of its own may be stopped before it has verified the last epoch.
 func recomputes(h *History, r *Result) {
-	for _, v := range h.whole() {
-		i := slices.IndexFunc(h.calls, func(c call) bool {
-			return c.Op == "verify" && c.Args[0] == strconv.Itoa(v.Epoch) && c.Output != nil
-		})
-		if i >= 0 || len(h.pulses) > 0 || v.Epoch < h.run.Epochs {
-			r.expect(i >= 0, "epoch %d could never be recomputed", v.Epoch)
+	for epoch := h.g.Schedule.FirstEpoch; epoch <= h.run.Epochs; epoch++ {
+		done, why := false, "the run ended first"
+		for _, c := range h.calls {
+			if c.Op == "verify" && c.Args[0] == strconv.Itoa(epoch) {
+				done, why = done || c.Output != nil, c.Error
+			}
+		}
+		if h.unwitnessed(epoch) || h.verdicts[epoch] != nil && (done || !h.run.Afar || epoch < h.run.Epochs) {
+			r.expect(done, "epoch %d could never be recomputed: %s", epoch, why)
 		}
 	}
 	for _, c := range h.calls {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"net/http"
 	"reflect"
 	"slices"
@@ -251,7 +252,7 @@ func TestAbstractsGiveTheSameReport(t *testing.T) {
 			continue
 		}
 		v := h.verdicts[s.Epoch]
-		table, inputs, err := record.Abstracts(h.g, v.Head, v.table, v.inputs)
+		table, inputs, err := record.Abstracts(h.g, v.Head, v.table, cmp.Or(h.verdicts[s.Epoch-1], new(verdict)).table, v.inputs, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,25 +13,28 @@ import (
 )
 
 func (h *History) describe(c call) string {
+	if c.machine < 0 {
+		return fmt.Sprintf("client %d at %s", c.Client, h.when(c.Began))
+	}
 	return fmt.Sprintf("%s %.16v (via %q) on machine %d at %s", c.Op, c.Args, c.Via, c.machine, h.when(c.Began))
 }
 
 // clientsNeverBack orders the commands of a state folder in real time: one
 // that begins after another has ended must not use an older epoch.
 func clientsNeverBack(h *History, r *Result) {
-	byMachine := map[int][]call{}
+	byState := map[[2]int][]call{}
 	for _, c := range h.calls {
 		if c.answer.Epoch == 0 || c.Op == "verify" {
 			continue
 		}
-		floor := 0
-		for _, earlier := range byMachine[c.machine] {
+		floor, state := 0, [2]int{c.machine, c.Client}
+		for _, earlier := range byState[state] {
 			if earlier.ended.Before(c.Began) {
 				floor = max(floor, earlier.answer.Epoch)
 			}
 		}
 		r.expect(c.answer.Epoch >= floor, "%s used epoch %d after %d", h.describe(c), c.answer.Epoch, floor)
-		byMachine[c.machine] = append(byMachine[c.machine], c)
+		byState[state] = append(byState[state], c)
 	}
 }
 
@@ -40,10 +43,13 @@ func clientsRight(h *History, r *Result) {
 		if c.Op == "get" && (c.Written != "" || c.Exit == 0) {
 			r.expect(c.Written == c.Args[0], "%s wrote wrong bytes", h.describe(c))
 		}
+		if c.Op == record.Misled {
+			r.expect(false, "%s: %s", h.describe(c), c.Error)
+		}
 		if c.Op == "job run" && c.Exit == 0 {
 			r.expect(c.Written == h.run.Items[c.Args[0]].Job, "%s gave a wrong result", h.describe(c))
 		}
-		if epoch := c.answer.Epoch; epoch > 0 && epoch <= h.run.Epochs {
+		if epoch := c.answer.Epoch; epoch > 0 && epoch <= h.run.Epochs && c.machine >= 0 {
 			v := h.verdicts[epoch]
 			r.expect(v != nil && v.table != nil && v.inputs != nil && h.matches(c, v), "%s differs from the verdict: %.300s", h.describe(c), c.Output)
 		}
@@ -159,7 +165,17 @@ func (h *History) stopped(c call) bool {
 }
 
 // clientsKeepVerdict wants `verdict` to show one, whatever the servers do, once its state folder has had one.
+// Simulated clients must each get to the last.
 func clientsKeepVerdict(h *History, r *Result) {
+	reached := map[int]int{}
+	for _, c := range h.calls {
+		if c.Op == record.Follow {
+			reached[c.Client] = max(reached[c.Client], c.answer.Epoch)
+		}
+	}
+	for client := range h.script.Clients {
+		r.expect(reached[client] >= h.run.Epochs, "client %d got no further than epoch %d", client, reached[client])
+	}
 	since := map[int]time.Time{}
 	full := func(p *record.Pulse) bool { return p.Full }
 	for _, c := range h.calls {

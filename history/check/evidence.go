@@ -27,13 +27,13 @@ func (h *History) before(v *verdict, provider int) (was format.Provider, known b
 
 // fewHarmNobody lets f reporters change no standing, and f accusers move no score and start no repair.
 func fewHarmNobody(h *History, r *Result) {
-	for _, v := range h.verifying() {
+	for _, v := range h.counted() {
 		for _, p := range v.table.Providers {
 			was, known := h.before(v, p.ID)
 			read := v.inputs.Readings[p.ID]
 			spared := p.Score == was.Score && p.FailedEpochs == was.FailedEpochs
 			switch {
-			case !known || p.Runs == 0 || was.Standing == "retired":
+			case !v.Verifies() || !known || p.Runs == 0 || was.Standing == "retired":
 			case read.Reporters <= v.F():
 				r.expect(spared && p.Unverified && p.Standing == was.Standing && p.Disputed == was.Disputed,
 					"epoch %d has %d reports on provider %d, and changes its row from %+v to %+v", v.Epoch, read.Reporters, p.ID, was, p)
@@ -75,19 +75,28 @@ func payIsHeld(h *History, r *Result) {
 }
 
 // earned adds up a provider's shares, with those that were held if its next settled row passes.
+// If it is retired or emptied before that, its last row with more than f reporters decides those up to its own.
 func earned(verdicts []*verdict, provider int) (shares int) {
-	held := 0
+	var judged, unjudged int // what is held up to that row, and since
+	spokenFor := false
 	for _, v := range verdicts {
 		if provider >= len(v.table.Providers) {
 			continue
 		}
 		p := v.table.Providers[provider]
-		shares, held = shares+p.Share, held+v.table.Held[provider]
-		if p.Settled() && p.Standing == "passing" {
-			shares += held
+		shares, unjudged = shares+p.Share, unjudged+v.table.Held[provider]
+		if p.Reporters > v.F() {
+			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
+			judged, unjudged, spokenFor = judged+unjudged, 0, p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
 		}
-		if p.Settled() || p.Runs == 0 {
-			held = 0
+		retired := p.Standing == "retired"
+		if leaves := retired || p.Runs == 0; leaves || p.Settled() {
+			if leaves && spokenFor || !leaves && p.Standing == "passing" {
+				shares += judged
+			}
+			if judged = 0; retired {
+				unjudged = 0
+			}
 		}
 	}
 	return shares

@@ -36,6 +36,7 @@ func (h *History) answered(epoch int, a record.Answers) {
 var ofNewRules = []doctoring{
 	{"rows-follow-inputs", "a pass verified in a split", func(h *History) { h.row(2, 0).Unverified = false }},
 	{"rows-follow-inputs", "a failure by all marked disputed", func(h *History) { h.row(4, 2).Disputed = true }},
+	{"rows-follow-inputs", "away with no break", func(h *History) { h.verdicts[8].table.Away = []int{0} }},
 	{"few-harm-nobody", "failed by one reporter", func(h *History) {
 		h.reading(2, 0).Reporters, h.row(2, 0).Standing = 1, "failed-rate"
 	}},
@@ -44,7 +45,7 @@ var ofNewRules = []doctoring{
 		h.reading(4, 2).Accusers, h.row(4, 2).Disputed, h.row(4, 2).Score = 1, true, h.row(3, 2).Score
 	}},
 	{"good-providers-pass", "disputed with nobody missing", func(h *History) {
-		h.run.Liars, h.row(8, 0).Standing, h.row(8, 0).Disputed, h.reading(8, 0).Short = 1, "failed-rate", true, 0
+		h.run.Liars, h.row(8, 0).Standing, h.row(8, 0).Disputed, h.reading(8, 0).Missing = 1, "failed-rate", true, 0
 	}},
 	{"good-providers-pass", "disputed with no liars", func(h *History) {
 		h.row(2, 0).Standing, h.row(2, 0).Disputed, h.row(2, 0).Unverified = "failed-rate", true, false

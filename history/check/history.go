@@ -4,6 +4,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 type History struct {
 	g        *format.Genesis
 	run      *record.Run
+	script   record.Script  // empty unless the run was simulated
 	events   []record.Event // in order of time
 	verdicts map[int]*verdict
 	catalogs map[format.Ref]*format.Catalog
@@ -90,16 +92,28 @@ type holder struct {
 	Provider format.Provider
 }
 
+// Open decodes the records and logs under a folder.
+func Open(dir string) (h *History, err error) {
+	events, err := record.LoadRun(dir)
+	if err != nil {
+		return nil, err
+	}
+	if h, err = Decode(events); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return h, nil
+}
+
 // Decode opens everything in a record. It fails only if the record is unusable.
 func Decode(events []record.Event) (*History, error) {
 	h := &History{events: events, verdicts: map[int]*verdict{}, pulses: map[int][]record.Event{}}
 	blobs := map[string][]byte{}
 	for _, e := range events {
 		switch {
-		case e.Run != nil && h.run == nil:
-			h.run = e.Run
-		case e.Run != nil && !bytes.Equal(e.Run.Genesis, h.run.Genesis):
+		case e.Run != nil && h.run != nil && !bytes.Equal(e.Run.Genesis, h.run.Genesis):
 			return nil, errors.New("the records are of different runs")
+		case e.Run != nil && (h.run == nil || e.Run.Items != nil): // a watcher says more than a witness
+			h.run = e.Run
 		case e.Served != nil && e.Served.Data != nil:
 			e.Served.Digest = record.Digest(e.Served.Data)
 			blobs[e.Served.Digest] = e.Served.Data
@@ -117,6 +131,11 @@ func Decode(events []record.Event) (*History, error) {
 	}
 	if h.run == nil || h.run.Version != record.Version {
 		return nil, fmt.Errorf("no record of version %d", record.Version)
+	}
+	if h.run.Script != nil {
+		h.script = *h.run.Script
+	} else if h.run.Generated { // then only the script tells what providers did
+		h.conduct = false
 	}
 	var err error
 	if h.g, err = format.ParseGenesis(h.run.Genesis); err != nil {
@@ -178,7 +197,7 @@ func (h *History) openFiles(blobs map[string][]byte) {
 			if key := fmt.Sprint(s.File, s.Epoch, s.Digest); pass == 0 {
 				err = h.openHead(e, blobs[s.Digest], heads)
 			} else if s.Verified {
-				err = h.restore(s)
+				err = h.restore(e)
 			} else if !opened[key] {
 				err = h.openFile(s, blobs[s.Digest])
 				opened[key] = err == nil
@@ -229,23 +248,34 @@ func (h *History) openFile(s *record.Served, data []byte) error {
 	}
 	inputs, err := h.g.OpenInputs(v.Head, data)
 	if err == nil {
+		if v.inputs != nil {
+			inputs.Plans = v.inputs.Plans
+		}
 		v.inputs = inputs
 	}
 	return err
 }
 
 // restore takes the recorder's word for a file that it verified.
-func (h *History) restore(s *record.Served) (err error) {
+// It keeps a file that it has opened itself.
+func (h *History) restore(e record.Event) (err error) {
+	s := e.Served
 	switch v := h.verdicts[s.Epoch]; {
 	case s.Receipt != nil:
+		s.Receipt.Seat = max(0, h.charter(s.Epoch).Seat(e.Machine))
 		h.receipts = append(h.receipts, s.Receipt)
 	case s.Abstract == nil:
 	case v == nil:
 		err = errors.New("no certified head of that epoch was ever served")
 	case s.File == record.Table:
-		err = record.Restore(s.Abstract, &v.table)
+		if v.table == nil {
+			err = record.Restore(s.Abstract, &v.table)
+		}
 	default:
-		err = record.Restore(s.Abstract, &v.inputs)
+		abstract := new(format.Inputs)
+		err = record.Restore(s.Abstract, abstract)
+		v.inputs = cmp.Or(v.inputs, abstract)
+		v.inputs.Plans = abstract.Plans
 	}
 	return err
 }

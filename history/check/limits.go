@@ -126,8 +126,8 @@ func floodStaysOutside(h *History, r *Result) {
 	}
 }
 
-// PrintLoad writes what each flood sent and cost, the archive's commands that failed, and the most memory that an auditor took.
-func (h *History) PrintLoad(w io.Writer) {
+// printLoad writes what each flood sent and cost, the archive's commands that failed, and the most memory that an auditor took.
+func (h *History) printLoad(w io.Writer) {
 	memory, growth := 0, 0
 	for _, e := range h.events {
 		if f := e.Flood; f != nil {

@@ -99,18 +99,15 @@ func lossCostsOnce(h *History, r *Result) {
 	}
 }
 
-// intactItemsPass lets a copy be lost only if it was erased or refused. The laboratory's
-// providers may also be silent on one item, and their logs do not say which.
+// intactItemsPass lets a copy be lost only if it was erased or refused. A simulated
+// provider that refuses whatever it is asked does not log the items.
 func intactItemsPass(h *History, r *Result) {
-	if !h.conduct || h.run.Generated {
-		return
-	}
 	erased := h.erased()
-	for _, v := range h.whole() {
+	for _, v := range h.accountable() {
 		of := h.conducts(h.g.Start(h.g.Schedule.FirstEpoch), h.g.Cutoff(v.Epoch))
 		for held, lost := range v.table.Lost {
 			c, at := of(held.Provider), erased[held]
-			r.expect(!lost || slices.Contains(c.missing, held.Item) || !at.IsZero() && at.Before(v.seen) || len(h.pulses) == 0 && c.refused > 0,
+			r.expect(!lost || slices.Contains(c.missing, held.Item) || !at.IsZero() && at.Before(v.seen) || len(h.pulses) == 0 && c.dropped() > 0,
 				"epoch %d has item %.12s lost on provider %d, which never refused it", v.Epoch, held.Item, held.Provider)
 		}
 	}

@@ -87,7 +87,7 @@ func (h *History) quorumPossible(c *format.Charter, from, to time.Time) bool {
 
 // healthy reports whether an auditor had no trouble of its own between two times.
 func (h *History) healthy(machine int, from, to time.Time) bool {
-	return h.steadily(machine, from, to, gap, running) && !h.ever(machine, from, to, ailing) && !h.launched(machine, from, to)
+	return h.pulses[machine] != nil && h.steadily(machine, from, to, gap, running) && !h.ever(machine, from, to, ailing) && !h.launched(machine, from, to)
 }
 
 func (h *History) sound(c *format.Charter, from, to time.Time) int {

@@ -15,11 +15,16 @@ import (
 // patience is how long a sound quorum may take over an overdue verdict.
 const patience = 10 * time.Second
 
+// inOrder wants every epoch final, in one chain, and the last at every survivor.
 func inOrder(h *History, r *Result) {
+	reached := h.reached()
+	for _, a := range h.script.Survivors {
+		r.expect(reached[a] >= h.run.Epochs, "auditor %d got no further than epoch %d", a, reached[a])
+	}
 	prev := h.g.Origin()
 	for epoch := h.g.Schedule.FirstEpoch; epoch <= h.run.Epochs; epoch++ {
 		v := h.verdicts[epoch]
-		if r.expect(v != nil, "epoch %d never became final", epoch); v == nil {
+		if r.expect(v != nil || h.unwitnessed(epoch), "epoch %d never became final", epoch); v == nil {
 			return
 		}
 		r.expect(v.Prev == prev, "epoch %d does not follow the root before it", epoch)

@@ -85,21 +85,44 @@ func passesWereServed(h *History, r *Result) {
 	}
 }
 
-// badProvidersFail takes any f auditors for the liars, once more than f have reported. It also wants a provider
-// that served nobody to fail, unless no quorum was sound for half of the epoch.
+// badProvidersFail takes any f auditors for the liars. It also wants a provider to fail by its own conduct: if it served
+// nobody, unless no quorum was sound for half of the epoch, or if it logged refusing half of honest requests. That log
+// has rechecks and clients' reads too, so only refusals far above the line count.
 func badProvidersFail(h *History, r *Result) {
-	for _, v := range h.readable() {
+	for _, v := range h.counted() {
 		start, end := h.g.Start(v.Epoch), h.g.Start(v.Epoch+1)
 		middle, of := start.Add(end.Sub(start)/2), h.conducts(start.Add(slack), end.Add(-slack))
 		audited := max(h.sound(v.Charter, start, middle), h.sound(v.Charter, middle, end)) >= v.Quorum()
+		logged := h.run.Script != nil && !h.run.Generated && h.faulty(v) <= v.F()
 		for _, p := range v.table.Providers {
-			read := v.inputs.Readings[p.ID]
-			judged := !h.excused(v, p.ID) && (!v.Verifies() || read.Reporters > v.F())
-			if c := of(p.ID); read.TenPercent && judged || audited && c.served == 0 && c.refused > 0 && h.keeps(v, p.ID) {
-				r.expect(p.Failed(), "epoch %d does not fail provider %d, which refused %d of %d", v.Epoch, p.ID, c.refused, c.refused+c.served)
+			c := of(p.ID)
+			if audited && c.served == 0 && c.refused > 0 && h.keeps(v, p.ID) {
+				r.expect(p.Failed(), "epoch %d does not fail provider %d, which refused all of %d", v.Epoch, p.ID, c.refused)
+			} else if v.inputs.Readings[p.ID].TenPercent && !h.excused(v, p.ID) || logged && c.dropped() >= max(c.served, v.Quorum()) {
+				r.expect(h.failsOrWaits(v, p), "epoch %d does not fail provider %d, which refused %d of %d: %+v", v.Epoch, p.ID, c.refused, c.refused+c.served, p)
 			}
 		}
 	}
+}
+
+// failsOrWaits reports whether a counted verdict fails a provider. With reports
+// from f auditors or fewer, it must instead keep the last standing, unverified.
+func (h *History) failsOrWaits(v *verdict, p format.Provider) bool {
+	if !v.Verifies() || v.inputs.Readings[p.ID].Reporters > v.F() {
+		return p.Failed()
+	}
+	was, known := h.before(v, p.ID)
+	return p.Unverified && (p.Standing == was.Standing || !known || p.Runs == 0)
+}
+
+// faulty counts the seats that lie or lack a slot.
+func (h *History) faulty(v *verdict) (count int) {
+	for seat, n := range h.slots(v) {
+		if n < h.g.Schedule.Slots || slices.Contains(h.script.Lying, v.Roster[seat].ID) {
+			count++
+		}
+	}
+	return count
 }
 
 // droppersFail asks the proxy what badProvidersFail asks the reports. It catches
@@ -121,9 +144,16 @@ func droppersFail(h *History, r *Result) {
 }
 
 // datagramsHideNothing wants a provider failed within two sound epochs if it serves
-// datagrams, and drops so many ordinary reads that chance cannot put it under 15%.
+// datagrams, and drops so many ordinary reads that chance cannot put it under 15%. A script says outright who does.
 func datagramsHideNothing(h *History, r *Result) {
-	const line = 0.15
+	for _, v := range h.counted() {
+		of := h.conductsIn(v.Epoch)
+		for _, id := range h.script.Shirking[v.Epoch] {
+			if !of(id).perfect() && h.faulty(v) <= v.F() && id < len(v.table.Providers) {
+				r.expect(h.failsOrWaits(v, v.table.Providers[id]), "epoch %d passes provider %d, which has refused ordinary reads for two epochs", v.Epoch, id)
+			}
+		}
+	}
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+1)
 		if len(h.pulses) == 0 || h.sound(v.Charter, from, to) < v.Quorum() {
@@ -134,7 +164,7 @@ func datagramsHideNothing(h *History, r *Result) {
 			c := both(p.ID)
 			was, _ := h.before(v, p.ID)
 			ordinary := c.served - c.datagrams
-			if c.datagrams > 0 && first(p.ID).dropped() > 0 && chanceOfAtMost(ordinary, ordinary+c.dropped(), 1-line) < byChance {
+			if c.datagrams > 0 && first(p.ID).dropped() > 0 && chanceOfAtMost(ordinary, ordinary+c.dropped(), 1-record.OrdinaryLine) < byChance {
 				r.expect(p.Failed() || was.Failed(), "epochs %d and %d pass provider %d, which dropped %d ordinary reads and served %d", v.Epoch-1, v.Epoch, p.ID, c.dropped(), ordinary)
 			}
 		}
@@ -190,17 +220,29 @@ func slanderFailsNobody(h *History, r *Result) {
 	}
 }
 
-// goodProvidersPass makes no allowance for faults in a run without liars. With liars, a provider
-// may be disputed if they and the auditors that did not always ask it are more than f.
+// accountable returns the verdicts that promise 6 binds, if the record says what providers did.
+func (h *History) accountable() []*verdict {
+	return slices.DeleteFunc(h.whole(), func(v *verdict) bool { return !h.conduct || h.run.Liars > v.F() })
+}
+
+// Good returns the test of whether a provider answered all that it was asked in an epoch, and in time.
+func (h *History) Good(epoch int) func(provider int) bool {
+	of := h.conductsIn(epoch)
+	return func(provider int) bool { return of(provider).perfect() }
+}
+
+// goodProvidersPass makes no allowance for faults in a run without liars. With liars, a provider may be disputed
+// if they and the auditors that are missing for it are more than f. One that made nine-tenths of its challenges is not
+// missing: f+1 such auditors have over nine passes for each failure that f liars can report.
 func goodProvidersPass(h *History, r *Result) {
-	for _, v := range h.whole() {
-		if !h.conduct || h.run.Generated || !v.Verifies() && h.run.Liars > 0 && h.run.Liars+h.incomplete(v) > v.F() {
+	for _, v := range h.accountable() {
+		if !v.Verifies() && h.run.Liars > 0 && h.faulty(v) > v.F() {
 			continue
 		}
-		of, readable := h.conductsIn(v.Epoch), slices.Contains(h.readable(), v)
+		good, counted := h.Good(v.Epoch), slices.Contains(h.counted(), v)
 		for _, p := range v.table.Providers {
-			if of(p.ID).perfect() && (p.Reporters > v.F() || !p.Unverified) { // otherwise it is an earlier epoch's standing; see reachableAreJudged
-				mayBeDisputed := v.Verifies() && h.run.Liars > 0 && (!readable || h.run.Liars+v.inputs.Readings[p.ID].Short > v.F())
+			if good(p.ID) && (p.Reporters > v.F() || !p.Unverified) { // otherwise it is an earlier epoch's standing; see reachableAreJudged
+				mayBeDisputed := v.Verifies() && h.run.Liars > 0 && (!counted || h.run.Liars+v.inputs.Readings[p.ID].Missing > v.F())
 				r.expect(!p.Failed() || p.Disputed && mayBeDisputed, "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
 					v.Epoch, p.ID, p.Standing, p.Accusers, p.Silences, p.Challenges)
 			}
@@ -228,10 +270,7 @@ func (h *History) slots(v *verdict) []int {
 }
 
 func rightJobsPass(h *History, r *Result) {
-	if !h.conduct {
-		return
-	}
-	for _, v := range h.whole() {
+	for _, v := range h.accountable() {
 		of := h.conducts(h.g.Start(h.g.Schedule.FirstEpoch), h.g.Start(v.Epoch+1))
 		accused := func(p format.Provider) bool { return p.BarredUntil > 0 || slices.Contains(v.table.Cheats, p.ID) }
 		for _, p := range v.table.Providers {

@@ -8,65 +8,67 @@ import (
 	"time"
 )
 
-// rules lists every check. docs/history-checker.md says which promise each serves.
+// rules lists every check. Those on pay, recovery and floods serve no numbered promise.
 var rules = []struct {
-	name  string
-	apply func(*History, *Result)
+	name    string
+	promise int
+	apply   func(*History, *Result)
 }{
-	{"valid-files", validFiles},
-	{"one-root", oneRoot},
-	{"signs-once", signsOnce},
-	{"acknowledged-included", acknowledgedIncluded},
-	{"recomputes", recomputes},
-	{"rows-follow-inputs", rowsFollowInputs},
-	{"pay-and-weight", payAndWeight},
-	{"scores-move-slowly", scoresMoveSlowly},
-	{"few-harm-nobody", fewHarmNobody},
-	{"pay-needs-evidence", payNeedsEvidence},
-	{"pay-is-held", payIsHeld},
-	{"pay-is-settled", payIsSettled},
-	{"coverage-is-true", coverageIsTrue},
-	{"passes-were-served", passesWereServed},
-	{"bad-providers-fail", badProvidersFail},
-	{"droppers-fail", droppersFail},
-	{"datagrams-hide-nothing", datagramsHideNothing},
-	{"splits-flatter-nobody", splitsFlatterNobody},
-	{"lost-copies-fail", lostCopiesFail},
-	{"losses-are-found", lossesAreFound},
-	{"loss-costs-once", lossCostsOnce},
-	{"in-order", inOrder},
-	{"terms-follow", termsFollow},
-	{"changes-take-force", changesTakeForce},
-	{"never-early", neverEarly},
-	{"none-without-quorum", noneWithoutQuorum},
-	{"never-partial", neverPartial},
-	{"final-with-quorum", finalWithQuorum},
-	{"auditing-goes-on", auditingGoesOn},
-	{"challenges-are-made", challengesAreMade},
-	{"auditors-rejoin", auditorsRejoin},
-	{"auditors-never-back", auditorsNeverBack},
-	{"clients-never-back", clientsNeverBack},
-	{"clients-keep-verdict", clientsKeepVerdict},
-	{"clients-right", clientsRight},
-	{"clients-get-past", clientsGetPast},
-	{"slander-fails-nobody", slanderFailsNobody},
-	{"good-providers-pass", goodProvidersPass},
-	{"reachable-are-judged", reachableAreJudged},
-	{"intact-items-pass", intactItemsPass},
-	{"right-jobs-pass", rightJobsPass},
-	{"jobs-reach-verdict", jobsReachVerdict},
-	{"copies-stay", copiesStay},
-	{"load-is-bounded", loadIsBounded},
-	{"memory-bounded", memoryBounded},
-	{"flood-fills-no-disk", floodFillsNoDisk},
-	{"flood-starves-nobody", floodStarvesNobody},
-	{"flood-delays-nothing", floodDelaysNothing},
-	{"flood-stays-outside", floodStaysOutside},
+	{"valid-files", 1, validFiles},
+	{"one-root", 1, oneRoot},
+	{"signs-once", 1, signsOnce},
+	{"acknowledged-included", 2, acknowledgedIncluded},
+	{"recomputes", 3, recomputes},
+	{"rows-follow-inputs", 3, rowsFollowInputs},
+	{"pay-and-weight", 0, payAndWeight},
+	{"scores-move-slowly", 0, scoresMoveSlowly},
+	{"few-harm-nobody", 6, fewHarmNobody},
+	{"pay-needs-evidence", 0, payNeedsEvidence},
+	{"pay-is-held", 0, payIsHeld},
+	{"pay-is-settled", 0, payIsSettled},
+	{"coverage-is-true", 3, coverageIsTrue},
+	{"passes-were-served", 4, passesWereServed},
+	{"bad-providers-fail", 4, badProvidersFail},
+	{"droppers-fail", 4, droppersFail},
+	{"datagrams-hide-nothing", 4, datagramsHideNothing},
+	{"splits-flatter-nobody", 4, splitsFlatterNobody},
+	{"lost-copies-fail", 4, lostCopiesFail},
+	{"losses-are-found", 4, lossesAreFound},
+	{"loss-costs-once", 6, lossCostsOnce},
+	{"in-order", 5, inOrder},
+	{"terms-follow", 1, termsFollow},
+	{"changes-take-force", 7, changesTakeForce},
+	{"never-early", 5, neverEarly},
+	{"none-without-quorum", 5, noneWithoutQuorum},
+	{"never-partial", 5, neverPartial},
+	{"final-with-quorum", 0, finalWithQuorum},
+	{"auditing-goes-on", 0, auditingGoesOn},
+	{"challenges-are-made", 0, challengesAreMade},
+	{"auditors-rejoin", 0, auditorsRejoin},
+	{"auditors-never-back", 5, auditorsNeverBack},
+	{"clients-never-back", 5, clientsNeverBack},
+	{"clients-keep-verdict", 5, clientsKeepVerdict},
+	{"clients-right", 3, clientsRight},
+	{"clients-get-past", 0, clientsGetPast},
+	{"slander-fails-nobody", 6, slanderFailsNobody},
+	{"good-providers-pass", 6, goodProvidersPass},
+	{"reachable-are-judged", 0, reachableAreJudged},
+	{"intact-items-pass", 6, intactItemsPass},
+	{"right-jobs-pass", 6, rightJobsPass},
+	{"jobs-reach-verdict", 7, jobsReachVerdict},
+	{"copies-stay", 7, copiesStay},
+	{"load-is-bounded", 7, loadIsBounded},
+	{"memory-bounded", 0, memoryBounded},
+	{"flood-fills-no-disk", 0, floodFillsNoDisk},
+	{"flood-starves-nobody", 0, floodStarvesNobody},
+	{"flood-delays-nothing", 0, floodDelaysNothing},
+	{"flood-stays-outside", 0, floodStaysOutside},
 }
 
 // Result is the outcome of one rule. With no cases, the run did not put it to the test.
 type Result struct {
 	Rule       string
+	Promise    int // as numbered in docs/guarantees.md, or 0
 	Cases      int
 	Violations []string
 }
@@ -84,7 +86,7 @@ type Report []Result
 // Judge applies every rule.
 func (h *History) Judge() (report Report) {
 	for _, rule := range rules {
-		result := Result{Rule: rule.name}
+		result := Result{Rule: rule.name, Promise: rule.promise}
 		rule.apply(h, &result)
 		report = append(report, result)
 	}
@@ -112,8 +114,14 @@ func (r Report) Print(w io.Writer) {
 	}
 }
 
-// PrintEpochs writes a line for each verdict, with the trouble that was seen while it was audited and closed.
-func (h *History) PrintEpochs(w io.Writer) {
+// Print writes the epochs and the load.
+func (h *History) Print(w io.Writer) {
+	h.printEpochs(w)
+	h.printLoad(w)
+}
+
+// printEpochs writes a line for each verdict, with the trouble that was seen while it was audited and closed.
+func (h *History) printEpochs(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	allLate := 0
 	fmt.Fprintln(table, "epoch\troot\twait\tseats\tplan\tload\tbatches\tblank\tforks\tlost\tunjust\tunverified\tdisputed\tlate\tfailed\twhich\ttrouble")
@@ -130,9 +138,9 @@ func (h *History) PrintEpochs(w io.Writer) {
 			if p.Disputed {
 				disputed++
 			}
-			if c := of(p.ID); h.conduct && !h.run.Generated && c.perfect() {
+			if c := of(p.ID); h.conduct && c.perfect() {
 				unjust += p.Silences
-			} else if c.late && c.refused == 0 && p.Failed() && !p.Unverified {
+			} else if c.late && c.refused == 0 && len(h.pulses) > 0 && p.Failed() && !p.Unverified {
 				late++ // a failure that goodProvidersPass excuses
 			}
 		}

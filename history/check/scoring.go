@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/history/format"
@@ -12,15 +13,25 @@ const one = 1_000_000
 // wholeReward is the sum of an epoch's shares.
 const wholeReward = 1e12
 
-// readable returns the verdicts whose batches all number their runs as the table does, with their readings.
-func (h *History) readable() []*verdict {
-	verdicts := slices.DeleteFunc(h.whole(), func(v *verdict) bool {
-		return slices.ContainsFunc(v.inputs.Batches, func(b *format.Batch) bool { return b.Catalog != v.Plan })
-	})
+// counted returns the verdicts whose batches can all be counted, with their readings.
+func (h *History) counted() []*verdict {
+	verdicts := slices.DeleteFunc(h.whole(), func(v *verdict) bool { return !v.inputs.Countable(v.Head) })
 	for _, v := range verdicts {
-		h.g.Read(v.Head, v.table, v.inputs)
+		h.read(v)
 	}
 	return verdicts
+}
+
+// read fills in a verdict's readings.
+func (h *History) read(v *verdict) {
+	h.g.Read(v.Head, v.table, cmp.Or(h.verdicts[v.Epoch-1], new(verdict)).table, v.inputs, h.script.Lying)
+}
+
+// readable returns those of them whose batches all number their runs as the table does.
+func (h *History) readable() []*verdict {
+	return slices.DeleteFunc(h.counted(), func(v *verdict) bool {
+		return slices.ContainsFunc(v.inputs.Batches, func(b *format.Batch) bool { return b.Catalog != v.Plan })
+	})
 }
 
 // excused reports whether a release may have excused some of a provider's reads. Under the first rules any
@@ -32,13 +43,14 @@ func (h *History) excused(v *verdict, provider int) bool {
 	if p := v.table.Providers[provider]; p.Standing != "unproven" || p.Runs == 0 || p.Challenges > 0 || !h.emptied(v, provider) {
 		return false
 	}
-	h.g.Read(v.Head, v.table, v.inputs)
+	h.read(v)
 	return v.inputs.Readings[provider].BadData > 0 && v.inputs.Readings[provider].Accusers > v.F()
 }
 
 // rowsFollowInputs works out each provider's counts and standing afresh.
 func rowsFollowInputs(h *History, r *Result) {
 	for _, v := range h.readable() {
+		r.expect(slices.Equal(v.table.Away, v.inputs.Away), "epoch %d has the auditors %v away, and its inputs give %v", v.Epoch, v.table.Away, v.inputs.Away)
 		for _, row := range v.table.Providers {
 			if want := h.derive(v, row); !h.excused(v, row.ID) && row.Standing != "retired" {
 				r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)

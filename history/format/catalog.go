@@ -7,8 +7,8 @@ import (
 	"maps"
 )
 
-// ChangeHeaderSize is the length of the header of one of the archive's changes.
-const ChangeHeaderSize = 304
+// changeHeaderSize is the length of the header of one of the archive's changes.
+const changeHeaderSize = 304
 
 // Item is an item's record in the catalog.
 type Item struct {
@@ -22,14 +22,14 @@ type Catalog struct {
 	Items map[string]Item
 }
 
-// ItemsAt returns where the item records of a change begin.
-func ItemsAt(header []byte) int {
-	return ChangeHeaderSize + int(binary.BigEndian.Uint64(header[24:])+binary.BigEndian.Uint64(header[32:]))
+// itemsAt returns where the item records of a change begin.
+func itemsAt(header []byte) int {
+	return changeHeaderSize + int(binary.BigEndian.Uint64(header[24:])+binary.BigEndian.Uint64(header[32:]))
 }
 
-// Items returns each item whose whole record is in data, which begins with one.
+// items returns each item whose whole record is in data, which begins with one.
 // An item that the records drop has no Due. It verifies nothing.
-func Items(data []byte) map[string]Item {
+func items(data []byte) map[string]Item {
 	items := map[string]Item{}
 	for r := (&reader{data: data}); ; {
 		id, value := r.hash(), &reader{data: r.bytes()}
@@ -51,17 +51,17 @@ func Items(data []byte) map[string]Item {
 // Apply returns the version that a change makes of this one. The change is
 // true if a certified head names the root of that version, or of a later one.
 func (c *Catalog) Apply(change []byte) (*Catalog, error) {
-	if len(change) < ChangeHeaderSize || Hash(change[112:]) != sha256.Sum256(change[ChangeHeaderSize:]) {
+	if len(change) < changeHeaderSize || Hash(change[112:]) != sha256.Sum256(change[changeHeaderSize:]) {
 		return nil, errors.New("a change has another body than its header names")
 	}
-	at := ItemsAt(change)
-	if binary.BigEndian.Uint64(change[8:]) != uint64(c.Seq+1) || Hash(change[48:]) != c.Root || at < ChangeHeaderSize || at > len(change) {
+	at := itemsAt(change)
+	if binary.BigEndian.Uint64(change[8:]) != uint64(c.Seq+1) || Hash(change[48:]) != c.Root || at < changeHeaderSize || at > len(change) {
 		return nil, errors.New("a change does not follow the one before")
 	}
 	digest := Sum("catalog/change", change[:240])
 	next := &Catalog{Ref{c.Seq + 1, Sum("catalog/root", digest[:], change[176:240])}, map[string]Item{}}
 	maps.Copy(next.Items, c.Items)
-	maps.Copy(next.Items, Items(change[at:]))
+	maps.Copy(next.Items, items(change[at:]))
 	maps.DeleteFunc(next.Items, func(_ string, item Item) bool { return item.Due == nil })
 	return next, nil
 }

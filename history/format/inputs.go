@@ -7,10 +7,14 @@ import (
 
 // Inputs is an epoch's input set.
 type Inputs struct {
-	Batches  []*Batch       // by author, then slot
-	Forks    map[int][]Hash // the sealed batches of each seat that signed two versions
-	Readings []Reading      // by provider; see Read
-	CutOff   []int          // seats; see Read
+	Batches []*Batch       // by author, then slot
+	Forks   map[int][]Hash // the sealed batches of each seat that signed two versions
+	// Plans has the number of runs of each provider, for catalog versions that
+	// batches name and the table does not. The recorder adds those that it knows.
+	Plans    map[int][]int
+	Readings []Reading // by provider; see Read
+	CutOff   []int     // seats; see Read
+	Away     []int     // IDs; see Read
 }
 
 // OpenInputs returns the input set of a head, with every signature verified.

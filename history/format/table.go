@@ -68,6 +68,7 @@ type Table struct {
 	Lost      map[Copy]bool // false for a copy that is only suspect
 	Cheats    []int         // the provider of each wrong job
 	Held      map[int]int   // the share that waits, by provider
+	Away      []int         // the IDs of the auditors that begin the next epoch away
 	Coverage  Coverage
 	Thin      bool // it says that it covers little
 }
@@ -118,6 +119,8 @@ func (t *Table) add(section string, row row) error {
 	case "coverage":
 		r.version()
 		t.Coverage = Coverage{r.int(), r.int(), r.int(), r.int(), r.int()}
+	case "away":
+		t.Away = append(t.Away, key.be32())
 	case "thin":
 		t.Thin = true
 	case "wrong jobs":

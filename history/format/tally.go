@@ -1,46 +1,84 @@
 package format
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Tally is what some auditors reported of one provider in an epoch.
 type Tally struct {
 	Passes, Silences, BadData int
 	Ended                     int // runs that failed a planned challenge
 	Asked                     int // slots of runs; a failed run counts to the end
+	Due, Made                 int // reported slots of runs that had not failed, and those of them with a challenge
 }
 
-func (t Tally) failures() int { return t.Silences + t.BadData }
+func (t *Tally) add(more Tally) {
+	*t = Tally{t.Passes + more.Passes, t.Silences + more.Silences, t.BadData + more.BadData, t.Ended + more.Ended, t.Asked + more.Asked, t.Due + more.Due, t.Made + more.Made}
+}
+
+// Failures counts silences and bad data.
+func (t Tally) Failures() int { return t.Silences + t.BadData }
 
 // Challenges counts passes and failures.
-func (t Tally) Challenges() int { return t.Passes + t.failures() }
+func (t Tally) Challenges() int { return t.Passes + t.Failures() }
 
 // Reading is what all of an epoch's reports say of one provider.
 type Reading struct {
 	Tally
+	Honest              Tally // without the liars
 	Reporters, Accusers int
 	Counted             int  // the accusers that were not cut off
 	Thorough            int  // auditors that asked in nine-tenths of the slots of their runs
-	Short               int  // auditors that did not ask in all of them
+	Missing             int  // the other auditors, apart from liars
 	Doubters            int  // auditors that accuse it, or made fewer challenges than planned
 	TenPercent          bool // for some choice of up to f auditors to disbelieve, the rest saw a tenth fail
 }
 
 // Tallies adds up each provider's runs as docs/scoring.md says, by provider and seat.
-// It takes every batch to number its runs as the table does.
+// It needs an input set that is Countable.
 func (g *Genesis) Tallies(h *Head, table *Table, in *Inputs) [][]Tally {
+	return g.tallies(h, table, in, func(int, []*Batch, []Results) {})
+}
+
+// tallies also shows each seat's results to visit.
+func (g *Genesis) tallies(h *Head, table *Table, in *Inputs, visit func(seat int, batches []*Batch, results []Results)) [][]Tally {
 	tallies := make([][]Tally, len(table.Providers))
 	for id := range tallies {
 		tallies[id] = make([]Tally, h.N())
 	}
 	for seat := range h.N() {
 		batches, results := in.Series(seat)
+		for i, b := range batches {
+			if b.Catalog != h.Plan {
+				results[i] = results[i].renumber(in.Plans[b.Catalog], table)
+			}
+		}
 		for id, p := range table.Providers {
 			for run := p.FirstRun; run < p.FirstRun+p.Runs; run++ {
 				tallies[id][seat].addRun(h.Charter, g.Schedule.Slots, batches, results, run)
 			}
 		}
+		visit(seat, batches, results)
 	}
 	return tallies
+}
+
+// Countable reports whether it is known how every batch numbers its runs.
+func (in *Inputs) Countable(h *Head) bool {
+	return !slices.ContainsFunc(in.Batches, func(b *Batch) bool { return b.Catalog != h.Plan && in.Plans[b.Catalog] == nil })
+}
+
+// renumber matches results under another plan, which gives each provider so many runs, to a table's.
+func (r Results) renumber(runs []int, table *Table) (matched Results) {
+	first := 0
+	for id, p := range table.Providers[:min(len(runs), len(table.Providers))] {
+		for i := 0; i < min(runs[id], p.Runs) && first+i < len(r); i++ {
+			matched = append(append(matched, make(Results, p.FirstRun+i-len(matched))...), r[first+i])
+		}
+		first += runs[id]
+	}
+	return matched
 }
 
 // addRun counts a run up to its first failure. A failure that follows a pass in its slot was an
@@ -52,6 +90,7 @@ func (t *Tally) addRun(c *Charter, slots int, batches []*Batch, results []Result
 		if !failed {
 			passes += result.Passes
 			t.Asked += min(1, result.Passes)
+			t.Due, t.Made = t.Due+1, t.Made+min(1, result.Passes+result.End)
 		}
 		if result.End == 0 {
 			continue
@@ -76,23 +115,41 @@ func (t *Tally) addFailure(end int) {
 	}
 }
 
-// Read fills in an input set's readings, unless it has them.
-func (g *Genesis) Read(h *Head, table *Table, in *Inputs) {
+// Read fills in an input set's readings, unless it has them. It takes the table
+// of the epoch before, if there is one, and the IDs of the auditors that lie.
+func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 	if in.Readings != nil {
 		return
 	}
-	all := g.Tallies(h, table, in)
-	in.CutOff = cutOff(h.Charter, all)
+	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
+	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
+		id := h.Roster[seat].ID
+		cut, away := g.followBreaks(table, last, slices.Contains(last.Away, id), batches, results)
+		if cut && h.Verifies() {
+			in.CutOff = append(in.CutOff, seat)
+		}
+		if away && h.Verifies() {
+			in.Away = append(in.Away, id)
+		}
+	})
+	in.CutOff = append(in.CutOff, cutOff(h.Charter, all)...)
+	honest := make([]bool, h.N())
+	for seat, a := range h.Roster {
+		honest[seat] = !slices.Contains(lying, a.ID)
+	}
 	for id, tallies := range all {
 		var r Reading
 		planned := g.Schedule.Slots * table.Providers[id].Runs
 		for seat, t := range tallies {
-			r.Tally = Tally{r.Passes + t.Passes, r.Silences + t.Silences, r.BadData + t.BadData, r.Ended + t.Ended, r.Asked + t.Asked}
-			r.Reporters, r.Accusers = r.Reporters+min(1, t.Challenges()), r.Accusers+min(1, t.failures())
-			r.Counted += oneIf(t.failures() > 0 && !slices.Contains(in.CutOff, seat))
-			r.Thorough += oneIf(10*t.Asked >= 9*planned)
-			r.Short += oneIf(t.Asked < planned)
-			r.Doubters += oneIf(t.failures() > 0 || t.Passes < planned)
+			thorough := oneIf(10*t.Asked >= 9*planned)
+			if r.add(t); honest[seat] {
+				r.Honest.add(t)
+				r.Missing += 1 - thorough
+			}
+			r.Reporters, r.Accusers = r.Reporters+min(1, t.Challenges()), r.Accusers+min(1, t.Failures())
+			r.Counted += oneIf(t.Failures() > 0 && !slices.Contains(in.CutOff, seat))
+			r.Thorough += thorough
+			r.Doubters += oneIf(t.Failures() > 0 || t.Passes < planned)
 		}
 		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, h.F())
 		in.Readings = append(in.Readings, r)
@@ -113,12 +170,12 @@ func cutOff(c *Charter, all [][]Tally) (seats []int) {
 	for _, tallies := range all {
 		content := 0
 		for _, t := range tallies {
-			content += oneIf(t.Passes > 0 && t.failures() == 0)
+			content += oneIf(t.Passes > 0 && t.Failures() == 0)
 		}
 		if content > c.F() {
 			serving++
 			for seat, t := range tallies {
-				accused[seat] += min(1, t.failures())
+				accused[seat] += min(1, t.Failures())
 			}
 		}
 	}
@@ -132,11 +189,11 @@ func cutOff(c *Charter, all [][]Tally) (seats []int) {
 
 // tenPercent tries disbelieving the most favourable auditors. It sorts the tallies.
 func tenPercent(tallies []Tally, f int) bool {
-	excess := func(t Tally) int { return 10*t.failures() - t.Challenges() }
+	excess := func(t Tally) int { return 10*t.Failures() - t.Challenges() }
 	slices.SortFunc(tallies, func(a, b Tally) int { return excess(a) - excess(b) })
 	sum, failures := 0, 0
 	for disbelieved, t := range slices.Backward(tallies) {
-		if sum, failures = sum+excess(t), failures+t.failures(); disbelieved <= f && sum >= 0 && failures > 0 {
+		if sum, failures = sum+excess(t), failures+t.Failures(); disbelieved <= f && sum >= 0 && failures > 0 {
 			return true
 		}
 	}

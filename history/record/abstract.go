@@ -12,8 +12,8 @@ import (
 // Abstracts packs what the rules use of an epoch's files. To keep it small
 // whatever the batches hold, the input set has each provider's reading, and the
 // single results of only two seats in 32.
-func Abstracts(g *format.Genesis, head *format.Head, table *format.Table, inputs *format.Inputs) (ofTable, ofInputs []byte, err error) {
-	g.Read(head, table, inputs)
+func Abstracts(g *format.Genesis, head *format.Head, table, last *format.Table, inputs *format.Inputs, lying []int) (ofTable, ofInputs []byte, err error) {
+	g.Read(head, table, last, inputs, lying)
 	for _, b := range inputs.Batches {
 		if b.Seat%32 >= 2 {
 			b.Encoded = nil

@@ -49,17 +49,19 @@ type Run struct {
 	Version int             `json:"version"`
 	Genesis []byte          `json:"genesis"`
 	Epochs  int             `json:"epochs"` // the last epoch that must become final
-	Liars   int             `json:"liars"`  // how many auditors lie; the record does not say which
+	Liars   int             `json:"liars"`  // how many auditors lie
 	Items   map[string]Item `json:"items,omitempty"`
 	// Auditors names the auditor of each machine, on the first roster or not. Without it, an auditor's machine is its ID.
 	Auditors []string `json:"auditors,omitempty"`
+	// Script is set if the providers and clients were simulated.
+	Script *Script `json:"script,omitempty"`
 	// Afar is set if one machine watched a mesh that ran on others, and outlived it.
 	Afar bool `json:"afar,omitempty"`
 	// Generated is set if auditors made up outcomes instead of challenging, so that providers saw none.
 	Generated bool `json:"generated,omitempty"`
 	// OnlyFloods is set if the liars flood their peers, and nothing else is amiss.
 	OnlyFloods bool `json:"only_floods,omitempty"`
-	// Troubled bounds, for each epoch, the honest auditors that meshlab gives trouble. It stands in for pulses.
+	// Troubled bounds, for each epoch, the honest auditors that the scenario gives trouble. It stands in for pulses in a watched run.
 	Troubled map[int]int `json:"troubled,omitempty"`
 }
 
@@ -101,6 +103,7 @@ type Served struct {
 // Command is one run of a client command, from a state folder that others share.
 type Command struct {
 	Began   time.Time       `json:"began"`
+	Client  int             `json:"client,omitempty"` // the number of a simulated client, which has a state of its own
 	Op      string          `json:"op"`
 	Args    []string        `json:"args,omitempty"`
 	Via     string          `json:"via,omitempty"`  // the kind of server that it was told to try first
@@ -157,11 +160,17 @@ type Launch struct {
 	Died     string `json:"died,omitempty"`
 }
 
+// What an auditor says as it signs a verdict's root, and as it begins to serve it.
+const (
+	SaidSigned = "signed"
+	SaidFinal  = "verdict is final"
+)
+
 // Said is a line of the auditor's log. Unlike all else, it is the product's own word.
 type Said struct {
 	Msg   string `json:"msg"`
 	Epoch int    `json:"epoch,omitempty"`
-	Root  string `json:"root,omitempty"`
+	Root  string `json:"root,omitempty"` // or its first digits
 }
 
 // Gauge is what the machine's auditor takes, in bytes, as the kernel has it.

@@ -63,7 +63,7 @@ func bootTime(dir string) (boot time.Time, err error) {
 
 func sinceBoot() time.Duration {
 	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) // fails only for an unknown clock
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // fails only for an unknown clock
 	return time.Duration(t.Nano())
 }
 

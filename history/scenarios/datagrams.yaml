@@ -1,5 +1,6 @@
 # Each auditor makes over 150 challenges a second, so most go by datagram. Provider 0 has UDP blocked, and 1
 # loses a tenth of its datagrams: neither may fail. 2 and 3 answer every datagram, and drop ordinary reads.
+real: true
 auditors: 4
 providers: 10
 items: 100
@@ -7,15 +8,14 @@ epochs: 9
 epoch: 8s
 grace: 1600ms
 params: {min_runs: 80, answer_ms: 800}
-clients: 1
-think: 1s
+clients: {processes: 1, think: 1s}
 acts:
-  - {do: drop, providers: [0], path: datagram, from: start 1, until: start 99}
-  - {do: drop, providers: [1], path: datagram, percent: 10, from: start 1, until: start 99}
-  - {do: drop, providers: [2], path: ordinary, from: start 2, until: start 99}
-  - {do: drop, providers: [3], path: ordinary, percent: 30, from: start 2, until: start 99}
-  - {do: drop, providers: [4], percent: 30, from: start 2, until: start 99}
-  - {do: lose, providers: [5], from: start 2, until: start 99}
+  - {do: refuse_datagrams, providers: [0], from: start 1}
+  - {do: refuse_datagrams, providers: [1], percent: 10, from: start 1}
+  - {do: refuse_ordinary, providers: [2], from: start 2}
+  - {do: refuse_ordinary, providers: [3], percent: 30, from: start 2}
+  - {do: drop, providers: [4], percent: 30, from: start 2}
+  - {do: lose_one, providers: [5], from: start 2}
   - {do: erase, providers: [6], percent: 20, from: start 2}
-  - {do: partition, machines: [0, 1, 4], from: start 5 + 3s, until: cutoff 5 + 2s}
-  - {do: partition, machines: [0, 1, 5], one_way: true, from: start 7 + 750ms, until: start 7 + 1500ms}
+  - {do: partition, auditors: [0, 1, 4], from: start 5 + 3s, until: cutoff 5 + 2s}
+  - {do: partition, auditors: [0, 1, 5], one_way: true, from: start 7 + 750ms, until: start 7 + 1500ms}

@@ -1,4 +1,4 @@
-# For "history lab": six of ten clocks jump a month ahead and back. Six are most, but no quorum.
+# For "meshlab run --watch": six of ten clocks jump a month ahead and back. Six are most, but no quorum.
 auditors: 10
 providers: 50
 items: 500

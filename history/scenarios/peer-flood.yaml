@@ -1,4 +1,4 @@
-# For "history lab --liars 3": members of the roster flood the others, and nothing else is amiss.
+# For "meshlab run --watch": members of the roster flood the others, and nothing else is amiss.
 auditors: 10
 providers: 100
 items: 1000

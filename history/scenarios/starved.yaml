@@ -1,4 +1,5 @@
 # Half of the auditors get almost no processor time, while every provider is perfect.
+real: true
 auditors: 4
 providers: 8
 items: 80
@@ -6,7 +7,6 @@ epochs: 4
 epoch: 10s
 grace: 2s
 params: {min_runs: 60, answer_ms: 1000}
-clients: 1
-think: 1s
+clients: {processes: 1, think: 1s}
 acts:
-  - {do: starve, machines: [0, 1], from: start 2 + 1s, until: start 4}
+  - {do: starve, auditors: [0, 1], from: start 2 + 1s, until: start 4}

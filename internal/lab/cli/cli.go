@@ -23,7 +23,7 @@ func Main() int {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newGradeCommand(), newProcessCommand(), attacks.Command())
+	root.AddCommand(newRunCommand(), newGradeCommand(), newWaitCommand(), newProcessCommand(), attacks.Command())
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "meshlab:", err)
 		return 1

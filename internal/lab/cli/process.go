@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -22,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/load"
 	"github.com/auditmesh/auditmesh/internal/lab/node"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/lab/rig"
 	"github.com/auditmesh/auditmesh/internal/lab/run"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -43,10 +43,9 @@ func newProcessCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			go func() {
-				_, _ = io.Copy(io.Discard, os.Stdin) // ends when the supervisor has died
-				os.Exit(1)
-			}()
+			if run.Role(args[0]) == run.Machine {
+				return run.Guest(cmd.Context(), index, out)
+			}
 			return runProcess(cmd.Context(), run.Role(args[0]), index, out)
 		},
 	}
@@ -76,7 +75,9 @@ func runProcess(ctx context.Context, role run.Role, index int, out string) (err 
 	case run.Crowd:
 		return load.Crowd(ctx, w, g, index, plan.DataDir(name), log)
 	case run.Witness:
-		return load.Witness(ctx, w, g, plan.DataDir(name), log)
+		return load.Witness(ctx, w, g, plan.DataDir(name), logs, log)
+	case run.Outsider:
+		return rig.Watch(ctx, w, g, plan, plan.DataDir(name), logs)
 	}
 	return fmt.Errorf("no role is named %q", role)
 }

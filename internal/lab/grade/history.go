@@ -1,5 +1,5 @@
-// Package grade checks the logs of a laboratory run against the promises, and
-// measures the run. It never takes a verdict's word for what happened.
+// Package grade writes the report of a laboratory run. It measures the run from
+// its logs, and leaves the promises to the judge in history/check.
 package grade
 
 import (
@@ -51,14 +51,4 @@ func (h *history) of(kind string, epoch mesh.Epoch) (found []record.Entry) {
 		}
 	}
 	return found
-}
-
-// refusals adds up what each provider logged of its own misbehaviour in an epoch.
-func (h *history) refusals(epoch mesh.Epoch) map[mesh.ProviderID]record.Refusals {
-	all := map[mesh.ProviderID]record.Refusals{}
-	for _, e := range h.of(record.Refused, epoch) {
-		r := all[e.Provider]
-		all[e.Provider] = record.Refusals{Asked: r.Asked + e.Refusals.Asked, Refused: r.Refused + e.Refusals.Refused, Slots: r.Slots | e.Refusals.Slots}
-	}
-	return all
 }

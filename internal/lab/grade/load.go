@@ -2,7 +2,6 @@ package grade
 
 import (
 	"github.com/auditmesh/auditmesh/internal/lab/record"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Spread gives the middle and the greatest of some values.
@@ -29,33 +28,4 @@ func (h *history) load(e *Epoch, review *record.Review) {
 	for role, values := range busy {
 		e.BusyPercent[role] = spreadOf(values)
 	}
-}
-
-// downFarms returns the farms that did not run from before an epoch until its
-// end. Their providers refused requests without logging it.
-func (h *history) downFarms(epoch mesh.Epoch) map[int]bool {
-	down := map[int]bool{}
-	for _, e := range h.entries[record.FarmStarted] {
-		down[e.Who] = true
-	}
-	for _, e := range h.of(record.Served, epoch) {
-		down[e.Who] = e.Time.Before(h.Schedule.Start(epoch + 1)) // it logs early if it is stopped
-	}
-	for _, e := range h.entries[record.FarmStarted] {
-		// Follow-ups of the epoch before, and reads of its last slot, reach across its borders.
-		if e.Time.After(h.Schedule.Start(max(epoch-1, h.Schedule.First))) && !h.servedBefore(e.Who, epoch+1, e) {
-			down[e.Who] = true
-		}
-	}
-	return down
-}
-
-// servedBefore reports whether a farm had logged the end of an epoch before another entry.
-func (h *history) servedBefore(farm int, epoch mesh.Epoch, other record.Entry) bool {
-	for _, e := range h.of(record.Served, epoch) {
-		if e.Who == farm && e.Time.Before(other.Time) {
-			return true
-		}
-	}
-	return false
 }

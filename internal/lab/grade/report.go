@@ -10,6 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/auditmesh/auditmesh/history/check"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
@@ -28,6 +29,7 @@ type Report struct {
 	EpochsFinalized      int         `json:"epochs_finalized"`
 	ObservationsPerEpoch int         `json:"observations_per_epoch"`
 	PromisesBroken       int         `json:"promises_broken"`
+	RulesBroken          int         `json:"rules_broken"` // those on pay, recovery and floods too
 	Violations           []Violation `json:"violations"`
 	GoodProvidersFailed  int         `json:"good_providers_failed"`
 	BadProvidersPassed   int         `json:"bad_providers_passed"`
@@ -39,6 +41,20 @@ type Report struct {
 
 	Epochs   []Epoch                   `json:"epochs"`
 	Requests map[string]record.Latency `json:"requests"`
+
+	real   bool
+	record *check.History
+	rules  check.Report
+}
+
+// maxViolations bounds how many breaches of one rule a report spells out.
+const maxViolations = 10
+
+// Violation is one breach of a rule. Its promise is numbered as in docs/guarantees.md, or is 0 if it has none.
+type Violation struct {
+	Promise int    `json:"promise"`
+	Rule    string `json:"rule"`
+	What    string `json:"what"`
 }
 
 // Epoch holds the figures of one epoch. Times are seconds after its cutoff.
@@ -94,23 +110,27 @@ func Grade(w *world.World, dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	judged, err := check.Open(dir)
+	if err != nil {
+		return nil, err
+	}
 	r := &Report{
+		real: w.Real, record: judged, EpochsFinalized: judged.Recomputed(),
 		Auditors: w.Auditors, Providers: w.Providers, Items: w.Items, EpochSeconds: w.Epoch.Seconds(), Slow: w.Slowdown,
 		OutcomesGenerated: w.Generated, Violations: []Violation{}, Requests: requests(h.entries[record.Requests]),
 	}
-	g := &grader{h, r, map[int]int{}}
+	r.judge()
 	observations := 0
 	for epoch := w.Schedule.First; epoch <= w.LastEpoch(); epoch++ {
-		g.oneRoot(epoch)
-		if e, ok := g.epoch(epoch); ok {
+		if witnessed := h.of(record.Witnessed, epoch); len(witnessed) > 0 {
+			e := h.epoch(witnessed[0])
+			r.countWronged(epoch, witnessed[0].Review)
 			r.Epochs = append(r.Epochs, e)
 			observations += e.Observations
 			r.VerdictWaitMax = max(r.VerdictWaitMax, e.Wait)
 			r.PeerBytesReceivedMax = max(r.PeerBytesReceivedMax, e.PeerBytes)
 		}
 	}
-	g.neverBackwards()
-	r.EpochsFinalized = len(r.Epochs)
 	r.ObservationsPerEpoch = observations / max(len(r.Epochs), 1)
 	for _, e := range h.entries[record.Usage] {
 		if w.Honest(mesh.AuditorID(e.Who)) {
@@ -120,49 +140,59 @@ func Grade(w *world.World, dir string) (*Report, error) {
 	return r, nil
 }
 
-func (g *grader) epoch(epoch mesh.Epoch) (Epoch, bool) {
-	witnessed := g.of(record.Witnessed, epoch)
-	if len(witnessed) == 0 {
-		if len(g.steps(auditor.Final, epoch)) == 0 {
-			g.broke(5, "epoch %d never became final", epoch)
-		} else {
-			g.broke(3, "epoch %d: an outsider could not check it: %s", epoch, g.lastNote(record.Unchecked, epoch))
+// judge fills in what the judge's rules find.
+func (r *Report) judge() {
+	r.rules = r.record.Judge()
+	promises := map[int]bool{}
+	for _, result := range r.rules {
+		for _, what := range result.Violations[:min(maxViolations, len(result.Violations))] {
+			r.Violations = append(r.Violations, Violation{result.Promise, result.Rule, what})
+			promises[result.Promise] = true
 		}
-		return Epoch{}, false
+		if r.RulesBroken += min(1, len(result.Violations)); result.Rule == "bad-providers-fail" || result.Rule == "datagrams-hide-nothing" {
+			r.BadProvidersPassed += len(result.Violations)
+		}
 	}
-	root, review := witnessed[0].Hash, witnessed[0].Review
-	if review.Recomputed != root {
-		g.broke(3, "epoch %d: the root is %s, but recomputing gives %s", epoch, root.Short(), review.Recomputed.Short())
+	delete(promises, 0)
+	r.PromisesBroken = len(promises)
+}
+
+// countWronged counts the failures and accusations of good providers, whether or not a promise forbids them.
+func (r *Report) countWronged(epoch mesh.Epoch, review *record.Review) {
+	good := r.record.Good(int(epoch))
+	for _, p := range review.Failed {
+		if good(int(p)) {
+			r.GoodProvidersFailed++
+		}
 	}
+	for _, a := range review.Accused {
+		if good(int(a.Provider)) {
+			r.FalseAccusations += a.Failures
+		}
+	}
+}
+
+func (h *history) epoch(witnessed record.Entry) Epoch {
+	epoch, review := witnessed.Epoch, witnessed.Review
 	e := Epoch{
-		Epoch: epoch, Root: root, Observations: review.Observations, Batches: len(review.Batches),
+		Epoch: epoch, Root: witnessed.Hash, Observations: review.Observations, Batches: len(review.Batches),
 		MadePercent:   100 * float64(review.Made) / float64(max(review.Planned, 1)),
-		Receipts:      g.acknowledgedMeansIncluded(epoch, review),
+		Receipts:      len(h.of(string(auditor.ReceiptObtained), epoch)),
 		FailedByGroup: map[string]int{}, FailedCopies: len(review.FailedCopies), Cheats: len(review.Cheats),
 		Disputed: len(review.Disputed), Unverified: review.Unverified,
-		Jobs: len(g.of(record.JobDone, epoch)), VerifySeconds: witnessed[0].Took.Seconds(),
+		Jobs: len(h.of(record.JobDone, epoch)), VerifySeconds: witnessed.Took.Seconds(),
 	}
-	g.badProvidersFail(epoch, review)
-	g.goodProvidersPass(epoch, review)
 	for _, p := range review.Failed {
-		e.FailedByGroup[g.ProviderGroup(p)]++
+		e.FailedByGroup[h.ProviderGroup(p)]++
 	}
 	for a, weight := range review.Trust {
-		if !g.Honest(mesh.AuditorID(a)) {
+		if !h.Honest(mesh.AuditorID(a)) {
 			e.LiarsWeight += weight
 		}
 	}
-	g.measure(&e)
-	g.load(&e, review)
-	return e, true
-}
-
-func (h *history) lastNote(kind string, epoch mesh.Epoch) string {
-	entries := h.of(kind, epoch)
-	if len(entries) == 0 {
-		return "the run ended first"
-	}
-	return entries[len(entries)-1].Note
+	h.measure(&e)
+	h.load(&e, review)
+	return e
 }
 
 // Save writes the report as JSON.
@@ -176,6 +206,11 @@ func (r *Report) Save(path string) error {
 
 // Print writes the report for people.
 func (r *Report) Print(out io.Writer) error {
+	if r.real {
+		r.record.Print(out)
+		r.rules.Print(out)
+		return nil
+	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "epoch\troot\tobservations\tmade\tbatches\tdecided\tfinal\tmedian wait\twait\tafter fault\tpeers MB\tCPU s\tµs each\tpeak load\tunverified\tdisputed\tliars\tlost\tcheats\tfailed")
 	for _, e := range r.Epochs {
@@ -192,7 +227,11 @@ func (r *Report) Print(out io.Writer) error {
 		fmt.Fprintf(w, "%s: %d done, %d failed; median %.1f ms, slowest 1%% %.1f ms, worst %.1f ms\n", kind, l.Done, l.Failed, l.P50, l.P99, l.Max)
 	}
 	for _, v := range r.Violations {
-		fmt.Fprintf(w, "PROMISE %d BROKEN: %s\n", v.Promise, v.What)
+		if v.Promise > 0 {
+			fmt.Fprintf(w, "PROMISE %d BROKEN: %s (%s)\n", v.Promise, v.What, v.Rule)
+		} else {
+			fmt.Fprintf(w, "RULE BROKEN: %s (%s)\n", v.What, v.Rule)
+		}
 	}
 	fmt.Fprintf(w, "%d epochs final; %d promises broken; %d good providers failed; worst wait %.2f s; auditor memory %.0f MB\n",
 		r.EpochsFinalized, r.PromisesBroken, r.GoodProvidersFailed, r.VerdictWaitMax, float64(r.MemoryBytesMax)/1e6)

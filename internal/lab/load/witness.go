@@ -3,46 +3,52 @@ package load
 import (
 	"context"
 	"errors"
-	"net/http"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/history/format"
+	history "github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/history/watch"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
-	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/inputs"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
+// sourceTime is how long one auditor may take to give an epoch's files.
+const sourceTime = 15 * time.Second
+
 type witness struct {
 	*world.World
-	charter *mesh.Charter
+	lying   []int
 	client  *client.Client
-	pool    *remote.Pool
 	catalog *catalog.Store
+	// sources are the honest auditors, in the order in which to ask them.
+	sources []*watch.Watcher
+	last    *format.Table // of the epoch before
 }
 
-// Witness is the outsider. It recomputes every epoch from published files, and
-// logs what the verdict says beside a plain count of the honest reports.
-func Witness(ctx context.Context, w *world.World, g *mesh.Genesis, dataDir string, log *record.Log) error {
-	dir := filepath.Join(dataDir, auditor.CatalogDir)
-	cl, err := client.New(g, client.Options{StateDir: dataDir, CatalogDir: dir, Allow: w.Hosts.Allow})
-	if err != nil {
+// Witness has the client recompute every epoch from published files. It also
+// records those for the judge, whose code reads them, and logs what they say.
+func Witness(ctx context.Context, w *world.World, g *mesh.Genesis, dataDir, logs string, log *record.Log) error {
+	dir, run := filepath.Join(dataDir, auditor.CatalogDir), w.Describe(g)
+	cl, clientErr := client.New(g, client.Options{StateDir: dataDir, CatalogDir: dir, Allow: w.Hosts.Allow})
+	store, storeErr := catalog.Open(dir)
+	genesis, genesisErr := format.ParseGenesis(run.Genesis)
+	writer, writerErr := history.Create(record.Dir(logs, "witness"))
+	if err := errors.Join(clientErr, storeErr, genesisErr, writerErr); err != nil {
 		return err
 	}
-	store, err := catalog.Open(dir)
-	if err != nil {
-		return err
+	writer.Write(history.Event{Machine: -1, Run: run})
+	t := &witness{w, run.Script.Lying, cl, store, watch.Roster(writer, genesis), nil}
+	if len(run.Script.Survivors) > 0 {
+		t.sources = slices.DeleteFunc(t.sources, func(source *watch.Watcher) bool { return !w.Survives(mesh.AuditorID(source.Seat)) })
 	}
-	t := &witness{w, g.Charter, cl, remote.New(g, remote.Options{HTTP: http.DefaultClient, RosterHTTP: http.DefaultClient}), store}
 	wait.Until(ctx, w.Schedule.Start(w.Schedule.First))
 	for epoch := w.Schedule.First; epoch <= w.LastEpoch() && ctx.Err() == nil; {
 		entry, err := t.review(ctx, epoch)
@@ -71,149 +77,113 @@ func (t *witness) review(ctx context.Context, epoch mesh.Epoch) (entry record.En
 	if err != nil && !errors.Is(err, client.ErrMismatch) {
 		return entry, err
 	}
-	r := &record.Review{Recomputed: checked.Recomputed}
-	entry = record.Entry{Kind: record.Witnessed, Epoch: epoch, Hash: v.Root, Took: time.Since(begun), Review: r}
-	table, err := t.pool.Table(ctx, epoch, v.Root)
+	entry = record.Entry{Kind: record.Witnessed, Epoch: epoch, Hash: v.Root, Took: time.Since(begun), Review: &record.Review{Recomputed: checked.Recomputed}}
+	files, err := t.fetch(ctx, epoch)
 	if err != nil {
 		return entry, err
 	}
-	return entry, errors.Join(t.count(r, checked.Inputs), summarize(r, table))
+	if err := t.addPlans(files); err != nil {
+		return entry, err
+	}
+	files.Abstract(t.last, t.lying)
+	files.Record()
+	t.last = files.Table
+	t.sumInputs(entry.Review, files)
+	return entry, sumTable(entry.Review, files.Table)
 }
 
-// count tallies the input set one result at a time, sharing nothing with scoring.
-func (t *witness) count(r *record.Review, set *inputs.Set) error {
-	for _, b := range set.Batches {
-		r.Batches = append(r.Batches, b.ID())
-	}
-	for _, fork := range set.Forks {
-		for _, sealed := range fork.Sealed {
-			r.Batches = append(r.Batches, sealed.ID)
+// fetch returns an epoch's files from the first source that gives them in time.
+func (t *witness) fetch(ctx context.Context, epoch mesh.Epoch) (files *watch.Verdict, err error) {
+	for range t.sources {
+		limited, cancel := context.WithTimeout(ctx, sourceTime)
+		files, err = t.sources[0].Verdict(limited, int(epoch))
+		if cancel(); err == nil {
+			break
 		}
+		t.sources = append(t.sources[1:], t.sources[0])
 	}
-	tallies := make([]record.Accusation, t.Providers)
-	reporters, thorough := make([]int, t.Providers), make([]int, t.Providers)
-	plans := map[uint64]*challenge.Plan{}
-	for a := range mesh.AuditorID(t.Auditors) {
-		slots, work, err := t.countAuditor(r, set, a, plans, tallies)
+	return files, err
+}
+
+// addPlans tells the judge how batches under another catalog version than the table's number their runs.
+func (t *witness) addPlans(files *watch.Verdict) error {
+	plans := map[int][]int{}
+	for _, b := range files.Inputs.Batches {
+		if b.Catalog == files.Plan || plans[b.Catalog] != nil {
+			continue
+		}
+		version, err := t.catalog.At(uint64(b.Catalog))
 		if err != nil {
 			return err
 		}
-		for p, w := range work {
-			if w.made > 0 {
-				reporters[p]++
-			}
-			if w.made >= w.runs*t.Slots && w.made > 0 && t.Honest(a) {
-				thorough[p]++
-			}
+		plan, err := challenge.NewPlan(version, mesh.Epoch(files.Epoch))
+		if err != nil {
+			return err
 		}
-		if slots == t.Slots && t.Honest(a) {
-			r.Complete = append(r.Complete, a)
+		for p := range mesh.ProviderID(plan.Providers()) {
+			plans[b.Catalog] = append(plans[b.Catalog], plan.RunsOf(p))
 		}
 	}
-	for p, tally := range tallies {
-		if tally.Provider = mesh.ProviderID(p); tally.Failures > 0 {
-			r.Accused = append(r.Accused, tally)
-		}
-		if reporters[p] <= mesh.Faulty(t.Auditors) {
-			r.Unjudged = append(r.Unjudged, tally.Provider)
-		}
-		if thorough[p] < mesh.Quorum(t.Auditors) {
-			r.Underaudited = append(r.Underaudited, tally.Provider)
-		}
-	}
+	files.Inputs.Plans = plans
 	return nil
 }
 
-// effort is what one auditor did for one provider. The slots after a failure count as made.
-type effort struct{ runs, made int }
-
-// countAuditor adds one auditor's results to the tallies. It returns how many
-// slots the auditor reported, and its effort for each provider.
-func (t *witness) countAuditor(r *record.Review, set *inputs.Set, a mesh.AuditorID, plans map[uint64]*challenge.Plan, tallies []record.Accusation) (slots int, work []effort, err error) {
-	work = make([]effort, t.Providers)
-	var ended []bool
-	var series batch.Series
-	honest := t.Honest(a)
-	for slot := range mesh.Slot(t.Slots) {
-		b := set.Batch(a, slot)
-		if b == nil {
-			continue
-		}
-		if plans[b.Catalog] == nil {
-			version, err := t.catalog.At(b.Catalog)
-			if err != nil {
-				return 0, nil, err
-			}
-			if plans[b.Catalog], err = challenge.NewPlan(version, set.Epoch); err != nil {
-				return 0, nil, err
-			}
-		}
-		plan := plans[b.Catalog]
-		if slots++; len(ended) != plan.Runs() {
-			ended = make([]bool, plan.Runs())
-		}
-		results := series.Read(b, 0, plan.Runs())
-		for p := range mesh.ProviderID(plan.Providers()) {
-			work[p].runs = plan.RunsOf(p)
-			for run := plan.First(p); run < plan.First(p)+plan.RunsOf(p); run++ {
-				if ended[run] {
-					continue
-				}
-				result := results[run]
-				ended[run] = result.End.Failed()
-				if work[p].made += result.Challenges(); ended[run] {
-					work[p].made += t.Slots - 1 - int(slot)
-				}
-				if r.Observations += result.Challenges(); !honest {
-					continue
-				}
-				r.Planned++
-				r.Made += min(result.Challenges(), 1)
-				if tallies[p].Challenges += result.Challenges(); ended[run] {
-					tallies[p].Failures++
-				}
-			}
+func (t *witness) sumInputs(r *record.Review, files *watch.Verdict) {
+	slots := map[int]int{}
+	for _, b := range files.Inputs.Batches {
+		r.Batches = append(r.Batches, mesh.Hash(b.ID))
+		a := mesh.AuditorID(files.Roster[b.Seat].ID)
+		if slots[b.Seat]++; slots[b.Seat] == t.Slots && t.Honest(a) {
+			r.Complete = append(r.Complete, a)
 		}
 	}
-	return slots, work, nil
+	for _, sealed := range files.Inputs.Forks {
+		for _, id := range sealed {
+			r.Batches = append(r.Batches, mesh.Hash(id))
+		}
+	}
+	for p, read := range files.Inputs.Readings {
+		r.Observations, r.Made, r.Planned = r.Observations+read.Challenges(), r.Made+read.Honest.Made, r.Planned+read.Honest.Due
+		if failures := read.Honest.Failures(); failures > 0 {
+			r.Accused = append(r.Accused, record.Accusation{Provider: mesh.ProviderID(p), Challenges: read.Honest.Challenges(), Failures: failures})
+		}
+	}
 }
 
-// summarize notes whom the verdict fails.
-func summarize(r *record.Review, table *verdict.Table) error {
-	providers, providersErr := table.ProviderRows()
-	auditors, auditorsErr := table.AuditorRows()
-	cases, casesErr := docket.Load(table)
-	if err := errors.Join(providersErr, auditorsErr, casesErr); err != nil {
-		return err
-	}
+// sumTable notes whom the verdict fails.
+func sumTable(r *record.Review, table *format.Table) error {
 	r.Runs = map[mesh.ProviderID]int{}
-	for _, row := range providers {
+	for _, row := range table.Providers {
+		id := mesh.ProviderID(row.ID)
 		if row.Runs > 1 {
-			r.Runs[row.ID] = int(row.Runs)
+			r.Runs[id] = row.Runs
 		}
-		if row.Unverified {
+		if row.Unverified && row.Runs > 0 {
 			r.Unverified++
-		} else if row.Disputed {
-			r.Disputed = append(r.Disputed, row.ID)
+		} else if row.Disputed && !row.Unverified {
+			r.Disputed = append(r.Disputed, id)
 		}
-		if row.Standing.Failed() && !row.Unverified {
-			r.Failed = append(r.Failed, row.ID)
+		if row.Failed() && !row.Unverified {
+			r.Failed = append(r.Failed, id)
 		}
 		if row.BarredUntil != 0 {
-			r.Cheats = append(r.Cheats, row.ID)
+			r.Cheats = append(r.Cheats, id)
 		}
 	}
-	for _, row := range cases.Placements {
-		if row.Lost {
-			r.FailedCopies = append(r.FailedCopies, record.Copy{Provider: row.Provider, Item: row.Item})
+	for held, lost := range table.Lost {
+		c := record.Copy{Provider: mesh.ProviderID(held.Provider)}
+		if err := c.Item.UnmarshalText([]byte(held.Item)); err != nil {
+			return err
+		} else if lost {
+			r.FailedCopies = append(r.FailedCopies, c)
 		}
 	}
 	total := 0.0
-	for _, row := range auditors {
+	for _, row := range table.Auditors {
 		total += float64(row.Weight)
 	}
-	for _, row := range auditors {
-		r.Trust = append(r.Trust, make([]float64, int(row.ID)-len(r.Trust))...) // for those that have left
+	for _, row := range table.Auditors {
+		r.Trust = append(r.Trust, make([]float64, row.ID-len(r.Trust))...) // for those that have left
 		r.Trust = append(r.Trust, float64(row.Weight)/total)
 	}
 	return nil

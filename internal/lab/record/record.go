@@ -1,5 +1,5 @@
 // Package record is the log that every process of a laboratory run keeps of
-// what it sent and got back. A run is graded from these logs alone.
+// what it sent and got back. The judge reads them with code of its own, in history/record.
 package record
 
 import (
@@ -104,17 +104,12 @@ type Review struct {
 	Planned      int `json:"planned"`
 	// Accused lists the providers that honest auditors saw fail.
 	Accused []Accusation `json:"accused"`
-	// Unjudged lists the providers that f auditors or fewer reported on, liars included.
-	Unjudged []mesh.ProviderID `json:"unjudged"`
-	// Underaudited lists those for which no quorum of honest auditors made as many challenges as planned.
-	Underaudited []mesh.ProviderID `json:"underaudited"`
-
 	// Runs has the providers with more than one run from each auditor.
 	Runs map[mesh.ProviderID]int `json:"runs"`
 
 	Failed       []mesh.ProviderID `json:"failed"`
-	Disputed     []mesh.ProviderID `json:"disputed"` // of those failed
-	Unverified   int               `json:"unverified"`
+	Disputed     []mesh.ProviderID `json:"disputed"`   // of those failed
+	Unverified   int               `json:"unverified"` // of those that have runs
 	FailedCopies []Copy            `json:"failed_copies"`
 	Cheats       []mesh.ProviderID `json:"cheats"`
 	// Trust is each auditor's share of the weight, by ID.
@@ -139,6 +134,9 @@ type Log struct {
 	mu   sync.Mutex
 	file *os.File
 }
+
+// Dir returns the folder, beside the logs, of the record that the process called name keeps for the judge.
+func Dir(logs, name string) string { return filepath.Join(logs, name+".record") }
 
 // Open opens the log called name in dir. A restarted process continues its log.
 func Open(dir, name string) (*Log, error) {

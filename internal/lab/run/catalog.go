@@ -2,13 +2,16 @@ package run
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // catalogs are a world's catalog at genesis and with every change, kept between
@@ -60,4 +63,27 @@ func linkTree(from, to string) error {
 		}
 		return os.Link(filepath.Join(from, path), filepath.Join(to, path))
 	})
+}
+
+// foundSimulated builds the catalogs, and returns the genesis.
+func (s *supervisor) foundSimulated(sc *scenario.Scenario) (g *mesh.Genesis, err error) {
+	if s.Plan.Self != "" && (s.Plan.Start.IsZero() && !s.PrepareOnly || len(s.Plan.Hosts.Clients) == 0) {
+		return nil, errors.New("separate machines need a common start time, and hosts for clients")
+	}
+	fmt.Fprintf(s.Progress, "preparing a catalog of %d items on %d providers\n", sc.Items, sc.Providers)
+	if s.catalogs, err = prepare(world.New(sc, s.Plan.Hosts, s.Plan.Start), s.Plan.Work); err != nil {
+		return nil, err
+	}
+	store, err := catalog.Open(s.catalogs.founding)
+	if err != nil {
+		return nil, err
+	}
+	founding, err := store.Latest()
+	if err != nil {
+		return nil, err
+	}
+	if s.Plan.Start.IsZero() {
+		s.Plan.Start = time.Now().Add(sc.Warmup).Truncate(time.Millisecond)
+	}
+	return world.New(sc, s.Plan.Hosts, s.Plan.Start).Genesis(founding), nil
 }

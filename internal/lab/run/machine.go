@@ -2,11 +2,15 @@ package run
 
 import (
 	"context"
+	"io/fs"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	history "github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/lab/rig"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -35,4 +39,39 @@ func (s *supervisor) logLoad(ctx context.Context) error {
 		idleBefore, allBefore = idle, all
 	}
 	return nil
+}
+
+const gaugePace = 2 * history.Tick
+
+// gauge returns the task that records the memory and the disk of the machine's auditors.
+func (s *supervisor) gauge(pace time.Duration) rig.Task {
+	return func(ctx context.Context) error {
+		for wait.For(ctx, pace) {
+			for _, p := range s.processes {
+				if p.role == Auditor {
+					s.gaugeAuditor(p)
+				}
+			}
+		}
+		return nil
+	}
+}
+
+func (s *supervisor) gaugeAuditor(p *process) {
+	proc, err := procfs.NewProc(p.pid())
+	if err != nil {
+		return // it is down
+	}
+	status, err := proc.NewStatus()
+	if err != nil {
+		return
+	}
+	g := history.Gauge{Memory: int(status.RssAnon)}
+	_ = filepath.Walk(p.data, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil { // files come and go
+			g.Disk += int(info.Size())
+		}
+		return nil
+	})
+	s.history.Write(history.Event{Machine: p.index, Gauge: &g})
 }

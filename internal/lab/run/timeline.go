@@ -2,115 +2,142 @@ package run
 
 import (
 	"context"
-	"errors"
-	"net/http"
-	"os"
-	"path/filepath"
+	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/access/remote"
-	"github.com/auditmesh/auditmesh/internal/auditor"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"golang.org/x/sync/errgroup"
+
+	history "github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/lab/rig"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// timeline returns the acts that need a hand from outside a process. Auditors
-// and farms perform the others themselves.
-func (s *supervisor) timeline() (steps []func(context.Context) error) {
-	for _, p := range s.processes {
-		for _, act := range s.world.ActsOf(scenario.Kill, scenario.Pause) {
-			over := act.Until.Set() && act.Until.Time(s.world.Schedule).Before(time.Now())
-			if p.role == Auditor && !over && s.world.AuditorIn(mesh.AuditorID(p.index), act.Auditors) {
-				steps = append(steps, func(ctx context.Context) error { return s.afflict(ctx, p, act) })
+// A fault begins an act, which lasts until its context ends. If the run goes on after that, end is called.
+type fault func(during context.Context) (end func() error, err error)
+
+// timeline returns the acts that need a hand from outside a process. Simulated auditors and
+// providers perform the others themselves, and on separate machines their owner stages those of the router.
+func (s *supervisor) timeline() (tasks []rig.Task) {
+	w := s.world
+	for i := range w.Acts {
+		act := &w.Acts[i]
+		if act.Until.Set() && act.Until.Time(w.Schedule).Before(s.history.Now()) {
+			continue
+		}
+		if act.Do == scenario.Partition && w.Real && s.Plan.Self == "" {
+			begin := func(context.Context) (func() error, error) { return s.partition(i, act) }
+			tasks = append(tasks, func(ctx context.Context) error { return s.stage(ctx, act, nil, begin) })
+		}
+		for _, p := range s.processes {
+			if begin := s.faultOf(act, p); begin != nil && slices.Contains(w.AuditorsIn(act.Auditors), p.index) {
+				tasks = append(tasks, func(ctx context.Context) error { return s.stage(ctx, act, p, begin) })
 			}
 		}
-		if joins := s.world.ActsOf(scenario.Join, scenario.Leave); p.role == Witness && len(joins) > 0 {
-			steps = append(steps, func(ctx context.Context) error { return s.submitJoining(ctx, joins[0]) })
-		}
 	}
-	return steps
+	return tasks
 }
 
-// afflict kills or pauses an auditor, and brings it back if the act ends.
-func (s *supervisor) afflict(ctx context.Context, p *process, act *scenario.Act) error {
-	schedule, data := s.world.Schedule, s.Plan.DataDir(p.name())
-	note := func(what string) { s.log.Add(record.Entry{Kind: record.Fault, Who: p.index, Note: what}) }
-	backup := data + ".old"
+// faultOf returns what an act does to a process of that role, or nil.
+func (s *supervisor) faultOf(act *scenario.Act, p *process) fault {
+	switch do, auditor, machine := act.Do, p.role == Auditor, p.role == Machine; {
+	case do == scenario.Kill && auditor, do == scenario.Crash && machine:
+		return func(context.Context) (func() error, error) { return p.kill(act.How) }
+	case do == scenario.Pause && auditor:
+		return p.pause
+	case do == scenario.Starve && auditor:
+		return func(during context.Context) (func() error, error) { return s.starve(during, p) }
+	case do == scenario.FullDisk && auditor && s.world.Real:
+		return p.fillDisk
+	case do == scenario.Throttle && machine:
+		return func(context.Context) (func() error, error) { return p.throttle(act.Kbit) }
+	case do == scenario.StrangerFlood && machine:
+		return func(during context.Context) (func() error, error) { return s.flood(during, p) }
+	}
+	return nil
+}
+
+// stage does a fault in its act's window, to a process or else to the network, and logs that.
+func (s *supervisor) stage(ctx context.Context, act *scenario.Act, p *process, begin fault) error {
 	if act.How == scenario.OldDisk {
-		// Half an epoch old, so that it lacks acknowledgements of the open epoch.
-		if !wait.Until(ctx, act.From.Time(schedule).Add(-schedule.EpochLength()/2)) {
-			return nil
-		}
-		if err := snapshot(p, data, backup); err != nil {
+		if err := s.backUp(ctx, p, act); err != nil {
 			return err
 		}
 	}
-	if !wait.Until(ctx, act.From.Time(schedule)) {
+	if !s.reach(ctx, act.From) {
 		return nil
 	}
-	if act.Do == scenario.Pause {
-		p.signal(syscall.SIGSTOP)
-	} else {
-		p.stop(syscall.SIGKILL)
+	who, during := -1, ctx
+	if p != nil {
+		who = p.index
+		p.afflicted.RLock()
+		defer p.afflicted.RUnlock()
 	}
-	note(string(act.Do))
-	if !act.Until.Set() || !wait.Until(ctx, act.Until.Time(schedule)) {
+	if act.Until.Set() {
+		var stop context.CancelFunc
+		during, stop = context.WithTimeout(ctx, act.Until.Time(s.world.Schedule).Sub(s.history.Now()))
+		defer stop()
+	}
+	note := func(what string, ended bool) {
+		s.log.Add(record.Entry{Kind: record.Fault, Who: who, Note: what})
+		if act.Do != scenario.StrangerFlood { // a flood has an event of its own, and is judged only where there is no fault
+			s.history.Write(history.Event{Machine: who, Fault: &history.Fault{Do: string(act.Do), Ended: ended, Note: string(act.Auditors)}})
+		}
+	}
+	end, err := begin(during)
+	if err != nil {
+		return fmt.Errorf("%s: %w", act.Do, err)
+	}
+	if note(string(act.Do), false); !act.Until.Set() {
 		return nil
 	}
-	note("back " + act.How)
-	p.signal(syscall.SIGCONT)
-	var err error
-	switch act.How {
-	case scenario.EmptyDisk:
-		err = os.RemoveAll(data)
-	case scenario.OldDisk:
-		err = errors.Join(os.RemoveAll(data), os.Rename(backup, data))
+	if <-during.Done(); ctx.Err() != nil {
+		return nil
 	}
-	return errors.Join(err, s.giveCatalog(p), p.start())
-}
-
-// snapshot copies an auditor's records and verdicts while it is frozen.
-func snapshot(p *process, data, to string) error {
-	p.signal(syscall.SIGSTOP)
-	defer p.signal(syscall.SIGCONT)
-	time.Sleep(20 * time.Millisecond) // a signal takes effect only when the process is next scheduled
-	errs := []error{os.RemoveAll(to)}
-	for _, dir := range []string{auditor.RecordsDir, auditor.PublicDir} {
-		errs = append(errs, os.CopyFS(filepath.Join(to, dir), os.DirFS(filepath.Join(data, dir))))
+	if err := end(); err != nil {
+		return fmt.Errorf("ending %s: %w", act.Do, err)
 	}
-	return errors.Join(errs...)
-}
-
-// submitJoining gives the change that adds providers and removes auditors to
-// one auditor. The others must learn of it from their peers.
-func (s *supervisor) submitJoining(ctx context.Context, act *scenario.Act) error {
-	store, err := catalog.Open(s.catalogs.complete)
-	if err != nil {
-		return err
-	}
-	path, err := store.ChangeFile(store.Head().Seq)
-	if err != nil {
-		return err
-	}
-	change, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	at := act.From.Time(s.world.Schedule)
-	for try := 0; wait.Until(ctx, at); try, at = try+1, time.Now().Add(100*time.Millisecond) {
-		to := mesh.AuditorID(try % s.world.Auditors)
-		if !s.world.Survives(to) {
-			continue
-		}
-		server := remote.Server{URL: s.world.AuditorURL(to), HTTP: http.DefaultClient}
-		if _, err := server.Send(ctx, http.MethodPost, layout.Changes, change); err == nil {
-			break
-		}
-	}
+	note("back "+act.How, true)
 	return nil
+}
+
+// reach reports whether a moment came before ctx ended. One that is not set is the run's beginning.
+func (s *supervisor) reach(ctx context.Context, moment scenario.Moment) bool {
+	return !moment.Set() || wait.For(ctx, moment.Time(s.world.Schedule).Sub(s.history.Now()))
+}
+
+func (p *process) kill(how string) (end func() error, err error) {
+	p.stop(syscall.SIGKILL)
+	return func() error { return p.start(how != "") }, p.spoil(how)
+}
+
+func (p *process) pause(context.Context) (end func() error, err error) {
+	p.signal(syscall.SIGSTOP)
+	p.paused.Store(true)
+	return func() error {
+		p.paused.Store(false)
+		p.signal(syscall.SIGCONT)
+		return nil
+	}, nil
+}
+
+// starve lets an auditor run for a hundredth of the time, in stops too short to pass for a pause.
+func (s *supervisor) starve(during context.Context, p *process) (end func() error, err error) {
+	params, err := s.world.MeshParams()
+	stop := params.AnswerTime() / 8
+	p.starved.Store(true)
+	var starving errgroup.Group
+	starving.Go(func() error {
+		for wait.For(during, stop/100) {
+			p.signal(syscall.SIGSTOP)
+			time.Sleep(stop)
+			p.signal(syscall.SIGCONT)
+		}
+		p.starved.Store(false)
+		return nil
+	})
+	return starving.Wait, err
 }

@@ -1,8 +1,8 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,16 +15,19 @@ import (
 // Act is one thing that a group does, or suffers, for a time.
 type Act struct {
 	Do Verb `yaml:"do"`
-	// Auditors and Providers name groups. One is the actor, as the verb's role
+	// Auditors and Providers are groups. One is the actor, as the verb's role
 	// says, and the other is the target.
-	Auditors  string `yaml:"auditors"`
-	Providers string `yaml:"providers"`
+	Auditors  Group `yaml:"auditors"`
+	Providers Group `yaml:"providers"`
 	// Others is a second group of auditors: the far side of a partition, or the
 	// victims of an attack. By default it is everyone else.
-	Others string `yaml:"others"`
+	Others Group `yaml:"others"`
 
 	From  Moment `yaml:"from"`
 	Until Moment `yaml:"until"`
+	// On and Off make the act come and go between those moments.
+	On  time.Duration `yaml:"on"`
+	Off time.Duration `yaml:"off"`
 
 	// Percent is the share of requests, items or targets affected. Zero is all.
 	Percent float64       `yaml:"percent"`
@@ -32,6 +35,8 @@ type Act struct {
 	How     string        `yaml:"how"`
 	Tail    bool          `yaml:"tail"`    // lose only the second half of each item
 	OneWay  bool          `yaml:"one_way"` // lose only what Auditors send
+	Kbit    int           `yaml:"kbit"`    // a throttled link's rate, each second
+	Run     string        `yaml:"run"`     // the archive's command
 }
 
 // Verb names a behaviour or a fault. scenarios/README.md describes each.
@@ -50,6 +55,12 @@ const (
 	Join       Verb = "join"
 	// RefuseOrdinary drops reads that come over connections, and serves datagrams.
 	RefuseOrdinary Verb = "refuse_ordinary"
+	// RefuseDatagrams does the opposite, to every sending of a read.
+	RefuseDatagrams Verb = "refuse_datagrams"
+	// LoseOne denies the first of a provider's items. Erase deletes copies from its disk, and Prune has it do so.
+	LoseOne Verb = "lose_one"
+	Erase   Verb = "erase"
+	Prune   Verb = "prune"
 	// The network does these to a provider's datagrams.
 	BlockUDP    Verb = "block_udp"
 	SmallMTU    Verb = "small_mtu"
@@ -87,17 +98,26 @@ const (
 	Lossy     Verb = "lossy"
 	BadMemory Verb = "bad_memory"
 	Leave     Verb = "leave"
+	Starve    Verb = "starve"
+	// These are done to whole machines.
+	Crash         Verb = "crash"
+	Throttle      Verb = "throttle"
+	StrangerFlood Verb = "stranger_flood"
 )
+
+// Archive runs one of the archive's commands.
+const Archive Verb = "archive"
 
 // Ways for a provider to refuse, and for a killed auditor's disk to come back.
 const (
-	Silence   = "silence"
-	Reset     = "reset"
-	Missing   = "missing"
-	Wrong     = "wrong"
-	EmptyDisk = "empty_disk"
-	OldDisk   = "old_disk"
-	Late      = "late" // a slanderer holds its batches back until just before cutoff
+	Silence     = "silence"
+	Reset       = "reset"
+	Missing     = "missing"
+	Wrong       = "wrong"
+	EmptyDisk   = "empty_disk"
+	OldDisk     = "old_disk"
+	DamagedDisk = "damaged_disk"
+	Late        = "late" // a slanderer holds its batches back until just before cutoff
 )
 
 // Role says who performs a verb, and whether that makes them dishonest.
@@ -109,6 +129,7 @@ const (
 	Lie
 	Attack
 	Trouble
+	ByArchive
 )
 
 var refusals = []string{Silence, Reset, Missing, Wrong}
@@ -128,9 +149,25 @@ var verbs = map[Verb]struct {
 	Equivocate: {role: Attack}, Withhold: {role: Attack}, Phantom: {role: Attack},
 	Censor: {role: Attack}, Stall: {role: Attack}, Flood: {role: Attack},
 
-	Kill: {Trouble, []string{EmptyDisk, OldDisk}}, Pause: {role: Trouble}, Partition: {role: Trouble},
+	Kill: {Trouble, []string{EmptyDisk, OldDisk, DamagedDisk}}, Pause: {role: Trouble}, Partition: {role: Trouble},
 	FullDisk: {role: Trouble}, Skew: {role: Trouble}, Lossy: {role: Trouble}, BadMemory: {role: Trouble}, Leave: {role: Trouble},
+	Starve: {role: Trouble}, Crash: {role: Trouble}, Throttle: {role: Trouble}, StrangerFlood: {role: Trouble},
+
+	RefuseDatagrams: {role: ByProvider}, LoseOne: {role: ByProvider}, Erase: {role: ByProvider}, Prune: {role: ByProvider},
+	Archive: {role: ByArchive},
 }
+
+// The verbs of real runs only, and of all runs. The rest need simulated parties.
+var (
+	realVerbs   = []Verb{RefuseDatagrams, LoseOne, Erase, Prune, Crash, Throttle, StrangerFlood, Archive}
+	commonVerbs = []Verb{Drop, RefuseOrdinary, Kill, Pause, Starve, Partition, FullDisk}
+)
+
+// timedVerbs are those that cannot begin with the run.
+var timedVerbs = []Verb{Kill, Pause, Starve, Join, Leave, Crash, Erase, Prune, Archive}
+
+// maxSpells bounds how often one act comes and goes.
+const maxSpells = 10_000
 
 // Role returns who performs v.
 func (v Verb) Role() Role { return verbs[v].role }
@@ -150,6 +187,8 @@ func (a *Act) Active(s mesh.Schedule, t time.Time) bool {
 
 func (a *Act) check(s *Scenario) error {
 	verb, known := verbs[a.Do]
+	singlesOut, schedule := a.Do == AnswerOnly || a.Do == ShutOut, s.Schedule(time.Unix(0, 0))
+	span := a.Until.Time(schedule).Sub(a.From.Time(schedule))
 	switch {
 	case !known:
 		return fmt.Errorf("%q is not a behaviour or a fault", a.Do)
@@ -159,21 +198,22 @@ func (a *Act) check(s *Scenario) error {
 		return fmt.Errorf("percent is %v; it must be from 0 to 100", a.Percent)
 	case verb.role == ByProvider && a.Providers == "":
 		return fmt.Errorf("%s needs a group of providers", a.Do)
-	case (verb.role != ByProvider || a.Do == AnswerOnly || a.Do == ShutOut) && a.Auditors == "":
+	case (verb.role != ByProvider && verb.role != ByArchive || singlesOut) && a.Auditors == "":
 		return fmt.Errorf("%s needs a group of auditors", a.Do)
-	case (a.Do == Kill || a.Do == Pause || a.Do == Join || a.Do == Leave) && !a.From.Set():
+	case singlesOut && a.Auditors.Numbers() != nil || a.Do == Join && a.Providers.Numbers() != nil:
+		return fmt.Errorf("%s needs a group's name, not a list", a.Do)
+	case slices.Contains(timedVerbs, a.Do) && !a.From.Set():
 		return fmt.Errorf("%s needs a time in from", a.Do)
+	case slices.Contains(realVerbs, a.Do) != s.Real && !slices.Contains(commonVerbs, a.Do):
+		return fmt.Errorf("%s needs real: %v", a.Do, !s.Real)
+	case s.Real && verb.role == ByProvider && a.How != "" && a.How != Silence:
+		return errors.New("a real provider refuses only by silence")
+	case a.Do == Throttle && a.Kbit < 1 || a.Do == Archive && a.Run == "":
+		return errors.New("throttle needs kbit, and archive needs run")
+	case (a.On != 0 || a.Off != 0) && (a.On <= 0 || a.Off <= 0 || !a.From.Set() || !a.Until.Set() || a.On+a.Off < max(1, span/maxSpells)):
+		return fmt.Errorf("an act that comes and goes needs from, until, on and off, and may do so %d times", maxSpells)
 	}
-	for _, ref := range []struct {
-		name   string
-		groups map[string]int
-	}{{a.Auditors, s.AuditorGroups}, {a.Others, s.AuditorGroups}, {a.Providers, s.ProviderGroups}} {
-		named := slices.ContainsFunc(slices.Collect(maps.Keys(ref.groups)), func(group string) bool { return In(group, ref.name) })
-		if ref.name != "" && ref.name != All && ref.name != Rest && !named {
-			return fmt.Errorf("no group is named %q", ref.name)
-		}
-	}
-	return nil
+	return errors.Join(a.Auditors.check(s.AuditorGroups, s.Machines()), a.Others.check(s.AuditorGroups, s.Machines()), a.Providers.check(s.ProviderGroups, s.Providers))
 }
 
 // Moment is a time such as "cutoff 2 - 500ms" or "start 3 + 1s".

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -16,25 +15,21 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Groups that every scenario has.
-const (
-	All  = "all"
-	Rest = "rest" // those in no named group
-)
-
-// In reports whether the members of a group are among those that name stands
-// for. "liars" stands for "liars/idle" too.
-func In(group, name string) bool {
-	return name == All || strings.HasPrefix(group, name) && (len(group) == len(name) || group[len(name)] == '/')
-}
-
 // Scenario describes one run. Everything random follows from Seed.
 type Scenario struct {
+	// Real runs the shipped program in every part: auditors, providers, clients and the archive. Machine i
+	// has auditor i and some clients. Two more have the even and the odd providers, and the first of those the archive.
+	// Otherwise providers and clients are simulated, and auditors can lie.
+	Real bool `yaml:"real"`
+
 	Seed      uint64 `yaml:"seed"`
 	Auditors  int    `yaml:"auditors"`
 	Providers int    `yaml:"providers"`
 	Items     int    `yaml:"items"`
 	Copies    int    `yaml:"copies"`
+	// The last of the auditors and of the providers of a real run may be spare: they run, and wait for an act to add them.
+	SpareAuditors  int `yaml:"spare_auditors"`
+	SpareProviders int `yaml:"spare_providers"`
 	// LargePercent is the share of items that have about 160 MB. Clients leave those alone.
 	LargePercent float64 `yaml:"large_percent"`
 
@@ -74,10 +69,12 @@ type Scenario struct {
 type Clients struct {
 	Count int `yaml:"count"`
 	// Processes is the number on each of their machines.
-	Processes        int     `yaml:"processes"`
-	LookupsPerSecond float64 `yaml:"lookups_per_second"`
-	ReadsPerSecond   float64 `yaml:"reads_per_second"`
-	JobsPerEpoch     int     `yaml:"jobs_per_epoch"`
+	Processes int `yaml:"processes"`
+	// Think is the mean pause between two commands, which are a real run's only load.
+	Think            time.Duration `yaml:"think"`
+	LookupsPerSecond float64       `yaml:"lookups_per_second"`
+	ReadsPerSecond   float64       `yaml:"reads_per_second"`
+	JobsPerEpoch     int           `yaml:"jobs_per_epoch"`
 	// JobSurge, if it is set, changes the rate of jobs from a moment on.
 	JobSurge struct {
 		From  Moment  `yaml:"from"`
@@ -119,7 +116,66 @@ func Parse(data []byte) (*Scenario, error) {
 	if err := dec.Decode(s); err != nil {
 		return nil, err
 	}
-	return s, s.check()
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	s.unroll()
+	return s, nil
+}
+
+// Limits of a real run.
+const (
+	// ProviderMachines is how many machines its providers have.
+	ProviderMachines = 2
+	maxMachines      = 250
+	minFounders      = 4
+)
+
+// Machines returns how many numbers an act's lists of auditors can name. In a real run, the last stand for the providers' machines.
+func (s *Scenario) Machines() int {
+	if s.Real {
+		return s.Auditors + ProviderMachines
+	}
+	return s.Auditors
+}
+
+// checkReal checks the fields that only one kind of run has.
+func (s *Scenario) checkReal() error {
+	c := s.Clients
+	if !s.Real {
+		if s.SpareAuditors != 0 || s.SpareProviders != 0 || c.Think != 0 {
+			return errors.New("spare_auditors, spare_providers and clients.think need real: true")
+		}
+		return nil
+	}
+	if s.Generated || s.LargePercent != 0 || s.Keep != 0 || s.Network.Sites != 1 || c.LookupsPerSecond+c.ReadsPerSecond != 0 || c.JobsPerEpoch != 0 || c.Think <= 0 {
+		return errors.New("a real run needs clients.think, and has no outcomes_generated, large_percent, keep, network or rates of clients")
+	}
+	return errors.Join(
+		within("the number of machines", s.Machines(), 0, maxMachines),
+		within("spare_auditors", s.SpareAuditors, 0, s.Auditors-minFounders),
+		within("spare_providers", s.SpareProviders, 0, s.Providers-max(minFounders, s.Copies)),
+		within("items", s.Items, s.Providers, 1<<16),
+	)
+}
+
+// unroll replaces each act that comes and goes with one for each of its spells.
+func (s *Scenario) unroll() {
+	schedule := s.Schedule(time.Unix(0, 0))
+	var acts []Act
+	for _, a := range s.Acts {
+		if a.On == 0 {
+			acts = append(acts, a)
+			continue
+		}
+		for spell := a; spell.From.Time(schedule).Add(a.On).Before(a.Until.Time(schedule)); spell.From.Offset += a.On + a.Off {
+			spell.Until = spell.From
+			spell.Until.Offset += a.On
+			spell.On, spell.Off = 0, 0
+			acts = append(acts, spell)
+		}
+	}
+	s.Acts = acts
 }
 
 // Schedule returns the mesh's schedule if epoch 1 begins at start.
@@ -164,6 +220,7 @@ func (s *Scenario) check() error {
 		within("clients.count", s.Clients.Count, 1, 1<<20),
 		within("clients.processes", s.Clients.Processes, 1, 256),
 		within("network.sites", s.Network.Sites, 1, s.Auditors),
+		s.checkReal(),
 		checkGroups("auditor", s.AuditorGroups, s.Auditors),
 		checkGroups("provider", s.ProviderGroups, s.Providers),
 	}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,10 +13,11 @@ const small = "{auditors: 4, providers: 3, items: 9, epoch: 1m, auditor_groups: 
 
 func TestShippedScenariosLoad(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
-	if len(paths) == 0 {
+	real, _ := filepath.Glob("../../../history/scenarios/*.yaml")
+	if len(paths) == 0 || len(real) == 0 {
 		t.Fatal("found no scenarios")
 	}
-	for _, path := range paths {
+	for _, path := range append(paths, real...) {
 		if _, err := Load(path); err != nil {
 			t.Error(err)
 		}
@@ -24,14 +26,21 @@ func TestShippedScenariosLoad(t *testing.T) {
 
 func TestMistakesAreNamed(t *testing.T) {
 	for rest, cause := range map[string]string{
-		"epoks: 2}":                                          "epoks",
-		"params: {speed: 1}}":                                "speed",
-		"provider_groups: {p: 4}}":                           `group "p"`,
-		"acts: [{do: explode}]}":                             "explode",
-		"acts: [{do: flood, auditors: b}]}":                  `no group is named "b"`,
-		"acts: [{do: kill, auditors: a}]}":                   "needs a time",
-		"acts: [{do: kill, auditors: a, from: noon}]}":       "must look like",
-		"acts: [{do: drop, providers: all, how: politely}]}": "politely",
+		"epoks: 2}":                                              "epoks",
+		"params: {speed: 1}}":                                    "speed",
+		"provider_groups: {p: 4}}":                               `group "p"`,
+		"acts: [{do: explode}]}":                                 "explode",
+		"acts: [{do: flood, auditors: b}]}":                      `no group is named "b"`,
+		"acts: [{do: kill, auditors: a}]}":                       "needs a time",
+		"acts: [{do: kill, auditors: a, from: noon}]}":           "must look like",
+		"acts: [{do: drop, providers: all, how: politely}]}":     "politely",
+		"acts: [{do: drop, providers: [3]}]}":                    "from 0 to 2",
+		"acts: [{do: crash, auditors: a, from: start 1}]}":       "needs real: true",
+		"acts: [{do: shut_out, providers: all, auditors: [1]}]}": "not a list",
+		"acts: [{do: drop, providers: all, on: 1s}]}":            "comes and goes",
+		"acts: [{do: drop, providers: all, on: 1ns, off: 1ns, from: start 1, until: start 9}]}": "comes and goes",
+		"real: true}": "clients.think",
+		"real: true, clients: {think: 1s}, acts: [{do: slander, auditors: a}]}": "needs real: false",
 	} {
 		if _, err := Parse([]byte(small + rest)); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gave %v, want %q", rest, err, cause)
@@ -48,6 +57,20 @@ func TestWindowsFollowTheSchedule(t *testing.T) {
 		if got := s.Acts[0].Active(s.Schedule(time.Unix(0, 0)), time.Unix(second, 0)); got != want {
 			t.Errorf("active at %d s: %v", second, got)
 		}
+	}
+}
+
+func TestAnActComesAndGoes(t *testing.T) {
+	s, err := Parse([]byte(small + "acts: [{do: drop, providers: [0, 2], on: 10s, off: 20s, from: start 2, until: start 3 + 15s}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var edges []float64
+	for _, a := range s.Acts {
+		edges = append(edges, a.From.Offset.Seconds(), a.Until.Offset.Seconds())
+	}
+	if want := []float64{0, 10, 30, 40, 60, 70}; !slices.Equal(edges, want) || !s.Acts[2].Providers.Has(2, Rest) || s.Acts[2].Providers.Has(1, Rest) {
+		t.Errorf("its spells begin and end at %v, not %v, or have other providers than it lists", edges, want)
 	}
 }
 
@@ -77,6 +100,7 @@ func TestSlowingStretchesEveryTimeAndKeepsTheWork(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(small + "acts: [{do: kill, auditors: a, from: cutoff 1 + 2s}]}"))
+	f.Add([]byte(small + "acts: [{do: pause, auditors: [1, 2], on: 1s, off: 2s, from: start 1, until: start 2}]}"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if s, err := Parse(data); err == nil && s.Schedule(time.Unix(0, 0)).SlotLength() <= 0 {
 			t.Fatal("accepted a scenario whose slots have no length")

@@ -20,7 +20,7 @@ func (s *Scenario) SlowDown(factor int) error {
 		return fmt.Errorf("slowing the scenario: %w", err)
 	}
 	s.Grace = s.Schedule(time.Unix(0, 0)).Grace() // its default does not grow with the epoch for ever
-	durations := []*time.Duration{&s.Epoch, &s.Grace, &s.Warmup, &s.Patience, &s.Keep, &s.Network.RoundTrip}
+	durations := []*time.Duration{&s.Epoch, &s.Grace, &s.Warmup, &s.Patience, &s.Keep, &s.Network.RoundTrip, &s.Clients.Think}
 	for i := range s.Acts {
 		act := &s.Acts[i]
 		durations = append(durations, &act.From.Offset, &act.Until.Offset, &act.By)
@@ -34,7 +34,10 @@ func (s *Scenario) SlowDown(factor int) error {
 	if s.Params == nil {
 		s.Params = map[string]uint64{}
 	}
-	s.Params["answer_ms"], s.Params["job_ms"] = params.AnswerMillis*uint64(factor), params.JobMillis*uint64(factor)
+	s.Params["answer_ms"] = params.AnswerMillis * uint64(factor)
+	if !s.Real { // a real run's job is tiny
+		s.Params["job_ms"] = params.JobMillis * uint64(factor)
+	}
 	s.Slowdown *= factor
 	if err := s.check(); err != nil {
 		return fmt.Errorf("slowing the scenario %d times: %w", factor, err)

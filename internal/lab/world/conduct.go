@@ -18,18 +18,29 @@ import (
 type Door int
 
 func (w *World) indexConduct() {
-	w.conduct, w.known = map[string][]*scenario.Act{}, []string{scenario.Rest}
+	w.conduct, w.known = map[string][]*scenario.Act{}, []scenario.Group{scenario.Rest}
+	w.listed = map[mesh.ProviderID][]*scenario.Act{}
+	for _, act := range w.Acts {
+		for _, p := range act.Providers.Numbers() {
+			w.listed[mesh.ProviderID(p)] = nil
+		}
+	}
 	for i := range w.Acts {
 		act := &w.Acts[i]
 		if act.Do.Role() != scenario.ByProvider || act.Do == scenario.Join {
 			continue
 		}
+		for p := range w.listed {
+			if w.ProviderIn(p, act.Providers) {
+				w.listed[p] = append(w.listed[p], act)
+			}
+		}
 		for group := range w.ProviderGroups {
-			if in(group, act.Providers) {
+			if act.Providers.Covers(group) {
 				w.conduct[group] = append(w.conduct[group], act)
 			}
 		}
-		if in(scenario.Rest, act.Providers) {
+		if act.Providers.Covers(scenario.Rest) {
 			w.conduct[scenario.Rest] = append(w.conduct[scenario.Rest], act)
 		}
 		if act.Auditors != "" && act.Auditors != scenario.All && !slices.Contains(w.known, act.Auditors) {
@@ -43,16 +54,21 @@ func (w *World) Doors() int { return len(w.known) }
 
 // DoorOf returns the door that auditor a uses.
 func (w *World) DoorOf(a mesh.AuditorID) Door {
-	return Door(max(slices.IndexFunc(w.known, func(name string) bool { return w.AuditorIn(a, name) }), 0))
+	return Door(max(slices.IndexFunc(w.known, func(name scenario.Group) bool { return w.AuditorIn(a, name) }), 0))
 }
 
 // HonestDoor reports whether those who use a door are taken to be honest.
 func (w *World) HonestDoor(d Door) bool {
-	return d == 0 || w.Honest(mesh.AuditorID(slices.IndexFunc(w.auditorGroup, func(group string) bool { return in(group, w.known[d]) })))
+	return d == 0 || w.Honest(mesh.AuditorID(slices.IndexFunc(w.auditorGroup, w.known[d].Covers)))
 }
 
 // Conduct returns how provider p misbehaves, if at all.
-func (w *World) Conduct(p mesh.ProviderID) []*scenario.Act { return w.conduct[w.providerGroup[p]] }
+func (w *World) Conduct(p mesh.ProviderID) []*scenario.Act {
+	if acts, listed := w.listed[p]; listed {
+		return acts
+	}
+	return w.conduct[w.providerGroup[p]]
+}
 
 // Does reports whether provider p has an act with the given verb.
 func (w *World) Does(p mesh.ProviderID, verb scenario.Verb) bool {
@@ -127,10 +143,12 @@ func (w *World) refuses(act *scenario.Act, req Request) bool {
 		return rand.Float64() < act.Share()
 	case scenario.RefuseOrdinary:
 		return !req.Datagram && rand.Float64() < act.Share()
+	case scenario.RefuseDatagrams:
+		return req.Datagram && rand.Float64() < act.Share()
 	case scenario.AnswerOnly:
-		return !in(w.known[req.Door], act.Auditors)
+		return !act.Auditors.Covers(string(w.known[req.Door]))
 	case scenario.ShutOut:
-		return in(w.known[req.Door], act.Auditors)
+		return act.Auditors.Covers(string(w.known[req.Door]))
 	case scenario.OnOff:
 		epoch, _, _ := w.Schedule.At(req.Time)
 		return epoch%2 == 0

@@ -119,6 +119,11 @@ func (w *World) Admin(a mesh.AuditorID) Address { return w.Peer(a).Plus(2) }
 // AuditorURL returns a's address in the roster.
 func (w *World) AuditorURL(a mesh.AuditorID) string { return "http://" + w.HTTP(a).String() }
 
+// Machine returns the host of one of a real run's machines.
+func (w *World) Machine(index int) string {
+	return slices.Concat(w.Hosts.Auditors, w.Hosts.Providers)[index]
+}
+
 // CrowdCount returns the number of processes that host clients.
 func (w *World) CrowdCount() int { return w.Clients.Processes * len(w.Hosts.Clients) }
 

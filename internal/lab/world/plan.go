@@ -28,6 +28,29 @@ type Plan struct {
 	Work string `json:"work"`
 	// Slow is the factor that stretches the scenario's time.
 	Slow int `json:"slow"`
+	// Shuffle, unless it is 0, is the seed of random faults that replace a real scenario's own.
+	Shuffle uint64 `json:"shuffle,omitzero"`
+	// Product is the auditmesh program. Setup holds a real run's keys and items.
+	Product string `json:"product,omitzero"`
+	Setup   string `json:"setup,omitzero"`
+	// Self is this machine's name among the hosts. Empty means that it is all of them.
+	Self string `json:"self,omitzero"`
+	// Watch adds an outsider, which records all that the auditors of a simulated run serve.
+	Watch bool `json:"watch,omitzero"`
+}
+
+// Scenario reads a scenario file, and changes it as the plan says.
+func (p Plan) Scenario(path string) (*scenario.Scenario, error) {
+	s, err := scenario.Load(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.Shuffle != 0 && !s.Real:
+		return nil, errors.New("only a real scenario can have random faults")
+	case p.Shuffle != 0:
+		s.Shuffle(p.Shuffle)
+	}
+	return s, s.SlowDown(p.Slow)
 }
 
 // Save writes the plan and the scenario's text to the output folder.
@@ -41,10 +64,6 @@ func (p Plan) Save(out string, scenarioText []byte) error {
 // Load returns the world and plan of the run in an output folder.
 func Load(out string) (*World, Plan, error) {
 	p := Plan{Slow: 1}
-	s, err := scenario.Load(filepath.Join(out, scenarioFile))
-	if err != nil {
-		return nil, p, err
-	}
 	data, err := os.ReadFile(filepath.Join(out, planFile))
 	if err != nil {
 		return nil, p, err
@@ -52,7 +71,8 @@ func Load(out string) (*World, Plan, error) {
 	if err := json.Unmarshal(data, &p); err != nil {
 		return nil, p, fmt.Errorf("%s: %w", planFile, err)
 	}
-	if err := s.SlowDown(p.Slow); err != nil {
+	s, err := p.Scenario(filepath.Join(out, scenarioFile))
+	if err != nil {
 		return nil, p, err
 	}
 	return New(s, p.Hosts, p.Start), p, nil

@@ -47,8 +47,10 @@ type World struct {
 	farms func() []int
 	// conduct lists what the providers of each group do.
 	conduct map[string][]*scenario.Act
+	// listed does so instead for the providers that some act lists by number.
+	listed map[mesh.ProviderID][]*scenario.Act
 	// known lists the groups of auditors that providers can tell apart.
-	known []string
+	known []scenario.Group
 }
 
 // New returns the world whose first epoch begins at start.
@@ -60,8 +62,8 @@ func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 	// Provider IDs are dense, so those who join late must have the highest.
 	founding, late := maps.Clone(s.ProviderGroups), []string(nil)
 	for _, join := range w.ActsOf(scenario.Join) {
-		late = append(late, slices.Repeat([]string{join.Providers}, founding[join.Providers])...)
-		delete(founding, join.Providers)
+		late = append(late, slices.Repeat([]string{string(join.Providers)}, founding[string(join.Providers)])...)
+		delete(founding, string(join.Providers))
 	}
 	w.Founders -= len(late)
 	w.providerGroup = append(deal(rng, founding, w.Founders), late...)
@@ -94,8 +96,6 @@ func deal(rng *rand.Rand, groups map[string]int, n int) []string {
 	return members
 }
 
-func in(group, name string) bool { return scenario.In(group, name) }
-
 // giveLargest moves a group's places to the founders with the most copies.
 func (w *World) giveLargest(group string, weights []float64) {
 	order := make([]int, w.Founders)
@@ -110,11 +110,31 @@ func (w *World) giveLargest(group string, weights []float64) {
 	}
 }
 
-// AuditorIn reports whether auditor a is in the named group.
-func (w *World) AuditorIn(a mesh.AuditorID, name string) bool { return in(w.auditorGroup[a], name) }
+// AuditorIn reports whether auditor a is in a group.
+func (w *World) AuditorIn(a mesh.AuditorID, g scenario.Group) bool {
+	return g.Has(int(a), w.auditorGroup[a])
+}
 
-// ProviderIn reports whether provider p is in the named group.
-func (w *World) ProviderIn(p mesh.ProviderID, name string) bool { return in(w.providerGroup[p], name) }
+// ProviderIn reports whether provider p is in a group.
+func (w *World) ProviderIn(p mesh.ProviderID, g scenario.Group) bool {
+	return g.Has(int(p), w.providerGroup[p])
+}
+
+// AuditorsIn returns the members of a group of auditors. A list may also name the providers' machines of a real run.
+func (w *World) AuditorsIn(g scenario.Group) []int { return members(g, w.auditorGroup) }
+
+// ProvidersIn returns the members of a group of providers.
+func (w *World) ProvidersIn(g scenario.Group) []int { return members(g, w.providerGroup) }
+
+func members(g scenario.Group, groups []string) []int {
+	numbers := g.Numbers()
+	for number, group := range groups {
+		if g.Covers(group) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
 
 // ProviderGroup returns the name of p's group.
 func (w *World) ProviderGroup(p mesh.ProviderID) string { return w.providerGroup[p] }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -19,6 +18,10 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/history/watch"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // longestChallenge is the most bytes that a challenge asks for. Clients and re-run jobs read whole items.
@@ -28,42 +31,37 @@ const longestChallenge = 4096
 // scenario's misdeeds and counts what became of every read.
 type farm struct {
 	*Machine
-	machines []*net.UDPAddr
 
 	mu     sync.Mutex
 	since  time.Time
 	counts map[[3]int]*record.Answers // by provider, machine and slot
 }
 
-func (m *Machine) startProviders(start func(func(context.Context) error), machines []*net.UDPAddr) {
-	f := &farm{Machine: m, machines: machines, since: m.log.Now(), counts: map[[3]int]*record.Answers{}}
-	for id := range m.Scenario.Providers {
-		if m.Scenario.machineOf(id) == m.Index {
-			start(func(ctx context.Context) error { return f.runDaemon(ctx, id) })
-			start(func(ctx context.Context) error { return f.runProxy(ctx, id) })
-			start(func(ctx context.Context) error { return f.runRelay(ctx, id) })
-		}
-	}
-	start(func(ctx context.Context) error { return m.pulse(ctx, func(*record.Pulse) { f.flush() }) })
-	start(f.tendStores)
-	start(f.finish)
-	if m.Index == m.Scenario.Auditors {
-		start(m.runArchive)
-	}
+// Residents returns the IDs of the machine's providers.
+func (m *Machine) Residents() []int {
+	return slices.DeleteFunc(m.ProvidersIn(scenario.All), func(id int) bool { return m.machineOf(id) != m.Index })
 }
 
-func (f *farm) runDaemon(ctx context.Context, id int) error {
-	name := providerName(id)
-	store := f.store(id)
-	for _, args := range [][]string{
-		{"provider", "hash", f.path("files-%s", name), "--dir", store, "--name", name, "--inventory", store + ".csv"},
-		{"provider", "serve", "--dir", store, "--key", f.path("%s.key", name), "--jobs", "2", "--min-free", "1MB", "--listen", fmt.Sprint("127.0.0.1:", daemonPort+id)},
-	} {
-		if output, err := f.command(ctx, args...).CombinedOutput(); err != nil {
-			return fmt.Errorf("provider %d: %w: %s", id, err, output)
-		}
+// ProviderTasks returns what a machine of providers does beside running their daemons.
+func (m *Machine) ProviderTasks() []Task {
+	f := &farm{Machine: m, since: m.log.Now(), counts: map[[3]int]*record.Answers{}}
+	tasks := []Task{f.tendStores, f.finish, func(ctx context.Context) error { return m.pulse(ctx, func(*record.Pulse) { f.flush() }) }}
+	for _, id := range m.Residents() {
+		tasks = append(tasks, func(ctx context.Context) error { return f.runProxy(ctx, id) }, func(ctx context.Context) error { return f.runRelay(ctx, id) })
 	}
-	return fmt.Errorf("provider %d stopped", id)
+	if m.Index == m.Auditors {
+		tasks = append(tasks, m.runArchive)
+	}
+	return tasks
+}
+
+// Provider fills a provider's store, and returns the command line of its daemon.
+func (m *Machine) Provider(ctx context.Context, id int) ([]string, error) {
+	name, store := providerName(id), m.store(id)
+	if output, err := m.command(ctx, "provider", "hash", m.path("files-%s", name), "--dir", store, "--name", name, "--inventory", store+".csv").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("provider %d: %w: %s", id, err, output)
+	}
+	return []string{m.product, "provider", "serve", "--dir", store, "--key", m.path("%s.key", name), "--jobs", "2", "--min-free", "1MB", "--listen", fmt.Sprint("127.0.0.1:", daemonPort+id)}, nil
 }
 
 // machineAt returns the machine with an IP address, or -1.
@@ -74,7 +72,7 @@ func (f *farm) machineAt(ip string) int {
 func (f *farm) runProxy(ctx context.Context, id int) error {
 	daemon := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", daemonPort+id)}
 	others := httputil.NewSingleHostReverseProxy(daemon)
-	others.Transport, others.ErrorLog = direct.Transport, log.New(io.Discard, "", 0) // clients are killed on purpose
+	others.Transport, others.ErrorLog = watch.Direct.Transport, log.New(io.Discard, "", 0) // clients are killed on purpose
 	return serve(ctx, fmt.Sprint(":", providerPort+id), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		item, isRead := strings.CutPrefix(r.URL.Path, "/v1/slices/")
 		if !isRead {
@@ -86,14 +84,14 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= longestChallenge && length < f.Run.Items[item].Size {
 			f.count(id, from, f.noteSmall)
 		}
-		if f.acts("drop", id, "ordinary") {
+		if f.drops(id, false) {
 			f.count(id, from, func(a *record.Answers) { a.Refused++ })
 			<-r.Context().Done()
 			return
 		}
 		status, body := http.StatusNotFound, []byte(nil)
 		if !f.loses(id, item) {
-			status, body = get(ctx, daemon.String()+r.URL.RequestURI())
+			status, body = watch.Get(ctx, daemon.String()+r.URL.RequestURI())
 		}
 		if ctx.Err() != nil {
 			panic(http.ErrAbortHandler)
@@ -128,21 +126,19 @@ func (f *farm) noteSmall(a *record.Answers) {
 
 // loses reports whether a provider is to deny that it has an item.
 func (f *farm) loses(provider int, item string) bool {
-	return f.acts("lose", provider, "") && slices.Index(f.itemsOf(provider), item) == 0
+	losing := func(a *scenario.Act) bool { return a.Do == scenario.LoseOne && a.Active(f.Schedule, f.log.Now()) }
+	return slices.ContainsFunc(f.Conduct(mesh.ProviderID(provider)), losing) && slices.Index(f.itemsOf(provider), item) == 0
 }
 
-// itemsOf returns the items that the genesis gives a provider, in order of ID. "lose" loses the first.
+// itemsOf returns the items that the genesis gives a provider, in order of ID.
 func (s *Setup) itemsOf(provider int) []string {
 	ids := slices.Sorted(maps.Keys(s.Run.Items))
 	return slices.DeleteFunc(ids, func(id string) bool { return !slices.Contains(s.Run.Items[id].Holders, provider) })
 }
 
-// acts reports whether a provider is to do a misdeed to the present request, which came by some path.
-func (f *farm) acts(do string, provider int, path string) bool {
-	now := f.log.Now()
-	return slices.ContainsFunc(f.Scenario.Acts, func(a Act) bool {
-		return a.Do == do && (a.Path == "" || a.Path == path) && slices.Contains(a.Providers, provider) && (a.Percent == 0 || rand.N(100) < a.Percent) && a.covers(now, f.genesis)
-	})
+// drops reports whether a provider is to ignore the present read.
+func (f *farm) drops(provider int, datagram bool) bool {
+	return f.React(world.Request{Provider: mesh.ProviderID(provider), Time: f.log.Now(), Datagram: datagram}).Refusal != ""
 }
 
 func (f *farm) count(provider, from int, add func(*record.Answers)) {

@@ -1,19 +1,23 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // rekeys reports whether an act gives an auditor its second key. It then runs with both from the start.
-func (s *Scenario) rekeys(auditor int) bool {
-	return slices.ContainsFunc(s.Acts, func(a Act) bool { return strings.Contains(a.Run, auditorName(auditor)+newKey) })
+func (s *Setup) rekeys(auditor int) bool {
+	return slices.ContainsFunc(s.Acts, func(a scenario.Act) bool { return strings.Contains(a.Run, auditorName(auditor)+newKey) })
 }
 
 // runArchive works from a copy of the archive's folder. It gives the auditors the
@@ -28,15 +32,12 @@ func (m *Machine) runArchive(ctx context.Context) error {
 		return err
 	}
 	submit := func(ctx context.Context) {
-		for sleep(ctx, record.Tick) && m.command(ctx, "archive", "submit", "--archive", folder).Run() != nil {
+		for wait.For(ctx, record.Tick) && m.command(ctx, "archive", "submit", "--archive", folder).Run() != nil {
 			continue
 		}
 	}
-	for _, act := range m.Scenario.Acts {
-		if act.Do != "archive" {
-			continue
-		}
-		meanwhile, stop := context.WithTimeout(ctx, act.From.In(m.genesis).Sub(m.log.Now()))
+	for _, act := range m.ActsOf(scenario.Archive) {
+		meanwhile, stop := context.WithTimeout(ctx, act.From.Time(m.Schedule).Sub(m.log.Now()))
 		submit(meanwhile)
 		if stop(); m.reach(ctx, act.From) {
 			m.change(ctx, folder, act)
@@ -48,9 +49,9 @@ func (m *Machine) runArchive(ctx context.Context) error {
 
 // change runs an act's command among the members' records. If the act names
 // providers, the command ends with some of their items.
-func (m *Machine) change(ctx context.Context, folder string, act Act) {
+func (m *Machine) change(ctx context.Context, folder string, act *scenario.Act) {
 	args := strings.Fields(act.Run)
-	for _, provider := range act.Providers {
+	for _, provider := range m.ProvidersIn(act.Providers) {
 		args = append(args, m.someItems(provider, act.Percent)...)
 	}
 	cmd := m.command(ctx, append(args, "--archive", folder)...)
@@ -61,7 +62,7 @@ func (m *Machine) change(ctx context.Context, folder string, act Act) {
 }
 
 // someItems returns the last of the items that the genesis gives a provider.
-func (s *Setup) someItems(provider, percent int) []string {
+func (s *Setup) someItems(provider int, percent float64) []string {
 	items := s.itemsOf(provider)
-	return items[len(items)-min(len(items), (len(items)*percent+99)/100):]
+	return items[len(items)-min(len(items), int(math.Ceil(float64(len(items))*cmp.Or(percent, 100)/100))):]
 }

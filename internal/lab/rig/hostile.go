@@ -13,11 +13,12 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/history/format"
+	"github.com/auditmesh/auditmesh/history/watch"
 )
 
 // hostile is a mirror of the machine's own auditor that cheats its clients. The
 // first part of a path says how.
-type hostile struct{ *auditor }
+type hostile struct{ *Machine }
 
 var hostileWays = []string{"honest", "stale", "altered", "mixed", "dead", "denying", "short"}
 
@@ -44,18 +45,18 @@ func (h hostile) secrets() (seeds [][]byte) {
 
 func (h hostile) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	way, path, _ := strings.Cut(r.URL.RequestURI()[1:], "/")
-	latest := h.watcher.latest.Load()
+	latest := h.watcher.Latest()
 	switch {
 	case way == "dead":
 		panic(http.ErrAbortHandler)
 	case way == "stale" && strings.HasPrefix(path, "v1/latest"):
-		path = fmt.Sprintf("v1/epochs/%d/head", max(1, latest-1-rand.Int64N(2)))
+		path = fmt.Sprintf("v1/epochs/%d/head", max(1, latest-1-rand.N(2)))
 	case way == "denying": // with true proofs that something else is absent
 		path = askedItem.ReplaceAllString(askedRow.ReplaceAllString(path, "${1}99999"), "${1}"+strings.Repeat("f", 64))
 	case way == "mixed":
 		path = strings.Replace(path, fmt.Sprintf("epochs/%d/", latest), fmt.Sprintf("epochs/%d/", latest-1), 1)
 	}
-	status, body := get(r.Context(), h.watcher.url+"/"+path)
+	status, body := watch.Get(r.Context(), h.watcher.URL+"/"+path)
 	if status == 0 {
 		panic(http.ErrAbortHandler)
 	}

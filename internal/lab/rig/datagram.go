@@ -73,8 +73,8 @@ func (r *relay) ask(request []byte) {
 	defer r.mu.Unlock()
 	tag, item := string(request[tagAt:tagEnd]), hex.EncodeToString(request[itemAt:itemEnd])
 	read := r.reads[tag]
-	if read == nil || read.item != item || time.Since(read.began) > r.Scenario.Epoch {
-		read = &relayed{item: item, began: time.Now(), dropped: r.acts("drop", r.provider, "datagram"), lost: r.loses(r.provider, item)}
+	if read == nil || read.item != item || time.Since(read.began) > r.Epoch {
+		read = &relayed{item: item, began: time.Now(), dropped: r.drops(r.provider, true), lost: r.loses(r.provider, item)}
 		r.reads[tag] = read
 	}
 	if read.lost {

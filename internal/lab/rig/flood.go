@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // flooder is a stranger at the router, inside the sandbox, that goes past each
@@ -26,15 +27,13 @@ type flooder struct {
 	connections, sent, handshakes, admitted atomic.Int64
 }
 
-func (l *local) flood(ctx context.Context, act Act, seat int) error {
+// Flood floods the auditor on a host until ctx ends, and returns what it did.
+func Flood(ctx context.Context, host string) (*record.Flood, error) {
 	stranger, err := strangerConfig()
-	if err != nil || !sleep(ctx, time.Until(act.From.In(l.genesis))) {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	since := l.log.Now()
-	ctx, stop := context.WithDeadline(ctx, act.Until.In(l.genesis))
-	defer stop()
-	f := &flooder{host: l.Hosts[seat], stranger: stranger}
+	f := &flooder{host: host, stranger: stranger}
 	var all sync.WaitGroup
 	for _, way := range []struct {
 		count, port int
@@ -54,15 +53,14 @@ func (l *local) flood(ctx context.Context, act Act, seat int) error {
 		}
 	}
 	all.Wait()
-	l.log.Write(record.Event{Machine: seat, Flood: &record.Flood{
-		Since: since, Connections: int(f.connections.Load()), Sent: int(f.sent.Load()),
+	return &record.Flood{
+		Connections: int(f.connections.Load()), Sent: int(f.sent.Load()),
 		Handshakes: int(f.handshakes.Load()), Admitted: int(f.admitted.Load()),
-	}})
-	return nil
+	}, nil
 }
 
 func (f *flooder) repeat(ctx context.Context, port int, talk func(net.Conn), pause time.Duration) {
-	for ok := true; ok; ok = sleep(ctx, pause) {
+	for ok := true; ok; ok = wait.For(ctx, pause) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", fmt.Sprint(f.host, ":", port))
 		if err != nil {
 			continue

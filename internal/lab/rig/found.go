@@ -1,3 +1,5 @@
+// Package rig gives a laboratory run the parts that use only the auditmesh program's commands and its HTTP API:
+// the founding, providers and clients of a real run, and the outsider of a watched one.
 package rig
 
 import (
@@ -15,6 +17,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
 )
 
 const (
@@ -26,23 +30,30 @@ const (
 	daemonPort   = 9500 // plus the provider's ID: the daemon, on loopback
 )
 
-// Setup is what all machines of a run share. It lives in one folder, with the keys and the items.
+// Setup is what all machines of a real run share. It lives in one folder, with the keys and the items.
 type Setup struct {
-	Scenario *Scenario
-	Hosts    []string // of each machine
-	Allow    string   // the network that they are in
-	Run      record.Run
+	*world.World
+	Run record.Run
 
-	dir     string
-	genesis *format.Genesis
+	product, dir string
+	genesis      *format.Genesis
 }
 
+// setupFile holds the Run, and genesisFile is where the archive puts the genesis.
+const (
+	setupFile   = "setup.json"
+	genesisFile = "archive/genesis.json"
+)
+
+// GenesisFile returns the path of the genesis in a setup folder.
+func GenesisFile(setup string) string { return filepath.Join(setup, genesisFile) }
+
 // OpenSetup reads the folder that Found made.
-func OpenSetup(dir string) (*Setup, error) {
-	s := &Setup{dir: dir}
-	file, err := os.ReadFile(s.path("setup.json"))
+func OpenSetup(w *world.World, plan world.Plan) (*Setup, error) {
+	s := &Setup{World: w, product: plan.Product, dir: plan.Setup}
+	file, err := os.ReadFile(s.path(setupFile))
 	if err == nil {
-		err = json.Unmarshal(file, s)
+		err = json.Unmarshal(file, &s.Run)
 	}
 	if err == nil {
 		s.genesis, err = format.ParseGenesis(s.Run.Genesis)
@@ -50,18 +61,16 @@ func OpenSetup(dir string) (*Setup, error) {
 	return s, err
 }
 
-// Genesis returns the genesis of the run's mesh.
-func (s *Setup) Genesis() *format.Genesis { return s.genesis }
-
 func (s *Setup) path(name string, args ...any) string {
 	return filepath.Join(s.dir, fmt.Sprintf(name, args...))
 }
 
-// Found makes keys, items and a genesis in a new folder, as an archive would.
-// The first epoch begins after the warm-up.
-func (s *Setup) Found(product, dir string, warmup time.Duration) error {
-	if s.dir = dir; len(s.Hosts) != s.Scenario.Machines() {
-		return fmt.Errorf("the scenario needs %d hosts", s.Scenario.Machines())
+// Found makes keys, items and a genesis in the plan's setup folder, as an archive would. The folder
+// must be new. Unless the plan has a start, the first epoch begins after the warm-up.
+func Found(w *world.World, plan world.Plan) error {
+	s, dir, start := &Setup{World: w, product: plan.Product, dir: plan.Setup}, plan.Setup, w.Warmup.String()
+	if !plan.Start.IsZero() {
+		start = plan.Start.Format(time.RFC3339)
 	}
 	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o755), os.Mkdir(dir, 0o755), os.Mkdir(s.path("files"), 0o755)); err != nil {
 		return err
@@ -70,43 +79,40 @@ func (s *Setup) Found(product, dir string, warmup time.Duration) error {
 	if err != nil {
 		return err
 	}
-	for id := range s.Scenario.Providers {
+	for id := range s.Providers {
 		if err := os.Mkdir(s.path("files-%s", providerName(id)), 0o755); err != nil {
 			return err
 		}
 	}
-	if err := s.auditmesh(product, s.memberCommands()...); err != nil {
+	if err := s.auditmesh(s.memberCommands()...); err != nil {
 		return err
 	}
 	if err := s.place(files); err != nil {
 		return err
 	}
-	found := []string{"archive", "found", "--name", "history", "--test", "--start", warmup.String(),
-		"--epoch", s.Scenario.Epoch.String(), "--grace", s.Scenario.Grace.String()}
-	for name, value := range s.Scenario.Params {
+	found := []string{"archive", "found", "--name", "history", "--test", "--start", start, "--slots", strconv.Itoa(s.Slots),
+		"--epoch", s.Epoch.String(), "--grace", s.Schedule.Grace().String()}
+	for name, value := range s.Params {
 		found = append(found, "--param", fmt.Sprint(name, "=", value))
 	}
-	if err := s.auditmesh(product, []string{"archive", "inventory", "inventory.csv"}, found); err != nil {
+	if err := s.auditmesh([]string{"archive", "inventory", "inventory.csv"}, found); err != nil {
 		return err
 	}
 	return s.save()
 }
 
 func (s *Setup) save() (err error) {
-	s.Run.Version, s.Run.Epochs = record.Version, s.Scenario.Epochs
-	if s.Run.Genesis, err = os.ReadFile(s.path("archive/genesis.json")); err != nil {
+	s.Run.Version, s.Run.Epochs = record.Version, s.Epochs
+	if s.Run.Genesis, err = os.ReadFile(s.path(genesisFile)); err != nil {
 		return err
 	}
-	if s.genesis, err = format.ParseGenesis(s.Run.Genesis); err != nil {
-		return err
-	}
-	file, err := json.Marshal(s)
-	return errors.Join(err, os.WriteFile(s.path("setup.json"), file, 0o644), os.WriteFile(s.path("job.wasm"), []byte(jobModule), 0o644))
+	file, err := json.Marshal(s.Run)
+	return errors.Join(err, os.WriteFile(s.path(setupFile), file, 0o644), os.WriteFile(s.path("job.wasm"), []byte(jobModule), 0o644))
 }
 
-func (s *Setup) auditmesh(product string, commands ...[]string) error {
+func (s *Setup) auditmesh(commands ...[]string) error {
 	for _, args := range commands {
-		cmd := exec.Command(product, args...)
+		cmd := exec.Command(s.product, args...)
 		cmd.Dir = s.dir
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("auditmesh %v: %w: %s", args, err, output)
@@ -118,6 +124,8 @@ func (s *Setup) auditmesh(product string, commands ...[]string) error {
 func auditorName(seat int) string { return fmt.Sprintf("a%03d", seat) }
 func providerName(id int) string  { return fmt.Sprintf("p%03d", id) }
 
+func (s *Setup) machineOf(provider int) int { return s.Auditors + provider%scenario.ProviderMachines }
+
 // newKey is added to an auditor's name for the files of its second key.
 const newKey = "-new"
 
@@ -128,16 +136,16 @@ func (s *Setup) memberCommands() (commands [][]string) {
 			start = append(start, file+".json")
 		}
 	}
-	for i, host := range s.Hosts[:s.Scenario.Auditors] {
+	for i, host := range s.Hosts.Auditors {
 		name, args := auditorName(i), []string{"--peer", fmt.Sprint(host, ":", peerPort), "--url", fmt.Sprint("http://", host, ":", clientPort)}
-		if member(i < s.Scenario.Auditors-s.Scenario.SpareAuditors, "auditor", name, name, args...); s.Scenario.rekeys(i) {
+		if member(i < s.Auditors-s.SpareAuditors, "auditor", name, name, args...); s.rekeys(i) {
 			member(false, "auditor", name, name+newKey, args...)
 		}
 		s.Run.Auditors = append(s.Run.Auditors, name)
 	}
-	for id := range s.Scenario.Providers {
-		name, url := providerName(id), fmt.Sprint("http://", s.Hosts[s.Scenario.machineOf(id)], ":", providerPort+id)
-		member(id < s.Scenario.Providers-s.Scenario.SpareProviders, "provider", name, name, "--runs-jobs", "--url", url)
+	for id := range s.Providers {
+		name, url := providerName(id), fmt.Sprint("http://", s.Machine(s.machineOf(id)), ":", providerPort+id)
+		member(id < s.Providers-s.SpareProviders, "provider", name, name, "--runs-jobs", "--url", url)
 	}
 	member(true, "client", "client", "client")
 	return append(commands, start, []string{"provider", "hash", "files", "--dir", "hashed", "--name", "any", "--inventory", "hashes.csv"})
@@ -146,7 +154,7 @@ func (s *Setup) memberCommands() (commands [][]string) {
 // makeFiles writes the items. Their sizes differ, which is how place tells them apart.
 func (s *Setup) makeFiles() (bySize map[string][]byte, err error) {
 	bySize = map[string][]byte{}
-	for i := range s.Scenario.Items {
+	for i := range s.Items {
 		data := make([]byte, 1000+61*i)
 		rand.Read(data)
 		bySize[strconv.Itoa(len(data))] = data
@@ -155,7 +163,7 @@ func (s *Setup) makeFiles() (bySize map[string][]byte, err error) {
 	return bySize, err
 }
 
-// place gives each item to three holders, and writes the inventory.
+// place gives each item to its holders, and writes the inventory.
 func (s *Setup) place(bySize map[string][]byte) error {
 	hashes, err := os.ReadFile(s.path("hashes.csv"))
 	if err != nil {
@@ -170,8 +178,8 @@ func (s *Setup) place(bySize map[string][]byte) error {
 	for i, row := range rows[1:] {
 		id, data := row[0], bySize[row[1]]
 		item := record.Item{Size: len(data), Job: record.Digest(data[:jobBytes])}
-		for k := range 3 {
-			holder := (i + k) % (s.Scenario.Providers - s.Scenario.SpareProviders)
+		for k := range s.Copies {
+			holder := (i + k) % (s.Providers - s.SpareProviders)
 			item.Holders = append(item.Holders, holder)
 			if err := os.WriteFile(s.path("files-%s/%s", providerName(holder), id), data, 0o644); err != nil {
 				return err

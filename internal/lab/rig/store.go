@@ -8,19 +8,20 @@ import (
 	"strconv"
 
 	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 )
 
 // keptEpochs is for how long "prune" spares a copy after its upload.
 const keptEpochs = 3
 
-func (f *farm) store(provider int) string { return filepath.Join(f.Data, providerName(provider)) }
+func (m *Machine) store(provider int) string { return filepath.Join(m.Data, providerName(provider)) }
 
 // tendStores does the acts that delete from this machine's stores, in order.
 func (f *farm) tendStores(ctx context.Context) error {
-	for _, act := range f.Scenario.Acts {
-		do := map[string]func(context.Context, Act, int) error{"erase": f.erase, "prune": f.prune}[act.Do]
-		for _, id := range act.Providers {
-			if do != nil && f.Scenario.machineOf(id) == f.Index && f.reach(ctx, act.From) {
+	for _, act := range f.ActsOf(scenario.Erase, scenario.Prune) {
+		do := map[scenario.Verb]func(context.Context, *scenario.Act, int) error{scenario.Erase: f.erase, scenario.Prune: f.prune}[act.Do]
+		for _, id := range f.ProvidersIn(act.Providers) {
+			if f.machineOf(id) == f.Index && f.reach(ctx, act.From) {
 				if err := do(ctx, act, id); err != nil {
 					return fmt.Errorf("%s: %w", act.Do, err)
 				}
@@ -31,7 +32,7 @@ func (f *farm) tendStores(ctx context.Context) error {
 }
 
 // erase deletes copies behind the daemon's back. It records that first, so that no loss can seem to come early.
-func (f *farm) erase(_ context.Context, act Act, id int) error {
+func (f *farm) erase(_ context.Context, act *scenario.Act, id int) error {
 	items := f.someItems(id, act.Percent)
 	f.write(record.Event{Store: &record.Store{Provider: id, Erased: items}})
 	for _, item := range items {
@@ -43,10 +44,10 @@ func (f *farm) erase(_ context.Context, act Act, id int) error {
 }
 
 // prune may rightly be refused, as it is when the verdict is late.
-func (f *farm) prune(ctx context.Context, _ Act, id int) error {
+func (f *farm) prune(ctx context.Context, _ *scenario.Act, id int) error {
 	name := providerName(id)
 	output, _ := f.command(ctx, "provider", "prune", name, "--dir", f.store(id), "--key", f.path("%s.key", name),
-		"--state", f.store(id)+"-state", "--keep", fmt.Sprint(int((keptEpochs*f.Scenario.Epoch).Seconds()), "s")).CombinedOutput()
+		"--state", f.store(id)+"-state", "--keep", fmt.Sprint(int((keptEpochs*f.Epoch).Seconds()), "s")).CombinedOutput()
 	f.write(record.Event{Fault: &record.Fault{Do: "prune", Note: fmt.Sprintf("%s: %.300s", name, output)}})
 	return nil
 }
@@ -57,13 +58,10 @@ func (f *farm) finish(ctx context.Context) error {
 		return err
 	}
 	all := []string{"--from", "1", "--to", strconv.Itoa(f.Run.Epochs), "--budget", strconv.Itoa(f.Run.Epochs * record.EpochBudget)}
-	if err := f.call(ctx, &record.Command{Op: "rewards", Args: all}, patience); err != nil {
+	if err := f.call(ctx, &record.Command{Op: "rewards", Args: all}, f.Patience); err != nil {
 		return err
 	}
-	for id := range f.Scenario.Providers {
-		if f.Scenario.machineOf(id) != f.Index {
-			continue
-		}
+	for _, id := range f.Residents() {
 		paths, _ := filepath.Glob(filepath.Join(f.store(id), "v1/items/*/*")) // fails only for a bad pattern
 		store := &record.Store{Provider: id}
 		for _, path := range paths {

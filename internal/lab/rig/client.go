@@ -2,7 +2,6 @@ package rig
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,6 +18,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // hot picks a number below n, and 0 or 1 more than half of the time.
@@ -32,9 +35,9 @@ func hot(n int) int {
 // useMesh runs client commands, one process each, on the machine's one state folder.
 func (m *Machine) useMesh(ctx context.Context) error {
 	items := slices.Sorted(maps.Keys(m.Run.Items))
-	for m.reach(ctx, Moment{Cutoff: true, Epoch: 1}) && sleep(ctx, rand.N(2*m.Scenario.Think)) {
+	for m.reach(ctx, scenario.Moment{Cutoff: true, Epoch: 1}) && wait.For(ctx, rand.N(2*m.think)) {
 		c := m.pickCommand(items)
-		if m.Index < m.Scenario.Auditors && rand.N(2) == 0 {
+		if m.Real && rand.N(2) == 0 {
 			c.Via, c.Only = hostileWays[rand.N(len(hostileWays))], rand.N(2) == 0
 		}
 		limit := 20 * time.Second
@@ -49,14 +52,14 @@ func (m *Machine) useMesh(ctx context.Context) error {
 }
 
 func (m *Machine) pickCommand(items []string) *record.Command {
-	provider := strconv.Itoa(hot(m.Scenario.Providers + 1)) // one past the last is absent
-	seat := strconv.Itoa(hot(m.Scenario.Auditors))
+	provider := strconv.Itoa(hot(m.Providers + 1)) // one past the last is absent
+	seat := strconv.Itoa(hot(m.Auditors))
 	choices := []*record.Command{
 		{Op: "verdict"},
 		{Op: "verdict"},
 		{Op: "show provider", Args: []string{provider}},
 		{Op: "show auditor", Args: []string{seat}},
-		{Op: "show observation", Args: []string{seat, strconv.Itoa(rand.N(10)), strconv.Itoa(hot(m.Scenario.Providers))}},
+		{Op: "show observation", Args: []string{seat, strconv.Itoa(rand.N(10)), strconv.Itoa(hot(m.Providers))}},
 	}
 	if len(items) > 0 {
 		item := []string{items[hot(len(items))]}
@@ -72,7 +75,7 @@ func (m *Machine) pickCommand(items []string) *record.Command {
 func (m *Machine) call(ctx context.Context, c *record.Command, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	download := filepath.Join(m.Out, fmt.Sprint("download-", rand.Uint64()))
+	download := filepath.Join(m.Logs, fmt.Sprint("download-", rand.Uint64()))
 	defer os.Remove(download)
 	cmd := m.command(ctx, m.arguments(c, download)...)
 	var stdout, stderr bytes.Buffer
@@ -106,7 +109,7 @@ func (m *Machine) arguments(c *record.Command, download string) []string {
 	case "get":
 		args = append(args, "--json", "--output", download)
 	case "verify":
-		args = append(args, "--json", "--catalog", cmp.Or(m.Catalog, filepath.Join(m.Data, "catalog")), "--epoch")
+		args = append(args, "--json", "--catalog", filepath.Join(m.Data, auditor.CatalogDir), "--epoch")
 	default:
 		args = append(args, "--json")
 	}
@@ -119,7 +122,7 @@ func (m *Machine) arguments(c *record.Command, download string) []string {
 
 // recompute has `auditmesh verify` judge every epoch, as an outsider.
 func (m *Machine) recompute(ctx context.Context) error {
-	for epoch := 1; epoch <= m.Run.Epochs && m.reach(ctx, Moment{Cutoff: true, Epoch: epoch}) && sleep(ctx, 2*record.Tick); {
+	for epoch := 1; epoch <= m.Run.Epochs && m.reach(ctx, scenario.Moment{Cutoff: true, Epoch: mesh.Epoch(epoch)}) && wait.For(ctx, 2*record.Tick); {
 		c := &record.Command{Op: "verify", Args: []string{strconv.Itoa(epoch)}}
 		if err := m.call(ctx, c, 5*time.Minute); err != nil {
 			return err

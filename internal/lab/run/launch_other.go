@@ -1,7 +1,0 @@
-//go:build !linux
-
-package run
-
-import "os/exec"
-
-func (p *process) launch(cmd *exec.Cmd) error { return cmd.Start() }

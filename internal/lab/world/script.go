@@ -1,0 +1,36 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/history/record"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Describe tells the judge what a simulated run with this genesis contains.
+func (w *World) Describe(g *mesh.Genesis) *record.Run {
+	s := &record.Script{Clients: w.Clients.Count, Farms: w.farms(), Shirking: map[int][]int{}}
+	for a := range mesh.AuditorID(w.Auditors) {
+		if !w.Honest(a) || slices.ContainsFunc(w.ActsBy(a), func(act *scenario.Act) bool { return act.Do == scenario.BadMemory }) {
+			s.Lying = append(s.Lying, int(a))
+		}
+		if w.Survives(a) {
+			s.Survivors = append(s.Survivors, int(a))
+		}
+	}
+	for p := range w.Providers {
+		if len(w.Conduct(mesh.ProviderID(p))) > 0 {
+			s.Misbehaving = append(s.Misbehaving, p)
+		}
+	}
+	for _, act := range w.ActsOf(scenario.RefuseOrdinary) {
+		for epoch := w.Schedule.First + 1; epoch <= w.LastEpoch() && act.Share() >= record.OrdinaryLine; epoch++ {
+			if act.Active(w.Schedule, w.Schedule.Start(epoch-1)) && act.Active(w.Schedule, w.Schedule.Start(epoch+1).Add(-time.Nanosecond)) {
+				s.Shirking[int(epoch)] = append(s.Shirking[int(epoch)], w.ProvidersIn(act.Providers)...)
+			}
+		}
+	}
+	return &record.Run{Version: record.Version, Genesis: g.Encode(), Epochs: w.Epochs, Liars: len(s.Lying), Generated: w.Generated, Script: s}
+}
