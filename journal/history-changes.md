@@ -43,6 +43,7 @@ needs a history that a checkout may lack. The folders take 1 MB.
 
 One finding stands. A stranger's flood of two auditors in four, on the same five cores, kept them waiting past the link's tolerance of 150 ms. In two of four
 flooded epochs about half of the passes were then unverified, so their pay waited. No standing was wrong. It was not tried with the default tolerance of 1 s.
+The rule excused that until the auditor came to shed a flood, and is strict again.
 
 ## Wrong guesses
 

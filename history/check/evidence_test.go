@@ -55,6 +55,10 @@ var ofNewRules = []doctoring{
 	}},
 	{"scores-move-slowly", "an unverified score moves", func(h *History) { h.row(2, 0).Score-- }},
 	{"reachable-are-judged", "unverified in a calm epoch", func(h *History) { h.row(8, 0).Unverified = true }},
+	{"reachable-are-judged", "unverified in a flood", func(h *History) {
+		h.add(record.Event{Time: h.g.Cutoff(8), Flood: &record.Flood{Since: h.g.Start(8)}})
+		h.row(8, 0).Unverified = true
+	}},
 	{"pay-needs-evidence", "paid in a split", func(h *History) { h.row(2, 0).Share = 1 }},
 	{"pay-needs-evidence", "verified by too few", func(h *History) { h.reading(8, 0).Thorough = 2 }},
 	{"pay-is-held", "nothing held in a split", func(h *History) { clear(h.verdicts[2].table.Held) }},

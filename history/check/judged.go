@@ -13,7 +13,6 @@ import (
 
 // reachableAreJudged wants a verified standing for a perfect provider, so a repaired one returns,
 // if as many auditors as a link needs were sound, could reach every provider and have all their batches in.
-// A flood can keep an auditor waiting, which voids reads. The standing must then still be fresh, but may be unverified.
 func reachableAreJudged(h *History, r *Result) {
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), h.g.Cutoff(v.Epoch)
@@ -27,12 +26,10 @@ func reachableAreJudged(h *History, r *Result) {
 			seat := slices.Index(machines, machine)
 			return !slices.Contains(reaching, machine) || v.Verifies() && slots[seat] < h.g.Schedule.Slots || h.seatedLate(v, seat)
 		})
-		flooded := slices.ContainsFunc(h.floods(), func(f flood) bool { return f.from.Before(to) && f.to.After(h.g.Start(v.Epoch)) })
 		of, blip := h.conductsIn(v.Epoch), v.Verifies() && h.blips(from, to)
 		for _, p := range v.table.Providers {
 			if len(able) >= need && !blip && of(p.ID).perfect() && p.Runs > 0 && h.keeps(v, p.ID) {
-				freshPass := v.Verifies() && p.Reporters > v.F() && p.Standing == "passing"
-				r.expect(!p.Unverified || flooded && freshPass, "epoch %d leaves provider %d %s and unverified, though %d sound auditors could reach it", v.Epoch, p.ID, p.Standing, len(able))
+				r.expect(!p.Unverified, "epoch %d leaves provider %d %s and unverified, though %d sound auditors could reach it", v.Epoch, p.ID, p.Standing, len(able))
 			}
 		}
 	}
