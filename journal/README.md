@@ -111,9 +111,10 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [full-scale](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers. *Continued in [thousand-machines](thousand-machines.md).*
 - [thousand-machines](thousand-machines.md): What 1,000 machines and the rehearsals showed.
 - [earlier-runs](earlier-runs.md): Figures of earlier commits.
-- [history-checker](history-checker.md): A separate module checks the promises from outside.
+- [history-checker](history-checker.md): Separate code checks the promises from outside.
 - [history-runs](history-runs.md): The checker's runs on the first version.
 - [history-changes](history-changes.md): The checker follows changes of roster, parameters and catalog.
+- [one-runner](one-runner.md): meshlab runs every scenario, and the checker judges every run.
 - [second-verifier](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.
 - [seams-review](seams-review.md): Faults found where the parts meet.
 - [reliable-tests](reliable-tests.md): Scenarios stretch time on a small machine, and each flaky test had a cause.

@@ -127,8 +127,7 @@ func (h *History) Recomputed() int {
 	return len(epochs)
 }
 
-// recomputes wants an outsider to arrive at the certified root. A watcher
-// on a machine of its own may be stopped before it has verified the last epoch.
+// recomputes wants an outsider to arrive at the certified root.
 func recomputes(h *History, r *Result) {
 	for epoch := h.g.Schedule.FirstEpoch; epoch <= h.run.Epochs; epoch++ {
 		done, why := false, "the run ended first"
@@ -137,7 +136,7 @@ func recomputes(h *History, r *Result) {
 				done, why = done || c.Output != nil, c.Error
 			}
 		}
-		if h.unwitnessed(epoch) || h.verdicts[epoch] != nil && (done || !h.run.Afar || epoch < h.run.Epochs) {
+		if h.unwitnessed(epoch) || h.verdicts[epoch] != nil {
 			r.expect(done, "epoch %d could never be recomputed: %s", epoch, why)
 		}
 	}

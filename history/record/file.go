@@ -15,7 +15,7 @@ import (
 
 // Load reads every record (*.history, or *.history.gz) under a folder, in order of time.
 func Load(dir string) ([]Event, error) {
-	events, err := loadAll[Event](dir, "*.history")
+	events, err := LoadAll[Event](dir, "*.history")
 	return inOrder(events), err
 }
 
@@ -24,13 +24,13 @@ func inOrder(events []Event) []Event {
 	return events
 }
 
-// loadAll reads the lines of every file under a folder whose name, less any ".gz", fits a pattern.
-func loadAll[T any](dir, pattern string) (events []T, err error) {
+// LoadAll reads the lines of every file under a folder whose name, less any ".gz", fits a pattern.
+func LoadAll[T any](dir, pattern string) (events []T, err error) {
 	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 		if fits, _ := filepath.Match(pattern, strings.TrimSuffix(filepath.Base(path), ".gz")); err != nil || !fits {
 			return err
 		}
-		more, err := loadFile[T](path)
+		more, err := LoadFile[T](path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -40,7 +40,8 @@ func loadAll[T any](dir, pattern string) (events []T, err error) {
 	return events, err
 }
 
-func loadFile[T any](path string) (events []T, err error) {
+// LoadFile reads the lines of one file, which may be compressed.
+func LoadFile[T any](path string) (events []T, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

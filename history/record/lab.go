@@ -64,7 +64,7 @@ func LoadRun(dir string) ([]Event, error) {
 	if l.g, err = format.ParseGenesis(l.Genesis); err != nil {
 		return nil, err
 	}
-	lines, err := loadAll[labLine](dir, "*.jsonl")
+	lines, err := LoadAll[labLine](dir, "*.jsonl")
 	if err != nil {
 		return nil, err
 	}

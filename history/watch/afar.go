@@ -25,7 +25,6 @@ type afar struct {
 	run      *record.Run
 	watchers []*Watcher
 	heads    sync.Map // the first certified head of each epoch
-	tables   sync.Map // of each epoch, until the next has been read
 }
 
 // Afar records a mesh that runs on other machines, until all its auditors have served the last epoch.
@@ -108,17 +107,7 @@ func (a *afar) receipt(ctx context.Context, w *Watcher, epoch, slot int) (status
 	return served.Status
 }
 
-// takeTable waits for an epoch's table. It returns nil if there is none.
-func (a *afar) takeTable(ctx context.Context, epoch int) *format.Table {
-	for more := epoch > 0; more; more = sleep(ctx, record.Tick) {
-		if table, known := a.tables.LoadAndDelete(epoch); known {
-			return table.(*format.Table)
-		}
-	}
-	return nil
-}
-
-// collectEpoch fetches an epoch's files from a few auditors, once clients have had their turn.
+// collectEpoch verifies an epoch's files from a few auditors, once clients have had their turn. The witness keeps their abstract.
 func (a *afar) collectEpoch(ctx context.Context, epoch int) {
 	for got := 0; got < sources && sleep(ctx, time.Second); {
 		w := a.watchers[rand.N(len(a.watchers))]
@@ -126,10 +115,7 @@ func (a *afar) collectEpoch(ctx context.Context, epoch int) {
 			continue
 		}
 		if v, err := w.Verdict(ctx, epoch); err == nil { // the record has any file that was false
-			if a.heads.LoadOrStore(epoch, v.Head); got == 0 {
-				a.tables.Store(epoch, v.Table)
-				v.Abstract(a.takeTable(ctx, epoch-1), a.run.Script.Lying)
-			}
+			a.heads.LoadOrStore(epoch, v.Head)
 			v.Record()
 			got++
 		}

@@ -1,9 +1,6 @@
 package grade
 
 import (
-	"compress/gzip"
-	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,12 +25,7 @@ func must[T any](value T, err error) T {
 func gradeWith(t *testing.T, entries func(mesh.Schedule) []record.Entry) *Report {
 	t.Helper()
 	dir := t.TempDir()
-	packed := filepath.Join(dir, "run.jsonl.gz")
 	if err := os.CopyFS(dir, os.DirFS("../../../history/check/testdata/simulated")); err != nil {
-		t.Fatal(err)
-	}
-	lines := must(io.ReadAll(must(gzip.NewReader(must(os.Open(packed))))))
-	if err := errors.Join(os.WriteFile(filepath.Join(dir, "run.jsonl"), lines, 0o644), os.Remove(packed)); err != nil {
 		t.Fatal(err)
 	}
 	start := must(format.ParseGenesis(must(judged.Load(dir))[0].Run.Genesis)).Start(1)

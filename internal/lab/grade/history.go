@@ -3,10 +3,7 @@
 package grade
 
 import (
-	"io/fs"
-	"path/filepath"
-	"strings"
-
+	judged "github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
@@ -22,16 +19,11 @@ type history struct {
 // readHistory reads every log below dir.
 func readHistory(w *world.World, dir string) (*history, error) {
 	h := &history{w, map[string][]record.Entry{}}
-	return h, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".jsonl") {
-			return err
-		}
-		entries, err := record.Read(path)
-		for _, e := range entries {
-			h.entries[e.Kind] = append(h.entries[e.Kind], e)
-		}
-		return err
-	})
+	entries, err := judged.LoadAll[record.Entry](dir, "*.jsonl")
+	for _, e := range entries {
+		h.entries[e.Kind] = append(h.entries[e.Kind], e)
+	}
+	return h, err
 }
 
 // steps returns what honest auditors logged of one step in one epoch.

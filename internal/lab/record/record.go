@@ -3,7 +3,6 @@
 package record
 
 import (
-	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	history "github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -159,25 +159,7 @@ func (l *Log) Add(e Entry) {
 
 // Read returns the entries of one log. A last line that is still being written
 // is left out.
-func Read(path string) ([]Entry, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	var entries []Entry
-	for lines := bufio.NewReader(file); ; {
-		line, err := lines.ReadBytes('\n')
-		if err != nil {
-			return entries, nil
-		}
-		var e Entry
-		if err := json.Unmarshal(line, &e); err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, len(entries)+1, err)
-		}
-		entries = append(entries, e)
-	}
-}
+func Read(path string) ([]Entry, error) { return history.LoadFile[Entry](path) }
 
 // Percentile sorts values and returns the least one that percent of them do not
 // exceed, or 0 if there are none.

@@ -48,19 +48,6 @@ const (
 // GenesisFile returns the path of the genesis in a setup folder.
 func GenesisFile(setup string) string { return filepath.Join(setup, genesisFile) }
 
-// OpenSetup reads the folder that Found made.
-func OpenSetup(w *world.World, plan world.Plan) (*Setup, error) {
-	s := &Setup{World: w, product: plan.Product, dir: plan.Setup}
-	file, err := os.ReadFile(s.path(setupFile))
-	if err == nil {
-		err = json.Unmarshal(file, &s.Run)
-	}
-	if err == nil {
-		s.genesis, err = format.ParseGenesis(s.Run.Genesis)
-	}
-	return s, err
-}
-
 func (s *Setup) path(name string, args ...any) string {
 	return filepath.Join(s.dir, fmt.Sprintf(name, args...))
 }

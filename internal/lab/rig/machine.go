@@ -1,7 +1,9 @@
 package rig
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -14,9 +16,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/history/watch"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -36,9 +40,17 @@ type Machine struct {
 	think    time.Duration
 }
 
-// Join starts a life of one of the run's machines.
-func (s *Setup) Join(index int, data, logs string, log *record.Writer) (*Machine, error) {
-	m := &Machine{Setup: s, Index: index, Data: data, Logs: logs, log: log, think: s.Clients.Think}
+// Join starts a life of one of a real run's machines, from the setup folder that Found made.
+func Join(w *world.World, plan world.Plan, index int, logs string, log *record.Writer) (*Machine, error) {
+	s := &Setup{World: w, product: plan.Product, dir: plan.Setup}
+	file, err := os.ReadFile(s.path(setupFile))
+	if err := cmp.Or(err, json.Unmarshal(file, &s.Run)); err != nil {
+		return nil, err
+	}
+	if s.genesis, err = format.ParseGenesis(s.Run.Genesis); err != nil {
+		return nil, err
+	}
+	m := &Machine{Setup: s, Index: index, Data: plan.DataDir(""), Logs: logs, log: log, think: s.Clients.Think}
 	m.watcher = &watch.Watcher{Log: log, Genesis: s.genesis, Seat: index, Changes: true, URL: fmt.Sprint("http://127.0.0.1:", clientPort)}
 	for i := range s.Machines() {
 		address, err := net.ResolveUDPAddr("udp4", fmt.Sprint(s.Machine(i), ":", pulsePort))
@@ -48,7 +60,7 @@ func (s *Setup) Join(index int, data, logs string, log *record.Writer) (*Machine
 		m.machines = append(m.machines, address)
 	}
 	m.write(record.Event{Run: &m.Run})
-	return m, os.MkdirAll(data, 0o755)
+	return m, os.MkdirAll(m.Data, 0o755)
 }
 
 func (m *Machine) write(e record.Event) {

@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -100,8 +98,7 @@ func (p *process) fillDisk(during context.Context) (end func() error, err error)
 		return nil, err
 	}
 	p.full.Store(true)
-	var filling errgroup.Group
-	filling.Go(func() (err error) {
+	return background(func() (err error) {
 		defer p.full.Store(false)
 		var size int64
 		for wait.For(during, 20*time.Millisecond) {
@@ -115,6 +112,5 @@ func (p *process) fillDisk(during context.Context) (end func() error, err error)
 			err = errors.New("the file system allocated nothing")
 		}
 		return errors.Join(err, file.Close(), os.Remove(p.filler()))
-	})
-	return filling.Wait, nil
+	}), nil
 }

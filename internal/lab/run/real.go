@@ -42,11 +42,7 @@ func (s *supervisor) castReal(ctx context.Context) error {
 	if index < 0 {
 		return fmt.Errorf("%q is not one of the hosts", s.Plan.Self)
 	}
-	setup, err := rig.OpenSetup(w, s.Plan)
-	if err != nil {
-		return err
-	}
-	m, err := setup.Join(index, s.Plan.DataDir(""), s.logs(), s.history)
+	m, err := rig.Join(w, s.Plan, index, s.logs(), s.history)
 	if err != nil {
 		return err
 	}

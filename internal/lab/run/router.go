@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	history "github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/rig"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
@@ -113,8 +111,7 @@ func (p *process) throttle(kbit int) (end func() error, err error) {
 
 // flood makes the router a stranger that floods a guest's auditor.
 func (s *supervisor) flood(during context.Context, p *process) (end func() error, err error) {
-	var flooding errgroup.Group
-	flooding.Go(func() error {
+	return background(func() error {
 		since := s.history.Now()
 		flood, err := rig.Flood(during, s.world.Machine(p.index))
 		if err == nil {
@@ -122,6 +119,5 @@ func (s *supervisor) flood(during context.Context, p *process) (end func() error
 			s.history.Write(history.Event{Machine: p.index, Flood: flood})
 		}
 		return err
-	})
-	return flooding.Wait, nil
+	}), nil
 }

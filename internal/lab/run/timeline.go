@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	history "github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/rig"
@@ -18,6 +16,13 @@ import (
 
 // A fault begins an act, which lasts until its context ends. If the run goes on after that, end is called.
 type fault func(during context.Context) (end func() error, err error)
+
+// background starts some work, and returns the function that waits for its result.
+func background(work func() error) func() error {
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	return func() error { return <-result }
+}
 
 // timeline returns the acts that need a hand from outside a process. Simulated auditors and
 // providers perform the others themselves, and on separate machines their owner stages those of the router.
@@ -129,8 +134,7 @@ func (s *supervisor) starve(during context.Context, p *process) (end func() erro
 	params, err := s.world.MeshParams()
 	stop := params.AnswerTime() / 8
 	p.starved.Store(true)
-	var starving errgroup.Group
-	starving.Go(func() error {
+	return background(func() error {
 		for wait.For(during, stop/100) {
 			p.signal(syscall.SIGSTOP)
 			time.Sleep(stop)
@@ -138,6 +142,5 @@ func (s *supervisor) starve(during context.Context, p *process) (end func() erro
 		}
 		p.starved.Store(false)
 		return nil
-	})
-	return starving.Wait, err
+	}), err
 }
