@@ -1,14 +1,23 @@
 package audit
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// maxWaitingJobs bounds the re-runs that wait.
-const maxWaitingJobs = 1024
+// Bounds on the re-runs that wait. Claims get only part of the room, or they would
+// stop the sampling of results, and those of doubted accusers would delay the others.
+const (
+	maxWaitingJobs = 1024
+	claimedJobs    = maxWaitingJobs / 2
+	doubtedJobs    = 8
+)
 
 // World is how jobs are re-run.
 type World interface {
@@ -18,19 +27,40 @@ type World interface {
 
 // Inquiry is the re-run of a job. One runs at a time, and it may outlast its slot.
 type Inquiry struct {
-	at   time.Time
-	moot func() bool // asked just before it starts
-	// run is the only part that leaves the desk's goroutine. It touches
-	// nothing that changes, and returns what the desk then does.
-	run      func(World) func()
-	conclude func()
+	at     time.Time
+	mesh   mesh.Hash
+	term   *term
+	record *job.Record
+	claim  *agenda.Case // nil if the job was sampled
+	tries  int          // that a sampled job has left
+
+	vote agenda.Vote
+	err  error
 }
 
 // Due returns when the re-run is to begin.
 func (q *Inquiry) Due() time.Time { return q.at }
 
 // Run does the work, on any goroutine. Hand the inquiry to Desk.Finish afterwards.
-func (q *Inquiry) Run(w World) { q.conclude = q.run(w) }
+//
+// A result is wrong only if its provider signed it and a complete re-run gives another.
+// A record that no client vouched for is not run at all: liars could otherwise have any
+// code run by every auditor.
+func (q *Inquiry) Run(w World) {
+	rec, providers := q.record, q.term.Catalog.Providers()
+	if int(rec.Provider) >= len(providers) || !rec.VerifyClient(q.mesh, q.term.clients) || !rec.VerifyProvider(q.mesh, providers[rec.Provider].Key) {
+		q.vote = agenda.Dismiss
+		return
+	}
+	switch digest, err := w.Rerun(q.term.View, rec); {
+	case err != nil:
+		q.vote, q.err = agenda.NoResult, fmt.Errorf("re-running job %s of provider %d: %w", rec.ID().Short(), rec.Provider, err)
+	case digest != rec.Result:
+		q.vote = agenda.Confirm
+	default:
+		q.vote = agenda.Refute
+	}
+}
 
 // jobQueue is the re-runs.
 type jobQueue struct {
@@ -38,20 +68,40 @@ type jobQueue struct {
 	running bool
 }
 
-// schedule queues a re-run, and reports false if too many wait.
-func (d *Desk) schedule(q *Inquiry) bool {
-	fits := d.reruns.waiting.Len() < maxWaitingJobs
-	if fits {
-		d.reruns.waiting.Add(q)
-	}
-	return fits
+func (d *Desk) recheckJob(c agenda.Case, at time.Time) {
+	d.schedule(&Inquiry{at: at, term: d.now, record: c.Job, claim: &c})
 }
 
-// NextInquiry returns a re-run to start now, or nil.
+// schedule queues a re-run if there is room.
+func (d *Desk) schedule(q *Inquiry) {
+	if q.mesh = d.mesh; d.hasRoomFor(q) {
+		d.reruns.waiting.Add(q)
+	} else if q.claim != nil {
+		d.agenda.Conclude(*q.claim, agenda.Undecided)
+	}
+}
+
+func (d *Desk) hasRoomFor(q *Inquiry) bool {
+	switch waiting := d.reruns.waiting.Len(); {
+	case q.claim == nil:
+		return waiting < maxWaitingJobs
+	case d.agenda.Doubted(*q.claim, d.now.plan.Epoch):
+		return waiting < doubtedJobs
+	default:
+		return waiting < claimedJobs
+	}
+}
+
+// NextInquiry returns a re-run to start now, or nil. It drops those that have become pointless.
 func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	d.exams.HandOut(now)
 	for !d.reruns.running && d.reruns.waiting.Ripe(now, d.Genesis.Schedule) {
-		if q := d.reruns.waiting.Take(); !q.moot() {
+		q := d.reruns.waiting.Take()
+		switch p := q.record.Provider; {
+		case q.claim == nil && (d.agenda.Suspects(p) || d.agenda.State().Barred(p, d.now.plan.Epoch)):
+		case q.claim != nil && (q.claim.Decided() || d.agenda.Discredited(*q.claim) || !d.hasRoomFor(q)):
+			d.agenda.Conclude(*q.claim, agenda.Undecided)
+		default:
 			d.reruns.running = true
 			return q
 		}
@@ -64,5 +114,15 @@ func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 func (d *Desk) Finish(q *Inquiry) {
 	d.reruns.running = false
 	d.stats.Inquiries++
-	q.conclude()
+	if d.note(q.err); q.vote == agenda.Confirm || q.vote == agenda.Refute {
+		d.stats.Reruns++
+	}
+	switch epoch := d.now.plan.Epoch; {
+	case q.claim != nil:
+		d.agenda.Conclude(*q.claim, q.vote)
+	case q.vote == agenda.Confirm:
+		d.agenda.Suspect(batch.Claim{Kind: batch.WrongJob, Provider: q.record.Provider, Job: q.record}, epoch)
+	case q.err != nil && q.tries > 1:
+		d.schedule(&Inquiry{at: d.Genesis.Schedule.SlotStart(epoch, d.slot+1), term: q.term, record: q.record, tries: q.tries - 1})
+	}
 }
