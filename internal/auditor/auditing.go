@@ -19,7 +19,7 @@ import (
 const maxUnsavedBatches = 3 * mesh.MaxSlots
 
 func (n *node) openRunner() {
-	n.providers = &audit.Network{
+	n.providers = &route.Network{
 		Fetch:  fetch.Config{Allow: n.cfg.Allow, Sources: n.cfg.Sources, Dial: n.seams.DialProvider},
 		Module: n.module,
 	}

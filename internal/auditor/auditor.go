@@ -120,7 +120,7 @@ type node struct {
 	pastPool   *remote.Pool
 	rosterHTTP *http.Client
 	auditors   [2]*fetch.Fetcher // under the pool: the roster's URLs, the operator's
-	providers  *audit.Network
+	providers  *route.Network
 	router     *route.Router
 
 	runner   *audit.Runner

@@ -123,10 +123,10 @@ func BenchmarkRunner(b *testing.B) {
 		m.Genesis.Schedule = mesh.NewSchedule(time.Now().Add(time.Second), 5*time.Minute)
 		r := NewRunner(Config{
 			Setup: setup(m, 0), Peers: &rigPeers{cut: never}, Publish: func(*batch.Batch) error { return nil },
-			Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
+			Transport: probing(func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 				time.Sleep([10]time.Duration{5 * time.Second, 4500 * time.Millisecond}[t.Provider%10] + 50*time.Millisecond)
 				return data, outcomeIf(t.Provider%10 == 0, mesh.NoAnswer), nil
-			},
+			}),
 		})
 		ctx, stop := context.WithCancel(b.Context())
 		go r.Run(ctx)

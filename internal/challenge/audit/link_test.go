@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,7 +50,7 @@ func (c loneSilence) report(t *testing.T, times timing) (silences, passes, runs 
 				from := cutFrom.Load()
 				return from != nil && !time.Now().Before(*from)
 			}},
-			Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
+			Transport: probing(func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 				if t != target || time.Now().Before(ask.Moment) || asked.Swap(true) {
 					return nil, mesh.Pass, nil
 				}
@@ -60,16 +59,12 @@ func (c loneSilence) report(t *testing.T, times timing) (silences, passes, runs 
 				}
 				time.Sleep(c.takes)
 				return nil, mesh.NoAnswer, nil
-			},
+			}),
 		})
-		ctx, cancel := context.WithCancel(context.Background())
-		var running sync.WaitGroup
-		running.Go(func() { runner.Run(ctx) })
+		defer start(runner)()
 		for _, result := range (<-published).Results.Range(0, runs) {
 			silences, passes = silences+result.Challenges()-int(result.Passes), passes+int(result.Passes)
 		}
-		cancel()
-		running.Wait()
 	})
 	return silences, passes, runs
 }
@@ -208,7 +203,7 @@ func TestASplitThatRefusesConnectionsFailsNobody(t *testing.T) {
 		t.Run(lasting.String(), func(t *testing.T) {
 			withRig(t, 8, 10, 30, func(r *rig) {
 				r.adjust = func(seat int, c *Config) {
-					c.Probe = func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
+					c.Transport.(*prober).probe = func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 						return nil, outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer), nil
 					}
 				}

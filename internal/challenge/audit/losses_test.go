@@ -32,8 +32,8 @@ func (r *rig) lostItems() (items []mesh.ItemID) {
 // delay makes reads take the time that it returns, or meet silence if that is too long.
 func (r *rig) delay(of func(batch.Target) time.Duration) {
 	r.adjust = func(_ int, c *Config) {
-		probe := c.Probe
-		c.Probe = func(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
+		probe := c.Transport.(*prober).probe
+		c.Transport.(*prober).probe = func(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
 			takes, patience := of(t), view.Charter.Params.AnswerTime()
 			if time.Sleep(min(takes, patience)); takes > patience {
 				return nil, mesh.NoAnswer, nil

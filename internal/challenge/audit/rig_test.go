@@ -110,13 +110,13 @@ func (r *rig) startAll() {
 func (r *rig) start(seat int) {
 	config := Config{
 		Setup: setup(r.Mesh, seat), Publish: r.publish, Peers: &rigPeers{cut: r.cut.Load, roundTrip: 20 * time.Millisecond}, Seams: Seams{Now: r.now},
-		Probe: func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
+		Transport: probing(func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 			outcome := r.answer(seat, t)
 			if outcome == mesh.NoAnswer {
 				time.Sleep(rigAnswer)
 			}
 			return binary.AppendUvarint(t.Item[:], t.Offset), outcome, nil
-		},
+		}),
 		Rerun: func(context.Context, View, *job.Record) (job.Digest, error) { return job.Digest{1}, nil },
 	}
 	r.adjust(seat, &config)
@@ -127,10 +127,7 @@ func (r *rig) start(seat int) {
 	for _, b := range r.published {
 		runner.Hear(b)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { runner.Run(ctx) })
-	r.runners[seat], r.stops[seat] = runner, func() { cancel(); running.Wait() }
+	r.runners[seat], r.stops[seat] = runner, start(runner)
 }
 
 func (r *rig) stop(seat int) {
@@ -274,4 +271,11 @@ func outcomeIf(failing bool, outcome mesh.Outcome) mesh.Outcome {
 		return outcome
 	}
 	return mesh.Pass
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

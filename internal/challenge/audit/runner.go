@@ -29,9 +29,8 @@ type Config struct {
 	// Publish stores a batch durably and then sends it. Calls come in order, one at a time.
 	Publish func(*batch.Batch) error
 	Peers   Pinger
-	// Transport makes the reads. If it is nil, each has a goroutine that calls Probe.
+	// Transport makes the reads.
 	Transport Transport
-	Probe     Probe
 	// Rerun runs a job again.
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
 	Log   *slog.Logger
@@ -160,9 +159,6 @@ func (r *Runner) Run(ctx context.Context) {
 	c, outbox := &r.config, make(chan *batch.Batch, 4*mesh.MaxSlots)
 	workers.Go(func() { r.publish(ctx, outbox) })
 	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
-	if transport == nil {
-		transport = &prober{c.Probe, c.Log, &workers, make(chan probed, m.MaxInFlight)}
-	}
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte) { m.Answer(c.Now(), id, outcome, data) }
 	for ctx.Err() == nil {
 		if m.now == nil || !hushed(c.Genesis.Schedule, c.Now()) { // nothing may be opened before the stored batches are heard

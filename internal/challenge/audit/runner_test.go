@@ -330,7 +330,7 @@ func TestOversizedResultsAreCutToFit(t *testing.T) {
 			c.Generate = func(_ mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
 				return outcomeIf(at.UnixMicro()%2 == 0, mesh.NoAnswer), true
 			}
-			c.Probe = func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error) { panic("not generated") }
+			c.Transport.(*prober).probe = func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error) { panic("not generated") }
 		}
 		r.start(0)
 		r.until(1, 1.5)

@@ -2,9 +2,6 @@ package audit
 
 import (
 	"context"
-	"log/slog"
-	"runtime"
-	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -41,73 +38,4 @@ type Watch interface {
 func (d *Desk) failing(p mesh.ProviderID) bool {
 	return d.now.tally.failedPercent(p) > mesh.EndedPercent ||
 		d.before != nil && d.slot <= unheardSlots && d.before.tally.failedPercent(p) > mesh.EndedPercent
-}
-
-// A Probe makes one verified read within the view's time to answer. It gives
-// NotAsked for trouble of its own, such as a lack of sockets.
-type Probe func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error)
-
-// startsPerTurn is how many reads begin before Begin yields. Each runs about four
-// times, and the scheduler brings Begin back within 61 runs.
-const startsPerTurn = 8
-
-// prober is the Transport that gives each read a goroutine.
-type prober struct {
-	probe   Probe
-	log     *slog.Logger
-	workers *sync.WaitGroup
-	done    chan probed
-}
-
-type probed struct {
-	id      ReadID
-	outcome mesh.Outcome
-	data    []byte
-}
-
-// Begin waits its turn behind the other goroutines after every few reads. So a
-// process that is short of processor time starts only what it can finish, and
-// peers' messages never queue behind thousands of challenges.
-func (p *prober) Begin(ctx context.Context, reads []Read) {
-	for i, r := range reads {
-		p.workers.Go(func() { p.read(ctx, r) })
-		if (i+1)%startsPerTurn == 0 {
-			runtime.Gosched()
-		}
-	}
-}
-
-func (p *prober) read(ctx context.Context, r Read) {
-	view := *r.View
-	if r.Patience != view.Charter.Params.AnswerTime() {
-		view.Charter = new(*view.Charter)
-		view.Charter.Params.AnswerMillis = uint64(r.Patience.Milliseconds())
-	}
-	data, outcome, err := p.probe(ctx, view, r.Target)
-	if err != nil {
-		p.log.Debug("a read did not pass", "provider", r.Provider, "item", r.Item, "outcome", outcome, "error", err)
-	}
-	select {
-	case p.done <- probed{r.ID, outcome, data}:
-	case <-ctx.Done():
-	}
-}
-
-func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, mesh.Outcome, []byte)) {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	for {
-		select {
-		case r := <-p.done:
-			answer(r.id, r.outcome, r.data)
-		case <-timer.C:
-			for range len(p.done) {
-				r := <-p.done
-				answer(r.id, r.outcome, r.data)
-			}
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
 }

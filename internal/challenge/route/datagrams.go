@@ -191,7 +191,7 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 // connection. It is not if the port may lead to some other daemon, if the provider
 // is moving, or if it chose https so that nobody on the way could speak for it.
 func (d *daemon) speaksFor(f *flight) bool {
-	return d.proved && !d.place.Secure && f.View.Source(f.Provider).Else == nil
+	return d.proved && !d.place.Secure && source(f.View, f.Provider).Else == nil
 }
 
 // standIn makes a read again over a connection.

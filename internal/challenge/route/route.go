@@ -32,7 +32,7 @@ const maxKept = 6000
 
 // Config sets up a Router.
 type Config struct {
-	Network  *audit.Network
+	Network  *Network
 	Schedule mesh.Schedule
 	// View is audit.Setup.View. If it is nil, no daemon is greeted.
 	View func(epoch mesh.Epoch, seq uint64) (audit.View, error)
@@ -161,7 +161,7 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 	}
 	count.Add(1)
 	r.workers.Go(func() {
-		data, outcome, err := fetcher.Challenge(ctx, read.View.Source(read.Provider), read.Item, read.Size, read.Offset, read.Length)
+		data, outcome, err := fetcher.Challenge(ctx, source(read.View, read.Provider), read.Item, read.Size, read.Offset, read.Length)
 		if err != nil {
 			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
 		}
@@ -174,7 +174,7 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 }
 
 func (r *Router) fetcher(read *audit.Read) *fetch.Fetcher {
-	return r.config.Network.Fetcher(read.View.Charter.Params.AnswerTime())
+	return r.config.Network.fetcher(read.View.Charter.Params.AnswerTime())
 }
 
 func (r *Router) leave(work func(answer)) {

@@ -105,7 +105,7 @@ func newRig(t *testing.T, secure bool, edit func(config *fetch.Config, url *stri
 		edit(&config, &providers[0].URL)
 	}
 	version := found(t, 4, 3, providers, []catalog.Item{{ID: h.id, Size: h.item.Size, Holders: []catalog.Holder{{}}}})
-	router := New(Config{Network: &audit.Network{Fetch: config}, Schedule: every(time.Hour), Log: slog.New(slog.DiscardHandler)})
+	router := New(Config{Network: &Network{Fetch: config}, Schedule: every(time.Hour), Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(router.Close)
 	router.suspicion.schedule = every(time.Second) // a rate that calls for cheap paths
 	router.Open(0, must(challenge.NewPlan(version, 1)), noneFailing)

@@ -42,7 +42,7 @@ const (
 )
 
 // site is one machine of many providers, in virtual time, and a Router that asks each once
-// a slot. The machine does one job at a time, and drops what its queues have no room for.
+// a slot. The machine does one chore at a time, and drops what its queues have no room for.
 // No run ever ends, so failures shed none of its load.
 type site struct {
 	*Router
@@ -63,9 +63,9 @@ type site struct {
 	answerLag time.Duration               // of one by datagram
 
 	mu      sync.Mutex
-	dialled []job // since the last tick
-	queues  [2][]job
-	free    time.Time // when the machine is done with its last job
+	dialled []chore // since the last tick
+	queues  [2][]chore
+	free    time.Time // when the machine is done with its last chore
 	answers []answerDue
 	// offered is the work that was sent to the machine in each slot, in datagrams.
 	offered  map[int]int
@@ -77,7 +77,7 @@ type answerDue struct {
 	datagram []byte
 }
 
-type job struct {
+type chore struct {
 	arrived time.Time
 	name    string
 	takes   time.Duration
@@ -106,7 +106,7 @@ func newSite(t *testing.T, version *catalog.Version, busy float64) *site {
 	s := &site{view: audit.View{Catalog: version, Charter: version.Charter()}, began: time.Now(), room: 16, offered: map[int]int{}}
 	s.service = time.Duration(busy * float64(siteTick) * sampleOdds / (sampleOdds - 1 + 5))
 	s.id, s.item = content.InMemory(make([]byte, siteChunks*content.ChunkSize))
-	network := &audit.Network{Fetch: fetch.Config{Dial: s.dial, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}}
+	network := &Network{Fetch: fetch.Config{Dial: s.dial, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}}
 	s.Router = New(Config{
 		Network: network, Schedule: every(siteEpoch), Log: slog.New(slog.DiscardHandler),
 		Redirect: func(at netip.AddrPort) netip.AddrPort { return at },
@@ -130,10 +130,10 @@ func (s siteNetwork) Send(_ netip.AddrPort, request []byte) error {
 	name := string(request[1:9])
 	switch {
 	case s.lost():
-	case slices.ContainsFunc(s.queues[0], func(j job) bool { return j.name == name }):
-		s.enqueue(0, job{time.Now(), "", s.service / repeatsPerRequest, func() {}})
+	case slices.ContainsFunc(s.queues[0], func(j chore) bool { return j.name == name }):
+		s.enqueue(0, chore{time.Now(), "", s.service / repeatsPerRequest, func() {}})
 	default:
-		s.enqueue(0, job{arrived: time.Now(), name: name, takes: s.service, do: func() {
+		s.enqueue(0, chore{arrived: time.Now(), name: name, takes: s.service, do: func() {
 			if (s.ignores == nil || !s.ignores(chunk)) && !s.lost() {
 				s.answers = append(s.answers, answerDue{time.Now().Add(s.answerLag), must(s.item.AppendChunkProof(head, chunk))})
 			}
@@ -161,7 +161,7 @@ func (s *site) dial(context.Context, string, string) (net.Conn, error) {
 		_, want, _ := content.ParseRead(path[1+bytes.IndexByte([]byte(path[1:]), '/'):], request.URL.RawQuery)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.dialled = append(s.dialled, job{time.Now(), path, 5 * s.service, func() {
+		s.dialled = append(s.dialled, chore{time.Now(), path, 5 * s.service, func() {
 			if s.ignores == nil || !s.ignores(want.Offset/content.ChunkSize) {
 				var body bytes.Buffer
 				_ = s.item.WriteSlice(&body, want)
@@ -172,7 +172,7 @@ func (s *site) dial(context.Context, string, string) (net.Conn, error) {
 	return near, nil
 }
 
-func (s *site) enqueue(queue int, j job) {
+func (s *site) enqueue(queue int, j chore) {
 	if len(s.queues[queue]) < s.room {
 		s.queues[queue] = append(s.queues[queue], j)
 	}
@@ -182,7 +182,7 @@ func (s *site) enqueue(queue int, j job) {
 func (s *site) work() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	slices.SortFunc(s.dialled, func(a, b job) int { return cmp.Compare(a.name, b.name) })
+	slices.SortFunc(s.dialled, func(a, b chore) int { return cmp.Compare(a.name, b.name) })
 	for _, j := range s.dialled {
 		s.offered[int(s.now()/siteSlot)] += 5
 		s.enqueue(1, j)

@@ -1,4 +1,4 @@
-package audit
+package route
 
 import (
 	"context"
@@ -8,13 +8,14 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Rerun runs a job on its input, streamed from the input's holders. It suits Config.Rerun.
-func (n *Network) Rerun(ctx context.Context, view View, rec *job.Record) (job.Digest, error) {
+// Rerun runs a job on its input, streamed from the input's holders. It suits audit.Config.Rerun.
+func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (job.Digest, error) {
 	params := view.Charter.Params
 	if err := rec.Check(params); err != nil {
 		return job.Digest{}, err
@@ -39,7 +40,7 @@ func (n *Network) Rerun(ctx context.Context, view View, rec *job.Record) (job.Di
 
 // stream writes a job's verified input to w. The job's own provider is the last
 // resort: a cheat would stall, since a re-run that times out accuses nobody.
-func (n *Network) stream(ctx context.Context, view View, rec *job.Record, w io.Writer) error {
+func (n *Network) stream(ctx context.Context, view audit.View, rec *job.Record, w io.Writer) error {
 	item, found, err := view.Catalog.Item(rec.Input)
 	if err != nil {
 		return err
@@ -53,11 +54,11 @@ func (n *Network) stream(ctx context.Context, view View, rec *job.Record, w io.W
 			holders = append(holders, p)
 		}
 	}
-	fetcher, done := n.Fetcher(view.Charter.Params.AnswerTime()), uint64(0)
+	fetcher, done := n.fetcher(view.Charter.Params.AnswerTime()), uint64(0)
 	var failures error
 	for _, p := range append(holders, rec.Provider) {
 		if done < item.Size {
-			written, err := fetcher.Read(ctx, w, view.Source(p), item.ID, item.Size, done, item.Size-done)
+			written, err := fetcher.Read(ctx, w, source(&view, p), item.ID, item.Size, done, item.Size-done)
 			done, failures = done+written, errors.Join(failures, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package audit
+package route
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -17,13 +18,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	data := bytes.Repeat([]byte("two words\n"), 50_000)
@@ -42,18 +36,22 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		providers[p].URL, servers[p] = server.URL, server
 	}
 	m := catalogtest.New(t, 4, providers, []catalog.Item{item})
-	view, module := View{Catalog: m.Version, Charter: m.Genesis.Charter}, job.WordCount
+	view, module := audit.View{Catalog: m.Version, Charter: m.Genesis.Charter}, job.WordCount
 	n := &Network{
 		Fetch:  fetch.Config{Allow: fetch.Loopback},
 		Module: func(context.Context, mesh.Hash) ([]byte, error) { return module, nil },
 	}
 
+	challenge := func(view audit.View, c batch.Target) ([]byte, mesh.Outcome, error) {
+		return n.fetcher(view.Charter.Params.AnswerTime()).Challenge(t.Context(), source(&view, c.Provider), c.Item, c.Size, c.Offset, c.Length)
+	}
+
 	target := batch.Target{Item: item.ID, Size: item.Size}.Around(70_000, 3)
-	if got, outcome, err := n.Probe(t.Context(), view, target); outcome != mesh.Pass || !bytes.Equal(got, data[target.Offset:][:target.Length]) {
+	if got, outcome, err := challenge(view, target); outcome != mesh.Pass || !bytes.Equal(got, data[target.Offset:][:target.Length]) {
 		t.Fatalf("got %v, %v", outcome, err)
 	}
 	target.Provider = 1
-	if _, outcome, err := n.Probe(t.Context(), view, target); outcome != mesh.BadData {
+	if _, outcome, err := challenge(view, target); outcome != mesh.BadData {
 		t.Fatalf("a lost copy gave %v, %v", outcome, err)
 	}
 
@@ -62,11 +60,11 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	closed.Close()
 	moving := view
 	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{{URL: closed.URL}, providers[0]} }
-	if _, outcome, err := n.Probe(t.Context(), moving, target); outcome != mesh.BadData {
+	if _, outcome, err := challenge(moving, target); outcome != mesh.BadData {
 		t.Fatalf("a lost copy got a second chance at another address: %v, %v", outcome, err)
 	}
 	servers[1].Close()
-	if _, outcome, err := n.Probe(t.Context(), moving, target); outcome != mesh.Pass {
+	if _, outcome, err := challenge(moving, target); outcome != mesh.Pass {
 		t.Fatalf("a provider that has closed its old address gave %v, %v", outcome, err)
 	}
 

@@ -1,4 +1,4 @@
-package audit
+package route
 
 import (
 	"context"
@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Network is how a Runner reaches real providers. It is safe for concurrent use.
+// Network is how an auditor reaches real providers. It is safe for concurrent use.
 type Network struct {
 	// Fetch sets up reads. Its Timeout is replaced by the charter's time to answer.
 	Fetch fetch.Config
@@ -21,8 +21,8 @@ type Network struct {
 	fetchers sync.Map // by time to answer, which the archive may change
 }
 
-// Fetcher returns the one for a time to answer.
-func (n *Network) Fetcher(answer time.Duration) *fetch.Fetcher {
+// fetcher returns the one for a time to answer.
+func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
 	f, ok := n.fetchers.Load(answer)
 	if !ok {
 		config := n.Fetch
@@ -32,8 +32,8 @@ func (n *Network) Fetcher(answer time.Duration) *fetch.Fetcher {
 	return f.(*fetch.Fetcher)
 }
 
-// Source returns where and how a provider is read.
-func (view View) Source(p mesh.ProviderID) fetch.Source {
+// source returns where and how a provider is read.
+func source(view *audit.View, p mesh.ProviderID) fetch.Source {
 	provider := &view.Catalog.Providers()[p]
 	from := fetch.Source{URL: provider.URL, Stock: provider.Kind == catalog.Stock}
 	if view.Listings != nil {
@@ -48,7 +48,11 @@ func (view View) Source(p mesh.ProviderID) fetch.Source {
 	return from
 }
 
-// Probe makes one challenge. It suits Config.Probe.
-func (n *Network) Probe(ctx context.Context, view View, t batch.Target) ([]byte, mesh.Outcome, error) {
-	return n.Fetcher(view.Charter.Params.AnswerTime()).Challenge(ctx, view.Source(t.Provider), t.Item, t.Size, t.Offset, t.Length)
+// Traffic returns the bytes exchanged with providers so far.
+func (n *Network) Traffic() (received, sent uint64) {
+	for _, f := range n.fetchers.Range {
+		in, out := f.(*fetch.Fetcher).Traffic()
+		received, sent = received+in, sent+out
+	}
+	return received, sent
 }

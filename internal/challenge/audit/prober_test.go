@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// probe makes one read within the view's time to answer.
+type probe func(context.Context, View, batch.Target) ([]byte, mesh.Outcome, error)
+
+// prober is a Transport that gives each read a goroutine.
+type prober struct {
+	probe   probe
+	workers sync.WaitGroup
+	done    chan probed
+}
+
+func probing(p probe) *prober { return &prober{probe: p, done: make(chan probed, DefaultMaxInFlight)} }
+
+// start runs a runner whose Transport is a prober, until stop is called.
+func start(r *Runner) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+		r.config.Transport.(*prober).workers.Wait()
+	}
+}
+
+type probed struct {
+	id      ReadID
+	outcome mesh.Outcome
+	data    []byte
+}
+
+func (p *prober) Begin(ctx context.Context, reads []Read) {
+	for _, r := range reads {
+		p.workers.Go(func() { p.read(ctx, r) })
+	}
+}
+
+func (p *prober) read(ctx context.Context, r Read) {
+	view := *r.View
+	if r.Patience != view.Charter.Params.AnswerTime() {
+		view.Charter = new(*view.Charter)
+		view.Charter.Params.AnswerMillis = uint64(r.Patience.Milliseconds())
+	}
+	data, outcome, _ := p.probe(ctx, view, r.Target)
+	select {
+	case p.done <- probed{r.ID, outcome, data}:
+	case <-ctx.Done():
+	}
+}
+
+func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, mesh.Outcome, []byte)) {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	for {
+		select {
+		case r := <-p.done:
+			answer(r.id, r.outcome, r.data)
+		case <-timer.C:
+			for range len(p.done) {
+				r := <-p.done
+				answer(r.id, r.outcome, r.data)
+			}
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
