@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -95,7 +96,6 @@ type certification struct {
 
 	shares   []heardShare // by seat
 	matching int          // shares for the computed root that may be good
-	wary     bool         // an aggregate has failed, so each share is checked
 	// certificates has the peers whose certificates have been checked.
 	certificates bitset.BitSet
 }
@@ -103,7 +103,8 @@ type certification struct {
 // heardShare is the first share that a seat sent.
 type heardShare struct {
 	*Share
-	checked, bad bool
+	checked bool // alone, or in a group that goes whole into every later sum
+	bad     bool
 }
 
 // signRoot signs the verdict on the agreed input set. The record goes first,
@@ -198,45 +199,81 @@ func (m *Machine) borrowCertificate(e *epoch) *verdict.Certificate {
 	return nil
 }
 
+// groupSize is how many shares are checked by their sum once the quorum's has failed.
+// One bad share among 201 then takes 29 checks to find.
+const groupSize = 16
+
+// combineShares returns a certificate once a quorum of shares are good.
 func (m *Machine) combineShares(e *epoch) *verdict.Certificate {
-	quorum := e.Charter.Roster.Quorum()
-	if e.wary && e.matching >= quorum {
-		m.checkShares(e)
-	}
-	if e.matching < quorum {
-		return nil
-	}
-	shares := map[int]keys.BLSSignature{}
-	for seat, s := range e.shares {
-		if len(shares) < quorum && e.matches(seat) && (s.checked || !e.wary) {
-			shares[seat] = s.Signature
+	for quorum := e.Charter.Roster.Quorum(); e.matching >= quorum; {
+		seats := m.likelyShares(e, quorum)
+		if len(seats) < quorum {
+			return nil
+		}
+		if c := e.sum(seats); c != nil {
+			return c
+		}
+		before := e.matching
+		for group := range slices.Chunk(slices.DeleteFunc(seats, func(seat int) bool { return e.shares[seat].checked }), groupSize) {
+			good := e.sum(group) != nil
+			for _, seat := range group {
+				if e.shares[seat].checked = good; !good {
+					m.checkShare(e, seat)
+				}
+			}
+		}
+		if e.matching == before {
+			return nil // Only keys that cancel out could make good shares add up wrong.
 		}
 	}
-	c, err := e.panel.Combine(e.Epoch, e.computed.Root, shares)
-	if err == nil && e.panel.Verify(&c) == nil {
-		return &c
-	}
-	if e.wary {
-		return nil
-	}
-	e.wary = true
-	return m.combineShares(e)
+	return nil
 }
 
-// checkShares verifies matching shares one by one, until a quorum are good.
-func (m *Machine) checkShares(e *epoch) {
-	good := 0
-	for seat := range e.shares {
-		s := &e.shares[seat]
-		if !e.matches(seat) || good == e.Charter.Roster.Quorum() {
-			continue
+// likelyShares returns the seats of up to count matching shares: all that were checked, then
+// any of auditors that have never spoilt a sum, and then those of the rest that prove good.
+// So a liar makes us search only once.
+func (m *Machine) likelyShares(e *epoch, count int) (seats []int) {
+	var unchecked, doubted []int
+	for seat, s := range e.shares {
+		switch {
+		case !e.matches(seat):
+		case s.checked:
+			seats = append(seats, seat)
+		case m.spoilers[e.ids[seat]]:
+			doubted = append(doubted, seat)
+		default:
+			unchecked = append(unchecked, seat)
 		}
-		if s.checked = s.checked || e.panel.VerifyShare(seat, e.Epoch, s.Root, s.Signature); s.checked {
-			good++
-			continue
+	}
+	seats = append(seats, unchecked...)
+	for _, seat := range doubted {
+		if len(seats) < count && e.matching >= count && m.checkShare(e, seat) {
+			seats = append(seats, seat)
 		}
-		s.bad = true
+	}
+	return seats[:min(len(seats), count)]
+}
+
+// sum returns the sum of some seats' shares, or nil unless it is their signature.
+func (e *epoch) sum(seats []int) *verdict.Certificate {
+	shares := map[int]keys.BLSSignature{}
+	for _, seat := range seats {
+		shares[seat] = e.shares[seat].Signature
+	}
+	c, err := e.panel.Combine(e.Epoch, e.computed.Root, shares)
+	if err != nil || !e.panel.VerifySum(&c) {
+		return nil
+	}
+	return &c
+}
+
+// checkShare verifies one matching share, and reports whether it is good.
+func (m *Machine) checkShare(e *epoch, seat int) bool {
+	s := &e.shares[seat]
+	if s.checked = e.panel.VerifyShare(seat, e.Epoch, s.Root, s.Signature); !s.checked {
+		s.bad, m.spoilers[e.ids[seat]] = true, true
 		e.matching--
 		m.out.Events = append(m.out.Events, Event{Kind: BadShare, Epoch: e.Epoch, Auditor: e.ids[seat]})
 	}
+	return s.checked
 }

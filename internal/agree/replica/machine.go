@@ -61,7 +61,9 @@ type Machine struct {
 	peers   map[mesh.AuditorID]*peer // those connected
 	up      []mesh.AuditorID         // their IDs, sorted; replaced and never edited
 	budgets budgets
-	debts   []*exchange.Debts // of the last final epochs
+	// spoilers have sent a bad share since this start.
+	spoilers map[mesh.AuditorID]bool
+	debts    []*exchange.Debts // of the last final epochs
 
 	recovery
 	heartbeat
@@ -97,6 +99,7 @@ func New(cfg Config, base Verdict, log []Record, damaged bool) *Machine {
 		parked:   map[mesh.Epoch][]*batch.Batch{},
 		peers:    map[mesh.AuditorID]*peer{},
 		budgets:  budgets{},
+		spoilers: map[mesh.AuditorID]bool{},
 		recovery: recovery{answered: map[mesh.AuditorID]bool{}},
 	}
 	for _, rec := range log {

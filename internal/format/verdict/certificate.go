@@ -95,6 +95,11 @@ func (p *Panel) VerifyShare(seat int, epoch mesh.Epoch, root mesh.Hash, share ke
 	return p.verify([]int{seat}, epoch, root, share) == nil
 }
 
+// VerifySum is Verify for any number of signers.
+func (p *Panel) VerifySum(c *Certificate) bool {
+	return p.verify(c.Seats(), c.Epoch, c.Root, c.Signature) == nil
+}
+
 // Combine adds shares, by seat, into a certificate. It does not verify them.
 func (p *Panel) Combine(epoch mesh.Epoch, root mesh.Hash, shares map[int]keys.BLSSignature) (Certificate, error) {
 	c := Certificate{Epoch: epoch, Root: root, Signers: make([]byte, (len(p.points)+7)/8)}
