@@ -30,25 +30,37 @@ type listing struct {
 
 // ListingDigest returns the digest of one ID for each position, zero for none.
 func ListingDigest(ids []mesh.Hash) mesh.Hash {
-	flat := make([]byte, 0, len(ids)*len(mesh.Hash{}))
-	for i := range ids {
-		flat = append(flat, ids[i][:]...)
+	flat := make(spelling, len(ids)*idSize)
+	for pos, id := range ids {
+		flat.set(uint(pos), id)
 	}
-	return mesh.Sum("1/listing", flat)
+	return flat.digest()
 }
 
-// spell returns a listing in full.
-func (p *Pool) spell(l *listing) []mesh.Hash {
-	ids := make([]mesh.Hash, p.Positions())
+const idSize = len(mesh.Hash{})
+
+// A spelling is a listing in full: the ID at each position in turn, or zeros.
+type spelling []byte
+
+func (s spelling) set(pos uint, id mesh.Hash) { copy(s[int(pos)*idSize:], id[:]) }
+
+func (s spelling) digest() mesh.Hash { return mesh.Sum("1/listing", s) }
+
+// spell returns a listing in full, which is valid until the next call. An attacked close has hundreds.
+func (p *Pool) spell(l *listing) spelling {
+	if p.spelt == nil {
+		p.spelt = make(spelling, p.Positions()*idSize)
+	}
+	clear(p.spelt)
 	for pos := range l.positions.EachSet() {
 		if b := p.batches[pos]; b != nil {
-			ids[pos] = b.ID()
+			p.spelt.set(pos, b.ID())
 		}
 	}
 	for _, v := range l.others {
-		ids[v.Position] = v.ID
+		p.spelt.set(v.Position, v.ID)
 	}
-	return ids
+	return p.spelt
 }
 
 // rebuild returns the listing with our own batches at the given positions,
@@ -64,7 +76,7 @@ func (p *Pool) rebuild(digest mesh.Hash, positions *bitset.BitSet, explicit []Ve
 			l.others = append(l.others, v)
 		}
 	}
-	if !known.IsSuperSet(positions) || ListingDigest(p.spell(l)) != digest {
+	if !known.IsSuperSet(positions) || p.spell(l).digest() != digest {
 		return nil
 	}
 	return l
@@ -77,23 +89,22 @@ func (p *Pool) isFirst(v Version) bool {
 }
 
 // prints returns a short hash of each seat's entries in ids, and then of each slot's.
-func (p *Pool) prints(salt mesh.Hash, ids []mesh.Hash) []byte {
+func (p *Pool) prints(salt mesh.Hash, ids spelling) []byte {
 	seats := p.Seats()
 	prints := make([]byte, 0, (seats+p.Slots)*printSize)
-	var line []byte
-	add := func(first, step, count int) {
-		line = line[:0]
-		for i := range count {
-			line = append(line, ids[first+i*step][:]...)
-		}
+	add := func(line []byte) {
 		sum := mesh.Sum("1/print", salt[:], line)
 		prints = append(prints, sum[:printSize]...)
 	}
+	var column [mesh.MaxSlots * idSize]byte
 	for seat := range seats {
-		add(seat, seats, p.Slots)
+		for slot := range p.Slots {
+			copy(column[slot*idSize:], ids[(slot*seats+seat)*idSize:][:idSize])
+		}
+		add(column[:p.Slots*idSize])
 	}
-	for slot := range p.Slots {
-		add(slot*seats, 1, seats)
+	for row := range slices.Chunk(ids, seats*idSize) {
+		add(row)
 	}
 	return prints
 }

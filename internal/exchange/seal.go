@@ -62,6 +62,7 @@ type sealing struct {
 	seals    []*heardSeal // by seat, ours too
 	listings map[mesh.Hash]*listing
 	queries  map[mesh.Hash]*ration // by the digest of a seal
+	spelt    spelling              // spell's
 	usable   int
 	quorumAt time.Duration // when a quorum was first usable
 	readyAt  time.Duration // and when first fit to propose
@@ -91,7 +92,7 @@ func (p *Pool) Seal(now time.Duration, adopt mesh.CatalogRef) {
 		return
 	}
 	l := &listing{positions: p.held.Clone()}
-	l.digest = ListingDigest(p.spell(l))
+	l.digest = p.spell(l).digest()
 	s := Seal{Seat: p.cfg.Seat, Adopt: adopt, Digest: l.digest}
 	s.Signature = p.cfg.Secret.Sign(p.SealDigest(&s))
 	p.adoptSeal(&Sealed{s, NewInventory(l.positions, p.Seats(), p.Slots)}, l)

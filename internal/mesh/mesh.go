@@ -43,7 +43,15 @@ func BroadcastGap(n int) time.Duration {
 func Sum(domain string, parts ...[]byte) Hash {
 	var stack [256]byte
 	buf := append(append(append(stack[:0], "auditmesh/"...), domain...), 0)
-	for _, p := range parts {
+	for i, p := range parts {
+		if len(buf)+len(p) > len(stack) { // Copying pays only for a short input.
+			h := sha256.New()
+			h.Write(buf)
+			for _, p := range parts[i:] {
+				h.Write(p)
+			}
+			return Hash(h.Sum(stack[:0]))
+		}
 		buf = append(buf, p...)
 	}
 	return sha256.Sum256(buf)
