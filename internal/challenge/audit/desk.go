@@ -82,7 +82,7 @@ type term struct {
 
 	runs    *runs
 	tally   *tally
-	jobs    map[mesh.Hash]bool      // IDs seen in a batch
+	jobs    map[uint64]bool         // short IDs seen in a batch
 	jobsBy  map[mesh.ProviderID]int // the same, counted by provider
 	forgers map[mesh.AuditorID]bool // carried a forged record
 	peers   map[mesh.AuditorID]*spotChecks
@@ -193,7 +193,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 func (d *Desk) begin(epoch mesh.Epoch, view View) error {
 	t := &term{
 		View: view, others: map[uint64]*challenge.Plan{}, clients: job.ClientsOf(view.Charter),
-		jobs: map[mesh.Hash]bool{}, jobsBy: map[mesh.ProviderID]int{}, forgers: map[mesh.AuditorID]bool{},
+		jobs: map[uint64]bool{}, jobsBy: map[mesh.ProviderID]int{}, forgers: map[mesh.AuditorID]bool{},
 		peers: map[mesh.AuditorID]*spotChecks{}, idle: map[mesh.AuditorID]bool{},
 	}
 	for _, secret := range d.Secrets {

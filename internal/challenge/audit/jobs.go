@@ -20,7 +20,7 @@ const rerunTries = 3
 
 // recordsFor returns the records for a slot's batch, within room bytes.
 func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
-	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[id] })
+	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[docket.ShortID(id)] })
 	if missed > 0 {
 		d.note(fmt.Errorf("%d job records that this auditor accepted are in no verdict, and it is too late to carry them", missed))
 	}
@@ -39,7 +39,7 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 	records, ok := d.Vouchers.Check(d.mesh, t.clients, d.agenda.State().Paid, b)
 	t.forgers[b.Author] = !ok
 	for _, rec := range records {
-		id := rec.ID()
+		id := docket.ShortID(rec.ID())
 		// Until the last verdict is known, a late record may be a liar's copy of one that it counts.
 		if t.jobs[id] || d.before != nil && d.before != t && d.before.jobs[id] {
 			continue

@@ -1,8 +1,10 @@
 package docket
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -83,7 +85,10 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
 func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) Paid {
 	clients, lists, records := job.ClientsOf(in.Charter), [][]paidJob{}, 0
-	vouchers := cmp.Or(in.Vouchers, new(Vouchers)) // so that liars' copies of a record cost no more checks
+	vouchers := in.Vouchers
+	if vouchers == nil {
+		vouchers = vouchInLots(in.Mesh, clients, in.Prev.Paid, in.Batches)
+	}
 	for _, batches := range authors {
 		for _, b := range batches {
 			found := vouchers.jobsIn(in.Mesh, clients, in.Prev.Paid, b)
@@ -93,21 +98,37 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 			lists, records = append(lists, found.jobs), records+len(found.jobs)
 		}
 	}
-	counted := make(map[mesh.Hash]struct{}, records)
 	paid := make([]uint64, 0, records)
-	for _, jobs := range lists {
-		for _, j := range jobs {
-			before := len(counted)
-			if counted[j.id] = struct{}{}; len(counted) == before {
-				continue
-			}
-			if paid = append(paid, shortID(j.id)); int(j.provider) < len(providers) {
-				providers[j.provider].Jobs++
-			}
+	for _, j := range distinct(lists, records) {
+		if paid = append(paid, j.short); int(j.provider) < len(providers) {
+			providers[j.provider].Jobs++
 		}
 	}
 	if batch.VersionUnder(in.Charter).LateEpochs() == 0 {
 		return nil
 	}
 	return in.Prev.Paid.then(in.Plan.Epoch, paid)
+}
+
+// sortedJob is a job with the start of its ID at hand, which nearly always decides its place.
+type sortedJob struct {
+	short uint64
+	*paidJob
+}
+
+// distinct returns each of the jobs in lists once, by rising ID. There are so many in all.
+func distinct(lists [][]paidJob, total int) []sortedJob {
+	all := make([]sortedJob, 0, total)
+	for _, jobs := range lists {
+		for i := range jobs {
+			all = append(all, sortedJob{ShortID(jobs[i].id), &jobs[i]})
+		}
+	}
+	slices.SortFunc(all, func(a, b sortedJob) int {
+		if a.short != b.short {
+			return cmp.Compare(a.short, b.short)
+		}
+		return bytes.Compare(a.id[:], b.id[:])
+	})
+	return slices.CompactFunc(all, func(a, b sortedJob) bool { return a.short == b.short && a.id == b.id })
 }

@@ -20,16 +20,16 @@ type Paid []paidEpoch
 
 type paidEpoch struct {
 	epoch mesh.Epoch
-	jobs  []uint64 // the shortID of each, in order
+	jobs  []uint64 // the ShortID of each, in order
 }
 
-// shortID is enough to tell that a job was not counted. A match by chance only costs a late record its pay.
-func shortID(id mesh.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
+// ShortID is enough to tell that a job was not counted. A match by chance only costs a late record its pay.
+func ShortID(id mesh.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // Has reports whether a listed verdict counted the job.
 func (p Paid) Has(id mesh.Hash) bool {
 	return slices.ContainsFunc(p, func(e paidEpoch) bool {
-		_, found := slices.BinarySearch(e.jobs, shortID(id))
+		_, found := slices.BinarySearch(e.jobs, ShortID(id))
 		return found
 	})
 }
@@ -47,9 +47,8 @@ func (p Paid) owes(id mesh.Hash, due mesh.Epoch) bool {
 	return len(p) > 0 && p[0].epoch <= due && !p.Has(id)
 }
 
-// then returns the lists of the next verdict, which counts the given jobs.
+// then returns the lists of the next verdict, which counts the given jobs, in order.
 func (p Paid) then(epoch mesh.Epoch, jobs []uint64) Paid {
-	slices.Sort(jobs)
 	return slices.Concat(p[max(0, len(p)-job.LateEpochs):], Paid{{epoch, jobs}})
 }
 

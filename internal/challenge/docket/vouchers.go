@@ -1,6 +1,7 @@
 package docket
 
 import (
+	"crypto/rand"
 	"maps"
 	"slices"
 	"sync"
@@ -13,8 +14,10 @@ import (
 
 const (
 	vouchersKept  = 1 << 15 // in each of two generations
-	checkedAtOnce = 32      // signatures
-	epochsKept    = 2
+	checkedAtOnce = 32      // signatures, of one batch
+	// lotSize is how many an outsider checks at once, which takes a third less time for each.
+	lotSize    = 1024
+	epochsKept = 2
 )
 
 // Vouchers remembers the signatures on job records and admissions that have
@@ -22,7 +25,7 @@ const (
 // The zero value is ready, nil remembers nothing, and it is safe for concurrent use.
 type Vouchers struct {
 	mu         sync.Mutex
-	young, old map[mesh.Hash]struct{}
+	young, old map[voucher]struct{}
 	batches    map[mesh.Epoch]map[mesh.Hash]*carried // of the newest epochsKept, by ID
 }
 
@@ -76,14 +79,11 @@ func (c *carried) checkedUnder(clients job.Clients) bool {
 	return !slices.ContainsFunc(c.clients, func(l lookup) bool { return lookUp(clients, l.tag) != l })
 }
 
-func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) (records []*job.Record, found *carried) {
+// gather is check without the signatures. It returns those that have yet to verify.
+func (v *Vouchers) gather(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) (records []*job.Record, found *carried, unchecked []keys.Check) {
 	all := b.Jobs.Records()
-	if len(all) == 0 {
-		return nil, new(carried)
-	}
 	found = &carried{jobs: make([]paidJob, 0, len(all)), asOf: paid.last()}
-	defer v.remember(b, found)
-	var unchecked []keys.Check
+	records, unchecked = make([]*job.Record, 0, len(all)), make([]keys.Check, 0, len(all))
 	for i := range all {
 		rec := &all[i]
 		if !b.MayCount(rec) {
@@ -105,6 +105,12 @@ func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *ba
 			}
 		}
 	}
+	return records, found, unchecked
+}
+
+func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) ([]*job.Record, *carried) {
+	records, found, unchecked := v.gather(meshID, clients, paid, b)
+	defer v.remember(b, found)
 	for claims := range slices.Chunk(unchecked, checkedAtOnce) {
 		if valid, _ := keys.VerifyAll(claims); !valid {
 			found.jobs, found.forged = nil, true
@@ -113,6 +119,39 @@ func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *ba
 		v.add(claims)
 	}
 	return records, found
+}
+
+// vouchInLots returns vouchers that have checked batches, many at a time. They stop at the
+// first lot with a forgery, and leave the rest to check. So liars can waste only one lot.
+func vouchInLots(meshID mesh.Hash, clients job.Clients, paid Paid, batches []*batch.Batch) *Vouchers {
+	v, lot, pending := new(Vouchers), map[keys.Check]struct{}{}, map[*batch.Batch]*carried{}
+	for i, b := range batches {
+		_, found, unchecked := v.gather(meshID, clients, paid, b)
+		for _, c := range unchecked {
+			lot[c] = struct{}{}
+		}
+		if pending[b] = found; len(lot) < lotSize && i < len(batches)-1 {
+			continue
+		}
+		checks := slices.AppendSeq(make([]keys.Check, 0, len(lot)), maps.Keys(lot))
+		if valid, _ := keys.VerifyAll(checks); !valid {
+			break
+		}
+		v.add(checks)
+		for b, found := range pending {
+			v.remember(b, found)
+		}
+		clear(lot)
+		clear(pending)
+	}
+	return v
+}
+
+// Forget drops what was found in the batches of epochs up to a final one.
+func (v *Vouchers) Forget(final mesh.Epoch) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	maps.DeleteFunc(v.batches, func(e mesh.Epoch, _ map[mesh.Hash]*carried) bool { return e <= final })
 }
 
 func (v *Vouchers) remember(b *batch.Batch, found *carried) {
@@ -143,8 +182,14 @@ func (v *Vouchers) verify(c keys.Check) bool {
 	return valid
 }
 
-func voucherKey(c keys.Check) mesh.Hash {
-	return mesh.Sum("voucher", c.Key[:], c.Digest[:], c.Signature[:])
+// A voucher stands for a check that passed. Half a hash is enough, since the salt is secret.
+type voucher [16]byte
+
+var voucherSalt = []byte(rand.Text())
+
+func voucherKey(c keys.Check) voucher {
+	sum := mesh.Sum("voucher", voucherSalt, c.Key[:], c.Digest[:], c.Signature[:])
+	return voucher(sum[:])
 }
 
 func (v *Vouchers) has(c keys.Check) bool {
@@ -166,7 +211,7 @@ func (v *Vouchers) add(claims []keys.Check) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.young == nil || len(v.young) >= vouchersKept {
-		v.young, v.old = map[mesh.Hash]struct{}{}, v.young
+		v.young, v.old = map[voucher]struct{}{}, v.young
 	}
 	for _, c := range claims {
 		v.young[voucherKey(c)] = struct{}{}

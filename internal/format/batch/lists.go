@@ -40,7 +40,7 @@ func (l JobList) write(w *wire.Writer) {
 
 func readJobs(r *wire.Reader) JobList {
 	start := *r
-	if job.ReadRecords(r, MaxJobs) == nil {
+	if job.SkipRecords(r, MaxJobs) == 0 || r.Err() != nil {
 		return JobList{}
 	}
 	return JobList{start.Take(start.Left() - r.Left())}

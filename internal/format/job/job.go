@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -71,12 +72,17 @@ func (p Program) On(epoch mesh.Epoch, provider mesh.ProviderID, input mesh.ItemI
 
 // ID identifies the job. Records with one ID are one job, and are paid once.
 func (j Job) ID() mesh.Hash {
-	w := wire.Writer{Buf: make([]byte, 0, 128)}
+	w := idWriters.Get().(*wire.Writer)
+	defer idWriters.Put(w)
+	w.Buf = w.Buf[:0]
 	w.Uint(version)
-	j.Program.write(&w)
-	j.write(&w)
+	j.Program.write(w)
+	j.write(w)
 	return mesh.Sum("job", w.Buf)
 }
+
+// idWriters spares an auditor the garbage of 200,000 IDs in a busy epoch.
+var idWriters = sync.Pool{New: func() any { return new(wire.Writer) }}
 
 const (
 	// compileTime is what a job may take to compile, beyond its own time.

@@ -3,6 +3,7 @@ package job
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -123,9 +124,25 @@ func AppendRecords(w *wire.Writer, records []Record) {
 
 // ReadRecords reads a list of at most limit records. It checks no signature.
 func ReadRecords(r *wire.Reader, limit int) (records []Record) {
+	count := r.Count(limit)
+	records = slices.Grow(records, count)
+	if readList(r, count, func(rec Record) { records = append(records, rec) }); r.Err() != nil {
+		return nil
+	}
+	return records
+}
+
+// SkipRecords checks a list as ReadRecords does, keeps nothing, and returns its length.
+func SkipRecords(r *wire.Reader, limit int) int {
+	count := r.Count(limit)
+	readList(r, count, func(Record) {})
+	return count
+}
+
+func readList(r *wire.Reader, count int, visit func(Record)) {
 	var programs []Program
 	seen := make(map[Program]bool)
-	for range r.Count(limit) {
+	for i := 0; i < count && r.Err() == nil; i++ {
 		n := r.UintUpTo(uint64(len(programs)))
 		if n == uint64(len(programs)) {
 			p := readProgram(r)
@@ -139,12 +156,8 @@ func ReadRecords(r *wire.Reader, limit int) (records []Record) {
 		r.Fixed(rec.ProviderSignature[:])
 		rec.Due = rec.Epoch + mesh.Epoch(r.UintUpTo(MaxDelay))
 		r.Fixed(rec.ClientSignature[:])
-		if r.Err() != nil {
-			return nil
-		}
-		records = append(records, rec)
+		visit(rec)
 	}
-	return records
 }
 
 // Encode returns the record on its own, as a client hands it to auditors.
