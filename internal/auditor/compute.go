@@ -29,6 +29,9 @@ func (s *session) startCompute(base *held, set *inputs.Set) {
 		if previous != nil {
 			<-previous
 		}
+		if ctx.Err() == nil {
+			s.tasks.Go(func() { _ = s.shelf.Prepare(set.Root(), set.Pieces()...) }) // Staging writes the set if this fails.
+		}
 		for ctx.Err() == nil {
 			h, err := s.compute(ctx, base, set, s.drafter.draft.Load())
 			if ctx.Err() != nil {

@@ -27,6 +27,9 @@ const DefaultKeep = 90 * 24 * time.Hour
 // stagedDir holds a verdict that is not certified yet. It is never served.
 const stagedDir = "staged"
 
+// preparedFile holds an input set whose verdict is being computed. Nor is that served.
+const preparedFile = "prepared/inputs"
+
 // Dir is a folder of published verdicts. One process may write it at a time.
 // Its methods are safe for concurrent use.
 type Dir struct {
@@ -39,6 +42,9 @@ type Dir struct {
 	mu     sync.Mutex // serializes writers, and guards the rest
 	epochs []mesh.Epoch
 	staged mesh.Hash
+
+	preparing sync.Mutex // guards the next, and is taken after mu
+	prepared  mesh.Hash
 }
 
 // Announcement is the latest head, and must not be changed. Superseded is closed

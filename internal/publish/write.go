@@ -15,6 +15,34 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
+// Prepare stores the pieces of the input set with a root, so that Stage need not if
+// its verdict is of that set. It can thus overlap with computing the verdict.
+func (d *Dir) Prepare(root mesh.Hash, inputs ...[]byte) error {
+	d.preparing.Lock()
+	defer d.preparing.Unlock()
+	d.prepared = mesh.Hash{}
+	err := durable.WriteFile(d.Path(preparedFile), inputs...)
+	if err == nil {
+		d.prepared = root
+	}
+	return err
+}
+
+// stageInputs waits for a Prepare that is in progress.
+func (d *Dir) stageInputs(root mesh.Hash, inputs [][]byte) error {
+	d.preparing.Lock()
+	defer d.preparing.Unlock()
+	path := d.Path(stagedDir + "/inputs")
+	if d.prepared != root {
+		return durable.WriteFile(path, inputs...)
+	}
+	d.prepared = mesh.Hash{}
+	if err := os.Rename(d.Path(preparedFile), path); err != nil {
+		return err
+	}
+	return durable.SyncDir(d.Path(stagedDir))
+}
+
 // Stage stores a verdict and the pieces of its input set (none if it is not held),
 // in place of whatever was staged. An auditor stages before it signs, so the
 // large writes overlap with voting, and a certificate implies stored copies.
@@ -25,10 +53,13 @@ func (d *Dir) Stage(table *verdict.Table, inputs ...[]byte) error {
 	if err := os.RemoveAll(d.Path(stagedDir)); err != nil {
 		return err
 	}
+	if err := durable.MkdirAll(d.Path(stagedDir)); err != nil {
+		return err
+	}
 	var writes errgroup.Group
 	writes.Go(func() error { return durable.WriteFile(d.Path(stagedDir+"/table"), table.Pieces()...) })
 	if len(inputs) > 0 {
-		writes.Go(func() error { return durable.WriteFile(d.Path(stagedDir+"/inputs"), inputs...) })
+		writes.Go(func() error { return d.stageInputs(table.Inputs, inputs) })
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("storing verdict %d: %w", table.Epoch, err)

@@ -22,6 +22,13 @@ func (p plane) at(tile int) uint64 {
 	return p[tile]
 }
 
+func (p plane) count() (runs int) {
+	for _, word := range p {
+		runs += bits.OnesCount64(word)
+	}
+	return runs
+}
+
 // set turns on the bits of w, in a plane of so many tiles.
 func (p *plane) set(tiles int, w batch.Word) {
 	if w.Bits == 0 {

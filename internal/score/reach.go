@@ -49,7 +49,8 @@ func newReach(s *Sheet, last []verdict.ProviderRow) *reach {
 		}
 	}
 	for seat := range c.cutOff {
-		c.cutOff[seat] = tooMany(s.silentOnReturn(seat, expected), count, returnPercent)
+		// Nearly always there are too few silent runs, let alone providers.
+		c.cutOff[seat] = tooMany(s.testimonies[seat].silent.count(), count, returnPercent) && tooMany(s.silentOnReturn(seat, expected), count, returnPercent)
 	}
 	return c
 }

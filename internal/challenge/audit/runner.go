@@ -143,7 +143,7 @@ func (r *Runner) exchange(m *Machine) {
 			d.Learn(table, state)
 		}
 		if d.Watch != nil {
-			rows, err := table.ProviderRows()
+			rows, err := table.FailedRows()
 			d.note(err)
 			d.Watch.Learn(rows)
 		}

@@ -28,7 +28,7 @@ type Watch interface {
 	Open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool)
 	// Hear takes each batch once.
 	Hear(*batch.Batch)
-	// Learn takes the rows of the latest verdict.
+	// Learn takes the rows of the providers that the latest verdict fails.
 	Learn([]verdict.ProviderRow)
 	// Suspects returns what to report in the batch that is being closed.
 	Suspects() batch.Set
