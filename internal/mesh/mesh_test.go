@@ -2,6 +2,7 @@ package mesh_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"strings"
 	"testing"
 	"time"
@@ -80,4 +81,14 @@ func FuzzGenesis(f *testing.F) {
 			t.Fatalf("saving changed the genesis: %v", err)
 		}
 	})
+}
+
+func TestSumIsOfTheJoinedPartsAtEveryLength(t *testing.T) {
+	data := bytes.Repeat([]byte("0123456"), 100)
+	for size := range len(data) {
+		want := sha256.Sum256(append([]byte("auditmesh/domain\x00"), data[:size]...))
+		if mesh.Sum("domain", data[:size/3], nil, data[size/3:size/2], data[size/2:size]) != want {
+			t.Fatalf("the sum of %d bytes is wrong", size)
+		}
+	}
 }

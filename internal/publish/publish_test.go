@@ -271,3 +271,14 @@ func TestInputsThatOnceCouldNotBeOpenedAreTriedAgain(t *testing.T) {
 		t.Errorf("got %d without the file, and %d with it", during, after)
 	}
 }
+
+func TestAPreparedInputSetIsPublishedOnlyWithItsOwnVerdict(t *testing.T) {
+	m := newMesh(t, 1)
+	for root, want := range map[mesh.Hash]string{m.Last.Inputs: "prepared", {1}: "staged"} {
+		d := must(publish.Open(t.TempDir(), m.Genesis, 0))
+		must(0, errors.Join(d.Prepare(root, []byte("prepared")), d.Stage(m.Last, []byte("staged")), d.Publish(m.Published.Latest())))
+		if got := must(os.ReadFile(d.Path(layout.Inputs(1)))); string(got) != want {
+			t.Errorf("the inputs are %q, want %q", got, want)
+		}
+	}
+}
