@@ -130,7 +130,7 @@ func (s *session) hearFetched(h *held) {
 	s.log.Info("caught up", "from", s.final.table.Epoch, "to", h.table.Epoch)
 	s.stopComputing()
 	s.report(troubleCompute, nil)
-	s.final, s.computed = h.light(), nil
+	s.final, s.computed = s.resting(h), nil
 	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
 	s.announce(s.final)
 	wait.Signal(s.gaps)

@@ -41,7 +41,7 @@ type step struct {
 	replica.Effects
 	hurried bool  // it may not wait for others to share its sync
 	final   *held // the verdict to publish, if Final is set
-	base    *held // the verdict that Compute follows
+	base    *held // the last final verdict, which Compute follows
 }
 
 func (st *step) writes() bool { return st.final != nil || len(st.Save) > 0 }
@@ -74,7 +74,7 @@ func (s *session) apply(effects replica.Effects) {
 	st := step{Effects: effects}
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)
-		s.final, s.computed = st.final.light(), nil
+		s.final, s.computed = s.resting(st.final), nil
 	}
 	st.base = s.final
 	switch o := &s.outbox; {
@@ -170,7 +170,7 @@ func (s *session) release(st *step) {
 		s.note(event)
 	}
 	if st.final != nil {
-		s.announce(st.final.light())
+		s.announce(st.base)
 	}
 	for _, receipt := range st.Receipts {
 		s.keep(receipt)

@@ -53,7 +53,7 @@ type session struct {
 	machine *replica.Machine
 	store   Store
 	outbox  outbox
-	arena   *spill.Arena // for batches
+	arena   *spill.Arena // for batches and tables
 
 	wake   *time.Timer
 	wakeAt time.Duration
@@ -92,7 +92,7 @@ func (n *node) runSession(ctx context.Context) error {
 		drafter:    &drafter{due: make(chan struct{}, 1)},
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
-	s.arena = spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) }) // The store reports a failing disk.
+	s.arena = spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches or a table stay in memory", "error", err) }) // The store reports a failing disk.
 	s.machine = s.resume(replay)
 	s.connect()
 	defer func() {

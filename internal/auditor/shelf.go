@@ -38,11 +38,10 @@ func (h *held) certified(c *verdict.Certificate) *held {
 	return &final
 }
 
-// light returns the verdict without its input set, which is many megabytes.
-func (h *held) light() *held {
-	light := *h
-	light.set = nil
-	return &light
+// resting returns a final verdict as it is kept for the next epoch: without its input
+// set, and with its table in the arena's files. Each is many megabytes.
+func (s *session) resting(h *held) *held {
+	return &held{table: h.table.Moved(s.arena.Keep), next: h.next, after: h.after, certificate: h.certificate}
 }
 
 // shelf is the only writer of the published folder. The folder stages one

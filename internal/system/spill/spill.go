@@ -20,12 +20,14 @@ import (
 
 const (
 	// chunkBytes makes a chunk a large object, which shares no page with any other.
+	// What would fill over half of one gets a chunk to itself.
 	chunkBytes = 2 << 20
 	// maxWriting bounds the full chunks that wait for the disk.
 	maxWriting = 4
 )
 
-type chunk [chunkBytes]byte
+// A chunk is a whole allocation.
+type chunk []byte
 
 var mapped atomic.Int64
 
@@ -37,7 +39,7 @@ func Bytes() uint64 { return uint64(mapped.Load()) }
 type Arena struct {
 	dir     string
 	failed  func(error)
-	current *chunk
+	current chunk
 	free    []byte // of current's pages
 	places  chan struct{}
 	writing sync.WaitGroup
@@ -49,23 +51,23 @@ func New(dir string, failed func(error)) *Arena {
 	return &Arena{dir: dir, failed: failed, places: make(chan struct{}, maxWriting)}
 }
 
-// Keep returns a copy of data that must not be written to. It returns data itself if
-// that is more than a chunk holds, and waits only if the disk is behind.
+// Keep returns a copy of data that must not be written to. It waits only if the disk is behind.
 func (a *Arena) Keep(data []byte) []byte {
-	if !supported || len(data) > chunkBytes-os.Getpagesize() {
+	if !supported {
 		return data
 	}
+	if len(data) > chunkBytes/2 {
+		own := make(chunk, len(data)+2*os.Getpagesize())
+		kept := own.pages()[:len(data):len(data)]
+		copy(kept, data)
+		a.write(own)
+		return kept
+	}
 	if len(data) > len(a.free) {
-		if full := a.current; full != nil {
-			a.places <- struct{}{}
-			a.writing.Go(func() {
-				defer func() { <-a.places }()
-				if err := full.spill(a.dir); err != nil {
-					a.failed(err)
-				}
-			})
+		if a.current != nil {
+			a.write(a.current)
 		}
-		a.current = new(chunk)
+		a.current = make(chunk, chunkBytes)
 		a.free = a.current.pages()
 	}
 	n := copy(a.free, data)
@@ -74,17 +76,27 @@ func (a *Arena) Keep(data []byte) []byte {
 	return kept
 }
 
+func (a *Arena) write(full chunk) {
+	a.places <- struct{}{}
+	a.writing.Go(func() {
+		defer func() { <-a.places }()
+		if err := full.spill(a.dir); err != nil {
+			a.failed(err)
+		}
+	})
+}
+
 // Wait returns once no chunk is being written. What was kept stays readable.
 func (a *Arena) Wait() { a.writing.Wait() }
 
 // pages returns the whole pages of c. The runtime's pages may be smaller than the kernel's.
-func (c *chunk) pages() []byte {
-	size := uintptr(os.Getpagesize())
-	skip := -uintptr(unsafe.Pointer(c)) % size
-	return c[skip : skip+(chunkBytes-skip)/size*size]
+func (c chunk) pages() []byte {
+	size := os.Getpagesize()
+	skip := int(-uintptr(unsafe.Pointer(&c[0])) % uintptr(size))
+	return c[skip : skip+(len(c)-skip)/size*size]
 }
 
-func (c *chunk) spill(dir string) error {
+func (c chunk) spill(dir string) error {
 	file, err := durable.Nameless(dir)
 	if err != nil {
 		return err
@@ -96,17 +108,19 @@ func (c *chunk) spill(dir string) error {
 	if err := mapFile(c.pages(), file); err != nil {
 		return err
 	}
-	mapped.Add(chunkBytes)
-	// Unlike a cleanup, a finalizer runs before the runtime can reuse the addresses.
-	runtime.SetFinalizer(c, (*chunk).giveBack)
+	mapped.Add(int64(len(c)))
+	giveBackLater(&c[0], len(c))
 	return nil
 }
 
-// giveBack makes c plain memory again, or else keeps it from being reused.
-func (c *chunk) giveBack() {
-	if mapMemory(c.pages()) != nil {
-		runtime.SetFinalizer(c, (*chunk).giveBack)
-		return
-	}
-	mapped.Add(-chunkBytes)
+// giveBackLater makes a chunk plain memory again once it is garbage, or else keeps it from
+// being reused. Unlike a cleanup, a finalizer runs before the runtime can reuse the addresses.
+func giveBackLater(start *byte, size int) {
+	runtime.SetFinalizer(start, func(start *byte) {
+		if mapMemory(chunk(unsafe.Slice(start, size)).pages()) != nil {
+			giveBackLater(start, size)
+		} else {
+			mapped.Add(-int64(size))
+		}
+	})
 }

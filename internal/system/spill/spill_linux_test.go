@@ -23,9 +23,10 @@ func TestKeptBytesStayWhileAnySliceDoesAndTheirMemoryIsThenReused(t *testing.T) 
 	for range 3 {
 		arena := New(t.TempDir(), func(err error) { t.Error(err) })
 		tail := arena.Keep(filled(1000))[999:]
+		first := &arena.current[0]
 		var readers sync.WaitGroup
-		for total := 0; total < 8*chunkBytes; {
-			size := rand.IntN(200_000)
+		for total := 0; total < 8*chunkBytes || &arena.current[0] == first; {
+			size := rand.IntN(200_000) * (1 + 20*(rand.IntN(20)/19))
 			kept := arena.Keep(filled(size))
 			total += size
 			readers.Go(func() { // as the chunk is being replaced
@@ -48,7 +49,6 @@ func TestBytesStayInMemoryIfTheDiskFails(t *testing.T) {
 	var failures atomic.Int32
 	arena := New(filepath.Join(t.TempDir(), "missing"), func(error) { failures.Add(1) })
 	first := arena.Keep(filled(chunkBytes/2 + 1))
-	arena.Keep(first)
 	if arena.Wait(); failures.Load() != 1 || !bytes.Equal(first, filled(len(first))) {
 		t.Errorf("%d failures were reported, or the bytes changed", failures.Load())
 	}
