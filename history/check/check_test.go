@@ -139,6 +139,7 @@ var ofAnyRules = []doctoring{
 	}},
 	{"final-with-quorum", "a stall", func(h *History) { h.verdicts[3].seen = h.g.Cutoff(6) }},
 	{"auditors-rejoin", "one stops auditing", func(h *History) { dropBatches(h.verdicts[6], 0) }},
+	{"auditors-rejoin", "one stops, and another lies", func(h *History) { h.script.Lying = []int{1}; dropBatches(h.verdicts[6], 0) }},
 	{"auditors-rejoin", "one stops serving", func(h *History) {
 		h.heads = slices.DeleteFunc(h.heads, func(s sighting) bool { return s.machine == 0 && s.Epoch > 1 })
 	}},

@@ -128,7 +128,7 @@ func (h *History) seatedLate(v *verdict, seat int) bool {
 	})
 }
 
-// auditorsRejoin relies on scenarios ending with a calm epoch.
+// auditorsRejoin relies on scenarios ending with a calm epoch. Nothing is promised to a liar, whose peers may shut it out.
 func auditorsRejoin(h *History, r *Result) {
 	last := h.verdicts[h.run.Epochs]
 	if len(h.pulses) == 0 && !h.run.Afar || last == nil || last.inputs == nil {
@@ -139,6 +139,9 @@ func auditorsRejoin(h *History, r *Result) {
 		reported[b.Seat] = true
 	}
 	for seat, machine := range h.machines(last.Charter) {
+		if slices.Contains(h.script.Lying, machine) {
+			continue
+		}
 		_, forked := last.inputs.Forks[seat]
 		r.expect(reported[seat] || forked, "the last epoch has no batch of auditor %d", machine)
 		r.expect(slices.ContainsFunc(h.heads, func(s sighting) bool { return s.machine == machine && s.Epoch >= last.Epoch }),

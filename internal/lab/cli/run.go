@@ -181,7 +181,7 @@ func gradeRun(stdout io.Writer, planDir, logsDir, reportDir string) error {
 		return err
 	}
 	if report.RulesBroken > 0 {
-		return fmt.Errorf("%d promises broke, and %d rules in all; the record is in %s", report.PromisesBroken, report.RulesBroken, logsDir)
+		return fmt.Errorf("%d promises broke (broken rules: %d); the record is in %s", report.PromisesBroken, report.RulesBroken, logsDir)
 	}
 	return nil
 }
