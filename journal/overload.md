@@ -1,40 +1,104 @@
-# An overload that does not end
-
-**This fault is open.** Four attempts are below, and none is shipped. It needs the datagram path, which hourly epochs do not use.
+# One debt for each provider ends an overload
 
 ## Problem
 
-On [1,000 machines](thousand-machines.md), a provider machine that fell behind stayed behind, and its good providers failed. We blamed resends:
-a silent daemon gets five requests for each read, and they are outside the cap on its load.
+On [1,000 machines](thousand-machines.md), a provider machine that fell behind stayed behind, and its good providers failed. One machine shows it in two minutes.
+In `experiments/overload/pause.yaml`, four auditors make 16,000 challenges a second of one process of providers, which is about 60% of its core. It is stopped for 2 s,
+and then stayed at 99% to the end.
 
-One machine shows the fault in two minutes. In `experiments/overload/pause.yaml`, four auditors make 16,000 challenges a second of one process
-of providers, which is pinned to a core and 40 to 75% busy. It is stopped for 2 s. Then it either catches up within 20 s, or stays at 99% to the end.
+There were four loops, and any one can keep a machine down:
 
-## Attempts
+| loop | what it adds |
+|---|---|
+| A silent datagram is resent, and then a connection stands in. A daemon that had missed two reads escaped the cap on those. | up to 10 times the plan |
+| A daemon that is one resend behind serves every resend. | 2 to 5 times |
+| A read that was excused, or lost by an auditor full of connections, is made up. | up to 3 times |
+| Samples fail too, so the providers become suspect. They get only connections for as long as they fail. | 5 times |
 
-Each run had an eight-core AMD EPYC virtual machine to itself. The patches are in `experiments/overload/`, and apply to `53cf0bb`.
+We found the second with the model below, and the fourth by reading the code.
 
-| change | runs that recovered | in the others' second epoch: plan made, % | good providers failed, of 20,000 |
-|---|---|---|---|
-| none | 2 of 6 | 41 to 48 | 586 to 4,957 |
-| `ration-all-resends`: one for every two reads, 8 in a burst | 2 of 6 | 42 to 70 | 66 to 1,929 |
-| `ration-later-resends`: the same, but a read's first is free | 1 of 6 | 38 to 60 | 163 to 7,875 |
-| `cap-rests`: at most 64 providers a slot are left to connections | 1 of 7 | 0 to 24 | 0 to 1,561 |
-| the last two together | 5 of 7 | 31, 41 | 308, 385 |
+## Design
 
-The first three rows ran on the same six machines. The last two ran on others too, and the last drew the faster ones: its median load before the stop was 55%, against 64%.
-Recovery depends on that load, so **5 of 7 is a lead and no result**. It should be raced in pairs next.
+**One bound.** An auditor keeps a *debt* for each provider, counted in datagram exchanges, with a connection as 5. Each run pays off 1.25 a slot. A planned read adds 1, and then
+whatever it wastes:
 
-Rationing every resend also fails good providers. A reviewer lost datagrams for 50 ms under 20 reads, at a provider that is slow over connections. Twelve had no
-answer, where all had passed before.
+- its resends and its connection, if nothing answered;
+- its connection, if a datagram answered first;
+- each proof that came twice.
 
-## What we got wrong
+A read is given at its start as much as fits under 12 a run: first the connection, then up to five resends. With no room it is one datagram. So over `n` slots the work that a run wastes or plans is at most
+`1.25 n + 12`, besides samples and follow-ups. A machine that its plan keeps under 80% busy is therefore offered less than it can do.
 
-- **Resends are not the main cost.** Cutting them from four to a half cured nothing. In a stuck run the auditors are full too, at 250 to 500 µs for each
-  challenge made, against 30. That points to connections. A daemon that has missed two reads has no credit, and then nothing caps its connections.
-- **Rests are not the loop either.** Without them each read costs its datagrams and then a connection, and less of the plan is made.
-- The first scenario had twice the providers. Its core was full before the stop, so it measured no recovery.
-- A scenario with 5 to 20% of packets lost ran at twice the intended rate. Its auditors fell behind with every build, so it compared nothing.
+Two things are free, because no bound could allow for bad paths otherwise: resends that were lost on the way to a read that passed, and a connection that was answered. Those are useful
+work. They could still hold a machine that serves connections before datagrams, so each epoch begins with datagrams only, from all auditors at once.
 
-What is missing is one bound on all the connections that stand in for datagrams. A read past it would have to count as not asked, and a
-provider must not be able to hide behind that.
+**Nothing is excused.** Whatever a read meets counts, so a provider that runs up its debt only loses the help. That removed the excuses, the cap that providers could fill for each other, and the make-ups
+that excuses caused. Make-ups and contests are declined, before asking, for a slot after a read met silence.
+
+**The connection comes late,** after six eighths of the time to answer. It came after three.
+
+**The daemon drops repeats.** It empties its socket into a backlog before it serves, and ignores a request that is already there or has waited 4 s.
+
+**No suspicion of a provider that fails anyway.** If over 45% of its runs have ended before ordinary reads began, it is hiding nothing. A third of the auditors cannot fake that.
+
+## The model
+
+`route/site_test.go` runs the real router in virtual time against one machine of 130 providers, with a service time and queues of finite room. No run ever ends there, so failures shed no load.
+These are failed reads of 3,900, at 65% busy, with queues of 0.7 s served in order. The debt's limit was 16.
+
+| the connection comes after | stall of 1 s | 2 s | 3 s | 4 s |
+|---|---|---|---|---|
+| 4 eighths | 0 | 394 | 384 | 397 |
+| 5 | 0 | 0 | 294 | 293 |
+| **6** | 0 | 0 | 0 | 343 |
+| 6, with resends after 1, 3 and 5 eighths only | 0 | 0 | 320 | 345 |
+| never | 0 | 0 | 0 | 11 |
+| 6, with a queue of 5 s and a daemon that serves repeats | 641 | 681 | 696 | 697 |
+| the same, and the daemon drops them; limit 12 | 0 | 0 | 2 | 544 |
+
+The debt alone ends an overload, but its first 12 are enough to fail the epoch. The late connection and the backlog are what keep a short stall from becoming one.
+Never standing in is best of all here, and fails a provider whose UDP is cut off.
+
+`TestAnOverloadEnds` stalls a machine that is 75% busy for 4 and 20 s, under six ways of queueing. Every read passes again within a few slots.
+
+## Real processes
+
+`experiments/overload/race.sh` ran both builds at the same time on three cores each, and they swapped cores between pairs. The machine was shared with other work.
+
+RACES
+
+## Three times the plan
+
+The laboratory logged 3.1 to 3.7 times a provider's plan in `faults.yaml` and `attacks.yaml`. A trace of both ends showed that the auditors together began at most 2.8. The rest was:
+
+- a daemon whose refusal by datagram was not believed, which was asked again over a connection every time. It now gets no more datagrams in that epoch;
+- resends that were served again, which the backlog drops;
+- clients' downloads, up to a fifth of a slot's count. The laboratory now leaves them out, and counts the datagrams of faultless providers, which it had missed.
+
+In one run each, the peaks went from 3.6 to 2.7 in `faults.yaml`, and from 3.6 to 2.7 in the first two epochs of `attacks.yaml`. Its third epoch was too much for six cores with either build, and logged 4.6: a starved
+machine counts requests when it gets to them.
+
+## What failed
+
+Four earlier attempts are patches in `experiments/overload/`, against `53cf0bb`. Each bounded one loop.
+
+| change | runs that recovered | good providers failed in the others, of 20,000 |
+|---|---|---|
+| none | 2 of 6 | 586 to 4,957 |
+| `ration-all-resends`: one for every two reads, 8 in a burst | 2 of 6 | 66 to 1,929 |
+| `ration-later-resends`: the same, but a read's first is free | 1 of 6 | 163 to 7,875 |
+| `cap-rests`: at most 64 providers a slot are left to connections | 1 of 7 | 0 to 1,561 |
+| the last two together, on faster machines | 5 of 7 | 308, 385 |
+
+- **One cap for the whole auditor** was the plan. At full scale one machine is 0.2% of an auditor's reads, so such a cap would never bind. Reads past it must also be excused or failed, and providers can fill it for each other.
+- **A bound for each address** would react within milliseconds in the laboratory. It would measure our test hosts, not volunteers, and a provider can point its name at another's address.
+- **Not asking a provider that is in debt** needs no excuse. But it can choose to be in debt, and with two reads a run it is never more than disputed.
+- **Charging every resend** failed 7 of 5,200 reads at 5% loss, and 59 under short bursts of loss. So only a second proof shows that a resend was wasted.
+- **Declining make-ups sooner, or for two or three slots,** did not let a machine that is 65% busy take twice its plan. Each auditor hears of a small provider once a slot, and the load only swung.
+
+## What is left
+
+- A provider needs room for its make-ups and contests. Without it some reads fail, though the overload ends.
+- A stall of 3 to 4 s still costs a busy machine two to four slots, and its providers that epoch.
+- A daemon that has never been heard has no debt, since connections may be its only path. Its first cookie ends that.
+- A provider that becomes suspect and cannot serve its plan over connections keeps failing.
