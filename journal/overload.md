@@ -65,7 +65,14 @@ Never standing in is best of all here, and fails a provider whose UDP is cut off
 
 `experiments/overload/race.sh` ran both builds at the same time on three cores each, and they swapped cores between pairs. The machine was shared with other work.
 
-RACES
+| stall | build | providers' core afterwards | second epoch: plan made, % | good providers failed: first epoch; second |
+|---|---|---|---|---|
+| 2 s, three pairs | before | 99% to the end | 31, 47, 59 | 29, 115, 3; 3,177, 3,083, 1,196 |
+| | **now** | about 60% within 5 s | **100** in all | **none** |
+| 8 s, one pair | before | 99% to the end | 43 | 241; 3,536 |
+| | **now** | about 60% within 5 s | **100** | 8,197; **none** |
+
+The first pair had the auditor's changes alone. A stall of 8 s is an outage of 13% of the epoch, which the rules are meant to fail. Before, most of it was excused or went unasked.
 
 ## Three times the plan
 
