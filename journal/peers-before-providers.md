@@ -20,7 +20,8 @@ Otherwise one operator's providers could take every other epoch off, and be paid
 
 ## The rule
 
-An auditor is cut off if, while away after a break, it met silence from over a tenth of the providers that had not failed before.
+An auditor is cut off if, while away after a break, it met silence from over a tenth of the providers that others reached.
+If half or fewer were reached, those that had not failed before stand in.
 [Scoring](../docs/scoring.md#standing) has the exact words. No read is voided, and the consequence is the one that *cut off* already had.
 
 | choice | the other option | why |
@@ -28,6 +29,7 @@ An auditor is cut off if, while away after a break, it met silence from over a t
 | In scoring. | The link waits for a first pass after each break. | That voids by outcome, and needs a timeout for providers that are really gone. |
 | A break is a slot with most runs not asked. | Any run not asked. | A provider that owns up to losing everything is not asked either, so it could make breaks. |
 | Over a tenth of the providers. | Three-quarters, as over a whole epoch. | With one run each, providers half a slot late are silent to half of the auditors. All would still fail. |
+| Of those reached, where most were. | Always of those that had not failed. | We built that first. But two dead providers of six are then only disputed after a split, though every auditor reached the other four. |
 | | Any silence on return. | A lone dead provider would then be only disputed after each split. |
 | The verdict lists who is still away. | Each epoch stands alone. | A split that ends near cutoff leaves the next epoch with silence and no break. |
 | Only a break of that epoch puts it on the list. | It stays listed until it has a pass. | Providers that never return would be disputed for ever, and paid for it all if they did. |
@@ -35,7 +37,7 @@ An auditor is cut off if, while away after a break, it met silence from over a t
 ## What it gives away
 
 Providers cannot make a break, and liars can only where they and the missing auditors can break the link. Whoever can do that can already hide an outage
-in the break itself. So the gain is small: if over a tenth of the providers die during a split, their failure is proven up to two epochs later, and those
+in the break itself. So the gain is small: if half of the providers or more die during a split, their failure is proven up to two epochs later, and those
 that are back by then are paid.
 
 A break of under half a slot does not show, nor does one of under a slot that falls evenly on two. Silence that follows it is an outage, and fails providers

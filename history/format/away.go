@@ -3,17 +3,14 @@ package format
 import "slices"
 
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left most runs unasked, until it
-// has had a pass in a slot that is none. It reports whether the auditor met silence while away at over a tenth,
-// and at least two, of the providers that were not known to fail, and whether a break leaves it away at the end.
-func (g *Genesis) followBreaks(table, last *Table, away bool, batches []*Batch, results []Results) (cutOff, stillAway bool) {
-	runs, trusted := 0, 0
-	knownToFail := func(id int) bool {
-		return id < len(last.Providers) && last.Providers[id].Failed() && !last.Providers[id].Disputed
-	}
+// has had a pass in a slot that is none. It returns, by provider, whether the auditor met
+// silence while away, and whether a break leaves it away at the end.
+func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []bool, stillAway bool) {
+	runs := 0
 	for _, p := range table.Providers {
-		runs, trusted = max(runs, p.FirstRun+p.Runs), trusted+oneIf(p.Runs > 0 && !knownToFail(p.ID))
+		runs = max(runs, p.FirstRun+p.Runs)
 	}
-	failed, silent, broke := make([]bool, runs), map[int]bool{}, false
+	failed, silent, broke := make([]bool, runs), make([]bool, len(table.Providers)), false
 	for slot := range g.Schedule.Slots {
 		i := slices.IndexFunc(batches, func(b *Batch) bool { return b.Slot == slot })
 		unasked, passed := 0, false
@@ -23,7 +20,7 @@ func (g *Genesis) followBreaks(table, last *Table, away bool, batches []*Batch, 
 			for run := p.FirstRun; run < p.FirstRun+p.Runs; run++ {
 				if result := results[i].At(run); !failed[run] {
 					unasked, passed, failed[run] = unasked+oneIf(result == Result{}), passed || result.Passes > 0, result.End != 0
-					if result == (Result{End: NoAnswer}) && !knownToFail(id) {
+					if result == (Result{End: NoAnswer}) {
 						fellSilent = append(fellSilent, id)
 					}
 				}
@@ -35,5 +32,32 @@ func (g *Genesis) followBreaks(table, last *Table, away bool, batches []*Batch, 
 		}
 		away, broke = isBreak || away && !passed, broke || isBreak
 	}
-	return len(silent) >= 2 && 10*len(silent) > trusted, away && broke
+	return silent, away && broke
+}
+
+// shouldAnswer returns the providers that others reached, if they are over half as many
+// as those that have runs and were not known to fail, and otherwise the latter.
+func shouldAnswer(c *Charter, table, last *Table, all [][]Tally) []int {
+	var serving, trusted []int
+	for id, p := range table.Providers {
+		if reached(c, all[id]) {
+			serving = append(serving, id)
+		}
+		if p.Runs > 0 && (id >= len(last.Providers) || !last.Providers[id].Failed() || last.Providers[id].Disputed) {
+			trusted = append(trusted, id)
+		}
+	}
+	if 2*len(serving) > len(trusted) {
+		return serving
+	}
+	return trusted
+}
+
+// widespread reports whether over a tenth of some providers, and at least two, were silent.
+func widespread(silent []bool, among []int) bool {
+	count := 0
+	for _, id := range among {
+		count += oneIf(silent[id])
+	}
+	return count >= 2 && 10*count > len(among)
 }

@@ -122,16 +122,20 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		return
 	}
 	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
+	silences := make([][]bool, h.N())
 	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
 		id := h.Roster[seat].ID
-		cut, away := g.followBreaks(table, last, slices.Contains(last.Away, id), batches, results)
-		if cut && h.Verifies() {
-			in.CutOff = append(in.CutOff, seat)
-		}
-		if away && h.Verifies() {
+		silent, away := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		if silences[seat] = silent; away && h.Verifies() {
 			in.Away = append(in.Away, id)
 		}
 	})
+	among := shouldAnswer(h.Charter, table, last, all)
+	for seat, silent := range silences {
+		if h.Verifies() && widespread(silent, among) {
+			in.CutOff = append(in.CutOff, seat)
+		}
+	}
 	in.CutOff = append(in.CutOff, cutOff(h.Charter, all)...)
 	honest := make([]bool, h.N())
 	for seat, a := range h.Roster {
@@ -163,16 +167,20 @@ func oneIf(holds bool) int {
 	return 0
 }
 
-// cutOff returns the seats that accuse over three-quarters, and at least two, of
-// the providers on which more than f auditors reported without a failure.
+// reached reports whether more than f auditors reported on a provider without a failure.
+func reached(c *Charter, tallies []Tally) bool {
+	content := 0
+	for _, t := range tallies {
+		content += oneIf(t.Passes > 0 && t.Failures() == 0)
+	}
+	return content > c.F()
+}
+
+// cutOff returns the seats that accuse over three-quarters, and at least two, of the providers that were reached.
 func cutOff(c *Charter, all [][]Tally) (seats []int) {
 	serving, accused := 0, make([]int, c.N())
 	for _, tallies := range all {
-		content := 0
-		for _, t := range tallies {
-			content += oneIf(t.Passes > 0 && t.Failures() == 0)
-		}
-		if content > c.F() {
+		if reached(c, tallies) {
 			serving++
 			for seat, t := range tallies {
 				accused[seat] += min(1, t.Failures())

@@ -32,7 +32,8 @@ func TestOnlySilenceAfterABreakCutsOff(t *testing.T) {
 		"not back":          {false, []Results{all, all, none}, false, true},
 	} {
 		batches := []*Batch{{}, {Signed: Signed{Slot: 1}}, {Signed: Signed{Slot: 2}}}
-		if cutOff, away := g.followBreaks(table, new(Table), c.beganAway, batches, c.results); cutOff != c.cutOff || away != c.away {
+		silent, away := g.followBreaks(table, c.beganAway, batches, c.results)
+		if cutOff := widespread(silent, []int{0, 1, 2}); cutOff != c.cutOff || away != c.away {
 			t.Errorf("%s: cut off %v, away %v", what, cutOff, away)
 		}
 	}

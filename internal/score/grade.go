@@ -42,7 +42,7 @@ func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64
 		surpluses[p] = all.count(row, mesh.ProviderID(p)).surplus
 		if r.Waits {
 			judge(row, findings[p], s.seats, s.attended(mesh.ProviderID(p)))
-			reach.add(row, all.accusers)
+			reach.add(p, row, all.accusers)
 		} else {
 			judgeAtOnce(row, findings[p], mesh.Faulty(s.seats))
 		}

@@ -193,9 +193,10 @@ func TestPromise6HoldsAtEveryRosterSize(t *testing.T) {
 
 // slowCutOff returns, by seat, who accuses over three-quarters of the providers
 // that more than f auditors asked without a failure, or met silence from over a
-// tenth of all while it was away. Either takes at least two.
+// tenth of them (or of all, unless they are most) while it was away. Either takes at least two.
 func slowCutOff(layout Layout, all []said) []bool {
-	reached, accused := 0, make([]int, len(all))
+	var reached, audited []int
+	accused := make([]int, len(all))
 	for p := range layout.Providers() {
 		clean, accusers := 0, []int{}
 		for seat, s := range all {
@@ -205,8 +206,11 @@ func slowCutOff(layout Layout, all []said) []bool {
 				clean++
 			}
 		}
+		if layout[p+1] > layout[p] {
+			audited = append(audited, p)
+		}
 		if clean > mesh.Faulty(len(all)) {
-			reached++
+			reached = append(reached, p)
 			for _, seat := range accusers {
 				accused[seat]++
 			}
@@ -214,14 +218,18 @@ func slowCutOff(layout Layout, all []said) []bool {
 	}
 	cutOff := make([]bool, len(all))
 	for seat, count := range accused {
-		cutOff[seat] = count >= 2 && float64(count) > 0.75*float64(reached)
-		silent, audited := slowSilentOnReturn(layout, all[seat])
-		cutOff[seat] = cutOff[seat] || silent >= 2 && float64(silent) > 0.1*float64(audited)
+		cutOff[seat] = count >= 2 && float64(count) > 0.75*float64(len(reached))
+		among := audited
+		if float64(len(reached)) > 0.5*float64(len(audited)) {
+			among = reached
+		}
+		silent := slowSilentOnReturn(layout, all[seat], among)
+		cutOff[seat] = cutOff[seat] || silent >= 2 && float64(silent) > 0.1*float64(len(among))
 	}
 	return cutOff
 }
 
-func slowSilentOnReturn(layout Layout, s said) (silent, audited int) {
+func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
 	away, ended, met := false, make([]bool, layout.Total()), make([]bool, layout.Total())
 	for _, results := range s {
 		if results == nil {
@@ -252,13 +260,12 @@ func slowSilentOnReturn(layout Layout, s said) (silent, audited int) {
 		}
 		away = isBreak || away && !passed
 	}
-	for p := range layout.Providers() {
-		audited += min(1, layout[p+1]-layout[p])
+	for _, p := range among {
 		if slices.Contains(met[layout[p]:layout[p+1]], true) {
 			silent++
 		}
 	}
-	return silent, audited
+	return silent
 }
 
 func FuzzStandingMatchesBruteForce(f *testing.F) {

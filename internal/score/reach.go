@@ -15,8 +15,8 @@ const (
 	// cutOffPercent is of the providers that others reached in the epoch. It is high,
 	// since flaky providers are accused by chance over a whole epoch.
 	cutOffPercent = 75
-	// returnPercent is of the providers that had not failed before, and counts only
-	// silence while the auditor was away. Fewer silences than this would fail nobody.
+	// returnPercent counts only silence while the auditor was away. Fewer silences
+	// than this would fail nobody.
 	returnPercent = 100 / mesh.FailLine
 )
 
@@ -27,30 +27,34 @@ const (
 //
 // A provider was reached if more than f auditors, and so an honest one, reported on
 // it without a failure. If all auditors come back from a break before the providers
-// do, none was, and the last verdict stands in. With no break, silence from every
+// do, few were, and those that the last verdict did not fail stand in. With no break, silence from every
 // provider is their outage, and nobody is cut off.
 type reach struct {
-	cutOff []bool // by seat: on its return from a break
+	sheet             *Sheet
+	reached, expected providerSet
 
-	reached int
 	accused []int // by seat: of the providers that were reached
 
 	failed   []*verdict.ProviderRow // in this epoch
 	accusers []uint64               // for each of failed in turn, a bit for each seat
 }
 
+// providerSet has some of a sheet's providers.
+type providerSet struct {
+	has  []bool // by ID
+	size int
+}
+
+func (s *providerSet) add(p int) { s.has[p], s.size = true, s.size+1 }
+
 // newReach takes the last verdict's rows.
 func newReach(s *Sheet, last []verdict.ProviderRow) *reach {
-	c := &reach{cutOff: make([]bool, s.seats), accused: make([]int, s.seats)}
-	expected, count := make([]bool, s.layout.Providers()), 0
-	for p := range min(len(last), len(expected)) {
+	c, providers := &reach{sheet: s, accused: make([]int, s.seats)}, s.layout.Providers()
+	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
+	for p := range min(len(last), providers) {
 		if s.layout[p+1] > s.layout[p] && !last[p].ProvenFailed() {
-			expected[p], count = true, count+1
+			c.expected.add(p)
 		}
-	}
-	for seat := range c.cutOff {
-		// Nearly always there are too few silent runs, let alone providers.
-		c.cutOff[seat] = tooMany(s.testimonies[seat].silent.count(), count, returnPercent) && tooMany(s.silentOnReturn(seat, expected), count, returnPercent)
 	}
 	return c
 }
@@ -60,14 +64,14 @@ func tooMany(accused, of, percent int) bool {
 }
 
 // add enters a judged provider, with its accusers as a bit for each seat.
-func (c *reach) add(row *verdict.ProviderRow, accusers []uint64) {
+func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 	if row.Standing.Failed() && !row.Unverified {
 		c.failed, c.accusers = append(c.failed, row), append(c.accusers, accusers...)
 	}
 	if int(row.Reporters-row.Accusers) <= mesh.Faulty(len(c.accused)) {
 		return
 	}
-	c.reached++
+	c.reached.add(p)
 	for i, seats := range accusers {
 		for ; seats != 0; seats &= seats - 1 {
 			c.accused[64*i+bits.TrailingZeros64(seats)]++
@@ -79,8 +83,14 @@ func (c *reach) add(row *verdict.ProviderRow, accusers []uint64) {
 // auditors that were cut off. It returns their seats.
 func (c *reach) dispute() (cutOff []int) {
 	discounted := make([]uint64, (len(c.accused)+63)/64)
+	up := c.reached
+	if 2*up.size <= c.expected.size {
+		up = c.expected
+	}
 	for seat, accused := range c.accused {
-		if c.cutOff[seat] || tooMany(accused, c.reached, cutOffPercent) {
+		// Nearly always there are too few silent runs, let alone providers.
+		deaf := tooMany(c.sheet.testimonies[seat].silent.count(), up.size, returnPercent) && tooMany(c.sheet.silentOnReturn(seat, up.has), up.size, returnPercent)
+		if deaf || tooMany(accused, c.reached.size, cutOffPercent) {
 			cutOff = append(cutOff, seat)
 			discounted[seat/64] |= 1 << (seat % 64)
 		}

@@ -192,9 +192,10 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 	}{
 		"the providers return a slot late":            {silent: func(int) bool { return true }, disputed: true},
 		"they return in half a slot":                  {silent: func(int) bool { return r.IntN(2) == 0 }, disputed: true},
+		"they return in two-thirds":                   {silent: func(int) bool { return r.IntN(3) > 0 }, disputed: true},
 		"they return in a quarter, and liars slander": {silent: func(int) bool { return r.IntN(4) == 0 }, liars: 10, disputed: true},
-		"a tenth of them have died":                   {silent: func(p int) bool { return p < 10 }},
-		"a third had failed before":                   {silent: func(p int) bool { return p < 35 }, failedBefore: 33},
+		"almost half of them have died":               {silent: func(p int) bool { return p < 49 }},
+		"most had failed before":                      {silent: func(p int) bool { return p < 80 }, failedBefore: 70},
 		"all fall silent with no break":               {silent: func(int) bool { return true }, noBreak: true},
 	} {
 		rows, all := established(n, layout), make([]said, n)

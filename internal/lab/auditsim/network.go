@@ -140,6 +140,10 @@ func (w *world) addFault(from, to, calm time.Duration) {
 	case "providers return late":
 		side = one(victim.id) | side&set(w.rand.Uint64())
 		w.net.cut(from, to, side, ^side, everyone)
+		if far%3 == 0 { // as after a power cut at every site
+			side = everyone
+			w.net.cut(from, to, everyone, everyone, everyone)
+		}
 		w.net.cut(to, min(to+w.between(0, 3*w.schedule.SlotLength()), calm), side, 0, everyone)
 	default:
 		side = one(victim.id)
