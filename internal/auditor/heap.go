@@ -14,7 +14,7 @@ import (
 // is live in memory. Much of that is tables, which hold no pointers and cost little to
 // mark. What is spilled to files earns no garbage on top.
 const (
-	heapRoom       = 32 << 20
+	heapRoom       = 24 << 20
 	leastGCPercent = 15
 	mostGCPercent  = 50
 	heapCheckEvery = time.Second

@@ -213,6 +213,7 @@ func (s *session) announce(h *held) {
 	}
 	s.giveNotice(h)
 	s.advance(h)
+	s.arena.Flush() // only now, or publishing would wait for the table's second copy
 	s.announcedAt = s.now().Mono
 	s.connect()
 	s.watch()

@@ -78,7 +78,10 @@ type session struct {
 
 // runSession returns when ctx ends or a write fails.
 func (n *node) runSession(ctx context.Context) error {
-	log, replay, err := n.openStore()
+	// A disk that fails the arena fails the store too, which reports it.
+	arena := spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches or a table stay in memory", "error", err) })
+	defer arena.Wait()
+	log, replay, err := n.openStore(arena)
 	if err != nil {
 		return err
 	}
@@ -87,12 +90,11 @@ func (n *node) runSession(ctx context.Context) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	s := &session{
-		node: n, ctx: ctx, store: log, final: n.latest.Load(), wake: time.NewTimer(0), stopComputing: func() {},
+		node: n, ctx: ctx, store: log, arena: arena, final: n.latest.Load(), wake: time.NewTimer(0), stopComputing: func() {},
 		results: make(chan *held), fetched: make(chan *held, 1), outbox: outbox{written: make(chan error, 1)},
 		drafter:    &drafter{due: make(chan struct{}, 1)},
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
-	s.arena = spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches or a table stay in memory", "error", err) }) // The store reports a failing disk.
 	s.machine = s.resume(replay)
 	s.connect()
 	defer func() {
@@ -102,7 +104,6 @@ func (n *node) runSession(ctx context.Context) error {
 		n.brake.set(false)
 		cancel()
 		s.tasks.Wait()
-		s.arena.Wait()
 	}()
 	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
 	s.apply(s.machine.Tick(s.now()))
@@ -110,10 +111,10 @@ func (n *node) runSession(ctx context.Context) error {
 }
 
 // openStore also proves that the disk takes a write, before any peer is called.
-func (n *node) openStore() (Store, store.Replay, error) {
+func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	open := n.seams.OpenStore
 	if open == nil {
-		open = func(dir string) (Store, store.Replay, error) { return store.Open(dir) }
+		open = func(dir string) (Store, store.Replay, error) { return store.OpenKeeping(dir, arena.Keep) }
 	}
 	log, replay, err := open(filepath.Join(n.cfg.DataDir, RecordsDir))
 	if err != nil {
@@ -135,7 +136,7 @@ func (s *session) resume(replay store.Replay) *replica.Machine {
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	records := make([]replica.Record, len(replay.Records))
 	for i, r := range replay.Records {
-		records[i] = replica.Record{Epoch: r.Epoch, Data: s.arena.Keep(r.Data)}
+		records[i] = replica.Record(r)
 	}
 	s.replay(records)
 	// Records were dropped for a verdict that is no longer on the shelf.

@@ -39,9 +39,9 @@ func (h *held) certified(c *verdict.Certificate) *held {
 }
 
 // resting returns a final verdict as it is kept for the next epoch: without its input
-// set, and with its table in the arena's files. Each is many megabytes.
+// set, and with its table ready for the arena's files. Each is many megabytes.
 func (s *session) resting(h *held) *held {
-	return &held{table: h.table.Moved(s.arena.Keep), next: h.next, after: h.after, certificate: h.certificate}
+	return &held{table: h.table.Moved(s.arena.KeepLater), next: h.next, after: h.after, certificate: h.certificate}
 }
 
 // shelf is the only writer of the published folder. The folder stages one

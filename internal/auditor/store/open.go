@@ -31,15 +31,20 @@ type Replay struct {
 // Damage is not a failure: the damaged file and all later ones are set aside,
 // and the log continues from the last intact commit.
 func Open(dir string) (*Log, Replay, error) {
+	return OpenKeeping(dir, func(data []byte) []byte { return data })
+}
+
+// OpenKeeping is Open with the records in the copy that keep makes of each file as it is read.
+func OpenKeeping(dir string, keep func([]byte) []byte) (*Log, Replay, error) {
 	l := &Log{dir: dir}
-	replay, err := l.open()
+	replay, err := l.open(keep)
 	if err != nil {
 		return nil, Replay{}, fmt.Errorf("open records in %s: %w", dir, err)
 	}
 	return l, replay, nil
 }
 
-func (l *Log) open() (Replay, error) {
+func (l *Log) open(keep func([]byte) []byte) (Replay, error) {
 	if err := durable.MkdirAll(l.dir); err != nil {
 		return Replay{}, err
 	}
@@ -47,7 +52,7 @@ func (l *Log) open() (Replay, error) {
 	if err != nil {
 		return Replay{}, err
 	}
-	replay, tail, suspect, err := l.read(numbers)
+	replay, tail, suspect, err := l.read(numbers, keep)
 	if err != nil {
 		return Replay{}, err
 	}
@@ -89,7 +94,7 @@ func (l *Log) list() ([]uint64, error) {
 
 // read loads segments up to the first damage. It returns the intact bytes of
 // the last one that it used, and the segments that are damaged or come later.
-func (l *Log) read(numbers []uint64) (replay Replay, tail []byte, suspect []uint64, err error) {
+func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, tail []byte, suspect []uint64, err error) {
 	tail = segmentHeader
 	for i, number := range numbers {
 		if i > 0 && number != numbers[i-1]+1 {
@@ -100,6 +105,7 @@ func (l *Log) read(numbers []uint64) (replay Replay, tail []byte, suspect []uint
 		if err != nil {
 			return Replay{}, nil, nil, err
 		}
+		data = keep(data)
 		c, damage := decodeSegment(data)
 		if errors.Is(damage, ErrVersion) {
 			return Replay{}, nil, nil, fmt.Errorf("%s: %w", l.path(number), damage)

@@ -34,6 +34,9 @@ const (
 
 const jobsPerRow = 4096
 
+// usualPlacementBytes covers a row of verdict.Placements, with its key.
+const usualPlacementBytes = 56
+
 // Loss returns the row of a copy that is confirmed lost, or nil.
 func (s *State) Loss(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
 	want := batch.Target{Provider: p, Item: item}
@@ -67,6 +70,7 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	var placements, wrongJobs, cases merkle.Builder
+	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
 	for i := range s.Placements {
 		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
 	}

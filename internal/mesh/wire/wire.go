@@ -99,6 +99,10 @@ func (r *Reader) Version(want uint64) {
 
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
+	if r.pos < len(r.buf) && r.buf[r.pos] < 0x80 { // Most numbers take one byte.
+		r.pos++
+		return uint64(r.buf[r.pos-1])
+	}
 	v, n := binary.Uvarint(r.buf[r.pos:])
 	switch {
 	case n == 0:

@@ -20,10 +20,10 @@ import (
 
 const (
 	// chunkBytes makes a chunk a large object, which shares no page with any other.
-	// What would fill over half of one gets a chunk to itself.
+	// Data that would fill over half of one gets a chunk to itself.
 	chunkBytes = 2 << 20
 	// maxWriting bounds the full chunks that wait for the disk.
-	maxWriting = 4
+	maxWriting = 8
 )
 
 // A chunk is a whole allocation.
@@ -34,13 +34,14 @@ var mapped atomic.Int64
 // Bytes returns how much of what the runtime counts as heap is in files.
 func Bytes() uint64 { return uint64(mapped.Load()) }
 
-// An Arena holds at most maxWriting+1 chunks in memory, unless its disk fails. It is not
+// An Arena holds at most maxWriting+1 chunks in memory, beside those that await Flush or a working disk. It is not
 // safe for concurrent use.
 type Arena struct {
 	dir     string
 	failed  func(error)
 	current chunk
 	free    []byte // of current's pages
+	later   []chunk
 	places  chan struct{}
 	writing sync.WaitGroup
 }
@@ -57,11 +58,8 @@ func (a *Arena) Keep(data []byte) []byte {
 		return data
 	}
 	if len(data) > chunkBytes/2 {
-		own := make(chunk, len(data)+2*os.Getpagesize())
-		kept := own.pages()[:len(data):len(data)]
-		copy(kept, data)
-		a.write(own)
-		return kept
+		defer a.Flush()
+		return a.KeepLater(data)
 	}
 	if len(data) > len(a.free) {
 		if a.current != nil {
@@ -74,6 +72,27 @@ func (a *Arena) Keep(data []byte) []byte {
 	kept := a.free[:n:n]
 	a.free = a.free[n:]
 	return kept
+}
+
+// KeepLater is Keep, but leaves the disk alone until Flush. A copy is made only of
+// data that is worth a chunk to itself.
+func (a *Arena) KeepLater(data []byte) []byte {
+	if !supported || len(data) <= chunkBytes/2 {
+		return data
+	}
+	own := make(chunk, len(data)+2*os.Getpagesize())
+	kept := own.pages()[:len(data):len(data)]
+	copy(kept, data)
+	a.later = append(a.later, own)
+	return kept
+}
+
+// Flush begins to write what KeepLater has copied.
+func (a *Arena) Flush() {
+	for _, full := range a.later {
+		a.write(full)
+	}
+	a.later = nil
 }
 
 func (a *Arena) write(full chunk) {
@@ -103,6 +122,10 @@ func (c chunk) spill(dir string) error {
 	}
 	defer file.Close()
 	if _, err := file.Write(c.pages()); err != nil {
+		return err
+	}
+	// A page that failed to reach the disk could be dropped, and come back as other bytes.
+	if err := file.Sync(); err != nil {
 		return err
 	}
 	if err := mapFile(c.pages(), file); err != nil {
