@@ -18,7 +18,7 @@ const accusation = 256
 // liars slander or cover for gather in groups where the liars stand out.
 type conduct struct {
 	Rules
-	*Sheet
+	*Hearing
 	baseRuns int64 // the fewest runs that any provider has
 
 	// Each provider is in one group by its band of the last epoch, and in one by
@@ -35,9 +35,9 @@ type group struct {
 	accused  []uint64 // by seat
 }
 
-func newConduct(r Rules, s *Sheet) *conduct {
+func newConduct(r Rules, s *Hearing) *conduct {
 	n := s.seats
-	c := &conduct{Rules: r, Sheet: s, accused: make([]uint32, n)}
+	c := &conduct{Rules: r, Hearing: s, accused: make([]uint32, n)}
 	for range 2 * (len(r.Bands) + 1) {
 		c.before, c.now = append(c.before, group{accused: make([]uint64, n)}), append(c.now, group{accused: make([]uint64, n)})
 	}

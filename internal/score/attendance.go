@@ -30,7 +30,7 @@ func (a *attendance) attended(p mesh.ProviderID) int {
 
 // attend enters the slots that a testimony missed. Only a provider with a run that
 // missed too many can have missed too many in all, so it looks at no others.
-func (s *Sheet) attend(t *testimony) {
+func (s *Hearing) attend(t *testimony) {
 	made, p := s.layout.Total()*s.slots, 0
 	for tile := range s.tiles {
 		runs := s.layout.runsIn(tile)
@@ -76,7 +76,7 @@ func (t *testimony) missedOver(tile, most, slots int) uint64 {
 }
 
 // coverage sums up what judged rows rest on, apart from the pay that is held.
-func (s *Sheet) coverage(rows *Rows, cutOff []int) verdict.Coverage {
+func (s *Hearing) coverage(rows *Rows, cutOff []int) verdict.Coverage {
 	c := verdict.Coverage{Planned: uint64(s.layout.Total() * s.seats * s.slots), Made: s.made}
 	for p := range rows.Providers {
 		if row := &rows.Providers[p]; row.Runs > 0 && row.Standing != verdict.Retired {

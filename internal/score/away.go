@@ -52,7 +52,7 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 
 // silentOnReturn counts the providers that were silent to a seat while it was away,
 // among those that counts accepts.
-func (s *Sheet) silentOnReturn(seat int, counts []bool) (providers int) {
+func (s *Hearing) silentOnReturn(seat int, counts []bool) (providers int) {
 	p := 0
 	for tile, word := range s.testimonies[seat].silent {
 		for run := range (batch.Word{Index: tile, Bits: word}).All() {
@@ -74,7 +74,7 @@ func (s *Sheet) silentOnReturn(seat int, counts []bool) (providers int) {
 // awaySection lists the auditors that begin the next epoch away. One that began
 // this epoch so and has had no break since is left out, or providers that are
 // really gone would never be more than disputed.
-func (s *Sheet) awaySection(roster mesh.Roster) *merkle.Map {
+func (s *Hearing) awaySection(roster mesh.Roster) *merkle.Map {
 	var b merkle.Builder
 	for seat, t := range s.testimonies {
 		if t.next < s.slots || t.away && t.broke {

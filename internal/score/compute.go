@@ -63,7 +63,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	sheet, err := e.sheet(in.Genesis.Schedule.Slots)
+	hearing, err := e.hearing(in.Genesis.Schedule.Slots)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	if rows.Auditors, err = auditorRows(in, e.charter.Roster, settled); err != nil {
 		return nil, err
 	}
-	e.rules.Grade(sheet, &rows, findings, e.charter.Params.JobRewardPercent)
+	e.rules.Grade(hearing, &rows, findings, e.charter.Params.JobRewardPercent)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	sections[verdict.TotalsSection] = totals.Section()
 	if e.rules.Waits {
 		rows.Coverage.AddTo(sections)
-		sections[verdict.AwaySection] = sheet.awaySection(e.charter.Roster)
+		sections[verdict.AwaySection] = hearing.awaySection(e.charter.Roster)
 		sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
 		if sections[verdict.CopiesSection], err = e.copies(in.Prev); err != nil {
 			return nil, err

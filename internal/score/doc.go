@@ -2,7 +2,7 @@
 // each auditor is trusted, scores and reward shares. docs/scoring.md gives the
 // formulas.
 //
-// The flow is batches to a [Sheet], the sheet to rows ([Rules.Grade]), and rows
+// The flow is batches to a [Hearing], the hearing to rows ([Rules.Grade]), and rows
 // to a table ([Compute]). Everything is integer arithmetic on one goroutine, so
 // any processor gets the same root.
 package score

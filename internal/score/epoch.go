@@ -121,14 +121,14 @@ func (e *epoch) plan(ref mesh.CatalogRef) (*challenge.Plan, error) {
 	return e.plans[ref.Seq], nil
 }
 
-// sheet returns the epoch's results as its rules count them.
-func (e *epoch) sheet(slots int) (*Sheet, error) {
+// hearing returns the epoch's results as its rules count them.
+func (e *epoch) hearing(slots int) (*Hearing, error) {
 	if !e.rules.Waits {
-		return e.excusedSheet(slots)
+		return e.excusedHearing(slots)
 	}
-	sheet := e.newSheet(slots)
-	sheet.away = e.away
-	e.record(sheet, func(b *batch.Batch, r *Report) {
+	hearing := e.newHearing(slots)
+	hearing.away = e.away
+	e.record(hearing, func(b *batch.Batch, r *Report) {
 		if b.Catalog >= e.usual.Catalog.Ref().Seq {
 			return
 		}
@@ -136,24 +136,24 @@ func (e *epoch) sheet(slots int) (*Sheet, error) {
 		// Which reads that concerns must not depend on what they met.
 		r.Ignored = func(p mesh.ProviderID) bool { return e.usual.Catalog.ReleasedSince(p, b.Catalog) }
 		if r.Layout == nil {
-			r.Layout = sheet.layout
+			r.Layout = hearing.layout
 		}
 	})
-	return sheet, nil
+	return hearing, nil
 }
 
 func layoutOf(plan *challenge.Plan) Layout { return NewLayout(plan.Providers(), plan.RunsOf) }
 
-func (e *epoch) newSheet(slots int) *Sheet {
-	return e.rules.NewSheet(layoutOf(e.usual), len(e.charter.Roster), slots, int(e.charter.Params.ContestExtra))
+func (e *epoch) newHearing(slots int) *Hearing {
+	return e.rules.NewHearing(layoutOf(e.usual), len(e.charter.Roster), slots, int(e.charter.Params.ContestExtra))
 }
 
 // record enters every batch's results, once release has said in each report what
 // the archive's releases mean for it.
-func (e *epoch) record(sheet *Sheet, release func(*batch.Batch, *Report)) {
+func (e *epoch) record(hearing *Hearing, release func(*batch.Batch, *Report)) {
 	others := map[uint64]Layout{}
 	for seq, plan := range e.plans {
-		if layout := layoutOf(plan); !slices.Equal(layout, sheet.layout) {
+		if layout := layoutOf(plan); !slices.Equal(layout, hearing.layout) {
 			others[seq] = layout
 		}
 	}
@@ -171,9 +171,9 @@ func (e *epoch) record(sheet *Sheet, release func(*batch.Batch, *Report)) {
 			drafted = e.draft.testimony(seat, reports[seat])
 		}
 		if drafted != nil {
-			sheet.enter(seat, drafted)
+			hearing.enter(seat, drafted)
 		} else {
-			sheet.Record(seat, reports[seat])
+			hearing.Record(seat, reports[seat])
 		}
 	}
 }

@@ -31,7 +31,7 @@ type Rows struct {
 // Grade decides who passes, then trust, scores and reward shares, in that
 // order: trust depends on who passed, and never the other way round. There is
 // one finding for each provider's row.
-func (r Rules) Grade(s *Sheet, rows *Rows, findings []Finding, jobPercent uint64) {
+func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint64) {
 	conduct, reach := newConduct(r, s), newReach(s, rows.Providers)
 	all := s.scan(nil)
 	scored, surpluses := make([]bool, len(rows.Providers)), make([]surplus, len(rows.Providers))

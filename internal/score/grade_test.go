@@ -55,9 +55,9 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 			layouts[i] = NewLayout(providers, func(mesh.ProviderID) int { return r.IntN(5) })
 		}
 		n := 4 + r.IntN(1<<r.IntN(7))
-		sheet, counts := rules.NewSheet(layouts[0], n, slots, extra), make([][providers]slowCount, n)
+		hearing, counts := rules.NewHearing(layouts[0], n, slots, extra), make([][providers]slowCount, n)
 		for p := mesh.ProviderID(0); p < providers; p += 2 {
-			sheet.MayExcuse(p)
+			hearing.MayExcuse(p)
 		}
 		released := func(run, attempt int) bool { return !rules.Waits && (run+attempt)%3 == 0 }
 		ignored := func(p mesh.ProviderID) bool { return rules.Waits && p%3 == 0 }
@@ -72,7 +72,7 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 				reports[i].Catalog, reports[i].Layout, reports[i].Excused = seq, [2]Layout{1: layouts[1]}[seq], released
 				reports[i].Ignored = [2]func(mesh.ProviderID) bool{1: ignored}[seq]
 			}
-			sheet.Record(seat, reports)
+			hearing.Record(seat, reports)
 			for p := range mesh.ProviderID(providers) {
 				_, ours := layouts[0].Span(p)
 				first, theirs := layouts[seq].Span(p)
@@ -84,7 +84,7 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 			}
 		}
 		rows := freshRows(n, providers)
-		rules.Grade(sheet, rows, make([]Finding, providers), 20)
+		rules.Grade(hearing, rows, make([]Finding, providers), 20)
 		made := int64(n * slots * layouts[0].Total())
 		for p, got := range rows.Providers {
 			var seen []slowCount
@@ -98,12 +98,12 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 			if want := slowRow(rules, got, seen, rows.Auditors); got != want {
 				t.Fatalf("seed %d, provider %d:\n got %+v\nwant %+v", seed, p, got, want)
 			}
-			if counted := sheet.attended(mesh.ProviderID(p)); got.Runs > 0 && counted != attended {
+			if counted := hearing.attended(mesh.ProviderID(p)); got.Runs > 0 && counted != attended {
 				t.Fatalf("seed %d, provider %d: %d auditors attended, want %d", seed, p, counted, attended)
 			}
 		}
-		if sheet.made != uint64(made) {
-			t.Fatalf("seed %d: %d planned challenges were made, want %d", seed, sheet.made, made)
+		if hearing.made != uint64(made) {
+			t.Fatalf("seed %d: %d planned challenges were made, want %d", seed, hearing.made, made)
 		}
 		for _, a := range rows.Auditors {
 			if a.Weight < unit {

@@ -42,24 +42,24 @@ func judgeAtOnce(row *verdict.ProviderRow, found Finding, f int) {
 // 5 µs each. Slanderers or a wide outage can report millions.
 const examineAllUpTo = 20_000
 
-// excusedSheet records the epoch without the failures on placements that the archive
+// excusedHearing records the epoch without the failures on placements that the archive
 // has released since they were drawn.
-func (e *epoch) excusedSheet(slots int) (*Sheet, error) {
-	record := func(examine map[mesh.ProviderID]bool) *Sheet {
-		sheet := e.newSheet(slots)
+func (e *epoch) excusedHearing(slots int) (*Hearing, error) {
+	record := func(examine map[mesh.ProviderID]bool) *Hearing {
+		hearing := e.newHearing(slots)
 		for p := range mesh.ProviderID(e.usual.Providers()) {
 			if examine[p] || e.newest.RunsOf(p) == 0 {
-				sheet.MayExcuse(p)
+				hearing.MayExcuse(p)
 			}
 		}
-		e.record(sheet, func(b *batch.Batch, r *Report) { r.Excused = e.excuses(b) })
-		return sheet
+		e.record(hearing, func(b *batch.Batch, r *Report) { r.Excused = e.excuses(b) })
+		return hearing
 	}
-	sheet := record(nil)
-	if examine := e.toExamine(sheet); len(examine) > 0 {
-		sheet = record(examine)
+	hearing := record(nil)
+	if examine := e.toExamine(hearing); len(examine) > 0 {
+		hearing = record(examine)
 	}
-	return sheet, e.damage
+	return hearing, e.damage
 }
 
 // The urgency of examining a provider that has failures and released placements.
@@ -72,7 +72,7 @@ const (
 
 // toExamine returns the providers of as many urgencies, from the highest down,
 // as have examineAllUpTo failures or fewer between them.
-func (e *epoch) toExamine(s *Sheet) map[mesh.ProviderID]bool {
+func (e *epoch) toExamine(s *Hearing) map[mesh.ProviderID]bool {
 	oldest := slices.Min(slices.Collect(maps.Keys(e.plans)))
 	if oldest == e.header.After.Catalog.Seq {
 		return nil

@@ -45,16 +45,16 @@ func grade(rows *Rows, layout Layout, all []said) *Rows {
 }
 
 func gradeUnder(rules Rules, rows *Rows, layout Layout, all []said) *Rows {
-	sheet := rules.NewSheet(layout, len(all), slots, extra)
+	hearing := rules.NewHearing(layout, len(all), slots, extra)
 	for seat, s := range all {
-		sheet.Record(seat, reportsOf(s))
+		hearing.Record(seat, reportsOf(s))
 		rows.Auditors[seat].Doubt = verdict.NoDoubt
 	}
 	findings := make([]Finding, len(rows.Providers))
 	for p := range findings {
 		findings[p].IntactBytes = 1000
 	}
-	rules.Grade(sheet, rows, findings, 20)
+	rules.Grade(hearing, rows, findings, 20)
 	return rows
 }
 

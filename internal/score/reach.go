@@ -30,7 +30,7 @@ const (
 // do, few were, and those that the last verdict did not fail stand in. With no break, silence from every
 // provider is their outage, and nobody is cut off.
 type reach struct {
-	sheet             *Sheet
+	hearing           *Hearing
 	reached, expected providerSet
 
 	accused []int // by seat: of the providers that were reached
@@ -39,7 +39,7 @@ type reach struct {
 	accusers []uint64               // for each of failed in turn, a bit for each seat
 }
 
-// providerSet has some of a sheet's providers.
+// providerSet has some of a hearing's providers.
 type providerSet struct {
 	has  []bool // by ID
 	size int
@@ -48,8 +48,8 @@ type providerSet struct {
 func (s *providerSet) add(p int) { s.has[p], s.size = true, s.size+1 }
 
 // newReach takes the last verdict's rows.
-func newReach(s *Sheet, last []verdict.ProviderRow) *reach {
-	c, providers := &reach{sheet: s, accused: make([]int, s.seats)}, s.layout.Providers()
+func newReach(s *Hearing, last []verdict.ProviderRow) *reach {
+	c, providers := &reach{hearing: s, accused: make([]int, s.seats)}, s.layout.Providers()
 	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
 	for p := range min(len(last), providers) {
 		if s.layout[p+1] > s.layout[p] && !last[p].ProvenFailed() {
@@ -89,7 +89,7 @@ func (c *reach) dispute() (cutOff []int) {
 	}
 	for seat, accused := range c.accused {
 		// Nearly always there are too few silent runs, let alone providers.
-		deaf := tooMany(c.sheet.testimonies[seat].silent.count(), up.size, returnPercent) && tooMany(c.sheet.silentOnReturn(seat, up.has), up.size, returnPercent)
+		deaf := tooMany(c.hearing.testimonies[seat].silent.count(), up.size, returnPercent) && tooMany(c.hearing.silentOnReturn(seat, up.has), up.size, returnPercent)
 		if deaf || tooMany(accused, c.reached.size, cutOffPercent) {
 			cutOff = append(cutOff, seat)
 			discounted[seat/64] |= 1 << (seat % 64)

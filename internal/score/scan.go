@@ -53,10 +53,10 @@ func (t *testimony) unpack(cells *tile, index int) {
 	}
 }
 
-// A scanner reads some seats' cells from a sheet, provider by provider, and holds
+// A scanner reads some seats' cells from a hearing, provider by provider, and holds
 // one block of tiles of each seat at a time.
 type scanner struct {
-	*Sheet
+	*Hearing
 	chosen    []int
 	block     [blockTiles][]tile // by place in chosen, as are marks
 	marks     []mark
@@ -68,8 +68,8 @@ type scanner struct {
 }
 
 // scan returns a scanner of the seats that keep accepts, or of all if it is nil.
-func (s *Sheet) scan(keep func(seat int) bool) *scanner {
-	c := &scanner{Sheet: s, unpacked: -1, quiet: map[int]summary{}, summarizer: newSummarizer(s.seats)}
+func (s *Hearing) scan(keep func(seat int) bool) *scanner {
+	c := &scanner{Hearing: s, unpacked: -1, quiet: map[int]summary{}, summarizer: newSummarizer(s.seats)}
 	for seat := range s.seats {
 		if keep == nil || keep(seat) {
 			c.chosen = append(c.chosen, seat)

@@ -70,7 +70,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	usual, groups := t.series.Next(r.Catalog, r.Results)
 	plan := c.translation(r)
 	for _, g := range groups {
-		runs := plan.onSheet(g.Runs)
+		runs := plan.onHearing(g.Runs)
 		if g.Result.End.Failed() && g.Result.Passes == 0 && t.inContest != nil {
 			// A run that failed an extra challenge goes on with the planned ones, for rule 2.
 			for _, w := range runs {

@@ -5,34 +5,34 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A translation matches each provider's runs in a report with its runs on the sheet.
+// A translation matches each provider's runs in a report with its runs on the hearing.
 type translation struct {
 	runs int // in the report's plan
-	// By the report's run, with -1 for none, and by the sheet's. Both are nil if
+	// By the report's run, with -1 for none, and by the hearing's. Both are nil if
 	// the layouts are the same.
-	toSheet, toReport []int32
-	lacking           []batch.Word // the sheet's runs that the report's plan does not have
-	moved, rest       []batch.Word // scratch
+	toHearing, toReport []int32
+	lacking             []batch.Word // the hearing's runs that the report's plan does not have
+	moved, rest         []batch.Word // scratch
 }
 
-func newTranslation(r *Report, sheet Layout) *translation {
+func newTranslation(r *Report, hearing Layout) *translation {
 	report := r.Layout
 	if report == nil {
-		return &translation{runs: sheet.Total()}
+		return &translation{runs: hearing.Total()}
 	}
-	t := &translation{runs: report.Total(), toSheet: make([]int32, report.Total()), toReport: make([]int32, sheet.Total())}
-	for run := range t.toSheet {
-		t.toSheet[run] = -1
+	t := &translation{runs: report.Total(), toHearing: make([]int32, report.Total()), toReport: make([]int32, hearing.Total())}
+	for run := range t.toHearing {
+		t.toHearing[run] = -1
 	}
-	for p := range mesh.ProviderID(sheet.Providers()) {
+	for p := range mesh.ProviderID(hearing.Providers()) {
 		from, theirs := report.Span(p)
 		if r.Ignored != nil && r.Ignored(p) {
 			theirs = 0
 		}
-		first, ours := sheet.Span(p)
+		first, ours := hearing.Span(p)
 		for k := range ours {
 			if k < theirs {
-				t.toSheet[from+k], t.toReport[first+k] = int32(first+k), int32(from+k)
+				t.toHearing[from+k], t.toReport[first+k] = int32(first+k), int32(from+k)
 			} else {
 				t.lacking = appendRun(t.lacking, first+k)
 			}
@@ -49,22 +49,22 @@ func appendRun(words []batch.Word, run int) []batch.Word {
 	return words
 }
 
-// onSheet returns where a report's runs are on the sheet. It may change its
+// onHearing returns where a report's runs are on the hearing. It may change its
 // argument, and the result is valid until the next call.
-func (t *translation) onSheet(words []batch.Word) []batch.Word {
+func (t *translation) onHearing(words []batch.Word) []batch.Word {
 	for len(words) > 0 && words[len(words)-1].Index*tileRuns >= t.runs {
 		words = words[:len(words)-1]
 	}
 	if last := len(words) - 1; last >= 0 && words[last].Index == t.runs/tileRuns {
 		words[last].Bits &= 1<<(t.runs%tileRuns) - 1
 	}
-	if t.toSheet == nil {
+	if t.toHearing == nil {
 		return words
 	}
 	t.moved = t.moved[:0]
 	for _, w := range words {
 		for run := range w.All() {
-			if at := t.toSheet[run]; at >= 0 {
+			if at := t.toHearing[run]; at >= 0 {
 				t.moved = appendRun(t.moved, int(at))
 			}
 		}
@@ -72,13 +72,13 @@ func (t *translation) onSheet(words []batch.Word) []batch.Word {
 	return t.moved
 }
 
-// from is onSheet for all of a report's runs from first on.
+// from is onHearing for all of a report's runs from first on.
 func (t *translation) from(first int) []batch.Word {
 	t.rest = t.rest[:0]
 	for run := first; run < t.runs; run += tileRuns - run%tileRuns {
 		t.rest = append(t.rest, batch.Word{Index: run / tileRuns, Bits: ^uint64(0) << (run % tileRuns)})
 	}
-	return t.onSheet(t.rest)
+	return t.onHearing(t.rest)
 }
 
 // lacked returns a copy of lacking, which is valid until the next call of it or of from.
@@ -87,7 +87,7 @@ func (t *translation) lacked() []batch.Word {
 	return t.rest
 }
 
-// inReport returns the report's position for a run that onSheet gave.
+// inReport returns the report's position for a run that onHearing gave.
 func (t *translation) inReport(run int) int {
 	if t.toReport != nil {
 		return int(t.toReport[run])

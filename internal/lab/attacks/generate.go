@@ -94,13 +94,13 @@ func (t *trial) play() {
 	for p := range t.cohortOf {
 		t.challenge(p)
 	}
-	sheet := t.rules.NewSheet(t.layout, auditors, slots, int(t.params.ContestExtra))
+	hearing := t.rules.NewHearing(t.layout, auditors, slots, int(t.params.ContestExtra))
 	for seat := range auditors {
 		if t.rows.Auditors[seat].Doubt = verdict.NoDoubt; t.reports(seat) {
-			sheet.Record(seat, t.write(seat))
+			hearing.Record(seat, t.write(seat))
 		}
 	}
-	t.rules.Grade(sheet, &t.rows, t.findings, t.params.JobRewardPercent)
+	t.rules.Grade(hearing, &t.rows, t.findings, t.params.JobRewardPercent)
 }
 
 // challenge fills in the masks of provider p, and plays its contest.

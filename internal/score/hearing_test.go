@@ -10,7 +10,7 @@ import (
 
 // The reports follow two plans, have any number of runs, and some that others
 // rely on are missing. The reference reads them one run at a time.
-func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
+func TestTheHearingHoldsWhatASeriesReads(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 3))
 		var layouts [2]Layout
@@ -18,7 +18,7 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 			layouts[i] = NewLayout(60+r.IntN(9), func(mesh.ProviderID) int { return r.IntN(6) })
 		}
 		own, providers := layouts[0], layouts[0].Providers()
-		sheet, want := versions[1].NewSheet(own, 5, slots, extra), make([]said, 5)
+		hearing, want := versions[1].NewHearing(own, 5, slots, extra), make([]said, 5)
 		for seat := range want {
 			var reports []Report
 			var written, read batch.Series
@@ -40,7 +40,7 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 					copy(want[seat][slot][own[p]:own[p+1]], results[from:from+theirs])
 				}
 			}
-			sheet.Record(seat, reports)
+			hearing.Record(seat, reports)
 		}
 		for seat, s := range want {
 			var work uint64
@@ -48,11 +48,11 @@ func TestTheSheetHoldsWhatASeriesReads(t *testing.T) {
 				tally, _ := slowTally(s, run, 1)
 				work += uint64(min(tally.Challenges+slots*tally.Failures, slots))
 			}
-			if sheet.work[seat] != work {
-				t.Fatalf("seed %d, seat %d: the work is %d, want %d", seed, seat, sheet.work[seat], work)
+			if hearing.work[seat] != work {
+				t.Fatalf("seed %d, seat %d: the work is %d, want %d", seed, seat, hearing.work[seat], work)
 			}
 		}
-		all := sheet.scan(nil)
+		all := hearing.scan(nil)
 		for p := range mesh.ProviderID(providers) {
 			first, count := own.Span(p)
 			for seat, m := range all.read(first, count) {

@@ -41,7 +41,7 @@ type Report struct {
 	Slot    mesh.Slot
 	Catalog uint64 // the version that its batch names
 	Results *batch.Results
-	// Layout is the plan that Results follows, or nil for the sheet's own. It is the
+	// Layout is the plan that Results follows, or nil for the hearing's own. It is the
 	// same for all reports with the same Catalog.
 	Layout Layout
 	// Ignored, if not nil, names providers for which neither passes nor failures
@@ -49,15 +49,15 @@ type Report struct {
 	Ignored func(mesh.ProviderID) bool
 	// Excused, if not nil, reports whether a failure is not to be held against
 	// the provider, as rules 1 and 2 allow. Its run is a position in Results. It is asked only about
-	// providers that Sheet.MayExcuse has named.
+	// providers that Hearing.MayExcuse has named.
 	Excused func(run, attempt int) bool
 }
 
 // column counts, over all auditors, special failures of the run at one position.
 type column struct{ badData, inContest uint16 }
 
-// Sheet is an epoch's reports, as a testimony for each auditor and some sums over them.
-type Sheet struct {
+// Hearing is an epoch's reports, as a testimony for each auditor and some sums over them.
+type Hearing struct {
 	recorder
 	attendance
 	seats     int
@@ -71,10 +71,10 @@ type Sheet struct {
 	work        []uint64 // planned challenges that it made, or that a failure made needless
 }
 
-// NewSheet returns an empty sheet for a roster of seats. A run counts for at
+// NewHearing returns an empty hearing for a roster of seats. A run counts for at
 // most slots + extra passes.
-func (r Rules) NewSheet(layout Layout, seats, slots, extra int) *Sheet {
-	s := &Sheet{
+func (r Rules) NewHearing(layout Layout, seats, slots, extra int) *Hearing {
+	s := &Hearing{
 		recorder: r.newRecorder(layout, slots), attendance: attendance{absent: make([]int32, layout.Providers())},
 		seats: seats, maxPasses: min(slots+extra, batch.MaxPasses), columns: make([]column, layout.Total()),
 		testimonies: slices.Repeat([]*testimony{{}}, seats), work: make([]uint64, seats),
@@ -84,7 +84,7 @@ func (r Rules) NewSheet(layout Layout, seats, slots, extra int) *Sheet {
 }
 
 // MayExcuse names a provider, before any Record, whose failures may be excused.
-func (s *Sheet) MayExcuse(p mesh.ProviderID) {
+func (s *Hearing) MayExcuse(p mesh.ProviderID) {
 	first, count := s.layout.Span(p)
 	for run := first; run < first+count; run++ {
 		s.excusable.set(s.tiles, batch.Word{Index: run / tileRuns, Bits: 1 << (run % tileRuns)})
@@ -93,8 +93,8 @@ func (s *Sheet) MayExcuse(p mesh.ProviderID) {
 
 // Record enters all of one seat's reports, which are for rising slots. It is
 // called at most once a seat. Nothing after a run's first failure counts, nor
-// do runs that the sheet's layout lacks.
-func (s *Sheet) Record(seat int, reports []Report) {
+// do runs that the hearing's layout lacks.
+func (s *Hearing) Record(seat int, reports []Report) {
 	s.series.Reset()
 	t := new(s.blank(seat))
 	t.series = s.series
@@ -106,7 +106,7 @@ func (s *Sheet) Record(seat int, reports []Report) {
 }
 
 // enter is Record for reports that are added up already. It does not change t.
-func (s *Sheet) enter(seat int, t *testimony) {
+func (s *Hearing) enter(seat int, t *testimony) {
 	if t.reports == 0 {
 		return
 	}
