@@ -14,6 +14,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [link](link.md): A challenge counts only if the link to peers was proven around it, whatever it met.
 - [peers-before-providers](peers-before-providers.md): Widespread silence on the return from a break is only disputed.
 - [leaving-with-held-pay](leaving-with-held-pay.md): The last reports settle the held pay of a provider that is retired or emptied.
+- [late-auditors](late-auditors.md): Clients get only the processor time that auditing can spare. A stall that looked like a clock jump.
 - [load](load.md): At most three reads a run in a slot, and contests over the whole epoch.
 - [own-trouble](own-trouble.md): An auditor that may be deaf reports "not asked", and blames nobody. *Superseded by [link](link.md).*
 - [roll-call](roll-call.md): Unusual silence stands only if a quorum answers a call. Hearing peers is not enough. *Superseded by [link](link.md).*

@@ -42,7 +42,7 @@ needs a history that a checkout may lack. The folders take 1 MB.
 | An auditor whose newest verdict was damaged, and which then skipped that epoch, served it damaged until its next start. | `machines.yaml`: `valid-files`. |
 
 One finding stands. A stranger's flood of two auditors in four, on the same five cores, kept them waiting past the link's tolerance of 150 ms. In two of four
-flooded epochs about half of the passes were then unverified, so their pay waited. No standing was wrong. It was not tried with the default tolerance of 1 s.
+flooded epochs about half of the passes were then unverified, so their pay waited. No standing was wrong. [Late auditors](late-auditors.md) has the repair.
 The rule excused that until the auditor came to shed a flood, and is strict again.
 
 ## Wrong guesses
@@ -64,4 +64,4 @@ clock jumps of 30 days. No rule broke in 22. **Two broke one rule each, and both
 | `datagrams.yaml` | `intact-items-pass`, in 2 of 59 | A provider that drops 30% at random, and fails for it, had one intact copy marked lost. By the times in their logs, three of the four auditors each met three silences in a row on that copy. Each reads every copy about 7 times an epoch here, so chance can do that. Promise 6 does not cover this provider, and the cost is a needless repair. |
 | `machines.yaml` | `reachable-are-judged`, in 20 of 330 | Three clocks of nine jumped, which left exactly the six auditors that a link needs. Some of those six then reported two slots as not asked, so that epoch's passes were unverified and their pay waited. No standing was wrong. |
 
-A second run of `machines.yaml` broke the same rule at the same jump, in 34 of 330. In both, auditor 8 was the first of the six to lose reads. We did not find whether its machine stalled.
+A second run of `machines.yaml` broke the same rule at the same jump, in 34 of 330. In both, auditor 8 was the first of the six to lose reads. [Its machine had stalled](late-auditors.md#a-stall-that-looked-like-a-clock-jump).
