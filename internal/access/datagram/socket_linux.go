@@ -1,8 +1,11 @@
 package datagram
 
 import (
+	"encoding/binary"
 	"errors"
+	"net/netip"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,4 +38,28 @@ func replyControl(control []byte) []byte {
 		clear(info[:4])
 	}
 	return control
+}
+
+// The next two never wait, so they do not tell Go's scheduler of their calls. That
+// would wake its monitor thread, which then looks in every 20 µs until the burst is over.
+
+// sendAtOnce sends a datagram, or loses it.
+func sendAtOnce(fd int, datagram []byte, to netip.AddrPort) {
+	var address [unix.SizeofSockaddrInet6]byte // the family, the port, and then the host
+	family, length := uint16(unix.AF_INET6), len(address)
+	if to.Addr().Is4() {
+		family, length, *(*[4]byte)(address[4:]) = unix.AF_INET, unix.SizeofSockaddrInet4, to.Addr().As4()
+	} else {
+		*(*[16]byte)(address[8:]) = to.Addr().As16()
+	}
+	binary.NativeEndian.PutUint16(address[:], family)
+	binary.BigEndian.PutUint16(address[2:], to.Port())
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)), 0,
+		uintptr(unsafe.Pointer(&address)), uintptr(length))
+}
+
+// receiveAtOnce reads a datagram, if one has arrived.
+func receiveAtOnce(fd int, into []byte) (length int, ok bool) {
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&into[0])), uintptr(len(into)), 0, 0, 0)
+	return int(n), errno == 0
 }

@@ -47,7 +47,7 @@ func (s *system) Send(to netip.AddrPort, datagram []byte) error {
 			return err
 		}
 	}
-	_ = unix.Sendto(family.pick(), datagram, 0, family.address(to))
+	sendAtOnce(family.pick(), datagram, to)
 	return nil
 }
 
@@ -55,8 +55,8 @@ func (s *system) Receive(take func([]byte)) {
 	for f := range s.families {
 		for _, fd := range s.families[f].fds {
 			for range maxPerPoll {
-				n, err := unix.Read(fd, s.in)
-				if err != nil {
+				n, ok := receiveAtOnce(fd, s.in)
+				if !ok {
 					break
 				}
 				take(s.in[:n])
@@ -75,8 +75,6 @@ func (s *system) Close() {
 type sockets struct {
 	fds  []int
 	next int
-	v4   unix.SockaddrInet4
-	v6   unix.SockaddrInet6
 }
 
 // open makes as many sockets at source as give socketBuffer between them.
@@ -97,7 +95,7 @@ func (s *sockets) open(source netip.Addr) error {
 			err = unix.SetNonblock(fd, true)
 		}
 		if err == nil {
-			err = unix.Bind(fd, s.address(netip.AddrPortFrom(source, 0)))
+			err = unix.Bind(fd, systemAddress(netip.AddrPortFrom(source, 0)))
 		}
 		if err != nil {
 			s.close()
@@ -124,12 +122,9 @@ func (s *sockets) pick() int {
 	return s.fds[s.next]
 }
 
-// address returns at in the system's form, which is good until the next call.
-func (s *sockets) address(at netip.AddrPort) unix.Sockaddr {
+func systemAddress(at netip.AddrPort) unix.Sockaddr {
 	if at.Addr().Is4() {
-		s.v4.Addr, s.v4.Port = at.Addr().As4(), int(at.Port())
-		return &s.v4
+		return &unix.SockaddrInet4{Addr: at.Addr().As4(), Port: int(at.Port())}
 	}
-	s.v6.Addr, s.v6.Port = at.Addr().As16(), int(at.Port())
-	return &s.v6
+	return &unix.SockaddrInet6{Addr: at.Addr().As16(), Port: int(at.Port())}
 }
