@@ -1,8 +1,11 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -22,11 +25,13 @@ func listen(t *testing.T, address string) (*net.TCPListener, netip.AddrPort) {
 	return l, l.Addr().(*net.TCPAddr).AddrPort()
 }
 
-func TestSocketsCarryBytesAndEndWithAReset(t *testing.T) {
+func TestSocketsCarryBytesAndEndWithAReset(t *testing.T) { eachPoller(t, carryBytes) }
+
+func carryBytes(ctx context.Context, t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			l, target := listen(t, address)
-			ours, err := Connect(t.Context(), target)
+			ours, err := Connect(ctx, target)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -54,7 +59,9 @@ func TestSocketsCarryBytesAndEndWithAReset(t *testing.T) {
 	}
 }
 
-func TestAHandshakeEndsByDeadlineCancellationOrRefusal(t *testing.T) {
+func TestAHandshakeEndsByDeadlineCancellationOrRefusal(t *testing.T) { eachPoller(t, endHandshakes) }
+
+func endHandshakes(ctx context.Context, t *testing.T) {
 	l, target := listen(t, "127.0.0.1:0")
 	raw, _ := l.SyscallConn()
 	_ = raw.Control(func(fd uintptr) { _ = unix.Listen(int(fd), 0) })
@@ -65,16 +72,59 @@ func TestAHandshakeEndsByDeadlineCancellationOrRefusal(t *testing.T) {
 		}
 		defer conn.Close()
 	}
-	if _, err := connect(t.Context(), netip.AddrPort{}, target, time.Now().Add(20*time.Millisecond)); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := connect(ctx, netip.AddrPort{}, target, time.Now().Add(20*time.Millisecond)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a deadline gave %v", err)
 	}
-	ctx, cancel := context.WithCancel(t.Context())
+	short, cancel := context.WithCancel(ctx)
 	time.AfterFunc(20*time.Millisecond, cancel)
-	if _, err := Connect(ctx, target); !errors.Is(err, context.Canceled) {
+	if _, err := Connect(short, target); !errors.Is(err, context.Canceled) {
 		t.Errorf("cancelling gave %v", err)
 	}
 	l.Close()
-	if _, err := Connect(t.Context(), target); !errors.Is(err, syscall.ECONNREFUSED) {
+	if _, err := Connect(ctx, target); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("a closed port gave %v", err)
 	}
+}
+
+// look keeps a Poller looking until the test ends, and returns a context that is attached to it.
+func look(t *testing.T) context.Context {
+	p, done := new(Poller), make(chan struct{})
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			p.Look(time.Now())
+		}
+		close(done)
+	}()
+	t.Cleanup(func() { <-done })
+	return p.Attach(t.Context())
+}
+
+// eachPoller runs a test on Go's poller and on a Poller.
+func eachPoller(t *testing.T, test func(context.Context, *testing.T)) {
+	t.Run("Go's", func(t *testing.T) { test(t.Context(), t) })
+	t.Run("Poller", func(t *testing.T) { test(look(t), t) })
+}
+
+func TestMoreThanASocketHoldsCrossesEachWayAndThenTheEnd(t *testing.T) {
+	eachPoller(t, func(ctx context.Context, t *testing.T) {
+		l, target := listen(t, "127.0.0.1:0")
+		ours, err := Connect(ctx, target)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer ours.Close()
+		sent := make([]byte, 16<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+		go func() {
+			if theirs, err := l.Accept(); err == nil {
+				all, _ := io.ReadAll(io.LimitReader(theirs, int64(len(sent))))
+				_, _ = theirs.Write(all)
+				_ = theirs.Close()
+			}
+		}()
+		_, wrote := ours.Write(sent)
+		if got, err := io.ReadAll(ours); wrote != nil || err != nil || !bytes.Equal(got, sent) {
+			t.Errorf("%d bytes came back: %v, %v", len(got), wrote, err)
+		}
+	})
 }

@@ -50,7 +50,9 @@ type Router struct {
 	suspicion *suspicion
 	datagrams *datagram.Reader[flight]
 	kept      *fetch.Pool
-	daemons   []daemon // by provider
+	poller    fetch.Poller // of the connections that take the place of datagrams
+	connected int          // reads under way over connections
+	daemons   []daemon     // by provider
 	greeting  greeting
 	polled    time.Time
 	timer     *time.Timer
@@ -110,7 +112,7 @@ func (r *Router) Learn(rows []verdict.ProviderRow) {
 
 // Begin starts reads. A recheck is always ordinary, since it asks whether clients can have a copy.
 func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
-	now := time.Now()
+	now, polled := time.Now(), r.poller.Attach(ctx)
 	for i := range reads {
 		read, way := &reads[i], always
 		if read.Kind != audit.Recheck && int(read.Provider) < len(r.daemons) {
@@ -123,12 +125,12 @@ func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 			r.stats.spared.Add(1)
 			r.leave(func(tell answer) { tell(id, mesh.NotAsked, nil) })
 		} else if way == sample && read.Kind.Challenge() {
-			r.sample(ctx, *read, d)
+			r.sample(polled, *read, d)
 		} else if r.takes(d, read) {
 			r.stats.datagram.Add(1)
 			r.send(ctx, now, r.prepare(now, read, d), d)
 		} else {
-			r.connect(ctx, *read, d.place.Secure, nil)
+			r.connect(polled, *read, d.place.Secure, nil)
 		}
 	}
 }
@@ -160,13 +162,14 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 		fetcher, count = fetcher.Keeping(r.kept), &r.stats.kept
 	}
 	count.Add(1)
+	r.connected++
 	r.workers.Go(func() {
 		data, outcome, err := fetcher.Challenge(ctx, source(read.View, read.Provider), read.Item, read.Size, read.Offset, read.Length)
 		if err != nil {
 			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
 		}
 		r.leave(func(tell answer) {
-			if settle == nil || settle(outcome) {
+			if r.connected--; settle == nil || settle(outcome) {
 				tell(read.ID, outcome, data)
 			}
 		})
@@ -183,17 +186,33 @@ func (r *Router) leave(work func(answer)) {
 	r.done = append(r.done, work)
 }
 
-// leastPollGap keeps a Runner that is catching up from polling after every few reads.
-const leastPollGap = time.Millisecond
+const (
+	// leastPollGap keeps a Runner that is catching up from polling after every few reads.
+	leastPollGap = time.Millisecond
+	// longestLookGap bounds what the poller adds to each round trip of a connection.
+	longestLookGap = 30 * time.Millisecond
+)
+
+// sleep reports whether the time passed before ctx ended.
+func (r *Router) sleep(ctx context.Context, d time.Duration) bool {
+	r.timer.Reset(d)
+	select {
+	case <-r.timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
 // Wait sleeps, and then hands over the outcomes that have arrived. Waking for each
 // would cost more than the read.
 func (r *Router) Wait(ctx context.Context, d time.Duration, tell answer) {
 	if d > 0 {
-		r.timer.Reset(d)
-		select {
-		case <-r.timer.C:
-		case <-ctx.Done():
+		end := time.Now().Add(d)
+		for r.suspicion.cheap && r.connected > 0 && time.Until(end) > longestLookGap && r.sleep(ctx, longestLookGap) {
+			r.poller.Look(time.Now())
+		}
+		if !r.sleep(ctx, time.Until(end)) {
 			return
 		}
 	} else if runtime.Gosched(); time.Since(r.polled) < leastPollGap { // peers' messages must not queue behind challenges
@@ -201,6 +220,7 @@ func (r *Router) Wait(ctx context.Context, d time.Duration, tell answer) {
 	}
 	now := time.Now()
 	r.polled = now
+	r.poller.Look(now)
 	r.datagrams.Poll(now, func(read *datagram.Read[flight], event datagram.Event, data []byte) {
 		r.hearDatagram(ctx, now, read, event, data, tell)
 	})
