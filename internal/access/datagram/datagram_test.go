@@ -262,7 +262,7 @@ func FuzzDatagramsDecodeExactlyAndProveNoOtherBytes(f *testing.F) {
 	f.Add((&answer{kind: kindPiece, offset: firstPiece, piece: proof[firstPiece:]}).append(nil), (&answer{kind: kindPiece, piece: proof[:firstPiece]}).append(nil))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := NewReader[int](nil)
-		r.byTag[0] = &Read[int]{Peer: new(Peer), Item: s.id, Size: s.item.Size, Chunk: 700, renewed: true}
+		r.seats = []seat[int]{{read: &Read[int]{Peer: new(Peer), Item: s.id, Size: s.item.Size, Chunk: 700, renewed: true}}}
 		for _, b := range [][]byte{first, second} {
 			req, isRequest := parseRequest(b)
 			a, isAnswer := parseAnswer(b)

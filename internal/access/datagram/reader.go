@@ -93,10 +93,17 @@ type Read[T any] struct {
 	proof    *[content.MaxChunkProof]byte
 }
 
-// timer is kept apart from its read, so that looking through thousands touches none.
-type timer[T any] struct {
+// A tag's low seatBits are its read's seat, and the other 44 are random.
+const (
+	seatBits = 20
+	seatMask = 1<<seatBits - 1
+)
+
+// seat holds a read until it ends. One that was resent keeps it until its deadline, in case of
+// surplus proofs. Its timer is kept here, so that looking through thousands touches no read.
+type seat[T any] struct {
 	due  time.Duration // from Reader.origin
-	read *Read[T]
+	read *Read[T]      // nil if the seat is free
 }
 
 // Reader makes many reads at once on its caller's goroutine, with no timer or
@@ -104,9 +111,9 @@ type timer[T any] struct {
 type Reader[T any] struct {
 	network Network
 	tags    *mathrand.ChaCha8
-	byTag   map[uint64]*Read[T]
-	resent  map[uint64]*Peer // by tag, for reads that have ended after a resend, until their deadlines
-	timers  []timer[T]       // of open reads, and of those that ended before their timer was due
+	seats   []seat[T]
+	free    []int
+	open    int
 	origin  time.Time
 	spare   []*[content.MaxChunkProof]byte
 	out     []byte
@@ -123,41 +130,56 @@ func NewReader[T any](sources []netip.Addr) *Reader[T] { return NewReaderOn[T](n
 func NewReaderOn[T any](network Network) *Reader[T] {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
-	return &Reader[T]{network: network, origin: time.Now(), tags: mathrand.NewChaCha8(seed), byTag: map[uint64]*Read[T]{}, resent: map[uint64]*Peer{}}
+	return &Reader[T]{network: network, origin: time.Now(), tags: mathrand.NewChaCha8(seed)}
 }
 
 // Close closes the network. Open reads get no further event.
 func (r *Reader[T]) Close() { r.network.Close() }
 
 // Open returns the number of reads that have not ended.
-func (r *Reader[T]) Open() int { return len(r.byTag) }
+func (r *Reader[T]) Open() int { return r.open }
 
-// Begin sends a read. It fails only if this machine has no socket to send it from.
+// Begin sends a read. It fails only if this machine has no socket to send it from. At most
+// a million may be open. The Reader keeps no read that has ended without a resend.
 func (r *Reader[T]) Begin(now time.Time, read *Read[T]) error {
-	read.to, read.tag, read.deadline = read.Peer.Addr, r.tags.Uint64(), now.Add(read.Patience)
+	if len(r.free) == 0 {
+		r.free, r.seats = append(r.free, len(r.seats)), append(r.seats, seat[T]{})
+	}
+	at := r.free[len(r.free)-1]
+	read.to, read.tag, read.deadline = read.Peer.Addr, r.tags.Uint64()<<seatBits|uint64(at), now.Add(read.Patience)
 	read.Peer.narrow = max(read.Peer.narrow-1, 0)
 	if err := r.send(read); err != nil {
 		return err
 	}
-	r.byTag[read.tag] = read
-	r.timers = append(r.timers, timer[T]{read.turnEnd(now).Sub(r.origin), read})
+	r.seats[at], r.free, r.open = seat[T]{read.turnEnd(now).Sub(r.origin), read}, r.free[:len(r.free)-1], r.open+1
 	return nil
 }
+
+// find returns the read that has a tag and a seat, or nil.
+func (r *Reader[T]) find(tag uint64) *Read[T] {
+	if at := int(tag & seatMask); at < len(r.seats) && r.seats[at].read != nil && r.seats[at].read.tag == tag {
+		return r.seats[at].read
+	}
+	return nil
+}
+
+func (r *Reader[T]) vacate(at int) { r.seats[at].read, r.free = nil, append(r.free, at) }
 
 func (read *Read[T]) turnEnd(now time.Time) time.Time {
 	return now.Add(min(read.Patience/Turns, read.deadline.Sub(now)))
 }
 
-// End stops a read, unless it has ended, with no event.
+// End stops a read, if it has begun and not ended, with no event.
 func (r *Reader[T]) End(read *Read[T]) {
+	if read.ended || r.find(read.tag) != read {
+		return
+	}
 	if read.proof != nil {
 		r.spare = append(r.spare, read.proof)
 	}
-	if !read.ended && read.Resent > 0 {
-		r.resent[read.tag] = read.Peer
+	if read.ended, read.proof, r.open = true, nil, r.open-1; read.Resent == 0 {
+		r.vacate(int(read.tag & seatMask))
 	}
-	read.ended, read.proof = true, nil
-	delete(r.byTag, read.tag)
 }
 
 func (r *Reader[T]) send(read *Read[T]) error {
@@ -178,26 +200,22 @@ func (r *Reader[T]) Poll(now time.Time, tell func(read *Read[T], event Event, da
 		r.Received += uint64(len(b))
 		r.take(b, tell)
 	})
-	left, elapsed := r.timers[:0], now.Sub(r.origin)
-	for _, t := range r.timers {
-		if t.due <= elapsed {
-			if r.ring(now, t.read, tell); t.read.ended && (t.read.Resent == 0 || !now.Before(t.read.deadline)) {
-				delete(r.resent, t.read.tag)
-				continue
-			}
-			t.due = t.read.turnEnd(now).Sub(r.origin)
+	elapsed := now.Sub(r.origin)
+	for at := range r.seats {
+		s := &r.seats[at]
+		if s.read == nil || s.due > elapsed {
+			continue
 		}
-		left = append(left, t)
+		if s.due = s.read.turnEnd(now).Sub(r.origin); !s.read.ended {
+			r.ring(now, s.read, tell)
+		} else if !now.Before(s.read.deadline) {
+			r.vacate(at)
+		}
 	}
-	clear(r.timers[len(left):])
-	r.timers = left
 }
 
 // ring ends a read's turn.
 func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event, []byte)) {
-	if read.ended {
-		return
-	}
 	// A long datagram may be what went missing.
 	if read.turn++; read.turn == 1 && content.ChunkProofSize(read.Size, read.Chunk) > firstPiece {
 		read.Peer.narrow = narrowReads
@@ -221,10 +239,12 @@ func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event
 // take acts on one datagram. Its sender is not checked: only the daemon knows the tag.
 func (r *Reader[T]) take(b []byte, tell func(*Read[T], Event, []byte)) {
 	a, ok := parseAnswer(b)
-	read := r.byTag[a.tag]
+	read := r.find(a.tag)
 	if !ok || read == nil {
-		if peer := r.resent[a.tag]; ok && peer != nil && a.kind == kindPiece && a.offset == 0 {
-			peer.Surplus++
+		return
+	} else if read.ended {
+		if a.kind == kindPiece && a.offset == 0 {
+			read.Peer.Surplus++
 		}
 		return
 	}

@@ -42,7 +42,7 @@ const (
 
 // request asks for the proof of one chunk.
 type request struct {
-	// tag is random. It names the read, and shows that an answer is from its recipient.
+	// tag cannot be guessed. It names the read, and shows that an answer is from its recipient.
 	tag uint64
 	// cookie is the daemon's last, and shows that the sender can hear at its address.
 	cookie uint64

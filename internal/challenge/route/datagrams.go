@@ -82,6 +82,24 @@ func (r *Router) daemon(read *audit.Read) *daemon {
 	return d
 }
 
+// warm loads what some reads need of their daemons. Each has it at a random place
+// in memory, and in loops of their own the loads overlap.
+func (r *Router) warm(reads []audit.Read) {
+	for i := range reads {
+		if read := &reads[i]; int(read.Provider) < len(r.daemons) {
+			d := &r.daemons[read.Provider]
+			r.warmed += len(d.url) + d.debt.work + int(d.doubted) + len(read.View.Catalog.Providers()[read.Provider].URL) + r.runs(read.Provider)
+		}
+	}
+	for i := range reads {
+		if p := reads[i].Provider; int(p) < len(r.daemons) && r.daemons[p].peer != nil {
+			if peer := r.daemons[p].peer; len(peer.Base) > 0 {
+				r.warmed += int(peer.Base[0]) + peer.Surplus
+			}
+		}
+	}
+}
+
 // takes reports whether a read should be sent as a datagram, which carries exactly one chunk.
 func (r *Router) takes(d *daemon, read *audit.Read) bool {
 	return d.peer != nil && d.doubted != r.suspicion.plan.Epoch && (r.expects(d) || !r.detours(d)) &&
@@ -90,7 +108,13 @@ func (r *Router) takes(d *daemon, read *audit.Read) bool {
 
 // prepare returns a read's exchange, with the aid that it may have.
 func (r *Router) prepare(now time.Time, read *audit.Read, d *daemon) *datagram.Read[flight] {
-	exchange := &datagram.Read[flight]{
+	var exchange *datagram.Read[flight]
+	if last := len(r.spare) - 1; last >= 0 {
+		exchange, r.spare = r.spare[last], r.spare[:last]
+	} else {
+		exchange = new(datagram.Read[flight])
+	}
+	*exchange = datagram.Read[flight]{
 		Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize, Resends: earlyTurns, UnheardAfter: earlyTurns,
 		Note: flight{Read: *read, deadline: now.Add(read.Patience), mayConnect: true},
 	}
@@ -184,7 +208,9 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 		return
 	}
 	r.settle(now, exchange, outcome, false)
-	tell(f.ID, outcome, data)
+	if tell(f.ID, outcome, data); f.hangUp == nil && exchange.Resent == 0 {
+		*f, r.spare = flight{}, append(r.spare, exchange)
+	}
 }
 
 // speaksFor reports whether a refusal by datagram is as good as one over a

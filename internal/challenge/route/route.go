@@ -50,9 +50,11 @@ type Router struct {
 	suspicion *suspicion
 	datagrams *datagram.Reader[flight]
 	kept      *fetch.Pool
-	poller    fetch.Poller // of the connections that take the place of datagrams
-	connected int          // reads under way over connections
-	daemons   []daemon     // by provider
+	poller    fetch.Poller             // of the connections that take the place of datagrams
+	connected int                      // reads under way over connections
+	daemons   []daemon                 // by provider
+	warmed    int                      // keeps the compiler from dropping warm's loads
+	spare     []*datagram.Read[flight] // that nothing refers to, the latest last
 	greeting  greeting
 	polled    time.Time
 	timer     *time.Timer
@@ -113,6 +115,7 @@ func (r *Router) Learn(rows []verdict.ProviderRow) {
 // Begin starts reads. A recheck is always ordinary, since it asks whether clients can have a copy.
 func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 	now, polled := time.Now(), r.poller.Attach(ctx)
+	r.warm(reads)
 	for i := range reads {
 		read, way := &reads[i], always
 		if read.Kind != audit.Recheck && int(read.Provider) < len(r.daemons) {
