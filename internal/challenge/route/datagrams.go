@@ -149,7 +149,7 @@ func (r *Router) send(ctx context.Context, now time.Time, exchange *datagram.Rea
 		return
 	}
 	place := d.place
-	r.workers.Go(func() {
+	r.workers.run(func() {
 		addr, _ := fetcher.Locate(ctx, &place)
 		r.leave(func(answer) { r.sendTo(ctx, time.Now(), exchange, r.redirect(addr)) })
 	})

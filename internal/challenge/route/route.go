@@ -58,7 +58,7 @@ type Router struct {
 	greeting  greeting
 	polled    time.Time
 	timer     *time.Timer
-	workers   sync.WaitGroup
+	workers   *workers
 	stats     struct{ datagram, kept, ordinary, unheard, spared, suspects, received, sent atomic.Uint64 }
 
 	mu   sync.Mutex
@@ -74,14 +74,14 @@ func New(config Config) *Router {
 	_, _ = crand.Read(seed[:]) // never fails
 	return &Router{
 		config: config, suspicion: newSuspicion(config.Schedule, rand.New(rand.NewChaCha8(seed))),
-		datagrams: datagram.NewReader[flight](config.Network.Fetch.Sources), timer: time.NewTimer(0),
+		datagrams: datagram.NewReader[flight](config.Network.Fetch.Sources), timer: time.NewTimer(0), workers: newWorkers(),
 		kept: fetch.NewPool(maxKept, 2*config.Schedule.SlotLength()),
 	}
 }
 
 // Close waits for the reads under way, whose context must have ended.
 func (r *Router) Close() {
-	r.workers.Wait()
+	r.workers.close()
 	r.datagrams.Close()
 	r.kept.CloseIdle()
 }
@@ -166,7 +166,7 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 	}
 	count.Add(1)
 	r.connected++
-	r.workers.Go(func() {
+	r.workers.run(func() {
 		data, outcome, err := fetcher.Challenge(ctx, source(read.View, read.Provider), read.Item, read.Size, read.Offset, read.Length)
 		if err != nil {
 			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
