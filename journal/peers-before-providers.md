@@ -27,7 +27,9 @@ If half or fewer were reached, those that had not failed before stand in.
 | choice | the other option | why |
 |---|---|---|
 | In scoring. | The link waits for a first pass after each break. | That voids by outcome, and needs a timeout for providers that are really gone. |
-| A break is a slot with most runs not asked. | Any run not asked. | A provider that owns up to losing everything is not asked either, so it could make breaks. |
+| A break is a slot with over a tenth of the runs not asked. | Over half. | We built that first, and a review showed cuts of up to 0.7 slots failing every provider. At hourly epochs those are the usual cuts. |
+| | Any run not asked. | A busy auditor skips a few in every slot, so an outage of most providers would stay disputed for ever. |
+| Runs that were never asked prove no break. | They count. | A provider that has lost every copy is not asked, so it could make breaks. |
 | Over a tenth of the providers. | Three-quarters, as over a whole epoch. | With one run each, providers half a slot late are silent to half of the auditors. All would still fail. |
 | Of those reached, where most were. | Always of those that had not failed. | We built that first. But two dead providers of six are then only disputed after a split, though every auditor reached the other four. |
 | | Any silence on return. | A lone dead provider would then be only disputed after each split. |
@@ -36,9 +38,9 @@ If half or fewer were reached, those that had not failed before stand in.
 
 ## What it gives away
 
-Providers cannot make a break, and liars can only where they and the missing auditors can break the link. Whoever can do that can already hide an outage
-in the break itself. So the gain is small: if half of the providers or more die during a split, their failure is proven up to two epochs later, and those
+Providers can make a break only once, by losing every copy in a tenth of the runs. Liars can only where they and the missing auditors can break the link, and then they
+can already hide an outage in the break itself. So the gain is small: if half of the providers or more die during a split, their failure is proven up to two epochs later, and those
 that are back by then are paid.
 
-A break of under half a slot does not show, nor does one of under a slot that falls evenly on two. Silence that follows it is an outage, and fails providers
-if it is over about 45% of a slot. An auditor that is deaf for under a tenth of a slot is not cut off, and counts towards `f`.
+A cut does not show if it voids under a tenth of each slot: at hourly epochs about 30 s, or 65 s if it falls evenly on two. Silence that follows it is an outage, and fails providers
+if it is over about 45% of a slot, which is 160 s. An auditor that is deaf for under a tenth of a slot is not cut off, and counts towards `f`.

@@ -2,7 +2,7 @@ package format
 
 import "slices"
 
-// followBreaks walks one auditor's slots. It is away from a break, a slot in which it left most runs unasked, until it
+// followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
 // has had a pass in a slot that is none. It returns, by provider, whether the auditor met
 // silence while away, and whether a break leaves it away at the end.
 func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []bool, stillAway bool) {
@@ -10,7 +10,8 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 	for _, p := range table.Providers {
 		runs = max(runs, p.FirstRun+p.Runs)
 	}
-	failed, silent, broke := make([]bool, runs), make([]bool, len(table.Providers)), false
+	failed, silent := make([]bool, runs), make([]bool, len(table.Providers))
+	asked, beganAway, missing, most := make([]bool, runs), away, false, 0
 	for slot := range g.Schedule.Slots {
 		i := slices.IndexFunc(batches, func(b *Batch) bool { return b.Slot == slot })
 		unasked, passed := 0, false
@@ -20,17 +21,24 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 			for run := p.FirstRun; run < p.FirstRun+p.Runs; run++ {
 				if result := results[i].At(run); !failed[run] {
 					unasked, passed, failed[run] = unasked+oneIf(result == Result{}), passed || result.Passes > 0, result.End != 0
+					asked[run] = asked[run] || result != Result{}
 					if result == (Result{End: NoAnswer}) {
 						fellSilent = append(fellSilent, id)
 					}
 				}
 			}
 		}
-		isBreak := i < 0 || 2*unasked > runs
+		isBreak := i < 0 || 10*unasked > runs
 		for j := 0; (away || isBreak) && j < len(fellSilent); j++ {
 			silent[fellSilent[j]] = true
 		}
-		away, broke = isBreak || away && !passed, broke || isBreak
+		away, missing, most = isBreak || away && !passed, missing || i < 0, max(most, unasked)
+	}
+	// Runs that it never asked may be of providers that have lost everything.
+	never := len(slices.DeleteFunc(asked, func(was bool) bool { return was }))
+	broke := missing || 10*(most-never) > runs || 2*never > runs
+	if !broke && !beganAway {
+		clear(silent)
 	}
 	return silent, away && broke
 }

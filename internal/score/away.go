@@ -10,13 +10,26 @@ import (
 )
 
 // absence follows one auditor through its breaks. A break is a slot without a batch,
-// or one in which most runs were not asked, which no answer of a provider can bring
-// about. The auditor is away from then until the end of a slot that is no break and
-// has a pass: only that shows that it has the providers back, as well as its peers.
+// or one in which over one run in missedLine was not asked. The auditor is away from
+// then until the end of a slot that is no break and has a pass: only that shows that
+// it has the providers back, as well as its peers.
 type absence struct {
-	away   bool
-	broke  bool  // in this epoch, so away is not merely left from the last
-	silent plane // the runs that ended in silence while it was away
+	away, beganAway bool
+	skipped         bool  // a slot before its last batch
+	mostUnasked     int   // runs, in any one slot
+	silent          plane // the runs that ended in silence while it was away
+}
+
+// broke reports whether t's breaks were its auditor's own. A provider that has lost
+// every copy is not asked either, so runs that were never asked prove nothing,
+// unless they are most.
+func (s *Hearing) broke(t *testimony) bool {
+	never, runs := 0, s.layout.Total()
+	for tile := range s.tiles {
+		unpassed, _ := t.passes.compare(tile, 0)
+		never += bits.OnesCount64(unpassed & s.layout.runsIn(tile) &^ t.closed.at(tile))
+	}
+	return t.skipped || t.next < s.slots || missedLine*(t.mostUnasked-never) > runs || 2*never > runs
 }
 
 // slotSum counts one report's open runs.
@@ -37,11 +50,9 @@ func (s *slotSum) add(runs []batch.Word, res batch.Result) {
 // follow takes a slot of a plan with so many runs, with those that ended in silence
 // there, and whether the batch before it is missing.
 func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, tiles int) {
-	isBreak := 2*slot.unasked > runs
-	if isBreak || skipped {
-		a.away, a.broke = true, true
-	}
-	if !a.away {
+	isBreak := missedLine*slot.unasked > runs
+	a.skipped, a.mostUnasked = a.skipped || skipped, max(a.mostUnasked, slot.unasked)
+	if a.away = a.away || isBreak || skipped; !a.away {
 		return
 	}
 	for _, w := range silent {
@@ -53,8 +64,11 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 // silentOnReturn counts the providers that were silent to a seat while it was away,
 // among those that counts accepts.
 func (s *Hearing) silentOnReturn(seat int, counts []bool) (providers int) {
-	p := 0
-	for tile, word := range s.testimonies[seat].silent {
+	p, t := 0, s.testimonies[seat]
+	if !t.beganAway && !s.broke(t) {
+		return 0
+	}
+	for tile, word := range t.silent {
 		for run := range (batch.Word{Index: tile, Bits: word}).All() {
 			if run < s.layout[p] {
 				continue // Its provider has been counted.
@@ -77,7 +91,7 @@ func (s *Hearing) silentOnReturn(seat int, counts []bool) (providers int) {
 func (s *Hearing) awaySection(roster mesh.Roster) *merkle.Map {
 	var b merkle.Builder
 	for seat, t := range s.testimonies {
-		if t.next < s.slots || t.away && t.broke {
+		if t.next < s.slots || t.away && s.broke(t) {
 			b.Add(verdict.AuditorKey(roster[seat].ID), nil)
 		}
 	}

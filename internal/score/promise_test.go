@@ -231,9 +231,10 @@ func slowCutOff(layout Layout, all []said) []bool {
 
 func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
 	away, ended, met := false, make([]bool, layout.Total()), make([]bool, layout.Total())
+	asked, mostUnasked, missing := map[int]bool{}, 0, false
 	for _, results := range s {
 		if results == nil {
-			away = true
+			away, missing = true, true
 			continue
 		}
 		unasked, passed, silences := 0, false, []int{}
@@ -252,13 +253,19 @@ func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
 			case result.End == mesh.NotAsked:
 				unasked++
 			}
-			ended[run] = result.End.Failed()
+			if ended[run] = result.End.Failed(); result.Challenges() > 0 {
+				asked[run] = true
+			}
 		}
-		isBreak := float64(unasked) > float64(len(ended))/2
+		isBreak := float64(unasked) > float64(len(ended))/10
+		mostUnasked = max(mostUnasked, unasked)
 		for _, run := range silences {
 			met[run] = away || isBreak
 		}
 		away = isBreak || away && !passed
+	}
+	if runs, never := float64(len(ended)), len(ended)-len(asked); !missing && float64(mostUnasked-never) <= runs/10 && float64(never) <= runs/2 {
+		return 0
 	}
 	for _, p := range among {
 		if slices.Contains(met[layout[p]:layout[p+1]], true) {

@@ -187,6 +187,7 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 		silent       func(p int) bool
 		liars        int
 		noBreak      bool
+		neverAsked   int // providers, which have lost every copy
 		failedBefore int
 		disputed     bool
 	}{
@@ -196,6 +197,7 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 		"they return in a quarter, and liars slander": {silent: func(int) bool { return r.IntN(4) == 0 }, liars: 10, disputed: true},
 		"almost half of them have died":               {silent: func(p int) bool { return p < 49 }},
 		"most had failed before":                      {silent: func(p int) bool { return p < 80 }, failedBefore: 70},
+		"a third are never asked":                     {silent: func(int) bool { return true }, noBreak: true, neverAsked: 33},
 		"all fall silent with no break":               {silent: func(int) bool { return true }, noBreak: true},
 	} {
 		rows, all := established(n, layout), make([]said, n)
@@ -211,6 +213,9 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 			}
 			for slot := 1; slot < 7 && !c.noBreak; slot++ {
 				clear(s[slot])
+			}
+			for slot := range s {
+				clear(s[slot][:c.neverAsked])
 			}
 			all[seat] = s
 		}

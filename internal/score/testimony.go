@@ -43,7 +43,8 @@ type recorder struct {
 
 // blank returns a seat's testimony before its first report.
 func (c *recorder) blank(seat int) testimony {
-	return testimony{absence: absence{away: c.away != nil && c.away[seat]}}
+	away := c.away != nil && c.away[seat]
+	return testimony{absence: absence{away: away, beganAway: away}}
 }
 
 func (r Rules) newRecorder(layout Layout, slots int) recorder {

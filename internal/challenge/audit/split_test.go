@@ -163,6 +163,26 @@ func TestPeersThatReturnBeforeProvidersProveNoFailure(t *testing.T) {
 	}
 }
 
+// Everyone loses everything for part of a slot, and has the providers back a slot after the peers.
+func TestAShortCutThatProvidersOutlastProvesNoFailure(t *testing.T) {
+	for _, cut := range [][2]float64{{0.1, 0.5}, {3.2, 3.9}, {3.5, 3.9}, {3.8, 4.2}, {9.4, 9.8}} {
+		withRig(t, 4, 5, 20, func(r *rig) {
+			r.answer = func(int, batch.Target) mesh.Outcome {
+				return outcomeIf(r.now().After(r.at(2, cut[0])) && r.now().Before(r.at(2, cut[1]+1)), mesh.NoAnswer)
+			}
+			r.startAll()
+			time.AfterFunc(r.at(2, cut[0]).Sub(r.now()), func() { r.cut.Store(true) })
+			time.AfterFunc(r.at(2, cut[1]).Sub(r.now()), func() { r.cut.Store(false) })
+			for range 3 {
+				r.verdict()
+				r.expectNoneProvenFailed()
+			}
+			r.verdict()
+			r.expectFailed()
+		})
+	}
+}
+
 func TestALiarDecidesNothingInASplitOfAWholeEpoch(t *testing.T) {
 	withRig(t, 8, 5, 43, func(r *rig) {
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {
