@@ -46,8 +46,18 @@ func TestDaemon(t *testing.T) {
 	s.download("from disk")
 	s.download("cached")
 	s.connections()
-	s.datagrams(16)
-	s.datagrams(1)
+	s.datagrams("flat out", sized(3000, 200_000), func(open int, _ time.Duration) bool { return open < sized(64, 256) })
+	for _, rate := range sized([]int{1000}, []int{50, 1000, 8000}) {
+		s.paced(rate)
+	}
+}
+
+// cpu reads the daemon's own clock, since /proc counts in steps of 10 ms.
+func (s *store) cpu() time.Duration {
+	const wholeProcess = 2 // CPUCLOCK_SCHED
+	var used unix.Timespec
+	must(0, unix.ClockGettime(int32(^s.server.Process.Pid<<3|wholeProcess), &used))
+	return time.Duration(used.Nano())
 }
 
 func (s *store) fill(items int) {
@@ -122,17 +132,17 @@ func resident(paths []string) (runs, bytes int) {
 
 // download reads each item whole, which leaves it cached.
 func (s *store) download(what string) {
-	began, before := time.Now(), s.server.cpu()
+	began, before := time.Now(), s.cpu()
 	for _, item := range s.items {
 		must(s.fetcher.Read(s.Context(), io.Discard, fetch.Source{URL: "http://" + s.address}, item.ID, item.Size, 0, item.Size))
 	}
 	megabytes := float64(len(s.items)) * typicalItem / 1e6
-	row("a download, "+what, "%.0f MB/s, CPU %v a GB", megabytes/time.Since(began).Seconds(), rounded(time.Duration(float64(s.server.cpu()-before)*1000/megabytes)))
+	row("a download, "+what, "%.0f MB/s, CPU %v a GB", megabytes/time.Since(began).Seconds(), rounded(time.Duration(float64(s.cpu()-before)*1000/megabytes)))
 }
 
 func (s *store) connections() {
 	const workers = 16
-	each, before := sized(200, 4000), s.server.cpu()
+	each, before := sized(200, 4000), s.cpu()
 	var running sync.WaitGroup
 	for range workers {
 		running.Go(func() {
@@ -142,21 +152,33 @@ func (s *store) connections() {
 		})
 	}
 	running.Wait()
-	row("a cached challenge, on a new connection", "CPU %v", rounded((s.server.cpu()-before)/time.Duration(workers*each)))
+	row("a cached challenge, on a new connection", "CPU %v", rounded((s.cpu()-before)/time.Duration(workers*each)))
 }
 
-// datagrams keeps some challenges in flight. With one, the daemon sleeps between any two.
-func (s *store) datagrams(inFlight int) {
-	name := fmt.Sprintf("a cached challenge, by datagram, %d in flight", inFlight)
+// paced sends challenges at random moments, as many auditors do. In epochs of a
+// minute, a provider gets 50 a second for each 1,800 copies.
+func (s *store) paced(perSecond int) {
+	var next time.Duration
+	s.datagrams(fmt.Sprint(perSecond, " a second"), sized(1, 5)*perSecond, func(_ int, elapsed time.Duration) bool {
+		if elapsed < next {
+			return false
+		}
+		next += time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(perSecond))
+		return true
+	})
+}
+
+// datagrams begins a challenge whenever due says so, until total have been proved.
+func (s *store) datagrams(what string, total int, due func(open int, elapsed time.Duration) bool) {
+	name := "a cached challenge, by datagram, " + what
 	reader, peer := datagram.NewReader[struct{}](nil), &datagram.Peer{Addr: netip.MustParseAddrPort(s.address)}
 	defer reader.Close()
-	total, proved, heard, before := sized(3000, 100_000), 0, true, s.server.cpu()
+	proved, heard, began, before := 0, true, time.Now(), s.cpu()
 	for proved < total && heard {
-		for reader.Open() < inFlight {
+		for due(reader.Open(), time.Since(began)) {
 			item := s.items[rand.N(len(s.items))]
 			must(0, reader.Begin(time.Now(), &datagram.Read[struct{}]{
 				Peer: peer, Item: item.ID, Size: item.Size, Chunk: rand.N(item.Size / content.ChunkSize), Patience: time.Minute,
-				Resends: datagram.Turns, UnheardAfter: 2,
 			}))
 		}
 		reader.Poll(time.Now(), func(_ *datagram.Read[struct{}], event datagram.Event, _ []byte) {
@@ -170,6 +192,6 @@ func (s *store) datagrams(inFlight int) {
 	if proved == 0 {
 		row(name, "not answered by this program")
 	} else {
-		row(name, "CPU %v", rounded((s.server.cpu()-before)/time.Duration(proved)))
+		row(name, "CPU %v (%.0f a second)", rounded((s.cpu()-before)/time.Duration(proved)), float64(proved)/time.Since(began).Seconds())
 	}
 }

@@ -31,3 +31,16 @@ The answer only picks a lane, so a stale one cannot make a read wrong.
 - A file system that spans several disks, such as a pool or a union, is one disk here.
 - Tree files are on the store's own disk, so all depends on that one.
 - Auditors see copies that stay silent while others are served. If the disk stays hung they mark those lost, and restored once it is back.
+
+## Result
+
+A daemon had 30 items on its own disk and 10 on a FUSE mount, which then stopped answering. Four auditors and 800 further reads asked for the hung ones.
+
+| | before | after |
+|---|---|---|
+| reads of the sound disk served, small and large | 0 of 464 | 464 of 464 |
+| a file deleted there meanwhile | not admitted | admitted in the next epoch |
+| the provider, while the disk hung | failed in three epochs of three | failed in two, then passed on the rest |
+| threads | 45 | 42 |
+
+The hung disk's ten copies were marked lost, and all restored in the epoch in which it came back.
