@@ -1,14 +1,7 @@
 package datagram
 
 import (
-	"errors"
-	"net"
-	"syscall"
 	"time"
-
-	"golang.org/x/net/ipv4"
-
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
@@ -73,40 +66,4 @@ func (b *backlog) pop(now time.Time, answerTime time.Duration) (admitted, bool) 
 type control struct {
 	bytes  [64]byte
 	length int
-}
-
-// intake reads a Server's socket, many datagrams at a time.
-type intake struct {
-	socket   *ipv4.PacketConn // its ReadBatch serves both families
-	messages [takenPerLook]ipv4.Message
-	now      time.Time // of the last look
-}
-
-func newIntake(socket *net.UDPConn) *intake {
-	in := &intake{socket: ipv4.NewPacketConn(socket)}
-	for i := range in.messages {
-		in.messages[i] = ipv4.Message{Buffers: [][]byte{make([]byte, requestHead+mesh.MaxAddress*3)}, OOB: make([]byte, len(control{}.bytes))}
-	}
-	return in
-}
-
-// receive hands over datagrams that have arrived, and reports whether there may be more.
-func (in *intake) receive(wait bool, take func([]byte, caller)) (full bool, err error) {
-	flags := syscall.MSG_DONTWAIT
-	if wait {
-		flags = 0
-	}
-	n, err := in.socket.ReadBatch(in.messages[:], flags)
-	if in.now = time.Now(); errors.Is(err, syscall.EAGAIN) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	for i := range n {
-		m := &in.messages[i]
-		c := caller{from: m.Addr.(*net.UDPAddr).AddrPort()}
-		c.control.length = copy(c.control.bytes[:], replyControl(m.OOB[:m.NN]))
-		take(m.Buffers[0][:m.N], c)
-	}
-	return n == len(in.messages), nil
 }

@@ -29,9 +29,7 @@ func TestAServerThatIsBehindServesEachRequestOnce(t *testing.T) {
 		ask(i % reads)
 	}
 	ask(reads)
-	done := make(chan error, 1)
-	go func() { done <- server.Serve(t.Context(), socket) }()
-	t.Cleanup(func() { <-done })
+	runServer(t, server, socket)
 	for tag := range uint64(reads + 1) {
 		in := make([]byte, wide)
 		n, err := conn.Read(in)

@@ -42,7 +42,7 @@ type Server struct {
 	// laboratory stand in for the network.
 	Lose func(store Store, length int) bool
 
-	socket  *net.UDPConn
+	socket  *port
 	cookies cookies
 	backlog backlog // belongs to the reading goroutine
 	workers sync.WaitGroup
@@ -84,10 +84,13 @@ func Listen(ctx context.Context, address string) (*net.UDPConn, error) {
 const stuckAfter = 500 * time.Millisecond
 
 // Serve answers until ctx ends or the socket fails, and closes the socket. Call it once.
-func (s *Server) Serve(ctx context.Context, socket *net.UDPConn) error {
-	s.socket, s.waiting = socket, map[readName]*list.Element{}
+func (s *Server) Serve(ctx context.Context, socket *net.UDPConn) (err error) {
+	if s.socket, err = newPort(socket); err != nil {
+		return err
+	}
+	s.waiting = map[readName]*list.Element{}
 	defer s.workers.Wait()
-	defer socket.Close()
+	defer s.socket.Close()
 	serving, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	read := func() {
@@ -116,8 +119,9 @@ func (s *Server) Serve(ctx context.Context, socket *net.UDPConn) error {
 // It empties the socket before it serves, so that it knows a repeat from a new request.
 func (s *Server) read(ctx context.Context) error {
 	in, out := newIntake(s.socket), make([]byte, 0, wide)
+	defer in.removeBell()
 	for {
-		full, err := in.receive(s.backlog.empty(), func(b []byte, c caller) { s.admit(in.now, b, c, out) })
+		full, err := in.receive(ctx, s.backlog.empty(), func(b []byte, c caller) { s.admit(ctx, in.now, b, c, out) })
 		if err != nil {
 			return err
 		}
@@ -144,7 +148,7 @@ type caller struct {
 }
 
 // admit takes one datagram into the backlog, unless it needs no store. Out is scratch space.
-func (s *Server) admit(now time.Time, in []byte, c caller, out []byte) {
+func (s *Server) admit(ctx context.Context, now time.Time, in []byte, c caller, out []byte) {
 	req, ok := parseRequest(in)
 	if !ok {
 		return
@@ -154,14 +158,14 @@ func (s *Server) admit(now time.Time, in []byte, c caller, out []byte) {
 	}
 	// Until the address is proven, the only answer is shorter than the request.
 	if req.cookie, ok = s.cookies.check(now, c.from.Addr(), req.cookie); !ok {
-		_ = s.send(c, appendHead(out, kindCookie, req.tag, req.cookie))
+		_ = s.send(ctx, c, appendHead(out, kindCookie, req.tag, req.cookie))
 		return
 	}
 	s.mu.Lock()
 	_, repeated := s.waiting[readName{c.from.Addr(), req.tag}]
 	s.mu.Unlock()
 	if req.base = nil; repeated {
-		_ = s.send(c, appendHead(out, kindWorking, req.tag, req.cookie))
+		_ = s.send(ctx, c, appendHead(out, kindWorking, req.tag, req.cookie))
 	} else {
 		s.backlog.push(admitted{req, c, now})
 	}
@@ -177,7 +181,7 @@ func (s *Server) serve(ctx context.Context, a admitted, out []byte) (goOn bool) 
 	if errors.Is(err, content.ErrWouldBlock) {
 		s.await(ctx, a.name(), c, req)
 	} else {
-		s.reply(c, req, whole, err)
+		s.reply(ctx, c, req, whole, err)
 	}
 	return goOn
 }
@@ -193,7 +197,7 @@ func (s *Server) await(ctx context.Context, name readName, c caller, req request
 	}
 	s.workers.Go(func() {
 		if whole, err := c.store.AwaitChunkProof(ctx, make([]byte, pieceHead), req.item, req.chunk); ctx.Err() == nil {
-			s.reply(c, req, whole, err)
+			s.reply(ctx, c, req, whole, err)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -210,32 +214,31 @@ func (s *Server) dismiss(place *list.Element) {
 }
 
 // reply sends the store's result. Whole is room for a piece's head, and then the proof.
-func (s *Server) reply(c caller, req request, whole []byte, err error) {
+func (s *Server) reply(ctx context.Context, c caller, req request, whole []byte, err error) {
 	if err != nil {
 		kind := byte(kindUnavailable)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, content.ErrMismatch) {
 			kind = kindMissing
 		}
-		_ = s.send(c, appendHead(whole[:0], kind, req.tag, req.cookie))
+		_ = s.send(ctx, c, appendHead(whole[:0], kind, req.tag, req.cookie))
 		return
 	}
 	head := answer{kind: kindPiece, tag: req.tag, cookie: req.cookie}
 	head.append(whole[:0])
 	// The system refuses what it knows to be too long for the path.
-	if len(whole) <= max(int(req.room), Narrow) && !errors.Is(s.send(c, whole), syscall.EMSGSIZE) || len(whole) <= Narrow {
+	if len(whole) <= max(int(req.room), Narrow) && !errors.Is(s.send(ctx, c, whole), syscall.EMSGSIZE) || len(whole) <= Narrow {
 		return
 	}
-	_ = s.send(c, whole[:Narrow])
+	_ = s.send(ctx, c, whole[:Narrow])
 	head.offset = firstPiece
 	head.append(whole[firstPiece:firstPiece]) // over the end of what has just gone
-	_ = s.send(c, whole[firstPiece:])
+	_ = s.send(ctx, c, whole[firstPiece:])
 }
 
 // send's failures are like the network's: the reader asks again.
-func (s *Server) send(c caller, b []byte) error {
+func (s *Server) send(ctx context.Context, c caller, b []byte) error {
 	if s.Lose != nil && s.Lose(c.store, len(b)) {
 		return nil
 	}
-	_, _, err := s.socket.WriteMsgUDPAddrPort(b, c.control.bytes[:c.control.length], c.from)
-	return err
+	return s.socket.send(ctx, b, c.control.bytes[:c.control.length], c.from)
 }

@@ -40,9 +40,7 @@ func TestRequestsForAHungDiskKeepOutNoOthers(t *testing.T) {
 		t.Fatal(err)
 	}
 	server := &Server{Store: func([]byte) Store { return twoDisks{t.Context().Done()} }, MaxWaiting: 8, Patience: time.Hour}
-	done := make(chan error, 1)
-	go func() { done <- server.Serve(t.Context(), socket) }()
-	t.Cleanup(func() { <-done })
+	runServer(t, server, socket)
 	conn, err := net.Dial("udp", socket.LocalAddr().String())
 	if err != nil {
 		t.Fatal(err)
@@ -73,4 +71,15 @@ func TestRequestsForAHungDiskKeepOutNoOthers(t *testing.T) {
 	}
 	ask(isSound)
 	expect(kindPiece)
+}
+
+// runServer serves until the test ends.
+func runServer(t testing.TB, server *Server, socket *net.UDPConn) {
+	done := make(chan error, 1)
+	go func() { done <- server.Serve(t.Context(), socket) }()
+	t.Cleanup(func() {
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
 }
