@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// downloadBuffer is how much of a long answer is taken from the system at once.
+// Taking each group by itself costs a third more processor.
+const downloadBuffer = 128 << 10
 
 // leastPart is the least that a stock server may send of a longer range. It
 // bounds the requests that one read can be made to take.
@@ -40,7 +45,11 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 		resp.ContentLength >= 0 && uint64(resp.ContentLength) != content.SliceSize(stored, r) {
 		return errOtherPage
 	}
-	return content.ReadSlice(w, io.MultiReader(bytes.NewReader(stated[:]), body), id, size, r)
+	slice := io.MultiReader(bytes.NewReader(stated[:]), body)
+	if r.Length > downloadBuffer {
+		slice = bufio.NewReaderSize(slice, downloadBuffer)
+	}
+	return content.ReadSlice(w, slice, id, size, r)
 }
 
 // readStock reads from a plain web server, and builds the proof on this side.
