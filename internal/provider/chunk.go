@@ -16,34 +16,58 @@ import (
 // It leaves verifying to the reader, which saves a tenth of its work. Bytes are
 // verified on their way in from the disk, and by an auditor's follow-up.
 func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
-	proof, err := dst, content.ErrWouldBlock
-	switch store := s.config.Store.(type) {
-	case *Folder:
-		proof, err = store.proveFromMemory(dst, id, chunk)
-	case Lent:
-		proof, err = store.proveFromMemory(dst, id, chunk)
-	}
-	if err != nil { // telling one trouble from another can take the disk too
+	proof, _, ok := s.proveFromMemory(dst, id, chunk)
+	if !ok {
 		return dst, content.ErrWouldBlock
 	}
 	s.metrics.countChunk(len(proof) - len(dst))
 	return proof, nil
 }
 
-func (f *Folder) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+// proveFromMemory also returns the item's size. It does not say why it fails,
+// since telling one trouble from another can take the disk too.
+func (s *Server) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, ok bool) {
+	err := content.ErrWouldBlock
+	switch store := s.config.Store.(type) {
+	case *Folder:
+		proof, size, err = store.proveFromMemory(dst, id, chunk)
+	case Lent:
+		proof, size, err = store.proveFromMemory(dst, id, chunk)
+	}
+	return proof, size, err == nil
+}
+
+func (f *Folder) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, err error) {
 	if f.mustWait.Load() || !f.fromMemory.TryLock() {
-		return dst, content.ErrWouldBlock
+		return dst, 0, content.ErrWouldBlock
 	}
 	defer f.fromMemory.Unlock()
-	files, err := f.openFiles(id, true, func(_ string, open func() error) error { return open() })
-	if err == nil {
-		dst, err = content.Item{Size: files.size, Data: files.data, Tree: files.tree, Top: files.top}.AppendChunkProof(dst, chunk)
-		files.close()
+	files := closedItem
+	defer files.close()
+	if err = files.openData(f.path(content.ItemPath(id)), true); err == nil {
+		proof, err = f.proveOpen(dst, &files, id, chunk)
 	}
 	if errors.Is(err, errors.ErrUnsupported) {
 		f.mustWait.Store(true)
 	}
-	return dst, err
+	return proof, files.size, err
+}
+
+// proveOpen proves a chunk of an item whose data is open. It opens the tree file if it must.
+func (f *Folder) proveOpen(dst []byte, files *itemFiles, id mesh.ItemID, chunk uint64) ([]byte, error) {
+	item := content.Item{Size: files.size, Data: files.data, Top: f.trees.tops.get(id), Page: f.trees.pages.get(pageOver(id, chunk))}
+	if !files.needsTree() || item.Page != nil && item.Top != nil && item.Top.Size() == item.Size {
+		return item.AppendChunkProof(dst, chunk)
+	}
+	if err := files.openTree(f.path(content.TreePath(id)), id, f.trees); err != nil {
+		return dst, err
+	}
+	item.Tree, item.Top, item.Page = files.tree, files.top, nil
+	proof, err := item.AppendChunkProof(dst, chunk)
+	if err == nil {
+		err = f.trees.keepPage(item, id, chunk)
+	}
+	return proof, err
 }
 
 // AwaitChunkProof is AppendChunkProof that waits for the store, and verifies

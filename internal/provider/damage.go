@@ -24,6 +24,8 @@ const (
 
 // suspects is what reads have found wrong.
 type suspects struct {
+	store Store
+
 	mu      sync.Mutex
 	damaged map[mesh.ItemID]content.Range // where it showed
 	missed  map[mesh.ItemID]struct{}      // since the last call to Suspects
@@ -32,14 +34,17 @@ type suspects struct {
 	saved  map[mesh.ItemID]content.Range // what damageNote holds
 }
 
-func newSuspects() *suspects {
-	return &suspects{damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}}
+func newSuspects(store Store) *suspects {
+	return &suspects{store: store, damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}}
 }
 
 // note takes the error, if any, from reading r of an item, and returns it.
 func (s *suspects) note(id mesh.ItemID, r content.Range, err error) error {
 	if err == nil {
 		return nil
+	}
+	if folder, ok := s.store.(*Folder); ok && (isMissing(err) || errors.Is(err, content.ErrMismatch)) {
+		folder.trees.forgetPages(id)
 	}
 	if damage, ok := errors.AsType[content.Damage](err); ok {
 		r = content.Range{Offset: damage.Start, Length: 1}

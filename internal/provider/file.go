@@ -44,10 +44,10 @@ func (f file) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-func (f file) size() (uint64, error) {
+func (f file) stat() (size uint64, _ fileStamp, err error) {
 	var stat unix.Stat_t
-	_, err := uninterrupted(func() (int, error) { return 0, unix.Fstat(f.fd, &stat) })
-	return uint64(stat.Size), err
+	_, err = uninterrupted(func() (int, error) { return 0, unix.Fstat(f.fd, &stat) })
+	return uint64(stat.Size), fileStamp{stat.Ino, stat.Ctim.Nano()}, err
 }
 
 func (f file) close() {
@@ -67,35 +67,32 @@ func uninterrupted(call func() (int, error)) (int, error) {
 // itemFiles is an open item with its tree file, if it needs one.
 type itemFiles struct {
 	size       uint64
+	stamp      fileStamp
 	data, tree file
 	top        *content.Top
 }
 
-// openFiles opens an item's files. The work on each is handed to run, with its path.
-func (f *Folder) openFiles(id mesh.ItemID, cached bool, run func(path string, open func() error) error) (itemFiles, error) {
-	files, path := itemFiles{data: noFile, tree: noFile}, f.path(content.ItemPath(id))
-	err := run(path, func() (err error) {
-		if files.data, err = openFile(path, cached); err == nil {
-			files.size, err = files.data.size()
-		}
-		return err
-	})
-	if err == nil && files.size > content.GroupSize {
-		path = f.path(content.TreePath(id))
-		err = run(path, func() (err error) {
-			if files.tree, err = openFile(path, cached); err == nil {
-				files.top, err = f.tops.load(files.tree, id, files.size)
-			}
-			return err
-		})
+// closedItem is where opening an item starts from.
+var closedItem = itemFiles{data: noFile, tree: noFile}
+
+func (f *itemFiles) openData(path string, cached bool) (err error) {
+	if f.data, err = openFile(path, cached); err == nil {
+		f.size, f.stamp, err = f.data.stat()
 	}
-	if err != nil {
-		files.close()
-	}
-	return files, err
+	return err
 }
 
-func (f itemFiles) close() {
+// needsTree is known once the data is open.
+func (f *itemFiles) needsTree() bool { return f.size > content.GroupSize }
+
+func (f *itemFiles) openTree(path string, id mesh.ItemID, known trees) (err error) {
+	if f.tree, err = openFile(path, f.data.cached); err == nil {
+		f.top, err = known.loadTop(f.tree, id, f.size)
+	}
+	return err
+}
+
+func (f *itemFiles) close() {
 	f.data.close()
 	f.tree.close()
 }

@@ -26,7 +26,7 @@ import (
 type Folder struct {
 	root  string
 	disks *disks
-	tops  tops
+	trees trees
 	// away is a link that led into an unmounted disk, if one has been met.
 	away atomic.Pointer[string]
 	// fromMemory is held by the one read that goes through no lane. Even memory can wait
@@ -52,7 +52,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, disks: newDisks(systemMounts), tops: tops{kept: map[mesh.ItemID]*content.Top{}}}
+	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees()}
 	sweepScratch(f)
 	_ = durable.MkdirAll(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
@@ -79,27 +79,34 @@ func (f *Folder) lock() *flock.Flock { return flock.New(f.scratch(), flock.SetFl
 func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(asideDir + "/" + id.String()) }
 
 func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
-	var on []*disk // the item's, and then its tree file's
-	files, err := f.openFiles(id, false, func(path string, open func() error) error {
-		holder, err := f.disks.holding(ctx, path)
-		if err != nil {
-			return err
-		}
-		on = append(on, holder)
-		return holder.small.do(ctx, func() error { return f.explainAbsence(id, open()) })
-	})
+	files := closedItem
+	dataDisk, err := f.openOnItsDisk(ctx, id, content.ItemPath(id), func(path string) error { return files.openData(path, false) })
+	treeDisk := dataDisk
+	if err == nil && files.needsTree() {
+		treeDisk, err = f.openOnItsDisk(ctx, id, content.TreePath(id), func(path string) error { return files.openTree(path, id, f.trees) })
+	}
 	if err != nil {
+		files.close()
 		return content.Item{}, nil, err
 	}
-	dataDisk, treeDisk := on[0], on[len(on)-1]
 	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), files.data}, Tree: queuedFile{ctx, treeDisk.laneFor(r), files.tree}, Top: files.top}
 	if !isDownload(r) {
 		return item, files.close, nil
 	}
 	data, release := f.disks.readAhead(item.Data, min(r.Offset+r.Length, files.size))
-	item.Data = data
+	item.Data = stampedData{data, files.stamp}
 	endStream := dataDisk.stream(files.data)
 	return item, func() { endStream(); release(); files.close() }, nil
+}
+
+// openOnItsDisk opens one of an item's files, and returns the disk that holds it.
+func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, name string, open func(path string) error) (*disk, error) {
+	path := f.path(name)
+	holder, err := f.disks.holding(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	return holder, holder.small.do(ctx, func() error { return f.explainAbsence(id, open(path)) })
 }
 
 // hungUnder returns an error if an item or its tree file is on a disk that is hung.

@@ -20,12 +20,12 @@ func (l Lent) open(_ context.Context, id mesh.ItemID, _ content.Range) (content.
 	return item, func() {}, err
 }
 
-func (l Lent) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
+func (l Lent) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, err error) {
 	item, err := l(id)
-	if err != nil {
-		return dst, err
+	if err == nil {
+		proof, err = item.AppendChunkProof(dst, chunk)
 	}
-	return item.AppendChunkProof(dst, chunk)
+	return proof, item.Size, err
 }
 
 func (Lent) health(context.Context) error       { return nil }

@@ -38,6 +38,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refusal{http.StatusBadRequest, err}
 	}
+	if r.Method == http.MethodGet && s.readFromMemory(w, id, want) {
+		return nil
+	}
 	patient := &patientWriter{w: w}
 	out := io.Writer(patient)
 	if isDownload(want) {
@@ -54,8 +57,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if !want.Within(item.Size) {
 		return refuse(http.StatusRequestedRangeNotSatisfiable, "the item has %d bytes", item.Size)
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.FormatUint(content.SliceSize(item.Size, want), 10))
+	describeSlice(w.Header(), content.SliceSize(item.Size, want))
 	if r.Method == http.MethodHead {
 		return nil
 	}
@@ -63,7 +65,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	buffer := answers.Get().(*bufio.Writer)
 	buffer.Reset(out)
 	// A wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
-	if err = s.suspects.note(id, want, item.WriteCheckedSlice(buffer, id, want)); err == nil || errors.As(err, new(content.Damage)) {
+	if err = s.suspects.note(id, want, s.sound.writeSlice(buffer, item, id, want)); err == nil || errors.As(err, new(content.Damage)) {
 		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)
@@ -74,4 +76,34 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("%w: %w", errCutOff, err)
 	}
 	return err
+}
+
+func describeSlice(header http.Header, length uint64) {
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Length", strconv.FormatUint(length, 10))
+}
+
+var chunkAnswers = sync.Pool{New: func() any { return new([content.MaxChunkProof + content.MaxChunkSlice]byte) }}
+
+// readFromMemory answers a read of one chunk as a datagram would be, if memory has
+// all that it takes and the bytes are right. Otherwise it writes nothing.
+func (s *Server) readFromMemory(w http.ResponseWriter, id mesh.ItemID, r content.Range) (answered bool) {
+	chunk, ok := r.Chunk()
+	if !ok {
+		return false
+	}
+	buffer := chunkAnswers.Get().(*[content.MaxChunkProof + content.MaxChunkSlice]byte)
+	defer chunkAnswers.Put(buffer)
+	proof, size, ok := s.proveFromMemory(buffer[:0], id, chunk)
+	if !ok || !r.Within(size) {
+		return false
+	}
+	slice, err := content.AppendChunkSlice(proof[len(proof):], proof, id, size, chunk)
+	if err != nil {
+		return false
+	}
+	describeSlice(w.Header(), uint64(len(slice)))
+	sent, _ := w.Write(slice) // it fits the connection's buffer
+	s.metrics.sent.Add(float64(sent))
+	return true
 }

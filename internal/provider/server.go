@@ -68,6 +68,7 @@ type Server struct {
 	sandbox sandbox.Pool
 
 	uplink   *uplink
+	sound    soundParts
 	traffic  *traffic
 	suspects *suspects
 	checking singleflight.Group // of health
@@ -87,7 +88,7 @@ func NewServer(config Config) *Server {
 
 		uplink:   newUplink(config.DownloadRate),
 		traffic:  &traffic{limit: config.MonthlyDownloads},
-		suspects: newSuspects(),
+		suspects: newSuspects(config.Store),
 	}
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	s.recallUsed()

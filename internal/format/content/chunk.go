@@ -25,6 +25,9 @@ const maxDepth = 40
 // MaxChunkProof is the length of the longest chunk proof.
 const MaxChunkProof = ChunkSize + maxDepth*cvSize
 
+// MaxChunkSlice is the length of the longest Bao slice of one chunk.
+const MaxChunkSlice = 8 + MaxChunkProof + maxDepth*cvSize
+
 // ErrWouldBlock means that the bytes of a proof are not in memory, and that
 // the caller asked not to wait for the disk.
 var ErrWouldBlock = errors.New("the read would wait for the disk")
@@ -138,20 +141,27 @@ func (it Item) writeChunkSlice(w io.Writer, id mesh.ItemID, chunk uint64) error 
 	if err != nil {
 		return err
 	}
-	_, damage := climb(&buf.parents, proof, id, it.Size, chunk)
-	levels := bits.OnesCount64(siblingHeights(it.Size, chunk))
-	slice := binary.LittleEndian.AppendUint64(buf.slice[:0], it.Size)
-	for _, node := range slices.Backward(buf.parents[:levels]) {
-		slice = appendCV(appendCV(slice, cv(node[:])), cv(node[len(cv{}):]))
-	}
-	_, err = w.Write(append(slice, proof[:len(proof)-levels*cvSize]...))
+	slice, damage := AppendChunkSlice(buf.slice[:0], proof, id, it.Size, chunk)
+	_, err = w.Write(slice)
 	return cmp.Or(damage, err)
 }
 
 type chunkBuffer struct {
-	proof   [MaxChunkProof]byte
-	parents [maxDepth]children
-	slice   [8 + MaxChunkProof + maxDepth*cvSize]byte
+	proof [MaxChunkProof]byte
+	slice [MaxChunkSlice]byte
+}
+
+// AppendChunkSlice appends the Bao slice that says the same as a proof from
+// AppendChunkProof. If the proof is wrong, so is the slice, and it returns ErrMismatch.
+func AppendChunkSlice(dst, proof []byte, id mesh.ItemID, size, chunk uint64) ([]byte, error) {
+	var parents [maxDepth]children
+	_, damage := climb(&parents, proof, id, size, chunk)
+	levels := bits.OnesCount64(siblingHeights(size, chunk))
+	dst = binary.LittleEndian.AppendUint64(dst, size)
+	for _, node := range slices.Backward(parents[:levels]) {
+		dst = appendCV(appendCV(dst, cv(node[:])), cv(node[len(cv{}):]))
+	}
+	return append(dst, proof[:len(proof)-levels*cvSize]...), damage
 }
 
 var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
@@ -159,12 +169,11 @@ var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 // subtree returns the hash of a node that is not the root. The node's place in
 // the tree is width bytes wide, and the last one may not fill it.
 func (s *stored) subtree(node span, width uint64) (cv, error) {
-	if width >= GroupSize {
-		return s.tree.subtree(node, width)
+	if width < GroupSize {
+		return s.withinGroup(node)
 	}
-	data, err := s.leaf(node)
-	if err != nil {
-		return cv{}, err
+	if p := s.item.Page; p != nil && width < blockSize && node.overlaps(p.under) {
+		return p.nodes.row(bits.TrailingZeros64(width / GroupSize))[(node.start-p.under.start)/width], nil
 	}
-	return hashLeaf(data, node.start, 0), nil
+	return s.tree.subtree(node, width)
 }

@@ -45,6 +45,11 @@ func (r Range) Within(size uint64) bool {
 	return r.Offset <= size && r.Length <= size-r.Offset
 }
 
+// Chunk returns the chunk that r lies in, if its slice is of that one alone.
+func (r Range) Chunk() (chunk uint64, ok bool) {
+	return r.Offset / ChunkSize, !r.Grouped && r.Length > 0 && r.Length <= ChunkSize-r.Offset%ChunkSize
+}
+
 func (r Range) leafSize() uint64 {
 	if r.Grouped {
 		return GroupSize

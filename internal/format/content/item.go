@@ -15,7 +15,8 @@ type Item struct {
 	Size uint64
 	Data io.ReaderAt
 	Tree io.ReaderAt
-	Top  *Top // spares reading the upper levels of Tree; may be nil
+	Top  *Top  // spares reading the upper levels of Tree; may be nil
+	Page *Page // spares chunk proofs under it the rest of Tree; may be nil
 }
 
 // SliceSize returns the length of the Bao slice for r.
@@ -78,6 +79,8 @@ type stored struct {
 	tree    treeReader
 	loaded  span
 	group   [GroupSize]byte
+	hashed  span // the group that chunks is of
+	chunks  groupChunks
 	scratch [2 * cvSize]byte
 }
 
@@ -85,7 +88,7 @@ var storedPool = sync.Pool{New: func() any { return new(stored) }}
 
 func (it Item) open() *stored {
 	s := storedPool.Get().(*stored)
-	s.item, s.loaded = it, span{}
+	s.item, s.loaded, s.hashed = it, span{}, span{}
 	s.tree.reset(it)
 	return s
 }

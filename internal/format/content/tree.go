@@ -144,17 +144,19 @@ func VerifyTree(tree io.Reader, id mesh.ItemID, size uint64) error {
 type page struct {
 	at     span // in the file; empty until loaded
 	filled bool // whether the levels above have been computed
-	nodes  [2 * pageWidth]cv
+	nodes  pageNodes
 }
 
+type pageNodes [2 * pageWidth]cv
+
 // row returns the page's hashes at a height above the stored ones.
-func (p *page) row(height int) []cv { return p.nodes[pageWidth>>height:] }
+func (p *pageNodes) row(height int) []cv { return p[pageWidth>>height:] }
 
 // fill computes the levels above the stored hashes, up to the page's two halves.
 func (p *page) fill() {
 	n := int(p.at.len() / cvSize)
 	for height := 1; height < pageHeight; height, n = height+1, (n+1)/2 {
-		hashRow(p.row(height), p.row(height - 1)[:n])
+		hashRow(p.nodes.row(height), p.nodes.row(height - 1)[:n])
 	}
 	p.filled = true
 }
@@ -206,7 +208,7 @@ func (t *treeReader) find(start, width uint64) (p *page, height int, index uint6
 		}
 		p.at, p.filled = at, false
 		for i := range len(stored) / cvSize {
-			p.row(0)[i] = readCV(stored[i*cvSize:])
+			p.nodes.row(0)[i] = readCV(stored[i*cvSize:])
 		}
 	}
 	return p, height, index % perPage, nil
@@ -225,7 +227,7 @@ func (t *treeReader) children(node span) (left, right cv, err error) {
 	if !p.filled {
 		p.fill()
 	}
-	pair := p.row(height)[index:]
+	pair := p.nodes.row(height)[index:]
 	return pair[0], pair[1], nil
 }
 
@@ -238,7 +240,7 @@ func (t *treeReader) subtree(node span, width uint64) (cv, error) {
 	if err != nil {
 		return cv{}, err
 	}
-	return merge(p.row(0)[index<<height:][:ceilDiv(node.len(), width>>height)], 0), nil
+	return merge(p.nodes.row(0)[index<<height:][:ceilDiv(node.len(), width>>height)], 0), nil
 }
 
 // readAt fills p, and calls a file that ends too soon damaged.
