@@ -89,7 +89,7 @@ func TestEveryKindOfProviderPassesOnItsCheapestPath(t *testing.T) {
 		version := catalogtest.Found(t, m, providers, []catalog.Item{{ID: id, Size: uint64(len(data)), Holders: []catalog.Holder{{}}}}).Version
 		for name, epoch := range map[string]time.Duration{"ordinary": time.Hour, "cheapest": 4 * time.Second} {
 			router := route.New(route.Config{Network: &route.Network{Fetch: config}, Schedule: mesh.NewSchedule(time.Now(), epoch), Log: slog.Default()})
-			router.Open(0, must(challenge.NewPlan(version, 1)), func(mesh.ProviderID) bool { return false })
+			router.Open(0, must(challenge.NewPlan(version, 1)), func(mesh.ProviderID) int { return 0 })
 			ask := func(n int) { askSteadily(t, router, version, id, data, n) }
 			if ask(10); c.cheap != nil && c.kind == catalog.Daemon { // long enough for missing datagrams to rest
 				ask(10)

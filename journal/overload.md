@@ -26,8 +26,8 @@ whatever it wastes:
 - its connection, if a datagram answered first;
 - each proof that came twice.
 
-A read is given at its start as much as fits under 12 a run: first the connection, then up to five resends. With no room it is one datagram. So over `n` slots the work that a run wastes or plans is at most
-`1.25 n + 12`, besides samples and follow-ups. A machine that its plan keeps under 80% busy is therefore offered less than it can do.
+A read is given at its start as much as fits under 12 a run: first the connection, then up to five resends. With no room it is one datagram, and one resend if the last read passed at once. So over `n` slots the work that a run wastes or plans is at most
+`1.25 n + 17`, besides samples, follow-ups and that one resend, which is wasted once an epoch at most. The 5 above 12 are for reads that overlap. A machine that its plan keeps under 80% busy is therefore offered less than it can do.
 
 Two things are free, because no bound could allow for bad paths otherwise: resends that were lost on the way to a read that passed, and a connection that was answered. Those are useful
 work. They could still hold a machine that serves connections before datagrams, so each epoch begins with datagrams only, from all auditors at once.
@@ -35,11 +35,12 @@ work. They could still hold a machine that serves connections before datagrams, 
 **Nothing is excused.** Whatever a read meets counts, so a provider that runs up its debt only loses the help. That removed the excuses, the cap that providers could fill for each other, and the make-ups
 that excuses caused. Make-ups and contests are declined, before asking, for a slot after a read met silence.
 
-**The connection comes late,** after six eighths of the time to answer. It came after three.
+**The connection comes late,** after six eighths of the time to answer. It came after three. It still has five eighths, as far as the slot can wait. Late in a slot it cannot: where UDP is cut off and
+connections take 1.3, 2 or 3 s, that ends 2, 14 or 30% of the runs, and 45% would cost a standing. A daemon that needs the extra time is then known to be slow, and gets an early connection with no extra.
 
 **The daemon drops repeats.** It empties its socket into a backlog before it serves, and ignores a request that is already there or has waited 4 s.
 
-**No suspicion of a provider that fails anyway.** If over 45% of its runs have ended before ordinary reads began, it is hiding nothing. A third of the auditors cannot fake that.
+**An outage raises no suspicion.** Reports are ignored for a slot in which over a fifth of the provider's runs failed. A run fails once an epoch, so liars can fake that in one slot of ten.
 
 ## The model
 
@@ -100,6 +101,8 @@ Four earlier attempts are patches in `experiments/overload/`, against `53cf0bb`.
 - **One cap for the whole auditor** was the plan. At full scale one machine is 0.2% of an auditor's reads, so such a cap would never bind. Reads past it must also be excused or failed, and providers can fill it for each other.
 - **A bound for each address** would react within milliseconds in the laboratory. It would measure our test hosts, not volunteers, and a provider can point its name at another's address.
 - **Not asking a provider that is in debt** needs no excuse. But it can choose to be in debt, and with two reads a run it is never more than disputed.
+- **Giving the late connection only the two eighths that were left** failed up to 83% of the reads of a provider that takes 1.3 s and loses UDP, for three epochs. Our test had used 1 s.
+- **Lifting suspicion once 45% of the runs had failed** let liars shelter a cheat: they supply 33% with reports that scoring then ignores. A review found both of these.
 - **Charging every resend** failed 7 of 5,200 reads at 5% loss, and 59 under short bursts of loss. So only a second proof shows that a resend was wasted.
 - **Declining make-ups sooner, or for two or three slots,** did not let a machine that is 65% busy take twice its plan. Each auditor hears of a small provider once a slot, and the load only swung.
 
@@ -108,4 +111,4 @@ Four earlier attempts are patches in `experiments/overload/`, against `53cf0bb`.
 - A provider needs room for its make-ups and contests. Without it some reads fail, though the overload ends.
 - A stall of 3 to 4 s still costs a busy machine two to four slots, and its providers that epoch.
 - A daemon that has never been heard has no debt, since connections may be its only path. Its first cookie ends that.
-- A provider that becomes suspect and cannot serve its plan over connections keeps failing.
+- A provider that does become suspect and cannot serve its plan over connections keeps failing.

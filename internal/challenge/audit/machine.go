@@ -204,7 +204,7 @@ func (m *Machine) begin(now time.Time) {
 	}
 	m.tried = at
 	if m.Watch != nil {
-		m.Watch.Open(slot, sheet.plan, m.failing)
+		m.openWatch(sheet)
 	}
 	s := &openSlot{Sheet: sheet, end: schedule.SlotStart(epoch, slot+1)}
 	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / 4)

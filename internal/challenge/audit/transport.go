@@ -16,16 +16,16 @@ type Transport interface {
 	Begin(ctx context.Context, reads []Read)
 	// Wait hands over outcomes as they arrive, those that already have included.
 	// It returns after the given time, or when ctx ends. Each read gets one
-	// outcome, within its patience. Data is valid only during the call.
+	// outcome, within its patience or before its slot must close. Data is valid only during the call.
 	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte))
 }
 
 // A Watch follows the mesh's suspicion of providers that refuse ordinary reads, for
 // a Transport that has cheaper ones. It is called on the Transport's goroutine.
 type Watch interface {
-	// Open is told of each slot before its first challenge. Failing reports whether
-	// the batches so far fail a provider by its ended runs.
-	Open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool)
+	// Open is told of each slot before its first challenge. Failed returns how many
+	// of a provider's runs have been reported as failed since the last call.
+	Open(slot mesh.Slot, plan *challenge.Plan, failed func(mesh.ProviderID) int)
 	// Hear takes each batch once.
 	Hear(*batch.Batch)
 	// Learn takes the rows of the providers that the latest verdict fails.
@@ -34,8 +34,23 @@ type Watch interface {
 	Suspects() batch.Set
 }
 
-// failing is for Watch.Open. Until this epoch's first reports are in, the last's stand in.
-func (d *Desk) failing(p mesh.ProviderID) bool {
-	return d.now.tally.failedPercent(p) > mesh.EndedPercent ||
-		d.before != nil && d.slot <= unheardSlots && d.before.tally.failedPercent(p) > mesh.EndedPercent
+// openWatch tells the Watch of a slot.
+func (d *Desk) openWatch(s *Sheet) {
+	tallies := []*tally{d.now.tally}
+	if d.before != nil {
+		tallies = append(tallies, d.before.tally)
+	}
+	d.Watch.Open(s.Slot, s.plan, func(p mesh.ProviderID) (failed int) {
+		for _, t := range tallies {
+			if int(p) < len(t.watched) {
+				failed += int(t.providers[p].failed - t.watched[p])
+			}
+		}
+		return failed
+	})
+	for _, t := range tallies {
+		for p := range t.watched {
+			t.watched[p] = t.providers[p].failed
+		}
+	}
 }

@@ -27,6 +27,10 @@ const (
 	detourTurns = 1
 )
 
+// leastTurns is how long a connection that comes after usualTurns has, if the slot can wait.
+// A daemon that needs the extra is then known to be slow, and gets none again.
+const leastTurns = 5
+
 // daemon is what is known of a provider's cheap paths.
 type daemon struct {
 	url   string // that the rest is about
@@ -36,7 +40,11 @@ type daemon struct {
 
 	expectedUntil mesh.SlotNumber
 	proved        bool // it has given a proof since a read last passed without one
-	// slow is set if its last sample took over a turn, or it has since said that it was working.
+	// answering is set if its last read passed in its first turn. One lost packet must
+	// not then fail the next, whatever its debt.
+	answering bool
+	// slow is set if its last sample took over a turn, or since then it has said that it
+	// was working, or taken over two turns to answer a connection that stood in.
 	slow bool
 	// detour is the epoch in which its last read passed only over a connection, or 0.
 	// It ends with the epoch, when all auditors begin again with datagrams together.
@@ -52,7 +60,7 @@ type daemon struct {
 // flight is a read that has been sent as a datagram.
 type flight struct {
 	audit.Read
-	deadline time.Time
+	deadline, slotEnd time.Time
 	// expected is set if the daemon was. Otherwise connections may be its only
 	// path, so they are no debt, and have the whole time to answer.
 	expected   bool
@@ -116,7 +124,7 @@ func (r *Router) prepare(now time.Time, read *audit.Read, d *daemon) *datagram.R
 	}
 	*exchange = datagram.Read[flight]{
 		Peer: d.peer, Item: read.Item, Size: read.Size, Chunk: read.Offset / content.ChunkSize, Resends: earlyTurns, UnheardAfter: earlyTurns,
-		Note: flight{Read: *read, deadline: now.Add(read.Patience), mayConnect: true},
+		Note: flight{Read: *read, deadline: now.Add(read.Patience), slotEnd: r.slotEnd, mayConnect: true},
 	}
 	if r.expects(d) {
 		r.support(exchange, d)
@@ -129,6 +137,9 @@ func (r *Router) support(exchange *datagram.Read[flight], d *daemon) {
 	f := &exchange.Note
 	d.debt.work, d.peer.Surplus = d.debt.work+d.peer.Surplus*datagramWork, 0
 	aid := d.debt.grant(r.suspicion.now, r.runs(f.Provider), f.Kind == audit.Planned)
+	if d.answering {
+		aid.resends = max(aid.resends, 1)
+	}
 	exchange.Resends, exchange.UnheardAfter, f.expected, f.mayConnect = aid.resends, usualTurns, true, aid.connection
 	if aid.connection && r.detours(d) {
 		exchange.Resends, exchange.UnheardAfter = 0, detourTurns
@@ -187,6 +198,9 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 	case event == datagram.Proved:
 		outcome, d.proved, d.detour, d.slow = mesh.Pass, true, 0, d.slow || exchange.Working
 	case f.hangUp != nil:
+		if event == datagram.Expired && !exchange.Working {
+			r.strain(now, f.Provider)
+		}
 		return
 	case event == datagram.Expired:
 	case event != datagram.Unheard && d.speaksFor(f):
@@ -225,7 +239,12 @@ func (r *Router) standIn(ctx context.Context, now time.Time, exchange *datagram.
 	f := &exchange.Note
 	read := f.Read
 	if f.expected {
+		r.daemons[f.Provider].debt.work += connectionWork // until it is answered
 		read.Patience = f.deadline.Sub(now)
+		if exchange.UnheardAfter == usualTurns {
+			// What is still unanswered when the slot closes would count as not asked.
+			read.Patience = max(read.Patience, min(f.Patience*leastTurns/datagram.Turns, f.slotEnd.Add(f.Patience).Sub(now)))
+		}
 	}
 	ctx, f.hangUp = context.WithCancel(ctx)
 	r.connect(ctx, read, r.daemons[f.Provider].place.Secure, func(outcome mesh.Outcome) bool {
@@ -235,7 +254,7 @@ func (r *Router) standIn(ctx context.Context, now time.Time, exchange *datagram.
 		r.datagrams.End(exchange)
 		r.settle(time.Now(), exchange, outcome, true)
 		if d := &r.daemons[f.Provider]; outcome == mesh.Pass {
-			d.proved, d.detour = false, r.suspicion.plan.Epoch
+			d.proved, d.detour, d.slow = false, r.suspicion.plan.Epoch, d.slow || time.Since(now) > 2*f.Patience/datagram.Turns
 		} else if outcome == mesh.NoAnswer && f.expected {
 			d.detour = 0
 		}
@@ -253,10 +272,11 @@ func (r *Router) settle(now time.Time, exchange *datagram.Read[flight], outcome 
 		wasted = exchange.Resent * datagramWork
 	}
 	if f.settled = true; f.hangUp != nil {
-		if f.hangUp(); outcome == mesh.NoAnswer || !byConnection {
-			wasted += connectionWork
+		if f.hangUp(); byConnection && outcome != mesh.NoAnswer {
+			wasted -= connectionWork
 		}
 	}
+	d.answering = outcome == mesh.Pass && f.Patience-f.deadline.Sub(now) < f.Patience/datagram.Turns
 	if exchange.Heard {
 		d.expectedUntil = r.suspicion.now + silentSlots
 	}
@@ -264,7 +284,11 @@ func (r *Router) settle(now time.Time, exchange *datagram.Read[flight], outcome 
 		d.debt.work += wasted
 	}
 	if silent || exchange.Resent > 0 && !exchange.Working && !byConnection {
-		slot := r.config.Schedule.SlotLength()
-		d.strained = now.Add(min(max(0, d.strained.Sub(now))+slot/time.Duration(r.runs(f.Provider)), slot))
+		r.strain(now, f.Provider)
 	}
+}
+
+func (r *Router) strain(now time.Time, p mesh.ProviderID) {
+	d, slot := &r.daemons[p], r.config.Schedule.SlotLength()
+	d.strained = now.Add(min(max(0, d.strained.Sub(now))+slot/time.Duration(r.runs(p)), slot))
 }

@@ -15,6 +15,8 @@ const (
 	// have nothing to repeat them. Other reads have that at maxOtherDebt.
 	maxDebt      = 12 * datagramWork
 	maxOtherDebt = 8 * datagramWork
+	// mostOwed allows for the resends of a read that ended after the next had begun.
+	mostOwed = maxDebt + maxResends*datagramWork
 )
 
 // debt is the one bound on the work that repeats a daemon's datagrams or stands in for
@@ -37,7 +39,7 @@ type aid struct {
 // first, since only that can show that UDP is blocked.
 func (d *debt) grant(now mesh.SlotNumber, runs int, planned bool) (a aid) {
 	earned := int64(max(0, now-d.slot)) * int64(runs) * workPerSlot
-	d.work, d.slot = int(max(0, int64(min(d.work, maxDebt*runs))-earned)), now
+	d.work, d.slot = int(max(0, int64(min(d.work, mostOwed*runs))-earned)), now
 	limit := maxOtherDebt
 	if planned {
 		d.work, limit = d.work+datagramWork, maxDebt

@@ -25,7 +25,7 @@ type greeting struct {
 	passed int       // providers, counting each round anew
 }
 
-func noneFailing(mesh.ProviderID) bool { return false }
+func noneFailed(mesh.ProviderID) int { return 0 }
 
 // greet asks for the cookies that are due and missing. Each provider's turn comes
 // once a slot, so it is less than the load of auditing.
@@ -48,7 +48,7 @@ func (r *Router) greet(ctx context.Context, now time.Time) {
 			return
 		}
 		g.view, g.since = &view, now
-		r.Open(0, plan, noneFailing)
+		r.Open(0, plan, noneFailed)
 	}
 	if !r.suspicion.cheap {
 		return

@@ -137,6 +137,29 @@ func TestNoPathsTroubleCostsARead(t *testing.T) {
 	}
 }
 
+// A read that begins as its slot ends cannot wait for a late connection.
+func TestCuttingOffASlowProvidersUDPFailsTooFewRunsToCostItsStanding(t *testing.T) {
+	version := siteCatalog(t)
+	for _, lag := range []time.Duration{1300 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSite(t, version, 0.1)
+			s.loses, s.lag = between(stallAt, forever), lag
+			s.run(t, 4)
+			for epoch := range time.Duration(4) {
+				failed := map[mesh.ProviderID]bool{}
+				for _, r := range s.outcomes {
+					if r.at/siteEpoch == epoch && r.outcome != mesh.Pass {
+						failed[r.read.Provider] = true
+					}
+				}
+				if 100*len(failed) > mesh.EndedPercent*siteProviders {
+					t.Errorf("connections take %v: %d runs failed in epoch %d", lag, len(failed), epoch+1)
+				}
+			}
+		})
+	}
+}
+
 func TestAProviderCannotHideBehindItsDebt(t *testing.T) {
 	version := siteCatalog(t)
 	bubble.Test(t, func(t *testing.T) {

@@ -56,6 +56,7 @@ type Router struct {
 	warmed    int                      // keeps the compiler from dropping warm's loads
 	spare     []*datagram.Read[flight] // that nothing refers to, the latest last
 	greeting  greeting
+	slotEnd   time.Time // of the slot that is open
 	polled    time.Time
 	timer     *time.Timer
 	workers   *workers
@@ -87,8 +88,9 @@ func (r *Router) Close() {
 }
 
 // Open is told of each slot before its first challenge.
-func (r *Router) Open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool) {
-	r.suspicion.open(slot, plan, failing)
+func (r *Router) Open(slot mesh.Slot, plan *challenge.Plan, failed func(mesh.ProviderID) int) {
+	r.suspicion.open(slot, plan, failed)
+	r.slotEnd = r.config.Schedule.SlotStart(plan.Epoch, slot+1)
 	r.stats.suspects.Store(uint64(r.suspicion.count()))
 	if r.suspicion.cheap && len(r.daemons) < plan.Providers() {
 		r.daemons = append(r.daemons, make([]daemon, plan.Providers()-len(r.daemons))...)

@@ -108,7 +108,7 @@ func newRig(t *testing.T, secure bool, edit func(config *fetch.Config, url *stri
 	router := New(Config{Network: &Network{Fetch: config}, Schedule: every(time.Hour), Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(router.Close)
 	router.suspicion.schedule = every(time.Second) // a rate that calls for cheap paths
-	router.Open(0, must(challenge.NewPlan(version, 1)), noneFailing)
+	router.Open(0, must(challenge.NewPlan(version, 1)), noneFailed)
 	return &rig{router, h, t, audit.View{Catalog: version, Charter: version.Charter()}, time.Minute}
 }
 
@@ -167,8 +167,9 @@ func TestSamplesRechecksAndSuspectsThatFailTakeTheOrdinaryPath(t *testing.T) {
 		report.Epoch, report.Suspects = 1, batch.NewSet([]int{0})
 		r.Hear(report)
 	}
+	r.Open(1, r.suspicion.plan, noneFailed)
 	r.Learn(failed)
-	r.Open(0, must(challenge.NewPlan(r.view.Catalog, 9)), noneFailing)
+	r.Open(0, must(challenge.NewPlan(r.view.Catalog, 9)), noneFailed)
 	r.Learn(failed)
 	r.challenge(mesh.NoAnswer)
 	r.Learn([]verdict.ProviderRow{{Standing: verdict.Passing}})

@@ -108,7 +108,7 @@ func newSite(t *testing.T, version *catalog.Version, busy float64) *site {
 	s.id, s.item = content.InMemory(make([]byte, siteChunks*content.ChunkSize))
 	network := &Network{Fetch: fetch.Config{Dial: s.dial, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}}
 	s.Router = New(Config{
-		Network: network, Schedule: every(siteEpoch), Log: slog.New(slog.DiscardHandler),
+		Network: network, Schedule: mesh.NewSchedule(s.began, siteEpoch), Log: slog.New(slog.DiscardHandler),
 		Redirect: func(at netip.AddrPort) netip.AddrPort { return at },
 	})
 	s.datagrams = datagram.NewReaderOn[flight](siteNetwork{s})
@@ -216,7 +216,7 @@ func (s *site) run(t *testing.T, epochs int) {
 		if slot := tick / siteProviders; tick < ticks {
 			if tick%siteProviders == 0 {
 				plan = must(challenge.NewPlan(s.view.Catalog, mesh.Epoch(1+slot/mesh.StandardSlots)))
-				s.Open(mesh.Slot(slot%mesh.StandardSlots), plan, noneFailing)
+				s.Open(mesh.Slot(slot%mesh.StandardSlots), plan, noneFailed)
 			}
 			if ask(audit.Planned, tick); s.extras != nil && s.extras(s.now()) {
 				ask(audit.MakeUp, tick+siteProviders/2)

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -30,8 +31,10 @@ const (
 	leastRation   = 8
 	// verdictSlots is how far into the next epoch a verdict may take to arrive.
 	verdictSlots = 2
-	// unheardSlots is how many slots are not yet reported when one opens: itself and the one before.
-	unheardSlots = 2
+	// outagePercent is the share of a provider's runs that must fail between two slots'
+	// openings for the reports of that time to be ignored. A run fails once an epoch, so
+	// a third of the auditors can fake that in one slot of ten.
+	outagePercent = 20
 )
 
 // suspicion decides which challenges are ordinary reads. It has no clock or socket.
@@ -41,8 +44,8 @@ const (
 // challenges are ordinary, until a verdict has judged a whole epoch of them.
 // If it fails that verdict they stay ordinary, until it passes one.
 //
-// A provider that its cheap reads fail anyway is hiding nothing, and does not become
-// suspect. It may be overloaded, and connections would keep it so.
+// Samples that fail while cheap reads do show no hiding, so those reports are ignored.
+// The provider may be overloaded, and connections would keep it so.
 type suspicion struct {
 	schedule mesh.Schedule
 	random   *rand.Rand // secret
@@ -53,35 +56,34 @@ type suspicion struct {
 	cheap    bool // whether any challenge may take a cheap path
 
 	reports  map[mesh.ProviderID][]mesh.SlotNumber
-	suspects map[mesh.ProviderID]spell
-	failed   map[mesh.ProviderID]bool // suspects that have failed every verdict since
-	own      []mesh.ProviderID        // to report
-	early    []*batch.Batch           // heard before there was a plan
+	suspects map[mesh.ProviderID]mesh.SlotNumber   // the first slot in which each is clear
+	fresh    map[mesh.ProviderID][]mesh.SlotNumber // the reports heard since the slot opened
+	failed   map[mesh.ProviderID]bool              // suspects that have failed every verdict since
+	own      []mesh.ProviderID                     // to report
+	early    []*batch.Batch                        // heard before there was a plan
 }
-
-// spell is the slots in which a provider is suspect.
-type spell struct{ from, until mesh.SlotNumber }
-
-func (s spell) has(slot mesh.SlotNumber) bool { return s.from <= slot && slot < s.until }
 
 func newSuspicion(schedule mesh.Schedule, random *rand.Rand) *suspicion {
-	return &suspicion{schedule: schedule, random: random, reports: map[mesh.ProviderID][]mesh.SlotNumber{}, suspects: map[mesh.ProviderID]spell{}}
+	return &suspicion{
+		schedule: schedule, random: random, reports: map[mesh.ProviderID][]mesh.SlotNumber{}, suspects: map[mesh.ProviderID]mesh.SlotNumber{},
+		fresh: map[mesh.ProviderID][]mesh.SlotNumber{},
+	}
 }
 
-// open begins a slot. Failing is as in audit.Watch.
-func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh.ProviderID) bool) {
+// open begins a slot. Failed is as in audit.Watch.
+func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan, failed func(mesh.ProviderID) int) {
 	charter := plan.Catalog.Charter()
+	until := s.schedule.Number(cmp.Or(s.plan, plan).Epoch+2, verdictSlots) // for those that are found now
 	s.plan, s.auditors, s.now = plan, len(charter.Roster), s.schedule.Number(plan.Epoch, slot)
 	// Older batches have no room for reports.
 	s.cheap = batch.VersionUnder(charter) >= batch.V2 && float64(plan.Runs()) > affordableRate*s.schedule.SlotLength().Seconds()
-	for p, spell := range s.suspects {
-		// A late verdict must still find one that has ended. No batch shows a spell's first slots yet.
-		if spell.until+mesh.SlotNumber(s.schedule.Slots) <= s.now || s.now < spell.from+unheardSlots && failing(p) {
+	for p, end := range s.suspects {
+		if end+mesh.SlotNumber(s.schedule.Slots) <= s.now { // a late verdict must still find it
 			delete(s.suspects, p)
 		}
 	}
 	for p, slots := range s.reports {
-		if s.reports[p] = slices.DeleteFunc(slots, s.stale); len(s.reports[p]) == 0 || failing(p) {
+		if s.reports[p] = slices.DeleteFunc(slots, s.stale); len(s.reports[p]) == 0 {
 			delete(s.reports, p)
 		}
 	}
@@ -89,6 +91,16 @@ func (s *suspicion) open(slot mesh.Slot, plan *challenge.Plan, failing func(mesh
 		s.hear(b)
 	}
 	s.early = nil
+	for p, slots := range s.fresh {
+		if 100*(failed(p)-len(slots)) > outagePercent*s.meshRuns(p) {
+			continue
+		}
+		if s.reports[p] = append(s.reports[p], slots...); len(s.reports[p])*usualRuns >= enoughReports*min(s.meshRuns(p), usualRuns) {
+			s.suspects[p] = until
+			delete(s.reports, p)
+		}
+	}
+	clear(s.fresh)
 }
 
 // learn takes the providers that failed the latest verdict. An auditor that has just
@@ -97,7 +109,7 @@ func (s *suspicion) learn(failed []mesh.ProviderID) {
 	before := s.failed
 	s.failed = map[mesh.ProviderID]bool{}
 	for _, p := range failed {
-		if s.plan == nil || before[p] || s.suspects[p].until != 0 {
+		if s.plan == nil || before[p] || s.suspects[p] != 0 {
 			s.failed[p] = true
 		}
 	}
@@ -106,8 +118,8 @@ func (s *suspicion) learn(failed []mesh.ProviderID) {
 // count returns how many providers are suspect.
 func (s *suspicion) count() int {
 	n := len(s.failed)
-	for p, spell := range s.suspects {
-		if spell.has(s.now) && !s.failed[p] {
+	for p, until := range s.suspects {
+		if until > s.now && !s.failed[p] {
 			n++
 		}
 	}
@@ -129,7 +141,7 @@ const (
 // choose decides one challenge of the open slot.
 func (s *suspicion) choose(p mesh.ProviderID) way {
 	switch {
-	case !s.cheap || s.failed[p] || s.suspects[p].has(s.now):
+	case !s.cheap || s.failed[p] || s.suspects[p] > s.now:
 		return always
 	case s.random.IntN(sampleOdds*max(s.meshRuns(p), usualRuns)) < usualRuns:
 		return sample
@@ -186,13 +198,8 @@ func (s *suspicion) hear(b *batch.Batch) {
 		reports = append(reports, mesh.ProviderID(p))
 	}
 	for _, p := range s.rationed(reports) {
-		if s.failed[p] || s.suspects[p].until > s.now {
-			continue
-		}
-		s.reports[p] = append(s.reports[p], slot)
-		if len(s.reports[p])*usualRuns >= enoughReports*min(s.meshRuns(p), usualRuns) {
-			s.suspects[p] = spell{s.now + 1, s.schedule.Number(s.plan.Epoch+2, verdictSlots)}
-			delete(s.reports, p)
+		if !s.failed[p] && s.suspects[p] <= s.now {
+			s.fresh[p] = append(s.fresh[p], slot)
 		}
 	}
 }

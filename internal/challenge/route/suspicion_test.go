@@ -52,7 +52,7 @@ func TestRefusingOrdinaryReadsFailsWithinTwoEpochsAndLiarsCannotForceThemOnEvery
 		plan := must(challenge.NewPlan(version, epoch))
 		var exposed [cheats]int // slots in which all of a cheat's challenges are ordinary
 		for slot := range mesh.Slot(s.schedule.Slots) {
-			s.open(slot, plan, noneFailing)
+			s.open(slot, plan, noneFailed)
 			for p := range mesh.ProviderID(cheats) {
 				if s.choose(p) == always {
 					exposed[p]++
@@ -103,8 +103,8 @@ func TestRefusingOrdinaryReadsFailsWithinTwoEpochsAndLiarsCannotForceThemOnEvery
 		}
 		s.learn(failed)
 		suspectFlaky := 0
-		for p, spell := range s.suspects {
-			if spell.until > s.now && p >= cheats && p < flaky {
+		for p, until := range s.suspects {
+			if until > s.now && p >= cheats && p < flaky {
 				suspectFlaky++
 			}
 		}
@@ -123,7 +123,7 @@ func TestOnlyAMeshThatNeedsCheapPathsAndCanReportTakesThem(t *testing.T) {
 		least, most int // ordinary reads in 24,000
 	}{{3, time.Hour, 24_000, 24_000}, {2, time.Minute, 24_000, 24_000}, {3, time.Minute, 850, 1150}} {
 		s, ordinary := newSuspicion(every(c.epoch), rand.New(rand.NewPCG(3, 4))), 0
-		s.open(0, must(challenge.NewPlan(versions[c.rules], 1)), noneFailing)
+		s.open(0, must(challenge.NewPlan(versions[c.rules], 1)), noneFailed)
 		for p := range mesh.ProviderID(24_000) {
 			if s.choose(p) != cheap {
 				ordinary++
@@ -137,7 +137,7 @@ func TestOnlyAMeshThatNeedsCheapPathsAndCanReportTakesThem(t *testing.T) {
 
 func TestAnAuditorOfASmallMeshHasAFullRation(t *testing.T) {
 	s := newSuspicion(every(time.Minute), rand.New(rand.NewPCG(5, 6)))
-	s.open(0, must(challenge.NewPlan(found(t, 4, 3, catalogtest.Providers(60), catalogtest.Items(60, 60, 1)), 1)), noneFailing)
+	s.open(0, must(challenge.NewPlan(found(t, 4, 3, catalogtest.Providers(60), catalogtest.Items(60, 60, 1)), 1)), noneFailed)
 	for p := range mesh.ProviderID(60) {
 		s.sampleFailed(p)
 	}
@@ -146,23 +146,29 @@ func TestAnAuditorOfASmallMeshHasAFullRation(t *testing.T) {
 	}
 }
 
-func TestAProviderThatItsCheapReadsFailDoesNotBecomeSuspect(t *testing.T) {
+func TestOnlyTheReportsOfAnOutageAreIgnored(t *testing.T) {
 	plan := must(challenge.NewPlan(found(t, 4, 3, catalogtest.Providers(1), catalogtest.Items(1, 1, 1)), 1))
-	// Reports come in slot 2, so slot 3 is the first of ordinary reads, and slot 5 the first to know how they went.
-	for failingFrom, wantSuspect := range map[mesh.Slot]bool{3: false, 4: false, 5: true} {
+	for name, c := range map[string]struct {
+		reports, failed []int // by slot, of 300 runs
+		suspect         bool
+	}{
+		"an overload":                         {[]int{1, 4, 3, 0}, []int{20, 100, 70, 5}, false},
+		"refusing connections":                {[]int{12}, []int{12}, true},
+		"liars accuse in every slot they can": {[]int{2, 2, 2, 2}, []int{2, 2, 101, 2}, true},
+		"and it drops some reads to help":     {[]int{2, 2, 2, 2}, []int{140, 2, 2, 2}, true},
+	} {
 		s := newSuspicion(every(time.Second), rand.New(thrifty))
-		for slot := range mesh.Slot(mesh.StandardSlots) {
-			if s.open(slot, plan, func(mesh.ProviderID) bool { return slot >= failingFrom }); slot != 2 {
-				continue
-			}
-			for range enoughReports {
+		s.open(0, plan, noneFailed)
+		for slot, reports := range c.reports {
+			for range reports {
 				report := new(batch.Batch)
-				report.Epoch, report.Slot, report.Suspects = 1, 1, batch.NewSet([]int{0})
+				report.Epoch, report.Slot, report.Suspects = 1, mesh.Slot(slot), batch.NewSet([]int{0})
 				s.hear(report)
 			}
+			s.open(mesh.Slot(slot+1), plan, func(mesh.ProviderID) int { return c.failed[slot] })
 		}
-		if suspect := s.choose(0) == always; suspect != wantSuspect {
-			t.Errorf("failing from slot %d: suspect is %v", failingFrom, suspect)
+		if suspect := s.choose(0) == always; suspect != c.suspect {
+			t.Errorf("%s: suspect is %v", name, suspect)
 		}
 	}
 }
