@@ -25,7 +25,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		m := &s.marks[run]
 		d.stats.count(result, m.challenges > 0 && s.runs.state[run] == clean)
 		// Bad data is nobody's network fault, so it is pursued even if it does not count.
-		if result.End.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended {
+		if !m.pursued && (result.End.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended) {
 			d.pursue(s, s.failure(run), m.end)
 		}
 		s.runs.report(run, m.challenges, result)

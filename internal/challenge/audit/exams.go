@@ -42,6 +42,15 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 	}
 }
 
+// Hasten follows up a planned challenge's silence before its slot is closed, if that may
+// bring a loss into this epoch's verdict. Call it after Sheet.Record, while the link is up.
+func (d *Desk) Hasten(s *Sheet, a Ask) {
+	if m := &s.marks[a.Run]; a.Attempt == 0 && m.end == mesh.NoAnswer && s.runs.state[a.Run] != ended && d.exams.Urgent(s.Origin) {
+		m.pursued = true
+		d.pursue(s, a, m.end)
+	}
+}
+
 // failedPercent returns the share of p's runs that have failed. Until this epoch's
 // first reports are in, the last's stand in.
 func (d *Desk) failedPercent(p mesh.ProviderID) int {

@@ -150,7 +150,9 @@ func (m *Machine) Answer(now time.Time, id ReadID, outcome mesh.Outcome, data []
 			ticket = s.plan.Ticket(f.lot, data)
 		}
 		s.inFlight--
-		s.Record(f.ask, outcome, ticket)
+		if s.Record(f.ask, outcome, ticket); outcome == mesh.NoAnswer && m.link.up {
+			m.Hasten(s.Sheet, f.ask)
+		}
 		if m.seams.Observe != nil {
 			m.seams.Observe(challenge.Observation{
 				Auditor: s.Author, Epoch: s.Epoch, Slot: s.Slot, Run: f.ask.Run, Attempt: f.ask.Attempt,

@@ -37,7 +37,8 @@ type mark struct {
 	ticket   challenge.Ticket
 	began    [LoadFactor]int32 // by attempt, in milliseconds from the slot's start
 	lot      challenge.Lot     // of the planned challenge
-	_        [8]byte           // so that each mark is one cache line
+	pursued  bool              // before the slot was closed
+	_        [7]byte           // so that each mark is one cache line
 }
 
 // Ask is one challenge to make.

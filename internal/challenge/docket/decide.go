@@ -151,14 +151,19 @@ func Stands(kind batch.ClaimKind, yes, no, auditors int) bool {
 	return yes > no && yes >= DecisiveVotes(auditors) && !Falls(kind, yes, no, auditors)
 }
 
-// Falls reports whether the votes on a claim settle it as false. No number of
-// confirmations saves a claim of loss that more than f refute, since an honest
-// auditor was then served that very range.
-func Falls(kind batch.ClaimKind, yes, no, auditors int) bool {
+// FallingVotes returns how many refutations settle a claim. No number of confirmations
+// saves a claim of loss that more than f refute, since an honest auditor was then
+// served that very range.
+func FallingVotes(kind batch.ClaimKind, auditors int) int {
 	if kind == batch.Lost {
-		return no > mesh.Faulty(auditors)
+		return mesh.Faulty(auditors) + 1
 	}
-	return no > yes && no >= DecisiveVotes(auditors)
+	return DecisiveVotes(auditors)
+}
+
+// Falls reports whether the votes on a claim settle it as false.
+func Falls(kind batch.ClaimKind, yes, no, auditors int) bool {
+	return no >= FallingVotes(kind, auditors) && (kind == batch.Lost || no > yes)
 }
 
 func (d *decider) lifetime(c *batch.Claim) mesh.Epoch {

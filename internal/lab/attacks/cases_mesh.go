@@ -175,7 +175,9 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 		if loss != nil && ask.Attempt == 0 {
 			loss.hit.CompareAndSwap(0, int64(m.tick)+1)
 		}
-		sheet.Record(ask, outcome, m.plan.Ticket(sheet.Lot(ask), nil))
+		if sheet.Record(ask, outcome, m.plan.Ticket(sheet.Lot(ask), nil)); outcome == mesh.NoAnswer {
+			d.Hasten(sheet, ask)
+		}
 	}
 	d.Learn(m.table, m.state)
 	for step := range time.Duration(caseSteps) {

@@ -3,6 +3,7 @@ package attacks
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +22,14 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 		if !row.Met || capped && !strings.HasPrefix(row.Measured, "0 of ") {
 			t.Errorf("missed: %s", row.Name)
 		}
+	}
+}
+
+// With one run, the cap on a provider's load leaves each auditor two reads a slot.
+func TestAFirstLossIsInTimeUnderTheTightestCap(t *testing.T) {
+	rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 3, Seed: 1}, t.TempDir())
+	if i := slices.IndexFunc(rows, func(r CaseRow) bool { return r.Name == steadyNames[steadyHit] }); i < 0 || !rows[i].Met {
+		t.Errorf("%+v, %v", rows, err)
 	}
 }
 

@@ -4,6 +4,7 @@
 package agenda
 
 import (
+	"math"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -47,17 +48,19 @@ type Agenda struct {
 	filed    map[batch.Origin]*entry
 	accounts map[author]*docket.Account
 	wrong    map[mesh.AuditorID]mistakes
+	faulty   int // of the latest roster heard
+	excused  int // honestMistakes, as the slot began
 	// slanderers made a claim about a job that proved false. Jobs are
 	// deterministic, so no provider can trick an honest auditor into that.
 	slanderers map[mesh.AuditorID]mesh.Epoch
 	suspicions map[subject]*suspicion
 	// claimed has, for each copy, the oldest live claim by an accuser in good
 	// standing. Only that one is rechecked, or the votes would be split. backlog
-	// counts those of loss that are undecided. Both are as of the slot's start, plus
+	// counts those of loss that are undecided, and pending those of any kind. All are as of the slot's start, plus
 	// what has been heard since.
-	claimed map[subject]*entry
-	backlog map[mesh.ProviderID]int
-	handed  handed
+	claimed          map[subject]*entry
+	backlog, pending map[mesh.ProviderID]int
+	handed           handed
 	losses
 }
 
@@ -67,7 +70,8 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		mesh: meshID, vouchers: vouchers, state: new(docket.State), tick: 1,
 		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
-		backlog: map[mesh.ProviderID]int{}, claimed: map[subject]*entry{}, handed: newHanded(), losses: newLosses(),
+		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{},
+		claimed: map[subject]*entry{}, handed: newHanded(), losses: newLosses(),
 	}
 }
 
@@ -81,6 +85,7 @@ func (a *Agenda) Hear(plan *challenge.Plan, roster mesh.Roster, b *batch.Batch) 
 	if b.Epoch <= a.settled || !seated {
 		return
 	}
+	a.faulty = roster.Faulty()
 	if len(b.Claims) > 0 && a.filed[b.Origin()] == nil {
 		if f, ok := a.account(b.Epoch, b.Author, len(roster)).File(plan, b); ok {
 			e := &entry{Filing: f}
@@ -167,7 +172,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 // BeginSlot renews the budgets, and forgets what is too old to be decided.
 func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
 	a.tick++
-	a.handed = newHanded()
+	a.handed, a.excused = newHanded(), a.honestMistakes(epoch)
 	if epoch > docket.Lifetime {
 		a.dropThrough(epoch - docket.Lifetime)
 	}
@@ -179,6 +184,7 @@ func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
 
 func (a *Agenda) recount(epoch mesh.Epoch) {
 	clear(a.backlog)
+	clear(a.pending)
 	clear(a.claimed)
 	for _, e := range a.entries {
 		a.countBacklog(e, epoch)
@@ -199,8 +205,10 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 		if first == nil || e.Compare(first.Origin) < 0 {
 			a.claimed[subjectOf(c)] = e
 		}
-		if first == nil && undecided && c.Kind == batch.Lost {
-			a.backlog[c.Provider]++
+		if first == nil && undecided && !a.moot(c, epoch) {
+			if a.pending[c.Provider]++; c.Kind == batch.Lost {
+				a.backlog[c.Provider]++
+			}
 		}
 	}
 }
@@ -246,7 +254,11 @@ type mistakes struct {
 	since mesh.Epoch // of the claims counted
 	count int
 	last  mesh.Epoch // in which they were too many, or 0
+	most  int        // in one epoch, while the accuser has lately made too many
 }
+
+// lately reports whether there were too many in an epoch that still counts.
+func (m mistakes) lately(epoch mesh.Epoch) bool { return m.last != 0 && epoch < m.last+docket.Lifetime }
 
 // mistakesForgiven is how many an accuser may make in an epoch. A provider that
 // drops requests makes honest ones look wrong now and then.
@@ -258,16 +270,37 @@ func (a *Agenda) noteMistake(e *entry, c *batch.Claim) {
 	if e.Epoch > m.since {
 		m.since, m.count = e.Epoch, 0
 	}
-	if m.count++; m.count > mistakesForgiven || c.Kind == batch.WrongJob {
-		m.last = max(m.last, e.Epoch)
+	if !m.lately(e.Epoch) {
+		m.most = 0
+	}
+	if m.count++; c.Kind == batch.WrongJob {
+		m.last, m.most = max(m.last, e.Epoch), math.MaxInt
+	} else if m.count > mistakesForgiven {
+		m.last, m.most = max(m.last, e.Epoch), max(m.most, m.count)
 	}
 	a.wrong[e.Author] = m
 }
 
+// honestMistakes returns how many mistakes more than f accusers have lately made.
+// One of those is honest, so providers that refuse some auditors can cause that many.
+func (a *Agenda) honestMistakes(epoch mesh.Epoch) int {
+	var counts []int
+	for _, m := range a.wrong {
+		if m.lately(epoch) {
+			counts = append(counts, m.most)
+		}
+	}
+	slices.Sort(counts)
+	if at := len(counts) - 1 - a.faulty; at >= 0 {
+		return counts[at]
+	}
+	return 0
+}
+
 // doubts reports whether an accuser has lately made too many mistakes.
 func (a *Agenda) doubts(accuser mesh.AuditorID, epoch mesh.Epoch) bool {
-	last := a.wrong[accuser].last
-	return last != 0 && epoch < last+docket.Lifetime
+	m := a.wrong[accuser]
+	return m.lately(epoch) && (m.most == math.MaxInt || m.most-mistakesForgiven > a.excused)
 }
 
 // Doubted reports whether c's accuser has lately made too many mistakes.

@@ -232,7 +232,7 @@ func TestRechecksGoInWavesAndAllAreInTimeForTheVerdict(t *testing.T) {
 	const auditors = 300
 	c := newCourt(t)
 	claim := c.accuse(1, 0, c.claim(batch.Lost, 0))
-	for heardIn, want := range map[mesh.Slot][]int{1: {135, 135, 195, 195, 255, 255, 300}, 7: {300}} {
+	for heardIn, want := range map[mesh.Slot][]int{1: {135, 135, 209, 209, 250, 250, 300}, 7: {300}} {
 		got := make([]int, len(want))
 		for seat := range auditors {
 			a, handed := c.agenda(), 0
@@ -245,8 +245,48 @@ func TestRechecksGoInWavesAndAllAreInTimeForTheVerdict(t *testing.T) {
 				got[i] += handed
 			}
 		}
-		if !slices.Equal(got, want) {
+		// A later wave is drawn afresh, so how many of it are new is a matter of chance.
+		if !slices.EqualFunc(got, want, func(got, want int) bool {
+			return got == want || want != 135 && want != auditors && max(got-want, want-got) <= 20
+		}) {
 			t.Errorf("heard in slot %d: %v have rechecked, want %v", heardIn, got, want)
+		}
+	}
+}
+
+func TestALaterWaveIsAsLargeAsTheMissingVotesNeed(t *testing.T) {
+	const auditors = 300
+	c := newCourt(t)
+	claim := c.accuse(1, 0, c.claim(batch.Lost, 0))
+	// Of 120 votes 100 are in, and 99 of the other 200 auditors may never vote.
+	due := 0
+	for seat := range auditors {
+		a := c.agenda()
+		c.hear(a, claim)
+		a.entries[0].tally = tally{epoch: 1, counts: &counts{confirmers: [batch.MaxClaims]uint16{100}}}
+		at := c.occasion(auditors, 3)
+		at.Seat = seat
+		due += len(a.Due(at, Budget{1000, 1000, func(mesh.ProviderID) int { return 2 }}))
+	}
+	if honest := due * 101 / auditors; honest < 20 || honest > 25 {
+		t.Errorf("%d of all seats are due, and so about %d honest ones that have not voted", due, honest)
+	}
+}
+
+func TestMistakesThatMoreThanFHaveMadeCastNoDoubt(t *testing.T) {
+	c := newCourt(t)
+	a := c.agenda()
+	c.hear(a, c.accuse(0, 0, c.claim(batch.Lost, 0)))
+	made := []int{0, 8, 8, 8, 8, 11, 12, 40}
+	for accuser, mistakes := range made {
+		for range mistakes {
+			a.noteMistake(&entry{Filing: docket.Filing{Origin: batch.Origin{Epoch: 1, Author: mesh.AuditorID(accuser)}}}, &batch.Claim{Kind: batch.Lost})
+		}
+	}
+	a.BeginSlot(1)
+	for accuser, mistakes := range made {
+		if got := a.doubts(mesh.AuditorID(accuser), 1); got != (mistakes > 8+mistakesForgiven) {
+			t.Errorf("doubted after %d mistakes: %v", mistakes, got)
 		}
 	}
 }

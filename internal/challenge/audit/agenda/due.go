@@ -1,25 +1,27 @@
 package agenda
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Rechecks go in waves, and a wave is spared if the votes have decided by then.
+// Rechecks go in waves, each of about as many auditors as there are votes missing.
 const (
-	// firstWavePercent of the roster decides a claim unless liars vote against it.
-	firstWavePercent = 45
+	// wavePercent of the missing votes is the size of a wave, since some rechecks show nothing.
+	wavePercent = 112
 	// leastWave keeps a small mesh from resting a decision on two or three rechecks.
 	leastWave = 7
-	// nextWavePercent join every waveSlots, by when the last wave's votes are heard.
-	nextWavePercent = 20
-	waveSlots       = 2
+	// A wave follows every waveSlots, by when the last one's votes are heard.
+	waveSlots = 2
 	// stalledSlots is how long after its first wave a claim should have been decided, if
 	// rechecks take no time.
 	stalledSlots = 4 * waveSlots
-	// lastSlots of an epoch have no waves, so that none puts a decision off to a later verdict.
+	// In the lastSlots of an epoch there is no time for another wave.
 	lastSlots = 3
 )
 
@@ -51,6 +53,12 @@ type Occasion struct {
 // slotsLeft returns how many slots of the epoch follow this one.
 func (o Occasion) slotsLeft() int { return o.Slots - 1 - int(o.Slot) }
 
+// Urgent reports whether this is one of the last slots whose claims can be voted on
+// in the epoch, and is long enough to test a silent copy.
+func (o Occasion) Urgent() bool {
+	return o.SilentSlots == 0 && o.slotsLeft() > 0 && o.slotsLeft() < lastSlots
+}
+
 // Budget is what a slot has for rechecks of copies.
 type Budget struct {
 	Reads int // in all
@@ -78,14 +86,12 @@ func newHanded() handed {
 
 // Due hands out the claims to recheck now. The caller answers each with Conclude.
 //
-// Every accuser has an equal share of the budget, so liars cannot bury a true
-// claim. Those that were lately wrong go last at each provider. They are not
-// ignored, because a provider can make an honest accuser look wrong. What the shares
-// leave goes to accusers in good standing. Otherwise the oldest go first, so that
-// all auditors work on the same claims.
+// Every accuser in good standing has an equal share of the budget, so liars cannot bury
+// a true claim. Otherwise the oldest go first, so that all auditors work on the same claims.
 //
-// Liars and a few unlucky rechecks can make a false claim of loss stand before most have
-// voted. So one that some refute is still rechecked, with reads that no trusted claim needs.
+// What is left goes to shaky claims, since liars and a few unlucky rechecks can make a
+// false one stand before most have voted. Last come the shares of accusers that were lately
+// wrong. They are not ignored, because a provider can make an honest accuser look wrong.
 func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	a.silentSlots = int32(at.SilentSlots)
 	d := dealer{Agenda: a, Occasion: at, Budget: budget, room: map[mesh.ProviderID]int{}}
@@ -112,10 +118,11 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored || a.Losses(c.Provider) == 0)
 	})
 	d.deal(trusted, share, undecided)
-	d.deal(doubted, budget.Reads, func(c Case) bool { return !undecided(c) })
-	d.deal(doubted, share, undecided)
 	d.deal(trusted, budget.Reads, undecided)
-	d.deal(trusted, budget.Reads, func(Case) bool { return true })
+	shaky := func(c Case) bool { return !undecided(c) }
+	d.deal(doubted, budget.Reads, shaky)
+	d.deal(trusted, budget.Reads, shaky)
+	d.deal(doubted, share, undecided)
 	return d.due
 }
 
@@ -149,7 +156,8 @@ func (d *dealer) deal(entries []*entry, share int, only func(Case) bool) {
 				room = d.Room(c.Provider)
 				d.room[c.Provider] = room
 			}
-			if room <= 0 || !only(c) {
+			// A recheck that has to wait for room halfway takes more reads, so only the first may.
+			if room <= 0 || room < RecheckReads && d.handed.copies[c.Provider] > 0 || !only(c) {
 				continue
 			}
 			e.tried |= c.bit
@@ -171,22 +179,61 @@ func (a *Agenda) Charge(c Case, reads int) {
 	a.handed.accusers[c.Accuser] = max(0, a.handed.accusers[c.Accuser]+reads-RecheckReads)
 }
 
-// inWave reports whether it is this auditor's turn to recheck claim i. Waves
-// count from when the claim came to the head of the queue. They start at another
-// seat for each filing, but are the same for all its claims, which share a tag.
+// inWave reports whether it is this auditor's turn to recheck claim i. Each wave is
+// drawn afresh, so one that liars or busy auditors leave short is made up by others.
+// The draw is the same for all of a filing's claims, which share a tag.
 func (a *Agenda) inWave(at Occasion, e *entry, i int) bool {
 	if e.reached[i] == 0 {
 		e.reached[i] = a.tick
 	}
+	first := e.Claims[i].Kind == batch.Lost && a.Losses(e.Claims[i].Provider) == 0
+	last := at.slotsLeft() < lastSlots && (first || at.SilentSlots == 0)
+	if last && (first || e.shaky>>i&1 != 0 || a.pending[e.Claims[i].Provider] <= 1) {
+		return true
+	}
 	// Where slots are short, hurrying would have the whole roster begin before the
 	// first votes are heard. That is worth it only for a provider's first loss.
-	apart, hurried := waveSlots+at.SilentSlots, at.SilentSlots == 0 || a.Losses(e.Claims[i].Provider) == 0
-	if hurried {
+	apart := waveSlots + at.SilentSlots
+	if last {
+		apart = 1
+	} else if first {
 		apart = waveSlots
 	}
-	percent := firstWavePercent + nextWavePercent*(int(a.tick-e.reached[i])/apart)
-	place := (at.Seat + int(e.Batch[0])<<8 + int(e.Batch[1])) % at.Auditors
-	return hurried && at.slotsLeft() < lastSlots || place < leastWave || 100*place < percent*at.Auditors
+	age := (int(at.Epoch)-int(e.Epoch))*at.Slots + int(at.Slot) - int(e.Slot)
+	yes, no := e.votesOn(i, at.Epoch)
+	voters := at.Auditors - yes - no
+	if yes > 0 || last { // so the first wave fell short, or must not: expect nothing of liars
+		voters -= max(0, mesh.Faulty(at.Auditors)-no)
+	}
+	size := max(leastWave, (e.missing(i, yes, no, at.Auditors)*wavePercent+99)/100)
+	return e.place(at, max(0, age-1)/apart)*voters < size*at.Auditors
+}
+
+// missing returns how many more votes claim i is likely to need.
+func (e *entry) missing(i, yes, no, auditors int) int {
+	toStand := docket.DecisiveVotes(auditors) - yes
+	if 2*no < yes && toStand > 0 {
+		return toStand
+	}
+	return max(toStand, docket.FallingVotes(e.Claims[i].Kind, auditors)-no)
+}
+
+// place returns the auditor's place in a wave. Every seat has another, so a wave has
+// the size that is meant.
+func (e *entry) place(at Occasion, wave int) int {
+	draw, n := rand.NewPCG(binary.BigEndian.Uint64(e.Batch[:]), uint64(wave)), uint64(at.Auditors)
+	start, stride := int(draw.Uint64()%n), int(draw.Uint64()%n)
+	for gcd(stride, at.Auditors) != 1 {
+		stride++
+	}
+	return (start + at.Seat*stride) % at.Auditors
+}
+
+func gcd(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // takeJob reports whether a claim about a job is to be re-run now. A provider's

@@ -154,6 +154,9 @@ func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.Pro
 		}
 	}
 	for _, e := range a.entries {
+		if a.doubts(e.Author, epoch) { // its claims may wait for long
+			continue
+		}
 		for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
 			if s := a.suspicions[subjectOf(&e.Claims[i])]; s != nil {
 				s.echoes = max(s.echoes, 1+int(e.confirmed>>i&1))

@@ -101,6 +101,14 @@ type counts struct {
 	voted                []uint32 // by seat
 }
 
+// votesOn returns the confirmations and refutations of claim i that count in an epoch.
+func (e *entry) votesOn(i int, epoch mesh.Epoch) (yes, no int) {
+	if e.counts == nil || e.tally.epoch != epoch {
+		return 0, 0
+	}
+	return int(e.confirmers[i]), int(e.refuters[i])
+}
+
 // votable returns the open claims on which a vote can still count.
 func (e *entry) votable() uint32 { return e.undecided() | e.Open&e.stands&e.losses }
 
@@ -118,27 +126,34 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 	confirmed := e.Confirmed(by, v)
 	fresh := (confirmed | v.Refuted) & e.votable() &^ e.voted[seat]
 	e.voted[seat] |= fresh
+	// No claim is decided by fewer votes of one kind.
+	least := uint16(docket.FallingVotes(batch.Lost, auditors))
 	for i := range docket.Members(fresh) {
-		c, bit := &e.Claims[i], uint32(1)<<i
-		if confirmed&bit != 0 {
-			e.confirmers[i]++
-		} else {
-			e.refuters[i]++
+		votes := &e.refuters[i]
+		if confirmed>>i&1 != 0 {
+			votes = &e.confirmers[i]
 		}
-		yes, no := int(e.confirmers[i]), int(e.refuters[i])
-		if docket.Falls(c.Kind, yes, no, auditors) {
-			if e.stands, e.falls = e.stands&^bit, e.falls|bit; e.refuted&bit == 0 {
-				a.noteMistake(e, c)
-			}
-		} else if e.stands&bit == 0 && docket.Stands(c.Kind, yes, no, auditors) {
-			e.stands |= bit
-			a.noteStanding(c, by.Epoch)
-		}
-		if e.shaky &^= bit; no > 0 && docket.Falls(c.Kind, yes, auditors-yes, auditors) {
-			e.shaky |= bit & e.stands & e.losses
+		if *votes++; *votes >= least || e.stands>>i&1 != 0 {
+			a.decide(e, i, by.Epoch, auditors)
 		}
 	}
 	if e.votable() == 0 {
 		e.counts = nil
+	}
+}
+
+// decide notes what the votes heard in an epoch make of claim i.
+func (a *Agenda) decide(e *entry, i int, epoch mesh.Epoch, auditors int) {
+	c, bit, yes, no := &e.Claims[i], uint32(1)<<i, int(e.confirmers[i]), int(e.refuters[i])
+	if docket.Falls(c.Kind, yes, no, auditors) {
+		if e.stands, e.falls = e.stands&^bit, e.falls|bit; e.refuted&bit == 0 {
+			a.noteMistake(e, c)
+		}
+	} else if e.stands&bit == 0 && docket.Stands(c.Kind, yes, no, auditors) {
+		e.stands |= bit
+		a.noteStanding(c, epoch)
+	}
+	if e.shaky &^= bit; e.stands&e.losses&bit != 0 && no > 0 && docket.Falls(c.Kind, yes, auditors-yes, auditors) {
+		e.shaky |= bit
 	}
 }

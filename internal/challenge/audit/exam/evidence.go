@@ -77,16 +77,21 @@ func recheckOdds(auditors int) float64 {
 // toClaim is what an auditor must see before it makes a claim.
 var toClaim = standard{odds: falseClaimOdds, refusals: 1, silences: 3}
 
+// toClaimInHaste fits in the slot of the first silence, at a provider with one run.
+var toClaimInHaste = standard{odds: falseClaimOdds, refusals: 1, silences: 2}
+
 // thorough reports whether so few rechecks decide a claim that each should make
-// more reads, and the cap on the load of a provider with so many runs has room for them.
-func thorough(auditors, runs int) bool { return auditors < manyAuditors && runs > 1 }
+// more reads, and the cap on p's load has room for them.
+func (x *Examiner) thorough(p mesh.ProviderID) bool {
+	return x.auditors() < manyAuditors && x.now.Plan.RunsOf(p) > 1
+}
 
 // toConfirm returns what a recheck must see.
-func toConfirm(auditors, runs int) standard {
-	s := standard{odds: recheckOdds(auditors), refusals: 1, silences: 1, patient: true}
-	if thorough(auditors, runs) {
+func (x *Examiner) toConfirm(p mesh.ProviderID) standard {
+	s := standard{odds: x.odds, refusals: 1, silences: 1, patient: true}
+	if x.thorough(p) {
 		s.refusals, s.silences = 2, 3
-	} else if auditors < manyAuditors {
+	} else if x.auditors() < manyAuditors {
 		s.silences = 2
 	}
 	return s

@@ -182,7 +182,7 @@ func (x *Examiner) randomLot() (lot challenge.Lot) {
 func (e *Exam) testRepair(done func(finding)) {
 	t := e.target
 	ranges := []batch.Target{t, e.x.randomLot().Within(t)}
-	if thorough(e.x.auditors(), e.x.now.Plan.RunsOf(t.Provider)) {
+	if e.x.thorough(t.Provider) {
 		ranges = append(ranges, e.x.randomLot().Within(t), t.Around(t.Size-1, 1))
 	}
 	e.askAll(ranges, done)

@@ -47,7 +47,8 @@ type Slot struct {
 // Examiner is one auditor's exams. It is not safe for concurrent use.
 type Examiner struct {
 	Setup
-	now       Slot // the latest opened
+	now       Slot    // the latest opened
+	odds      float64 // recheckOdds, for its roster
 	allowance allowance
 	lanes
 	conduct conduct
@@ -66,7 +67,12 @@ func New(setup Setup) *Examiner {
 }
 
 // Enter says which slot it is. Exams may be queued from the first call on.
-func (x *Examiner) Enter(slot Slot) { x.now = slot }
+func (x *Examiner) Enter(slot Slot) {
+	if slot.Charter != x.now.Charter {
+		x.odds = recheckOdds(len(slot.Charter.Roster))
+	}
+	x.now = slot
+}
 
 // Open renews the budgets for the slot, and queues the exams that every slot has.
 // Challenges returns how many a run of the plan is to make in it.

@@ -266,7 +266,7 @@ func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) {
 
 // Spare returns how many more reads p can take in this slot, once the exams that
 // it is busy with have had theirs.
-func (x *Examiner) Spare(p mesh.ProviderID) int { return x.room(p) - x.busy[p] }
+func (x *Examiner) Spare(p mesh.ProviderID) int { return x.room(p) - agenda.RecheckReads*x.busy[p] }
 
 // Wanted reports whether finding p's losses has need of its room.
 func (x *Examiner) Wanted(p mesh.ProviderID) bool { return x.followed[p]+x.Agenda.Backlog(p) > 0 }

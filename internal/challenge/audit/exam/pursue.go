@@ -15,7 +15,13 @@ const ruinedPercent = 60
 // followUpRetries is in how many later slots a follow-up that showed nothing is made again.
 const followUpRetries = 3
 
-// Failed follows up a challenge of a slot that is being closed, which failed at that
+// Urgent reports whether a silence in that slot should be followed up within it. Near an
+// epoch's end, a claim in the next slot's batch leaves too little room for the votes.
+func (x *Examiner) Urgent(slot batch.Origin) bool {
+	return slot == x.now.Origin && x.occasion(x.now).Urgent()
+}
+
+// Failed follows up a challenge of a slot, which failed at that
 // moment. Bad data implicates the copy at once. Either kind of failure may be the
 // start of shutting the auditor out.
 func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh.Outcome, moment time.Time) {
@@ -24,6 +30,10 @@ func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh
 	}
 	e := x.newExam(FollowUp, followUpLane, target, moment.Add(x.Schedule.SlotLength()/2))
 	e.epoch = origin.Epoch
+	urgent := outcome == mesh.NoAnswer && x.Urgent(origin)
+	if urgent {
+		e.at = moment
+	}
 	e.begin = func() {
 		p := target.Provider
 		switch {
@@ -32,7 +42,11 @@ func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh
 			e.lane = spareLane
 			x.queue(e)
 		case outcome == mesh.NoAnswer && !x.Agenda.Claimed(target) && !x.gone(target):
-			e.test(toClaim, 1, uncontrolled, e.report)
+			need := toClaim
+			if urgent && x.Urgent(origin) {
+				need = toClaimInHaste
+			}
+			e.test(need, 1, uncontrolled, e.report)
 		case x.servedIn[p] <= x.Schedule.Number(origin.Epoch, origin.Slot):
 			e.control(controlTries, func(c control, _ bool) {
 				if c == noneServed {

@@ -27,7 +27,7 @@ func (x *Examiner) HandOut(now time.Time) {
 			if x.shutsOut(p) {
 				return 0
 			}
-			if x.followed[p] > 0 && x.Agenda.Backlog(p) == 0 { // it may find a first loss
+			if x.followed[p] > 0 { // many can vote, but only this auditor can follow up
 				return x.Spare(p) - LoadFactor
 			}
 			return x.Spare(p)
@@ -45,12 +45,8 @@ func (x *Examiner) HandOut(now time.Time) {
 
 func (x *Examiner) recheckCopy(c agenda.Case, at time.Time) {
 	e := x.newExam(Recheck, recheckLane, batch.Target{}, at)
-	x.busy[c.Provider] += agenda.RecheckReads
-	free := func() {
-		for range agenda.RecheckReads {
-			decrement(x.busy, c.Provider)
-		}
-	}
+	x.busy[c.Provider]++
+	free := func() { decrement(x.busy, c.Provider) }
 	conclude := func(vote agenda.Vote) {
 		x.Agenda.Conclude(c, vote)
 		x.Agenda.Charge(c, e.reads)
@@ -91,7 +87,7 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 		votes[served], votes[lost] = agenda.Confirm, agenda.Refute
 		e.testRepair(done)
 	default:
-		need := toConfirm(e.x.auditors(), e.x.now.Plan.RunsOf(c.Provider))
+		need := e.x.toConfirm(c.Provider)
 		// Liars that make many false claims would have one waiting whenever a good provider turns bad.
 		need.unaided = e.x.Agenda.Doubted(c, e.x.now.Epoch)
 		e.test(need, 0, uncontrolled, done)
