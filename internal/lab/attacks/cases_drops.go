@@ -7,9 +7,9 @@ import (
 // dropRates are the shares of requests that the providers of caseDrops drop at random.
 var dropRates = []float64{0.05, 0.1, 0.2, 0.3, 0.5, 0.7, 0.9}
 
-// caseDrops has providers that lose nothing drop requests at random, while the
-// liars claim their copies lost and confirm each other. Half of them serve well
-// at first, so that they begin with a good record.
+// caseDrops has providers drop requests at random, while the liars claim their intact
+// copies lost and confirm each other. Half of them serve well at first, so that they
+// begin with a good record, and a third have lost some copies too.
 func caseDrops(o CaseOptions, dir string) ([]CaseRow, error) {
 	const each, epochs, goodEpochs = 16, 5, 2
 	var droppers []*caseProvider
@@ -24,6 +24,9 @@ func caseDrops(o CaseOptions, dir string) ([]CaseRow, error) {
 	}
 	for i, p := range droppers {
 		p.dropsFrom = i % 2 * (goodEpochs*m.Genesis.Schedule.Slots + i/2%m.Genesis.Schedule.Slots)
+		if i%3 == 0 {
+			m.lose(p, 3, 1)
+		}
 	}
 	m.liars.victims, m.liars.flood = droppers, o.Flood
 	marked, claims := map[mesh.ItemID]bool{}, 0
@@ -37,7 +40,7 @@ func caseDrops(o CaseOptions, dir string) ([]CaseRow, error) {
 			return nil, err
 		}
 		for _, row := range m.state.Placements {
-			if row.Lost {
+			if row.Lost && m.providers[row.Provider].losses[row.Item] == nil {
 				marked[row.Item] = true
 			}
 		}

@@ -24,6 +24,7 @@ type entry struct {
 	// reached is the slot, on Agenda.tick, in which each claim first had its turn, or 0.
 	reached [batch.MaxClaims]int32
 	tally
+	earlier *counts // the last epoch's
 }
 
 // undecided returns the open claims that the votes heard leave in doubt.
@@ -156,6 +157,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 			e = new(entry)
 		}
 		if e.tally.epoch <= epoch {
+			e.restart()
 			e.tally = tally{}
 		}
 		e.Filing, e.pinned, e.unsaid = f, true, (e.confirmed|e.refuted)&f.Open

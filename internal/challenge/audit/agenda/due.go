@@ -14,7 +14,7 @@ import (
 const (
 	// wavePercent of the missing votes is the size of a wave, since some rechecks show nothing.
 	wavePercent = 112
-	// leastWave keeps a small mesh from resting a decision on two or three rechecks.
+	// leastWave keeps a provider's first loss from waiting for two or three rechecks.
 	leastWave = 7
 	// A wave follows every waveSlots, by when the last one's votes are heard.
 	waveSlots = 2
@@ -200,12 +200,15 @@ func (a *Agenda) inWave(at Occasion, e *entry, i int) bool {
 		apart = waveSlots
 	}
 	age := (int(at.Epoch)-int(e.Epoch))*at.Slots + int(at.Slot) - int(e.Slot)
-	yes, no := e.votesOn(i, at.Epoch)
+	yes, no := e.votesOn(i, at)
 	voters := at.Auditors - yes - no
 	if yes > 0 || last { // so the first wave fell short, or must not: expect nothing of liars
 		voters -= max(0, mesh.Faulty(at.Auditors)-no)
 	}
-	size := max(leastWave, (e.missing(i, yes, no, at.Auditors)*wavePercent+99)/100)
+	size := (max(1, e.missing(i, yes, no, at.Auditors))*wavePercent + 99) / 100
+	if first {
+		size = max(size, leastWave)
+	}
 	return e.place(at, max(0, age-1)/apart)*voters < size*at.Auditors
 }
 

@@ -18,6 +18,8 @@ const (
 	firstFilers = 16
 	// leastOpen is how many undecided claims an auditor may always have.
 	leastOpen = 4
+	// openPercent of an epoch is how long a claim takes to be decided, where silences outlast slots.
+	openPercent = 150
 )
 
 // subject is what claims have in common if one of them standing is enough.
@@ -99,14 +101,14 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 }
 
 // roomToClaim returns how many more claims the auditor's share of the rechecks can
-// decide within about an epoch. More would be rechecked in part, and then expire.
+// decide before they expire. More would be rechecked only in part.
 // What other accusers leave is not counted on, except for a provider's first loss.
 // With long slots claims are decided soon enough, and a limit only delays them.
 func (a *Agenda) roomToClaim(at Occasion) int {
 	if at.SilentSlots == 0 {
 		return maxSuspicions
 	}
-	room := max(leastOpen, at.Reads*at.Slots/RecheckReads/at.Auditors)
+	room := max(leastOpen, at.Reads*at.Slots*openPercent/100/RecheckReads/at.Auditors)
 	for _, e := range a.entries {
 		if e.Author != at.Author {
 			continue

@@ -101,12 +101,26 @@ type counts struct {
 	voted                []uint32 // by seat
 }
 
-// votesOn returns the confirmations and refutations of claim i that count in an epoch.
-func (e *entry) votesOn(i int, epoch mesh.Epoch) (yes, no int) {
-	if e.counts == nil || e.tally.epoch != epoch {
-		return 0, 0
+// votesOn returns the confirmations and refutations of claim i that the epoch can
+// expect. Until the last epoch's have been cast again, they stand in.
+func (e *entry) votesOn(i int, at Occasion) (yes, no int) {
+	if e.counts != nil && (e.tally.epoch == at.Epoch || at.Slot < recastSlots) {
+		yes, no = int(e.confirmers[i]), int(e.refuters[i])
 	}
-	return int(e.confirmers[i]), int(e.refuters[i])
+	if e.earlier != nil && at.Slot < recastSlots {
+		yes, no = max(yes, int(e.earlier.confirmers[i])), max(no, int(e.earlier.refuters[i]))
+	}
+	return yes, no
+}
+
+// recastSlots is by when an epoch's votes on the claims that it takes over are heard.
+const recastSlots = 3
+
+// restart begins the count of a later epoch's votes.
+func (e *entry) restart() {
+	if e.counts != nil {
+		e.earlier, e.counts = &counts{confirmers: e.confirmers, refuters: e.refuters}, nil
+	}
 }
 
 // votable returns the open claims on which a vote can still count.
@@ -118,6 +132,7 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 		return
 	}
 	if by.Epoch > e.tally.epoch || e.counts == nil {
+		e.restart()
 		e.tally.epoch, e.counts = by.Epoch, &counts{voted: make([]uint32, auditors)}
 	}
 	if seat >= len(e.voted) || (v.Confirmed|v.Refuted)&e.votable()&^e.voted[seat] == 0 {

@@ -3,6 +3,7 @@ package exam
 import (
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -15,6 +16,10 @@ const (
 	maxFailures = 32
 	// maxCured is how many cured failures count after they are no longer recent.
 	maxCured = 16
+	// At a provider that is losing copies, chanceShare of the failures are put down to
+	// chance, while they are at most mostLostShare of the passes.
+	chanceShare   = 0.125
+	mostLostShare = 0.5
 )
 
 // conduct is how each provider has lately answered this auditor's own reads,
@@ -30,6 +35,8 @@ type trouble struct {
 	// cured counts the failures on copies that were served when asked for again, and
 	// halves with each epoch. Passes do not age it, since they may come by another path.
 	cured int
+	// proved says that a test has lately shown one of its copies to be lost.
+	proved bool
 	// refusedFrom is the slot from which the provider has given only bad data, if
 	// it has had refusedAfter passes to this day.
 	refusedFrom  mesh.SlotNumber
@@ -85,22 +92,30 @@ func (c *conduct) noteCure(t batch.Target) {
 // noteLoss drops the failures on a copy that has proved lost: they were not by chance.
 func (c *conduct) noteLoss(t batch.Target) {
 	r := c.troubleOf(t.Provider)
-	r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return f.item == t.Item })
+	r.failures, r.proved = slices.DeleteFunc(r.failures, func(f failure) bool { return f.item == t.Item }), true
 }
 
 // beside returns how many recent reads of t's provider were served, and how many
 // failed that were neither of t's copy nor of one that is known to be lost.
-func (c *conduct) beside(t batch.Target, lost func(batch.Target) bool) (served, failed int) {
+//
+// If the provider has lost copies, and no failure there has lately been cured, its
+// failures are more likely to be further losses than chance. Then they count for less,
+// unless they are so many that a cure could not be expected. Losing says which.
+func (c *conduct) beside(t batch.Target, known *agenda.Agenda) (others sample, losing bool) {
 	passes, r := *c.passesOf(t.Provider), c.trouble[t.Provider]
-	if served = int(min(passes, recentPasses)); r == nil {
-		return served, 0
+	if others.served = float64(min(passes, recentPasses)); r == nil {
+		return others, false
 	}
 	for _, f := range r.failures {
-		if passes-f.after < recentPasses && f.item != t.Item && !lost(batch.Target{Provider: t.Provider, Item: f.item}) {
-			failed++
+		if passes-f.after < recentPasses && f.item != t.Item && !known.Lost(batch.Target{Provider: t.Provider, Item: f.item}) {
+			others.failed++
 		}
 	}
-	return served, max(failed, r.cured)
+	if losing = r.cured == 0 && (r.proved || known.Losses(t.Provider) > 0) && others.failed <= others.served*mostLostShare; losing {
+		others.failed *= chanceShare
+	}
+	others.failed = max(others.failed, float64(r.cured))
+	return others, losing
 }
 
 // refusedFor returns for how many slots up to now p has given bad data and nothing else.
@@ -115,7 +130,7 @@ func (c *conduct) refusedFor(p mesh.ProviderID, now mesh.SlotNumber) int {
 func (c *conduct) age() {
 	for p, r := range c.trouble {
 		r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return c.passes[p]-f.after >= recentPasses })
-		if r.cured /= 2; r.cured == 0 && len(r.failures) == 0 {
+		if r.cured, r.proved = r.cured/2, false; r.cured == 0 && len(r.failures) == 0 {
 			delete(c.trouble, p)
 		}
 	}

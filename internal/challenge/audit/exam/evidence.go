@@ -33,21 +33,24 @@ type standard struct {
 
 // metBy reports whether so many failures of one range in a row, of which the last
 // had that outcome, meet the standard beside the provider's other reads.
-func (s standard) metBy(failures int, last mesh.Outcome, served, failed int) bool {
+func (s standard) metBy(failures int, last mesh.Outcome, others sample) bool {
 	least := s.refusals
 	if last == mesh.NoAnswer {
 		least = s.silences
 	}
-	return failures >= least && luck(failures, served, failed) <= s.odds
+	return failures >= least && luck(failures, others) <= s.odds
 }
+
+// A sample is how many reads of a provider were served, and how many failed by chance.
+type sample struct{ served, failed float64 }
 
 // luck returns the chance that so many reads of an intact copy fail in a row, at a
 // provider that has served and failed so many others. It is the mean of
 // rate^failures over the rates that fit those reads, from Jeffreys' prior.
-func luck(failures, served, failed int) float64 {
+func luck(failures int, others sample) float64 {
 	chance := 1.0
 	for i := range failures {
-		chance *= (float64(failed+i) + 0.5) / float64(served+failed+i+1)
+		chance *= (others.failed + float64(i) + 0.5) / (others.served + others.failed + float64(i) + 1)
 	}
 	return chance
 }

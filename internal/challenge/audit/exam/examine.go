@@ -51,13 +51,15 @@ const (
 // is served after the first failure, and between any two. A provider may stay silent
 // on what it has lost, so silence earns the same range again, never an easier one.
 func (e *Exam) test(need standard, failed int, since control, done func(finding)) {
-	enough := func(last mesh.Outcome, controlsToCome int) bool {
-		served, others := e.x.conduct.beside(e.target, e.x.Agenda.Lost)
-		if !need.metBy(failed+1, last, served+controlsToCome, others) {
-			return false
-		}
+	if e.moot != nil && e.moot() {
+		done(nothing)
+		return
+	}
+	enough := func(last mesh.Outcome, controlsToCome float64) bool {
+		meets := func(s sample) bool { return need.metBy(failed+1, last, sample{s.served + controlsToCome, s.failed}) }
 		// A control that fails may mean that the provider's conduct has changed just now.
-		return !need.unaided && e.controls.failed == 0 || need.metBy(failed+1, last, e.controls.served+controlsToCome, e.controls.failed)
+		lately, losing := e.x.conduct.beside(e.target, e.x.Agenda)
+		return meets(lately) && (!need.unaided && (losing || e.controls.failed == 0) || meets(e.controls))
 	}
 	patience := e.x.answerTime()
 	lastSilence := !need.patient || enough(mesh.NoAnswer, 1)

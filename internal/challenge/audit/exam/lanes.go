@@ -83,7 +83,9 @@ type Exam struct {
 	reads, retries int
 	// waited says that the latest read did not follow the one before at once.
 	waited   bool
-	controls struct{ served, failed int }
+	controls sample
+	// moot, if not nil, reports whether the exam has ceased to matter.
+	moot func() bool
 }
 
 // Ask sets the exam's next read. An exam ends with a then that asks nothing.
@@ -112,17 +114,14 @@ type lane struct {
 	share          int
 }
 
-// owed returns how much of its share the lane is likely to need yet.
-func (l *lane) owed() int {
-	return max(0, min(l.share-l.spent, agenda.RecheckReads*l.waiting.Len()+l.running))
-}
-
 // lanes is the state of all exams.
 type lanes struct {
 	lane          [laneCount]lane
-	budget, spent int     // reads in this slot
-	ready         []*Exam // have a read to make
-	parked        []*Exam // likewise, once the next slot renews the budgets
+	budget, spent int // reads in this slot
+	// pace is over how many slots an exam is reckoned to spread its reads, as it waits out silences.
+	pace   int
+	ready  []*Exam // have a read to make
+	parked []*Exam // likewise, once the next slot renews the budgets
 	// busy counts the exams of each provider that are running, and the rechecks that wait.
 	busy map[mesh.ProviderID]int
 	// followed counts the follow-ups of each provider that wait.
@@ -136,6 +135,7 @@ type lanes struct {
 // openLanes renews the budget for a slot.
 func (x *Examiner) openLanes(start time.Time) {
 	x.budget, x.spent = max(x.now.Plan.Runs()*BudgetPercent/100, x.LeastReads+x.auditors()), 0
+	x.pace = 1 + x.occasion(x.now).SilentSlots
 	for id := range x.lane {
 		l := &x.lane[id]
 		l.spent, l.share = 0, (x.budget-x.auditors())*laneLimits[id].percent/100
@@ -157,6 +157,14 @@ func (x *Examiner) openLanes(start time.Time) {
 	x.handOutAt, x.fresh, x.handedOut = start.Add(min(x.answerTime()+slot/10, slot/2)), true, false
 }
 
+// paced returns how many of so many reads, which running exams have yet to make, fall in one slot.
+func (x *lanes) paced(reads int) int { return (reads + x.pace - 1) / x.pace }
+
+// owed returns how much of its share a lane is likely to need yet.
+func (x *lanes) owed(l *lane) int {
+	return max(0, min(l.share-l.spent, agenda.RecheckReads*l.waiting.Len()+x.paced(l.running)))
+}
+
 // unowed returns how much of the budget is left once the other lanes have their shares.
 func (x *lanes) unowed(id laneID) int {
 	left := x.budget - x.spent
@@ -166,7 +174,7 @@ func (x *lanes) unowed(id laneID) int {
 		} else if laneID(other) == recheckLane && !x.handedOut {
 			left -= max(0, l.share-l.spent)
 		} else {
-			left -= l.owed()
+			left -= x.owed(l)
 		}
 	}
 	return left
@@ -207,7 +215,7 @@ func (x *Examiner) beginExam(now time.Time) bool {
 	schedule := x.Schedule
 	for id := range laneCount {
 		l := &x.lane[id]
-		for l.waiting.Ripe(now, schedule) && (l.spent+l.running < l.share || l.running < x.unowed(id)) {
+		for l.waiting.Ripe(now, schedule) && (l.spent+x.paced(l.running) < l.share || x.paced(l.running) < x.unowed(id)) {
 			e := l.waiting.Take()
 			if id == followUpLane {
 				decrement(x.followed, e.target.Provider)
@@ -225,7 +233,7 @@ func (x *Examiner) beginExam(now time.Time) bool {
 				}
 				continue
 			}
-			e.controls.served, e.controls.failed = 0, 0
+			e.controls = sample{}
 			if e.begin(); e.then != nil {
 				l.running++
 				x.busy[e.Provider]++
@@ -266,7 +274,9 @@ func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) {
 
 // Spare returns how many more reads p can take in this slot, once the exams that
 // it is busy with have had theirs.
-func (x *Examiner) Spare(p mesh.ProviderID) int { return x.room(p) - agenda.RecheckReads*x.busy[p] }
+func (x *Examiner) Spare(p mesh.ProviderID) int {
+	return x.room(p) - x.paced(agenda.RecheckReads*x.busy[p])
+}
 
 // Wanted reports whether finding p's losses has need of its room.
 func (x *Examiner) Wanted(p mesh.ProviderID) bool { return x.followed[p]+x.Agenda.Backlog(p) > 0 }

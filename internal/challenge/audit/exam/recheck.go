@@ -22,7 +22,7 @@ func (x *Examiner) HandOut(now time.Time) {
 	l := &x.lane[recheckLane]
 	due := x.Agenda.Due(x.occasion(x.now), agenda.Budget{
 		Reads: x.unowed(recheckLane) + l.spent,
-		Left:  x.unowed(recheckLane) - l.running - agenda.RecheckReads*l.waiting.Len(),
+		Left:  x.unowed(recheckLane) - x.paced(l.running) - agenda.RecheckReads*l.waiting.Len(),
 		Room: func(p mesh.ProviderID) int {
 			if x.shutsOut(p) {
 				return 0
@@ -56,6 +56,7 @@ func (x *Examiner) recheckCopy(c agenda.Case, at time.Time) {
 		free()
 		conclude(agenda.Undecided)
 	}
+	e.moot = c.Decided
 	e.begin = func() {
 		free()
 		e.recheck(c, conclude)
