@@ -376,7 +376,7 @@ func TestAnAuditorClaimsNoMoreThanItsShareCanDecideButForFirstLosses(t *testing.
 	for i := 1; i <= 20; i++ {
 		a.Suspect(c.claim(batch.Lost, i*testProviders), 1)
 	}
-	for slot, want := range []int{6, 0, 1} {
+	for slot, want := range []int{9, 0, 1} { // six an epoch, for an epoch and a half
 		if slot == 2 {
 			a.Suspect(c.claim(batch.Lost, 1), 1)
 		}
