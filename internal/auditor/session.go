@@ -132,7 +132,8 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 }
 
 func (s *session) resume(replay store.Replay) *replica.Machine {
-	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable}
+	// Batches are all that liars can make an auditor hold in bulk, so they are kept in files.
+	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	records := make([]replica.Record, len(replay.Records))
 	for i, r := range replay.Records {
@@ -198,10 +199,6 @@ func (s *session) hear(e peer.Event) {
 	}
 	if e.Kind == peer.Message && s.seams.Incoming != nil && !s.seams.Incoming(e.Peer, e.Data) {
 		return
-	}
-	// Batches are all that liars can make an auditor hold in bulk, so they are kept in files.
-	if replica.CarriesBatch(e.Data) {
-		e.Data = s.arena.Keep(e.Data)
 	}
 	rest := s.hearAs(e.Peer, e)
 	if older, ok := s.renamed.older[e.Peer]; ok {

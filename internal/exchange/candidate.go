@@ -218,7 +218,7 @@ func (p *Pool) hearSpare(m *Spare) error {
 	if p.body(v) != nil || !slices.ContainsFunc(p.candidates, func(c *candidate) bool { return slices.Contains(c.lacks, v) }) {
 		return nil
 	}
-	b, err := p.Open(m.Raw)
+	b, err := p.openKept(m.Raw)
 	if err != nil {
 		return err
 	}

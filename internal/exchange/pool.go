@@ -30,7 +30,12 @@ type Config struct {
 	Scope
 	Seat   int
 	Secret *keys.Secret
+	// Keep, if not nil, lets the host choose where the batches of peers are held.
+	Keep Keeper
 }
+
+// A Keeper calls use with a copy of raw, which lasts if use reports true.
+type Keeper func(raw []byte, use func(copied []byte) bool)
 
 // Send is a message for one seat, or Everyone.
 type Send struct {

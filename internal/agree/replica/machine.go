@@ -40,6 +40,8 @@ type Config struct {
 	// late says that the epoch has begun, or is about to. Nil means none.
 	Adoptable func(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef
 	Timing    agree.Timing
+	// Keep is exchange.Config.Keep.
+	Keep exchange.Keeper
 }
 
 // Machine is one auditor's protocol state. It is not safe for concurrent use.

@@ -4,17 +4,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
-
-// CarriesBatch reports whether a message is a batch, in any version. A machine that
-// takes one keeps its bytes until the epoch is final.
-func CarriesBatch(raw []byte) bool {
-	r := wire.NewReader("peer message", raw)
-	r.Version(formatVersion)
-	kind := exchange.Kind(r.Uint())
-	return kind == exchange.KindBatch || kind == exchange.KindSpare
-}
 
 // StoredBatches returns each batch in a log once, the auditor's own included.
 // A restarted auditor learns from them which of its runs have ended. Records

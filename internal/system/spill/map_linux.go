@@ -7,21 +7,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// The system calls are made directly, since the results of package unix's may not point into the heap.
+
 const supported = true
 
-// mapFile puts a file behind pages, read-only, in one step as other threads see it.
+// mapFile puts a file behind pages, read-only, in one step as other threads see it. It maps the
+// file elsewhere first: a file system that refuses would otherwise leave a hole where the pages were.
 func mapFile(pages []byte, file *os.File) error {
-	return remap(pages, unix.PROT_READ, unix.MAP_SHARED, file.Fd())
+	size := uintptr(len(pages))
+	at, _, errno := unix.Syscall6(unix.SYS_MMAP, 0, size, unix.PROT_READ, unix.MAP_SHARED, file.Fd(), 0)
+	if errno != 0 {
+		return os.NewSyscallError("mmap", errno)
+	}
+	_, _, errno = unix.Syscall6(unix.SYS_MREMAP, at, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, uintptr(unsafe.Pointer(&pages[0])), 0)
+	if errno != 0 {
+		_, _, _ = unix.Syscall(unix.SYS_MUNMAP, at, size, 0)
+		return os.NewSyscallError("mremap", errno)
+	}
+	return nil
 }
 
-// mapMemory puts zeroed memory behind pages.
+// mapMemory puts zeroed memory behind pages. After an error they must not be touched.
 func mapMemory(pages []byte) error {
-	return remap(pages, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON, ^uintptr(0))
-}
-
-// remap does not use unix.MmapPtr, whose result may not point into the heap.
-func remap(pages []byte, protection, flags, fd uintptr) error {
-	_, _, errno := unix.Syscall6(unix.SYS_MMAP, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), protection, flags|unix.MAP_FIXED, fd, 0)
+	const noFile = ^uintptr(0)
+	_, _, errno := unix.Syscall6(unix.SYS_MMAP, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_FIXED, noFile, 0)
 	if errno != 0 {
 		return os.NewSyscallError("mmap", errno)
 	}

@@ -53,25 +53,41 @@ func New(dir string, failed func(error)) *Arena {
 }
 
 // Keep returns a copy of data that must not be written to. It waits only if the disk is behind.
-func (a *Arena) Keep(data []byte) []byte {
-	if !supported {
-		return data
-	}
-	if len(data) > chunkBytes/2 {
-		defer a.Flush()
-		return a.KeepLater(data)
-	}
-	if len(data) > len(a.free) {
-		if a.current != nil {
-			a.write(a.current)
-		}
-		a.current = make(chunk, chunkBytes)
-		a.free = a.current.pages()
-	}
-	n := copy(a.free, data)
-	kept := a.free[:n:n]
-	a.free = a.free[n:]
+func (a *Arena) Keep(data []byte) (kept []byte) {
+	a.KeepIf(data, func(copied []byte) bool {
+		kept = copied
+		return true
+	})
 	return kept
+}
+
+// KeepIf hands use such a copy. If use reports false it must retain none of it, and the copy takes no room.
+func (a *Arena) KeepIf(data []byte, use func(copied []byte) bool) {
+	switch {
+	case !supported:
+		use(data)
+	case len(data) > chunkBytes/2:
+		if own, copied := chunkOf(data); use(copied) {
+			a.write(own)
+		}
+	default:
+		if len(data) > len(a.free) {
+			if a.current != nil {
+				a.write(a.current)
+			}
+			a.current = make(chunk, chunkBytes)
+			a.free = a.current.pages()
+		}
+		if n := copy(a.free, data); use(a.free[:n:n]) {
+			a.free = a.free[n:]
+		}
+	}
+}
+
+// chunkOf returns a chunk that has only a copy of data.
+func chunkOf(data []byte) (own chunk, copied []byte) {
+	own = make(chunk, len(data)+2*os.Getpagesize())
+	return own, own.pages()[:copy(own.pages(), data):len(data)]
 }
 
 // KeepLater is Keep, but leaves the disk alone until Flush. A copy is made only of
@@ -80,11 +96,9 @@ func (a *Arena) KeepLater(data []byte) []byte {
 	if !supported || len(data) <= chunkBytes/2 {
 		return data
 	}
-	own := make(chunk, len(data)+2*os.Getpagesize())
-	kept := own.pages()[:len(data):len(data)]
-	copy(kept, data)
+	own, copied := chunkOf(data)
 	a.later = append(a.later, own)
-	return kept
+	return copied
 }
 
 // Flush begins to write what KeepLater has copied.

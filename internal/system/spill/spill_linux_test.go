@@ -3,6 +3,7 @@ package spill
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -51,5 +52,28 @@ func TestBytesStayInMemoryIfTheDiskFails(t *testing.T) {
 	first := arena.Keep(filled(chunkBytes/2 + 1))
 	if arena.Wait(); failures.Load() != 1 || !bytes.Equal(first, filled(len(first))) {
 		t.Errorf("%d failures were reported, or the bytes changed", failures.Load())
+	}
+}
+
+func TestPagesSurviveAFileThatCannotBeMapped(t *testing.T) {
+	file, err := os.Open(os.DevNull) // Its driver refuses, which comes after the kernel's own checks.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	own, copied := chunkOf(filled(chunkBytes + 1))
+	if mapFile(own.pages(), file) == nil || !bytes.Equal(copied, filled(len(copied))) {
+		t.Error("the file was mapped, or the bytes changed")
+	}
+}
+
+func TestWhatIsRefusedTakesNoRoom(t *testing.T) {
+	arena := New(filepath.Join(t.TempDir(), "missing"), func(error) { t.Error("a chunk was written") })
+	kept := arena.Keep(filled(1000))
+	for size := 1; size < 2*chunkBytes; size += chunkBytes / 8 {
+		arena.KeepIf(filled(size), func(copied []byte) bool { return !bytes.Equal(copied, filled(size)) })
+	}
+	if arena.Wait(); !bytes.Equal(kept, filled(1000)) {
+		t.Error("what was kept has changed")
 	}
 }
