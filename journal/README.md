@@ -29,6 +29,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [job-engines](job-engines.md): Modules are compiled only on amd64, and a result is wrong only if neither engine gives it.
 - [job-records](job-records.md): The client countersigns a job's record, and names the epoch that pays it.
 - [carrying-records](carrying-records.md): An auditor accepts a job record only with room to carry it.
+- [late-records](late-records.md): A record is kept until a verdict counts it, and may count two epochs late.
 - [terms](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
 
 ## Exchange
@@ -41,6 +42,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [combined-attacks](combined-attacks.md): Requests are rationed, and a peer that sends what nobody asked for is left unread.
 - [unlike-seals](unlike-seals.md): When all seals differ, auditors propose the best-echoed ones and follow the leading value. *Following the lead is superseded by [spread-then-vote](spread-then-vote.md).*
 - [limits](limits.md): Full queues drop answers before connections, reconnecting has a price, and job places are taken back.
+- [bounded-memory](bounded-memory.md): Batches and the last table are mapped from files over the heap.
 - [peer-transport](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
 
 ## Agree
@@ -63,6 +65,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [trust-measure](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.
 - [scoring-speed](scoring-speed.md): Scoring a full epoch on one core. *Continued in [scoring-ahead](scoring-ahead.md).*
 - [scoring-ahead](scoring-ahead.md): Batches are scored as they arrive, so claims and votes add little to the close.
+- [close-beside-challenges](close-beside-challenges.md): One real auditor among 299 played ones, and what its close spent.
 - [scoring-review](scoring-review.md): The fast paths match slow ones. The faults were in reading a batch under terms that its author had not known.
 
 ## Publish

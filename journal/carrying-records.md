@@ -34,7 +34,4 @@ So a sustained overload is now refused where it used to be dropped, and capacity
 before: 2.6 times the archive's rate. We had expected five. Records that are handed over ahead of their epoch hold three places each, since
 no batch can release the backups yet. Refusing backups at 90% instead, as now, makes that 3.1 by arithmetic.
 
-## What is left
-
-A first carrier that shows its batch and then signs a second version takes its records out of the input set, after the backups have let go. Only carrying
-each record three times would prevent that, at three times the bytes.
+A first carrier that showed its batch and then signed a second version took its records out of the input set. [late-records.md](late-records.md) mends that, and corrects the capacity above.
