@@ -72,11 +72,9 @@ func (n *node) compute(ctx context.Context, base *held, set *inputs.Set, draft *
 	if err := n.requireCatalog(ctx, needed); err != nil {
 		return nil, err
 	}
-	resume := n.runner.Yield()
 	table, err := score.ComputeUntil(ctx, score.Input{
 		Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
 	})
-	resume()
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}

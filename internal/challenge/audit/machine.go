@@ -49,7 +49,6 @@ type Machine struct {
 	*Desk
 	seams Seams
 	link  link
-	yield yielding
 	out   Effects
 
 	stepped  time.Time
@@ -106,7 +105,6 @@ func (m *Machine) Step(now time.Time, peers Peers) *Effects {
 	if now.Sub(out.Wake) > m.link.tolerance || now.Before(m.stepped) || !m.pinging(now) {
 		m.link.interrupt(now)
 	}
-	m.yield.advance(min(max(now.Sub(m.stepped), 0), longestDelay), m.longestDelay())
 	m.stepped = now
 	*out = Effects{Reads: out.Reads[:0]}
 
@@ -120,7 +118,7 @@ func (m *Machine) Step(now time.Time, peers Peers) *Effects {
 	for _, s := range m.open {
 		m.dispatch(s, now)
 	}
-	if len(m.open) > 0 && !m.paused(now) {
+	if len(m.open) > 0 && !hushed(m.Genesis.Schedule, now) {
 		m.inquire(now)
 	}
 	pause := m.pause(now)
@@ -238,13 +236,13 @@ func (m *Machine) dispatch(s *openSlot, now time.Time) {
 
 // due takes the slot's challenges that are to begin now.
 func (m *Machine) due(s *openSlot, now time.Time) []Ask {
-	tooLate, upTo := now.Add(-m.longestDelay()), m.yield.before(now, s.end)
+	tooLate := now.Add(-min(m.Genesis.Schedule.SlotLength()/2, longestDelay))
 	room, extras := min(m.MaxInFlight-m.inFlight(), readsPerStep-len(m.out.Reads)), m.link.up && !m.crowded()
-	if s.Left() > 0 && !s.nextMoment().After(upTo) {
+	if s.Left() > 0 && !s.nextMoment().After(now) {
 		s.warm(max(0, room))
 	}
 	for m.asks = m.asks[:0]; len(m.asks) < room && !now.After(s.lastStart); {
-		ask, ok := s.Next(upTo)
+		ask, ok := s.Next(now)
 		if !ok {
 			break
 		}

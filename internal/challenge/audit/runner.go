@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -58,7 +57,6 @@ type Seams struct {
 // methods are safe for concurrent use, and only Run blocks.
 type Runner struct {
 	config Config
-	yields atomic.Int32
 
 	mu    sync.Mutex
 	inbox []func(*Desk)
@@ -104,12 +102,6 @@ func (r *Runner) Learn(t *verdict.Table) {
 	if r.table == nil || t.Epoch > r.table.Epoch {
 		r.table = t
 	}
-}
-
-// Yield leaves the processor to the caller until it calls resume, or for half a second at most.
-func (r *Runner) Yield() (resume func()) {
-	r.yields.Add(1)
-	return func() { r.yields.Add(-1) }
 }
 
 // Stats returns the counts as of a moment ago.
@@ -169,7 +161,7 @@ func (r *Runner) Run(ctx context.Context) {
 	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte) { m.Answer(c.Now(), id, outcome, data) }
 	for ctx.Err() == nil {
-		if m.Yield(r.yields.Load() > 0); m.now == nil || !m.paused(c.Now()) { // nothing may be opened before the stored batches are heard
+		if m.now == nil || !hushed(c.Genesis.Schedule, c.Now()) { // nothing may be opened before the stored batches are heard
 			r.exchange(m)
 		}
 		now := c.Now()
