@@ -42,7 +42,7 @@ func newTable(t testing.TB, n, slots int) *table {
 
 // open starts a pool from its seat's log.
 func (tb *table) open(seat int) *Pool {
-	p := New(Config{tb.scope, seat, tb.secrets[seat]})
+	p := New(Config{Scope: tb.scope, Seat: seat, Secret: tb.secrets[seat]})
 	for _, m := range tb.logs[seat] {
 		if err := p.Restore(recode(tb.t, m)); err != nil {
 			tb.t.Fatal(err)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func filled(n int) []byte { return bytes.Repeat([]byte{byte(n)}, n) }
@@ -56,10 +58,12 @@ func TestBytesStayInMemoryIfTheDiskFails(t *testing.T) {
 }
 
 func TestPagesSurviveAFileThatCannotBeMapped(t *testing.T) {
-	file, err := os.Open(os.DevNull) // Its driver refuses, which comes after the kernel's own checks.
+	// As with some file systems, the refusal comes only after the kernel has made room.
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
+	file := os.NewFile(uintptr(fd), "socket")
 	defer file.Close()
 	own, copied := chunkOf(filled(chunkBytes + 1))
 	if mapFile(own.pages(), file) == nil || !bytes.Equal(copied, filled(len(copied))) {
