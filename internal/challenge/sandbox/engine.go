@@ -35,9 +35,9 @@ func (e Engine) config() wazero.RuntimeConfig {
 	return wazero.NewRuntimeConfig()
 }
 
-// secondOpinionFactor is how many times a job's time the interpreter gets in
-// Rerun: the provider's machine may be that much faster than the auditor's.
-const secondOpinionFactor = 3
+// rerunFactor is how many times a job's time each engine gets in Rerun: the
+// provider's machine may be that much faster than the auditor's.
+const rerunFactor = 3
 
 // Rerun runs a record's job in child processes, and returns the digest of the
 // record's own result if either engine gives it. Each call of open yields the input anew.
@@ -50,11 +50,11 @@ func Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []by
 }
 
 func judge(signed job.Digest, params mesh.Params, run func(Engine, mesh.Params) (job.Result, error)) (job.Digest, error) {
+	params.JobMillis *= rerunFactor
 	first, err := run(Native, params)
 	if err != nil || first.Digest() == signed || Native.Interprets() {
 		return first.Digest(), err
 	}
-	params.JobMillis *= secondOpinionFactor
 	second, err := run(Interpreter, params)
 	if errors.Is(err, ErrTimeout) || errors.Is(err, ErrStack) {
 		return first.Digest(), nil // so the provider cannot have interpreted it either

@@ -147,6 +147,19 @@ func TestAResultThatEitherEngineGivesIsRight(t *testing.T) {
 	}
 }
 
+func TestAWrongResultIsFoundByAnAuditorThatIsSlowerThanItsProvider(t *testing.T) {
+	params, right, forged := mesh.DefaultParams(), job.Result{ExitCode: 1}, job.Result{ExitCode: 2}
+	got, err := judge(forged.Digest(), params, func(_ Engine, given mesh.Params) (job.Result, error) {
+		if given.JobMillis < 2*params.JobMillis {
+			return job.Result{}, ErrTimeout
+		}
+		return right, nil
+	})
+	if err != nil || got != right.Digest() {
+		t.Errorf("got %x, %v", got, err)
+	}
+}
+
 func TestTheInterpreterCanBeStopped(t *testing.T) {
 	hasty, s := patient(), New(Interpreter)
 	defer s.Close()
