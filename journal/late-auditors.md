@@ -45,7 +45,8 @@ With 30 ms added each way, a round had about 100 ms to spare. On one machine the
 | three auditors are killed | none | holds |
 | the same, and one of the six is stopped for 0.3 s, unknown to the checker | part of two slots each | broken, as on twelve machines |
 
-The checker calls a machine sound unless its pulses stop for 1 s, so it missed a second fault that the link rightly saw.
+The checker calls a machine sound unless its pulses stop for 1 s, so it missed a second fault that the link rightly saw. The auditor's warning
+did not say whether it or its peers had been late, and now does.
 
 **Is a second of reads too much for a stall of 0.3 s?** We looked for a narrower rule, and kept this one.
 

@@ -50,6 +50,7 @@ type link struct {
 	judged  time.Time   // nothing before it can still be proven
 	proven  []span      // oldest first
 	up      bool        // the next round that holds extends the last span
+	cause   string      // of the last break, for the operator
 }
 
 type span struct{ from, to time.Time }
@@ -75,7 +76,7 @@ func (l *link) judge(now time.Time, peers Peers) {
 		sent, round := l.waiting[0], l.round+1-uint64(len(l.waiting))
 		switch {
 		case now.Sub(sent) > l.tolerance:
-			l.up = false
+			l.fail("too few peers answered this auditor's pings in time")
 		case 1+peers.Answers(round, l.roster) < mesh.LinkSize(len(l.roster)):
 			return
 		case l.up:
@@ -87,9 +88,12 @@ func (l *link) judge(now time.Time, peers Peers) {
 	}
 }
 
+func (l *link) fail(cause string) { l.up, l.cause = false, cause }
+
 // interrupt notes that the process was late, or its clock jumped, before now.
 func (l *link) interrupt(now time.Time) {
-	l.waiting, l.judged, l.up, l.sent = l.waiting[:0], now, false, time.Time{}
+	l.fail("this auditor had just started, was late, or its clock jumped")
+	l.waiting, l.judged, l.sent = l.waiting[:0], now, time.Time{}
 	l.proven = slices.DeleteFunc(l.proven, func(s span) bool { return s.to.After(now) || s.from.After(now) })
 }
 

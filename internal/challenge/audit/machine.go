@@ -316,8 +316,7 @@ func (m *Machine) ripe(s *openSlot, now time.Time) bool {
 func (m *Machine) close(s *openSlot) {
 	if voided := s.void(&m.link); voided > 0 {
 		m.stats.Voided += uint64(voided)
-		m.warn("%d challenges of slot %d of epoch %d count as not asked: this auditor was late, or too few peers answered its pings in time",
-			voided, s.Slot, s.Epoch)
+		m.warn("%d challenges of slot %d of epoch %d count as not asked: %s", voided, s.Slot, s.Epoch, m.link.cause)
 	}
 	body := m.Close(s.Sheet)
 	if m.seams.Edit != nil {
