@@ -38,6 +38,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [batches-or-gossip](batches-or-gossip.md): An auditor pushes one signed batch a slot to all, and gossips no single records.
 - [batch-coding](batch-coding.md): A batch lists its unusual outcomes as Rice-coded stretches, and only counts the runs that have ended.
 - [seals-as-differences](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
+- [widening](widening.md): Every search asks more sources by one rule.
 - [fetching-past-liars](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
 - [combined-attacks](combined-attacks.md): Requests are rationed, and a peer that sends what nobody asked for is left unread.
 - [unlike-seals](unlike-seals.md): When all seals differ, auditors propose the best-echoed ones and follow the leading value. *Following the lead is superseded by [spread-then-vote](spread-then-vote.md).*
@@ -50,6 +51,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [input-set-survey](input-set-survey.md): Survey of ways to agree on an input set. We take the union of seals.
 - [agreement](agreement.md): Tendermint's rules, with no proposer in the first round. *Its later rounds are superseded by [spread-then-vote](spread-then-vote.md).*
 - [spread-then-vote](spread-then-vote.md): Values are spread and fixed first, so that no round waits for a fetch.
+- [divided-rounds](divided-rounds.md): A winning liar needs news to divide a vote, and a failed round waits for a quorum only twice.
 - [failed-rounds](failed-rounds.md): Rounds start with a quorum, and proposers repeat what a quorum sought, so liars cannot keep failing rounds. *Superseded by [spread-then-vote](spread-then-vote.md).*
 - [cometbft](cometbft.md): Our own agreement stays, after a race with embedded CometBFT.
 - [votes](votes.md): All-to-all votes against collectors.

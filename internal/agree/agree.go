@@ -88,6 +88,7 @@ type Instance struct {
 	// patience is the unit of this round's timeouts.
 	patience time.Duration
 
+	backings []dated // the latest few, oldest first
 	offer    *mesh.Hash
 	recalled recollection
 	spread
@@ -232,7 +233,7 @@ func (in *Instance) Likely() (mesh.Hash, bool) {
 	case t.most > in.faulty:
 		return t.leader, true
 	case len(in.common) > 0:
-		return *in.bestCommon(), true
+		return *in.lowestCommon(never), true
 	}
 	return mesh.Hash{}, false
 }

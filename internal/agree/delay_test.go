@@ -59,6 +59,14 @@ var sieges = []siege{
 	}},
 }
 
+// In these the liars hurry the others on, so that the laggard's votes come too late.
+// Its delay is over what the early rounds allow for, so rounds with honest winners fail too.
+var hurriedSieges = []siege{
+	{"rush+laggard", laggard, func(a *adversary) []tactic { return []tactic{a.rush} }},
+	{"seesaw+rush+laggard", laggard, func(a *adversary) []tactic { return append(a.seesaw(), a.rush) }},
+	{"seesaw+head-start+laggard", laggard, func(a *adversary) []tactic { return append(a.seesaw(), a.headStart) }},
+}
+
 func silence(*adversary) []tactic { return nil }
 
 // spoil fails each round that a liar wins, as slowly as it can without a lead.
@@ -357,24 +365,53 @@ func TestLiarsCannotKeepFailingRoundsThatTheyLose(t *testing.T) {
 	}
 }
 
-func TestALeadThatCannotBeFetchedHoldsUpOnlyTheFirstRound(t *testing.T) {
-	s := sieges[slices.IndexFunc(sieges, func(s siege) bool { return s.name == "heavy-lead" })]
+// luckySeed returns a lottery in which the liars win so many rounds, and lose the next.
+func luckySeed(t *testing.T, rounds uint32) uint64 {
 	for seed := uint64(0); ; seed++ {
-		w := s.mount(t, seed, 31)
-		if w.honestWin(1) != 3 {
-			continue
+		w := newWorld(t, seed, 31, mesh.Faulty(31))
+		if w.boot(w.liars); w.honestWin(1) == rounds+1 {
+			return seed
 		}
-		if took := w.finish(time.Minute); took > 9*time.Second {
-			t.Fatalf("seed %d: the liars won two rounds, and the decision took %v", seed, took)
-		}
-		return
+	}
+}
+
+func TestRoundsThatLiarsWinCostLittle(t *testing.T) {
+	twice, thrice := luckySeed(t, 2), luckySeed(t, 3)
+	for _, c := range []struct {
+		siege string
+		seed  uint64
+		limit time.Duration
+	}{
+		{"heavy-lead", twice, 1500 * time.Millisecond},
+		// With no news to show, they fail only the first round.
+		{"two-common", thrice, 2 * time.Second},
+		{"second-common+laggard", thrice, 6100 * time.Millisecond},
+		{"refresh", thrice, 2500 * time.Millisecond},
+		{"half-available+overloaded", thrice, 4800 * time.Millisecond},
+		// Their value is fetched during the voting.
+		{"second-common+overloaded", thrice, 4500 * time.Millisecond},
+		{"early-heavy-for-half", thrice, heavy + 8*trip},
+		// With hidden backings they fail all that they win, and each costs a laggard 1.8 s.
+		{"seesaw+laggard", twice, 7900 * time.Millisecond},
+		{"seesaw+laggard", thrice, 9750 * time.Millisecond},
+		// The others come to wait for the laggard's prevote.
+		{"rush+laggard", twice, 10 * time.Second},
+	} {
+		t.Run(c.siege, func(t *testing.T) {
+			t.Parallel()
+			all := slices.Concat(sieges, hurriedSieges)
+			s := all[slices.IndexFunc(all, func(s siege) bool { return s.name == c.siege })]
+			if took := s.mount(t, c.seed, 31).finish(time.Minute); took > c.limit {
+				t.Errorf("seed %d: the decision took %v, and may take %v", c.seed, took, c.limit)
+			}
+		})
 	}
 }
 
 // BenchmarkDelay reports the virtual time from the offers to the last honest
 // decision, over one lottery for each iteration. It gives up after two minutes.
 func BenchmarkDelay(b *testing.B) {
-	for _, s := range sieges {
+	for _, s := range slices.Concat(sieges, hurriedSieges) {
 		b.Run(s.name, func(b *testing.B) {
 			var took []time.Duration
 			for seed := uint64(0); b.Loop(); seed++ {

@@ -65,6 +65,10 @@ type roundState struct {
 	tallies [precommitted + 1]tally
 
 	enteredAt time.Duration
+	// gathered says that a quorum had given up the round before when we left it.
+	// That starts this round's first timer, as a quorum in this round would.
+	gathered bool
+	known    known
 	// quorumAt is when a quorum was first seen at our own step.
 	quorumAt time.Duration
 }
@@ -123,17 +127,25 @@ func (t Timing) patience(round uint32) time.Duration {
 func (in *Instance) enter(round uint32) {
 	in.answerAsks(true)
 	in.askers = slices.DeleteFunc(in.askers, func(seat int) bool { return in.peers[seat].status.at.round < round })
+	gathered := round == in.at.round+1 && in.abandoned()
 	in.at, in.prevote, in.precommit = position{round: round}, nil, nil
 	in.unsaved, in.announce = true, true
 	in.openRound()
+	in.cur.gathered = gathered
+}
+
+// abandoned reports whether a quorum has finished this round without a precommit.
+// More than f of them are honest, so one trip later every honest auditor has too.
+func (in *Instance) abandoned() bool {
+	return in.cur.reached[precommitted]-len(in.cur.tallies[precommitted].counted) >= in.quorum
 }
 
 // openRound builds the round's state from what peers have already sent for it.
 func (in *Instance) openRound() {
 	in.patience = in.cfg.Timing.patience(in.at.round)
-	in.cur = roundState{enteredAt: in.now, quorumAt: never}
+	in.cur = roundState{enteredAt: in.now, quorumAt: never, known: in.recallKnown()}
 	if round := max(in.at.round, 1); round != in.draw.round {
-		in.draw = draw{round: round, heard: make([]uint8, len(in.peers)), credential: in.draw.nextCredential}
+		in.draw = draw{round: round, heard: make([]uint8, len(in.peers)), credential: in.draw.nextCredential, early: in.draw.nextProposal}
 		in.spreadAfresh()
 	}
 	in.count(in.at, +1)
@@ -184,7 +196,7 @@ func (in *Instance) credible(claims []position) position {
 // timeouts. Nor can liars send one auditor ahead to vote before the honest
 // proposers have begun: a quorum in a round draws all the rest into it.
 func (in *Instance) waited(d time.Duration) bool {
-	if in.cur.reached[in.at.step] < in.quorum {
+	if in.cur.reached[in.at.step] < in.quorum && (in.at.step != waiting || !in.cur.gathered) {
 		return false
 	}
 	in.cur.quorumAt = min(in.cur.quorumAt, in.now)

@@ -31,7 +31,8 @@ type proposal struct {
 	backing *bundle // prevotes for value in an earlier round, or nil
 }
 
-// proposalsPerSeat lets a proposer replace its offer by a value that has become common.
+// proposalsPerSeat lets a proposer replace its first proposal once: its offer by a
+// value that has become common, or what it sent ahead by what it knows as the round begins.
 const proposalsPerSeat = 2
 
 // A draw is the lottery and the proposals of one round. That of round 1 begins
@@ -44,6 +45,8 @@ type draw struct {
 	firm           bool         // it needs no replacing
 	credential     *credential  // ours for this round, once drawn
 	nextCredential *credential  // ours for the next
+	early          *proposal    // ours, if it was sent before the round
+	nextProposal   *proposal    // ours for the next, if it has been sent
 }
 
 // A candidate is a proposal with a winning credential.
@@ -51,8 +54,8 @@ type candidate struct {
 	rank  mesh.Hash
 	value mesh.Hash
 	from  int
-	// backed says that it came with a quorum of prevotes. backing is that, verified, if it matters.
-	backed  bool
+	// backed is the recency of the backing that it came with. backing is that, verified, if it matters.
+	backed  uint32
 	backing *bundle
 	fetch   chase
 	widely  bool // it is being fetched from its holders too
@@ -98,8 +101,23 @@ func (in *Instance) propose() {
 		return
 	}
 	d.proposed = &p
-	in.send(Everyone, d.proposed)
-	in.nominate(&candidate{rank: t.rank, value: p.value, from: in.cfg.Seat, backing: p.backing})
+	if d.early == nil || *d.early != p {
+		in.send(Everyone, d.proposed)
+	}
+	in.nominate(&candidate{rank: t.rank, value: p.value, from: in.cfg.Seat, backed: p.backing.recency(), backing: p.backing})
+}
+
+// proposeAhead sends our proposal for the next round as we give this one up, so
+// that whoever has heard a quorum give up has their proposals too.
+func (in *Instance) proposeAhead() {
+	d, choice := &in.draw, in.ownChoice()
+	if d.nextProposal != nil || in.precommit != nil || choice == nil {
+		return
+	}
+	if t := in.credentialFor(d.round+1, &d.nextCredential); in.wins(t.rank) {
+		d.nextProposal = &proposal{round: t.round, value: *choice, proof: t.proof, backing: in.backing}
+		in.send(Everyone, d.nextProposal)
+	}
 }
 
 // hearProposal examines a seat's first proposals in this draw, and puts one for
@@ -110,7 +128,9 @@ func (in *Instance) hearProposal(from int, p *proposal) error {
 		in.peers[from].proposal = p
 		return nil
 	}
-	repeat := func(c *candidate) bool { return c.from == from && c.value == p.value && c.backed == (p.backing != nil) }
+	repeat := func(c *candidate) bool {
+		return c.from == from && c.value == p.value && c.backed == p.backing.recency()
+	}
 	if p.round < d.round || in.decision != nil || d.heard[from] == proposalsPerSeat || slices.ContainsFunc(d.candidates, repeat) {
 		return nil
 	}
@@ -121,7 +141,7 @@ func (in *Instance) hearProposal(from int, p *proposal) error {
 	}
 	backing, err := in.usableBacking(p.backing)
 	if err == nil {
-		in.nominate(&candidate{rank: rank, value: p.value, from: from, backed: p.backing != nil, backing: backing})
+		in.nominate(&candidate{rank: rank, value: p.value, from: from, backed: p.backing.recency(), backing: backing})
 	}
 	return err
 }
@@ -134,7 +154,7 @@ func (in *Instance) usableBacking(b *bundle) (*bundle, error) {
 		return nil, nil
 	case in.backing != nil && in.backing.motion == b.motion:
 		return in.backing, nil
-	case !in.isNews(b.motion) && in.heeded(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
+	case b.recency() <= in.cur.known.backing.recency() && in.heeded(b.value) && in.mayPrevote(b.value, nil) == in.mayPrevote(b.value, b):
 		return nil, nil
 	}
 	if err := in.verifyBundle(b); err != nil {
@@ -148,19 +168,10 @@ func (in *Instance) nominate(c *candidate) {
 	i, second := slices.BinarySearchFunc(in.draw.candidates, c, func(a, b *candidate) int {
 		return bytes.Compare(a.rank[:], b.rank[:])
 	})
-	// Values often become common together, and then a proposer's first is as good.
-	if second && !c.backed {
+	// A second proposal replaces the first. But values often become common together,
+	// and in the round in which they do the first is as good.
+	if second && c.backed == 0 && in.stillSpreading() {
 		i++
 	}
 	in.draw.candidates = slices.Insert(in.draw.candidates, i, c)
-}
-
-// bestProposal returns the best one whose value passes a test, and that our lock allows.
-func (in *Instance) bestProposal(passes func(mesh.Hash) bool) *mesh.Hash {
-	for _, c := range in.draw.candidates {
-		if (c.backing != nil || passes(c.value)) && in.mayPrevote(c.value, c.backing) {
-			return &c.value
-		}
-	}
-	return nil
 }

@@ -49,6 +49,8 @@ func (in *Instance) chaseMissing() {
 	}
 	if in.backing != nil {
 		in.wantValueOf(in.backing, &in.fetch)
+	} else if in.spreading {
+		in.wantContender()
 	}
 	if in.rumoured {
 		in.pursue(&in.pull,
@@ -67,9 +69,12 @@ func (in *Instance) wantValueOf(b *bundle, c *chase) {
 		return
 	}
 	anySigner := in.support[b.value].held <= in.faulty || chaseFan.Width(c.unanswered) == chaseFan.Most
-	in.pursue(c,
-		func(seat int) bool { return in.claimsToHold(seat, b.value) || anySigner && b.signedBy(seat) },
-		func(seat int) { in.out.Want = append(in.out.Want, Want{b.value, seat}) })
+	in.wantFrom(c, b.value, func(seat int) bool { return in.claimsToHold(seat, b.value) || anySigner && b.signedBy(seat) })
+}
+
+// wantFrom chases a value among the seats that may have it.
+func (in *Instance) wantFrom(c *chase, value mesh.Hash, has func(seat int) bool) {
+	in.pursue(c, has, func(seat int) { in.out.Want = append(in.out.Want, Want{value, seat}) })
 }
 
 // askForBacking is for a proposer of the next round. Only a proposal backed as
@@ -91,7 +96,7 @@ func (in *Instance) askForBacking() {
 		return
 	}
 	for seat := range in.peers {
-		if p := &in.peers[seat]; p.status.backed > in.backed() && !p.forged && in.now >= p.askAt {
+		if p := &in.peers[seat]; p.status.backed > in.backing.recency() && !p.forged && in.now >= p.askAt {
 			p.askAt = in.now + in.cfg.Timing.Resend
 			in.send(seat, ask{})
 		}
@@ -115,7 +120,7 @@ func (in *Instance) answerAsks(roundOver bool) {
 	in.askers = slices.DeleteFunc(in.askers, func(seat int) bool {
 		p := &in.peers[seat]
 		passed := p.status.at.compare(position{b.round, precommitted}) >= 0
-		lacks := in.decision != nil || p.status.backed < in.backed() && (roundOver || passed || b.round < in.at.round)
+		lacks := in.decision != nil || p.status.backed < in.backing.recency() && (roundOver || passed || b.round < in.at.round)
 		if !lacks || !in.due(p.answerAt) {
 			return false
 		}
@@ -144,15 +149,15 @@ func (in *Instance) hearBundle(b *bundle) error {
 }
 
 func (in *Instance) status() status {
-	return status{at: in.at, prevote: in.prevote, precommit: in.precommit, backed: in.backed(), decided: in.decision != nil}
+	return status{at: in.at, prevote: in.prevote, precommit: in.precommit, backed: in.backing.recency(), decided: in.decision != nil}
 }
 
-// backed returns 1 + the round of our backing, or 0.
-func (in *Instance) backed() uint32 {
-	if in.backing == nil {
+// recency returns 1 + the round of a backing, or 0 if there is none.
+func (b *bundle) recency() uint32 {
+	if b == nil {
 		return 0
 	}
-	return in.backing.round + 1
+	return b.round + 1
 }
 
 // Greet sends a seat that has just connected what it may have missed.

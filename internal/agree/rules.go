@@ -13,6 +13,9 @@ import (
 // make these waits run out, since an honest proposer's value spreads without them.
 const spreadSteps = 24
 
+// From firstPatientRound on, late prevotes are awaited for patientSteps units of Timing.Step.
+const firstPatientRound, patientSteps = 7, 8
+
 // A lock is the last value that this auditor precommitted. If that value was
 // decided, more than f honest auditors hold this lock, and no other value can
 // gather a quorum of prevotes in a later round.
@@ -37,6 +40,8 @@ func (in *Instance) advance() bool {
 	in.spreadValues()
 	if in.at.step == waiting || in.at.round == 0 {
 		in.propose()
+	} else if in.at.step == precommitted {
+		in.proposeAhead()
 	}
 	if in.at.step < precommitted && in.failed(precommitted) && in.backedNow() == nil {
 		// A lock taken from now on would be of no use, and too late for the next
@@ -79,10 +84,21 @@ func (in *Instance) tryPrevote() bool {
 	return true
 }
 
+// prevoteWait is how long late prevotes are awaited once a quorum has had its say.
+// Liars can complete that quorum, and so leave a slow auditor out round after round.
+// A long wait stops that. But it makes a divided round dear, so it is kept for
+// rounds that luck in the lottery alone seldom reaches.
+func (in *Instance) prevoteWait() time.Duration {
+	if in.at.round < firstPatientRound {
+		return in.patience
+	}
+	return max(in.patience, patientSteps*in.cfg.Timing.Step)
+}
+
 func (in *Instance) tryPrecommit() bool {
 	value := in.backedNow()
 	split := !in.backedThisRound() && in.failed(prevoted)
-	if value == nil && !split && !in.waited(in.patience) {
+	if value == nil && !split && !in.waited(in.prevoteWait()) {
 		return false
 	}
 	if value != nil {
@@ -90,36 +106,6 @@ func (in *Instance) tryPrecommit() bool {
 	}
 	in.precommit = in.pass(precommitted, value)
 	return true
-}
-
-// favourite returns the value to prevote now, if any. In round 0 that is our
-// offer, or for a straggler whatever is available. Later it is the best proposal of a
-// common value, once every honest proposer has had time to find a common value and send it.
-func (in *Instance) favourite() *mesh.Hash {
-	if in.at.round == 0 {
-		if available := in.ownHolding().available; in.offer == nil && len(available) > 0 {
-			return new(available[0])
-		}
-		return in.ifHeld(in.offer)
-	}
-	if !in.waited(in.patience) || len(in.common) == 0 {
-		return nil
-	}
-	// A proposer does not replace a value that is common.
-	settled := len(in.draw.candidates) > 0 && slices.Contains(in.common, in.draw.candidates[0].value)
-	if !settled && !in.due(in.commonAt+in.patience*3/2) {
-		return nil
-	}
-	return cmp.Or(in.bestProposal(in.heeded), in.ownChoice())
-}
-
-// ownChoice returns the value that a quorum prevoted most recently, or failing
-// that a common one, or nil. The lock allows it, because the backing is at least as recent.
-func (in *Instance) ownChoice() *mesh.Hash {
-	if in.backing != nil {
-		return &in.backing.value
-	}
-	return in.bestCommon()
 }
 
 func (in *Instance) backedThisRound() bool {
@@ -189,7 +175,7 @@ func (in *Instance) learn(b *bundle) {
 	}
 	in.fetch = chase{}
 	if b.step == prevoted {
-		in.backing = b
+		in.backing, in.backings = b, append(in.backings, dated{b, in.now})
 		in.makeAvailable(b.value)
 		return
 	}

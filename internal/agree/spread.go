@@ -1,7 +1,6 @@
 package agree
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -42,13 +41,14 @@ type support struct{ held, available int }
 
 // spread is an auditor's knowledge of who has which value. None of it is stored.
 type spread struct {
-	support map[mesh.Hash]support
-	sought  []*candidate
-	seekAt  time.Duration // when fetching began for this round's proposals
+	support    map[mesh.Hash]support
+	sought     []*candidate
+	contenders []contender
+	seekAt     time.Duration // when fetching began for this round's proposals
 
 	common      []mesh.Hash
-	commonAt    time.Duration // when the first became so
-	commonRound uint32        // and in which round
+	commonAt    []time.Duration // when each became so
+	commonRound uint32          // the round in which the first did
 
 	spreading bool // round 0 is in trouble, or over
 	changed   bool // our holding has news
@@ -68,6 +68,7 @@ func (in *Instance) setHolding(seat int, h holding) {
 			in.makeAvailable(value)
 		}
 		in.noteIfCommon(value)
+		in.noteIfContender(value)
 	}
 }
 
@@ -98,8 +99,8 @@ func (in *Instance) makeAvailable(value mesh.Hash) {
 
 func (in *Instance) noteIfCommon(value mesh.Hash) {
 	if in.support[value].available >= in.quorum && !slices.Contains(in.common, value) && len(in.common) < maxAvailable {
-		if in.common = append(in.common, value); len(in.common) == 1 {
-			in.commonAt, in.commonRound = in.now, in.draw.round
+		if in.common, in.commonAt = append(in.common, value), append(in.commonAt, in.now); len(in.common) == 1 {
+			in.commonRound = in.draw.round
 		}
 	}
 }
@@ -108,34 +109,6 @@ func (in *Instance) noteIfCommon(value mesh.Hash) {
 // than f auditors or by an honest one in every quorum. A quorum of prevotes shows that too.
 func (in *Instance) available(value mesh.Hash) bool {
 	return in.backing != nil && in.backing.value == value || slices.Contains(in.ownHolding().available, value) || slices.Contains(in.common, value)
-}
-
-// heeded reports whether a proposal of value counts without a backing of its own.
-// Liars can make a value available to one auditor alone, so that is enough only
-// in the round that ends the spreading, when honest values are still becoming common.
-func (in *Instance) heeded(value mesh.Hash) bool {
-	if in.draw.round == in.commonRound {
-		return in.available(value)
-	}
-	return slices.Contains(in.common, value) || in.backing != nil && in.backing.value == value
-}
-
-// bestCommon returns a common value, one that we hold for choice, or nil.
-// Auditors that hold the same values choose alike.
-func (in *Instance) bestCommon() (best *mesh.Hash) {
-	for i := range in.common {
-		value := &in.common[i]
-		if best == nil {
-			best = value
-		} else if held := in.cfg.Holds(*value); held != in.cfg.Holds(*best) {
-			if held {
-				best = value
-			}
-		} else if bytes.Compare(value[:], best[:]) < 0 {
-			best = value
-		}
-	}
-	return best
 }
 
 // spreadValues fetches proposals until some value is common. A healthy round 0
@@ -166,7 +139,7 @@ func (in *Instance) spreadValues() {
 	}
 }
 
-// seekMore seeks the best proposer's value, and after two steps one more in each step.
+// seekMore seeks the best proposer's value, and after two steps one more value in each step.
 // It does so even if it holds the best, which its proposer may show to nobody else.
 func (in *Instance) seekMore() {
 	place := 0
@@ -174,14 +147,21 @@ func (in *Instance) seekMore() {
 		if i > 0 && c.from == in.draw.candidates[i-1].from {
 			continue // an honest seat's second proposal needs no spreading
 		}
+		if includes(in.draw.candidates[:i], c.value) {
+			continue
+		}
 		in.seekAt = min(in.seekAt, in.now)
 		if place++; len(in.sought) == maxSought || place > 1 && !in.due(in.seekAt+time.Duration(place)*in.cfg.Timing.Step) {
 			return
 		}
-		if !slices.ContainsFunc(in.sought, func(old *candidate) bool { return old.value == c.value }) {
+		if !includes(in.sought, c.value) {
 			in.sought = append(in.sought, c)
 		}
 	}
+}
+
+func includes(candidates []*candidate, value mesh.Hash) bool {
+	return slices.ContainsFunc(candidates, func(c *candidate) bool { return c.value == value })
 }
 
 // wantProposed asks a proposer for its value, and its holders too once one of them must be honest.
@@ -191,9 +171,7 @@ func (in *Instance) wantProposed(c *candidate) {
 		c.widely = true
 		c.fetch.next = min(c.fetch.next, in.now+in.cfg.Timing.Step)
 	}
-	in.pursue(&c.fetch,
-		func(seat int) bool { return seat == c.from || widely && in.claimsToHold(seat, c.value) },
-		func(seat int) { in.out.Want = append(in.out.Want, Want{c.value, seat}) })
+	in.wantFrom(&c.fetch, c.value, func(seat int) bool { return seat == c.from || widely && in.claimsToHold(seat, c.value) })
 	if !widely {
 		c.fetch.unanswered = 0
 	}
