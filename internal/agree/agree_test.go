@@ -18,8 +18,11 @@ func split(seat int) mesh.Hash { return value(seat % 2) }
 
 // runChaos gives f liars a lossy network and crashing peers for 15 s, then
 // leaves them to attack a calm one.
-func runChaos(t *testing.T, seed uint64) {
-	const calm = 15 * time.Second
+func runChaos(t *testing.T, seed uint64) { endChaos(startChaos(t, seed)) }
+
+const calm = 15 * time.Second
+
+func startChaos(t *testing.T, seed uint64) *adversary {
 	n := []int{4, 4, 4, 5, 6, 7, 4, 10}[seed%8]
 	w := newWorld(t, seed, n, mesh.Faulty(n))
 	a := newAdversary(w)
@@ -39,9 +42,14 @@ func runChaos(t *testing.T, seed uint64) {
 			w.at(t+w.upTo(time.Second), func() { w.boot(seat) })
 		}
 	}
+	return a
+}
+
+func endChaos(a *adversary) {
+	w := a.w
 	w.finish(calm + 2*time.Minute)
 	if decided := a.decisions(); len(decided) > 1 || len(decided) == 1 && decided[0] != *w.decision {
-		t.Fatalf("the liars can prove decisions for %v, and %v was decided", decided, *w.decision)
+		w.t.Fatalf("the liars can prove decisions for %v, and %v was decided", decided, *w.decision)
 	}
 }
 
@@ -51,6 +59,34 @@ func TestOneValueIsDecidedDespiteLiarsLossAndCrashes(t *testing.T) {
 			t.Parallel()
 			runChaos(t, seed)
 		})
+	}
+}
+
+// The rules for choosing a value keep most runs from ever needing the lock. Here
+// honest seats choose another value in each round until the calm, so that nothing but the lock holds them.
+func TestOneValueIsDecidedHoweverPrevotesAreChosen(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			a := startChaos(t, seed)
+			w := a.w
+			w.overhear = func(from int, m message) {
+				a.confuse(from, m)
+				if s, ok := m.(*status); ok && entering(s) && w.now < calm {
+					w.at(w.now, func() { w.forcePrevote(from, value(int(s.at.round%2))) })
+				}
+			}
+			endChaos(a)
+		})
+	}
+}
+
+// forcePrevote makes a seat choose a value, if it has yet to prevote.
+func (w *world) forcePrevote(seat int, v mesh.Hash) {
+	if nd := w.nodes[seat]; nd.in != nil && nd.in.decision == nil && nd.in.at.step == waiting {
+		nd.held[v] = true
+		nd.in.prevote = nd.in.pass(prevoted, &v)
+		w.apply(seat, nd.in.Tick(w.now))
 	}
 }
 
