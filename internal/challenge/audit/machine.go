@@ -166,8 +166,11 @@ func (m *Machine) Answer(now time.Time, id ReadID, outcome mesh.Outcome, data []
 
 func (m *Machine) inFlight() int { return len(m.flights) - len(m.free) }
 
+// crowdedPercent of MaxInFlight leaves the rest to planned challenges.
+const crowdedPercent = 75
+
 // crowded reports whether only planned challenges may still begin.
-func (m *Machine) crowded() bool { return m.inFlight() > m.MaxInFlight*3/4 }
+func (m *Machine) crowded() bool { return m.inFlight() > m.MaxInFlight*crowdedPercent/100 }
 
 // launch hands a read to the driver.
 func (m *Machine) launch(r Read, now time.Time) *flight {
@@ -182,6 +185,14 @@ func (m *Machine) launch(r Read, now time.Time) *flight {
 	f.Read, f.began = r, now
 	return f
 }
+
+const (
+	// triesPerSlot is how often a slot that could not be opened is tried again.
+	triesPerSlot = 10
+	// lateStartShare divides the grace that is left after the time to answer. One
+	// part is for challenges that start late, and the rest for delivering the batch.
+	lateStartShare = 4
+)
 
 // begin opens the slot that the clock shows. Slots that it has skipped are
 // never signed. One joined midway is run from there: no earlier process can
@@ -199,7 +210,7 @@ func (m *Machine) begin(now time.Time) {
 		if at != m.refused && (slot == 0 || !errors.Is(err, ErrNoSeat)) {
 			m.warn("not auditing slot %d of epoch %d: %w", slot, epoch, err)
 		}
-		m.refused, m.retry = at, now.Add(schedule.SlotLength()/10)
+		m.refused, m.retry = at, now.Add(schedule.SlotLength()/triesPerSlot)
 		return
 	}
 	m.tried = at
@@ -207,7 +218,7 @@ func (m *Machine) begin(now time.Time) {
 		m.openWatch(sheet)
 	}
 	s := &openSlot{Sheet: sheet, end: schedule.SlotStart(epoch, slot+1)}
-	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / 4)
+	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / lateStartShare)
 	s.latest = s.lastStart.Add(s.patience)
 	m.open = append(m.open, s)
 	m.link.follow(s.Charter)
@@ -337,8 +348,12 @@ func (m *Machine) warn(format string, args ...any) {
 // less in bursts, so a long slot has a longer one.
 func tick(s mesh.Schedule) time.Duration {
 	const least, usual, most = time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond
-	return min(max(s.SlotLength()/50, least), max(s.SlotLength()/300, usual), most)
+	const fewestPerSlot, perLongSlot = 50, 300
+	return min(max(s.SlotLength()/fewestPerSlot, least), max(s.SlotLength()/perLongSlot, usual), most)
 }
+
+// pausesPerSlot shortens longestPause where slots are short.
+const pausesPerSlot = 25
 
 // pause returns the time until the next step.
 func (m *Machine) pause(now time.Time) time.Duration {
@@ -351,7 +366,7 @@ func (m *Machine) pause(now time.Time) time.Duration {
 	}
 	// With nothing to start or to wait for, only new inquiries and the next slot need a step.
 	tick, ofInquiries := tick(schedule), m.inFlight()
-	pause := max(tick, min(schedule.SlotLength()/25, longestPause))
+	pause := max(tick, min(schedule.SlotLength()/pausesPerSlot, longestPause))
 	for _, s := range m.open {
 		if ofInquiries -= s.inFlight; s.Left() > 0 {
 			pause = min(pause, s.nextMoment().Sub(now))
