@@ -50,7 +50,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 
 - [input-set-survey](input-set-survey.md): Survey of ways to agree on an input set. We take the union of seals.
 - [agreement](agreement.md): Tendermint's rules, with no proposer in the first round. *Its later rounds are superseded by [spread-then-vote](spread-then-vote.md).*
-- [spread-then-vote](spread-then-vote.md): Values are spread and fixed first, so that no round waits for a fetch.
+- [spread-then-vote](spread-then-vote.md): Values are spread and fixed first, so that no round waits for a fetch. *Continued in [divided-rounds](divided-rounds.md).*
 - [divided-rounds](divided-rounds.md): A winning liar needs news to divide a vote, and a failed round waits for a quorum only twice.
 - [failed-rounds](failed-rounds.md): Rounds start with a quorum, and proposers repeat what a quorum sought, so liars cannot keep failing rounds. *Superseded by [spread-then-vote](spread-then-vote.md).*
 - [cometbft](cometbft.md): Our own agreement stays, after a race with embedded CometBFT.
