@@ -95,6 +95,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [busy-providers](busy-providers.md): Downloads give way to small reads, on the disk and on the uplink.
 - [several-disks](several-disks.md): Each disk has its own lanes, found without touching it, so one that hangs holds up no other.
 - [daemon-cost](daemon-cost.md): What a challenge costs the daemon, against its roofline.
+- [daemon-speed](daemon-speed.md): Fewer wake-ups and less hashing halve a cached challenge, and a repeated download is not verified again.
 - [pruning](pruning.md): A provider deletes a copy only once it is released, and after reading the item from another holder.
 
 ## The auditor as a program

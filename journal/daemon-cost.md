@@ -1,5 +1,7 @@
 # What a challenge costs the daemon
 
+*Continued in [daemon-speed](daemon-speed.md), which reaches the target.*
+
 ## Problem
 
 The target is 30 µs of processor for a cached chunk of a 160 MB item, and 2 reads of 24 KiB for a cold one. The first release had been timed only on
