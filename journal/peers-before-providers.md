@@ -21,7 +21,7 @@ Otherwise one operator's providers could take every other epoch off, and be paid
 ## The rule
 
 An auditor is cut off if, while away after a break, it met silence from over a tenth of the providers that others reached.
-If half or fewer were reached, those that had not failed before stand in.
+If no provider was reached by a whole quorum, those that had not failed before stand in.
 [Scoring](../docs/scoring.md#standing) has the exact words. No read is voided, and the consequence is the one that *cut off* already had.
 
 | choice | the other option | why |
@@ -31,7 +31,8 @@ If half or fewer were reached, those that had not failed before stand in.
 | | Any run not asked. | A busy auditor skips a few in every slot, so an outage of most providers would stay disputed for ever. |
 | Runs that were never asked prove no break. | They count. | A provider that has lost every copy is not asked, so it could make breaks. |
 | Over a tenth of the providers. | Three-quarters, as over a whole epoch. | With one run each, providers half a slot late are silent to half of the auditors. All would still fail. |
-| Of those reached, where most were. | Always of those that had not failed. | We built that first. But two dead providers of six are then only disputed after a split, though every auditor reached the other four. |
+| Of those reached, where a quorum reached one. | Always of those that had not failed. | We built that first. But two dead providers of six are then only disputed after a split, though every auditor reached the other four. |
+| | Where over half were reached. | We built that second. Seed 6,048 of the simulation then left dead providers disputed after a calm epoch, in which two others had served everyone. |
 | | Any silence on return. | A lone dead provider would then be only disputed after each split. |
 | The verdict lists who is still away. | Each epoch stands alone. | A split that ends near cutoff leaves the next epoch with silence and no break. |
 | Only a break of that epoch puts it on the list. | It stays listed until it has a pass. | Providers that never return would be disputed for ever, and paid for it all if they did. |
@@ -39,7 +40,7 @@ If half or fewer were reached, those that had not failed before stand in.
 ## What it gives away
 
 Providers can make a break only once, by losing every copy in a tenth of the runs. Liars can only where they and the missing auditors can break the link, and then they
-can already hide an outage in the break itself. So the gain is small: if half of the providers or more die during a split, their failure is proven up to two epochs later, and those
+can already hide an outage in the break itself. So the gain is small: if providers die during a split, and no quorum reaches any other, their failure is proven up to two epochs later, and those
 that are back by then are paid.
 
 A cut does not show if it voids under a tenth of each slot: at hourly epochs about 30 s, or 65 s if it falls evenly on two. Silence that follows it is an outage, and fails providers

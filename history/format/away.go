@@ -43,19 +43,20 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 	return silent, away && broke
 }
 
-// shouldAnswer returns the providers that others reached, if they are over half as many
-// as those that have runs and were not known to fail, and otherwise the latter.
+// shouldAnswer returns the providers that others reached, if a whole quorum reached one,
+// and otherwise those that have runs and were not known to fail.
 func shouldAnswer(c *Charter, table, last *Table, all [][]Tally) []int {
 	var serving, trusted []int
+	most := 0
 	for id, p := range table.Providers {
-		if reached(c, all[id]) {
+		if most = max(most, content(all[id])); content(all[id]) > c.F() {
 			serving = append(serving, id)
 		}
 		if p.Runs > 0 && (id >= len(last.Providers) || !last.Providers[id].Failed() || last.Providers[id].Disputed) {
 			trusted = append(trusted, id)
 		}
 	}
-	if 2*len(serving) > len(trusted) {
+	if most >= c.Quorum() {
 		return serving
 	}
 	return trusted

@@ -167,20 +167,19 @@ func oneIf(holds bool) int {
 	return 0
 }
 
-// reached reports whether more than f auditors reported on a provider without a failure.
-func reached(c *Charter, tallies []Tally) bool {
-	content := 0
+// content counts the auditors that reported on a provider without a failure. It was reached if they are more than f.
+func content(tallies []Tally) (auditors int) {
 	for _, t := range tallies {
-		content += oneIf(t.Passes > 0 && t.Failures() == 0)
+		auditors += oneIf(t.Passes > 0 && t.Failures() == 0)
 	}
-	return content > c.F()
+	return auditors
 }
 
 // cutOff returns the seats that accuse over three-quarters, and at least two, of the providers that were reached.
 func cutOff(c *Charter, all [][]Tally) (seats []int) {
 	serving, accused := 0, make([]int, c.N())
 	for _, tallies := range all {
-		if reached(c, tallies) {
+		if content(tallies) > c.F() {
 			serving++
 			for seat, t := range tallies {
 				accused[seat] += min(1, t.Failures())

@@ -193,9 +193,10 @@ func TestPromise6HoldsAtEveryRosterSize(t *testing.T) {
 
 // slowCutOff returns, by seat, who accuses over three-quarters of the providers
 // that more than f auditors asked without a failure, or met silence from over a
-// tenth of them (or of all, unless they are most) while it was away. Either takes at least two.
+// tenth of them (or of all, unless a quorum reached one) while it was away. Either takes at least two.
 func slowCutOff(layout Layout, all []said) []bool {
 	var reached, audited []int
+	mostClean := 0
 	accused := make([]int, len(all))
 	for p := range layout.Providers() {
 		clean, accusers := 0, []int{}
@@ -209,7 +210,7 @@ func slowCutOff(layout Layout, all []said) []bool {
 		if layout[p+1] > layout[p] {
 			audited = append(audited, p)
 		}
-		if clean > mesh.Faulty(len(all)) {
+		if mostClean = max(mostClean, clean); clean > mesh.Faulty(len(all)) {
 			reached = append(reached, p)
 			for _, seat := range accusers {
 				accused[seat]++
@@ -220,7 +221,7 @@ func slowCutOff(layout Layout, all []said) []bool {
 	for seat, count := range accused {
 		cutOff[seat] = count >= 2 && float64(count) > 0.75*float64(len(reached))
 		among := audited
-		if float64(len(reached)) > 0.5*float64(len(audited)) {
+		if 3*mostClean > 2*len(all) {
 			among = reached
 		}
 		silent := slowSilentOnReturn(layout, all[seat], among)

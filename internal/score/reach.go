@@ -27,11 +27,12 @@ const (
 //
 // A provider was reached if more than f auditors, and so an honest one, reported on
 // it without a failure. If all auditors come back from a break before the providers
-// do, few were, and those that the last verdict did not fail stand in. With no break, silence from every
+// do, no quorum has reached any, and those that the last verdict did not fail stand in. With no break, silence from every
 // provider is their outage, and nobody is cut off.
 type reach struct {
 	hearing           *Hearing
 	reached, expected providerSet
+	witnessed         bool // a whole quorum reached some provider
 
 	accused []int // by seat: of the providers that were reached
 
@@ -72,6 +73,7 @@ func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 		return
 	}
 	c.reached.add(p)
+	c.witnessed = c.witnessed || int(row.Reporters-row.Accusers) >= mesh.Quorum(len(c.accused))
 	for i, seats := range accusers {
 		for ; seats != 0; seats &= seats - 1 {
 			c.accused[64*i+bits.TrailingZeros64(seats)]++
@@ -84,7 +86,7 @@ func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 func (c *reach) dispute() (cutOff []int) {
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	up := c.reached
-	if 2*up.size <= c.expected.size {
+	if !c.witnessed {
 		up = c.expected
 	}
 	for seat, accused := range c.accused {

@@ -195,7 +195,7 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 		"they return in half a slot":                  {silent: func(int) bool { return r.IntN(2) == 0 }, disputed: true},
 		"they return in two-thirds":                   {silent: func(int) bool { return r.IntN(3) > 0 }, disputed: true},
 		"they return in a quarter, and liars slander": {silent: func(int) bool { return r.IntN(4) == 0 }, liars: 10, disputed: true},
-		"almost half of them have died":               {silent: func(p int) bool { return p < 49 }},
+		"all but one have died":                       {silent: func(p int) bool { return p < 99 }},
 		"most had failed before":                      {silent: func(p int) bool { return p < 80 }, failedBefore: 70},
 		"a third are never asked":                     {silent: func(int) bool { return true }, noBreak: true, neverAsked: 33},
 		"all fall silent with no break":               {silent: func(int) bool { return true }, noBreak: true},

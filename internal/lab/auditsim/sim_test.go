@@ -47,11 +47,11 @@ func TestPromisesHoldOnEverySeed(t *testing.T) {
 	t.Logf("%+v", total)
 }
 
-// A dead provider was disputed in the first, and an honest auditor found idle in the others.
+// A dead provider was disputed in the first and the last, and an honest auditor found idle in the others.
 func TestRunsThatOnceFailed(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
 	punctual := Options{Punctual: true}
-	for seed, options := range map[uint64]Options{526: punctual, 231: punctual, 1464: punctual, 286: {Auditors: 31, Punctual: true}, 334: {}} {
+	for seed, options := range map[uint64]Options{526: punctual, 231: punctual, 1464: punctual, 286: {Auditors: 31, Punctual: true}, 334: {}, 6048: {}} {
 		if _, err := Run(archives, seed, options); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
