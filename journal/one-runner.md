@@ -56,9 +56,20 @@ Scoring disbelieves `f` auditors, so `f + 1` honest ones are left against `f` li
   An `until` far past the last epoch was dropped, since the runner waits for the last act.
 - A run with generated outcomes, a partition and an epoch under two plans gave the same `observations` in all four epochs with either count.
 - With 300 auditors and 40,000 providers, the judge's count takes about 5 s of one core and 1 GB an epoch, on made-up batches in which every challenge passes.
+- 24 random simulated runs with liars, pauses, splits and changes, starved of processor time, broke no rule. So the rules that are new to such runs raised no false alarm there.
+
+## Faults that the record did not show
+
+**A stall of the whole host.** We froze all of a run's processes for 300 ms about every 10 s, or twice that in a run at half speed. `reachable-are-judged` then broke in `minute.yaml` and `changes.yaml`,
+in 20 of 57 cases and 17 of 38. No standing was wrong. An auditor that is late by more than its link's tolerance must void those reads, and with
+epochs of 6 s that leaves passes unverified. The judge took those auditors for sound, since pulses miss anything under a second. Each recorder now times its own stalls, and
+that rule counts no auditor whose machine stood still for longer than the tolerance. A wider allowance for unverified passes would have hidden real faults on quiet machines too.
+
+**Auditors that have their peers and no provider.** In `providers-return-late.yaml` their reads count, so the providers must be failed, and are disputed. `good-providers-pass` allowed
+no dispute without liars. It now allows one, and never a proven failure, where the pulses of more than `f` auditors show a link's worth of peers and not that provider's machine.
 
 ## A wrong guess
 
-We expected to lose about a tenth of the code. It grew instead, from 10,544 lines to about 10,770, of which about 90 follow new scoring rules.
+We expected to lose about a tenth of the code. It grew instead, from 10,544 lines to about 10,770 at the merge, of which about 90 follow new scoring rules.
 The two supervisors and graders were a small part of each tool. Most is the parties themselves, which were never alike, and reading one tool's logs into the other's record costs
 nearly what the grader did.

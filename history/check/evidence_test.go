@@ -3,6 +3,8 @@ package check
 import (
 	"maps"
 	"slices"
+	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/history/record"
@@ -31,6 +33,33 @@ func (h *History) answered(epoch int, a record.Answers) {
 	h.add(record.Event{Time: at, Conduct: &record.Conduct{Since: at, Answers: []record.Answers{a}}})
 }
 
+func (h *History) eachPulse(epoch int, edit func(*record.Pulse)) {
+	for machine := range h.hosts() {
+		for _, e := range h.pulsesIn(machine, h.g.Start(epoch), h.g.Start(epoch+1)) {
+			edit(e.Pulse)
+		}
+	}
+}
+
+// strand has no auditor hear a provider's machine in an epoch.
+func (h *History) strand(epoch, provider int) {
+	h.eachPulse(epoch, func(p *record.Pulse) {
+		p.Heard = slices.DeleteFunc(p.Heard, func(machine int) bool { return machine == h.farm(provider) })
+	})
+}
+
+func TestMeasuredFaultsExcuseWhatTheyMust(t *testing.T) {
+	h := decode(t, load(t, newRules))
+	h.eachPulse(8, func(p *record.Pulse) { p.Stall = 2 * h.g.Charter.Tolerance() })
+	if h.row(8, 0).Unverified = true; breaks(h, reachableAreJudged) {
+		t.Error("a pass had to be verified by auditors that stalled")
+	}
+	h.strand(8, 1)
+	if h.fail(8, 1, true); breaks(h, goodProvidersPass) {
+		t.Error("a provider that no linked auditor could reach was not allowed to be disputed")
+	}
+}
+
 // ofNewRules doctors a record in which a split leaves epoch 2 unverified, provider 2 is dead
 // in epoch 4, and the last two epochs are calm. Providers 0 and 1 are perfect.
 var ofNewRules = []doctoring{
@@ -55,6 +84,16 @@ var ofNewRules = []doctoring{
 	}},
 	{"scores-move-slowly", "an unverified score moves", func(h *History) { h.row(2, 0).Score-- }},
 	{"reachable-are-judged", "unverified in a calm epoch", func(h *History) { h.row(8, 0).Unverified = true }},
+	{"reachable-are-judged", "unverified after stalls that a link bears", func(h *History) {
+		h.eachPulse(8, func(p *record.Pulse) { p.Stall = h.g.Charter.Tolerance() })
+		h.row(8, 0).Unverified = true
+	}},
+	{"reachable-are-judged", "unverified after an earlier epoch's stalls", func(h *History) {
+		h.eachPulse(6, func(p *record.Pulse) { p.Stall = time.Second })
+		h.row(8, 0).Unverified = true
+	}},
+	{"good-providers-pass", "failed outright while out of reach", func(h *History) { h.strand(8, 0); h.fail(8, 0, false) }},
+	{"good-providers-pass", "disputed while another is out of reach", func(h *History) { h.strand(8, 1); h.fail(8, 0, true) }},
 	{"reachable-are-judged", "unverified in a flood", func(h *History) {
 		h.add(record.Event{Time: h.g.Cutoff(8), Flood: &record.Flood{Since: h.g.Start(8)}})
 		h.row(8, 0).Unverified = true

@@ -12,7 +12,7 @@ import (
 // leave all standings as they were. These rules bound what it may leave out.
 
 // reachableAreJudged wants a verified standing for a perfect provider, so a repaired one returns,
-// if as many auditors as a link needs were sound, could reach every provider and have all their batches in.
+// if as many auditors as a link needs were sound, never stalled, could reach every provider and have all their batches in.
 func reachableAreJudged(h *History, r *Result) {
 	for _, v := range h.whole() {
 		from, to := h.g.Start(v.Epoch).Add(-record.Settle), h.g.Cutoff(v.Epoch)
@@ -24,7 +24,7 @@ func reachableAreJudged(h *History, r *Result) {
 		reaching := h.reaching(v.Charter, from, to)
 		able := slices.DeleteFunc(h.soundGroup(v.Charter, from, to), func(machine int) bool {
 			seat := slices.Index(machines, machine)
-			return !slices.Contains(reaching, machine) || v.Verifies() && slots[seat] < h.g.Schedule.Slots || h.seatedLate(v, seat)
+			return !slices.Contains(reaching, machine) || v.Verifies() && slots[seat] < h.g.Schedule.Slots || h.seatedLate(v, seat) || h.stalled(machine, v)
 		})
 		of, blip := h.conductsIn(v.Epoch), v.Verifies() && h.blips(from, to)
 		for _, p := range v.table.Providers {

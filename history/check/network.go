@@ -90,6 +90,32 @@ func (h *History) healthy(machine int, from, to time.Time) bool {
 	return h.pulses[machine] != nil && h.steadily(machine, from, to, gap, running) && !h.ever(machine, from, to, ailing) && !h.launched(machine, from, to)
 }
 
+// stalled reports whether a whole machine stood still, in or just around an epoch, for longer than a link allows.
+func (h *History) stalled(machine int, v *verdict) bool {
+	from, to := h.g.Start(v.Epoch).Add(-v.AnswerTime()), h.g.Start(v.Epoch+1).Add(v.AnswerTime()+slack)
+	return slices.ContainsFunc(h.pulsesIn(machine, from, to.Add(gap)), func(e record.Event) bool {
+		return e.Pulse.Stall > v.Tolerance() && e.Time.Add(-e.Pulse.Stall).Before(to)
+	})
+}
+
+// stranded counts the auditors that heard enough peers for a link, but not a provider's machine, for two pulses in a row of an epoch.
+func (h *History) stranded(v *verdict, provider int) (count int) {
+	seated := h.machines(v.Charter)
+	for _, machine := range seated {
+		inARow := 0
+		for _, e := range h.pulsesIn(machine, h.g.Start(v.Epoch), h.g.Cutoff(v.Epoch)) {
+			peers := slices.DeleteFunc(slices.Clone(e.Pulse.Heard), func(heard int) bool { return !slices.Contains(seated, heard) })
+			if inARow++; len(peers) < v.Link() || slices.Contains(e.Pulse.Heard, h.farm(provider)) {
+				inARow = 0
+			} else if inARow == 2 {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
 func (h *History) sound(c *format.Charter, from, to time.Time) int {
 	return len(h.soundGroup(c, from, to))
 }
@@ -161,6 +187,9 @@ func (h *History) trouble(from, to time.Time) string {
 		}},
 		{"throttled", func(machine int) bool {
 			return h.ever(machine, from, to, func(p *record.Pulse) bool { return p.Choked })
+		}},
+		{"stalled", func(machine int) bool {
+			return h.ever(machine, from, to, func(p *record.Pulse) bool { return p.Stall > h.g.Charter.Tolerance() })
 		}},
 		{"clock", func(machine int) bool { return h.ever(machine, from, to, skewed) }},
 	}

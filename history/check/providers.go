@@ -231,7 +231,8 @@ func (h *History) Good(epoch int) func(provider int) bool {
 	return func(provider int) bool { return of(provider).perfect() }
 }
 
-// goodProvidersPass makes no allowance for faults in a run without liars. With liars, a provider may be disputed
+// goodProvidersPass makes one allowance in a run without liars: a provider may be disputed if more than f
+// auditors had their link and could not reach it, since those reads count. With liars, a provider may be disputed
 // if they and the auditors that are missing for it are more than f. One that made nine-tenths of its challenges is not
 // missing: f+1 such auditors have over nine passes for each failure that f liars can report.
 func goodProvidersPass(h *History, r *Result) {
@@ -243,7 +244,7 @@ func goodProvidersPass(h *History, r *Result) {
 		for _, p := range v.table.Providers {
 			if good(p.ID) && (p.Reporters > v.F() || !p.Unverified) { // otherwise it is an earlier epoch's standing; see reachableAreJudged
 				mayBeDisputed := v.Verifies() && h.run.Liars > 0 && (!counted || h.run.Liars+v.inputs.Readings[p.ID].Missing > v.F())
-				r.expect(!p.Failed() || p.Disputed && mayBeDisputed, "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
+				r.expect(!p.Failed() || p.Disputed && (mayBeDisputed || v.Verifies() && h.stranded(v, p.ID) > v.F()), "epoch %d has provider %d %s, which answered all it was asked: %d accusers, %d silences in %d challenges",
 					v.Epoch, p.ID, p.Standing, p.Accusers, p.Silences, p.Challenges)
 			}
 		}

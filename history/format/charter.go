@@ -56,6 +56,11 @@ func (c *Charter) AnswerTime() time.Duration {
 	return time.Duration(c.Params["answer_ms"]) * time.Millisecond
 }
 
+// Tolerance returns how late an auditor of a test mesh may be before its reads stop counting.
+func (c *Charter) Tolerance() time.Duration {
+	return max(c.AnswerTime()/5, min(c.AnswerTime()/2, 150*time.Millisecond))
+}
+
 // Seat returns the place of an auditor's ID on the roster, or -1.
 func (c *Charter) Seat(id int) int {
 	return slices.IndexFunc(c.Roster, func(a Auditor) bool { return a.ID == id })

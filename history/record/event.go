@@ -123,6 +123,7 @@ type Pulse struct {
 	Starved bool          `json:"starved,omitempty"` // its auditor gets almost no processor time
 	Choked  bool          `json:"choked,omitempty"`  // its link is throttled
 	Skew    time.Duration `json:"skew,omitempty"`    // how far its wall clock is off, if by over a tick
+	Stall   time.Duration `json:"stall,omitempty"`   // the longest that its recorder, which naps for 10 ms, went without running
 }
 
 // Conduct is what providers did between two times.

@@ -97,6 +97,9 @@ func serve(ctx context.Context, address string, handler http.Handler) error {
 	return server.ListenAndServe()
 }
 
+// nap is how finely a machine's stalls are timed.
+const nap = 10 * time.Millisecond
+
 // pulse sends datagrams to every machine, and records each tick whose arrived.
 func (m *Machine) pulse(ctx context.Context, fill func(*record.Pulse)) error {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{Port: pulsePort})
@@ -116,6 +119,15 @@ func (m *Machine) pulse(ctx context.Context, fill func(*record.Pulse)) error {
 			mu.Unlock()
 		}
 	}()
+	var stall time.Duration
+	go func() {
+		for woke := time.Now(); wait.For(ctx, nap); {
+			mu.Lock()
+			now := time.Now()
+			stall, woke = max(stall, now.Sub(woke)), now
+			mu.Unlock()
+		}
+	}()
 	for beat := 1; wait.For(ctx, record.Tick/2); beat++ {
 		for _, to := range m.machines {
 			_, _ = conn.WriteToUDP([]byte{byte(m.Index)}, to) // losses are what it measures
@@ -123,7 +135,7 @@ func (m *Machine) pulse(ctx context.Context, fill func(*record.Pulse)) error {
 		if beat%2 == 0 {
 			mu.Lock()
 			p := &record.Pulse{Heard: slices.Compact(slices.Sorted(slices.Values(heard))), Skew: time.Since(m.log.Now()).Truncate(record.Tick)}
-			heard = nil
+			p.Stall, heard, stall = stall, nil, 0
 			mu.Unlock()
 			fill(p)
 			m.write(record.Event{Pulse: p})
