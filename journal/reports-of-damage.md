@@ -26,6 +26,12 @@ Branches go in random order. Taking turns was the first idea, but a flooder that
 Letting short lines go first fails too: a flooder would keep just one report waiting. Against a flood from one other network, a true report is
 read with a chance of at least a half in each slot, at each of four auditors.
 
+## Result
+
+Four auditors each got about 300 false reports a second about one provider, whose daemon had no key and so could not own up. `get` then met six damaged bytes
+in 80 MB, from another address. The copy was marked lost in that epoch's verdict. Before, it was marked an epoch later, and we did not trace which read
+found it: the flood's own reads were of random ranges. Each is a single run.
+
 ## Limits
 
 A flood from the reporter's own address competes with it on equal terms. So does each further network that a flooder has.

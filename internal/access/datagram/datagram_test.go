@@ -70,13 +70,7 @@ func serve(t testing.TB, s *shelf, listen string, lose func(length int) bool) ne
 	if lose != nil {
 		server.Lose = func(_ Store, length int) bool { return lose(length) }
 	}
-	done := make(chan error, 1)
-	go func() { done <- server.Serve(t.Context(), socket) }()
-	t.Cleanup(func() {
-		if err := <-done; err != nil {
-			t.Error(err)
-		}
-	})
+	runServer(t, server, socket)
 	return socket.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
