@@ -20,7 +20,7 @@ For one 1 KiB chunk of a 160 MB item, which has 18 levels above it. Times are fo
 | all the rest: tickets, batches, pings, timers, scoring | | about 6 µs |
 | **total** | **about 11 µs** | **27 to 28 µs** |
 
-The total is measured. Its parts are shares of a profile taken on a crowded machine, so they are rough. On loopback, sending
+[challenge-cost](challenge-cost.md) has since taken that to 22 or 23. The total is measured. Its parts are shares of a profile taken on a crowded machine, so they are rough. On loopback, sending
 includes the provider's receiving. [daemon-cost](daemon-cost.md) has the provider's side: 2 disk reads, and about 30 µs.
 
 ## The race
@@ -64,7 +64,7 @@ cores, with small items, since it has no large ones.
 | now, small items | 26.7 to 27.7 | 100% | 1,270 |
 | **now, with items of 160 MB** | **27.3 to 28.3** | 100% | 1,390 |
 
-The target of 25 µs is missed by a tenth. The lean connection of the race would about close that gap.
+The target of 25 µs is missed by a tenth. [Later work](challenge-cost.md) met it.
 
 Each kind of provider, by `go test -tags e2e ./e2e -run EveryKindOfProvider -v -costs`: one cached item of 160 MB, at most 2,000
 challenges a second, three runs. The cheapest path includes its sample. A provider's time includes its proxy. It is idle between

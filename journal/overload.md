@@ -73,7 +73,7 @@ Never standing in is best of all here, and fails a provider whose UDP is cut off
 | 8 s, one pair | before | 99% to the end | 43 | 241; 3,536 |
 | | **now** | about 60% within 5 s | **100** | 8,197; **none** |
 
-The first pair had the auditor's changes alone. A stall of 8 s is an outage of 13% of the epoch, which the rules are meant to fail. Before, most of it was excused or went unasked.
+The first pair had the auditor's changes alone. Later speed work made the providers cheaper, so the final build was run once more at 50% busy, and once with 26,000 providers at 60%. Both recovered as fast, with none failed. A stall of 8 s is an outage of 13% of the epoch, which the rules are meant to fail. Before, most of it was excused or went unasked.
 
 ## Three times the plan
 
