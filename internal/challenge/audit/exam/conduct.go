@@ -37,11 +37,11 @@ type trouble struct {
 	cured int
 	// proved says that a test has lately shown one of its copies to be lost.
 	proved bool
-	// refusedFrom is the slot from which the provider has given only bad data, if
-	// it has had refusedAfter passes to this day.
-	refusedFrom  mesh.SlotNumber
-	refusedAfter uint32
-	refusing     bool
+	// lastAfter is how many passes came before the last failure.
+	lastAfter uint32
+	// If that was bad data, so was every answer from the slot refusedFrom up to it.
+	refusedFrom mesh.SlotNumber
+	refusing    bool
 }
 
 // failure is a read that failed.
@@ -73,8 +73,8 @@ func (c *conduct) noteFailure(t batch.Target, outcome mesh.Outcome, slot mesh.Sl
 		r.failures = slices.Delete(r.failures, 0, 1)
 	}
 	r.failures = append(r.failures, failure{t.Item, passes})
-	if !r.refusing || r.refusedAfter != passes {
-		r.refusedFrom, r.refusedAfter = slot, passes
+	if !r.refusing || r.lastAfter != passes {
+		r.refusedFrom, r.lastAfter = slot, passes
 	}
 	r.refusing = outcome == mesh.BadData
 }
@@ -118,9 +118,15 @@ func (c *conduct) beside(t batch.Target, known *agenda.Agenda) (others sample, l
 	return others, losing
 }
 
+// servedLast reports whether p has served a read since the last that failed.
+func (c *conduct) servedLast(p mesh.ProviderID) bool {
+	r := c.trouble[p]
+	return r == nil || r.lastAfter != *c.passesOf(p)
+}
+
 // refusedFor returns for how many slots up to now p has given bad data and nothing else.
 func (c *conduct) refusedFor(p mesh.ProviderID, now mesh.SlotNumber) int {
-	if r := c.trouble[p]; r != nil && r.refusing && r.refusedAfter == *c.passesOf(p) && now > r.refusedFrom {
+	if r := c.trouble[p]; r != nil && r.refusing && r.lastAfter == *c.passesOf(p) && now > r.refusedFrom {
 		return int(now - r.refusedFrom)
 	}
 	return 0

@@ -38,7 +38,7 @@ func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh
 		p := target.Provider
 		switch {
 		case x.now.Epoch > origin.Epoch+1 || x.unreachable(p):
-		case e.lane == followUpLane && (x.rank(p) < 0 || x.Agenda.Swamped(x.now.Plan, p)):
+		case e.lane == followUpLane && (x.ruined(p) || x.Agenda.Swamped(x.now.Plan, p)):
 			e.lane = spareLane
 			x.queue(e)
 		case outcome == mesh.NoAnswer && !x.Agenda.Claimed(target) && !x.gone(target):
@@ -90,14 +90,19 @@ func (x *Examiner) suspect(t batch.Target) {
 // unreachable reports whether looking for p's losses would probably be in vain.
 func (x *Examiner) unreachable(p mesh.ProviderID) bool { return x.shutsOut(p) || x.Down(p) }
 
-// rank orders providers by how much has gone wrong with them, and is negative
-// for ruined ones that are not known to serve anything.
+// ruined reports whether most of p's runs have failed, and no loss of a single copy is known there.
+func (x *Examiner) ruined(p mesh.ProviderID) bool {
+	return x.FailedPercent(p) > ruinedPercent && x.Agenda.Losses(p) == 0 && !x.onlyCopyRefused(p)
+}
+
+// rank puts first the providers at which no loss is known or claimed. It is negative
+// for ruined ones that have served nothing since they last failed. A finer order would
+// have all auditors claim the same few copies at once.
 func (x *Examiner) rank(p mesh.ProviderID) int {
-	percent := x.FailedPercent(p)
-	if percent > ruinedPercent && x.Agenda.Losses(p) == 0 && !x.onlyCopyRefused(p) {
+	if x.ruined(p) && !x.conduct.servedLast(p) {
 		return -1
 	}
-	return percent / 10
+	return min(1, x.Agenda.Losses(p)+x.Agenda.Backlog(p))
 }
 
 // look queues a test of a copy on no more than a guess, with reads that nothing else needs.

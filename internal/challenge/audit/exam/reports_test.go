@@ -43,8 +43,11 @@ func TestAFloodOfReportsTakesNeitherTheRoomNorTheTurnOfATrueOne(t *testing.T) {
 				tree.add(batch.Claim{Provider: mesh.ProviderID(sent % 3), Chunk: uint64(sent)}, by.flood(sent))
 			}
 		}
-		if flood(); !tree.add(truth, by.honest) || !tree.add(truth, by.honest) {
-			t.Errorf("%s: the true report is refused", name)
+		flood()
+		for range 2 { // saying it again does no harm
+			if !tree.add(truth, by.honest) {
+				t.Errorf("%s: the true report is refused", name)
+			}
 		}
 		flood()
 		order := tree.inTurn(rand.New(rand.NewPCG(1, 2)))
