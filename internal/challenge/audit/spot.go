@@ -49,7 +49,7 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		}
 		// The providers with room are often those that fail this auditor, so a choice
 		// made by room can show a false ticket, but not that none can be read.
-		crowded := func(run int) bool { return !d.idleRoom(plan.Provider(run)) }
+		crowded := func(run int) bool { return !d.exams.Idle(plan.Provider(run)) }
 		fair := !slices.ContainsFunc(runs[:min(len(runs), ticketTries)], crowded)
 		runs = slices.DeleteFunc(runs, crowded)
 		if drawing := d.drawingOf(plan, b); drawing != nil && len(runs) > 0 {
@@ -57,14 +57,6 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 			(&ticketTest{d, e, t, plan, drawing, b, fair}).try(runs[:min(len(runs), ticketTries)])
 		}
 	})
-}
-
-// idleRoom reports whether p has room for a read that finding its losses will not need.
-func (d *Desk) idleRoom(p mesh.ProviderID) bool {
-	if d.exams.Wanted(p) {
-		return d.exams.Spare(p) > LoadFactor
-	}
-	return d.exams.Spare(p) > 0
 }
 
 // drawingOf returns the drawing of a peer's batch, or nil if that needs a catalog

@@ -60,7 +60,7 @@ type Examiner struct {
 func New(setup Setup) *Examiner {
 	return &Examiner{
 		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{},
-		lanes:    lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}},
+		lanes:    lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
 		conduct:  conduct{trouble: map[mesh.ProviderID]*trouble{}},
 		shutOuts: shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
 	}

@@ -124,8 +124,9 @@ type lanes struct {
 	parked []*Exam // likewise, once the next slot renews the budgets
 	// busy counts the exams of each provider that are running, and the rechecks that wait.
 	busy map[mesh.ProviderID]int
-	// followed counts the follow-ups of each provider that wait.
-	followed map[mesh.ProviderID]int
+	// followed counts the follow-ups of each provider that wait, and deferred those
+	// that wait in the spare lane, such as reports of damage.
+	followed, deferred map[mesh.ProviderID]int
 	// handOutAt is when the agenda is next asked for claims to recheck, if fresh
 	// says that it may have some. Until the first time in a slot, their share is kept.
 	handOutAt        time.Time
@@ -180,14 +181,21 @@ func (x *lanes) unowed(id laneID) int {
 	return left
 }
 
+func (x *lanes) followUpsIn(id laneID) map[mesh.ProviderID]int {
+	if id == followUpLane {
+		return x.followed
+	}
+	return x.deferred
+}
+
 // queue has an exam wait for its time, and reports false if its lane is full.
 func (x *Examiner) queue(e *Exam) bool {
 	l := &x.lane[e.lane]
 	fits := l.waiting.Len() < laneLimits[e.lane].waiting
 	if fits {
 		l.waiting.Add(e)
-		if e.lane == followUpLane {
-			x.followed[e.target.Provider]++
+		if e.Purpose == FollowUp {
+			x.followUpsIn(e.lane)[e.target.Provider]++
 		}
 	}
 	return fits
@@ -217,8 +225,8 @@ func (x *Examiner) beginExam(now time.Time) bool {
 		l := &x.lane[id]
 		for l.waiting.Ripe(now, schedule) && (l.spent+x.paced(l.running) < l.share || x.paced(l.running) < x.unowed(id)) {
 			e := l.waiting.Take()
-			if id == followUpLane {
-				decrement(x.followed, e.target.Provider)
+			if e.Purpose == FollowUp {
+				decrement(x.followUpsIn(id), e.target.Provider)
 			}
 			if id == spareLane && !x.handedOut { // it would take a provider's room from rechecks
 				e.at = x.within(x.handOutAt, schedule.SlotLength()/3).Add(1)
@@ -280,3 +288,12 @@ func (x *Examiner) Spare(p mesh.ProviderID) int {
 
 // Wanted reports whether finding p's losses has need of its room.
 func (x *Examiner) Wanted(p mesh.ProviderID) bool { return x.followed[p]+x.Agenda.Backlog(p) > 0 }
+
+// Idle reports whether p has room for a read that finding its losses will not need.
+// Anyone may report damage, so such reports keep only one read for themselves.
+func (x *Examiner) Idle(p mesh.ProviderID) bool {
+	if x.Wanted(p) {
+		return x.Spare(p) > LoadFactor
+	}
+	return x.Spare(p) > min(1, x.deferred[p])
+}

@@ -86,25 +86,23 @@ func (x *Examiner) Admissions(s Slot, room int) batch.AdmissionList {
 }
 
 // followTips queues a slot's share of the reports of damage. A report proves
-// nothing, so the auditor reads the range itself. A provider gets one such read for
-// each of its runs: more would wait in the lane, which is not fair to senders.
+// nothing, so the auditor reads the range itself. One such read may wait for each of
+// a provider's runs. The other reports stay where senders take turns, and none expires.
 func (x *Examiner) followTips(start time.Time) {
 	t := x.Tips
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	left := min(x.budget*reportsPercent/100, x.budget-x.lane[spareLane].waiting.Len())
-	taken := map[mesh.ProviderID]int{}
 	for _, r := range t.damaged.inTurn(x.now.Rand) {
 		if left <= 0 {
 			break
 		}
-		if n := taken[r.Provider]; n > 0 && n >= x.now.Plan.RunsOf(r.Provider) {
+		if n := x.deferred[r.Provider]; n > 0 && n >= x.now.Plan.RunsOf(r.Provider) {
 			continue
 		}
 		r.remove()
 		target, owed, err := docket.Locate(x.now.Plan, &r.Claim)
 		if x.Note(err); owed && x.look(FollowUp, target, start) {
-			taken[r.Provider]++
 			left--
 		}
 	}
