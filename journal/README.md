@@ -24,7 +24,10 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [claim-budget](claim-budget.md): The mesh has a fixed budget of batches with claims, and a few auditors claim first.
 - [lost-copies](lost-copies.md): A loss stops the draws, and a provider may own up.
 - [reports-of-damage](reports-of-damage.md): Senders' networks share the reads, so a flood cannot starve a true report.
-- [recheck-budget](recheck-budget.md): Rechecks go in waves, within a tenth of the plan.
+- [recheck-budget](recheck-budget.md): Rechecks go in waves, within a tenth of the plan. *Its test is superseded by [evidence-of-loss](evidence-of-loss.md), and its waves by [spending-rechecks](spending-rechecks.md).*
+- [evidence-of-loss](evidence-of-loss.md): A copy is asked for until chance cannot explain its failures.
+- [spending-rechecks](spending-rechecks.md): Waves are as large as the votes that are missing, and liars' claims go last.
+- [long-contests](long-contests.md): Spare reads lengthen a contest, and what the cap on load still costs.
 - [idle-auditors](idle-auditors.md): Winning tickets show that an auditor read what it reports.
 - [job-sandbox](job-sandbox.md): Modules are rewritten before wazero runs them, so that re-runs are exact.
 - [job-engines](job-engines.md): Modules are compiled only on amd64, and a result is wrong only if neither engine gives it.
