@@ -22,6 +22,8 @@ its pay, at odds of one in 10^14. Records that are on time are never looked up, 
 
 In the first late epoch an auditor waits for the verdict, and then carries what it lacks. In the second it carries whatever no verdict has counted, since the verdict may be late. In neither does it rely on another's batch.
 
+With 2 of 7 real auditors forking in the last slots of two epochs, the verdicts had 395 of 416 accepted records before, and 477 of 477 now.
+
 ## Room
 
 A backup that may come back needs its room until the verdict. Reserved in the due epoch, that would have lowered capacity. So it is reserved in the latest epoch that is not full, and
@@ -29,6 +31,7 @@ the verdict nearly always gives it back before first copies ask for it. A backup
 
 We had put capacity at 3.1 times the archive's rate. That took a record for 192 bytes, and the book weighs it alone, at about 240: the true figure was 2.4, under the bad day's 3.
 It is now about 4.8 by the same arithmetic. `TestABadDayHasRoomWithAThirdOfTheAuditorsDown` offers 4.5, and every record gets three witnesses.
+Four real auditors, whose batches have a third more room than the full mesh's, took 8 times the rate for one epoch with none put off. At 10 times, half went to later epochs.
 
 ## Jobs that failed
 
