@@ -43,5 +43,8 @@ Providers can make a break only once, by losing every copy in a tenth of the run
 can already hide an outage in the break itself. So the gain is small: if providers die during a split, and no quorum reaches any other, their failure is proven up to two epochs later, and those
 that are back by then are paid.
 
+If a quorum has even one provider back, the auditors had the network, and the others' lateness is their outage. Among thousands, one will often be back first.
+That is the price of proving a dead provider's failure in the first calm epoch: the two input sets are the same, and here promise 6's premise fails.
+
 A cut does not show if it voids under a tenth of each slot: at hourly epochs about 30 s, or 65 s if it falls evenly on two. Silence that follows it is an outage, and fails providers
 if it is over about 45% of a slot, which is 160 s. An auditor that is deaf for under a tenth of a slot is not cut off, and counts towards `f`.
