@@ -36,7 +36,7 @@ work. They could still hold a machine that serves connections before datagrams, 
 that excuses caused. Make-ups and contests are declined, before asking, for a slot after a read met silence.
 
 **The connection comes late,** after six eighths of the time to answer. It came after three. It still has five eighths, as far as the slot can wait. Late in a slot it cannot: where UDP is cut off and
-connections take 1.3, 2 or 3 s, that ends 2, 14 or 30% of the runs, and 45% would cost a standing. A daemon that needs the extra time is then known to be slow, and gets an early connection with no extra.
+connections take 1.3, 2 or 3 s, that ends 2, 14 or 30% of the runs, and about 35% would cost a standing. A daemon that needs the extra time is then known to be slow, and gets an early connection with no extra.
 
 **The daemon drops repeats.** It empties its socket into a backlog before it serves, and ignores a request that is already there or has waited 4 s.
 

@@ -152,7 +152,7 @@ func TestCuttingOffASlowProvidersUDPFailsTooFewRunsToCostItsStanding(t *testing.
 						failed[r.read.Provider] = true
 					}
 				}
-				if 100*len(failed) > mesh.EndedPercent*siteProviders {
+				if 3*len(failed) > siteProviders { // rule 1 could fail it from there on
 					t.Errorf("connections take %v: %d runs failed in epoch %d", lag, len(failed), epoch+1)
 				}
 			}
