@@ -86,6 +86,10 @@ The laboratory logged 3.1 to 3.7 times a provider's plan in `faults.yaml` and `a
 In one run each, the peaks went from 3.6 to 2.7 in `faults.yaml`, and from 3.6 to 2.7 in the first two epochs of `attacks.yaml`. Its third epoch was too much for six cores with either build, and logged 4.6: a starved
 machine counts requests when it gets to them.
 
+On a bad day with five auditors, separate machines still logged 3.4 and 3.8, which is 17 and 19 requests where 15 are allowed. We traced such a day on loopback. The auditors began at most 15 for a provider in a slot,
+and at most 15 arrived, yet the laboratory logged 16. Rechecks bunch at a slot's start, and it noticed the last slot's end late. It now counts by each request's time. One provider of 48 at the limit still logged 16,
+probably from a read that began in one slot and arrived in the next. Delay makes more of those. So the bound holds for reads as they begin, and a count at the provider can pass it by the reads in flight.
+
 ## What failed
 
 Four earlier attempts are patches in `experiments/overload/`, against `53cf0bb`. Each bounded one loop.

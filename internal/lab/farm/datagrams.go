@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -53,7 +54,7 @@ func (s *chunkStore) AppendChunkProof(dst []byte, item mesh.ItemID, chunk uint64
 	}
 	proof, err := s.daemon.AppendChunkProof(dst, item, chunk)
 	if err == nil {
-		s.ledger.count(s.id, content.ChunkSize)
+		s.ledger.count(s.id, content.ChunkSize, time.Now())
 	}
 	return proof, err
 }

@@ -20,8 +20,9 @@ type ledger struct {
 	log    *record.Log
 	honest []bool // by door
 	served atomic.Int64
-	// inSlot counts each provider's requests from auditors in this slot.
-	inSlot []atomic.Uint32
+	// inSlot counts each provider's requests from auditors, in even and in odd slots. Many
+	// come just after a slot begins, and must not count for the last because its end is noticed late.
+	inSlot [][2]atomic.Uint32
 
 	mu       sync.Mutex
 	refusals map[providerEpoch]*record.Refusals
@@ -35,7 +36,7 @@ type providerEpoch struct {
 
 func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 	l := &ledger{world: w, farm: farm, log: log, refusals: map[providerEpoch]*record.Refusals{}, lost: map[record.Copy]bool{}}
-	l.inSlot = make([]atomic.Uint32, w.Providers)
+	l.inSlot = make([][2]atomic.Uint32, w.Providers)
 	for door := range world.Door(w.Doors()) {
 		l.honest = append(l.honest, w.HonestDoor(door))
 	}
@@ -46,14 +47,15 @@ func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 const longestAudit = 4 * content.ChunkSize
 
 // count takes a request for so many bytes.
-func (l *ledger) count(p mesh.ProviderID, length uint64) {
+func (l *ledger) count(p mesh.ProviderID, length uint64, at time.Time) {
 	if l.served.Add(1); length <= longestAudit {
-		l.inSlot[p].Add(1)
+		epoch, slot, _ := l.world.Schedule.At(at)
+		l.inSlot[p][l.world.Schedule.Number(epoch, slot)&1].Add(1)
 	}
 }
 
 func (l *ledger) note(req world.Request, reaction world.Reaction, outcome mesh.Outcome) {
-	l.count(req.Provider, req.Range.Length)
+	l.count(req.Provider, req.Range.Length, req.Time)
 	if len(l.world.Conduct(req.Provider)) == 0 {
 		return
 	}
@@ -87,7 +89,7 @@ func (l *ledger) watchSlots(ctx context.Context, epoch mesh.Epoch) {
 	for slot := range mesh.Slot(l.world.Slots) {
 		wait.Until(ctx, l.world.Schedule.SlotStart(epoch, slot+1))
 		for p := range peaks {
-			peaks[p] = max(peaks[p], int(l.inSlot[p].Swap(0)))
+			peaks[p] = max(peaks[p], int(l.inSlot[p][l.world.Schedule.Number(epoch, slot)&1].Swap(0)))
 		}
 	}
 	for p, peak := range peaks {
