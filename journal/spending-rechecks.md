@@ -48,6 +48,9 @@ With 31 auditors, one-minute epochs, and 50 of 1,000 providers silent on 15% of 
 
 So it starts later, and then marks 140 an epoch for 76. That is still slow. A third of this mesh's 100 reads a slot are spot checks, and a loss takes about 85 reads.
 
+One run on real processes marked 1, 116 and 216 after three epochs, **against 286 before**. Providers got 1.08 to 1.10 requests for each observation.
+The busiest got 3.1 to 3.3 times its plan in a slot, counted on arrival, and we did not trace the excess.
+
 ## Wrong guesses
 
 - Letting rechecks overbook the budget changed nothing, since each provider's room was what bound.
