@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/datagram"
@@ -118,7 +119,9 @@ func (r *Router) takes(d *daemon, read *audit.Read) bool {
 func (r *Router) prepare(now time.Time, read *audit.Read, d *daemon) *datagram.Read[flight] {
 	var exchange *datagram.Read[flight]
 	if last := len(r.spare) - 1; last >= 0 {
-		exchange, r.spare = r.spare[last], r.spare[:last]
+		// Delete clears its place. One that never came back would hold its epoch's plan from there.
+		exchange = r.spare[last]
+		r.spare = slices.Delete(r.spare, last, last+1)
 	} else {
 		exchange = new(datagram.Read[flight])
 	}

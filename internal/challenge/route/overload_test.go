@@ -173,3 +173,21 @@ func TestAProviderCannotHideBehindItsDebt(t *testing.T) {
 		}
 	})
 }
+
+// A read's view is part of all that the auditor knows about its epoch.
+func TestExchangesThatWereResentHoldNoEpochInMemory(t *testing.T) {
+	version := siteCatalog(t)
+	bubble.Test(t, func(t *testing.T) {
+		s := newSite(t, version, 0.1)
+		s.answerLag, s.loses = sitePatience/10, between(stallAt, forever)
+		s.run(t, 2)
+		if cap(s.spare) == 0 {
+			t.Fatal("no exchange was ever reused")
+		}
+		for i, exchange := range s.spare[:cap(s.spare)] {
+			if exchange != nil && exchange.Note.View != nil {
+				t.Fatalf("place %d of the spare exchanges still leads to a read", i)
+			}
+		}
+	})
+}
