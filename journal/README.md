@@ -121,6 +121,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [first-300-machines](first-300-machines.md): What 300 separate machines showed that virtual time had not.
 - [full-scale](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers. *Continued in [thousand-machines](thousand-machines.md).*
 - [thousand-machines](thousand-machines.md): What 1,000 machines and the rehearsals showed.
+- [sixteen-auditors](sixteen-auditors.md): 21 one-minute epochs at each auditor's full rate, and the leak that only a long run showed.
 - [earlier-runs](earlier-runs.md): Figures of earlier commits.
 - [history-checker](history-checker.md): Separate code checks the promises from outside.
 - [history-runs](history-runs.md): The checker's runs on the first version.

@@ -64,4 +64,7 @@ clock jumps of 30 days. No rule broke in 22. **Two broke one rule each, and both
 | `datagrams.yaml` | `intact-items-pass`, in 2 of 59 | A provider that drops 30% at random, and fails for it, had one intact copy marked lost. By the times in their logs, three of the four auditors each met three silences in a row on that copy. Each reads every copy about 7 times an epoch here, so chance can do that. Promise 6 does not cover this provider, and the cost is a needless repair. |
 | `machines.yaml` | `reachable-are-judged`, in 20 of 330 | Three clocks of nine jumped, which left exactly the six auditors that a link needs. Some of those six then reported two slots as not asked, so that epoch's passes were unverified and their pay waited. No standing was wrong. |
 
-A second run of `machines.yaml` broke the same rule at the same jump, in 34 of 330. In both, auditor 8 was the first of the six to lose reads. [Its machine had stalled](late-auditors.md#a-stall-that-looked-like-a-clock-jump).
+A second run of `machines.yaml` broke the same rule at the same jump, in 34 of 330. In both, auditor 8 was the first of the six to lose reads. We [blamed the staging](late-auditors.md#a-stall-that-looked-like-a-clock-jump), and it broke again without it.
+
+At `94a23d9`, the 25 other scenarios and three shuffles of `long.yaml` ran once each, and broke no rule. That includes `datagrams.yaml`, after the change to the [evidence of loss](evidence-of-loss.md).
+100,000 seeds of the audit simulation passed, and a million small ones of the close.

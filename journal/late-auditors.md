@@ -48,6 +48,10 @@ With 30 ms added each way, a round had about 100 ms to spare. On one machine the
 The checker calls a machine sound unless its pulses stop for 1 s, so it missed a second fault that the link rightly saw. The auditor's warning
 did not say whether it or its peers had been late, and now does.
 
+**The staging was not the whole cause.** We then had each jump made by a job that was already waiting on its own machine, and ran twice. Every rule held at `f21be9e`. At `94a23d9` the same rule broke in the same epoch, in
+14 of 330. Auditor 7 alone lost two slots, because too few pings were answered in time. Its recorder was at most 42 ms late then. It lost rounds in epochs 10 and 20 too, with no clock wrong. The jump comes 0.4 s after a cutoff,
+so the close on one core, or that machine's tunnel, may be what used up the 100 ms. We do not know, and the checker does not time the network. **The finding stands.** No standing was wrong, and the pay was held.
+
 **Is a second of reads too much for a stall of 0.3 s?** We looked for a narrower rule, and kept this one.
 
 | option | why not |

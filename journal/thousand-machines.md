@@ -3,8 +3,23 @@
 ## Problem
 
 Ten one-minute epochs in a row at full scale is 2.4 million challenges a second. On loopback an auditor needs 28 µs for each, a quarter of a core. The
-question was what else gives way. There was machine time for about 28 minutes of 1,000 machines, of which starting them took 10. The figures are in
-[performance.md](../docs/performance.md).
+question was what else gives way. There was machine time for about 28 minutes of 1,000 machines, of which starting them took 10. These are the figures, at `cf7f69b`:
+
+| | 60 s, calm: epochs 1 to 5 | 120 s, bad day: two epochs | target |
+|---|---|---|---|
+| planned challenges made, % | 99.9, 99.0, **96.9, 96.2, 96.7** | **96.4, 98.4** | 99 |
+| good providers failed, of about 40,000 and 36,000 | **9, 297, 392, 1,058, 1,154** | **4, 4** | none |
+| bad providers that passed | | none | none |
+| verdict wait, s | **1.3, 1.1, 1.2, 1.4, 1.3** | **6.0, 7.7** | 1; 3 |
+| computing a verdict, median auditor, s | 0.5 to 0.9 | **1.7** | 0.5 on a bad day |
+| an auditor's whole processor time for a challenge, median, µs | **44 to 48** | 63, 76 | 25 at 60 s |
+| follow-ups, rechecks, spot checks and sweeps, % of planned reads | 2.1 to 2.9 | 6.8, 7.6 | 10 |
+| most requests to a provider in a slot, times its plan | 1.8 to 2.9, and once **4.3** | 2.6, 2.8 | 3 |
+| an honest auditor's memory, most, MB | **165 to 227** | **238, 284** | 150; 200 |
+| most received from peers, MB, pings included | 3 to 13 | 46, 64 | 25; 75 |
+| an outsider recomputes, one core, download included, s | 1.9 to **4.5** | **3.5, 4.6** | 3 |
+| look-ups: failed; slowest 1%, s | none; 0.6 to 0.8 | none; 0.4 to 0.5 | |
+| reads and jobs that failed | 4 of 11,549; 578 of 82,141 | 8 of 11,240; 78 of 118,955 | |
 
 ## Rehearsals
 
@@ -69,9 +84,5 @@ We stopped that run, and used the eight minutes that were left on three epochs o
 
 ## Next
 
-| | why |
-|---|---|
-| [bound the connections](overload.md) that stand in for datagrams | overload must be able to end |
-| put the ten largest providers on machines of their own with four cores or more | they decide "no perfect provider failed" |
-| pause challenges until the verdict is signed, within a bound | if the guess about the close is right |
-| about 600 two-core provider machines | 74% busy has no room for the slowest |
+The overload [now ends](overload.md), and [pausing challenges for the close](close-beside-challenges.md) gained nothing. [Sixteen auditors](sixteen-auditors.md) have since sustained 60 s.
+For the next large run, put the ten largest providers on machines of their own with four cores or more, and use about 600 two-core provider machines: 74% busy has no room for the slowest.
