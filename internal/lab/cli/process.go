@@ -1,19 +1,15 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +21,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/run"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // profileVariable lists the processes, by name, that write profiles beside their logs.
@@ -88,21 +83,6 @@ func profile(ctx context.Context, base string) error {
 	if err != nil {
 		return err
 	}
-	runtime.MemProfileRate = 32 << 10
-	go profilePeaks(ctx, base+".heap.prof")
+	go record.HeapPeaks(ctx, base+".heap.prof")
 	return pprof.StartCPUProfile(cpu)
-}
-
-// profilePeaks rewrites the file whenever a collection leaves a twentieth more than any before.
-func profilePeaks(ctx context.Context, file string) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for peak := uint64(0); wait.For(ctx, 50*time.Millisecond); {
-		if metrics.Read(live); live[0].Value.Uint64() > peak+peak/20 {
-			peak = live[0].Value.Uint64()
-			runtime.GC() // a profile lags by one collection
-			var heap bytes.Buffer
-			_ = pprof.WriteHeapProfile(&heap)
-			_ = os.WriteFile(file, heap.Bytes(), 0o644)
-		}
-	}
 }

@@ -1,14 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/metrics"
 	"runtime/pprof"
 	"sync"
 	"time"
@@ -16,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -106,24 +104,10 @@ func (s *subject) observe(e auditor.Event) {
 func (s *subject) profile(ctx context.Context) {
 	file, last := filepath.Join(*dir, *profile+".prof"), mesh.Epoch(*epochs)
 	if *profile == "heap" {
-		profileHeap(ctx, file)
+		record.HeapPeaks(ctx, file)
 	} else if from, asked := map[string]time.Time{"close": s.schedule.Cutoff(last).Add(-closeLead), "epoch": s.schedule.Cutoff(last - 1)}[*profile]; asked && wait.Until(ctx, from) {
 		if out, err := os.Create(file); err == nil {
 			_ = pprof.StartCPUProfile(out) // it is the only one
-		}
-	}
-}
-
-func profileHeap(ctx context.Context, file string) {
-	runtime.MemProfileRate = 32 << 10
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for peak := uint64(0); wait.For(ctx, sampleEvery); {
-		if metrics.Read(live); live[0].Value.Uint64() > peak+peak/50 {
-			peak = live[0].Value.Uint64()
-			runtime.GC() // a profile lags by one collection
-			var heap bytes.Buffer
-			_ = pprof.WriteHeapProfile(&heap)
-			_ = os.WriteFile(file, heap.Bytes(), 0o644)
 		}
 	}
 }
