@@ -23,7 +23,9 @@ func Main() int {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newGradeCommand(), newWaitCommand(), newProcessCommand(), attacks.Command())
+	calculations := attacks.Command()
+	calculations.PreRun = func(*cobra.Command, []string) { stop() } // it watches no context, so a signal must end it
+	root.AddCommand(newRunCommand(), newGradeCommand(), newWaitCommand(), newProcessCommand(), calculations)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "meshlab:", err)
 		return 1
