@@ -37,3 +37,6 @@ holder. The shortest path to each plan in a heap dump did: the router's list of 
 leads to the whole epoch. That is 1.7 MB an epoch at full scale, for as many epochs as the list had been long, which is thousands. Its place is now cleared.
 
 In the same 40 epochs, plans and tallies then took 0.4 MB at the heap's peak, where they had taken 2.7. That process's resident memory still crept up, to 24 MB against 22. It was being profiled, and we did not trace that.
+
+Five auditors on separate machines then ran ten calm epochs of 60 s at `b42ed08`, and no rule broke. The heap's peak held two epochs' tallies. The most memory that each had used still rose, from 83 to 89 MB in the second epoch to 94 to 101 in the tenth.
+A running maximum rises by chance too, so that needs a run of hours to settle.
