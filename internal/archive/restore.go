@@ -242,7 +242,7 @@ func (r *restorer) fetch(ctx context.Context, dir *os.Root, w wanted) error {
 		r.report.Bytes += uint64(n)
 		r.progress(r.report.Files, r.report.Bytes)
 	})
-	return durable.Resume(dir, w.name, w.ID[:], perm, func(part *os.File) error {
+	return durable.Resumable{Dir: dir, Name: w.name, Version: w.ID[:], Perm: perm, Replace: r.Overwrite}.Write(func(part *os.File) error {
 		return r.reader.read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
 			return download.Resume(ctx, r.Fetcher, it, part, progress)
 		})

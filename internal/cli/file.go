@@ -7,38 +7,105 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"syscall"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// writeOutput runs write on standard output if path is "-" or empty. Otherwise
-// the file appears only once write has succeeded.
-func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) error {
-	if toStdout(path) {
-		return write(cmd.OutOrStdout())
+// maxLinks is how many symbolic links an output's path may lead through, as in Linux.
+const maxLinks = 40
+
+// An output is what the path of an --output flag leads to.
+type output struct {
+	// descriptor is that of a file which this process was given open, as for
+	// /dev/stdout or /dev/fd/3. Otherwise it is -1, and path is no link.
+	descriptor int
+	path       string
+	old        fs.FileInfo // nil if there is no such file yet
+}
+
+// findOutput follows a path's links one by one, so that none of them is replaced,
+// even if the last leads nowhere yet.
+func findOutput(given string) (output, error) {
+	if given == "" || given == "-" {
+		return output{descriptor: syscall.Stdout}, nil
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe or device must not be replaced
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	descriptors, _ := filepath.EvalSymlinks("/dev/fd")
+	path := given
+	for range maxLinks {
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(dir + ".")
 		if err != nil {
-			return err
+			return output{}, cannotWrite(given, err)
+		}
+		if n, err := strconv.Atoi(name); err == nil && n >= 0 && dir == descriptors {
+			return output{descriptor: n}, nil
+		}
+		path = filepath.Join(dir, name)
+		to, err := os.Readlink(path)
+		if err != nil {
+			old, _ := os.Lstat(path)
+			return output{descriptor: -1, path: path, old: old}, nil
+		}
+		if path = to; !filepath.IsAbs(to) {
+			path = dir + "/" + to // Join would take a link before .. for a folder
+		}
+	}
+	return output{}, cannotWrite(given, syscall.ELOOP)
+}
+
+func cannotWrite(path string, err error) error {
+	if cause, ok := errors.AsType[*fs.PathError](err); ok {
+		err = cause.Err
+	}
+	return fmt.Errorf("cannot write %s: %w", path, err)
+}
+
+// isStream reports whether the output is written through, and must not be replaced.
+func (o output) isStream() bool {
+	return o.descriptor >= 0 || o.old != nil && !o.old.Mode().IsRegular()
+}
+
+func (o output) openStream() (*os.File, error) {
+	if o.descriptor < 0 {
+		return os.OpenFile(o.path, os.O_WRONLY, 0)
+	}
+	n, err := syscall.Dup(o.descriptor) // opening it by name would lose its position
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(n), fmt.Sprint("descriptor ", o.descriptor)), nil
+}
+
+// writeOutput runs write on standard output if path is "-" or empty. A file
+// appears only once write has succeeded.
+func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) error {
+	o, err := findOutput(path)
+	switch {
+	case err != nil:
+		return err
+	case o.descriptor == syscall.Stdout:
+		return write(cmd.OutOrStdout())
+	case o.isStream():
+		file, err := o.openStream()
+		if err != nil {
+			return cannotWrite(path, err)
 		}
 		return errors.Join(write(file), file.Close())
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
-	if cause, ok := errors.AsType[*fs.PathError](err); ok {
-		return fmt.Errorf("cannot write %s: %w", path, cause.Err)
-	} else if err != nil {
-		return err
+	begun := false
+	err = durable.Replace(o.path, 0o666, func(file *os.File) error { begun = true; return write(file) })
+	if err != nil && !begun {
+		return cannotWrite(path, err)
 	}
-	defer file.Cleanup() //nolint:errcheck // only removes the temporary file
-	if err := write(file); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return err
 }
 
-func toStdout(path string) bool { return path == "" || path == "-" }
+// toStdout reports whether path leads to standard output, where nothing else may then be printed.
+func toStdout(path string) bool {
+	o, err := findOutput(path)
+	return err == nil && o.descriptor == syscall.Stdout
+}

@@ -98,37 +98,36 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (client.ItemID, erro
 }
 
 func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) (transfer *client.Transfer, err error) {
-	path := f.out
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	out, err := findOutput(f.out)
+	if err != nil {
+		return nil, err
 	}
-	old, absent := os.Stat(path)
-	if toStdout(f.out) || f.offset != 0 || f.length != client.ToEnd || absent == nil && !old.Mode().IsRegular() {
+	if out.isStream() || f.offset != 0 || f.length != client.ToEnd {
 		err = writeOutput(cmd, f.out, func(w io.Writer) (err error) {
 			transfer, err = c.GetRange(cmd.Context(), id, uint64(f.offset), uint64(f.length), w)
 			return err
 		})
 		return transfer, err
 	}
-	folder, err := os.OpenRoot(filepath.Dir(path))
+	folder, err := os.OpenRoot(filepath.Dir(out.path))
 	if err != nil {
-		return nil, fmt.Errorf("cannot write %s: %w", f.out, errors.Unwrap(err))
+		return nil, cannotWrite(f.out, err)
 	}
 	defer folder.Close()
-	perm := os.FileMode(0o666)
-	if absent == nil {
-		perm = old.Mode().Perm() | 0o600
+	file := durable.Resumable{Dir: folder, Name: filepath.Base(out.path), Version: id[:], Perm: 0o666, Replace: true}
+	if out.old != nil {
+		file.Perm = out.old.Mode().Perm() | 0o600
 	}
-	err = durable.Resume(folder, filepath.Base(path), id[:], perm, func(part *os.File) (err error) {
-		if transfer, err = c.Resume(cmd.Context(), id, part); err == nil && absent == nil {
-			err = part.Chmod(old.Mode().Perm())
+	err = file.Write(func(part *os.File) (err error) {
+		if transfer, err = c.Resume(cmd.Context(), id, part); err == nil && out.old != nil {
+			err = part.Chmod(out.old.Mode().Perm())
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return transfer, durable.SyncDir(filepath.Dir(path))
+	return transfer, durable.SyncDir(filepath.Dir(out.path))
 }
 
 func warnOfAttempts(cmd *cobra.Command, attempts []client.Attempt) {
