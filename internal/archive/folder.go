@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
@@ -32,7 +33,7 @@ type Imported struct {
 	NewItems uint64 `json:"new_items"` // the other files repeat an item, or were imported before
 	// Replaced are the files that had other bytes before. Those stay, as earlier versions.
 	Replaced Listing[string] `json:"replaced"`
-	// Skipped are devices and the archive's own files. Unreadable are
+	// Skipped are devices, secret keys and the archive's own files. Unreadable are
 	// files and folders that should have been imported.
 	Skipped    Listing[Problem] `json:"skipped"`
 	Unreadable Listing[Problem] `json:"unreadable"`
@@ -214,7 +215,10 @@ func within(path, folder string) bool {
 // hash returns f with its ID, or nil if it cannot be read.
 func (im *importer) hash(ctx context.Context, f File) *File {
 	var err error
-	if f.ID, err = hashFile(ctx, f.Path, f.Size); err != nil {
+	if f.ID, err = hashFile(ctx, f.Path, f.Size); errors.Is(err, errSecret) {
+		im.leaveOut(&im.report.Skipped, f.Path, err.Error())
+		return nil
+	} else if err != nil {
 		im.leaveOut(&im.report.Unreadable, f.Path, err.Error())
 		return nil
 	}
@@ -236,7 +240,11 @@ func (im *importer) leaveOut(list *Listing[Problem], path, why string) {
 	list.add(Problem{path, why})
 }
 
+var errSecret = errors.New("it holds a secret key, and all that is stored is public")
+
 // hashFile returns the ID of a file, which must keep the given size throughout.
+// Every file passes here before it is listed or uploaded, so this is where a
+// secret key is refused, with errSecret.
 func hashFile(ctx context.Context, path string, size uint64) (mesh.ItemID, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -244,6 +252,9 @@ func hashFile(ctx context.Context, path string, size uint64) (mesh.ItemID, error
 	}
 	defer f.Close()
 	defer context.AfterFunc(ctx, func() { f.Close() })()
+	if secret, err := keys.HoldsSecret(f, int64(size)); secret || err != nil {
+		return mesh.ItemID{}, cmp.Or(err, errSecret)
+	}
 	id, err := content.Hash(io.LimitReader(f, int64(size)), size, nil)
 	if err != nil {
 		return id, err
