@@ -13,19 +13,21 @@ import (
 // has all that it takes. Otherwise it returns dst and content.ErrWouldBlock,
 // and the caller should turn to AwaitChunkProof.
 //
-// It leaves verifying to the reader, which saves a tenth of its work. Bytes are
-// verified on their way in from the disk, and by an auditor's follow-up.
+// A proof that does not verify is left to AwaitChunkProof too.
 func (s *Server) AppendChunkProof(dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
-	proof, _, ok := s.proveFromMemory(dst, id, chunk)
+	proof, size, ok := s.proveFromMemory(dst, id, chunk)
 	if !ok {
+		return dst, content.ErrWouldBlock
+	}
+	if _, err := content.VerifyChunkProof(proof[len(dst):], id, size, chunk); err != nil {
 		return dst, content.ErrWouldBlock
 	}
 	s.metrics.countChunk(len(proof) - len(dst))
 	return proof, nil
 }
 
-// proveFromMemory also returns the item's size. It does not say why it fails,
-// since telling one trouble from another can take the disk too.
+// proveFromMemory returns an unverified proof and the item's size. It does not say why it
+// fails, since telling one trouble from another can take the disk too.
 func (s *Server) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, ok bool) {
 	err := content.ErrWouldBlock
 	switch store := s.config.Store.(type) {

@@ -69,9 +69,8 @@ func TestOneHungDiskHoldsUpNoOther(t *testing.T) {
 		readers.Go(func() {
 			_ = hung.small.do(t.Context(), func() error {
 				close(entered)
-				f, err := openFile(pipe, false)
-				f.close()
-				return err
+				f, err := os.Open(pipe)
+				return errors.Join(err, f.Close())
 			})
 		})
 		<-entered

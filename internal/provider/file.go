@@ -2,6 +2,7 @@ package provider
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // A file is a bare descriptor. An os.File costs five more system calls to open,
@@ -22,13 +24,25 @@ type file struct {
 // noFile is a file that was not opened.
 var noFile = file{fd: -1}
 
-// openFile opens a file for reads at random, with no readahead.
-func openFile(path string, cached bool) (file, error) {
+// readFlags keep a named pipe from hanging an open, and a terminal from becoming the daemon's.
+const readFlags = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOCTTY
+
+// errNoFile is damage: something else has taken the place of an item's file.
+var errNoFile = fmt.Errorf("%w: %w", content.ErrMismatch, durable.ErrNotRegular)
+
+// openFile is durable.OpenRegular for reads at random, with no readahead.
+func openFile(path string, cached bool) (_ file, size uint64, err error) {
 	fd, err := uninterrupted(func() (int, error) { return openForReads(path, cached) })
-	if err != nil {
-		return noFile, &fs.PathError{Op: "open", Path: path, Err: err}
+	if err == nil {
+		f := file{fd, cached}
+		if size, err = f.size(); err == nil {
+			return f, size, nil
+		}
+		f.close()
+	} else if errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.ENOTDIR) {
+		err = errNoFile // a socket, a link to itself, or a file in a folder's place
 	}
-	return file{fd, cached}, nil
+	return noFile, 0, &fs.PathError{Op: "open", Path: path, Err: err}
 }
 
 func (f file) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -44,10 +58,13 @@ func (f file) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-func (f file) stat() (size uint64, _ fileStamp, err error) {
+func (f file) size() (uint64, error) {
 	var stat unix.Stat_t
-	_, err = uninterrupted(func() (int, error) { return 0, unix.Fstat(f.fd, &stat) })
-	return uint64(stat.Size), fileStamp{stat.Ino, stat.Ctim.Nano()}, err
+	_, err := uninterrupted(func() (int, error) { return 0, unix.Fstat(f.fd, &stat) })
+	if err == nil && stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		err = errNoFile
+	}
+	return uint64(stat.Size), err
 }
 
 func (f file) close() {
@@ -67,7 +84,6 @@ func uninterrupted(call func() (int, error)) (int, error) {
 // itemFiles is an open item with its tree file, if it needs one.
 type itemFiles struct {
 	size       uint64
-	stamp      fileStamp
 	data, tree file
 	top        *content.Top
 }
@@ -76,9 +92,7 @@ type itemFiles struct {
 var closedItem = itemFiles{data: noFile, tree: noFile}
 
 func (f *itemFiles) openData(path string, cached bool) (err error) {
-	if f.data, err = openFile(path, cached); err == nil {
-		f.size, f.stamp, err = f.data.stat()
-	}
+	f.data, f.size, err = openFile(path, cached)
 	return err
 }
 
@@ -86,7 +100,7 @@ func (f *itemFiles) openData(path string, cached bool) (err error) {
 func (f *itemFiles) needsTree() bool { return f.size > content.GroupSize }
 
 func (f *itemFiles) openTree(path string, id mesh.ItemID, known trees) (err error) {
-	if f.tree, err = openFile(path, f.data.cached); err == nil {
+	if f.tree, _, err = openFile(path, f.data.cached); err == nil {
 		f.top, err = known.loadTop(f.tree, id, f.size)
 	}
 	return err

@@ -6,11 +6,10 @@ import "golang.org/x/sys/unix"
 const resolveCached = 0x20
 
 func openForReads(path string, cached bool) (fd int, err error) {
-	const flags = unix.O_RDONLY | unix.O_CLOEXEC
 	if cached {
-		fd, err = unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags | unix.O_NONBLOCK, Resolve: resolveCached})
+		fd, err = unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: readFlags, Resolve: resolveCached})
 	} else {
-		fd, err = unix.Open(path, flags, 0)
+		fd, err = unix.Open(path, readFlags, 0)
 	}
 	if err == nil {
 		_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // only advice

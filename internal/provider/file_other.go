@@ -12,7 +12,7 @@ func openForReads(path string, cached bool) (int, error) {
 	if cached {
 		return -1, errors.ErrUnsupported
 	}
-	return unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return unix.Open(path, readFlags, 0)
 }
 
 func (f file) pread(p []byte, offset int64) (int, error) { return unix.Pread(f.fd, p, offset) }

@@ -94,7 +94,7 @@ func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (con
 		return item, files.close, nil
 	}
 	data, release := f.disks.readAhead(item.Data, min(r.Offset+r.Length, files.size))
-	item.Data = stampedData{data, files.stamp}
+	item.Data = data
 	endStream := dataDisk.stream(files.data)
 	return item, func() { endStream(); release(); files.close() }, nil
 }
@@ -127,7 +127,8 @@ func (f *Folder) hungUnder(ctx context.Context, id mesh.ItemID) error {
 }
 
 func (f *Folder) openTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {
-	return os.Open(f.path(content.TreePath(id)))
+	tree, _, err := durable.OpenRegular(os.OpenFile, f.path(content.TreePath(id)))
+	return tree, err
 }
 
 // install renames over the old entry, so it never writes through a link into
@@ -200,7 +201,7 @@ func describe(path string, stat func() (fs.FileInfo, error)) (original, error) {
 }
 
 func (f *Folder) read(_ context.Context, o original) (io.ReadCloser, error) {
-	file, err := os.Open(o.name)
+	file, _, err := durable.OpenRegular(os.OpenFile, o.name)
 	if err != nil {
 		return nil, err
 	}

@@ -64,8 +64,8 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 
 	buffer := answers.Get().(*bufio.Writer)
 	buffer.Reset(out)
-	// A wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
-	if err = s.suspects.note(id, want, s.sound.writeSlice(buffer, item, id, want)); err == nil || errors.As(err, new(content.Damage)) {
+	// Filler for a wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
+	if err = s.suspects.note(id, want, item.WriteCheckedSlice(buffer, id, want)); err == nil || errors.As(err, new(content.Damage)) {
 		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)

@@ -68,7 +68,6 @@ type Server struct {
 	sandbox sandbox.Pool
 
 	uplink   *uplink
-	sound    soundParts
 	traffic  *traffic
 	suspects *suspects
 	checking singleflight.Group // of health

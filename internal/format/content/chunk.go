@@ -152,16 +152,19 @@ type chunkBuffer struct {
 }
 
 // AppendChunkSlice appends the Bao slice that says the same as a proof from
-// AppendChunkProof. If the proof is wrong, so is the slice, and it returns ErrMismatch.
+// AppendChunkProof. If the proof is wrong, the slice's nodes are filler, and it returns ErrMismatch.
 func AppendChunkSlice(dst, proof []byte, id mesh.ItemID, size, chunk uint64) ([]byte, error) {
 	var parents [maxDepth]children
 	_, damage := climb(&parents, proof, id, size, chunk)
 	levels := bits.OnesCount64(siblingHeights(size, chunk))
 	dst = binary.LittleEndian.AppendUint64(dst, size)
+	if damage != nil {
+		return append(dst, filler(len(proof)+levels*cvSize)...), damage
+	}
 	for _, node := range slices.Backward(parents[:levels]) {
 		dst = appendCV(appendCV(dst, cv(node[:])), cv(node[len(cv{}):]))
 	}
-	return append(dst, proof[:len(proof)-levels*cvSize]...), damage
+	return append(dst, proof[:len(proof)-levels*cvSize]...), nil
 }
 
 var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}

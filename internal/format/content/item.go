@@ -1,7 +1,10 @@
 package content
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -48,9 +51,10 @@ func (it Item) WriteSlice(w io.Writer, r Range) error {
 	return sending{src, w}.walk(span{0, it.Size}, r.leaves(it.Size, r.leafSize()), r.leafSize())
 }
 
-// WriteCheckedSlice is WriteSlice that also verifies each node against id. It
-// stops with ErrMismatch after it has written the first wrong one, so the
-// reader sees the damage too.
+// WriteCheckedSlice is WriteSlice that writes each node only once it has been
+// verified against id. At the first wrong one it writes filler of that length, so
+// that the reader sees the damage too, and stops with ErrMismatch. The wrong bytes
+// may be anything that has since been put in the file's place, and are never written.
 func (it Item) WriteCheckedSlice(w io.Writer, id mesh.ItemID, r Range) error {
 	if leaves := r.leaves(it.Size, ChunkSize); leaves.len() <= ChunkSize && !r.Grouped { // a challenge
 		return it.writeChunkSlice(w, id, leaves.start/ChunkSize)
@@ -60,7 +64,58 @@ func (it Item) WriteCheckedSlice(w io.Writer, id mesh.ItemID, r Range) error {
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(src.scratch[:0], it.Size)); err != nil {
 		return err
 	}
-	return verify(io.Discard, sending{src, w}, id, it.Size, r)
+	out := heldNode{w: w}
+	err := verify(io.Discard, checking{src, &out}, id, it.Size, r)
+	if _, damaged := errors.AsType[Damage](err); damaged {
+		out.node = filler(len(out.node))
+	}
+	return cmp.Or(err, out.pass())
+}
+
+// filler returns what a slice has in place of n wrong bytes.
+func filler(n int) []byte {
+	const word = "damaged "
+	return bytes.Repeat([]byte(word), n/len(word)+1)[:n]
+}
+
+// heldNode is the node that is being verified.
+type heldNode struct {
+	w    io.Writer
+	node []byte
+}
+
+func (h *heldNode) pass() (err error) {
+	if len(h.node) > 0 {
+		_, err = h.w.Write(h.node)
+	}
+	h.node = nil
+	return err
+}
+
+// checking writes each node when the next is asked for, which a verifier does only if it was right.
+type checking struct {
+	*stored
+	out *heldNode
+}
+
+func (c checking) leaf(node span) (data []byte, err error) {
+	if err = c.out.pass(); err == nil {
+		data, err = c.stored.leaf(node)
+	}
+	if err == nil {
+		c.out.node = data
+	}
+	return data, err
+}
+
+func (c checking) parent(node span) (left, right cv, err error) {
+	if err = c.out.pass(); err == nil {
+		left, right, err = c.stored.parent(node)
+	}
+	if err == nil {
+		c.out.node = appendCV(appendCV(c.scratch[:0], left), right)
+	}
+	return left, right, err
 }
 
 // Copy writes the bytes of r to w, each only after it has been verified
