@@ -42,7 +42,7 @@ func (c *Client) withCatalog(ctx context.Context, want mesh.CatalogRef, use func
 		return fmt.Errorf("the catalog in %s: %w", dir, err)
 	}
 	goal := catalog.Goal{Ref: want}
-	ours, err := c.claimCatalog(store)
+	ours, err := store.Claim(c.options.CatalogDir == "")
 	if err != nil {
 		return err
 	}
@@ -55,27 +55,15 @@ func (c *Client) withCatalog(ctx context.Context, want mesh.CatalogRef, use func
 	if err := use(store); err != nil || !ours {
 		return err
 	}
+	if ours, err = store.Claim(c.options.CatalogDir == ""); err != nil || !ours { // another program may have come meanwhile
+		return err
+	}
 	return store.Trim()
 }
 
-const (
-	// spareVersions is how many versions before the wanted one outlast a download.
-	// A verdict reads up to five, and they are often consecutive. Any other is built again.
-	spareVersions = 4
-	// claimFile marks a catalog that no auditor or archive uses.
-	claimFile = "client-only"
-)
-
-// claimCatalog reports whether the client may delete the catalog's versions. It
-// may not if the user has pointed it at a folder that another program filled.
-func (c *Client) claimCatalog(store *catalog.Store) (bool, error) {
-	mark := filepath.Join(c.catalogDir(), claimFile)
-	if c.options.CatalogDir == "" || store.Head().Seq == 0 {
-		return true, durable.Ensure(mark, nil)
-	}
-	_, err := os.Stat(mark)
-	return err == nil, nil
-}
+// spareVersions is how many versions before the wanted one outlast a download.
+// A verdict reads up to five, and they are often consecutive. Any other is built again.
+const spareVersions = 4
 
 // waitForLock is lock for work that may take long.
 func (c *Client) waitForLock(ctx context.Context, dir, name string) (unlock func(), err error) {

@@ -107,7 +107,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient
 	}
 	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
-	c.state = &state{dir: o.StateDir, founding: genesis.Charter, origin: c.pool.Origin()}
+	c.state = &state{dir: o.StateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin()}
 	return c, nil
 }
 

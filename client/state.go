@@ -70,6 +70,7 @@ type state struct {
 	dir      string
 	origin   *verdict.Header
 	founding *mesh.Charter
+	first    mesh.Epoch // of the mesh
 	mark     *mark // the highest that this client has found durable
 }
 
@@ -110,6 +111,11 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 	if found != nil && above(found.Head, highest) {
 		highest = &mark{found.Head, found.Charter(), encodeMark(found.Head)}
 	}
+	if highest != nil && highest.head.Mesh == s.origin.Mesh {
+		if err := s.noteFounding(); err != nil {
+			return nil, err
+		}
+	}
 	if highest != stored {
 		err = s.write(path, highest, stored)
 	} else if highest != s.mark {
@@ -120,6 +126,30 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 	}
 	s.mark = highest
 	return highest, nil
+}
+
+// noteFounding records the first epoch of the mesh, and fails if a mesh that began
+// later has been seen. The old mesh's auditors may go on signing higher epochs, so
+// the mark cannot tell. The caller holds the lock.
+func (s *state) noteFounding() error {
+	path := filepath.Join(s.dir, "founded")
+	var newest mesh.Epoch
+	data, err := os.ReadFile(path)
+	if err == nil {
+		if _, err := fmt.Sscanf(string(data), "%d\n", &newest); err != nil {
+			return fmt.Errorf("%s is damaged (%w); deleting it lets the client go on, at the risk of an older mesh's verdict", path, err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	switch {
+	case newest > s.first:
+		return fmt.Errorf("%s has seen the mesh founded anew at epoch %d, under another genesis, and never goes back to this one; "+
+			"if that mesh is unrelated, use another state folder", s.dir, newest)
+	case newest < s.first:
+		return durable.WriteFile(path, fmt.Appendln(nil, uint64(s.first)))
+	}
+	return nil
 }
 
 func above(head *verdict.Head, m *mark) bool { return m == nil || head.Epoch > m.head.Epoch }

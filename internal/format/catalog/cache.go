@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // A cache is a store whose versions come and go as they are needed.
@@ -23,6 +26,33 @@ func OpenCache(dir string) (*Store, error) {
 		s.cache = &cache{used: map[uint64]bool{}}
 	}
 	return s, err
+}
+
+// IsStore reports whether Open has made a store in dir.
+func IsStore(dir string) bool {
+	return exists(filepath.Join(dir, changesDir)) && exists(filepath.Join(dir, treesDir)) && exists(filepath.Join(dir, indexDir))
+}
+
+// claimFile marks a store that only caches have written to.
+const claimFile = "client-only"
+
+// Claim reports whether a cache may delete the store's versions. It may if it found
+// the store empty, or the folder is its own, until another program writes there.
+func (s *Store) Claim(ownFolder bool) (bool, error) {
+	mark := filepath.Join(s.dir, claimFile)
+	if ownFolder || s.Head().Seq == 0 {
+		return true, durable.Ensure(mark, nil)
+	}
+	return exists(mark), nil
+}
+
+// disclaim ends a cache's claim, if the writer is no cache.
+func (s *Store) disclaim() error {
+	mark := filepath.Join(s.dir, claimFile)
+	if s.cache != nil || !exists(mark) {
+		return nil
+	}
+	return errors.Join(os.Remove(mark), durable.SyncDir(s.dir))
 }
 
 func (s *Store) cachedAt(seq uint64) (*Version, error) {

@@ -27,7 +27,7 @@ func (s *Store) lock() (unlock func(), err error) {
 		s.writing.Unlock()
 	}
 	if err = folder.Lock(); err == nil {
-		err = s.catchUp()
+		err = errors.Join(s.catchUp(), s.disclaim())
 	}
 	if err != nil {
 		unlock()

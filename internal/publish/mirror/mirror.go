@@ -46,6 +46,9 @@ type Mirror struct {
 // for keep (0 is the default).
 func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (m *Mirror, err error) {
 	m = &Mirror{root: root, first: g.Schedule.First, pool: pool, Copying: func(mesh.Epoch) {}}
+	if err := checkVacant(root); err != nil {
+		return nil, err
+	}
 	if m.dir, err = publish.Open(root, g, keep); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,37 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/publish/explorer"
+)
+
+// checkVacant refuses a folder that is no mirror yet, if it has something where a
+// mirror writes and deletes. The rest of a web site may be beside it.
+func checkVacant(root string) error {
+	if _, err := os.Stat(filepath.Join(root, layout.Genesis)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range []string{path.Dir(layout.Genesis), "staged", explorer.Path, storeDir} {
+		dir := filepath.Join(root, name)
+		entries, err := os.ReadDir(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		// A first run that was killed leaves only a hidden temporary file.
+		taken := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), ".genesis.json") })
+		if taken && (name != storeDir || !catalog.IsStore(dir)) {
+			return fmt.Errorf("%s is in use, and a mirror needs that name; give the mirror a folder of its own", dir)
+		}
+	}
+	return nil
+}
