@@ -79,3 +79,14 @@ test("a lost connection is not blamed on the auditors, and the page recovers fro
   await page.context().unrouteAll();
   await card(page, "Roster").waitFor();
 });
+
+test("a refused mesh stays refused after a click and a reload, and is not remembered", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}#/providers/1?mesh=${WRONG}`);
+  await sees(page, "This is not the pinned mesh");
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.locator("nav [aria-current]", { hasText: "Overview" }).waitFor();
+  await page.reload();
+  await sees(page, "This is not the pinned mesh");
+  assert.equal(await page.evaluate(() => localStorage.length), 0);
+});

@@ -15,6 +15,13 @@ function savePin(pin: Pin): void {
   localStorage.setItem(KEY, JSON.stringify(pin));
 }
 
+/** Puts a fingerprint before the #, where it outlasts the page's links and a reload. */
+function keepInAddress(fingerprint: string): void {
+  const address = new URL(location.href);
+  address.searchParams.set("mesh", fingerprint);
+  history.replaceState(null, "", address);
+}
+
 /**
  * Compares a server's mesh with the stored pin and those in the address, and returns the first that differs, or else
  * the one that holds. With nothing stored, it pins this mesh.
@@ -23,7 +30,10 @@ export function checkPin(id: string, linked: string[]): Pin {
   const stored = JSON.parse(localStorage.getItem(KEY) ?? "null") as Pin | null;
   if (stored && stored.id !== id) return stored;
   const other = linked.find((text) => parseHash(text) !== id);
-  if (other !== undefined) return { id: other, confirmed: true };
+  if (other !== undefined) {
+    keepInAddress(other);
+    return { id: other, confirmed: true };
+  }
   const pin = { id, confirmed: linked.length > 0 || (stored?.confirmed ?? false) };
   savePin(pin);
   return pin;

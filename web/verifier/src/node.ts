@@ -5,17 +5,17 @@ import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/p
 import { join } from "node:path";
 import type { Memory } from "./memory.js";
 
-const SUFFIX = ".head";
+const HEAD_FILE = /^(0|[1-9]\d{0,14})\.head$/;
 
 /**
  * Remembers in a folder. Each head has a file named after its epoch and the highest counts, so processes can share the
  * folder with no lock, and none can lower it.
  */
 export function folderMemory(folder: string): Memory {
-  const path = (epoch: number) => join(folder, `${epoch}${SUFFIX}`);
+  const path = (epoch: number) => join(folder, `${epoch}.head`);
   async function epochs(): Promise<number[]> {
     await mkdir(folder, { recursive: true, mode: 0o700 });
-    return (await readdir(folder)).filter((name) => name.endsWith(SUFFIX)).map((name) => parseInt(name));
+    return (await readdir(folder)).filter((name) => HEAD_FILE.test(name)).map((name) => parseInt(name));
   }
 
   return {

@@ -30,28 +30,42 @@ export class Verifier {
    */
   async latest(after?: number): Promise<Certified> {
     const offered = decodeHead(await this.site.latest(after));
-    const { epoch, root } = offered.header;
-    const kept = await this.memory.load();
-    const known = kept && decodeHead(kept.head);
+    const known = await this.recall(offered.header);
     // The remembered certificate stands in for the offered one, which may list signers falsely.
-    if (known?.header.root === root && known.header.mesh === this.genesis.id) return this.certified(known);
-
-    const highest = kept?.epoch ?? -1;
-    check(
-      epoch >= highest,
-      `the server offers epoch ${epoch}, older than epoch ${highest}, which was already verified`,
-    );
-    check(epoch > highest, `the server offers a different verdict for epoch ${epoch} than the one already verified`);
-    await this.follower.follow(known?.header.mesh === this.genesis.id ? known.header : this.origin, offered);
-    await this.memory.raise({ epoch, head: offered.encoded.slice() });
-    return this.certified(offered);
+    const isKnown = known?.header.root === offered.header.root;
+    if (!isKnown) await this.accept(known?.header ?? this.origin, offered);
+    const verdict = await this.certified(isKnown ? known : offered);
+    await this.recall(offered.header); // another call may have gone further while this one waited
+    return verdict;
   }
 
-  /** Returns the verdict of any epoch, followed from the genesis. The memory is not involved. */
+  /** Returns the remembered head, if it is of this mesh. It refuses an offer that the memory rules out. */
+  private async recall({ epoch, root }: Header): Promise<Head | undefined> {
+    const kept = await this.memory.load();
+    if (!kept) return undefined;
+    const known = decodeHead(kept.head);
+    const isOurs = known.header.mesh === this.genesis.id;
+    check(
+      epoch >= kept.epoch,
+      `the server offers epoch ${epoch}, older than epoch ${kept.epoch}, which was already verified`,
+    );
+    check(
+      epoch > kept.epoch || (isOurs && known.header.root === root),
+      `the server offers a different verdict for epoch ${epoch} than the one already verified`,
+    );
+    return isOurs ? known : undefined;
+  }
+
+  private async accept(trusted: Header, head: Head): Promise<void> {
+    await this.follower.follow(trusted, head);
+    await this.memory.raise({ epoch: head.header.epoch, head: head.encoded.slice() });
+  }
+
+  /** Returns the verdict of any epoch, followed from the genesis. `latest` never returns an older one afterwards. */
   async at(epoch: number): Promise<Certified> {
     const head = decodeHead(await this.site.head(epoch));
     check(head.header.epoch === epoch, `the server offers another epoch as epoch ${epoch}`);
-    await this.follower.follow(this.origin, head);
+    await this.accept(this.origin, head);
     return this.certified(head);
   }
 

@@ -1,6 +1,6 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import assert from "node:assert/strict";
-import { mkdtemp, readdir, rm } from "node:fs/promises";
+import { mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -21,6 +21,35 @@ test("a verifier never goes back to an older epoch, even after a restart", async
   await assert.rejects(latest(5), /older than epoch 6/);
   assert.equal((await latest(8)).epoch, 8);
   assert.deepEqual(await readdir(folder), ["8.head"]);
+});
+
+test("a slow call does not return an older epoch than one that overtook it", async () => {
+  for (const remembered of [false, true]) {
+    const memory = volatileMemory();
+    if (remembered) await verifierOf(offering(6), memory).latest();
+    const stale = offering(6);
+    const charter = stale.charter.bind(stale);
+    stale.charter = async (hash) => {
+      assert.equal((await verifierOf(offering(8), memory).latest()).epoch, 8);
+      return charter(hash);
+    };
+    await assert.rejects(verifierOf(stale, memory).latest(), /older than epoch 8/);
+  }
+});
+
+test("an epoch that was asked for by number is not gone back from", async () => {
+  const memory = volatileMemory();
+  await verifierOf(mirror(), memory).at(6);
+  await assert.rejects(verifierOf(offering(2), memory).latest(), /older than epoch 6/);
+  assert.equal((await verifierOf(mirror(), memory).at(2)).epoch, 2);
+});
+
+test("stray files in the memory's folder are passed over", { timeout: 60_000 }, async (t) => {
+  const folder = await mkdtemp(join(tmpdir(), "verifier-"));
+  t.after(() => rm(folder, { recursive: true }));
+  await folderMemory(folder).raise({ epoch: 3, head: Uint8Array.of(3) });
+  for (const name of ["._3.head", "9 (copy).head", "007.head"]) await writeFile(join(folder, name), "");
+  assert.deepEqual(await folderMemory(folder).load(), { epoch: 3, head: Uint8Array.of(3) });
 });
 
 test("racing writers leave the highest epoch", async (t) => {
