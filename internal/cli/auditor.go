@@ -66,6 +66,7 @@ func (f *auditorFlags) parse(cmd *cobra.Command) (err error) {
 	if level.UnmarshalText([]byte(f.logLevel)) != nil {
 		return fmt.Errorf("--log-level is %q; it must be debug, info, warn or error", f.logLevel)
 	}
+	outliveReaders()
 	f.config.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: readableDurations}))
 	if f.config.Keep <= 0 || f.config.MaxClients <= 0 {
 		return fmt.Errorf("--keep (%v) and --max-connections (%d) must be positive", f.config.Keep, f.config.MaxClients)

@@ -37,8 +37,8 @@ All files go into a new folder under $TMPDIR, which is deleted at the end. With
 				options.Out = cmd.ErrOrStderr()
 			}
 			options.Shown = func(s demo.Summary) error { return show(cmd, s, func(io.Writer) {}) }
-			// A closed terminal or pipe must also stop the processes.
-			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP, syscall.SIGPIPE)
+			// A closed pipe must also stop the processes.
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGPIPE)
 			defer stop()
 			return demo.Run(ctx, options)
 		},

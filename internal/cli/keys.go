@@ -22,7 +22,8 @@ func newKeysCommand() *cobra.Command {
 		Short: "Make a secret key, and the public record to send to the archive",
 		Long: `Writes ROLE.key, which only you can read and which never leaves your machine, and
 ROLE.json, the public record to send to the archive. An existing key is never
-replaced: with --keep-key it is used to write a new record, as after a move.`,
+replaced: with --keep-key it is used to write a new record, as after a move.
+A record replaces only an earlier one with the same name or key.`,
 		Example: "  auditmesh keys auditor --name north --peer north.example.org:7400 --url https://north.example.org:7401",
 	}
 	cmd.AddCommand(newAuditorKeysCommand(), newProviderKeysCommand(), newClientKeysCommand(), newArchiveKeysCommand())
@@ -98,6 +99,9 @@ func makeKeys(cmd *cobra.Command, record archive.Record, out string, keep bool) 
 	if err := record.Check(); err != nil {
 		return usageError(err)
 	}
+	if err := checkReplaceable(made.Record, record); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(out), 0o700); err != nil {
 		return err
 	}
@@ -117,6 +121,20 @@ func makeKeys(cmd *cobra.Command, record archive.Record, out string, keep bool) 
 		fmt.Fprintf(w, "public record\t%s\tfor the archive\n", made.Record)
 		fmt.Fprintf(w, "fingerprint\t%s\tconfirm it by another channel\n", made.Fingerprint)
 	})
+}
+
+// checkReplaceable refuses a path that holds anything but an earlier record of the same party.
+func checkReplaceable(path string, record archive.Record) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if found, err := archive.LoadRecords(path); err == nil {
+		old := found[0]
+		if old.Role == record.Role && old.Name == record.Name || old.Keys == record.Keys && old.Kind != catalog.Stock {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is in the way, and is not a record of %s %s; give another --out", path, record.Role, record.Name)
 }
 
 func keyFor(path string, keep bool) (*keys.Secret, error) {

@@ -33,6 +33,7 @@ Running it again copies only what is new, and drops what is older than --keep.`,
 				return err
 			}
 			if follow {
+				outliveReaders()
 				options.Follow = func(result client.MirrorResult, err error) {
 					if err == nil {
 						err = showMirrored(cmd, result)

@@ -48,6 +48,7 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	outliveReaders()
 	r := &repairFollower{f, cmd, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), newRepairMetrics(a)}
 	if wantsJSON(cmd) {
 		r.log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
