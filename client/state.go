@@ -71,7 +71,7 @@ type state struct {
 	origin   *verdict.Header
 	founding *mesh.Charter
 	first    mesh.Epoch // of the mesh
-	mark     *mark // the highest that this client has found durable
+	mark     *mark      // the highest that this client has found durable
 }
 
 // lock excludes other users of the named lock, in any process, until unlock.

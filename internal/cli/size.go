@@ -16,7 +16,7 @@ func (b *byteCount) Type() string { return "size" }
 func (b *byteCount) String() string { return fmt.Sprint(uint64(*b)) }
 
 func (b *byteCount) Set(text string) error {
-	n, err := humanize.ParseBigBytes(text) // ParseBytes rounds, and makes 8.2MB a byte short
+	n, err := humanize.ParseBigBytes(text)                          // ParseBytes rounds, and makes 8.2MB a byte short
 	if err != nil || !n.IsUint64() || strings.Contains(text, ",") { // the library would read 4,5TB as 45TB
 		return errors.New("give a size such as 500GB or 1.5TiB, with no comma")
 	}
