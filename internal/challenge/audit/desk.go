@@ -107,7 +107,7 @@ type Desk struct {
 	receipted   map[batch.Origin]mesh.Hash    // own batches that a quorum acknowledged, by their IDs
 	early       []*batch.Batch                // of epochs that have not been opened
 
-	adopted uint64            // the newest catalog version that a verdict has adopted
+	adopted mesh.CatalogRef   // the newest catalog version that a verdict has adopted
 	newest  challenge.Catalog // that one, or the last that was at hand; nil before any
 
 	agenda   *agenda.Agenda
@@ -130,7 +130,7 @@ func NewDesk(setup Setup) *Desk {
 	}
 	d.exams = exam.New(exam.Setup{
 		Schedule: setup.Genesis.Schedule, Agenda: d.agenda, Tips: setup.Tips, LeastReads: setup.LeastReads,
-		Released: d.released, FailedPercent: d.failedPercent, RecheckJob: d.recheckJob, Note: d.note,
+		Released: d.released, MayBeNewer: d.mayBeNewer, FailedPercent: d.failedPercent, RecheckJob: d.recheckJob, Note: d.note,
 		Down: func(p mesh.ProviderID) bool { return d.now.tally.down(p) },
 	})
 	return d
@@ -144,7 +144,7 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 	}
 	d.final, d.readable = h.Epoch, h.Readable
 	d.Records.Learn(h.Epoch, state.Paid.Has)
-	d.learnLosses(h.Epoch, h.After.Catalog.Seq, state)
+	d.learnLosses(h.Epoch, h.After.Catalog, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.unheard, func(o batch.Origin, _ bool) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.receipted, func(o batch.Origin, _ mesh.Hash) bool { return o.Epoch <= h.Epoch })
@@ -153,7 +153,8 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 
 // Open begins a slot. Slots are closed in the order in which they were opened.
 func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
-	if epoch <= d.final {
+	// A clock that steps back into a signed slot must not end the later epoch's term.
+	if epoch <= d.final || d.now != nil && d.signed[batch.Origin{Epoch: epoch, Slot: slot, Author: d.now.self}] != nil {
 		return nil, ErrSigned
 	}
 	view, err := d.View(epoch, 0)

@@ -37,7 +37,7 @@ func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
 			return first, nil
 		}
 	}
-	if s.plan.Version() >= batch.V2 && s.desk.agenda.Listed(a.Provider) >= int(s.plan.Holdings(a.Provider).Placements) {
+	if s.plan.Version() >= batch.V2 && s.desk.agenda.Remaining(s.plan, a.Provider) == 0 {
 		return batch.Target{}, challenge.ErrNothingToAsk
 	}
 	target, redraw, err := s.drawing.Draw(a.Provider, lot, s.gone)
@@ -103,19 +103,41 @@ func (d *Desk) keepsAny(p mesh.ProviderID) bool {
 }
 
 // learnLosses takes what a verdict says of copies. Adopted is its newest catalog version.
-func (d *Desk) learnLosses(epoch mesh.Epoch, adopted uint64, state *docket.State) {
+func (d *Desk) learnLosses(epoch mesh.Epoch, adopted mesh.CatalogRef, state *docket.State) {
 	d.adopted = adopted
 	d.openNewest(epoch + 1)
 	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.released(t) })
 	d.exams.Learn(epoch, state)
 }
 
-// openNewest gets the newest adopted catalog version. While it is not at hand, the last one serves.
+// adoptionLag is how many epochs after its verdict's an adopted version comes into force.
+const adoptionLag = 2
+
+// mayBeNewer reports whether a claim of an epoch may be about a copy that the plan lacks
+// only because it is older than the accuser's. The auditor can then neither confirm nor refute it.
+func (d *Desk) mayBeNewer(c *batch.Claim, epoch mesh.Epoch) bool {
+	if epoch > d.final+adoptionLag {
+		return true
+	} else if d.adopted.Seq <= d.now.Catalog.Ref().Seq {
+		return false
+	} else if !d.hasNewest() {
+		return true
+	}
+	item, _, err := d.newest.Item(c.Item)
+	d.note(err)
+	holder, held := item.Holder(c.Provider)
+	return err != nil || held && holder.Due <= epoch
+}
+
+func (d *Desk) hasNewest() bool { return d.newest != nil && d.newest.Ref() == d.adopted }
+
+// openNewest gets the newest adopted catalog version. While it is not at hand, or a
+// rival with its number is, the last one serves.
 func (d *Desk) openNewest(epoch mesh.Epoch) {
-	if d.adopted == 0 || d.newest != nil && d.newest.Ref().Seq == d.adopted {
+	if d.adopted.Seq == 0 || d.hasNewest() {
 		return
 	}
-	if view, err := d.View(epoch, d.adopted); err == nil {
+	if view, err := d.View(epoch, d.adopted.Seq); err == nil && view.Catalog.Ref() == d.adopted {
 		d.newest = view.Catalog
 	}
 }

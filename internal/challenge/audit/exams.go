@@ -21,7 +21,7 @@ func (d *Desk) NextRead(now time.Time) (Read, bool) {
 		return Read{}, false
 	}
 	view := &d.now.View
-	if e.Catalog != nil && e.Catalog.Ref() != view.Catalog.Ref() {
+	if e.Catalog.Ref() != view.Catalog.Ref() {
 		view = &View{Catalog: e.Catalog, Charter: view.Charter, Listings: view.Listings}
 	}
 	return Read{Kind: FollowUp + Kind(e.Purpose), View: view, Target: e.Target, Patience: e.Patience, exam: e}, true

@@ -237,7 +237,7 @@ func TestReleasedCopiesAreNeitherDrawnNorTakenForAShutOut(t *testing.T) {
 		adopted := m.Change(t, catalog.Draft{Drop: dropped})
 		m.Version = planned
 		d := NewDesk(setup(m, 0))
-		d.learnLosses(0, adopted.Ref().Seq, new(docket.State))
+		d.learnLosses(0, adopted.Ref(), new(docket.State))
 		failures, shutOuts := 0, 0
 		outcome := func(t batch.Target) mesh.Outcome { return outcomeIf(slices.Contains(dropped, t.Item), mesh.BadData) }
 		for slot := range mesh.Slot(4) {

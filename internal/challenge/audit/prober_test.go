@@ -33,6 +33,11 @@ func start(r *Runner) (stop func()) {
 	}
 }
 
+func (p *prober) Reset() {
+	p.workers.Wait()
+	p.done = make(chan probed, DefaultMaxInFlight)
+}
+
 type probed struct {
 	id      ReadID
 	outcome mesh.Outcome

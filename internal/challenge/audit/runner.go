@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -14,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // Pinger reaches the other auditors.
@@ -33,7 +35,9 @@ type Config struct {
 	Transport Transport
 	// Rerun runs a job again.
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
-	Log   *slog.Logger
+	// Trouble, if not nil, is told of each Crash, and of nil once a slot has been signed since.
+	Trouble func(error)
+	Log     *slog.Logger
 	Seams
 }
 
@@ -61,8 +65,11 @@ type Runner struct {
 	mu    sync.Mutex
 	inbox []func(*Desk)
 	table *verdict.Table // the latest, until the desk has learnt it
-	stats Stats
-	since time.Time // of the link
+	// latest and heard are what a new Machine must be told: the latest verdict, and the batches since.
+	latest *verdict.Table
+	heard  []*batch.Batch
+	stats  Stats
+	since  time.Time // of the link
 }
 
 // NewRunner returns a runner. Before Run, give it the latest verdict and every
@@ -72,17 +79,26 @@ func NewRunner(config Config) *Runner {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.Trouble == nil {
+		config.Trouble = func(error) {}
+	}
 	return &Runner{config: config}
 }
 
 // Hear takes each valid batch once: peers', and the auditor's own from its disk
 // or from recovery. Those that the runner itself published may be left out.
 func (r *Runner) Hear(b *batch.Batch) {
-	r.post(func(d *Desk) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard, r.inbox = append(r.heard, b), append(r.inbox, hearing(b))
+}
+
+func hearing(b *batch.Batch) func(*Desk) {
+	return func(d *Desk) {
 		if d.Hear(b); d.Watch != nil {
 			d.Watch.Hear(b)
 		}
-	})
+	}
 }
 
 func (r *Runner) post(event func(*Desk)) {
@@ -99,8 +115,9 @@ func (r *Runner) Acknowledged(h batch.Header) { r.post(func(d *Desk) { d.Acknowl
 func (r *Runner) Learn(t *verdict.Table) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.table == nil || t.Epoch > r.table.Epoch {
-		r.table = t
+	if r.latest == nil || t.Epoch > r.latest.Epoch {
+		r.table, r.latest = t, t
+		r.heard = slices.DeleteFunc(r.heard, func(b *batch.Batch) bool { return b.Epoch <= t.Epoch })
 	}
 }
 
@@ -153,12 +170,59 @@ func (r *Runner) exchange(m *Machine) {
 
 // Run audits until ctx ends, and returns once its goroutines have. Slots that
 // are open then are not signed. Call it once.
+//
+// After a Crash it begins again as a new process would, so the open slots count as not
+// asked. It waits a slot first, which keeps the load on providers within its cap.
 func (r *Runner) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
 	c, outbox := &r.config, make(chan *batch.Batch, 4*mesh.MaxSlots)
-	workers.Go(func() { r.publish(ctx, outbox) })
+	for crashed := false; ; crashed = true {
+		crash := r.live(ctx, outbox, crashed)
+		if crash == nil {
+			return
+		}
+		c.Log.Error("auditing crashed, and begins again in a slot; please report this", "cause", crash.Cause, "stack", string(crash.Stack))
+		c.Trouble(crash)
+		c.Transport.Reset()
+		if r.rewind(); !wait.For(ctx, c.Genesis.Schedule.SlotLength()) {
+			return
+		}
+	}
+}
+
+// live runs one Machine until ctx ends or any of its goroutines crashes.
+func (r *Runner) live(ctx context.Context, outbox chan *batch.Batch, crashed bool) *Crash {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var workers sync.WaitGroup
+	var first atomic.Pointer[Crash]
+	guarded := func(work func()) {
+		if crash := Guard(work); crash != nil {
+			first.CompareAndSwap(nil, crash)
+			stop()
+		}
+	}
+	start := func(work func()) { workers.Go(func() { guarded(work) }) }
+	start(func() { r.publish(ctx, outbox) })
+	guarded(func() { r.drive(ctx, start, outbox, crashed) })
+	workers.Wait()
+	return first.Load()
+}
+
+// rewind replaces what waited for a Machine that has crashed with what a new one must be told.
+func (r *Runner) rewind() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.table, r.inbox, r.since = r.latest, nil, time.Time{}
+	for _, b := range r.heard {
+		r.inbox = append(r.inbox, hearing(b))
+	}
+}
+
+// drive steps a new Machine until ctx ends. Start runs work on another goroutine.
+func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan<- *batch.Batch, crashed bool) {
+	c := &r.config
 	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
+	m.stats = r.Stats()
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte) { m.Answer(c.Now(), id, outcome, data) }
 	for ctx.Err() == nil {
 		if m.now == nil || !hushed(c.Genesis.Schedule, c.Now()) { // nothing may be opened before the stored batches are heard
@@ -171,7 +235,7 @@ func (r *Runner) Run(ctx context.Context) {
 		}
 		transport.Begin(ctx, effects.Reads)
 		for _, q := range effects.Jobs {
-			workers.Go(func() {
+			start(func() {
 				q.Run(rerunner{ctx, c})
 				r.post(func(d *Desk) { d.Finish(q) })
 			})
@@ -182,6 +246,10 @@ func (r *Runner) Run(ctx context.Context) {
 			default:
 				c.Log.Error("dropping a batch: earlier ones are still not stored", "epoch", b.Epoch, "slot", b.Slot)
 			}
+		}
+		if crashed && len(effects.Batches) > 0 {
+			crashed = false
+			c.Trouble(nil)
 		}
 		for _, warning := range effects.Warnings {
 			c.Log.Warn(warning.Error())

@@ -53,7 +53,7 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 		fair := !slices.ContainsFunc(runs[:min(len(runs), ticketTries)], crowded)
 		runs = slices.DeleteFunc(runs, crowded)
 		if drawing := d.drawingOf(plan, b); drawing != nil && len(runs) > 0 {
-			e.Catalog = plan.Catalog
+			e.Under = plan.Catalog
 			(&ticketTest{d, e, t, plan, drawing, b, fair}).try(runs[:min(len(runs), ticketTries)])
 		}
 	})
@@ -62,7 +62,7 @@ func (d *Desk) spotCheck(t *term, b *batch.Batch) {
 // drawingOf returns the drawing of a peer's batch, or nil if that needs a catalog
 // version which is not at hand.
 func (d *Desk) drawingOf(plan *challenge.Plan, b *batch.Batch) *challenge.Drawing {
-	if b.Newest > max(d.adopted, b.Catalog) {
+	if b.Newest > max(d.adopted.Seq, b.Catalog) {
 		if d.final+1 >= b.Epoch { // so the peer cannot know of a later verdict
 			d.idle[b.Author] = true
 		}

@@ -18,6 +18,9 @@ type Transport interface {
 	// It returns after the given time, or when ctx ends. Each read gets one
 	// outcome, within its patience or before its slot must close. Data is valid only during the call.
 	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte))
+	// Reset waits for the reads under way, whose context has ended, and drops their outcomes.
+	// It forgets all else that it has been told, also as a Watch.
+	Reset()
 }
 
 // A Watch follows the mesh's suspicion of providers that refuse ordinary reads, for

@@ -135,10 +135,11 @@ func (r *Router) prepare(now time.Time, read *audit.Read, d *daemon) *datagram.R
 	return exchange
 }
 
-// support gives a read of an expected daemon what its debt allows.
+// support gives a read of an expected daemon what its debt allows. The daemon may
+// have been listed anew since the read began, and have another peer or none.
 func (r *Router) support(exchange *datagram.Read[flight], d *daemon) {
 	f := &exchange.Note
-	d.debt.work, d.peer.Surplus = d.debt.work+d.peer.Surplus*datagramWork, 0
+	d.debt.work, exchange.Peer.Surplus = d.debt.work+exchange.Peer.Surplus*datagramWork, 0
 	aid := d.debt.grant(r.suspicion.now, r.runs(f.Provider), f.Kind == audit.Planned)
 	if d.answering {
 		aid.resends = max(aid.resends, 1)
@@ -163,7 +164,7 @@ func (r *Router) send(ctx context.Context, now time.Time, exchange *datagram.Rea
 		return
 	}
 	place := d.place
-	r.workers.run(func() {
+	r.work(func() {
 		addr, _ := fetcher.Locate(ctx, &place)
 		r.leave(func(answer) { r.sendTo(ctx, time.Now(), exchange, r.redirect(addr)) })
 	})

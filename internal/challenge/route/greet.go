@@ -20,6 +20,7 @@ const viewTries = 4
 // greeting is how far that has come.
 type greeting struct {
 	view   *audit.View
+	plan   *challenge.Plan // of view; after a step of the clock the open slot has another
 	since  time.Time
 	retry  time.Time // after the view could not be had
 	passed int       // providers, counting each round anew
@@ -47,7 +48,7 @@ func (r *Router) greet(ctx context.Context, now time.Time) {
 		if err != nil {
 			return
 		}
-		g.view, g.since = &view, now
+		g.view, g.plan, g.since = &view, plan, now
 		r.Open(0, plan, noneFailed)
 	}
 	if !r.suspicion.cheap {
@@ -55,7 +56,7 @@ func (r *Router) greet(ctx context.Context, now time.Time) {
 	}
 	for due := int(float64(len(r.daemons)) * now.Sub(g.since).Seconds() / schedule.SlotLength().Seconds()); g.passed < due; g.passed++ {
 		read := audit.Read{View: g.view, Patience: g.view.Charter.Params.AnswerTime()} // of nothing
-		if read.Provider = mesh.ProviderID(g.passed % len(r.daemons)); r.suspicion.plan.RunsOf(read.Provider) == 0 {
+		if read.Provider = mesh.ProviderID(g.passed % len(r.daemons)); g.plan.RunsOf(read.Provider) == 0 {
 			continue
 		}
 		if d := r.daemon(&read); d.peer != nil && !r.expects(d) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
@@ -29,11 +30,21 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var feeding sync.WaitGroup
-	defer feeding.Wait()
+	var crash atomic.Pointer[audit.Crash]
+	defer func() {
+		if feeding.Wait(); crash.Load() != nil {
+			panic(crash.Load()) // on the caller's goroutine
+		}
+	}()
 	defer cancel()
 	return sandbox.Rerun(ctx, params, rec, module, func() io.ReadCloser {
 		input, feed := io.Pipe()
-		feeding.Go(func() { feed.CloseWithError(n.stream(ctx, view, rec, feed)) })
+		feeding.Go(func() {
+			if c := audit.Guard(func() { feed.CloseWithError(n.stream(ctx, view, rec, feed)) }); c != nil {
+				crash.Store(c)
+				feed.CloseWithError(c)
+			}
+		})
 		return input
 	})
 }

@@ -46,7 +46,13 @@ type Config struct {
 // Router is an audit.Transport and an audit.Watch. Only Stats may be called on
 // another goroutine than the Runner's.
 type Router struct {
-	config    Config
+	config Config
+	stats  struct{ datagram, kept, ordinary, unheard, spared, suspects, received, sent atomic.Uint64 }
+	*state
+}
+
+// state is what Reset forgets.
+type state struct {
 	suspicion *suspicion
 	datagrams *datagram.Reader[flight]
 	kept      *fetch.Pool
@@ -60,7 +66,6 @@ type Router struct {
 	polled    time.Time
 	timer     *time.Timer
 	workers   *workers
-	stats     struct{ datagram, kept, ordinary, unheard, spared, suspects, received, sent atomic.Uint64 }
 
 	mu   sync.Mutex
 	done []func(answer) // what the workers have left for the Runner's goroutine
@@ -70,11 +75,13 @@ type Router struct {
 type answer = func(id audit.ReadID, outcome mesh.Outcome, data []byte)
 
 // New returns a Router, which must be closed.
-func New(config Config) *Router {
+func New(config Config) *Router { return &Router{config: config, state: newState(config)} }
+
+func newState(config Config) *state {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	return &Router{
-		config: config, suspicion: newSuspicion(config.Schedule, rand.New(rand.NewChaCha8(seed))),
+	return &state{
+		suspicion: newSuspicion(config.Schedule, rand.New(rand.NewChaCha8(seed))),
 		datagrams: datagram.NewReader[flight](config.Network.Fetch.Sources), timer: time.NewTimer(0), workers: newWorkers(),
 		kept: fetch.NewPool(maxKept, 2*config.Schedule.SlotLength()),
 	}
@@ -85,6 +92,14 @@ func (r *Router) Close() {
 	r.workers.close()
 	r.datagrams.Close()
 	r.kept.CloseIdle()
+}
+
+// Reset is Close, after which the Router is as new but for its Stats.
+func (r *Router) Reset() {
+	r.Close()
+	old := r.datagrams
+	r.state = newState(r.config)
+	r.datagrams.Received, r.datagrams.Sent = old.Received, old.Sent
 }
 
 // Open is told of each slot before its first challenge.
@@ -168,7 +183,7 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 	}
 	count.Add(1)
 	r.connected++
-	r.workers.run(func() {
+	r.work(func() {
 		data, outcome, err := fetcher.Challenge(ctx, source(read.View, read.Provider), read.Item, read.Size, read.Offset, read.Length)
 		if err != nil {
 			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
@@ -183,6 +198,15 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 
 func (r *Router) fetcher(read *audit.Read) *fetch.Fetcher {
 	return r.config.Network.fetcher(read.View.Charter.Params.AnswerTime())
+}
+
+// work runs a job on another goroutine. If that panics, so does the next Wait.
+func (r *Router) work(job func()) {
+	r.workers.run(func() {
+		if crash := audit.Guard(job); crash != nil {
+			r.leave(func(answer) { panic(crash) })
+		}
+	})
 }
 
 func (r *Router) leave(work func(answer)) {

@@ -362,8 +362,8 @@ func TestALostCopyIsNotDrawnWhileItsReleaseTakesForce(t *testing.T) {
 	a.Learn(1, c.state, allOwed)
 	for epoch := mesh.Epoch(2); epoch <= 2+releaseEpochs; epoch++ {
 		a.Learn(epoch, new(docket.State), func(batch.Target) bool { return false })
-		if want := epoch < 2+releaseEpochs; a.Lost(c.target(0)) != want || (a.Listed(0) == 1) != want {
-			t.Errorf("after verdict %d, %d copies count as lost", epoch, a.Listed(0))
+		if want := epoch < 2+releaseEpochs; a.Lost(c.target(0)) != want || (a.Losses(0) == 1) != want {
+			t.Errorf("after verdict %d, %d copies count as lost", epoch, a.Losses(0))
 		}
 	}
 }

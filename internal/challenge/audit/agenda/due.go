@@ -36,6 +36,9 @@ type Case struct {
 	bit     uint32
 }
 
+// Epoch returns the epoch in which the claim was made.
+func (c Case) Epoch() mesh.Epoch { return c.entry.Epoch }
+
 // Decided reports whether the votes heard since the case was handed out decide it.
 func (c Case) Decided() bool { return (c.entry.undecided()|c.entry.shaky)&c.bit == 0 }
 

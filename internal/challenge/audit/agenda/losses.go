@@ -1,8 +1,7 @@
 package agenda
 
 import (
-	"maps"
-
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -25,15 +24,15 @@ type copyID struct {
 // that the batches heard since will put in the next. A verdict drops a loss once
 // the copy is released, so those are remembered until no plan can have them.
 type losses struct {
-	listed   map[mesh.ProviderID]int // in the verdict, or released since
-	count    map[mesh.ProviderID]int // of all
-	expected map[copyID]mesh.Epoch   // in which each was admitted or confirmed
-	released map[copyID]mesh.Epoch   // by the verdict of that epoch
-	wary     map[mesh.ProviderID]mesh.Epoch
+	count     map[mesh.ProviderID]int
+	remaining map[mesh.ProviderID]remainder
+	expected  map[copyID]mesh.Epoch // in which each was admitted or confirmed
+	released  map[copyID]mesh.Epoch // by the verdict of that epoch
+	wary      map[mesh.ProviderID]mesh.Epoch
 }
 
 func newLosses() losses {
-	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]int{}, map[copyID]mesh.Epoch{}, map[copyID]mesh.Epoch{}, map[mesh.ProviderID]mesh.Epoch{}}
+	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]remainder{}, map[copyID]mesh.Epoch{}, map[copyID]mesh.Epoch{}, map[mesh.ProviderID]mesh.Epoch{}}
 }
 
 // Lost reports whether a copy is known to be lost.
@@ -48,8 +47,36 @@ func (a *Agenda) Lost(t batch.Target) bool {
 // Losses returns how many of a provider's copies are known to be lost.
 func (a *Agenda) Losses(p mesh.ProviderID) int { return a.losses.count[p] }
 
-// Listed returns how many of them verdicts have listed.
-func (a *Agenda) Listed(p mesh.ProviderID) int { return a.listed[p] }
+// several is as far as Remaining counts.
+const several = 2
+
+// remainder is what Remaining found under a catalog version in an epoch, while so many losses were known.
+type remainder struct {
+	catalog      mesh.CatalogRef
+	epoch        mesh.Epoch
+	losses, left int
+}
+
+// Remaining returns how many of p's copies in a plan are not known to be lost: 0, 1,
+// or 2 for any more. Losses says little of that, as it counts those of other catalog
+// versions too. A copy that cannot be looked up counts as remaining.
+func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
+	placements, losses := plan.Holdings(p).Placements, a.Losses(p)
+	if losses == 0 || placements >= uint64(losses)+several {
+		return int(min(placements, several))
+	}
+	r := remainder{catalog: plan.Catalog.Ref(), epoch: plan.Epoch, losses: losses}
+	if known := a.remaining[p]; known.catalog == r.catalog && known.epoch == r.epoch && known.losses == losses {
+		return known.left
+	}
+	for k := uint64(0); k < placements && r.left < several; k++ {
+		if held, err := plan.Catalog.Nth(p, plan.Epoch, k); err != nil || !a.Lost(batch.Target{Provider: p, Item: held.Item}) {
+			r.left++
+		}
+	}
+	a.remaining[p] = r
+	return r.left
+}
 
 // Restorable reports whether the latest verdict lists a copy as lost, and the
 // next need not.
@@ -96,20 +123,20 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 			a.released[copyID{row.Provider, row.Item}] = a.settled
 		}
 	}
-	clear(a.listed)
+	clear(a.losses.count)
+	clear(a.remaining)
 	for c, epoch := range a.released {
 		if epoch+releaseEpochs <= a.settled || a.state.Loss(c.provider, c.item) != nil || owed(batch.Target{Provider: c.provider, Item: c.item}) {
 			delete(a.released, c)
 		} else {
-			a.listed[c.provider]++
+			a.losses.count[c.provider]++
 		}
 	}
 	for i := range a.state.Placements {
 		if row := &a.state.Placements[i]; row.Lost {
-			a.listed[row.Provider]++
+			a.losses.count[row.Provider]++
 		}
 	}
-	a.losses.count = maps.Clone(a.listed)
 	for c, epoch := range a.expected {
 		if epoch <= a.settled {
 			delete(a.expected, c)

@@ -12,32 +12,41 @@ const LoadFactor = 3
 
 // allowance is how many more reads each provider may get in the latest slot.
 // One with no run has the allowance of one, so that a repair can be seen.
-type allowance []int32
+type allowance struct {
+	left []int32 // by provider of the plan
+	// beyond counts the reads of providers that only another catalog version has.
+	beyond map[mesh.ProviderID]int
+}
 
 // reset begins a slot, and sets aside each run's challenges.
 func (a *allowance) reset(plan *challenge.Plan, challenges func(run int) int) {
-	*a = (*a)[:0]
+	a.left = a.left[:0]
+	clear(a.beyond)
 	for p := range mesh.ProviderID(plan.Providers()) {
-		*a = append(*a, int32(LoadFactor*max(1, plan.RunsOf(p))))
+		a.left = append(a.left, int32(LoadFactor*max(1, plan.RunsOf(p))))
 	}
 	for run := range plan.Runs() {
-		(*a)[plan.Provider(run)] -= int32(challenges(run))
+		a.left[plan.Provider(run)] -= int32(challenges(run))
 	}
 }
 
-// room returns how many more reads p may get in this slot.
+// room returns how many more reads p may get in this slot. P may be any number, as in a claim.
 func (x *Examiner) room(p mesh.ProviderID) int {
-	for int(p) >= len(x.allowance) { // it is of a later catalog version than the plan
-		x.allowance = append(x.allowance, LoadFactor)
+	if int(p) < len(x.allowance.left) {
+		return int(x.allowance.left[p])
 	}
-	return int(x.allowance[p])
+	return LoadFactor - x.allowance.beyond[p]
 }
 
 // Spend takes one read from p's allowance, and reports whether there was one.
 func (x *Examiner) Spend(p mesh.ProviderID) bool {
-	if x.room(p) == 0 {
+	switch a := &x.allowance; {
+	case x.room(p) == 0:
 		return false
+	case int(p) < len(a.left):
+		a.left[p]--
+	default:
+		a.beyond[p]++
 	}
-	x.allowance[p]--
 	return true
 }

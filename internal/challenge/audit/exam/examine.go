@@ -104,8 +104,7 @@ func (e *Exam) test(need standard, failed int, since control, done func(finding)
 // onlyCopyRefused reports whether p has one copy left, and has given only bad data for
 // a whole epoch. There is no control for that copy, so time must tell loss from an outage.
 func (x *Examiner) onlyCopyRefused(p mesh.ProviderID) bool {
-	return x.conduct.refusedFor(p, x.slotNow()) >= x.Schedule.Slots &&
-		x.now.Plan.Holdings(p).Placements == uint64(x.Agenda.Losses(p))+1
+	return x.conduct.refusedFor(p, x.slotNow()) >= x.Schedule.Slots && x.Agenda.Remaining(x.now.Plan, p) == 1
 }
 
 // control asks for other copies than the exam's until one is served. It also

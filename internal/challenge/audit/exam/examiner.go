@@ -26,6 +26,9 @@ type Setup struct {
 	LeastReads int
 	// Released reports whether the newest catalog version no longer has a copy.
 	Released func(batch.Target) bool
+	// MayBeNewer reports whether a claim of an epoch may be about a copy that only a
+	// later catalog version than the plan's has.
+	MayBeNewer func(*batch.Claim, mesh.Epoch) bool
 	// FailedPercent returns the share of a provider's runs, the whole mesh's, that have lately failed.
 	FailedPercent func(mesh.ProviderID) int
 	// Down reports whether a provider fails this epoch whatever is found.
@@ -59,7 +62,7 @@ type Examiner struct {
 // New returns an examiner that makes no read until a slot is opened.
 func New(setup Setup) *Examiner {
 	return &Examiner{
-		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{},
+		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{}, allowance: allowance{beyond: map[mesh.ProviderID]int{}},
 		lanes:    lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
 		conduct:  conduct{trouble: map[mesh.ProviderID]*trouble{}},
 		shutOuts: shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},

@@ -1,6 +1,7 @@
 package exam
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -55,7 +56,7 @@ type Read struct {
 	batch.Target
 	// Patience is how long the provider has to answer.
 	Patience time.Duration
-	// Catalog, if not nil, has the provider's address in place of the latest slot's.
+	// Catalog has the provider's address. Next sets it.
 	Catalog challenge.Catalog
 }
 
@@ -69,6 +70,9 @@ type Answer struct {
 // Exam is one exam, and the read that it is at.
 type Exam struct {
 	Read
+	// Under, if not nil, is the catalog version to read under in place of the latest slot's.
+	Under challenge.Catalog
+
 	x      *Examiner
 	lane   laneID
 	at     time.Time
@@ -202,11 +206,19 @@ func (x *Examiner) queue(e *Exam) bool {
 }
 
 // Next returns an exam whose read is to begin now, or nil. Hand each to Finish.
+//
+// The read's catalog version has its provider. A target can come from a verdict or a slot
+// under a later version than the plan's, and then it is not asked.
 func (x *Examiner) Next(now time.Time) *Exam {
 	x.HandOut(now)
 	for x.spent < x.budget && (len(x.ready) > 0 || x.beginExam(now)) {
 		e := x.ready[0]
-		if x.ready[0], x.ready = nil, x.ready[1:]; !x.Spend(e.Provider) {
+		x.ready[0], x.ready = nil, x.ready[1:]
+		if e.Catalog = cmp.Or(e.Under, x.now.Plan.Catalog); int(e.Provider) >= len(e.Catalog.Providers()) {
+			x.Finish(e, Answer{Outcome: mesh.NotAsked})
+			continue
+		}
+		if !x.Spend(e.Provider) {
 			x.parked = append(x.parked, e)
 			continue
 		}

@@ -78,7 +78,7 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 		}
 	}
 	switch {
-	case err != nil || c.Decided():
+	case err != nil || c.Decided(), !owed && e.x.MayBeNewer(c.Claim, c.Epoch()):
 		conclude(agenda.Undecided)
 	case !owed:
 		conclude(agenda.Refute)
