@@ -8,7 +8,7 @@
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
 //	manifest.jsonl  which path held which item
-//	manifest-stored.json  which manifests in the mesh that one includes
+//	manifest-stored.json  which manifests in the mesh that one includes; it can be made anew
 //	owed.json       briefly, parameters that are still to be scheduled again
 package archive
 

@@ -296,7 +296,7 @@ func (c *copier) findFiles(tasks []task) error {
 
 func looksUnchanged(f File) bool {
 	info, err := os.Stat(f.Path)
-	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().UnixNano() == f.Modified
+	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().Equal(f.ModTime())
 }
 
 func (a *Archive) newCopier(how Copying) (c *copier, err error) {

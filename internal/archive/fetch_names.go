@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"slices"
 
@@ -20,10 +21,22 @@ import (
 // sealedItems is what a catalog has of sealed manifests.
 type sealedItems struct {
 	heads, notes []catalog.Item
-	// unread are the heads that may be ours and could not be merged, and foreign
-	// counts those that are under another key.
-	unread  []Problem
-	foreign int
+	// Of the heads, the local manifest includes those that are merged. The unread
+	// may be ours, and could not be merged in full. All others are under another key.
+	merged []mesh.ItemID
+	unread []Problem
+}
+
+// ErrUnreadNames means that the mesh has names that the folder lacks.
+var ErrUnreadNames = errors.New("cannot be read")
+
+// unreadError returns the error for heads whose names the folder lacks, or nil if there are none.
+func unreadError(unread ...Problem) error {
+	if len(unread) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the names in item %s %w: %s; run 'auditmesh archive recover' once their holders are back, or drop that item to give them up",
+		unread[0].What, ErrUnreadNames, unread[0].Why)
 }
 
 func findSealed(v *catalog.Version) (*sealedItems, error) {
@@ -51,45 +64,94 @@ func (found *sealedItems) keysBehind(key sealed.Key) []sealed.Key {
 	return all
 }
 
-// mergeNames takes into the local manifest each one in the mesh that s does not
-// list, and lists it. The caller holds the manifest's lock.
-func (a *Archive) mergeNames(ctx context.Context, fetcher *fetch.Fetcher, s *stored) (*sealedItems, error) {
-	r, err := a.newReader(fetcher, nil)
-	if err != nil {
+// unmergedHeads returns the heads in the catalog that may have names that the local
+// manifest lacks. It needs neither key nor provider.
+func (a *Archive) unmergedHeads() (heads []mesh.ItemID, err error) {
+	s, errStored := a.loadStored()
+	found, errFound := findSealed(a.Version)
+	if err := cmp.Or(errStored, errFound); err != nil {
 		return nil, err
 	}
-	found, err := findSealed(r.version)
+	for _, head := range found.heads {
+		if !s.knows(head.ID) {
+			heads = append(heads, head.ID)
+		}
+	}
+	return heads, nil
+}
+
+// CatchUp takes into the local manifest the names that the catalog lists and it
+// lacks, as it does if it was put back from a backup. Only if there are any does it
+// wait for other commands, or need the key. It returns ErrStale if some are left.
+func (a *Archive) CatchUp(ctx context.Context, fetcher *fetch.Fetcher) error {
+	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 {
+		return err
+	}
+	lock, err := a.lockManifest()
 	if err != nil {
-		return nil, err
+		return err
+	}
+	defer lock.Close()
+	if err := a.load(); err != nil { // another command may have stored names since the folder was read
+		return err
+	}
+	unmerged, err := a.unmergedHeads()
+	if len(unmerged) == 0 {
+		return err
+	}
+	if err := a.loadKey(); err != nil {
+		if a.notedBeforeVersion3(unmerged) {
+			return nil
+		}
+		return fmt.Errorf("%w: the mesh has names that it may lack, and they need the key: %w", ErrStale, err)
+	}
+	found, _, err := a.mergeNames(ctx, fetcher)
+	if err == nil && len(found.unread) > 0 {
+		err = fmt.Errorf("%w: %w", ErrStale, unreadError(found.unread...))
+	}
+	return err
+}
+
+// loadAnyKey is loadKey for reading names. A retired key reads those that it sealed.
+func (a *Archive) loadAnyKey() (err error) {
+	if a.secret, err = keys.Load(a.keyPath); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the names need the archive's key; put it at %s, or give --archive-secret", a.keyPath)
+	}
+	return err
+}
+
+// mergeNames takes into the local manifest each one in the mesh that it does not
+// include yet, and notes that it has. The caller holds the manifest's lock.
+func (a *Archive) mergeNames(ctx context.Context, fetcher *fetch.Fetcher) (*sealedItems, *stored, error) {
+	r, errReader := a.newReader(fetcher, nil)
+	found, errFound := findSealed(a.Version)
+	s, errStored := a.loadStored()
+	if err := cmp.Or(errReader, errFound, errStored); err != nil {
+		return nil, nil, err
 	}
 	ours := found.keysBehind(sealed.KeyOf(a.secret))
 	for _, head := range found.heads {
-		if _, merged := s.Merged[head.ID]; merged {
-			continue
+		if !s.knows(head.ID) {
+			switch parts, err := a.mergeHead(ctx, r, head.ID, ours, s); {
+			case err == nil:
+				s.Merged[head.ID] = parts
+			case !errors.Is(err, sealed.ErrNotOurs):
+				found.unread = append(found.unread, Problem{head.ID.String(), err.Error()})
+			case a.secret.Public().Sign == a.Version.Charter().Archive: // a retired key cannot tell
+				s.Foreign = append(s.Foreign, head.ID)
+			}
 		}
-		switch parts, err := a.mergeHead(ctx, r, head.ID, ours); {
-		case errors.Is(err, sealed.ErrNotOurs):
-			found.foreign++
-		case err != nil:
-			found.unread = append(found.unread, Problem{head.ID.String(), err.Error()})
-		default:
-			s.Merged[head.ID] = parts
+		if _, merged := s.Merged[head.ID]; merged {
+			found.merged = append(found.merged, head.ID)
 		}
 	}
-	return found, ctx.Err()
+	return found, s, cmp.Or(a.saveStored(s), ctx.Err())
 }
 
-func (a *Archive) mergeHead(ctx context.Context, r *reader, id mesh.ItemID, ours []sealed.Key) (ids []mesh.ItemID, err error) {
-	head, err := r.whole(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	var parts []sealed.Part
-	for _, key := range ours {
-		if parts, err = key.OpenHead(head); !errors.Is(err, sealed.ErrNotOurs) {
-			break
-		}
-	}
+// mergeHead merges the manifest that a head lists, and returns its parts. If some
+// cannot be read it fails, but merges the others first.
+func (a *Archive) mergeHead(ctx context.Context, r *reader, id mesh.ItemID, ours []sealed.Key, s *stored) (ids []mesh.ItemID, err error) {
+	parts, err := openHead(ctx, r, id, ours)
 	if err != nil {
 		return nil, err
 	}
@@ -98,37 +160,77 @@ func (a *Archive) mergeHead(ctx context.Context, r *reader, id mesh.ItemID, ours
 		return nil, err
 	}
 	defer text.Close()
-	for _, part := range parts {
-		if err := fetchPart(ctx, r, part, text); err != nil {
-			return nil, fmt.Errorf("part %s: %w", part.ID, err)
-		}
+	var missing error
+	included := s.parts()
+	for i, part := range parts {
 		ids = append(ids, part.ID)
+		var lines []byte
+		if !included[part.ID] {
+			if lines, err = fetchPart(ctx, r, part); err != nil {
+				missing = cmp.Or(missing, fmt.Errorf("part %s: %w", part.ID, err))
+			}
+		}
+		if i == 0 && lines == nil { // every part is whole lines, and the first begins with the head line
+			err = writeManifest(text, 0, func(func(File) error) error { return nil })
+		} else {
+			_, err = text.Write(lines)
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
 	}
-	if _, err := text.Seek(0, io.SeekStart); err != nil {
-		return nil, err
-	}
-	return ids, a.mergeManifest(func(visit func(File) error) error { return readManifest("the stored manifest", text, nil, visit) })
+	err = a.mergeManifest(func(visit func(File) error) error {
+		return readManifest("the stored manifest", fromStart(text), nil, visit)
+	})
+	return ids, cmp.Or(err, missing)
 }
 
-func fetchPart(ctx context.Context, r *reader, part sealed.Part, to io.Writer) error {
+func openHead(ctx context.Context, r *reader, id mesh.ItemID, ours []sealed.Key) ([]sealed.Part, error) {
+	head, err := r.whole(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range ours {
+		if parts, err := key.OpenHead(head); !errors.Is(err, sealed.ErrNotOurs) {
+			return parts, err
+		}
+	}
+	return nil, sealed.ErrNotOurs
+}
+
+// fetchPart returns all of a part's text, or none.
+func fetchPart(ctx context.Context, r *reader, part sealed.Part) ([]byte, error) {
 	item, err := r.whole(ctx, part.ID)
+	if err != nil {
+		return nil, err
+	}
+	text, err := part.Open(item)
+	if err != nil {
+		return nil, err
+	}
+	lines, err := io.ReadAll(text)
+	if err != nil {
+		return nil, err
+	}
+	return lines, nil
+}
+
+// mergeManifest adds the lines of another manifest, which it reads twice, to the
+// local one. Where the two differ, the later revision counts.
+func (a *Archive) mergeManifest(other func(visit func(File) error) error) error {
+	revision, err := a.nextRevision()
+	if err == nil {
+		err = other(func(f File) error { revision = max(revision, f.Revision); return nil })
+	}
 	if err != nil {
 		return err
 	}
-	text, err := part.Open(item)
-	if err == nil {
-		_, err = io.Copy(to, text)
-	}
-	return err
-}
-
-// mergeManifest adds another manifest's entries to the local one. No name is lost:
-// where the two differ, the later import gives the newest version.
-func (a *Archive) mergeManifest(other func(visit func(File) error) error) error {
-	return a.replaceManifest(func(write func(File) error) error {
+	return a.replaceManifest(revision, func(write func(File) error) error {
 		var ourErr, otherErr error
-		for ours, others := range pairPaths(byPath(a.Entries, &ourErr), byPath(other, &otherErr)) {
-			for _, f := range mergeVersions(append(ours, others...)) {
+		for ours, others := range pairPaths(byPath(a.lines, &ourErr), byPath(other, &otherErr)) {
+			// Lines without revisions can tie. The local manifest does not descend from
+			// the other, so it is the likelier to be old.
+			for _, f := range mergeVersions(append(others, ours...)) {
 				if err := write(f); err != nil {
 					return err
 				}

@@ -8,11 +8,8 @@ import (
 	"io"
 	"iter"
 	"os"
-	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,6 +34,7 @@ type Imported struct {
 	// files and folders that should have been imported.
 	Skipped    Listing[Problem] `json:"skipped"`
 	Unreadable Listing[Problem] `json:"unreadable"`
+	NamesKept
 }
 
 // ImportFolder records every file, link and folder under root in the manifest, and
@@ -56,11 +54,19 @@ func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, err
 	}
 	im := &importer{archive: a, items: inventory.NewSorter(a.dir), began: a.Now().UnixNano()}
 	defer im.items.Close()
+	if im.revision, err = a.nextRevision(); err != nil {
+		return nil, err
+	}
+	unmerged, err := a.unmergedHeads()
+	if err != nil {
+		return nil, err
+	}
+	im.behind = len(unmerged) > 0
 	files, err := im.walk(ctx, root)
 	if err != nil {
 		return nil, err
 	}
-	err = a.replaceManifest(func(write func(File) error) error { return im.merge(ctx, files, write) })
+	err = a.replaceManifest(im.revision, func(write func(File) error) error { return im.merge(ctx, files, write) })
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -83,10 +89,13 @@ func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, err
 }
 
 type importer struct {
-	archive *Archive
-	items   *inventory.Sorter
-	root    string
-	began   int64
+	archive  *Archive
+	items    *inventory.Sorter
+	began    int64
+	revision uint64
+	// behind means that the mesh has names that the manifest lacks. What looks
+	// unchanged here may then be news to those.
+	behind bool
 
 	mu     sync.Mutex
 	report Imported
@@ -94,7 +103,7 @@ type importer struct {
 
 // walk lists what is under root, which may itself be a link, until ctx ends.
 func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]File], error) {
-	root, err := filepath.Abs(root)
+	root, err := absolute(root)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +111,8 @@ func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]File], er
 	if err != nil {
 		return nil, err
 	}
-	im.root = root
 	w := walk{
+		through:    len(lastLink(root)),
 		skipped:    func(path, why string) { im.leaveOut(&im.report.Skipped, path, why) },
 		unreadable: func(path, why string) { im.leaveOut(&im.report.Unreadable, path, why) },
 	}
@@ -149,14 +158,7 @@ func (im *importer) merge(ctx context.Context, files iter.Seq[[]File], write fun
 func (im *importer) record(e *entry, write func(File) error) error {
 	versions := e.old
 	if f := e.found; f != nil {
-		if f.Imported = im.began; len(e.old) > 0 && !e.old[0].Earlier {
-			if e.old[0].Earlier = true; e.old[0].sameContent(*f) {
-				f.Imported = e.old[0].Imported
-			} else {
-				im.report.Replaced.add(f.Path)
-			}
-		}
-		if versions = mergeVersions(append(e.old, *f)); f.IsRegular() {
+		if versions = im.withNewest(*f, e.old); f.IsRegular() {
 			if err := im.items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0); err != nil {
 				return err
 			}
@@ -170,22 +172,33 @@ func (im *importer) record(e *entry, write func(File) error) error {
 	return nil
 }
 
+// withNewest returns the versions of a path at which f was found.
+func (im *importer) withNewest(f File, old []File) []File {
+	if f.Imported = im.began; len(old) > 0 && old[0].isCurrent() {
+		if !old[0].sameContent(f) {
+			im.report.Replaced.add(f.Path)
+		} else if f.Imported, f.Revision = old[0].Imported, old[0].Revision; f == old[0] && !im.behind && !f.presumedUnsettled() {
+			return old
+		}
+	}
+	f.Revision = im.revision
+	return mergeVersions(append(old, f))
+}
+
 // pair sends an entry for each path in order, and has new and changed files hashed.
 // When ctx ends it takes no more files, but still sends the rest of the old manifest.
 func (im *importer) pair(ctx context.Context, files iter.Seq[[]File], entries chan<- *entry) (err error) {
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
-	for old, found := range pairPaths(byPath(im.archive.Entries, &err), files) {
+	for old, found := range pairPaths(byPath(im.archive.lines, &err), files) {
 		e := &entry{old: old}
 		switch {
 		case err != nil:
 			return err
-		case ctx.Err() != nil:
-		case found == nil:
-			old[0].Earlier = old[0].Earlier || im.displaced(old[0])
+		case ctx.Err() != nil, found == nil:
 		case !found[0].IsRegular():
 			e.found = &found[0]
-		case old != nil && old[0].Stamp == found[0].Stamp && old[0].Size == found[0].Size:
+		case old != nil && old[0].vouchesFor(found[0]):
 			found[0].ID = old[0].ID
 			e.found = im.count(&found[0])
 		default:
@@ -197,24 +210,10 @@ func (im *importer) pair(ctx context.Context, files iter.Seq[[]File], entries ch
 	return err
 }
 
-// displaced reports whether a folder now stands where f was, or a file where f or
-// a folder above it was. The two could not both be restored.
-func (im *importer) displaced(f File) bool {
-	if !within(f.Path, im.root) {
-		return false
-	}
-	info, err := os.Lstat(strings.TrimSuffix(f.Path, "/"))
-	return errors.Is(err, syscall.ENOTDIR) || err == nil && (f.IsFolder() && info.Mode().IsRegular() || !f.IsFolder() && info.IsDir())
-}
-
-// within reports whether path is folder, or lies under it.
-func within(path, folder string) bool {
-	return path == folder || strings.HasPrefix(path, strings.TrimSuffix(folder, "/")+"/")
-}
-
 // hash returns f with its ID, or nil if it cannot be read.
 func (im *importer) hash(ctx context.Context, f File) *File {
 	var err error
+	f.Unsettled = f.modifiedNear(im.archive.Now())
 	if f.ID, err = hashFile(ctx, f.Path, f.Size); errors.Is(err, errSecret) {
 		im.leaveOut(&im.report.Skipped, f.Path, err.Error())
 		return nil

@@ -334,7 +334,7 @@ func FuzzManifest(f *testing.F) {
 		a := &Archive{dir: t.TempDir()}
 		check(t, os.WriteFile(a.Path(ManifestFile), []byte(text), 0o600))
 		files, err := a.allFiles()
-		if (a.replaceManifest(a.Entries) == nil) != (err == nil) || err == nil && !slices.Equal(must(a.allFiles()), files) {
+		if (a.replaceManifest(0, a.Entries) == nil) != (err == nil) || err == nil && !slices.Equal(must(a.allFiles()), files) {
 			t.Errorf("rewriting changed the manifest; reading it gave %v", err)
 		}
 		for i := 0; i < len(files) && err == nil; i++ {

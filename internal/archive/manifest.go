@@ -12,73 +12,24 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"slices"
-	"strings"
 	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
 // The manifest says what each path held when it was imported. It is private to
 // the archive: the catalog has no names. It has a line of JSON for each version
 // of each path, by rising path and then newest first, and is never held in
-// memory. Version 1 had only the newest, only files, and no mode or stamp.
+// memory. Version 1 had only the newest, only files, and no mode or stamp. Version 2
+// had no revisions, and no record of drops.
 const (
-	manifestVersion = 2
+	manifestVersion = 3
 	maxManifestLine = 1 << 20
+	// revisionsPerChange is the room for revisions between two changes of the catalog.
+	revisionsPerChange = 1_000_000
 )
-
-// File is one version of an imported file, link or folder.
-type File struct {
-	Path string      `json:"path"`        // absolute; a folder's ends in a slash
-	ID   mesh.ItemID `json:"id,omitzero"` // only a file has one
-	Size uint64      `json:"size"`
-	Link string      `json:"link,omitempty"` // where a symbolic link leads
-	// Mode is the Unix mode, with its type bits, or 0 if it was not recorded.
-	Mode uint32 `json:"mode,omitempty"`
-	// Modified and Imported are in nanoseconds since 1970.
-	Modified int64 `json:"modified"`
-	Imported int64 `json:"imported,omitempty"`
-	// Stamp spares hashing the file again. Hard links have the same, and Linked set.
-	Stamp  string `json:"stamp,omitempty"`
-	Linked bool   `json:"hard_link,omitempty"`
-	// Earlier marks a version that a later import found replaced.
-	Earlier bool `json:"earlier,omitempty"`
-}
-
-// IsFolder reports whether f is a folder.
-func (f File) IsFolder() bool { return strings.HasSuffix(f.Path, "/") }
-
-// IsRegular reports whether f is a file, and so an item.
-func (f File) IsRegular() bool { return f.Link == "" && !f.IsFolder() }
-
-func (f File) sameContent(other File) bool { return f.ID == other.ID && f.Link == other.Link }
-
-// mergeVersions returns the versions of one path with each content once: first
-// the newest that is not Earlier, if there is one, and all others as Earlier.
-func mergeVersions(versions []File) (merged []File) {
-	versions = slices.Clone(versions)
-	slices.SortStableFunc(versions, func(a, b File) int {
-		switch {
-		case a.Earlier == b.Earlier:
-			return cmp.Compare(b.Imported, a.Imported)
-		case a.Earlier:
-			return 1
-		}
-		return -1
-	})
-	for _, v := range versions {
-		if !slices.ContainsFunc(merged, v.sameContent) {
-			v.Earlier = v.Earlier || len(merged) > 0
-			merged = append(merged, v)
-		}
-	}
-	return merged
-}
 
 // manifestLine is a File as stored. JSON cannot carry a name that is not UTF-8,
 // so the exact bytes of such a name are kept beside it.
@@ -90,9 +41,12 @@ type manifestLine struct {
 
 type manifestHead struct {
 	Version int `json:"manifest_version"`
+	// Revision is no less than that of any line. The stored form leaves it out, so
+	// that its first part does not change with every edit.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
-// Entries calls visit for each line of the manifest, until it returns an error.
+// Entries calls visit for each version of each path, until it returns an error.
 func (a *Archive) Entries(visit func(File) error) error { return a.filesOf(nil, visit) }
 
 // Files is Entries for the newest version of each file.
@@ -108,6 +62,18 @@ func (a *Archive) Files(visit func(File) error) error {
 // filesOf is Entries for the items that wanted admits, or all if it is nil. It
 // passes over the others many times faster than it could decode them.
 func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error) error {
+	return a.linesOf(wanted, func(f File) error {
+		if f.Dropped {
+			return nil
+		}
+		return visit(f)
+	})
+}
+
+// lines is Entries with the records of drops, which every rewriting must keep.
+func (a *Archive) lines(visit func(File) error) error { return a.linesOf(nil, visit) }
+
+func (a *Archive) linesOf(wanted func(mesh.ItemID) bool, visit func(File) error) error {
 	f, err := os.Open(a.Path(ManifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -118,12 +84,25 @@ func (a *Archive) filesOf(wanted func(mesh.ItemID) bool, visit func(File) error)
 	return readManifest(f.Name(), f, wanted, visit)
 }
 
-func readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit func(File) error) error {
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+// scanManifest reads a manifest's head, and returns a scanner of the lines after it.
+func scanManifest(name string, r io.Reader) (lines *bufio.Scanner, head manifestHead, err error) {
+	lines = bufio.NewScanner(userfile.Text(r))
 	lines.Buffer(make([]byte, maxManifestLine), maxManifestLine)
 	lines.Scan()
-	if err := errors.Join(lines.Err(), checkManifestHead(lines.Bytes())); err != nil {
-		return fmt.Errorf("%s: line 1: %w", name, err)
+	err = cmp.Or(lines.Err(), json.Unmarshal(lines.Bytes(), &head))
+	if err == nil && (head.Version < 1 || head.Version > manifestVersion) {
+		err = fmt.Errorf("format version is %d, and this build reads versions 1 to %d", head.Version, manifestVersion)
+	}
+	if err != nil {
+		return nil, head, fmt.Errorf("%s: line 1: %w", name, err)
+	}
+	return lines, head, nil
+}
+
+func readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit func(File) error) error {
+	lines, _, err := scanManifest(name, r)
+	if err != nil {
+		return err
 	}
 	for number := 2; lines.Scan(); number++ {
 		text := bytes.TrimSpace(lines.Bytes())
@@ -199,15 +178,6 @@ func pairPaths(left, right iter.Seq[[]File]) iter.Seq2[[]File, []File] {
 	}
 }
 
-func checkManifestHead(line []byte) error {
-	var head manifestHead
-	err := json.Unmarshal(line, &head)
-	if err == nil && (head.Version < 1 || head.Version > manifestVersion) {
-		err = fmt.Errorf("format version is %d, and this build reads versions 1 to %d", head.Version, manifestVersion)
-	}
-	return err
-}
-
 // glimpseID finds the ID in a line as we write it. A path cannot imitate its
 // key, since JSON escapes the quotes.
 func glimpseID(line []byte) (id mesh.ItemID, found bool) {
@@ -216,23 +186,44 @@ func glimpseID(line []byte) (id mesh.ItemID, found bool) {
 	return id, n == len(id)
 }
 
-// replaceManifest stores the files that fill writes, which must be by rising
-// path. If it fails, the old manifest stays. The caller holds its lock.
-func (a *Archive) replaceManifest(fill func(write func(File) error) error) error {
-	durable.RemoveStale(a.dir, "."+ManifestFile+"*", 0) // left by an import that was killed
-	s := a.loadStored()
-	err := durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error { return writeManifest(f, fill) })
-	if err != nil || len(s.Merged) == 0 {
-		return err
+// nextRevision returns the number for an edit of the manifest. It is above all in
+// the manifest, and rises with the catalog, so an edit of an old copy of the manifest
+// also comes after those that the mesh has stored. No clock has a part in it.
+func (a *Archive) nextRevision() (uint64, error) {
+	least := a.Version.Ref().Seq * revisionsPerChange
+	f, err := os.Open(a.Path(ManifestFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return least, nil
+	} else if err != nil {
+		return 0, err
 	}
-	return a.saveStored(s)
+	defer f.Close()
+	_, head, err := scanManifest(f.Name(), f)
+	return max(least, head.Revision+1), err
 }
 
-func writeManifest(out io.Writer, fill func(write func(File) error) error) error {
+// replaceManifest stores the lines that fill writes, which must be by rising path
+// and of no later revision than the given one. If it fails, the old manifest stays.
+// The caller holds its lock.
+func (a *Archive) replaceManifest(revision uint64, fill func(write func(File) error) error) error {
+	durable.RemoveStale(a.dir, "."+ManifestFile+"*", 0) // left by an import that was killed
+	s, err := a.loadStored()
+	if err != nil {
+		return err
+	}
+	return durable.Replace(a.Path(ManifestFile), 0o600, func(f *os.File) error {
+		if err := a.writeWithoutClashes(f, revision, fill); err != nil {
+			return err
+		}
+		return a.carryStored(s, f)
+	})
+}
+
+func writeManifest(out io.Writer, revision uint64, fill func(write func(File) error) error) error {
 	w := bufio.NewWriterSize(out, 256<<10)
 	enc := json.NewEncoder(w)
 	enc.SetEscapeHTML(false)
-	if err := enc.Encode(manifestHead{manifestVersion}); err != nil {
+	if err := enc.Encode(manifestHead{manifestVersion, revision}); err != nil {
 		return err
 	}
 	err := fill(func(file File) error {

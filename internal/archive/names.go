@@ -2,7 +2,7 @@ package archive
 
 import (
 	"fmt"
-	"path/filepath"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -15,7 +15,7 @@ func (a *Archive) lookUp(names []string) ([]File, error) {
 	for i, name := range names {
 		var notID error
 		if files[i].ID, notID = mesh.ParseItemID(name); notID != nil {
-			path, err := filepath.Abs(name)
+			path, err := absolute(name)
 			if err != nil {
 				return nil, err
 			}
@@ -67,10 +67,12 @@ type Dropped struct {
 	// Kept are the other names of those paths' bytes, and the earlier versions of
 	// those paths. Their items stay.
 	Kept Listing[File] `json:"kept"`
+	NamesKept
 }
 
 // Drop gives up items and files. An ID takes the item out of the catalog, with all
 // its names. A path takes that name away, and the item only if it has no other.
+// It refuses while the mesh has names that the folder lacks; see CatchUp.
 func (a *Archive) Drop(names ...string) (*Dropped, error) {
 	lock, err := a.lockManifest()
 	if err != nil {
@@ -81,6 +83,9 @@ func (a *Archive) Drop(names ...string) (*Dropped, error) {
 		return nil, err
 	}
 	files, err := a.lookUp(names)
+	if err == nil {
+		err = a.knowsAllNames(files)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -124,10 +129,30 @@ func (a *Archive) Drop(names ...string) (*Dropped, error) {
 	if report.Names.Count == 0 {
 		return report, nil
 	}
-	return report, a.replaceManifest(func(write func(File) error) error {
-		return a.Entries(func(f File) error {
-			if goes(f) {
-				return nil
+	return report, a.markDropped(goes)
+}
+
+// knowsAllNames fails if a drop of files could take an item from a name that only
+// the mesh has. The stored names that are out of reach may themselves be given up.
+func (a *Archive) knowsAllNames(files []File) error {
+	unmerged, err := a.unmergedHeads()
+	other := func(f File) bool { return f.Path != "" || !slices.Contains(unmerged, f.ID) }
+	if len(unmerged) > 0 && slices.ContainsFunc(files, other) {
+		return unreadError(Problem{unmerged[0].String(), "they have not been fetched"})
+	}
+	return err
+}
+
+// markDropped leaves a record of the drop in place of each entry that goes.
+func (a *Archive) markDropped(goes func(File) bool) error {
+	revision, err := a.nextRevision()
+	if err != nil {
+		return err
+	}
+	return a.replaceManifest(revision, func(write func(File) error) error {
+		return a.lines(func(f File) error {
+			if !f.Dropped && goes(f) {
+				f = File{Path: f.Path, ID: f.ID, Link: f.Link, Revision: revision, Dropped: true}
 			}
 			return write(f)
 		})

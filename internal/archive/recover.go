@@ -1,11 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -17,7 +17,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -63,7 +62,8 @@ func Adopt(dir, keyPath string, g *mesh.Genesis) (*Archive, error) {
 }
 
 // Recover brings the folder up to date from the mesh: the chain of changes from
-// auditors, and the names from providers. It signs nothing, and removes no name.
+// auditors, and the names from providers. It signs nothing, and removes only
+// names that were dropped.
 // If only the names fail, it returns what it did together with the error.
 func (a *Archive) Recover(ctx context.Context, how Recovery) (*Recovered, error) {
 	lock, err := a.lockManifest()
@@ -147,28 +147,20 @@ func (a *Archive) pollNext(ctx context.Context, last mesh.CatalogRef, charter *m
 	return next, held[next], answers >= charter.Roster.Quorum()
 }
 
-// recoverNames merges the manifests in the mesh. A retired key reads those that it
-// sealed, so the key need not be the current one.
-func (a *Archive) recoverNames(ctx context.Context, fetcher *fetch.Fetcher, got *Recovered) (err error) {
-	if a.secret, err = keys.Load(a.keyPath); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the names need the archive's key; put it at %s, or give --archive-secret", a.keyPath)
-	} else if err != nil {
+// recoverNames merges the manifests in the mesh, and counts what the folder then has.
+func (a *Archive) recoverNames(ctx context.Context, fetcher *fetch.Fetcher, got *Recovered) error {
+	if err := a.loadAnyKey(); err != nil {
 		return err
 	}
-	// The local manifest may have been lost or replaced, whatever the folder's notes say.
-	s := &stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}
-	found, err := a.mergeNames(ctx, fetcher, s)
+	found, _, err := a.mergeNames(ctx, fetcher)
 	if err != nil {
 		return err
 	}
-	got.Manifests = len(s.Merged)
-	if err := errors.Join(a.saveStored(s), a.Files(func(File) error { got.Files++; return nil })); err != nil {
+	got.Manifests = len(found.merged)
+	if err := cmp.Or(a.Files(func(File) error { got.Files++; return nil }), unreadError(found.unread...)); err != nil {
 		return err
 	}
-	if len(found.unread) > 0 {
-		return fmt.Errorf("the names in item %s cannot be read: %s", found.unread[0].What, found.unread[0].Why)
-	}
-	if got.Manifests > 0 || found.foreign == 0 {
+	if got.Manifests > 0 || len(found.heads) == 0 {
 		return nil
 	}
 	current := a.Version.Charter().Archive

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -124,13 +125,13 @@ func TestASmallImportStoresLittle(t *testing.T) {
 	if must(f.StoreNames(t.Context(), 2, f.how)) {
 		t.Error("the same names were stored again")
 	}
-	before := f.loadStored()
+	before := must(f.loadStored()).parts()
 	f.write("50", []byte("edited"))
 	f.place()
-	after := f.loadStored()
-	fresh := slices.DeleteFunc(slices.Clone(after.Merged[after.Head]), func(id mesh.ItemID) bool { return slices.Contains(before.Merged[before.Head], id) })
+	after := must(f.loadStored())
+	fresh := slices.DeleteFunc(slices.Collect(maps.Keys(after.parts())), func(id mesh.ItemID) bool { return before[id] })
 	if a := must(f.recoverWith(f.secret)); len(fresh) > 3 || len(after.Merged) != 1 || !slices.Equal(entries(a), entries(f.Archive)) {
-		t.Errorf("%d of %d parts are new", len(fresh), len(after.Merged[after.Head]))
+		t.Errorf("%d of %d parts are new", len(fresh), len(after.parts()))
 	}
 }
 

@@ -143,13 +143,14 @@ func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copy
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
 	}
+	how.Targets, how.Trials = h.Usable, h.Untested
+	_ = a.mendNames(ctx, h, policy, how) // what it leaves unmended fails below, like any other item
 	todo := newBacklog(a.dir)
 	defer todo.close()
 	err := h.eachNeed(a.Version, policy, func(need Need) error { return todo.add(need.Item.ID, need.rank()) })
 	if err != nil {
 		return nil, err
 	}
-	how.Targets, how.Trials = h.Usable, h.Untested
 	return a.work(ctx, todo, how, func(it catalog.Item) task { return h.repairTask(h.assess(it, policy), a.Version.Providers()) })
 }
 

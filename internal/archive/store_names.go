@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,17 +15,15 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 const (
-	storedFile = "manifest-stored.json"
 	// sealingDir holds the sealed items while they are uploaded.
 	sealingDir  = ".sealing"
 	maxPartText = 32 << 20
@@ -36,40 +33,12 @@ const (
 // part ends with it, so an edit changes only the part that it is in.
 var linesPerPart uint32 = 1 << 14
 
-// stored is what the folder knows of the manifests in the mesh. Losing it costs
-// only a download: a manifest that it does not list is merged before it is replaced.
-type stored struct {
-	// Merged has the parts of each head whose names the local manifest took in. It
-	// holds only while that has the stamp Local, and so is not some older copy.
-	Merged map[mesh.ItemID][]mesh.ItemID `json:"merged"`
-	Local  string                        `json:"local"`
-	// Head was sealed under Key, from the local manifest with this Stamp.
-	Head  mesh.ItemID  `json:"head"`
-	Key   keys.SignKey `json:"key"`
-	Stamp string       `json:"stamp"`
-}
-
-func (a *Archive) loadStored() *stored {
-	s := new(stored)
-	local, _ := a.manifestStamp() // empty if there is none
-	if data, err := os.ReadFile(a.Path(storedFile)); err != nil || json.Unmarshal(data, s) != nil || s.Merged == nil || s.Local != local {
-		return &stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}
-	}
-	return s
-}
-
-func (a *Archive) saveStored(s *stored) error {
-	s.Local, _ = a.manifestStamp()
-	data, err := json.Marshal(s)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(a.Path(storedFile), data)
-}
-
-// StoreNames keeps the manifest in the mesh, sealed, with so many copies, and
-// reports whether there was anything new to store. One change lists all its items
-// and drops the manifest before it, so the catalog always has a whole one.
+// StoreNames keeps the manifest in the mesh, sealed, and reports whether there was
+// anything new to store. It gets so many copies, or as many as the manifest before
+// it had. One change lists all its items and drops the manifest before it, so the
+// catalog always has a whole one.
+//
+// If the mesh has names that cannot be read, it stores the others beside them, and fails.
 func (a *Archive) StoreNames(ctx context.Context, copies int, how Copying) (changed bool, err error) {
 	if _, err := os.Stat(a.Path(ManifestFile)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -82,57 +51,121 @@ func (a *Archive) StoreNames(ctx context.Context, copies int, how Copying) (chan
 	if err := cmp.Or(checkCopies(copies), a.Ready()); err != nil {
 		return false, err
 	}
-	s, secret := a.loadStored(), a.secret
-	current := s.Key == secret.Public().Sign && a.lists(append([]mesh.ItemID{s.Head}, s.Merged[s.Head]...))
-	if now, err := a.manifestStamp(); err != nil || current && now == s.Stamp {
+	st := &storing{archive: a, how: how, dir: a.Path(sealingDir), key: sealed.KeyOf(a.secret)}
+	if st.found, st.stored, err = a.mergeNames(ctx, how.Fetcher); err != nil {
 		return false, err
 	}
-	found, err := a.mergeNames(ctx, how.Fetcher, s)
-	if err != nil {
+	st.copies = max(copies, a.copiesOfNames(st.found, st.stored))
+	defer os.RemoveAll(st.dir)
+	if err := st.seal(ctx); err != nil {
 		return false, err
 	}
-	dir := a.Path(sealingDir)
-	defer os.RemoveAll(dir)
-	key := sealed.KeyOf(secret)
-	parts, err := a.sealParts(ctx, key, dir)
-	if err == nil {
-		s.Stamp, err = a.manifestStamp()
-	}
-	if err != nil {
+	if err := st.upload(ctx); err != nil {
 		return false, err
 	}
-	var ids []mesh.ItemID
+	if err := errors.Join(st.list(), a.Close()); err != nil {
+		return false, err
+	}
+	return st.uploaded, unreadError(st.found.unread...)
+}
+
+// NamesKept says what became of the manifest in the mesh after an edit.
+type NamesKept struct {
+	// NamesStored reports that a new manifest is in the mesh, and NamesFailed why one is not.
+	NamesStored bool   `json:"names_stored,omitempty"`
+	NamesFailed string `json:"names_failed,omitempty"`
+}
+
+// KeepsNames reports whether the mesh has a manifest of this archive, which each
+// later edit should then bring up to date.
+func (a *Archive) KeepsNames() (bool, error) {
+	s, errStored := a.loadStored()
+	found, errFound := findSealed(a.Version)
+	if err := cmp.Or(errStored, errFound); err != nil {
+		return false, err
+	}
+	return a.copiesOfNames(found, s) > 0, nil
+}
+
+// copiesOfNames returns the most holders that a head of this archive has.
+func (a *Archive) copiesOfNames(found *sealedItems, s *stored) (copies int) {
+	for _, head := range found.heads {
+		if !slices.Contains(s.Foreign, head.ID) {
+			copies = max(copies, a.holders(head.ID))
+		}
+	}
+	return copies
+}
+
+// holders counts an item's holders. One that is not listed has none.
+func (a *Archive) holders(id mesh.ItemID) int {
+	it, _ := a.listed(id)
+	return len(it.Holders)
+}
+
+// mendNames stores the names again if one of their items has no readable copy left
+// by a verdict. Repair has no other source for those bytes.
+func (a *Archive) mendNames(ctx context.Context, h *Health, policy Policy, how Copying) error {
+	s, err := a.readStored()
+	if err != nil || how.DryRun {
+		return err
+	}
+	lost := func(id mesh.ItemID) bool {
+		it, _ := a.listed(id)
+		need := h.assess(it, policy)
+		return len(it.Holders) > 0 && need.Missing > 0 && need.Readable == 0
+	}
+	if !slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Keys(s.Merged)), maps.Keys(s.parts())), lost) {
+		return nil
+	}
+	// An import may hold the manifest for days, and stores the names when it ends.
+	defer func(wait func() bool) { a.Wait = wait }(a.Wait)
+	a.Wait = func() bool { return false }
+	_, err = a.StoreNames(ctx, 1, how)
+	return err
+}
+
+// storing is one run of StoreNames.
+type storing struct {
+	archive *Archive
+	how     Copying
+	copies  int
+	dir     string
+	key     sealed.Key
+	found   *sealedItems
+	stored  *stored
+
+	head     mesh.ItemID
+	parts    []mesh.ItemID
+	fresh    []catalog.Item // uploaded, and not yet in the catalog
+	uploaded bool
+}
+
+// seal writes the manifest's items to the folder. A head that lists the same parts
+// is used again, if it can be read.
+func (st *storing) seal(ctx context.Context) error {
+	parts, errParts := st.archive.sealParts(ctx, st.key, st.dir)
+	r, errReader := st.archive.newReader(st.how.Fetcher, nil)
+	if err := cmp.Or(errParts, errReader); err != nil {
+		return err
+	}
 	for _, p := range parts {
-		ids = append(ids, p.ID)
+		st.parts = append(st.parts, p.ID)
 	}
-	if current && slices.Equal(ids, s.Merged[s.Head]) {
-		return false, a.saveStored(s)
+	var head []byte
+	for _, id := range st.found.merged {
+		if slices.Equal(st.parts, st.stored.Merged[id]) {
+			if old, err := r.whole(ctx, id); err == nil {
+				head = old
+				break
+			}
+		}
 	}
-	head := key.SealHead(parts)
-	s.Head, s.Key = content.ID(head), secret.Public().Sign
-	if err := os.WriteFile(filepath.Join(dir, s.Head.String()), head, 0o600); err != nil {
-		return false, err
+	if head == nil {
+		head = st.key.SealHead(parts)
 	}
-	items, err := a.uploadSealed(ctx, dir, copies, how)
-	if err == nil {
-		err = a.listNames(items, s, ids, found, copies)
-	}
-	if err != nil {
-		return false, err
-	}
-	return true, errors.Join(a.saveStored(s), a.Close())
-}
-
-func (a *Archive) manifestStamp() (string, error) {
-	info, err := os.Stat(a.Path(ManifestFile))
-	if err != nil {
-		return "", err
-	}
-	return stamp.Of(info), nil
-}
-
-func (a *Archive) lists(ids []mesh.ItemID) bool {
-	return !slices.ContainsFunc(ids, func(id mesh.ItemID) bool { it, _ := a.listed(id); return len(it.Holders) == 0 })
+	st.head = content.ID(head)
+	return os.WriteFile(filepath.Join(st.dir, st.head.String()), head, 0o600)
 }
 
 // sealParts writes the manifest's parts to a new folder, each named by its ID.
@@ -143,7 +176,7 @@ func (a *Archive) sealParts(ctx context.Context, key sealed.Key, dir string) (pa
 	// Going through the entries keeps a damaged manifest from replacing a sound one.
 	text, plain := io.Pipe()
 	defer text.Close()
-	go func() { plain.CloseWithError(writeManifest(plain, a.Entries)) }()
+	go func() { plain.CloseWithError(writeManifest(plain, 0, a.lines)) }()
 	var part bytes.Buffer
 	for lines := bufio.NewReader(text); err == nil; {
 		var line []byte
@@ -163,88 +196,134 @@ func (a *Archive) sealParts(ctx context.Context, key sealed.Key, dir string) (pa
 	return parts, nil
 }
 
-// uploadSealed gives copies to the items in dir that lack them, and returns all its
-// items with their holders. Each has at least one. It signs nothing.
-func (a *Archive) uploadSealed(ctx context.Context, dir string, copies int, how Copying) (map[mesh.ItemID]catalog.Item, error) {
-	how.MaxBytes, how.Made = 0, nil
-	c, err := a.newCopier(how)
+// upload gives copies to the items that lack them. If it succeeds, each has at least
+// one that was just written or read. It signs only for items that are listed already.
+func (st *storing) upload(ctx context.Context) error {
+	how, made := st.how, map[mesh.ItemID]bool{}
+	how.MaxBytes, how.Made = 0, func(c Copy) { made[c.Item] = true }
+	c, err := st.archive.newCopier(how)
 	if err != nil {
-		return nil, err
-	}
-	files, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
+		return err
 	}
 	c.files, c.holdBack = map[mesh.ItemID][]string{}, true
-	items, tasks := map[mesh.ItemID]catalog.Item{}, []task{}
-	for _, file := range files {
-		id, notID := mesh.ParseItemID(file.Name())
-		info, err := file.Info()
-		it, _, unread := a.Version.Item(id)
-		if err := errors.Join(notID, err, unread); err != nil {
-			return nil, err
-		}
-		it.ID, it.Size = id, uint64(info.Size())
-		if items[id], c.files[id] = it, []string{filepath.Join(dir, file.Name())}; len(it.Holders) < copies {
-			tasks = append(tasks, task{item: it, need: copies - len(it.Holders)})
-		}
+	ids := slices.Concat(st.parts, []mesh.ItemID{st.head})
+	tasks := make([]task, len(ids))
+	var planners errgroup.Group
+	planners.SetLimit(largeAtOnce)
+	for i, id := range ids {
+		path := filepath.Join(st.dir, id.String())
+		c.files[id] = []string{path}
+		planners.Go(func() (err error) { tasks[i], err = st.plan(ctx, c.reader, id, path); return err })
 	}
+	if err := planners.Wait(); err != nil {
+		return err
+	}
+	tasks = slices.DeleteFunc(tasks, func(t task) bool { return t.need <= 0 })
 	if err := cmp.Or(c.runAll(ctx, tasks), ctx.Err()); err != nil {
-		return nil, err
+		return err
+	}
+	for _, t := range tasks {
+		if noneGood := len(t.replace) == len(t.item.Holders); noneGood && !made[t.item.ID] {
+			return errors.New(c.report.Failed.First[0].Why)
+		}
 	}
 	for _, r := range c.done {
-		for _, p := range r.added {
-			r.item.Holders = append(r.item.Holders, catalog.Holder{Provider: p})
-		}
-		items[r.item.ID] = r.item
-	}
-	for _, it := range items {
-		if len(it.Holders) == 0 {
-			return nil, errors.New(c.report.Failed.First[0].Why)
+		if _, err := st.archive.listed(r.item.ID); err != nil {
+			for _, p := range r.added {
+				r.item.Holders = append(r.item.Holders, catalog.Holder{Provider: p})
+			}
+			st.fresh = append(st.fresh, r.item)
 		}
 	}
-	return items, nil
+	st.uploaded = len(made) > 0
+	return c.sign()
 }
 
-// listNames signs the change that lists the manifest with head s.Head. The older
-// ones that it includes are dropped, unless they have more copies than it got.
-func (a *Archive) listNames(items map[mesh.ItemID]catalog.Item, s *stored, parts []mesh.ItemID, found *sealedItems, copies int) error {
+// plan returns the task for the item in a file. Being listed proves nothing, so
+// the item is read, and if no holder has it, all its copies are made anew.
+func (st *storing) plan(ctx context.Context, r *reader, id mesh.ItemID, path string) (task, error) {
+	info, errStat := os.Stat(path)
+	it, _, errItem := r.version.Item(id)
+	if err := cmp.Or(errStat, errItem); err != nil {
+		return task{}, err
+	}
+	it.ID, it.Size = id, uint64(info.Size())
+	if _, err := r.whole(ctx, id); err == nil {
+		return task{item: it, need: st.copies - len(it.Holders)}, nil
+	}
+	t := task{item: it, need: max(st.copies, len(it.Holders)), replace: holderIDs(it)}
+	for _, p := range t.replace {
+		if r.version.Providers()[p].Kind == catalog.Daemon {
+			t.rewrite = append(t.rewrite, p)
+		}
+	}
+	return t, nil
+}
+
+// list signs the change that lists the new items, and drops those that they replace.
+func (st *storing) list() error {
+	a, s := st.archive, st.stored
 	if err := a.begin(); err != nil {
 		return err
 	}
-	if a.secret.Public().Sign != s.Key {
+	if sealed.KeyOf(a.secret) != st.key {
 		return errors.New("the archive's key was rotated meanwhile")
 	}
-	fewest := copies
-	for _, it := range items {
-		fewest = min(fewest, len(it.Holders))
-	}
-	drop, keep := map[mesh.ItemID]bool{}, map[mesh.ItemID][]mesh.ItemID{s.Head: parts}
-	for head, parts := range s.Merged {
-		if old, _ := a.listed(head); min(len(old.Holders), copies) > fewest {
-			keep[head] = parts
-			continue
-		}
-		for _, id := range append(parts, head) {
-			drop[id] = true
-		}
-	}
-	for _, note := range found.notes {
-		drop[note.ID] = len(found.unread) == 0
-	}
-	for _, id := range slices.Concat(slices.Collect(maps.Values(keep))...) {
-		drop[id] = false
-	}
-	maps.DeleteFunc(drop, func(id mesh.ItemID, goes bool) bool { _, err := a.listed(id); return !goes || err != nil })
-	// Another command may have moved a part that was listed before.
-	maps.DeleteFunc(items, func(id mesh.ItemID, it catalog.Item) bool {
-		now, _ := a.listed(id)
-		return len(now.Holders) >= len(it.Holders)
-	})
-	s.Merged = keep
-	err := a.commit(catalog.Draft{Items: catalog.Sorted(slices.Collect(maps.Values(items))...), Drop: slices.Collect(maps.Keys(drop))})
+	keep, drop, err := st.replaced()
 	if err != nil {
-		return fmt.Errorf("listing the manifest: %w", err)
+		return err
 	}
-	return nil
+	// The new head is noted first, so that the folder never seems to lack its own names.
+	s.Merged[st.head] = st.parts
+	if err := a.saveStored(s); err != nil {
+		return err
+	}
+	if len(st.fresh)+len(drop) > 0 {
+		if err := a.commit(catalog.Draft{Items: catalog.Sorted(st.fresh...), Drop: drop}); err != nil {
+			return fmt.Errorf("listing the manifest: %w", err)
+		}
+	}
+	s.Merged = keep
+	return a.saveStored(s)
+}
+
+// replaced returns the manifests that stay, and the items of the others. An older
+// one stays if it has more copies than the new one got. All stay while any is
+// unread, since that may share their parts.
+func (st *storing) replaced() (keep map[mesh.ItemID][]mesh.ItemID, drop []mesh.ItemID, err error) {
+	a, fresh := st.archive, map[mesh.ItemID]int{}
+	for _, it := range st.fresh {
+		fresh[it.ID] = len(it.Holders)
+	}
+	fewest := max(fresh[st.head], a.holders(st.head))
+	for _, id := range st.parts {
+		fewest = min(fewest, max(fresh[id], a.holders(id)))
+	}
+	keep, goes := map[mesh.ItemID][]mesh.ItemID{st.head: st.parts}, map[mesh.ItemID]bool{}
+	for head, parts := range st.stored.Merged {
+		if len(st.found.unread) > 0 || a.holders(head) > fewest {
+			keep[head] = parts
+		}
+		goes[head] = true
+		for _, id := range parts {
+			goes[id] = true
+		}
+	}
+	for _, note := range st.found.notes {
+		goes[note.ID] = len(keep) == 1 && len(st.found.unread) == 0
+	}
+	for head, parts := range keep {
+		goes[head] = false
+		for _, id := range parts {
+			goes[id] = false
+		}
+	}
+	// A sealed item may have been imported as a file, from a provider's disk.
+	err = a.filesOf(func(id mesh.ItemID) bool { return goes[id] }, func(f File) error { goes[f.ID] = false; return nil })
+	for id := range goes {
+		if _, unlisted := a.listed(id); goes[id] && unlisted == nil {
+			drop = append(drop, id)
+		}
+	}
+	return keep, drop, err
 }

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"cmp"
+	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
@@ -8,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
@@ -18,21 +22,23 @@ import (
 type walk struct {
 	private             []fs.FileInfo // the archive's folder and key, which must not be published
 	skipped, unreadable func(path, why string)
+	through             int // see File.Through
 }
 
 // files yields path, and all under it. It reports whether to go on.
 func (w *walk) files(path string, info fs.FileInfo, yield func(File) bool) bool {
 	stat := info.Sys().(*syscall.Stat_t)
-	f := File{Path: path, Mode: uint32(stat.Mode), Modified: info.ModTime().UnixNano()} //nolint:unconvert // it is shorter on macOS
+	f := File{Path: path, Mode: uint32(stat.Mode), Through: w.through} //nolint:unconvert // it is shorter on macOS
+	f.setModTime(info.ModTime())
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skipped(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
 		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(info), stat.Nlink > 1
-		return yield(f)
+		return !w.readACLs(&f) || yield(f)
 	case info.IsDir():
 		f.Path = strings.TrimSuffix(path, "/") + "/"
-		return yield(f) && w.folder(path, yield)
+		return (!w.readACLs(&f) || yield(f)) && w.folder(path, yield)
 	case info.Mode().Type() == fs.ModeSymlink:
 		var err error
 		if f.Link, err = os.Readlink(path); err == nil {
@@ -43,6 +49,38 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(File) bool) bool 
 		w.skipped(path, "it is a device, pipe or socket")
 	}
 	return true
+}
+
+// The extended attributes in which Linux keeps access control lists.
+const (
+	accessACL  = "system.posix_acl_access"
+	defaultACL = "system.posix_acl_default"
+	// maxAttribute is the most that Linux allows an attribute to hold.
+	maxAttribute = 64 << 10
+)
+
+// readACLs gives f its access control lists, and reports whether it could.
+func (w *walk) readACLs(f *File) bool {
+	var errAccess, errDefault error
+	if f.ACL, errAccess = readACL(f.Path, accessACL); f.IsFolder() {
+		f.DefaultACL, errDefault = readACL(f.Path, defaultACL)
+	}
+	err := cmp.Or(errAccess, errDefault)
+	if err != nil {
+		w.unreadable(f.Path, "its access control list: "+err.Error())
+	}
+	return err == nil
+}
+
+// readACL returns an attribute in hex, or nothing if the file or its system has none.
+func readACL(path, attribute string) (string, error) {
+	_, err := unix.Getxattr(path, attribute, nil)
+	if errors.Is(err, errNoAttribute) || errors.Is(err, errors.ErrUnsupported) {
+		return "", nil
+	}
+	value := make([]byte, maxAttribute)
+	n, err := unix.Getxattr(path, attribute, value)
+	return hex.EncodeToString(value[:max(n, 0)]), err
 }
 
 func (w *walk) folder(dir string, yield func(File) bool) bool {

@@ -21,20 +21,25 @@ import (
 const itemsHelp = "An ITEM is an ID, or the path of an imported file."
 
 func (f *archiveFlags) importCommand() *cobra.Command {
-	return &cobra.Command{
+	names := nameKeeper{archive: f}
+	return names.add(&cobra.Command{
 		Use:   "import FOLDER",
 		Short: "Hash a folder's files and list them in the catalog",
 		Long: `Names stay in the archive's manifest; the catalog has only IDs and sizes. Run it
 again after an interruption or a change, and it reads only new and changed files.
 What a changed file held before stays, as an earlier version. 'archive place'
-then uploads the files and their names.`,
+then uploads the files and their names. Once it has, each import stores the new names.`,
 		Example: "  auditmesh archive import /data/films",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			if err := names.prepare(cmd, a); err != nil {
+				return outcome{}, err
+			}
 			got, err := a.ImportFolder(cmd.Context(), args[0])
 			if err != nil {
 				return outcome{}, err
 			}
+			got.NamesKept = names.store(cmd, a)
 			out := outcome{details: got, text: func(w io.Writer) {
 				printProblems(w, "skipped", got.Skipped)
 				printProblems(w, "could not read", got.Unreadable)
@@ -48,7 +53,7 @@ then uploads the files and their names.`,
 			}
 			return out, nil
 		}),
-	}
+	})
 }
 
 func (f *archiveFlags) filesCommand() *cobra.Command {
@@ -96,7 +101,7 @@ func describeFile(file archive.File) string {
 		name += " -> " + strconv.Quote(file.Link)
 	}
 	if file.Earlier {
-		name += "  (earlier version, modified " + time.Unix(0, file.Modified).UTC().Format(time.RFC3339) + ")"
+		name += "  (earlier version, modified " + file.ModTime().UTC().Format(time.RFC3339) + ")"
 	}
 	return fmt.Sprintf("%64s  %12d  %s", id, file.Size, name)
 }
@@ -245,20 +250,33 @@ func (f *archiveFlags) releaseCommand() *cobra.Command {
 }
 
 func (f *archiveFlags) dropCommand() *cobra.Command {
-	return &cobra.Command{
+	names := nameKeeper{archive: f}
+	return names.add(&cobra.Command{
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",
 		Long: `The path of an imported file gives up that name. Its item goes too, unless another
-file has the same bytes. An ID gives up the item, with all its names.`,
+file has the same bytes. An ID gives up the item, with all its names. The names
+in the mesh are brought up to date.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			if err := names.prepare(cmd, a); err != nil {
+				return outcome{}, err
+			}
 			got, err := a.Drop(args...)
+			if errors.Is(err, archive.ErrUnreadNames) {
+				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(names.behind, err))
+			} else if err != nil {
+				return outcome{}, err
+			}
+			if got.Names.Count > 0 {
+				got.NamesKept = names.store(cmd, a)
+			}
 			return outcome{details: got, text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
 				printFirst(w, got.Kept, func(file archive.File) string { return "kept " + describeFile(file) })
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
-			}}, err
+			}}, nil
 		}),
-	}
+	})
 }

@@ -49,6 +49,7 @@ func (f *archiveFlags) foundCommand() *cobra.Command {
 	var founding archive.Founding
 	var start string
 	var params []string
+	var stale bool
 	cmd := &cobra.Command{
 		Use:   "found",
 		Short: "Write the genesis file, which founds the mesh on the catalog as it stands",
@@ -69,6 +70,7 @@ submit' gives them the catalog.`,
 	cmd.Flags().BoolVar(&founding.Test, "test", false, "found a test mesh, which may have short epochs and times to answer")
 	cmd.Flags().BoolVar(&founding.Anew, "anew", false, "replace a mesh that cannot go on; epochs keep their length, and continue upwards")
 	cmd.Flags().Uint64Var((*uint64)(&founding.First), "first-epoch", 0, "`number` of the first epoch (default: the lowest allowed)")
+	cmd.Flags().BoolVar(&stale, "stale", false, "with --anew, leave out the changes that only the old auditors hold, such as a thief's")
 	_ = cmd.MarkFlagRequired("name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var errStart, errParams error
@@ -77,12 +79,12 @@ submit' gives them the catalog.`,
 		if err := errors.Join(errStart, errParams); err != nil {
 			return usageError(err)
 		}
-		return f.found(cmd, founding)
+		return f.found(cmd, founding, stale)
 	}
 	return cmd
 }
 
-func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding) error {
+func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding, stale bool) error {
 	a, err := f.open(cmd)
 	if err != nil {
 		return err
@@ -90,6 +92,9 @@ func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding) erro
 	defer a.Close()
 	a.Guard = func(mesh.Roster) error { return nil } // a new mesh does not depend on the old one's auditors
 	if founding.Anew && a.Genesis != nil {
+		if err := refuseStale(cmd, checkCurrent(cmd, a, true), stale); err != nil {
+			return err
+		}
 		keepSchedule(cmd.Flags(), &founding, a.Genesis.Schedule)
 	}
 	g, err := a.Found(founding)

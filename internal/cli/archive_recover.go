@@ -20,7 +20,7 @@ func (f *archiveFlags) recoverCommand() *cobra.Command {
 		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
 		Long: `Fetches the catalog from the auditors, and the names from the providers. It needs only
 the archive's key and the genesis. Run it also on a folder restored from a backup.
-It signs nothing, loses no name, and can be interrupted and run again.`,
+It signs nothing, removes only names that were dropped, and can be interrupted and run again.`,
 		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.recover(cmd, &reach) },

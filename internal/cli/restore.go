@@ -16,6 +16,7 @@ func newRestoreCommand() *cobra.Command {
 	var folder archiveFlags
 	var reach meshFlags
 	var how archive.Restoring
+	var stale bool
 	cmd := &cobra.Command{
 		Use:   "restore FOLDER TARGET",
 		Short: "Get an imported folder back, with its links, permissions and times",
@@ -24,7 +25,7 @@ All that was in it appears in TARGET, and nothing is written elsewhere. Every by
 is verified. Run it again after an interruption, and it fetches only what is missing.
 
 It needs the archive's folder, but neither its key nor an auditor. If the folder is
-lost, 'auditmesh archive recover' makes it anew.`,
+lost or out of date, 'auditmesh archive recover' makes it anew.`,
 		Example: "  auditmesh restore /data/films /mnt/new/films",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -33,6 +34,13 @@ lost, 'auditmesh archive recover' makes it anew.`,
 				return err
 			}
 			if how.Fetcher, err = reach.fetcher(a); err != nil {
+				return err
+			}
+			err = checkCurrent(cmd, a, false)
+			if err == nil {
+				err = a.CatchUp(cmd.Context(), how.Fetcher)
+			}
+			if err := refuseStale(cmd, err, stale); err != nil {
 				return err
 			}
 			how.Health = reach.healthIfAny(cmd, a)
@@ -56,6 +64,7 @@ lost, 'auditmesh archive recover' makes it anew.`,
 	addArchiveFlag(cmd.Flags(), &folder.dir)
 	cmd.Flags().BoolVar(&how.Overwrite, "overwrite", false, "replace files and links in TARGET that differ")
 	cmd.Flags().IntVar(&how.Parallel, "parallel", 0, "files fetched at once (default: 8, or 64 of up to 1 MiB)")
+	cmd.Flags().BoolVar(&stale, "stale", false, "restore what the archive's folder knows, even if the mesh has newer changes")
 	reach.add(cmd)
 	return cmd
 }

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+)
+
+// A nameKeeper keeps the manifest in step with the mesh, around a command that edits it.
+type nameKeeper struct {
+	archive *archiveFlags
+	copies  copyFlags
+	behind  error // why the folder still lacks names that the mesh has
+}
+
+func (k *nameKeeper) add(cmd *cobra.Command) *cobra.Command {
+	k.copies.mesh.add(cmd)
+	return cmd
+}
+
+// prepare takes in the names that the folder lacks. An edit may go on without those
+// that are out of reach, if it harms none of them.
+func (k *nameKeeper) prepare(cmd *cobra.Command, a *archive.Archive) error {
+	if err := k.copies.prepare(cmd, a); err != nil {
+		return err
+	}
+	if k.behind = a.CatchUp(cmd.Context(), k.copies.Fetcher); errors.Is(k.behind, archive.ErrStale) {
+		return nil
+	}
+	return k.behind
+}
+
+// store brings the names in the mesh up to date, if it has any. The edit stands even
+// if no provider can be reached, as on a machine that keeps the key offline.
+func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept archive.NamesKept) {
+	keeps, err := a.KeepsNames()
+	if keeps {
+		if !k.archive.noSubmit {
+			k.copies.avoidFailed(cmd, a)
+		}
+		kept.NamesStored, err = a.StoreNames(cmd.Context(), 1, k.copies.Copying)
+	}
+	if err != nil {
+		kept.NamesFailed = err.Error()
+		cmd.PrintErrf("warning: the names in the mesh are not up to date until 'archive place' succeeds: %s\n", printable(kept.NamesFailed))
+	}
+	return kept
+}
+
+// checkCurrent is Archive.CheckCurrent, which says so if no auditor can be asked.
+func checkCurrent(cmd *cobra.Command, a *archive.Archive, anyRival bool) error {
+	answered, err := a.CheckCurrent(cmd.Context(), anyRival)
+	if err == nil && !answered {
+		cmd.PrintErrln("warning: no auditor answers, so the archive's folder is taken to be up to date")
+	}
+	return err
+}
+
+// refuseStale passes on the error of a check, unless it is that the folder is out of
+// date and the user has accepted that.
+func refuseStale(cmd *cobra.Command, err error, accepted bool) error {
+	switch {
+	case cmd.Context().Err() != nil:
+		return errInterrupted
+	case !errors.Is(err, archive.ErrStale):
+		return err
+	case accepted:
+		cmd.PrintErrf("warning: %s\n", printable(err.Error()))
+		return nil
+	}
+	return fmt.Errorf("%w; --stale goes on with the folder as it is", err)
+}
