@@ -48,7 +48,7 @@ type Restored struct {
 //
 // No write goes through a link, whether it leads out of target or not.
 func (a *Archive) Restore(ctx context.Context, folder, target string, how Restoring) (*Restored, error) {
-	folder, err := filepath.Abs(folder)
+	folder, err := absolute(folder)
 	if err != nil {
 		return nil, err
 	}
@@ -57,10 +57,7 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 		return nil, err
 	}
 	r.room = semaphore.NewWeighted(atOnce(how.Parallel))
-	err = a.Entries(func(f File) error {
-		if f.Earlier || !within(f.Path, folder) {
-			return ctx.Err()
-		}
+	err = a.tree(folder, func(f File) error {
 		name := cmp.Or(f.Path[len(folder):], filepath.Base(folder))
 		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
 	})
