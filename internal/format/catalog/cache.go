@@ -60,7 +60,11 @@ func (s *Store) cachedAt(seq uint64) (*Version, error) {
 	defer s.cache.mu.Unlock()
 	v, err := s.stored(seq)
 	if errors.Is(err, ErrPruned) {
-		v, err = s.rebuild(seq)
+		var unlock func()
+		if unlock, err = s.lock(); err == nil {
+			defer unlock()
+			v, err = s.rebuild(seq)
+		}
 	}
 	if err == nil {
 		s.cache.used[v.Base()] = true
@@ -94,12 +98,8 @@ func (s *Store) Trim() error {
 
 // rebuild applies the stored changes to the newest version before seq that is
 // left. It deletes each generation that it passes through, unless that is in use.
+// The caller holds the lock.
 func (s *Store) rebuild(seq uint64) (*Version, error) {
-	unlock, err := s.lock()
-	if err != nil {
-		return nil, err
-	}
-	defer unlock()
 	left, err := s.list(indexDir)
 	if err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (s *Store) rebuild(seq uint64) (*Version, error) {
 	v, err := s.orEmpty(from)
 	for err == nil && v.ref.Seq < seq {
 		prev := v
-		if v, err = s.buildAgain(prev); err == nil && v.Base() != prev.Base() && prev.Base() > from && !s.cache.used[prev.Base()] {
+		if v, err = s.buildAgain(prev); err == nil && v.Base() != prev.Base() && prev.Base() > from && (s.cache == nil || !s.cache.used[prev.Base()]) {
 			err = s.remove(prev.Base(), v.Base())
 		}
 	}

@@ -111,8 +111,14 @@ func (s *Store) displace(ref mesh.CatalogRef) error {
 	if !errors.Is(s.Expect(ref), ErrConflict) {
 		return nil
 	}
-	if _, err := s.orEmpty(ref.Seq - 1); err != nil {
-		return fmt.Errorf("going back to change %d: %w", ref.Seq-1, err)
+	// Each version on the way back is the newest for a moment, so none may be pruned.
+	for seq := ref.Seq - 1; seq < s.Head().Seq; seq++ {
+		if _, err = s.orEmpty(seq); errors.Is(err, ErrPruned) {
+			_, err = s.rebuild(seq)
+		}
+		if err != nil {
+			return fmt.Errorf("going back to change %d: %w", seq, err)
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

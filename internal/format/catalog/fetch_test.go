@@ -58,6 +58,25 @@ func generations(t *testing.T) *catalogtest.Mesh {
 	return m
 }
 
+func TestARivalIsDisplacedThoughTheVersionsBeforeItWerePruned(t *testing.T) {
+	rival := generations(t)
+	for shared := range 6 {
+		m, items := small(t)
+		for i := range shared {
+			m.Change(t, catalog.Draft{Items: catalog.Sorted([][]catalog.Item{items, items[:1]}[i%2]...)})
+		}
+		m.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[3].ID}})
+		dir := t.TempDir()
+		s := must(catalog.Open(dir))
+		check(t, s.Fetch(t.Context(), catalog.Goal{Ref: rival.Store.Head(), Keep: 13}, sourceOf(rival.Store)))
+		check(t, s.Fetch(t.Context(), catalog.Goal{Ref: m.Store.Head(), Displace: true}, sourceOf(m.Store)))
+		v := must(must(catalog.Open(dir)).Latest())
+		if _, listed, err := v.Item(items[3].ID); v.Ref() != m.Store.Head() || listed || err != nil || filesIn(dir, "rivals") != 12-shared {
+			t.Errorf("with %d changes shared, it is at %v: %v, %v", shared+1, v.Ref(), listed, err)
+		}
+	}
+}
+
 func TestALongChainIsPrunedAsItIsFetched(t *testing.T) {
 	m, dir := generations(t), t.TempDir()
 	s, most := must(catalog.Open(dir)), 0
