@@ -237,6 +237,7 @@ paths:
                   genesis: {$ref: "#/components/schemas/Hash"}
                   name: {type: string}
                   keys: {type: array, items: {type: string}, description: The signing keys that the auditor holds.}
+                  newest_rules: {type: integer, description: The newest version of the scoring rules that the auditor knows. Releases up to rules 3 leave it out.}
                   ready: {type: boolean}
                   thin: {type: boolean, description: Whether the final epoch's verdict verifies under half of the providers.}
                   fetching_history: {type: boolean}

@@ -51,12 +51,15 @@ func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 
 func (s *survey) tally(seq uint64) *Delivery {
 	holds := s.auditors(func(err error) bool { return err == nil })
-	d := &Delivery{Change: seq, Accepted: len(holds), Enough: slices.ContainsFunc(s.rosters, s.quorum)}
+	d, accepted := &Delivery{Change: seq, Enough: slices.ContainsFunc(s.rosters, s.quorum)}, map[mesh.AuditorID]bool{}
 	for i, target := range s.targets {
-		if _, sitting := s.rosters[0].Seat(target.ID); sitting && !holds[target.ID] {
+		if holds[target.URL] {
+			accepted[target.ID] = true // an auditor that is moving may hold it twice
+		} else if slices.Contains(s.rosters[0], target) {
 			d.Failed = append(d.Failed, Problem{target.Name, s.errs[i].Error()})
 		}
 	}
+	d.Accepted = len(accepted)
 	return d
 }
 

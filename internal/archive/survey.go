@@ -21,7 +21,7 @@ var ErrStale = errors.New("this folder is out of date")
 // A survey is what the auditors said when asked about the archive's chain.
 type survey struct {
 	rosters []mesh.Roster  // the newest first
-	targets []mesh.Auditor // one that is being re-addressed is here twice
+	targets []mesh.Auditor // one for each URL, so an auditor that is moving is here twice
 	errs    []error        // by target; nil if it holds nothing that the folder lacks
 }
 
@@ -38,7 +38,7 @@ func (a *Archive) Vet(ctx context.Context, roster mesh.Roster) error {
 	}
 	up, down := s.auditors(func(err error) bool { return err == nil }), []string{}
 	for _, auditor := range roster {
-		if !up[auditor.ID] {
+		if !up[auditor.URL] {
 			down = append(down, auditor.Name)
 		}
 	}
@@ -53,8 +53,8 @@ func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, erro
 		return nil, err
 	}
 	s := &survey{rosters: rosters, targets: slices.Concat(rosters...)}
-	slices.SortFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
-	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL && x.ID == y.ID })
+	slices.SortStableFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
+	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL })
 	s.ask(ctx, a)
 	stale := s.stale()
 	if stale == nil {
@@ -109,19 +109,21 @@ func (s *survey) quorum(r mesh.Roster) bool {
 	return seated(r, s.auditors(func(err error) bool { return err == nil })) >= r.Quorum()
 }
 
-func (s *survey) auditors(answered func(error) bool) map[mesh.AuditorID]bool {
-	ids := map[mesh.AuditorID]bool{}
+// auditors returns the URLs that gave a certain answer. A seat counts by its own
+// URL, since a machine that it is leaving says nothing about the one it moves to.
+func (s *survey) auditors(answered func(error) bool) map[string]bool {
+	urls := map[string]bool{}
 	for i, target := range s.targets {
 		if answered(s.errs[i]) {
-			ids[target.ID] = true
+			urls[target.URL] = true
 		}
 	}
-	return ids
+	return urls
 }
 
-func seated(r mesh.Roster, ids map[mesh.AuditorID]bool) (count int) {
+func seated(r mesh.Roster, urls map[string]bool) (count int) {
 	for _, auditor := range r {
-		if ids[auditor.ID] {
+		if urls[auditor.URL] {
 			count++
 		}
 	}

@@ -90,6 +90,20 @@ func TestARosterThatCouldNotMakeAQuorumIsNeitherSignedNorSent(t *testing.T) {
 	}
 }
 
+func TestTheMachinesThatAuditorsLeaveDoNotAnswerForTheirNewOnes(t *testing.T) {
+	keepers, records := newKeepers(t, 6)
+	a := foundOn(t, records[:4])
+	moved := records[:2]
+	moved[0].URL, moved[1].URL = records[4].URL, records[5].URL
+	setDown(keepers, 4, 5)
+	wantError(t, a.Update(moved...), "only 2 answer; start auditor-0, auditor-1")
+	setDown(keepers, 5)
+	check(t, a.Update(moved...))
+	if d := must(a.Submit(t.Context())); !d.Enough || len(d.Failed) != 1 {
+		t.Errorf("%+v", d)
+	}
+}
+
 // Whoever is down for the real change and for the backup's, and whenever the backup
 // is restored, the auditors never split so that neither chain has a quorum.
 func TestAFolderFromABackupNeverSplitsTheAuditors(t *testing.T) {

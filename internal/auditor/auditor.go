@@ -113,9 +113,8 @@ type node struct {
 	prunedTo   uint64              // only keepCatalog touches these two
 	pooled     mesh.Roster
 
-	network  *peer.Network
-	dialPeer peer.DialFunc
-	pool     *remote.Pool
+	network *peer.Network
+	pool    *remote.Pool
 	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
 	pastPool   *remote.Pool
 	rosterHTTP *http.Client

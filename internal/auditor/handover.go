@@ -1,11 +1,12 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,147 +14,181 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// Only a quorum of the roster in force can change the roster, so one without a
-// working quorum would stop the mesh for good. An auditor therefore names a
-// change of roster in its seal only while a quorum of the new one is ready. More
-// than f seals must name a change for it to be adopted, so an honest one has looked.
+// Only a quorum of the roster in force can change the charter, so one without a
+// quorum that can sign would stop the mesh for good. An auditor therefore names a
+// change of roster or rules in its seal only while it sees that the mesh can carry on.
+// More than f seals must name a change for it to be adopted, so an honest one has
+// looked. This file does the looking, and readiness.go judges what it saw.
 
 const (
 	probeTimeout   = 5 * time.Second
-	parallelProbes = 16
+	parallelProbes = 64
 	maxStatusBytes = 1 << 20
+	// An auditor has a key and a former one, and lists the unreachable of three rosters.
+	maxKeys        = 2
+	maxUnreachable = 3 * mesh.MaxAuditors
+	// unstatedRules is what an auditor knows that shows its keys and not its newest rules.
+	unstatedRules = 3
 )
 
-// probedAuditors has the new or altered records that the last probe found in order.
-type probedAuditors = atomic.Pointer[map[mesh.Auditor]probe]
-
-// A probe is what an auditor showed at the addresses in its record.
-type probe struct{ hasHistory bool }
+// probedAuditors has what the last round of probes saw of each record.
+type probedAuditors = atomic.Pointer[sightings]
 
 func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef {
-	return n.pending.adoptable(adopted, effective, late, func(old, next mesh.Roster) bool {
-		return len(next)-len(n.unready(old, next)) >= next.Quorum()
-	})
+	seen := sync.OnceValue(n.sightings)
+	return n.pending.adoptable(adopted, effective, late, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
 }
 
-// unready lists the auditors of next that could not take over from old now. One
-// whose key and address stay is ready if it is connected. Any other must have
-// passed a probe, and if few auditors stay, must have fetched the mesh's history.
-func (n *node) unready(old, next mesh.Roster) (names []string) {
-	connected := map[mesh.AuditorID]bool{}
-	for _, state := range n.network.States() {
-		connected[state.ID] = state.Connected
-	}
-	var probes map[mesh.Auditor]probe
-	if p := n.probed.Load(); p != nil {
-		probes = *p
-	}
-	staying := len(old) + len(next) - len(union(next, old))
-	for _, a := range next {
-		p, passed := probes[a]
-		ready := passed && (p.hasHistory || staying > next.Faulty())
-		if unaltered(old, a) {
-			ready = connected[a.ID] || n.isSelf(a)
-		}
-		if !ready {
-			names = append(names, a.Name)
-		}
-	}
-	return names
+// dueHandovers is pendingChanges.handovers, for every epoch that a seal may soon govern.
+func (n *node) dueHandovers() (adopted *mesh.Charter, others []pendingChange, newest bool) {
+	return n.pending.handovers(n.schedule.Upcoming(n.now().Wall) + 2)
 }
 
-// unaltered reports whether a roster has an auditor with the same keys and peer address.
-func unaltered(roster mesh.Roster, a mesh.Auditor) bool {
-	seat, ok := roster.Seat(a.ID)
-	return ok && roster[seat].Keys == a.Keys && roster[seat].Peer == a.Peer
-}
-
-// heldUpRoster says why the newest pending roster cannot take over, or returns "".
+// heldUpRoster says why the newest pending roster or rules cannot take over, or returns "".
 func (n *node) heldUpRoster() string {
-	const shown = 8
-	old, others := n.pending.rosters()
-	if len(others) == 0 || others[len(others)-1].charter != n.pending.charter() {
+	old, others, newest := n.dueHandovers()
+	if !newest {
 		return ""
 	}
-	c := others[len(others)-1]
-	next := c.charter.Roster
-	names := n.unready(old, next)
-	if ready := len(next) - len(names); ready < next.Quorum() {
-		return fmt.Sprintf("change %d waits, since %d of its %d auditors are ready and %d are needed; start %s, or have the archive change the roster again",
-			c.ref.Seq, ready, len(next), next.Quorum(), strings.Join(names[:min(len(names), shown)], ", "))
+	c, seen := others[len(others)-1], n.sightings()
+	if slices.ContainsFunc(c.charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked }) {
+		return "" // the first probes are under way
+	}
+	if err := seen.holdUp(old, c.charter); err != nil {
+		return fmt.Sprintf("change %d waits, since %v; put that right, or have the archive undo the change", c.ref.Seq, err)
 	}
 	return ""
 }
 
-// probeAuditors looks at the new and altered auditors of pending rosters, for as long as there are any.
-func (n *node) probeAuditors(ctx context.Context) {
-	for wait.For(ctx, n.changePause()) {
-		old, others := n.pending.rosters()
-		var mu sync.Mutex
-		var probes errgroup.Group
-		probes.SetLimit(parallelProbes)
-		asked, passed := map[mesh.Auditor]bool{}, map[mesh.Auditor]probe{}
-		for _, c := range others {
-			for _, a := range c.charter.Roster {
-				if unaltered(old, a) || asked[a] {
-					continue
-				}
-				asked[a] = true
-				probes.Go(func() error {
-					p, err := n.probeAuditor(ctx, old, a)
-					mu.Lock()
-					defer mu.Unlock()
-					if err == nil {
-						passed[a] = p
-					} else {
-						n.log.Debug("an auditor of a pending roster is not ready", "auditor", a.Name, "error", err)
-					}
-					return nil
-				})
-			}
+// sightings adds to the last probes which processes are connected now.
+func (n *node) sightings() sightings {
+	connected := map[keys.SignKey]keys.SignKey{} // from either key of a member to its newest
+	note := func(m peer.Member) { connected[m.Key], connected[cmp.Or(m.Former, m.Key)] = m.Key, m.Key }
+	self, member := n.network.Self()
+	if member {
+		note(self)
+	}
+	for _, state := range n.network.States() {
+		if state.Connected {
+			note(state.Member)
 		}
-		_ = probes.Wait() // none fails
-		n.probed.Store(&passed)
+	}
+	seen := sightings{}
+	for a, s := range *cmp.Or(n.probed.Load(), &sightings{}) {
+		for _, key := range s.keys {
+			s.connectedAs = cmp.Or(s.connectedAs, connected[key])
+		}
+		// The two machines of one seat never connect. The other's own list of peers must do.
+		if member && a.ID == self.ID {
+			s.connectedAs = cmp.Or(s.connectedAs, a.Keys.Sign)
+		}
+		seen[a] = s
+	}
+	return seen
+}
+
+// probeAuditors looks at every auditor of the adopted and the pending rosters, for as
+// long as a handover is pending: at once when there is a new one, and then at intervals.
+func (n *node) probeAuditors(ctx context.Context) {
+	var last *mesh.Charter
+	var lastAt time.Time
+	for wait.For(ctx, watchEvery) {
+		old, others, _ := n.dueHandovers()
+		if len(others) == 0 {
+			n.probed.Store(nil)
+			last = nil
+			continue
+		}
+		newest := others[len(others)-1].charter
+		if newest == last && time.Since(lastAt) < n.changePause() {
+			continue
+		}
+		records := slices.Clone(old.Roster)
+		for _, c := range others {
+			records = append(records, c.charter.Roster...)
+		}
+		last, lastAt = newest, time.Now()
+		seen := n.probeAll(ctx, records)
+		n.probed.Store(&seen)
 	}
 }
 
-// probeAuditor checks that an auditor runs in this mesh with the key of its record, and
-// that its peer address takes connections. This auditor knows its own keys, but
-// tries a new address of its own like any other: the record may be mistaken.
-func (n *node) probeAuditor(ctx context.Context, old mesh.Roster, a mesh.Auditor) (p probe, err error) {
+func (n *node) probeAll(ctx context.Context, records []mesh.Auditor) sightings {
+	var mu sync.Mutex
+	var probes errgroup.Group
+	probes.SetLimit(parallelProbes)
+	latest, asked, seen := n.latest.Load(), map[mesh.Auditor]bool{}, sightings{}
+	for _, a := range records {
+		if asked[a] {
+			continue
+		}
+		asked[a] = true
+		probes.Go(func() error {
+			s, err := n.probe(ctx, latest, a)
+			if s.trouble = err; err != nil {
+				n.log.Debug("an auditor is not ready for a handover", "auditor", a.Name, "url", a.URL, "error", err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			seen[a] = s
+			return nil
+		})
+	}
+	_ = probes.Wait() // none fails
+	return seen
+}
+
+// probe checks that a record leads to an auditor of this mesh that keeps up with it.
+// This auditor knows its own state, but tries a new address of its own like any
+// other: the record may be mistaken.
+func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sighting, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if slices.Contains(n.cfg.signKeys(), a.Keys.Sign) {
-		p = probe{n.historyTried.Load()}
-		if slices.ContainsFunc(old, func(was mesh.Auditor) bool { return n.isSelf(was) && was.Peer == a.Peer }) {
-			return p, nil
-		}
-	} else if p, err = n.probeStatus(ctx, a); err != nil {
-		return probe{}, err
+	status, err := n.statusOf(ctx, a)
+	switch {
+	case err != nil:
+		return s, fmt.Errorf("gives no status: %w", err)
+	case status.Genesis != n.mesh:
+		return s, errors.New("runs another mesh")
+	case len(status.Keys) > maxKeys || len(status.Unreachable) > maxUnreachable:
+		return s, errors.New("gives a status that cannot be true")
+	case status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq:
+		return s, errors.New("has not caught up")
 	}
-	conn, err := n.dialPeer(ctx, a.ID, a.Peer)
+	s = sighting{
+		keys: status.Keys, rules: cmp.Or(status.NewestRules, unstatedRules), followsMoves: status.NewestRules != 0,
+		hasHistory: !status.FetchingHistory || latest.certificate == nil,
+	}
+	for _, u := range status.Unreachable {
+		s.unreached = append(s.unreached, u.Key)
+	}
+	// A connection vouches only for an address that is in force.
+	if seat, ok := latest.next.Roster.Seat(a.ID); ok && latest.next.Roster[seat].Peer == a.Peer {
+		return s, nil
+	}
+	key, err := n.network.Identify(ctx, a.ID, a.Peer)
+	if err == nil && !slices.Contains(s.keys, key) {
+		err = errors.New("another auditor does")
+	}
 	if err != nil {
-		return probe{}, err
+		return s, fmt.Errorf("does not answer at %s: %w", a.Peer, err)
 	}
-	return p, conn.Close()
+	return s, nil
 }
 
-// probeStatus checks the mesh and the key that another auditor shows at its URL.
-func (n *node) probeStatus(ctx context.Context, a mesh.Auditor) (probe, error) {
+func (n *node) statusOf(ctx context.Context, a mesh.Auditor) (status Status, err error) {
+	if n.isSelf(a) {
+		return n.status(), nil
+	}
 	data, err := remote.NewServer(a.URL, n.rosterHTTP).Get(ctx, StatusPath, maxStatusBytes)
-	if err != nil {
-		return probe{}, err
+	if err == nil {
+		err = json.Unmarshal(data, &status)
 	}
-	var status Status
-	if err := json.Unmarshal(data, &status); err != nil {
-		return probe{}, err
-	}
-	if status.Genesis != n.mesh || !slices.Contains(status.Keys, a.Keys.Sign) {
-		return probe{}, fmt.Errorf("%s does not run this mesh with the key in its record", a.URL)
-	}
-	return probe{!status.FetchingHistory}, nil
+	return status, err
 }

@@ -95,7 +95,7 @@ func TestARosterThatCouldNotCarryOnWaitsUntilItCan(t *testing.T) {
 				}
 			}
 			if spoil == nil {
-				c.start(4)
+				c.start(4, 5)
 			} else {
 				c.seat(0, 1, 2, 3)
 			}

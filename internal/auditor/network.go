@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -29,11 +30,12 @@ func (n *node) openNetwork(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)
 	}
-	if n.dialPeer = n.seams.DialPeer; n.dialPeer == nil {
-		n.dialPeer = peer.Dialer(n.cfg.Allow)
+	dial := n.seams.DialPeer
+	if dial == nil {
+		dial = peer.Dialer(n.cfg.Allow)
 	}
 	n.network, err = peer.Start(peer.Config{
-		Mesh: n.mesh, Secrets: n.cfg.secrets(), Listener: listener, Dial: n.dialPeer,
+		Mesh: n.mesh, Secrets: n.cfg.secrets(), Listener: listener, Dial: dial,
 		MaxMessage: replica.MaxMessage, Heartbeat: n.cfg.Heartbeat, Log: n.log,
 	})
 	if err != nil {
@@ -68,64 +70,39 @@ func (t peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 func (s *session) connect() {
 	h := s.latest.Load()
 	s.rename(renamingOf(h.next.Roster, h.after.Roster))
-	members := slices.DeleteFunc(h.members(), func(m peer.Member) bool { _, older := s.renamed.newer[m.ID]; return older })
+	// Newcomers show that they are ready, and audit ahead while verdicts are late.
+	// Without peers, they would take every silence for their own trouble.
+	var pending, left mesh.Roster
+	if s.expected = s.pending.charter(); s.expected != nil {
+		pending = s.expected.Roster
+	}
 	// Those that have just left may be the only ones with the certificate.
 	if h.table.HandsOver() {
 		if last, err := s.shelf.Charter(h.table.Terms.Charter); err == nil {
-			members = withGuests(members, last.Roster)
+			// A key that was replaced serves only its holder, to reach those that lack the verdict.
+			left = slices.DeleteFunc(slices.Clone(last.Roster), func(a mesh.Auditor) bool {
+				_, stays := h.next.Roster.Seat(a.ID)
+				return stays && !s.isSelf(a)
+			})
 		}
-	}
-	// Newcomers audit ahead while verdicts are late. Without peers, they would
-	// take every silence for their own trouble.
-	if s.expected = s.pending.charter(); s.expected != nil {
-		members = withGuests(members, s.expected.Roster)
 	}
 	s.network.LimitMessages(max(replica.MessageLimit(h.next, s.schedule.Slots), replica.MessageLimit(h.after, s.schedule.Slots)))
-	s.network.SetMembers(members)
-}
-
-// withGuests adds the auditors whose ID and key no member has.
-func withGuests(members []peer.Member, roster mesh.Roster) []peer.Member {
-	for _, a := range roster {
-		if !slices.ContainsFunc(members, func(m peer.Member) bool { return m.ID == a.ID || m.Key == a.Keys.Sign || m.Former == a.Keys.Sign }) {
-			members = append(members, peer.Member{ID: a.ID, Key: a.Keys.Sign, Addr: a.Peer})
-		}
-	}
-	return members
-}
-
-// roster lists the auditors of the two open epochs, at their newest addresses.
-func (h *held) roster() mesh.Roster { return union(h.after.Roster, h.next.Roster) }
-
-func (h *held) members() []peer.Member {
-	var members []peer.Member
-	for _, a := range h.roster() {
-		m := peer.Member{ID: a.ID, Key: a.Keys.Sign, Addr: a.Peer}
-		if seat, ok := h.next.Roster.Seat(a.ID); ok && h.next.Roster[seat].Keys.Sign != m.Key {
-			m.Former = h.next.Roster[seat].Keys.Sign
-		}
-		members = append(members, m)
-	}
-	return members
-}
-
-// union returns newer, followed by those auditors of older that it lacks.
-func union(newer, older mesh.Roster) []mesh.Auditor {
-	return slices.Concat(newer, slices.DeleteFunc(slices.Clone(older), func(a mesh.Auditor) bool {
-		_, stays := newer.Seat(a.ID)
-		return stays
-	}))
+	s.network.SetMembers(h.members(pending, left))
 }
 
 // refreshPool points the pool at the other auditors. It includes the archive's
 // newest roster, which is all that an auditor with an empty disk may know of a
 // mesh whose founders have left.
 func (n *node) refreshPool() {
-	roster := n.latest.Load().roster()
+	latest := n.latest.Load()
+	roster := slices.Concat(latest.next.Roster, latest.after.Roster)
 	if newest, err := n.catalog.Latest(); err == nil && newest.Ref().Seq >= n.cfg.Genesis.Catalog.Seq {
-		roster = union(newest.Charter().Roster, roster)
+		roster = append(roster, newest.Charter().Roster...)
 	}
-	roster = slices.DeleteFunc(slices.Clone(roster), n.isSelf)
+	// An auditor that is moving has two URLs, and either may be the one with the verdict.
+	roster = slices.DeleteFunc(roster, n.isSelf)
+	slices.SortStableFunc(roster, func(a, b mesh.Auditor) int { return strings.Compare(a.URL, b.URL) })
+	roster = slices.CompactFunc(roster, func(a, b mesh.Auditor) bool { return a.URL == b.URL })
 	if !slices.Equal(roster, n.pooled) {
 		n.pooled = roster
 		n.pool.SetRoster(roster)

@@ -14,9 +14,9 @@ import (
 type pendingChanges struct {
 	mu      sync.Mutex
 	changes []pendingChange // rising, with no gap
-	// adopted is the change that the list follows, and roster is its roster.
+	// adopted is the change that the list follows, and base is its charter.
 	adopted mesh.CatalogRef
-	roster  mesh.Roster
+	base    *mesh.Charter
 }
 
 type pendingChange struct {
@@ -61,7 +61,7 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.changes, p.adopted, p.roster = changes, adopted.Catalog, h.after.Roster
+	p.changes, p.adopted, p.base = changes, adopted.Catalog, h.after
 	return nil
 }
 
@@ -73,9 +73,9 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 // A late seal names only what a timely one could have. So no epoch runs under a
 // change that was unheard of when it began, and newcomers have audited it.
 //
-// It also passes over a change with another roster, unless that could carry on.
+// It also passes over a change with another roster or other rules, unless the mesh could carry on under it.
 // It names none if the mesh has adopted a rival since the last refresh.
-func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, carriesOn func(old, next mesh.Roster) bool) (newest mesh.CatalogRef) {
+func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, carriesOn func(old, next *mesh.Charter) bool) (newest mesh.CatalogRef) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if adopted != p.adopted && !slices.ContainsFunc(p.changes, func(c pendingChange) bool { return c.ref == adopted }) {
@@ -91,13 +91,18 @@ func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch
 			break
 		}
 		if c.charter != judged {
-			judged, viable = c.charter, slices.Equal(c.charter.Roster, p.roster) || carriesOn(p.roster, c.charter.Roster)
+			judged, viable = c.charter, sameSigning(p.base, c.charter) || carriesOn(p.base, c.charter)
 		}
-		if viable && (!late || c.knownFrom <= effective && !voidsTooMany(p.roster, c.charter.Roster)) {
+		if viable && (!late || c.knownFrom <= effective && !voidsTooMany(p.base.Roster, c.charter.Roster)) {
 			newest = c.ref
 		}
 	}
 	return newest
+}
+
+// sameSigning reports whether whoever can sign under one charter can under the other.
+func sameSigning(a, b *mesh.Charter) bool {
+	return a.Params.Rules == b.Params.Rules && slices.Equal(a.Roster, b.Roster)
 }
 
 // voidsTooMany reports whether more than f auditors get new keys, which voids
@@ -122,17 +127,23 @@ func (p *pendingChanges) charter() *mesh.Charter {
 	return p.changes[len(p.changes)-1].charter
 }
 
-// rosters returns the adopted roster, and each other one that is pending with
-// the last change that has it.
-func (p *pendingChanges) rosters() (adopted mesh.Roster, others []pendingChange) {
+// handovers returns the adopted charter, and of the changes that are due by an epoch
+// those with another roster or other rules: the last of each run that shares a charter.
+// newest says that the last of them is the newest that is due.
+func (p *pendingChanges) handovers(due mesh.Epoch) (adopted *mesh.Charter, others []pendingChange, newest bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, c := range p.changes {
-		if last := i == len(p.changes)-1 || p.changes[i+1].charter != c.charter; last && !slices.Equal(c.charter.Roster, p.roster) {
+	for _, c := range p.changes {
+		if c.notBefore > due {
+			continue
+		}
+		if last := len(others) - 1; last >= 0 && others[last].charter == c.charter {
+			others[last], newest = c, true
+		} else if newest = !sameSigning(p.base, c.charter); newest {
 			others = append(others, c)
 		}
 	}
-	return p.roster, others
+	return p.base, others, newest
 }
 
 // firstUnsupported returns the first change whose rules this build lacks, or 0.

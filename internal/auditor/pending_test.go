@@ -11,7 +11,7 @@ import (
 
 // named returns the change that a seal names when every roster could carry on.
 func (p *pendingChanges) named(effective mesh.Epoch, late bool) uint64 {
-	return p.adoptable(p.adopted, effective, late, func(_, _ mesh.Roster) bool { return true }).Seq
+	return p.adoptable(p.adopted, effective, late, func(_, _ *mesh.Charter) bool { return true }).Seq
 }
 
 func TestNoSealNamesAChangeThatFollowsADisplacedOne(t *testing.T) {
@@ -43,7 +43,7 @@ func TestALateSealNamesOnlyWhatTheBacklogCanBear(t *testing.T) {
 		}
 		return &c
 	}
-	p := pendingChanges{roster: old.Roster, changes: []pendingChange{
+	p := pendingChanges{base: old, changes: []pendingChange{
 		{ref: mesh.CatalogRef{Seq: 4}, knownFrom: 10, charter: old},
 		{ref: mesh.CatalogRef{Seq: 5}, knownFrom: 12, charter: rekeyed(1)},
 		{ref: mesh.CatalogRef{Seq: 6}, knownFrom: 12, charter: rekeyed(2)},

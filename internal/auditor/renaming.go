@@ -24,7 +24,8 @@ func renamingOf(first, second mesh.Roster) renaming {
 	}
 	for _, a := range first {
 		_, stays := second.Seat(a.ID)
-		if id, again := byKey[a.Keys.Sign]; again && !stays {
+		id, again := byKey[a.Keys.Sign]
+		if _, seated := first.Seat(id); again && !stays && !seated {
 			r.newer[a.ID], r.older[id] = id, a.ID
 		}
 	}

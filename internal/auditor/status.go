@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/score"
 )
 
 // StatusPath is where an auditor serves its Status as JSON.
@@ -30,6 +31,9 @@ type Status struct {
 	Name string `json:"name"`
 	// Keys are the signing keys that it runs with.
 	Keys []keys.SignKey `json:"keys"`
+	// NewestRules is the newest version of the scoring rules that its program knows.
+	// Releases up to rules 3 leave it out.
+	NewestRules uint64 `json:"newest_rules"`
 	// Ready says that the auditor takes part and serves clients.
 	Ready bool `json:"ready"`
 	replica.Status
@@ -52,11 +56,12 @@ type Status struct {
 	Traffic  Traffic     `json:"traffic"`
 }
 
-// Unreachable is an auditor that is not connected.
+// Unreachable is an auditor of an open epoch or of the pending roster that is not connected.
 type Unreachable struct {
-	Name string `json:"name"`
-	Peer string `json:"peer"`
-	Why  string `json:"why"`
+	Name string       `json:"name"`
+	Key  keys.SignKey `json:"key"`
+	Peer string       `json:"peer"`
+	Why  string       `json:"why"`
 }
 
 func (n *node) ready() bool {
@@ -79,7 +84,7 @@ func (n *node) status() Status {
 	latest := n.latest.Load()
 	s := Status{
 		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.historyTried.Load(),
-		Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
+		NewestRules: cmp.Or(n.seams.NewestRules, score.NewestRules), Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
 		Problems: n.problems(), Audit: n.runner.Stats(), Traffic: n.Traffic(),
 	}
 	if snap := n.snapshot.Load(); snap != nil {
@@ -93,22 +98,27 @@ func (n *node) status() Status {
 		s.Root, s.Thin = latest.certificate.Root, latest.table.Thin()
 	}
 	s.Name = n.name()
-	s.Unreachable = unreachable(latest.roster(), n.network.States())
+	records := slices.Concat(latest.next.Roster, latest.after.Roster)
+	if pending := n.pending.charter(); pending != nil {
+		records = append(records, pending.Roster...)
+	}
+	s.Unreachable = unreachable(records, n.network.States())
 	s.DiskFree, _ = durable.FreeBytes(n.cfg.DataDir) // 0 if the disk cannot be asked
 	return s
 }
 
 func unreachable(roster []mesh.Auditor, states []peer.State) []Unreachable {
-	why := map[mesh.AuditorID]string{}
+	why := map[keys.SignKey]string{}
 	for _, state := range states {
 		if !state.Connected {
-			why[state.ID] = cmp.Or(state.Trouble, "it has not connected yet")
+			why[state.Key] = cmp.Or(state.Trouble, "it has not connected yet")
 		}
 	}
 	list := []Unreachable{}
 	for _, a := range roster {
-		if why[a.ID] != "" {
-			list = append(list, Unreachable{a.Name, a.Peer, why[a.ID]})
+		if key := a.Keys.Sign; why[key] != "" {
+			list = append(list, Unreachable{a.Name, key, a.Peer, why[key]})
+			delete(why, key)
 		}
 	}
 	return list

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -21,8 +22,9 @@ import (
 const protocolPrefix = "auditmesh/1/"
 
 var (
-	errStranger = errors.New("key is not in the roster")
-	errResting  = errors.New("peer is over its budget")
+	errStranger   = errors.New("key is not in the roster")
+	errResting    = errors.New("peer is over its budget")
+	errIdentified = errors.New("only the key was wanted")
 )
 
 // selfSigned wraps the key in the certificate that TLS insists on. Nothing in
@@ -64,34 +66,53 @@ func (n *Network) tlsConfig(check func(key keys.SignKey) error) *tls.Config {
 	}
 }
 
-// call dials r and runs the client's side of the handshake.
-func (n *Network) call(r *remote) (*link, error) {
+// call dials r at one of its addresses.
+func (n *Network) call(r *remote, addr string) (*link, error) {
 	if n.inbox.resting(r.ID) {
 		return nil, errResting
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, connectTimeout)
-	raw, err := n.cfg.Dial(ctx, r.ID, r.Addr)
-	cancel()
-	if err != nil {
-		return nil, err
-	}
-	sock := &socket{Conn: raw, network: n}
-	conn := tls.Client(sock, n.tlsConfig(func(key keys.SignKey) error {
-		if !r.owns(key) {
-			return fmt.Errorf("%s has a different key than the roster gives", r.Addr)
+	sock, conn, err := n.greet(r.ctx, r.ID, addr, func(key keys.SignKey) error {
+		if !r.Owns(key) {
+			return fmt.Errorf("%s has a different key than the roster gives", addr)
 		}
 		return nil
-	}))
-	// A TLS 1.3 client finishes before the server has judged it. The server's
-	// welcome is what says that we were let in.
-	err = shake(r.ctx, sock, func() error {
-		_, err := io.ReadFull(conn, make([]byte, len(welcome)))
-		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return newLink(r, sock, conn), nil
+}
+
+// Identify returns the key that a member of this mesh shows at an address. It
+// breaks off before showing our own, so the pair's connection is not displaced.
+// The key is not proved: this finds wrong addresses, and not impostors.
+func (n *Network) Identify(ctx context.Context, id mesh.AuditorID, addr string) (shown keys.SignKey, err error) {
+	_, _, err = n.greet(ctx, id, addr, func(key keys.SignKey) error {
+		shown = key
+		return errIdentified
+	})
+	if errors.Is(err, errIdentified) {
+		err = nil
+	}
+	return shown, err
+}
+
+// greet dials and runs the client's side of the handshake.
+func (n *Network) greet(ctx context.Context, id mesh.AuditorID, addr string, check func(keys.SignKey) error) (*socket, *tls.Conn, error) {
+	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
+	raw, err := n.cfg.Dial(dialing, id, addr)
+	cancel()
+	if err != nil {
+		return nil, nil, err
+	}
+	sock := &socket{Conn: raw, network: n}
+	conn := tls.Client(sock, n.tlsConfig(check))
+	// A TLS 1.3 client finishes before the server has judged it. The server's
+	// welcome is what says that we were let in.
+	return sock, conn, shake(ctx, sock, func() error {
+		_, err := io.ReadFull(conn, make([]byte, len(welcome)))
+		return err
+	})
 }
 
 // answer runs the server's side of the handshake. Closing raw must end ctx.
@@ -149,8 +170,8 @@ func shake(ctx context.Context, sock *socket, steps func() error) error {
 func (n *Network) remoteWithKey(key keys.SignKey) *remote {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	for _, r := range n.remotes {
-		if r.owns(key) {
+	for r := range n.everyone {
+		if r.Owns(key) {
 			return r
 		}
 	}

@@ -49,6 +49,9 @@ const (
 	handshakeTimeout = 5 * time.Second
 	minRedial        = 50 * time.Millisecond
 	maxRedial        = time.Second
+	// A standby's address often leads to the process that still goes by its
+	// older key, where each attempt costs a handshake.
+	maxStandbyRedial = 5 * time.Second
 
 	// maxHandshakes bounds connections that have not yet proved who they are,
 	// and handshakeBytes what each may send until it has.

@@ -116,7 +116,9 @@ func (l *link) readLoop() error {
 	network := l.remote.network
 	frames := frameReader{r: l.conn, pinged: l.hearPing}
 	undelivered := 0
-	defer func() { network.inbox.lose(l.remote.ID, undelivered) }()
+	if !l.remote.Standby {
+		defer func() { network.inbox.lose(l.remote.ID, undelivered) }()
+	}
 	for {
 		frames.maxMessage = int(network.maxMessage.Load())
 		lane, msg, err := frames.next()
@@ -125,6 +127,9 @@ func (l *link) readLoop() error {
 		}
 		l.stalled.Store(true)
 		err = l.remote.budget.WaitN(l.ctx, frames.size+messageCost)
+		if l.remote.Standby {
+			msg = nil
+		}
 		if err == nil && msg != nil {
 			err = network.inbox.deliver(l.ctx, l.remote.ID, lane, msg)
 		}

@@ -8,7 +8,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -23,19 +22,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
-// Member is one auditor as the transport sees it.
-type Member struct {
-	ID mesh.AuditorID
-	// Key is the member's newest key. Former is accepted too, while a change of
-	// key takes effect; it is zero otherwise.
-	Key, Former keys.SignKey
-	Addr        string
-}
-
-func (m Member) owns(key keys.SignKey) bool {
-	return key == m.Key || (key == m.Former && key != keys.SignKey{})
-}
-
 // DialFunc opens a plain connection to a member.
 type DialFunc func(ctx context.Context, to mesh.AuditorID, addr string) (net.Conn, error)
 
@@ -43,7 +29,7 @@ type DialFunc func(ctx context.Context, to mesh.AuditorID, addr string) (net.Con
 type Config struct {
 	// Mesh is part of the handshake, so two meshes never mix.
 	Mesh mesh.Hash
-	// Secrets identify this auditor: it is the member that has one of their keys.
+	// Secrets identify this auditor: it is the first member that has one of their keys.
 	Secrets []*keys.Secret
 	// Listener accepts peers. The network closes it.
 	Listener net.Listener
@@ -74,9 +60,11 @@ type Network struct {
 	maxMessage atomic.Int64
 	round      atomic.Uint64 // of the latest ping
 
-	mu      sync.RWMutex
-	cert    *tls.Certificate // nil while this auditor is not a member
-	remotes map[mesh.AuditorID]*remote
+	mu       sync.RWMutex
+	self     Member
+	cert     *tls.Certificate // nil while this auditor is not a member
+	remotes  map[mesh.AuditorID]*remote
+	standbys map[keys.SignKey]*remote
 }
 
 // Start begins to accept connections. Nobody gets in until SetMembers names them.
@@ -84,7 +72,7 @@ func Start(cfg Config) (*Network, error) {
 	n := &Network{
 		cfg: cfg, inbox: newInbox(), lobby: crowd.NewRoom(maxHandshakes),
 		turnstile: crowd.NewTurnstile(handshakeRate, handshakeBurst),
-		certs:     map[keys.SignKey]*tls.Certificate{}, remotes: map[mesh.AuditorID]*remote{},
+		certs:     map[keys.SignKey]*tls.Certificate{},
 	}
 	for _, secret := range cfg.Secrets {
 		cert, err := selfSigned(secret.TLSKey())
@@ -111,47 +99,11 @@ func (n *Network) Close() {
 // LimitMessages lowers the size of message that is accepted, or raises it again up to Config.MaxMessage.
 func (n *Network) LimitMessages(bytes int) { n.maxMessage.Store(int64(min(bytes, n.cfg.MaxMessage))) }
 
-// SetMembers replaces the set of auditors to stay connected to. Connections to
-// unchanged members survive. If no local key is in the list, this auditor
-// is not a member and connects to nobody.
-func (n *Network) SetMembers(members []Member) {
-	self, cert, others := n.split(members)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.cert = cert
-	for id, r := range n.remotes {
-		if others[id] != r.Member || r.self != self {
-			r.stop()
-			delete(n.remotes, id)
-		}
-	}
-	for id, m := range others {
-		if n.remotes[id] == nil {
-			n.remotes[id] = n.startRemote(self, m, len(others))
-		}
-	}
-}
-
-func (n *Network) split(members []Member) (self mesh.AuditorID, cert *tls.Certificate, others map[mesh.AuditorID]Member) {
-	others = make(map[mesh.AuditorID]Member, len(members))
-	for _, m := range members {
-		others[m.ID] = m
-		if own := cmp.Or(n.certs[m.Key], n.certs[m.Former]); own != nil {
-			self, cert = m.ID, own
-		}
-	}
-	if cert == nil {
-		return 0, nil, nil
-	}
-	delete(others, self)
-	return self, cert, others
-}
-
 func (n *Network) links() []*link {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	links := make([]*link, 0, len(n.remotes))
-	for _, r := range n.remotes {
+	for r := range n.everyone {
 		if l := r.link.Load(); l != nil {
 			links = append(links, l)
 		}
@@ -211,7 +163,7 @@ func (n *Network) States() []State {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	states := make([]State, 0, len(n.remotes))
-	for _, r := range n.remotes {
+	for r := range n.everyone {
 		s := State{Member: r.Member, Connected: r.link.Load() != nil}
 		if trouble := r.trouble.Load(); trouble != nil && !s.Connected {
 			s.Trouble = *trouble

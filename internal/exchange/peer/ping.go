@@ -27,8 +27,9 @@ func (n *Network) Ping(round uint64) {
 func (n *Network) Answers(round uint64, roster mesh.Roster) (count int) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
+	answered := func(r *remote) bool { return r != nil && r.answered.Load() >= round }
 	for i := range roster {
-		if r := n.remotes[roster[i].ID]; r != nil && r.answered.Load() >= round {
+		if answered(n.remotes[roster[i].ID]) || answered(n.standbys[roster[i].Keys.Sign]) {
 			count++
 		}
 	}

@@ -18,8 +18,8 @@ import (
 // remote is another member. It outlives its connections, so reconnecting
 // earns a peer no fresh budget.
 type remote struct {
-	Member
-	self     mesh.AuditorID
+	Member   // as first listed; addrs is Addr with the present Also
+	addrs    atomic.Pointer[[]string]
 	network  *Network
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -32,17 +32,22 @@ type remote struct {
 
 func (n *Network) startRemote(self mesh.AuditorID, m Member, peers int) *remote {
 	share := max(totalRate/peers, minPeerRate)
-	r := &remote{Member: m, self: self, network: n, budget: rate.NewLimiter(rate.Limit(share), peerBurst)}
+	r := &remote{Member: m, network: n, budget: rate.NewLimiter(rate.Limit(share), peerBurst)}
 	ctx, cancel := context.WithCancel(n.ctx)
 	r.ctx = ctx
 	r.stop = func() {
 		cancel()
 		r.detach(nil, errors.New("peer is no longer a member"))
 	}
-	if dials(self, m.ID) {
+	if r.setAddresses(m); dials(self, m.ID) {
 		n.tasks.Go(r.keepDialing)
 	}
 	return r
+}
+
+func (r *remote) setAddresses(m Member) {
+	addrs := append([]string{m.Addr}, m.Also...)
+	r.addrs.Store(&addrs)
 }
 
 // dials reports whether a opens the connection between a and b. Exactly one of
@@ -52,10 +57,15 @@ func dials(a, b mesh.AuditorID) bool {
 }
 
 func (r *remote) keepDialing() {
-	pause := minRedial
-	for {
-		began := time.Now()
-		if l, err := r.network.call(r); err != nil {
+	longest := maxRedial
+	if r.Standby {
+		longest = maxStandbyRedial
+	}
+	for pause, failures := minRedial, 0; ; pause = min(2*pause, longest) {
+		// An address is kept for as long as it works.
+		began, addrs := time.Now(), *r.addrs.Load()
+		if l, err := r.network.call(r, addrs[failures%len(addrs)]); err != nil {
+			failures++
 			r.note(err)
 		} else if r.serve(l); time.Since(began) > maxRedial {
 			pause = minRedial
@@ -65,7 +75,6 @@ func (r *remote) keepDialing() {
 		if !wait.For(r.ctx, pause/2+rand.N(pause/2)-time.Since(began)) {
 			return
 		}
-		pause = min(2*pause, maxRedial)
 	}
 }
 
@@ -90,7 +99,7 @@ func (r *remote) attach(l *link) bool {
 		old.close(errors.New("peer connected again"))
 	}
 	l.sendPing()
-	r.network.inbox.connected(r.ID, l)
+	r.announce(l)
 	return true
 }
 
@@ -106,7 +115,14 @@ func (r *remote) detach(l *link, why error) {
 	l.close(why)
 	if r.link.CompareAndSwap(l, nil) {
 		r.note(context.Cause(l.ctx))
-		r.network.inbox.connected(r.ID, nil)
+		r.announce(nil)
+	}
+}
+
+// announce tells the layer above of the member's link, which is nil if it has none.
+func (r *remote) announce(l *link) {
+	if !r.Standby {
+		r.network.inbox.connected(r.ID, l)
 	}
 }
 

@@ -1,0 +1,196 @@
+package auditor
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// shownUnready is how many auditors the reason for a wait names.
+const shownUnready = 8
+
+// A sighting is what is known of the process that a record leads to. Most of it is
+// the process's own word, by which it can rule out only itself.
+type sighting struct {
+	trouble    error // why the probe failed
+	keys       []keys.SignKey
+	rules      uint64 // the newest that it knows
+	hasHistory bool
+	// followsMoves is false for the releases that dial only a seat's newest address.
+	followsMoves bool
+	// connectedAs is the key that it goes by among peers, or zero if it is not connected to us.
+	connectedAs keys.SignKey
+	unreached   []keys.SignKey // the peers that it is not connected to
+}
+
+type sightings map[mesh.Auditor]sighting
+
+// obstacle says why the process cannot sign for a record under the given rules, if it cannot.
+func (s sighting) obstacle(a mesh.Auditor, rules uint64) error {
+	switch {
+	case s.trouble != nil:
+		return s.trouble
+	case s.rules == 0:
+		return errors.New("has yet to be asked")
+	case !slices.Contains(s.keys, a.Keys.Sign):
+		return errors.New("does not run with the key in its record")
+	case s.rules < rules:
+		return fmt.Errorf("lacks rules %d", rules)
+	case s.connectedAs == keys.SignKey{}:
+		return errors.New("is not connected")
+	}
+	return nil
+}
+
+// A muster sorts the seats of a roster into those that can sign and the rest.
+type muster struct {
+	roster  mesh.Roster
+	ready   map[mesh.Auditor]sighting
+	unready map[mesh.Auditor]error
+}
+
+// musterOf looks for each seat's process with find.
+func musterOf(c *mesh.Charter, find func(mesh.Auditor) sighting) *muster {
+	m := &muster{c.Roster, map[mesh.Auditor]sighting{}, map[mesh.Auditor]error{}}
+	for _, a := range c.Roster {
+		m.ready[a] = find(a)
+	}
+	m.exclude(func(a mesh.Auditor, s sighting) error { return s.obstacle(a, c.Params.Rules) })
+	if m.spare() >= 0 {
+		m.excludeCutOff()
+	}
+	return m
+}
+
+// spare returns how many of the seats that are ready could fail. It is negative without a quorum.
+func (m *muster) spare() int { return len(m.ready) - m.roster.Quorum() }
+
+func (m *muster) exclude(why func(mesh.Auditor, sighting) error) {
+	maps.DeleteFunc(m.ready, func(a mesh.Auditor, s sighting) bool {
+		if err := why(a, s); err != nil {
+			m.unready[a] = err
+		}
+		return m.unready[a] != nil
+	})
+}
+
+// excludeCutOff leaves the seats that are connected to a quorum of those that were ready.
+func (m *muster) excludeCutOff() {
+	present := map[keys.SignKey]bool{}
+	for _, s := range m.ready {
+		present[s.connectedAs] = true
+	}
+	m.exclude(func(_ mesh.Auditor, s sighting) error {
+		reached := len(present)
+		for _, key := range s.unreached {
+			if present[key] {
+				reached--
+			}
+		}
+		if reached < m.roster.Quorum() {
+			return errors.New("is not connected to a quorum")
+		}
+		return nil
+	})
+}
+
+// shortOf explains that fewer seats are ready than needed.
+func (m *muster) shortOf(needed int, which string) error {
+	var reasons []string
+	for _, a := range m.roster {
+		if err := m.unready[a]; err != nil && len(reasons) < shownUnready {
+			reasons = append(reasons, fmt.Sprintf("%s %.200v", a.Name, err))
+		}
+	}
+	return fmt.Errorf("%d of %s %d auditors are ready and %d are needed (%s)", len(m.ready), which, len(m.roster), needed, strings.Join(reasons, "; "))
+}
+
+// holdUp returns why the mesh should not go from one charter to the next now, or nil.
+// The verdict that adopts the next is followed by one epoch under the old.
+func (seen sightings) holdUp(old, next *mesh.Charter) error {
+	after := musterOf(next, func(a mesh.Auditor) sighting { return seen[a] })
+	after.requireHistory(old.Roster)
+	if after.spare() < 0 {
+		return after.shortOf(next.Roster.Quorum(), "its")
+	}
+	before := musterOf(old, func(a mesh.Auditor) sighting { return seen.holder(a, next.Roster) })
+	// An adopted roster cannot be withdrawn, so records that do not work may not use
+	// up the room for faults: they must leave half of it, or as much as there is now.
+	bringsAbsent := slices.ContainsFunc(next.Roster, func(a mesh.Auditor) bool { return after.unready[a] != nil && !slices.Contains(old.Roster, a) })
+	if margin := min(before.spare(), (next.Roster.Faulty()+1)/2); bringsAbsent && after.spare() < margin {
+		return after.shortOf(next.Roster.Quorum()+margin, "its")
+	}
+	return before.lastEpochHoldUp(after)
+}
+
+// holder finds the process that has a record's key. It may have moved to its next record's URL.
+func (seen sightings) holder(a mesh.Auditor, next mesh.Roster) sighting {
+	if slices.Contains(seen[a].keys, a.Keys.Sign) {
+		return seen[a]
+	}
+	for i := range next {
+		if b := &next[i]; succeeds(b, &a) && slices.Contains(seen[*b].keys, a.Keys.Sign) {
+			return seen[*b]
+		}
+	}
+	return seen[a]
+}
+
+// requireHistory rules out the seats that are still fetching old verdicts, if
+// auditors are leaving and no more than f that have those verdicts stay.
+func (m *muster) requireHistory(old mesh.Roster) {
+	leaving, keepers := false, 0
+	for _, was := range old {
+		i := slices.IndexFunc(m.roster, func(a mesh.Auditor) bool { return a.URL == was.URL || a.Keys.Sign == was.Keys.Sign })
+		if leaving = leaving || i < 0; i >= 0 && m.ready[m.roster[i]].hasHistory {
+			keepers++
+		}
+	}
+	if !leaving || keepers > m.roster.Faulty() {
+		return
+	}
+	m.exclude(func(_ mesh.Auditor, s sighting) error {
+		if !s.hasHistory {
+			return errors.New("is fetching history")
+		}
+		return nil
+	})
+}
+
+// lastEpochHoldUp checks that the old roster can sign its last epoch although some of
+// its keys are not at their seats' newest addresses. Programs that dial only those
+// lose such seats, so it takes a quorum without the seats, or one without the programs.
+func (m *muster) lastEpochHoldUp(after *muster) error {
+	stranded, inPlace := false, 0
+	for _, was := range m.roster {
+		if _, ready := m.ready[was]; !ready {
+			continue
+		}
+		if slices.ContainsFunc(after.roster, func(a mesh.Auditor) bool {
+			follows := a.ID == was.ID || a.Keys.Sign == was.Keys.Sign
+			return follows && a.Peer != was.Peer && (a.Keys.Sign != was.Keys.Sign || after.unready[a] != nil)
+		}) {
+			stranded = true
+		} else {
+			inPlace++
+		}
+	}
+	if !stranded || inPlace >= m.roster.Quorum() {
+		return nil
+	}
+	m.exclude(func(_ mesh.Auditor, s sighting) error {
+		if !s.followsMoves {
+			return errors.New("must upgrade before so many can move")
+		}
+		return nil
+	})
+	if m.spare() < 0 {
+		return m.shortOf(m.roster.Quorum(), "the present")
+	}
+	return nil
+}
