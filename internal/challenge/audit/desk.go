@@ -101,7 +101,7 @@ type Desk struct {
 	now, before *term
 	slot        mesh.Slot // the latest opened
 	final       mesh.Epoch
-	readable    []mesh.CatalogRef
+	verdict     verdict.Header                // the latest
 	signed      map[batch.Origin]*batch.Batch // own, of epochs that are not final
 	unheard     map[batch.Origin]bool         // of those, signed here and not yet stored
 	receipted   map[batch.Origin]mesh.Hash    // own batches that a quorum acknowledged, by their IDs
@@ -125,8 +125,8 @@ func NewDesk(setup Setup) *Desk {
 	d := &Desk{
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: agenda.New(setup.Genesis.ID(), setup.Vouchers),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
-		readable: []mesh.CatalogRef{setup.Genesis.Catalog},
-		idle:     map[mesh.AuditorID]bool{},
+		verdict: verdict.Origin(setup.Genesis).Header,
+		idle:    map[mesh.AuditorID]bool{},
 	}
 	d.exams = exam.New(exam.Setup{
 		Schedule: setup.Genesis.Schedule, Agenda: d.agenda, Tips: setup.Tips, LeastReads: setup.LeastReads,
@@ -142,7 +142,7 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 	if h.Epoch <= d.final {
 		return
 	}
-	d.final, d.readable = h.Epoch, h.Readable
+	d.final, d.verdict = h.Epoch, *h
 	d.Records.Learn(h.Epoch, state.Paid.Has)
 	d.learnLosses(h.Epoch, h.After.Catalog, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
@@ -259,7 +259,9 @@ func (d *Desk) Hear(b *batch.Batch) {
 // take acts on a batch. Its term is nil if this desk did not plan its epoch.
 func (d *Desk) take(t *term, b *batch.Batch) {
 	under := cmp.Or(t, d.now)
-	d.agenda.Hear(under.plan, under.Charter.Roster, b)
+	if b.Catalog == under.Catalog.Ref().Seq || !d.void(b) {
+		d.agenda.Hear(under.plan, under.Charter.Roster, b)
+	}
 	if len(b.Claims) > 0 {
 		d.exams.Heard()
 	}
@@ -271,6 +273,23 @@ func (d *Desk) take(t *term, b *batch.Batch) {
 		d.sampleJobs(t, b)
 		d.spotCheck(t, b)
 	}
+}
+
+// void reports whether b names a catalog version that its epoch's verdict is sure not to read.
+func (d *Desk) void(b *batch.Batch) bool {
+	h := &d.verdict
+	switch b.Catalog {
+	case h.Next.Catalog.Seq:
+		return false
+	case h.After.Catalog.Seq:
+		return b.Epoch < h.Epoch+adoptionLag
+	}
+	return !d.readable(b.Catalog) && (b.Catalog < h.After.Catalog.Seq || b.Epoch <= h.Epoch+adoptionLag)
+}
+
+// readable reports whether the latest verdict reads batches that name a catalog version.
+func (d *Desk) readable(seq uint64) bool {
+	return slices.ContainsFunc(d.verdict.Readable, func(r mesh.CatalogRef) bool { return r.Seq == seq })
 }
 
 func (d *Desk) hearEarly() {
@@ -304,8 +323,7 @@ func (d *Desk) planOf(t *term, b *batch.Batch) *challenge.Plan {
 		return t.plan
 	}
 	plan, tried := t.others[b.Catalog]
-	readable := slices.ContainsFunc(d.readable, func(r mesh.CatalogRef) bool { return r.Seq == b.Catalog })
-	if !tried && (readable || b.Author == t.self) {
+	if !tried && (d.readable(b.Catalog) || b.Author == t.self) {
 		view, err := d.View(b.Epoch, b.Catalog)
 		if err == nil {
 			plan, err = challenge.NewPlan(view.Catalog, b.Epoch)

@@ -48,7 +48,7 @@ func firstChunk(p mesh.ProviderID, item catalog.Item) batch.Target {
 // version in which a second holds the items too.
 func withNewcomer(t *testing.T) (m *catalogtest.Mesh, later *catalog.Version, items []catalog.Item) {
 	items = catalogtest.Items(40, 1, 1)
-	m = catalogtest.New(t, 7, catalogtest.Providers(1), items)
+	m = catalogtest.New(t, 7, catalogtest.WithJobs(catalogtest.Providers(1)), items)
 	for i := range items {
 		items[i].Holders = []catalog.Holder{{Provider: 0}, {Provider: 1}}
 	}
@@ -162,6 +162,28 @@ func TestAProviderUnderRepairIsChallengedInFull(t *testing.T) {
 		d := repaired(t, kept, 30)
 		if _, asked := playSlot(t, d, 3, 0, passing); asked != d.now.plan.Runs() || asked == 0 {
 			t.Errorf("%d copies kept: %d of %d runs were asked", kept, asked, d.now.plan.Runs())
+		}
+	}
+}
+
+func TestABatchThatNoVerdictWillReadStopsNoDraw(t *testing.T) {
+	m, later, items := withNewcomer(t)
+	planned, adopted := m.Version.Ref().Seq, later.Ref().Seq
+	table := verdict.Origin(m.Genesis)
+	table.Epoch, table.After.Catalog = 1, later.Ref()
+	for _, tc := range []struct {
+		epoch   mesh.Epoch
+		catalog uint64
+		read    bool
+	}{{2, planned, true}, {2, adopted, false}, {3, adopted, true}, {3, adopted + 1, false}, {4, adopted + 1, true}, {4, 0, false}} {
+		d := NewDesk(setup(m, 0))
+		d.Learn(table, new(docket.State))
+		admission := batch.Admission{Epoch: tc.epoch, Items: []mesh.ItemID{items[0].ID}}
+		admission.Sign(catalogtest.ProviderKey(0), m.Genesis.ID())
+		h := batch.Header{Version: batch.V2, Epoch: tc.epoch, Author: 6, Catalog: tc.catalog}
+		d.Hear(batch.Sign(m.Auditors[6], m.Genesis.ID(), h, batch.Body{Admissions: batch.NewAdmissionList(admission)}))
+		if must(d.Open(tc.epoch, 1)); d.agenda.Lost(firstChunk(0, items[0])) != tc.read {
+			t.Errorf("%+v: the admission was taken the other way", tc)
 		}
 	}
 }

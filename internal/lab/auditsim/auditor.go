@@ -66,8 +66,12 @@ func (w *world) pickAuditors() {
 		w.auditors = append(w.auditors, a)
 		w.at(-2*answerTime, a.start)
 	}
-	if w.chance(0.7) {
+	if w.chance(0.7) || w.Forges {
 		w.pickLiars(n)
+	}
+	if w.Forges {
+		w.forgery = forgery(w.rand.IntN(int(forgeries)))
+		w.trace("forgery %d", w.forgery)
 	}
 }
 
@@ -147,6 +151,9 @@ func (a *auditor) step(m *audit.Machine) {
 		a.begin(r)
 	}
 	for _, b := range effects.Batches {
+		if w.Forges && w.liars.has(a.id) {
+			b = w.forge(a, b)
+		}
 		w.publish(a, b)
 	}
 	pause := effects.Wake.Sub(a.clock())

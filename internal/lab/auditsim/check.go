@@ -37,6 +37,9 @@ func (a *auditor) countInquiry(epoch mesh.Epoch, slot mesh.Slot, auditors int) {
 
 // witness notes a provider that an honest auditor has met a failure from while its link held.
 func (w *world) witness(r audit.Read, made read, outcome mesh.Outcome) {
+	if p := &w.providers[r.Provider]; outcome == mesh.BadData && r.Kind.Challenge() && p.metIn == 0 {
+		p.metIn, _, _ = w.schedule.At(w.wall(w.now))
+	}
 	if outcome == mesh.BadData || outcome == mesh.NoAnswer && !made.unlinked {
 		w.blemished |= one(r.Provider)
 	}
@@ -111,6 +114,7 @@ func (w *world) check(f *final, roster mesh.Roster, batches []*batch.Batch) {
 			w.fail("promise 6: verdict %d marks an intact copy of provider %d lost", f.Epoch, row.Provider)
 		}
 	}
+	w.checkLosses(f)
 	auditors, err := f.AuditorRows()
 	if err != nil {
 		w.fail("scoring: %w", err)

@@ -19,6 +19,7 @@ type provider struct {
 	shuns    set     // auditors that it never answers
 	lost     mesh.ItemID
 	onLost   mesh.Outcome
+	metIn    mesh.Epoch // in which an honest challenge first met bad data for that copy
 }
 
 func (p *provider) good() bool { return p.from == p.to }

@@ -32,6 +32,8 @@ type Options struct {
 	// Punctual has auditors step just when they ask to, as one seed in eight does
 	// anyway. The others step at most once in leastStep, and run several times as fast.
 	Punctual bool
+	// Forges has liars in every run, whose batches are void, forked or full of numbers out of range.
+	Forges bool
 	// Trace, if not nil, is told what the seed picked, and each verdict.
 	Trace io.Writer
 }
@@ -64,6 +66,7 @@ type world struct {
 	auditors  []*auditor // by ID, whether seated or not
 	liars     set
 	plot      plot
+	forgery   forgery
 	net       network
 
 	reports   []*report  // of epochs that have no verdict yet

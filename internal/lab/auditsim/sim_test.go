@@ -18,8 +18,14 @@ var (
 	failures = flag.Int64("failures", 10, "stop after this many seeds have failed")
 )
 
-func TestPromisesHoldOnEverySeed(t *testing.T) {
-	archives, options := &Archives{Dir: t.TempDir()}, Options{Auditors: *auditors}
+func TestPromisesHoldOnEverySeed(t *testing.T) { runSeeds(t, Options{Auditors: *auditors}) }
+
+func TestPromisesHoldAgainstForgedBatches(t *testing.T) {
+	runSeeds(t, Options{Auditors: *auditors, Forges: true})
+}
+
+func runSeeds(t *testing.T, options Options) {
+	archives := &Archives{Dir: t.TempDir()}
 	if *steps {
 		options.Trace = os.Stdout
 	}

@@ -96,7 +96,8 @@ func (w *world) decide() bool {
 	}
 	var batches []*batch.Batch
 	w.reports = slices.DeleteFunc(w.reports, func(r *report) bool {
-		if r.Epoch == epoch && seats(roster).has(r.Author) && (r.sealers&quorum != 0 || r.receipted) {
+		void := w.Forges && w.forgery == forked && w.liars.has(r.Author)
+		if r.Epoch == epoch && !void && seats(roster).has(r.Author) && (r.sealers&quorum != 0 || r.receipted) {
 			batches = append(batches, r.Batch)
 		}
 		return r.Epoch == epoch

@@ -55,13 +55,14 @@ type Agenda struct {
 	// deterministic, so no provider can trick an honest auditor into that.
 	slanderers map[mesh.AuditorID]mesh.Epoch
 	suspicions map[subject]*suspicion
-	// claimed has, for each copy, the oldest live claim by an accuser in good
+	// claimed has, for each copy, the oldest reliable claim by an accuser in good
 	// standing. Only that one is rechecked, or the votes would be split. backlog
 	// counts those of loss that are undecided, and pending those of any kind. All are as of the slot's start, plus
 	// what has been heard since.
 	claimed          map[subject]*entry
 	backlog, pending map[mesh.ProviderID]int
 	handed           handed
+	lapses           lapses
 	losses
 }
 
@@ -72,7 +73,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
 		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{},
-		claimed: map[subject]*entry{}, handed: newHanded(), losses: newLosses(),
+		claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
 	}
 }
 
@@ -148,8 +149,9 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 	if epoch <= a.settled {
 		return
 	}
-	before := a.state
+	before, follows := a.state, epoch == a.settled+1
 	a.settled, a.state = epoch, state
+	a.noteLapses(before, follows, owed)
 	carried := make([]*entry, len(state.Filings))
 	for i, f := range state.Filings {
 		e := a.filed[f.Origin]
@@ -168,6 +170,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 		a.insert(e)
 	}
 	a.learnLosses(before, owed)
+	a.reopenLapsed()
 	a.recount(epoch + 1)
 }
 
@@ -198,6 +201,9 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 		return
 	}
 	for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
+		if !a.reliable(e.claim(i)) {
+			continue
+		}
 		c := &e.Claims[i]
 		undecided := e.stands>>i&1 == 0
 		if undecided && e.confirmed>>i&1 != 0 && a.tick-e.reached[i] > stalledSlots+2*a.silentSlots {
@@ -248,7 +254,7 @@ func (a *Agenda) moot(c *batch.Claim, epoch mesh.Epoch) bool {
 	case batch.Lost:
 		return a.Lost(batch.Target{Provider: c.Provider, Item: c.Item})
 	}
-	return !a.Restorable(c.Provider, c.Item)
+	return !a.Restorable(c.Provider, c.Item) || !restores(a.state, c)
 }
 
 // mistakes counts an accuser's claims that came to nothing.
@@ -299,10 +305,10 @@ func (a *Agenda) honestMistakes(epoch mesh.Epoch) int {
 	return 0
 }
 
-// doubts reports whether an accuser has lately made too many mistakes.
+// doubts reports whether an accuser has lately made too many mistakes, or a claim that its verdict lacked.
 func (a *Agenda) doubts(accuser mesh.AuditorID, epoch mesh.Epoch) bool {
 	m := a.wrong[accuser]
-	return m.lately(epoch) && (m.most == math.MaxInt || m.most-mistakesForgiven > a.excused)
+	return a.lapses.accusers[accuser] != 0 || m.lately(epoch) && (m.most == math.MaxInt || m.most-mistakesForgiven > a.excused)
 }
 
 // Doubted reports whether c's accuser has lately made too many mistakes.

@@ -310,25 +310,6 @@ func TestRechecksEndOnlyOnceLiarsCannotHaveDecided(t *testing.T) {
 	}
 }
 
-func TestAnAdmissionThatTheVerdictLacksIsNotAnticipatedAgain(t *testing.T) {
-	for _, withheld := range []bool{false, true} {
-		c := newCourt(t)
-		a := c.agenda()
-		if c.hear(a, c.admit(9, c.items[0])); !a.Lost(c.target(0)) {
-			t.Fatal("an admitted copy is still drawn")
-		}
-		if withheld {
-			c.batches = nil
-		}
-		c.settle()
-		a.Learn(1, c.state, allOwed)
-		c.hear(a, c.admit(9, c.items[testProviders]))
-		if a.Lost(c.target(0)) == withheld || a.Lost(c.target(testProviders)) == withheld {
-			t.Errorf("withheld %v: %d copies count as lost", withheld, a.Losses(0))
-		}
-	}
-}
-
 func rosterOf(auditors int) (roster mesh.Roster) {
 	for id := range mesh.AuditorID(auditors) {
 		roster = append(roster, mesh.Auditor{ID: id})

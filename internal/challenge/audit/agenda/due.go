@@ -184,14 +184,15 @@ func (a *Agenda) Charge(c Case, reads int) {
 
 // inWave reports whether it is this auditor's turn to recheck claim i. Each wave is
 // drawn afresh, so one that liars or busy auditors leave short is made up by others.
-// The draw is the same for all of a filing's claims, which share a tag.
+// The draw is the same for all of a filing's claims, which share a tag. The votes
+// heard on a lapsed subject say nothing of how many are missing, so all recheck it.
 func (a *Agenda) inWave(at Occasion, e *entry, i int) bool {
 	if e.reached[i] == 0 {
 		e.reached[i] = a.tick
 	}
 	first := e.Claims[i].Kind == batch.Lost && a.Losses(e.Claims[i].Provider) == 0
 	last := at.slotsLeft() < lastSlots && (first || at.SilentSlots == 0)
-	if last && (first || e.shaky>>i&1 != 0 || a.pending[e.Claims[i].Provider] <= 1) {
+	if a.lapsed(subjectOf(&e.Claims[i])) || last && (first || e.shaky>>i&1 != 0 || a.pending[e.Claims[i].Provider] <= 1) {
 		return true
 	}
 	// Where slots are short, hurrying would have the whole roster begin before the

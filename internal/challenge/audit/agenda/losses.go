@@ -1,16 +1,13 @@
 package agenda
 
 import (
+	"cmp"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// waryEpochs is how long a provider's losses are not anticipated, after a verdict
-// has lacked one that was. Liars could otherwise keep a copy from being drawn,
-// by showing auditors an admission that they then keep out of the input set.
-const waryEpochs = 24
 
 // releaseEpochs is how long after a verdict adopts a release the copy may still be drawn.
 const releaseEpochs = 3
@@ -20,19 +17,23 @@ type copyID struct {
 	item     mesh.ItemID
 }
 
+func (c copyID) loss() subject { return subject{batch.Lost, c.provider, c.item} }
+
 // losses is the copies known to be lost: those in the latest verdict, and those
 // that the batches heard since will put in the next. A verdict drops a loss once
 // the copy is released, so those are remembered until no plan can have them.
 type losses struct {
 	count     map[mesh.ProviderID]int
 	remaining map[mesh.ProviderID]remainder
-	expected  map[copyID]mesh.Epoch // in which each was admitted or confirmed
+	expected  map[copyID]expectation
 	released  map[copyID]mesh.Epoch // by the verdict of that epoch
-	wary      map[mesh.ProviderID]mesh.Epoch
 }
 
+// expectation is the first and the last epoch in which a copy was heard to be admitted or confirmed lost.
+type expectation struct{ first, last mesh.Epoch }
+
 func newLosses() losses {
-	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]remainder{}, map[copyID]mesh.Epoch{}, map[copyID]mesh.Epoch{}, map[mesh.ProviderID]mesh.Epoch{}}
+	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]remainder{}, map[copyID]expectation{}, map[copyID]mesh.Epoch{}}
 }
 
 // Lost reports whether a copy is known to be lost.
@@ -41,7 +42,7 @@ func (a *Agenda) Lost(t batch.Target) bool {
 		return false
 	}
 	c := copyID{t.Provider, t.Item}
-	return a.expected[c] != 0 || a.released[c] != 0 || a.state.Loss(t.Provider, t.Item) != nil
+	return a.expected[c].first != 0 || a.released[c] != 0 || a.state.Loss(t.Provider, t.Item) != nil
 }
 
 // Losses returns how many of a provider's copies are known to be lost.
@@ -81,13 +82,14 @@ func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
 // Restorable reports whether the latest verdict lists a copy as lost, and the
 // next need not.
 func (a *Agenda) Restorable(p mesh.ProviderID, item mesh.ItemID) bool {
-	return a.expected[copyID{p, item}] == 0 && a.state.Loss(p, item) != nil
+	return a.expected[copyID{p, item}].first == 0 && a.state.Loss(p, item) != nil
 }
 
 // Admitted reports whether the batches heard already say all that an admission does.
+// They do not while an earlier epoch's word on one of its copies awaits its verdict.
 func (a *Agenda) Admitted(admission *batch.Admission) bool {
 	for _, item := range admission.Items {
-		if a.expected[copyID{admission.Provider, item}] != admission.Epoch {
+		if a.expected[copyID{admission.Provider, item}].first != admission.Epoch {
 			return false
 		}
 	}
@@ -107,13 +109,14 @@ func (a *Agenda) noteStanding(c *batch.Claim, epoch mesh.Epoch) {
 }
 
 func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
-	if epoch < a.wary[c.provider] {
+	if a.lapsed(c.loss()) {
 		return
 	}
-	if a.expected[c] == 0 && a.state.Loss(c.provider, c.item) == nil {
+	heard, known := a.expected[c]
+	if !known && a.released[c] == 0 && a.state.Loss(c.provider, c.item) == nil {
 		a.losses.count[c.provider]++
 	}
-	a.expected[c] = max(a.expected[c], epoch)
+	a.expected[c] = expectation{min(cmp.Or(heard.first, epoch), epoch), max(heard.last, epoch)}
 }
 
 // learnLosses brings the losses up to date with a verdict that replaces the one before.
@@ -137,16 +140,20 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 			a.losses.count[row.Provider]++
 		}
 	}
-	for c, epoch := range a.expected {
-		if epoch <= a.settled {
-			delete(a.expected, c)
+	for c, heard := range a.expected {
+		listed := a.state.Loss(c.provider, c.item) != nil
+		if heard.first <= a.settled && !listed && owed(batch.Target{Provider: c.provider, Item: c.item}) {
+			a.lapses.subjects[c.loss()] = a.settled
 		}
-		switch {
-		case a.state.Loss(c.provider, c.item) != nil:
-		case epoch > a.settled:
+		if heard.last <= a.settled || a.lapsed(c.loss()) {
+			delete(a.expected, c)
+			continue
+		}
+		if heard.first <= a.settled {
+			a.expected[c] = expectation{heard.last, heard.last}
+		}
+		if !listed && a.released[c] == 0 {
 			a.losses.count[c.provider]++
-		case epoch == a.settled && owed(batch.Target{Provider: c.provider, Item: c.item}):
-			a.wary[c.provider] = epoch + waryEpochs
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 	for _, s := range queue {
 		c := &s.claim
 		quota, isJob := subject{kind: c.Kind, provider: c.Provider}, c.Kind == batch.WrongJob
-		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.claimed[subjectOf(c)] != nil && a.Losses(c.Provider) > 0) ||
+		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.queued(s)) ||
 			s.echoes == 2 && s.found+1 > a.settled || c.Kind == batch.Lost && a.Losses(c.Provider) > 0 && a.Swamped(at.Plan, c.Provider)
 		if first := a.Losses(c.Provider)+a.Backlog(c.Provider) == 0; c.Kind == batch.Lost && !first && len(ready) >= room {
 			waits = true
@@ -98,6 +98,13 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 		delete(a.suspicions, subjectOf(&s.claim))
 	}
 	return claims
+}
+
+// queued reports whether another's claim on s waits its turn among a provider's other losses.
+// Claims made after the suspicion's own epoch hold it back only until that epoch's verdict.
+func (a *Agenda) queued(s *suspicion) bool {
+	first := a.claimed[subjectOf(&s.claim)]
+	return first != nil && s.claim.Kind != batch.WrongJob && a.Losses(s.claim.Provider) > 0 && (first.Epoch <= s.found || a.settled < s.found)
 }
 
 // roomToClaim returns how many more claims the auditor's share of the rechecks can
@@ -160,7 +167,7 @@ func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.Pro
 			continue
 		}
 		for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
-			if s := a.suspicions[subjectOf(&e.Claims[i])]; s != nil {
+			if s := a.suspicions[subjectOf(&e.Claims[i])]; s != nil && (e.Author == self || a.reliable(e.claim(i))) {
 				s.echoes = max(s.echoes, 1+int(e.confirmed>>i&1))
 			}
 		}

@@ -92,8 +92,10 @@ type tally struct {
 	stands, falls uint32 // claims that the votes so far decide
 	// shaky has the claims of loss that stand although some refute them. Those who have
 	// not voted could still bring such a claim down.
-	shaky   uint32
-	*counts // nil until the first vote, and once no vote can change anything
+	shaky uint32
+	// decidedAfter is how many epochs after its own the votes that decided each claim were cast.
+	decidedAfter [batch.MaxClaims]uint8
+	*counts      // nil until the first vote, and once no vote can change anything
 }
 
 type counts struct {
@@ -113,6 +115,17 @@ func (e *entry) votesOn(i int, at Occasion) (yes, no int) {
 	return yes, no
 }
 
+// decidedBy reports whether the votes heard in epochs up to last decided claim i.
+func (e *entry) decidedBy(i int, last mesh.Epoch) bool {
+	return (e.stands|e.falls)>>i&1 != 0 && e.Epoch+mesh.Epoch(e.decidedAfter[i]) <= last
+}
+
+// refutations returns the most that claim i has had in one of the last two epochs with votes.
+func (e *entry) refutations(i int) int {
+	_, no := e.votesOn(i, Occasion{})
+	return no
+}
+
 // recastSlots is by when an epoch's votes on the claims that it takes over are heard.
 const recastSlots = 3
 
@@ -128,7 +141,7 @@ func (e *entry) votable() uint32 { return e.undecided() | e.Open&e.stands&e.loss
 
 // count adds votes from a batch by the auditor in a seat.
 func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors int) {
-	if by.Epoch < e.tally.epoch || e.votable() == 0 {
+	if by.Epoch < max(e.Epoch, e.tally.epoch) || e.votable() == 0 {
 		return
 	}
 	if by.Epoch > e.tally.epoch || e.counts == nil {
@@ -157,9 +170,15 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 	}
 }
 
-// decide notes what the votes heard in an epoch make of claim i.
+// decide notes what the votes heard in an epoch make of claim i. On a lapsed subject only a verdict decides.
 func (a *Agenda) decide(e *entry, i int, epoch mesh.Epoch, auditors int) {
 	c, bit, yes, no := &e.Claims[i], uint32(1)<<i, int(e.confirmers[i]), int(e.refuters[i])
+	if a.lapsed(subjectOf(c)) {
+		return
+	}
+	if (e.stands|e.falls)&bit == 0 {
+		e.decidedAfter[i] = uint8(min(epoch-e.Epoch, docket.Lifetime))
+	}
 	if docket.Falls(c.Kind, yes, no, auditors) {
 		if e.stands, e.falls = e.stands&^bit, e.falls|bit; e.refuted&bit == 0 {
 			a.noteMistake(e, c)
