@@ -69,10 +69,6 @@ func (w *world) pickAuditors() {
 	if w.chance(0.7) || w.Forges {
 		w.pickLiars(n)
 	}
-	if w.Forges {
-		w.forgery = forgery(w.rand.IntN(int(forgeries)))
-		w.trace("forgery %d", w.forgery)
-	}
 }
 
 func (a *auditor) clock() time.Time { return a.w.wall(a.w.now + a.offset) }

@@ -20,6 +20,13 @@ const (
 	forgeries
 )
 
+// pickForgery also has the first provider lose a copy, for the liars to hide.
+func (w *world) pickForgery() {
+	w.forgery, w.faultless, w.plot.withholds = forgery(w.rand.IntN(int(forgeries))), w.chance(0.5), false
+	w.providers[0] = provider{latency: w.providers[0].latency, to: forever, lost: w.items[0].ID, onLost: mesh.BadData}
+	w.trace("forgery %d; provider 0 has lost one from the start", w.forgery)
+}
+
 // forge signs a liar's batch anew. The first of an epoch claims every loss before an honest
 // auditor can, and the others name providers, seats and runs that do not exist.
 func (w *world) forge(a *auditor, b *batch.Batch) *batch.Batch {
@@ -54,15 +61,19 @@ func (w *world) forge(a *auditor, b *batch.Batch) *batch.Batch {
 	return batch.Sign(a.secret, w.Genesis.ID(), h, body)
 }
 
-// checkLosses checks that forgeries delay no loss by more than one verdict. One that
+// checkLosses checks that forgeries delay no loss but by one verdict for a fork. One that
 // is met late in an epoch is due in the next verdict anyway.
 func (w *world) checkLosses(f *final) {
 	if !w.Forges || len(w.net.faults) > 0 {
 		return
 	}
+	allowed := mesh.Epoch(1)
+	if w.forgery == forked {
+		allowed++
+	}
 	for id := range mesh.ProviderID(providerCount) {
 		p := &w.providers[id]
-		if p.metIn != 0 && f.Epoch >= p.metIn+2 && !slices.ContainsFunc(w.verdicts[1:], func(v *final) bool { return v.state.Loss(id, p.lost) != nil }) {
+		if p.metIn != 0 && f.Epoch >= p.metIn+allowed && !slices.ContainsFunc(w.verdicts[1:], func(v *final) bool { return v.state.Loss(id, p.lost) != nil }) {
 			w.fail("losses: verdict %d lacks the copy that provider %d refused in epoch %d", f.Epoch, id, p.metIn)
 		}
 	}

@@ -98,6 +98,9 @@ func (w *world) pickFaults() {
 	w.net.refuses = w.chance(0.3)
 	calm := w.start(epochs) - 2*w.schedule.SlotLength()
 	for range w.rand.IntN(4) {
+		if w.faultless {
+			break
+		}
 		from := w.between(0, calm-time.Second)
 		lasts := []time.Duration{w.between(time.Second/10, answerTime), w.between(answerTime, w.start(2)), w.between(w.start(2), w.start(4))}
 		w.addFault(from, min(from+lasts[w.rand.IntN(len(lasts))], calm), calm)

@@ -67,6 +67,7 @@ type world struct {
 	liars     set
 	plot      plot
 	forgery   forgery
+	faultless bool // of the network and processes
 	net       network
 
 	reports   []*report  // of epochs that have no verdict yet
@@ -90,6 +91,9 @@ func Run(archives *Archives, seed uint64, options Options) (Counts, error) {
 	w.trace("%d auditors, epochs of %v, %s", len(w.Genesis.Charter.Roster), w.schedule.EpochLength(), w.story)
 	w.pickProviders()
 	w.pickAuditors()
+	if w.Forges {
+		w.pickForgery()
+	}
 	w.pickFaults()
 	for e := mesh.Epoch(1); e <= epochs; e++ {
 		w.at(w.schedule.Cutoff(e).Sub(w.wall(0)), func() { w.seal(e) })
