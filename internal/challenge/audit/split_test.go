@@ -59,9 +59,16 @@ func TestAProviderThatLosesEverythingInASplitIsUnverifiedAndThenFails(t *testing
 
 func TestWithoutALinkAFlakyProviderStaysFailedAndARepairedOnePasses(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(seat int, t batch.Target) mesh.Outcome {
-			drops := mesh.Sum("drop", t.Item[:], fmt.Append(nil, seat, r.now().UnixMilli()))[0] < 38 // 15%
-			return outcomeIf(t.Provider == 0 && drops || t.Provider == 1 && r.now().Before(r.at(2, 0)), mesh.NoAnswer)
+		// Verdict 2 rests on the few challenges before the cut. Their drops go by their moments,
+		// which the seeds fix. When they really begin depends on the order of goroutines.
+		r.adjust = func(seat int, c *Config) {
+			c.Generate = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
+				drops := mesh.Sum("drop", fmt.Append(nil, seat, at.UnixMilli()))[0] < 38 // 15%
+				return outcomeIf(drops, mesh.NoAnswer), p == 0
+			}
+		}
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 1 && r.now().Before(r.at(2, 0)), mesh.NoAnswer)
 		}
 		r.startAll()
 		r.verdict()
