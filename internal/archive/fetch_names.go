@@ -51,6 +51,29 @@ func findSealed(v *catalog.Version) (*sealedItems, error) {
 	})
 }
 
+// findNames returns the catalog's sealed items, and what the folder knows of them.
+// An imported file that only looks like a head is not among them.
+func (a *Archive) findNames() (*sealedItems, *stored, error) {
+	s, errStored := a.loadStored()
+	found, err := findSealed(a.Version)
+	if err := cmp.Or(errStored, err); err != nil {
+		return nil, nil, err
+	}
+	unknown := map[mesh.ItemID]bool{}
+	for _, head := range found.heads {
+		if !s.knows(head.ID) {
+			unknown[head.ID] = true
+		}
+	}
+	if len(unknown) > 0 {
+		err = a.filesOf(func(id mesh.ItemID) bool { return unknown[id] }, func(f File) error {
+			found.heads = slices.DeleteFunc(found.heads, func(head catalog.Item) bool { return head.ID == f.ID })
+			return nil
+		})
+	}
+	return found, s, err
+}
+
 // keysBehind returns key, and all that the notes lead back to from it.
 func (found *sealedItems) keysBehind(key sealed.Key) []sealed.Key {
 	all := []sealed.Key{key}
@@ -67,9 +90,8 @@ func (found *sealedItems) keysBehind(key sealed.Key) []sealed.Key {
 // unmergedHeads returns the heads in the catalog that may have names that the local
 // manifest lacks. It needs neither key nor provider.
 func (a *Archive) unmergedHeads() (heads []mesh.ItemID, err error) {
-	s, errStored := a.loadStored()
-	found, errFound := findSealed(a.Version)
-	if err := cmp.Or(errStored, errFound); err != nil {
+	found, s, err := a.findNames()
+	if err != nil {
 		return nil, err
 	}
 	for _, head := range found.heads {
@@ -87,6 +109,17 @@ func (a *Archive) CatchUp(ctx context.Context, fetcher *fetch.Fetcher) error {
 	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 {
 		return err
 	}
+	err := a.fetchUnmerged(ctx, fetcher)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if unmerged, unknown := a.unmergedHeads(); unknown == nil && a.notedBeforeVersion3(unmerged) {
+		return nil
+	}
+	return fmt.Errorf("%w: the mesh has names that it may lack: %w", ErrStale, err)
+}
+
+func (a *Archive) fetchUnmerged(ctx context.Context, fetcher *fetch.Fetcher) error {
 	lock, err := a.lockManifest()
 	if err != nil {
 		return err
@@ -95,21 +128,17 @@ func (a *Archive) CatchUp(ctx context.Context, fetcher *fetch.Fetcher) error {
 	if err := a.load(); err != nil { // another command may have stored names since the folder was read
 		return err
 	}
-	unmerged, err := a.unmergedHeads()
-	if len(unmerged) == 0 {
+	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 {
 		return err
 	}
 	if err := a.loadKey(); err != nil {
-		if a.notedBeforeVersion3(unmerged) {
-			return nil
-		}
-		return fmt.Errorf("%w: the mesh has names that it may lack, and they need the key: %w", ErrStale, err)
+		return err
 	}
 	found, _, err := a.mergeNames(ctx, fetcher)
-	if err == nil && len(found.unread) > 0 {
-		err = fmt.Errorf("%w: %w", ErrStale, unreadError(found.unread...))
+	if err != nil {
+		return err
 	}
-	return err
+	return unreadError(found.unread...)
 }
 
 // loadAnyKey is loadKey for reading names. A retired key reads those that it sealed.
@@ -124,9 +153,8 @@ func (a *Archive) loadAnyKey() (err error) {
 // include yet, and notes that it has. The caller holds the manifest's lock.
 func (a *Archive) mergeNames(ctx context.Context, fetcher *fetch.Fetcher) (*sealedItems, *stored, error) {
 	r, errReader := a.newReader(fetcher, nil)
-	found, errFound := findSealed(a.Version)
-	s, errStored := a.loadStored()
-	if err := cmp.Or(errReader, errFound, errStored); err != nil {
+	found, s, errFound := a.findNames()
+	if err := cmp.Or(errReader, errFound); err != nil {
 		return nil, nil, err
 	}
 	ours := found.keysBehind(sealed.KeyOf(a.secret))

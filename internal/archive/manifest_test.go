@@ -284,6 +284,25 @@ func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
 	}
 }
 
+func TestWithoutTheKeyACopiedFolderIsKnownToBeCurrentOrNot(t *testing.T) {
+	f := newFixture(t, 2)
+	f.importFiles(1)
+	f.place()
+	backup := f.keep(ManifestFile)
+	f.importFiles(2)
+	f.place()
+	head, _ := f.storedNames()
+	keyless := must(Open(f.dir, f.Path("absent.key")))
+	f.keep(ManifestFile, storedFile)()
+	check(t, keyless.CatchUp(t.Context(), f.how.Fetcher))
+	backup()
+	if err := keyless.CatchUp(t.Context(), f.how.Fetcher); !errors.Is(err, ErrStale) {
+		t.Errorf("with an old manifest: %v", err)
+	}
+	check(t, os.WriteFile(f.Path(storedFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":"1-2-3"}`, head), 0o600))
+	check(t, keyless.CatchUp(t.Context(), f.how.Fetcher))
+}
+
 func TestAStoredManifestOfVersion1OpensWhole(t *testing.T) {
 	f := newFixture(t, 2)
 	f.storeAsItIs(fmt.Appendf(nil, "{\"manifest_version\":1}\n{\"path\":%q,\"id\":\"%s\",\"size\":3,\"modified\":5}\n", f.path("a"), mesh.ItemID{1}))

@@ -10,11 +10,11 @@ import (
 
 // CheckCurrent asks the auditors whether they hold changes that the folder lacks, for
 // work that goes on without them. It returns ErrStale if they do. Otherwise it reports
-// whether any auditor answered, or there is none to ask.
+// whether a quorum confirmed it, or there is no mesh yet.
 //
 // With anyRival, one auditor that holds a rival to the folder's changes is enough.
 // That suits a mesh of which few are left.
-func (a *Archive) CheckCurrent(ctx context.Context, anyRival bool) (answered bool, err error) {
+func (a *Archive) CheckCurrent(ctx context.Context, anyRival bool) (confirmed bool, err error) {
 	if a.Genesis == nil {
 		return true, nil
 	}
@@ -23,9 +23,9 @@ func (a *Archive) CheckCurrent(ctx context.Context, anyRival bool) (answered boo
 		return false, err
 	}
 	for i, err := range s.errs {
-		if answered = answered || err == nil; anyRival && errors.Is(err, catalog.ErrConflict) {
+		if anyRival && errors.Is(err, catalog.ErrConflict) {
 			return false, fmt.Errorf("%w: auditor %q: %w; unless a thief signed it, 'auditmesh archive recover' brings the folder up to date", ErrStale, s.targets[i].Name, err)
 		}
 	}
-	return answered, ctx.Err()
+	return s.quorum(s.rosters[0]), ctx.Err()
 }

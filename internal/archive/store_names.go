@@ -79,9 +79,8 @@ type NamesKept struct {
 // KeepsNames reports whether the mesh has a manifest of this archive, which each
 // later edit should then bring up to date.
 func (a *Archive) KeepsNames() (bool, error) {
-	s, errStored := a.loadStored()
-	found, errFound := findSealed(a.Version)
-	if err := cmp.Or(errStored, errFound); err != nil {
+	found, s, err := a.findNames()
+	if err != nil {
 		return false, err
 	}
 	return a.copiesOfNames(found, s) > 0, nil

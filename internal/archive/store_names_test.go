@@ -164,6 +164,15 @@ func TestTheNamesNeverGetFewerCopiesThanTheyHad(t *testing.T) {
 	f.wantCopies(3, append(parts, head)...)
 }
 
+func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
+	f := newFixture(t, 2)
+	f.write("lookalike", sealed.Key{}.SealHead(nil))
+	f.place()
+	f.setDown(true, 0, 1)
+	check(t, f.CatchUp(t.Context(), f.how.Fetcher))
+	must(f.Drop(f.path("lookalike")))
+}
+
 func TestAFolderLearnsThatItIsOutOfDate(t *testing.T) {
 	f := newFounded(t)
 	must(f.Submit(t.Context()))

@@ -50,11 +50,11 @@ func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept archive
 	return kept
 }
 
-// checkCurrent is Archive.CheckCurrent, which says so if no auditor can be asked.
+// checkCurrent is Archive.CheckCurrent, which says so if too few auditors answer.
 func checkCurrent(cmd *cobra.Command, a *archive.Archive, anyRival bool) error {
-	answered, err := a.CheckCurrent(cmd.Context(), anyRival)
-	if err == nil && !answered {
-		cmd.PrintErrln("warning: no auditor answers, so the archive's folder is taken to be up to date")
+	confirmed, err := a.CheckCurrent(cmd.Context(), anyRival)
+	if err == nil && !confirmed {
+		cmd.PrintErrln("warning: too few auditors answered to be sure that the archive's folder is up to date")
 	}
 	return err
 }

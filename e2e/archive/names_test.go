@@ -1,0 +1,37 @@
+//go:build e2e
+
+package archive
+
+import (
+	"os"
+	"testing"
+)
+
+func TestImportAndDropKeepTheStoredNamesAndABackupIsNotTakenForCurrent(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.untilEveryItemHasTwoPassingCopies()
+	s.check(os.CopyFS(s.path("backup"), os.DirFS(s.path("archive"))))
+	wantRecovered := func(folder string) {
+		t.Helper()
+		s.run("archive", "recover", "--archive", folder, "--genesis", "archive/genesis.json", "--archive-secret", "archive/archive.key")
+		if got, want := s.run("archive", "files", "--all", "--archive", folder), s.run("archive", "files", "--all"); got != want {
+			t.Errorf("%s has\n%s\nwant\n%s", folder, got, want)
+		}
+	}
+
+	// Neither command changes which items there are.
+	s.check(os.Rename(s.path("files", "0"), s.path("files", "renamed")))
+	s.run("archive", "import", "files")
+	wantRecovered("after-import")
+	s.run("archive", "drop", "files/0")
+	wantRecovered("after-drop")
+
+	s.refused("out of date", "restore", "--archive", "backup", "files", "out")
+	s.refused("out of date", "archive", "found", "--archive", "backup", "--name", "e2e", "--anew", "--test")
+	s.run("restore", "--archive", "backup", "--stale", "files", "old")
+	must(os.Stat(s.path("old", "0")))
+	wantRecovered("backup")
+	s.run("restore", "--archive", "backup", "files", "out")
+	must(os.Stat(s.path("out", "renamed")))
+}

@@ -1,0 +1,13 @@
+# `recover` lacked names imported since the last `place`, and had those dropped since
+
+**Found by** the project's own notes.
+
+**How it showed.** A second name was imported and another was dropped, both with exit 0. The folder was lost, and `recover` gave the names as before both.
+
+**Cause.** Only `place` stored the names.
+
+**Fix.** Once the mesh has a manifest, `import` and `drop` store the new one. They take `--allow` for it. If no provider can be reached the edit stands and they warn, since a key may be kept offline. Until the next `place`, those names are then in the folder alone.
+
+**Cost.** Both commands seal and read back the manifest, and sign one more change. A recovered folder may name files that were imported and never placed.
+
+**Tests.** `TestImportAndDropKeepTheStoredNamesAndABackupIsNotTakenForCurrent`.
