@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -75,5 +76,18 @@ func TestVerifyDeletesNothingFromAFolderThatAMirrorFilledLater(t *testing.T) {
 	before := files()
 	if verify(); !slices.Equal(files(), before) {
 		t.Errorf("%d of the mirror's %d files are left", len(files()), len(before))
+	}
+}
+
+func TestVerifyLeavesOtherProgramsTemporaryFiles(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	home := t.TempDir()
+	thesis := filepath.Join(home, "tmp", "thesis.docx")
+	must(0, durable.WriteFile(thesis, nil))
+	must(0, os.Chtimes(thesis, time.Time{}, time.Unix(1e9, 0)))
+	must(must(w.open(client.Options{CatalogDir: home}).Latest(t.Context())).Verify(t.Context()))
+	if _, err := os.Stat(thesis); err != nil {
+		t.Error(err)
 	}
 }

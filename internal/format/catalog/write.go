@@ -54,6 +54,9 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// stagingPattern names the staged files. A user's folder may have had a "tmp" of its own.
+const stagingPattern = "auditmesh-*.part"
+
 // A staging area holds the three files of a change until it is committed.
 type staging struct {
 	store               *Store
@@ -62,11 +65,14 @@ type staging struct {
 
 func (s *Store) stage() (*staging, error) {
 	dir := filepath.Join(s.dir, tempDir)
-	durable.RemoveStale(dir, "*", abandonedAfter)
+	if err := durable.MkdirAll(dir); err != nil { // cleaners of temporary files remove empty folders
+		return nil, err
+	}
+	durable.RemoveStale(dir, stagingPattern, abandonedAfter)
 	st := &staging{store: s}
 	for _, f := range []**os.File{&st.change, &st.tree, &st.index} {
 		var err error
-		if *f, err = os.CreateTemp(dir, ""); err != nil {
+		if *f, err = os.CreateTemp(dir, stagingPattern); err != nil {
 			st.discard()
 			return nil, err
 		}
