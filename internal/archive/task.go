@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -103,6 +104,10 @@ func (c *copier) upload(ctx context.Context, source *source, target mesh.Provide
 	if err != nil {
 		return err
 	}
+	basis, err := c.archive.basis()
+	if err != nil {
+		return err
+	}
 	end, err := c.pool.takeTurn(ctx, to.ID)
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
@@ -121,13 +126,24 @@ func (c *copier) upload(ctx context.Context, source *source, target mesh.Provide
 		}
 		watchdog.Reset(limit)
 	}))
-	err = c.uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
+	uploader := c.uploader
+	uploader.Basis = basis
+	err = uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
 	if errors.Is(err, fetch.ErrForbidden) {
 		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)
 	} else if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
 	return nil
+}
+
+// basis names the newest change, so that no earlier drop or release frees a copy that is uploaded now.
+func (a *Archive) basis() (upload.Basis, error) {
+	first, err := a.Store.Header(1)
+	if err != nil {
+		return upload.Basis{}, err
+	}
+	return upload.Basis{Chain: first.Ref().Root, Seq: a.Store.Head().Seq}, nil
 }
 
 // onWrite is a writer that only reports how much is written to it.

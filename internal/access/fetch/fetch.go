@@ -65,6 +65,7 @@ type Fetcher struct {
 	config Config
 	dialer *dialer
 	pool   *Pool // nil unless made by Keeping
+	fresh  bool  // see Fresh
 }
 
 // New returns a Fetcher.
@@ -78,6 +79,15 @@ func New(config Config) *Fetcher {
 func (f *Fetcher) Within(timeout time.Duration) *Fetcher {
 	other := *f
 	other.config.Timeout = timeout
+	return &other
+}
+
+// Fresh returns a Fetcher whose reads come from the provider's store, and not from a
+// cache in front of it. Each request has an address that no cache has seen, and an
+// answer that admits to an age is refused. Providers can tell such reads from others.
+func (f *Fetcher) Fresh() *Fetcher {
+	other := *f
+	other.fresh = true
 	return &other
 }
 

@@ -3,10 +3,12 @@ package fetch
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 
@@ -26,9 +28,27 @@ const leastPart = 256
 // of maintenance. It is NoAnswer: it says nothing of the provider's copy.
 var errOtherPage = errors.New("the answer is some other page")
 
+// read is get, past any cache if the Fetcher is Fresh. A daemon refuses unknown
+// parameters, but goes by the last of one that is repeated, and stock servers ignore all.
+func (s *session) read(path []byte, header string) (*http.Response, error) {
+	if !s.fetcher.fresh {
+		return s.get(path, header)
+	}
+	file, query, isSlice := bytes.Cut(path, []byte("?"))
+	path = fmt.Appendf(nil, "%s?offset=%d", file, rand.Uint64())
+	if isSlice {
+		path = fmt.Appendf(path, "&%s", query)
+	}
+	resp, err := s.get(path, header+"Cache-Control: no-cache\r\n")
+	if err == nil && cmp.Or(resp.Header.Get("Age"), "0") != "0" {
+		return nil, errors.New("a cache answered for it")
+	}
+	return resp, err
+}
+
 // readSlice reads from a daemon, which answers with a Bao slice.
 func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.Range) error {
-	resp, err := s.get(content.AppendRead(make([]byte, 0, 128), id, r), "") //nolint:bodyclose // closing would drain it; hangUp drops the socket
+	resp, err := s.read(content.AppendRead(make([]byte, 0, 128), id, r), "") //nolint:bodyclose // closing would drain it; hangUp drops the socket
 	if err != nil {
 		return err
 	}
@@ -107,7 +127,7 @@ func (f *stockFile) ask() error {
 	if f.size > 0 {                           // an empty file has no range
 		header += fmt.Sprintf("Range: bytes=%d-%d\r\n", f.at, f.end-1)
 	}
-	resp, err := f.get([]byte(f.path), header) //nolint:bodyclose // as in readSlice
+	resp, err := f.read([]byte(f.path), header) //nolint:bodyclose // as in readSlice
 	if err != nil {
 		return err
 	}

@@ -72,6 +72,7 @@ func DecodePermit(header string) (p Permit, err error) {
 type Uploader struct {
 	HTTP   *http.Client // from fetch.Fetcher.HTTPClient
 	Secret *keys.Secret // the archive's, or an authorized client's
+	Basis  Basis        // sent unless it is zero
 }
 
 // Upload sends size bytes of data to the provider with the given address and
@@ -89,6 +90,9 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	p := Permit{Expires: uint64(time.Now().Add(permitLife).Unix()), Key: u.Secret.Public().Sign}
 	p.Signature = u.Secret.Sign(p.Digest(provider, id, size))
 	put.Header.Set(Header, p.Encode())
+	if u.Basis != (Basis{}) {
+		put.Header.Set(BasisHeader, u.Basis.String())
+	}
 	if put.ContentLength = int64(size); size > 64<<10 {
 		put.Header.Set("Expect", "100-continue") // hear a refusal before sending it
 	}

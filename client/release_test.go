@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+)
+
+// released returns a world in which provider 0 need not keep data, which was
+// dropped, or small, which has moved. It also returns the change that lists both there again.
+func released(t *testing.T) (*world, []client.ItemID, catalog.Draft) {
+	w := newWorld(t)
+	data := catalog.Item{ID: content.ID(w.data), Size: uint64(len(w.data)), Holders: []catalog.Holder{{Provider: 0}}}
+	small := catalog.Item{ID: content.ID(w.small), Size: uint64(len(w.small)), Holders: []catalog.Holder{{Provider: 3}}}
+	w.Change(t, catalog.Draft{Drop: []client.ItemID{data.ID}, Items: catalog.Sorted(small)})
+	w.pass(5)
+	small.Holders = data.Holders
+	return w, []client.ItemID{small.ID, data.ID}, catalog.Draft{Items: catalog.Sorted(data, small)}
+}
+
+func TestAChangeThatNoVerdictHasYetKeepsACopy(t *testing.T) {
+	w, stored, undo := released(t)
+	v := w.latest()
+	running := must(v.Release(t.Context(), 0, stored))
+	if !slices.Equal(running.Items, stored) {
+		t.Fatalf("released are %v", running.Items)
+	}
+	charter := *w.Version.Charter()
+	charter.Params.CheatEpochs++
+	w.Change(t, catalog.Draft{Charter: &charter})
+	w.Change(t, undo)
+	for _, behind := range w.auditors[:2] { // one lies, and one was down: a quorum took the changes
+		behind.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/"+layout.Changes) {
+				http.NotFound(out, r)
+			} else {
+				w.Handler().ServeHTTP(out, r)
+			}
+		}))
+	}
+	if got := must(v.Released(t.Context(), 0, stored)); len(got) > 0 {
+		t.Errorf("released are %v", got)
+	}
+	w.skew.Store(int64(time.Minute))
+	for _, id := range stored {
+		if running.Check(t.Context(), v, id, client.Basis{}) == nil {
+			t.Errorf("a run that began before the change frees %v", id)
+		}
+	}
+}
+
+func TestNothingIsReleasedUnlessAQuorumSaysThatNoChangeIsComing(t *testing.T) {
+	w, stored, _ := released(t)
+	v := w.latest()
+	w.auditors[0].stop()
+	must(v.Released(t.Context(), 0, stored))
+	w.auditors[1].stop()
+	if got, err := v.Released(t.Context(), 0, stored); err == nil {
+		t.Errorf("released are %v", got)
+	}
+}
+
+func TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent(t *testing.T) {
+	w, stored, _ := released(t)
+	v, chain, release := w.latest(), must(w.Store.Header(1)).Ref().Root, w.Version.Ref().Seq
+	r := must(v.Release(t.Context(), 0, stored))
+	for basis, kept := range map[client.Basis]bool{
+		{}: false, {Chain: chain, Seq: release - 1}: false, {Chain: chain, Seq: release}: true, {Chain: chain, Seq: release + 9}: true,
+		{Chain: client.Hash{1}, Seq: release + 9}: false, // of the catalog from before the archive started again
+	} {
+		for _, id := range stored {
+			if err := r.Check(t.Context(), v, id, basis); (err != nil) != kept {
+				t.Errorf("uploaded after change %d, and released in %d: %v", basis.Seq, release, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// Pending follows the archive's chain beyond a version, through changes that
+// auditors hold and no verdict may have adopted. It keeps none of them, since a
+// rival may yet displace them. It is for one goroutine.
+type Pending struct {
+	seq uint64
+	// tips has the root of each change seq that was met, and the key that may sign the next.
+	tips map[mesh.Hash]keys.SignKey
+}
+
+// PendingAfter starts from a trusted version.
+func PendingAfter(v *catalog.Version) *Pending {
+	return &Pending{v.Ref().Seq, map[mesh.Hash]keys.SignKey{v.Ref().Root: v.Charter().Archive}}
+}
+
+// Read calls edited with each item that a change since the last call lists or
+// drops. It returns nil once a quorum of the auditors has said that it holds no
+// later change. Any change that a quorum had taken before has then been read, as an
+// honest auditor is in both. A lying auditor can add items, until it is found out.
+func (p *Pending) Read(ctx context.Context, auditors []Server, edited func(mesh.ItemID)) error {
+	for {
+		next, err := p.survey(ctx, auditors)
+		if err != nil || len(next) == 0 {
+			return err
+		}
+		tips := map[mesh.Hash]keys.SignKey{}
+		for h, holders := range next {
+			if tips[h.Ref().Root], err = readChange(ctx, &h, holders, edited); err != nil {
+				return err
+			}
+		}
+		p.seq, p.tips = p.seq+1, tips
+	}
+}
+
+// survey returns the next changes that the first quorum to answer holds, with their holders.
+func (p *Pending) survey(ctx context.Context, auditors []Server) (map[catalog.Header][]Server, error) {
+	type answer struct {
+		from   Server
+		header *catalog.Header
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, seq := make(chan answer, len(auditors)), p.seq+1
+	for _, s := range auditors {
+		go func() {
+			h, err := s.changeHeader(ctx, seq)
+			answers <- answer{s, h, err}
+		}()
+	}
+	next, failures, needed := map[catalog.Header][]Server{}, new(Unserved), mesh.Quorum(len(auditors))
+	for range auditors {
+		a := <-answers
+		if a.err != nil && !errors.Is(a.err, fs.ErrNotExist) {
+			failures.add(a.from, a.err)
+			continue
+		}
+		if h := a.header; h != nil && h.Seq == seq {
+			if signer, follows := p.tips[h.Prev]; follows && h.Signer == signer {
+				next[*h] = append(next[*h], a.from)
+			}
+		}
+		if needed--; needed == 0 {
+			return next, nil
+		}
+	}
+	return nil, fmt.Errorf("too few auditors say whether the archive has sent change %d: %w", seq, failures)
+}
+
+func (s Server) changeHeader(ctx context.Context, seq uint64) (*catalog.Header, error) {
+	body, err := s.Stream(ctx, layout.Change(seq))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return catalog.ReadHeader(body)
+}
+
+// readChange reads a change from the first holder that serves it whole, and returns the archive's key after it.
+func readChange(ctx context.Context, h *catalog.Header, holders []Server, edited func(mesh.ItemID)) (keys.SignKey, error) {
+	failures := new(Unserved)
+	for _, s := range holders {
+		charter, err := s.changeEdits(ctx, h, edited)
+		switch {
+		case err != nil:
+			failures.add(s, err)
+		case charter != nil:
+			return charter.Archive, nil
+		default:
+			return h.Signer, nil
+		}
+	}
+	return keys.SignKey{}, fmt.Errorf("change %d: %w", h.Seq, failures)
+}
+
+func (s Server) changeEdits(ctx context.Context, h *catalog.Header, edited func(mesh.ItemID)) (*mesh.Charter, error) {
+	body, err := s.Stream(ctx, layout.Change(h.Seq))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if _, err := catalog.ReadHeader(body); err != nil {
+		return nil, err
+	}
+	return catalog.ReadEdits(h, body, func(id mesh.ItemID, _ bool) { edited(id) })
+}

@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Dropped returns, for those of the items that some change up to seq has dropped, the
+// number of the last such change. It reads back from seq until it has found them all.
+func (s *Store) Dropped(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]uint64, error) {
+	sought, dropped := make(map[mesh.ItemID]bool, len(items)), map[mesh.ItemID]uint64{}
+	for _, id := range items {
+		sought[id] = true
+	}
+	for ; seq > 0 && len(sought) > 0; seq-- {
+		if err := s.edits(seq, func(id mesh.ItemID, drops bool) {
+			if drops && sought[id] {
+				dropped[id] = seq
+				delete(sought, id)
+			}
+		}); err != nil {
+			return nil, fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
+		}
+	}
+	return dropped, nil
+}
+
+func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, drops bool)) error {
+	h, err := s.Header(seq)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(s.path(changesDir, seq))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = ReadEdits(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), visit)
+	return err
+}
+
+// ReadEdits reads the body of a change, and calls visit with each item that it lists
+// or drops. It returns the change's charter, or nil if it has none. Only a nil
+// error shows that the body, and so what visit was told, is the one that h signs.
+func ReadEdits(h *Header, body io.Reader, visit func(id mesh.ItemID, drops bool)) (*mesh.Charter, error) {
+	hash := sha256.New()
+	body = io.TeeReader(body, hash)
+	charter, err := io.ReadAll(io.LimitReader(body, int64(h.CharterBytes)))
+	if err == nil {
+		_, err = io.CopyN(io.Discard, body, int64(h.ProviderBytes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	records := bufio.NewScanner(io.LimitReader(body, int64(h.ItemBytes)))
+	records.Split(func(data []byte, _ bool) (int, []byte, error) {
+		r, rest, whole := trie.CutRecord(data)
+		if !whole {
+			return 0, nil, nil
+		}
+		visit(mesh.ItemID(*r.Key), len(r.Value) == 0)
+		return len(data) - len(rest), data[:0], nil
+	})
+	for records.Scan() { //nolint:revive // splitting does the work
+	}
+	switch {
+	case records.Err() != nil:
+		return nil, records.Err()
+	case mesh.Hash(hash.Sum(nil)) != h.Body:
+		return nil, refuse("its body is not the one that was signed")
+	case len(charter) == 0:
+		return nil, nil
+	}
+	return mesh.DecodeCharter(charter)
+}
