@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,9 @@ type Replay struct {
 	// Damage is not nil if committed records may be missing from the end. It
 	// names the file and the cause.
 	Damage error
+	// Salvaged are the intact records behind the damage. Others before them are
+	// missing, so only those that prove themselves are of use.
+	Salvaged []Record
 }
 
 // Open reads the store in dir, creating it if need be. It fails unless it can
@@ -36,7 +40,7 @@ func Open(dir string) (*Log, Replay, error) {
 
 // OpenKeeping is Open with the records in the copy that keep makes of each file as it is read.
 func OpenKeeping(dir string, keep func([]byte) []byte) (*Log, Replay, error) {
-	l := &Log{dir: dir}
+	l := &Log{dir: dir, Warn: func(error) {}}
 	replay, err := l.open(keep)
 	if err != nil {
 		return nil, Replay{}, fmt.Errorf("open records in %s: %w", dir, err)
@@ -60,6 +64,9 @@ func (l *Log) open(keep func([]byte) []byte) (Replay, error) {
 		l.segments = []segment{{number: 1}}
 	}
 	last := l.segments[len(l.segments)-1].number
+	if replay.Salvaged, err = l.salvage(suspect, last, len(tail)); err != nil {
+		return Replay{}, err
+	}
 	if err := l.setAside(suspect, last); err != nil {
 		return Replay{}, err
 	}
@@ -105,6 +112,8 @@ func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, t
 		if err != nil {
 			return Replay{}, nil, nil, err
 		}
+		// A crash in the middle of discard leaves one segment twice.
+		copied := bytes.Equal(data, tail)
 		data = keep(data)
 		c, damage := decodeSegment(data)
 		if errors.Is(damage, ErrVersion) {
@@ -112,6 +121,9 @@ func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, t
 		}
 		if damage == nil && c.intact < len(data) && i < len(numbers)-1 {
 			damage = fmt.Errorf("cut short at byte %d", c.intact)
+		}
+		if copied {
+			c.records = nil
 		}
 		s := segment{number: number}
 		s.cover(c.records)
@@ -126,6 +138,21 @@ func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, t
 		}
 	}
 	return replay, tail, nil, nil
+}
+
+// salvage reads the suspect segments, apart from the first used bytes of the one numbered last.
+func (l *Log) salvage(suspect []uint64, last uint64, used int) (records []Record, err error) {
+	for _, number := range suspect {
+		data, err := os.ReadFile(l.path(number))
+		if err != nil {
+			return nil, err
+		}
+		if number == last {
+			data = data[min(used, len(data)):]
+		}
+		records = append(records, salvage(data)...)
+	}
+	return records, nil
 }
 
 // setAside moves the suspect segments away, newest first, so that a crash in

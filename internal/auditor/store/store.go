@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,10 @@ import (
 // segmentSize is the size past which a new segment is begun. It bounds what
 // Open has to write again.
 const segmentSize = 4 << 20
+
+// maxSpentBehind is how many spent segments may wait for an older one that is still
+// needed. Those few go by themselves with the next verdicts, and cost no copying.
+const maxSpentBehind = 4
 
 // Record is one saved fact. It is kept until the floor rises above its epoch.
 type Record struct {
@@ -35,6 +40,9 @@ var ErrBroken = errors.New("an earlier write failed")
 
 // Log is an open store. It is not safe for concurrent use.
 type Log struct {
+	// Warn is told when old segments cannot be deleted. The next Commit tries again.
+	Warn func(error)
+
 	dir      string
 	segments []segment // oldest first; the last is being written
 	file     file
@@ -89,7 +97,10 @@ func (l *Log) commit(records []Record, floor mesh.Epoch) error {
 	}
 	l.size += len(frame)
 	l.segments[len(l.segments)-1].cover(records)
-	return l.prune()
+	if err := l.prune(); err != nil {
+		l.Warn(err)
+	}
+	return nil
 }
 
 func (s *segment) cover(records []Record) {
@@ -119,18 +130,47 @@ func (l *Log) begin(number uint64, content []byte) error {
 	return nil
 }
 
-// prune deletes from the front only, so a gap in the numbers always means loss.
+// prune deletes the segments whose records are all below the floor. One record that is
+// far ahead, as a wrong clock makes them, keeps only its own segment.
 func (l *Log) prune() error {
-	for len(l.segments) > 1 && l.segments[0].newest < l.floor {
-		if err := os.Remove(l.path(l.segments[0].number)); err != nil {
+	for {
+		var spent []int
+		for i, s := range l.segments[:len(l.segments)-1] {
+			if s.newest < l.floor {
+				spent = append(spent, i)
+			}
+		}
+		if len(spent) == 0 || spent[0] > 0 && len(spent) <= maxSpentBehind {
+			return nil
+		}
+		if err := l.discard(spent[0]); err != nil {
 			return err
 		}
-		// Without the sync, a power cut could bring this one back but not the next.
-		if err := durable.SyncDir(l.dir); err != nil {
-			return err
-		}
-		l.segments = l.segments[1:]
 	}
+}
+
+// discard deletes a spent segment. Files go from the front only, so that a gap in
+// the numbers always means loss. Those before it therefore each move up by one first.
+func (l *Log) discard(i int) error {
+	for ; i > 0; i-- {
+		from, to := &l.segments[i-1], &l.segments[i]
+		data, err := os.ReadFile(l.path(from.number))
+		if err != nil {
+			return err
+		}
+		if err := durable.WriteFile(l.path(to.number), data); err != nil {
+			return err
+		}
+		from.newest, to.newest = 0, from.newest
+	}
+	if err := os.Remove(l.path(l.segments[0].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// Without the sync, a power cut could bring this one back but not the next.
+	if err := durable.SyncDir(l.dir); err != nil {
+		return err
+	}
+	l.segments = l.segments[1:]
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -111,6 +112,83 @@ func TestACrashMidWriteLosesOnlyThatCommit(t *testing.T) {
 		if len(replay.Records) != len(all)-2 || replay.Damage != nil {
 			t.Fatalf("%d bytes short: %d records, damage %v", cut, len(replay.Records), replay.Damage)
 		}
+	}
+}
+
+func TestAPowerCutThatLeavesAnySectorsOfAWriteBlankIsNotDamage(t *testing.T) {
+	const sectors = 4
+	for lead := sectorSize - 80; lead < sectorSize-40; lead++ { // so that a sector ends at each byte of the header
+		all := []Record{record(1, strings.Repeat("a", lead)), record(1, ""), record(1, strings.Repeat("b", 2*sectorSize)), record(1, "c")}
+		first, _ := encodeFrame(all[:2], 0)
+		second, _ := encodeFrame(all[2:], 0)
+		whole, start := slices.Concat(segmentHeader, first, second), len(segmentHeader)+len(first)
+		for unwritten := 1; unwritten < 1<<sectors; unwritten++ {
+			torn := slices.Clone(whole)
+			for at := start; at < len(torn); at++ {
+				if unwritten>>(at/sectorSize)&1 == 1 {
+					torn[at] = 0
+				}
+			}
+			if c, err := decodeSegment(torn); err != nil || !bytes.Equal(torn, whole) && !equal(c.records, all[:2]) {
+				t.Fatalf("frame at %d, sectors %04b blank: %d records, %v", start, unwritten, len(c.records), err)
+			}
+			if _, err := decodeSegment(slices.Concat(torn, first)); err == nil && !bytes.Equal(torn, whole) {
+				t.Fatalf("frame at %d, sectors %04b blank: it went unnoticed, though a later commit shows that it was synced", start, unwritten)
+			}
+		}
+	}
+	files, all := twoSegments(t)
+	if replay := checkPrefix(t, restore(t, files[0], append(files[1], make([]byte, 400)...)), all); replay.Damage != nil || len(replay.Records) != len(all) {
+		t.Errorf("with zeros at the end: %d records, damage %v", len(replay.Records), replay.Damage)
+	}
+	if replay := checkPrefix(t, restore(t, append(files[0], make([]byte, 400)...), files[1]), all); replay.Damage == nil {
+		t.Error("zeros in a segment that was synced whole went unnoticed")
+	}
+}
+
+func TestDamageCostsOnlyTheCommitThatItIsIn(t *testing.T) {
+	files, all := twoSegments(t)
+	for at := range files[0] {
+		damaged := slices.Clone(files[0])
+		damaged[at] ^= 1 << (at % 8)
+		_, replay := mustOpen(t, restore(t, damaged, files[1]))
+		if found := slices.Concat(replay.Records, replay.Salvaged); len(found) < len(all)-2 || len(found) > len(all) || !equal(found[len(found)-6:], all[6:]) {
+			t.Fatalf("byte %d: found %v", at, found)
+		}
+	}
+}
+
+func TestRecordsFarAheadDoNotKeepLaterSegments(t *testing.T) {
+	dir := t.TempDir()
+	l, _ := mustOpen(t, dir)
+	var want []Record
+	for epoch := mesh.Epoch(1); epoch <= 40; epoch++ {
+		if mustCommit(t, l, epoch, record(epoch, "now")); epoch%10 == 1 {
+			want = append(want, record(1e6, fmt.Sprint("ahead", epoch)))
+			mustCommit(t, l, epoch, want[len(want)-1])
+		}
+	}
+	if files, _ := filepath.Glob(filepath.Join(dir, "*")); len(files) > len(want)+maxSpentBehind+1 {
+		t.Errorf("%d files remain", len(files))
+	}
+	if _, replay := mustOpen(t, dir); replay.Damage != nil || !equal(replay.Records, append(want, record(40, "now"))) {
+		t.Errorf("replayed %+v", replay)
+	}
+	files, all := twoSegments(t)
+	if replay := checkPrefix(t, restore(t, files[0], files[0], files[1]), all); replay.Damage != nil || len(replay.Records) != len(all) {
+		t.Errorf("after a crash while a segment moved up: %+v", replay)
+	}
+}
+
+func TestASegmentThatCannotBeDeletedOnlyWarns(t *testing.T) {
+	l, _ := mustOpen(t, t.TempDir())
+	var warned error
+	l.Warn = func(err error) { warned = err }
+	if err := errors.Join(os.Remove(l.path(1)), os.MkdirAll(filepath.Join(l.path(1), "in the way"), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if mustCommit(t, l, 2, record(2, "a")); warned == nil {
+		t.Error("there was no warning")
 	}
 }
 
