@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -108,7 +107,7 @@ func (s *Store) orEmpty(seq uint64) (*Version, error) {
 	return s.stored(seq)
 }
 
-func spool(to *os.File, h *Header, body io.Reader) error {
+func spool(to io.Writer, h *Header, body io.Reader) error {
 	if _, err := to.Write(h.encode()); err != nil {
 		return err
 	}

@@ -27,8 +27,17 @@ func (s *Store) load(seq uint64) (*Version, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := s.readHead(treesDir, seq, &v.tree); err != nil {
+	if err := s.readHead(treesDir, seq, &v.tree); errors.Is(err, fs.ErrNotExist) {
+		return nil, s.lacks(seq, treesDir, seq)
+	} else if err != nil {
 		return nil, err
+	}
+	for earlier := seq - 1; earlier > 0 && earlier >= v.tree.Base; earlier-- {
+		for _, sub := range []string{treesDir, indexDir} {
+			if !exists(s.path(sub, earlier)) {
+				return nil, s.lacks(seq, sub, earlier)
+			}
+		}
 	}
 	if v.tree.root() != v.ref.Root || v.index.Root != v.ref.Root {
 		return nil, fmt.Errorf("%w: the version's files belong to different chains", ErrDamaged)
@@ -44,6 +53,15 @@ func (s *Store) load(seq uint64) (*Version, error) {
 		v.directory, err = holdings.LoadDirectory(v.indexes, v.index.Directory)
 	}
 	return v, err
+}
+
+// lacks returns the error for version seq, a file of whose generation is absent.
+// Pruning deletes a version's index before any such file, so otherwise it is damage.
+func (s *Store) lacks(seq uint64, sub string, file uint64) error {
+	if !exists(s.path(indexDir, seq)) {
+		return ErrPruned
+	}
+	return fmt.Errorf("%w: %s is missing", ErrDamaged, s.path(sub, file))
 }
 
 // share gives v whatever it has in common with versions already loaded, which
@@ -81,6 +99,10 @@ func (s *Store) readHead(sub string, seq uint64, head any) error {
 // openChange returns a stored change, positioned at its body.
 func (s *Store) openChange(seq uint64) (*os.File, *Header, error) {
 	f, err := os.Open(s.path(changesDir, seq))
+	// Only a change that has just been displaced may be absent.
+	if errors.Is(err, fs.ErrNotExist) && (s.head.Load() == nil || s.has(seq) == nil) {
+		err = damaged(err)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

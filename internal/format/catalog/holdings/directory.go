@@ -24,7 +24,8 @@ type Row struct {
 // few of them. The zero Directory is empty.
 type Directory struct {
 	refs  []pack.Ref
-	pages [][]byte // point into the Source; nil where a page has no rows yet
+	// pages are copies, since a mapped file can fail at any later read. One is nil if it has no rows yet.
+	pages [][]byte
 }
 
 // LoadDirectory reads and checks the directory that Write stored at ref.
@@ -39,10 +40,11 @@ func LoadDirectory(src pack.Source, ref pack.Ref) (Directory, error) {
 		if d.refs[i] = pack.ReadRef(top[i*pack.RefSize:]); d.refs[i] == 0 {
 			continue
 		}
-		if d.pages[i], err = src.Node(d.refs[i]); err != nil {
+		page, err := src.Node(d.refs[i])
+		if err != nil {
 			return Directory{}, err
 		}
-		if len(d.pages[i]) != pageRows*rowSize {
+		if d.pages[i] = slices.Clone(page); len(page) != pageRows*rowSize {
 			return Directory{}, pack.Damaged(d.refs[i], "not a directory page")
 		}
 	}
