@@ -37,7 +37,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -79,7 +78,7 @@ func Run(ctx context.Context, cfg Config, seams Seams) error {
 		cfg.Log.Error("setting the damaged catalog aside, to fetch it again", "error", err)
 		metrics.diskFailures.Inc()
 		dir := filepath.Join(cfg.DataDir, CatalogDir)
-		if err := errors.Join(os.RemoveAll(dir+".damaged"), os.Rename(dir, dir+".damaged")); err != nil {
+		if err := errors.Join(os.RemoveAll(dir+asideSuffix), os.Rename(dir, dir+asideSuffix)); err != nil {
 			return err
 		}
 	}
@@ -99,7 +98,7 @@ type node struct {
 	latest atomic.Pointer[held]
 	shelf  *shelf
 	gaps   chan struct{} // history may be missing
-	// historyTried is set once every kept verdict has been fetched or asked for.
+	// historyTried is set while every kept verdict has been fetched or asked for: see noteProgress.
 	historyTried atomic.Bool
 	decided      atomic.Pointer[mesh.Hash] // the root of the last input set agreed
 
@@ -157,7 +156,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
 		modules:     modules{dir: filepath.Join(cfg.DataDir, ModulesDir)},
 		records:     carry.New(cfg.Genesis.Schedule),
-		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir), open: map[mesh.Epoch]*os.File{}},
+		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir)},
 		download:    semaphore.NewWeighted(1),
 		brake:       newBrake(), metrics: metrics,
 	}
@@ -199,7 +198,8 @@ func (n *node) run(ctx context.Context) error {
 	}
 	wait.Signal(n.gaps)
 	for _, task := range []func(context.Context){
-		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepReceipts, n.probeAuditors,
+		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention,
+		n.keepReceipts, n.probeAuditors,
 	} {
 		start(task)
 	}
@@ -210,11 +210,10 @@ func (n *node) run(ctx context.Context) error {
 
 // openDisk returns the verdict to resume after.
 func (n *node) openDisk() (*held, error) {
-	dir, err := publish.Open(filepath.Join(n.cfg.DataDir, PublicDir), n.cfg.Genesis, n.cfg.Keep)
-	if err != nil {
+	var err error
+	if n.shelf, err = n.openShelf(); err != nil {
 		return nil, err
 	}
-	n.shelf = &shelf{Dir: dir}
 	if n.catalog, err = catalog.Open(filepath.Join(n.cfg.DataDir, CatalogDir)); err != nil {
 		return nil, err
 	}
@@ -227,7 +226,7 @@ func (n *node) openDisk() (*held, error) {
 	base, err := n.shelf.load()
 	if err != nil {
 		// The session sees that its records begin later, and recovers as after a loss.
-		n.log.Error("the latest verdict is damaged, and will be fetched again", "error", err)
+		n.log.Error("the latest verdict is damaged or cannot be read, and will be fetched again", "error", err)
 		n.metrics.diskFailures.Inc()
 	}
 	if base == nil {

@@ -44,7 +44,7 @@ func (n *node) catchUp(ctx context.Context, base *held, hints []mesh.Auditor) (*
 		return nil, err
 	}
 	// An input set may be left from before a crash or damage, and would be served again.
-	n.dropDamaged(found.Head)
+	n.dropDamagedInputs(found.Head)
 	return fetched, n.shelf.publish(fetched)
 }
 
@@ -128,9 +128,12 @@ func (s *session) hearFetched(h *held) {
 		return
 	}
 	s.log.Info("caught up", "from", s.final.table.Epoch, "to", h.table.Epoch)
+	if h.table.Epoch > s.final.table.Epoch+1 {
+		s.historyTried.Store(false)
+	}
 	s.stopComputing()
 	s.report(troubleCompute, nil)
-	s.final, s.computed = s.resting(h), nil
+	s.final, s.computed = h.resting(), nil
 	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
 	s.announce(s.final)
 	wait.Signal(s.gaps)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -26,6 +27,8 @@ const (
 	minPullTime  = 20 * time.Second
 	maxPullTime  = time.Hour
 	catalogRetry = time.Second
+	// asideSuffix is added to the name of a catalog's folder that is damaged.
+	asideSuffix = ".damaged"
 )
 
 // keepCatalog acts on each new verdict and each imported change.
@@ -61,11 +64,15 @@ func (n *node) syncCatalog(ctx context.Context) error {
 		return err
 	}
 	n.refreshPool()
-	if oldest := n.shelf.OldestCatalog(); oldest > n.prunedTo && n.historyTried.Load() {
-		if err := n.catalog.Prune(oldest); err != nil {
+	// The oldest goes back when history is fetched, and its versions are built again.
+	if oldest := n.shelf.OldestCatalog(); oldest > 0 && oldest != n.prunedTo && n.historyTried.Load() {
+		if err := n.catalog.Prune(oldest); errors.Is(err, catalog.ErrDamaged) {
 			return err
+		} else if err != nil {
+			n.log.Warn("cannot drop old catalog versions, and will try again", "error", err)
+		} else {
+			n.prunedTo = oldest
 		}
-		n.prunedTo = oldest
 	}
 	return nil
 }
@@ -85,7 +92,10 @@ func (n *node) requireCatalog(ctx context.Context, goal catalog.Goal) error {
 	if latest := n.shelf.Latest(); latest != nil && before.Seq < latest.Readable[0].Seq {
 		goal.Keep = n.oldestCatalogNeeded(ctx, latest)
 	}
-	err = n.pool.CatalogTo(ctx, n.catalog, goal, nil)
+	// A catalog that was set aside may have the last copies of its changes: a read can fail everywhere at once.
+	if err = n.catalog.Fetch(ctx, goal, catalog.Changes(n.asideCatalog())); err != nil {
+		err = n.pool.CatalogTo(ctx, n.catalog, goal, nil)
+	}
 	if before.Seq > 0 && n.catalog.Expect(before) != nil {
 		n.log.Error("the archive's key signed two chains of changes, and the mesh adopted the other; tell the archive",
 			"displaced", before.Seq, "root", before.Root.Short())
@@ -93,6 +103,8 @@ func (n *node) requireCatalog(ctx context.Context, goal catalog.Goal) error {
 	}
 	return err
 }
+
+func (n *node) asideCatalog() string { return filepath.Join(n.cfg.DataDir, CatalogDir+asideSuffix) }
 
 // oldestCatalogNeeded returns the oldest version that the kept verdicts will
 // need once history is filled in. Peers may keep fewer, so it tries ever later ones.

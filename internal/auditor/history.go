@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -19,71 +19,197 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// maxHistoryPause is the longest wait before history that no server had is
-// asked for again.
-const maxHistoryPause = time.Hour
+const (
+	// The pause before a file that could not be fetched is asked for again grows fourfold between these.
+	minHistoryPause = time.Second
+	maxHistoryPause = time.Hour
+	// historyTries is how often a file must be asked for before history counts as fetched without it.
+	historyTries = 3
+	// maxHistoryGap is how many verdicts in a row may be missing before older ones are
+	// likely to be gone too. They are still asked for, but nobody waits for that.
+	maxHistoryGap = 8
+	// fetchRest is how many times as long as a fetch took the next one waits. Checking
+	// every signature is heavy, so most of the time is left to auditing.
+	fetchRest = 2
+)
 
-// maxHistoryGap is how many verdicts in a row may be missing before history is taken to end there.
-const maxHistoryGap = 8
+// A mender fetches whatever this auditor should hold and does not: the kept verdicts with
+// their inputs and catalog versions, and every charter, handover and change. It deletes
+// nothing, and replaces a file only by a checked copy. Only keepHistory's goroutine touches it.
+type mender struct {
+	*node
+	// misses has the files that could not be fetched, by name. A pass moves those that
+	// are still wanted from earlier, so that the rest are forgotten.
+	misses, earlier map[string]miss
 
-// keepHistory fills in the verdicts that this auditor missed, so that it can
-// serve them. Nothing waits for it.
+	// The rest are of the pass in progress.
+	usePastPool func() error
+	failure     error
+	awaited     bool // a file has had fewer than historyTries
+}
+
+type miss struct {
+	tries int
+	pause time.Duration
+	again time.Time
+}
+
+// keepHistory mends in passes. Nothing waits for it but a handover, and pruning the catalog.
 func (n *node) keepHistory(ctx context.Context) {
-	pause := time.Second
-	var retry <-chan time.Time
-	for {
+	m := &mender{node: n, misses: map[string]miss{}}
+	for again := time.After(maxHistoryPause); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.gaps:
-			pause = time.Second
-		case <-retry:
+		case <-again:
 		}
-		retry = nil
-		if err := n.fillHistory(ctx); err != nil && ctx.Err() == nil {
-			n.log.Info("history is incomplete", "error", err, "retry_in", pause)
-			retry, pause = time.After(pause), min(4*pause, maxHistoryPause)
+		m.pass(ctx)
+		pause := maxHistoryPause
+		for _, missed := range m.misses {
+			pause = min(pause, time.Until(missed.again))
+		}
+		if again = time.After(pause); m.failure != nil && ctx.Err() == nil {
+			n.log.Info("history is incomplete", "files", len(m.misses), "error", m.failure, "retry_in", pause.Round(time.Second))
 		}
 	}
 }
 
-// fillHistory works from the newest verdict back, and returns the first failure.
-// It stops after maxHistoryGap in a row, since older ones are likelier still to be gone.
-func (n *node) fillHistory(ctx context.Context) (failure error) {
-	latest := n.shelf.Latest()
+// pass looks at everything once, newest first. Behind a gap it gives way to a newer pass.
+func (m *mender) pass(ctx context.Context) {
+	latest := m.shelf.Latest()
 	if latest == nil {
+		return
+	}
+	m.earlier, m.misses = m.misses, map[string]miss{}
+	m.usePastPool, m.failure, m.awaited = sync.OnceValue(m.refreshPastPool), nil, false
+	m.mendCharters(ctx, latest)
+	m.mendChanges(ctx)
+	e, gap := latest.Epoch, 0
+	mendVerdict := func() {
+		if gap++; m.shelf.holds(e) || m.try(ctx, layout.Epoch(e), func() error { return m.fetchEpoch(ctx, e) }) {
+			gap = 0
+		}
+	}
+	for ; e >= m.oldestKept() && gap < maxHistoryGap && ctx.Err() == nil; e-- {
+		mendVerdict()
+	}
+	m.noteProgress(latest)
+	for ; e >= m.oldestKept() && len(m.gaps) == 0 && ctx.Err() == nil; e-- {
+		mendVerdict()
+	}
+	for ; e >= m.oldestKept(); e-- {
+		if missed, ok := m.earlier[layout.Epoch(e)]; ok {
+			m.misses[layout.Epoch(e)] = missed
+		}
+	}
+	if oldest := m.shelf.OldestCatalog(); oldest > 0 {
+		m.attempt(layout.Trees, func() error { return m.catalog.Rebuild(ctx, oldest) })
+	}
+}
+
+// noteProgress says whether history has been fetched, as far as any server has it. An auditor
+// that only follows the mesh is always one input set behind, and that does not count against it.
+func (m *mender) noteProgress(from *verdict.Head) {
+	m.historyTried.Store(!m.awaited && m.shelf.Latest().Epoch <= from.Epoch+1)
+}
+
+// try is attempt for a file that is fetched.
+func (m *mender) try(ctx context.Context, name string, fetch func() error) bool {
+	began := time.Now()
+	done := m.attempt(name, func() error {
+		if err := m.usePastPool(); err != nil {
+			return err
+		}
+		return fetch()
+	})
+	m.awaited = m.awaited || !done && m.misses[name].tries < historyTries
+	wait.For(ctx, fetchRest*time.Since(began))
+	return done
+}
+
+// attempt calls mend, unless it has failed for that name too lately, and reports whether it succeeded.
+func (m *mender) attempt(name string, mend func() error) bool {
+	missed, again := m.misses[name]
+	if !again {
+		missed = m.earlier[name]
+	}
+	if !time.Now().Before(missed.again) {
+		err := mend()
+		if err == nil {
+			return true
+		}
+		missed.tries, missed.pause = missed.tries+1, min(max(4*missed.pause, minHistoryPause), maxHistoryPause)
+		missed.again, m.failure = time.Now().Add(missed.pause), cmp.Or(m.failure, fmt.Errorf("%s: %w", name, err))
+	}
+	m.misses[name] = missed
+	return false
+}
+
+// mendCharters sees to the charters that latest names, and to the handovers that lead to it.
+func (m *mender) mendCharters(ctx context.Context, latest *verdict.Head) {
+	for head := latest; head != nil; head = m.handoverBefore(ctx, head) {
+		for _, terms := range []mesh.Terms{head.Terms, head.Next, head.After} {
+			if _, err := m.shelf.Charter(terms.Charter); err != nil {
+				m.try(ctx, layout.Charter(terms.Charter), func() error {
+					charter, err := m.pastPool.Charter(ctx, terms.Charter)
+					if err != nil {
+						return err
+					}
+					return m.shelf.AddCharter(charter)
+				})
+			}
+		}
+	}
+}
+
+// handoverBefore returns the last head under the charter before later's, or nil if there is none to be had.
+func (m *mender) handoverBefore(ctx context.Context, later *verdict.Head) *verdict.Head {
+	e := later.Terms.CharterSince - 1
+	if later.Terms.CharterSince <= m.schedule.First || e >= later.Epoch {
 		return nil
 	}
-	for e, gap, pooled := latest.Epoch, 0, false; e >= n.oldestKept() && gap < maxHistoryGap; e-- {
-		if _, err := n.shelf.Head(e); err == nil && n.shelf.Has(layout.Table(e)) && n.shelf.Has(layout.Inputs(e)) {
-			gap = 0
-			continue
+	head, err := m.shelf.Head(e)
+	if err == nil {
+		return head
+	}
+	m.try(ctx, layout.Head(e), func() error {
+		found, err := m.fetchHead(ctx, e)
+		if err != nil {
+			return err
 		}
-		if !pooled {
-			if err := n.refreshPastPool(); err != nil {
-				return err
-			}
-			pooled = true
-		}
-		began := time.Now()
-		if err := n.fetchEpoch(ctx, e); err != nil {
-			failure, gap = cmp.Or(failure, fmt.Errorf("epoch %d: %w", e, err)), gap+1
-			continue
-		}
-		// Checking every signature is heavy, so most of the time is left to auditing.
-		if gap = 0; !wait.For(ctx, 2*time.Since(began)) {
-			return ctx.Err()
+		head = found
+		return m.shelf.Mend(head, nil, nil)
+	})
+	return head
+}
+
+// mendChanges replaces the changes that the scrub could not read as they should be.
+func (m *mender) mendChanges(ctx context.Context) {
+	for seq := m.catalog.Head().Seq; seq > 0; seq-- {
+		if name := layout.Change(seq); m.shelf.doubted(name) && m.try(ctx, name, func() error { return m.fetchChange(ctx, seq) }) {
+			m.shelf.doubts.Delete(name)
 		}
 	}
-	n.historyTried.Store(true)
-	return failure
+}
+
+func (m *mender) fetchChange(ctx context.Context, seq uint64) error {
+	if m.catalog.CheckChange(ctx, seq) == nil {
+		return nil // it was only unreadable, or followed by a damaged one
+	}
+	_, err := remote.Race(ctx, m.pastPool, remote.Large, func(ctx context.Context, s remote.Server) (struct{}, error) {
+		return struct{}{}, m.catalog.MendChange(ctx, seq, func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
+			return s.Stream(ctx, layout.Change(seq))
+		})
+	})
+	return err
 }
 
 // refreshPastPool lists every auditor that the mesh has ever had.
 func (n *node) refreshPastPool() error {
 	charters, err := n.shelf.Charters()
 	byURL := map[string]mesh.Auditor{}
-	for _, charter := range charters {
+	for _, charter := range append(charters, n.latest.Load().next, n.latest.Load().after) {
 		for _, a := range charter.Roster {
 			byURL[a.URL] = a
 		}
@@ -92,95 +218,57 @@ func (n *node) refreshPastPool() error {
 	return err
 }
 
-func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
+// fetchHead also stores the handovers and charters that lead to the head.
+func (n *node) fetchHead(ctx context.Context, e mesh.Epoch) (*verdict.Head, error) {
 	found, err := n.pastPool.Head(ctx, n.pool.Origin(), e)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	h := &held{certificate: &found.Head.Certificate}
-	if h.table, err = n.shelf.Table(e); err != nil {
-		if h.table, err = n.pastPool.Table(ctx, e, h.certificate.Root); err != nil {
+	return found.Head, n.shelf.AddPath(found.Path)
+}
+
+// fetchEpoch gets the files of an epoch that cannot be read here. If no server has
+// the input set, it stores the verdict all the same.
+func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
+	head, err := n.shelf.CertifiedHead(e)
+	if err != nil {
+		if head, err = n.fetchHead(ctx, e); err != nil {
 			return err
 		}
 	}
-	if h.set, err = n.pastPool.Inputs(ctx, &found.Head.Header, found.Charter()); err != nil {
+	var table *verdict.Table
+	if _, err := n.shelf.Table(e); err != nil {
+		if table, err = n.pastPool.Table(ctx, e, head.Certificate.Root); err != nil {
+			return err
+		}
+	}
+	set, noInputs := n.fetchInputs(ctx, head)
+	if noInputs != nil {
+		n.dropDamagedInputs(head) // or the head would have them served
+	}
+	n.brake.wait(ctx) // The disk is needed for the verdict that is being signed.
+	if err := errors.Join(noInputs, n.shelf.Mend(head, table, set)); err != nil {
 		return err
 	}
-	if err := n.shelf.AddPath(found.Path); err != nil {
-		return err
+	n.shelf.doubts.Delete(layout.Epoch(e))
+	return nil
+}
+
+// fetchInputs returns nil if the published input set is intact.
+func (n *node) fetchInputs(ctx context.Context, head *verdict.Head) (*inputs.Set, error) {
+	charter, err := n.shelf.Charter(head.Terms.Charter)
+	if err != nil {
+		return nil, err
 	}
-	n.brake.wait(ctx) // Publishing would displace the verdict that is being signed.
-	return n.shelf.publish(h)
+	if _, err := n.shelf.Inputs(head, n.pool.Scope(charter)); err == nil {
+		return nil, nil
+	}
+	if set, err := n.shelf.SpareInputs(head, n.pool.Scope(charter)); err == nil {
+		return set, nil
+	}
+	return n.pastPool.Inputs(ctx, &head.Header, charter)
 }
 
 func (n *node) oldestKept() mesh.Epoch {
 	return max(n.shelf.Horizon(n.shelf.Latest().Epoch), n.schedule.First)
-}
-
-// scrubRest is how many times as long as an epoch took to read the scrub then rests.
-const scrubRest = 9
-
-// scrubHistory reads once through the verdicts that were on disk at the start,
-// using a tenth of the time. It deletes damaged files, which makes them gaps
-// for keepHistory: they are copies, and of no use to anyone.
-func (n *node) scrubHistory(ctx context.Context) {
-	latest := n.shelf.Latest()
-	if latest == nil {
-		return
-	}
-	for e := latest.Epoch; e >= n.oldestKept(); e-- {
-		began := time.Now()
-		switch head, err := n.shelf.Head(e); {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil || n.shelf.Uncertified(head):
-			n.drop(e, layout.Head(e))
-		default:
-			n.dropDamaged(head)
-		}
-		if !wait.For(ctx, scrubRest*time.Since(began)) {
-			return
-		}
-	}
-}
-
-// dropDamaged deletes an epoch's damaged files.
-func (n *node) dropDamaged(head *verdict.Head) {
-	for _, name := range n.damagedFiles(head) {
-		n.drop(head.Epoch, name)
-	}
-}
-
-// drop deletes a damaged file, and has it fetched again.
-func (n *node) drop(e mesh.Epoch, name string) {
-	n.log.Error("a published file is damaged, and will be fetched again", "file", n.publicPath(name))
-	if err := n.shelf.Withdraw(e, name); err != nil {
-		n.log.Warn("cannot delete it", "error", err)
-	}
-	n.metrics.diskFailures.Inc()
-	wait.Signal(n.gaps)
-}
-
-// damagedFiles lists an epoch's files that can be read and do not match its head.
-func (n *node) damagedFiles(head *verdict.Head) (names []string) {
-	e := head.Epoch
-	if data, err := os.ReadFile(n.publicPath(layout.Table(e))); err == nil {
-		if _, err := verdict.OpenTable(data, head.Certificate.Root); err != nil {
-			names = append(names, layout.Table(e))
-		}
-	}
-	charter, err := n.shelf.Charter(head.Terms.Charter)
-	if err != nil {
-		return names
-	}
-	if data, err := os.ReadFile(n.publicPath(layout.Inputs(e))); err == nil {
-		// The root does not cover signatures, and outsiders check those too.
-		if set, err := inputs.Open(n.pool.Scope(charter), data); err != nil || set.Root() != head.Inputs {
-			names = append(names, layout.Inputs(e))
-		}
-	}
-	return names
-}
-
-func (n *node) publicPath(name string) string {
-	return filepath.Join(n.cfg.DataDir, PublicDir, filepath.FromSlash(name))
 }

@@ -74,7 +74,7 @@ func (s *session) apply(effects replica.Effects) {
 	st := step{Effects: effects}
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)
-		s.final, s.computed = s.resting(st.final), nil
+		s.final, s.computed = st.final.resting(), nil
 	}
 	st.base = s.final
 	switch o := &s.outbox; {
@@ -208,12 +208,12 @@ func (s *session) send(e replica.Envelope) {
 
 // announce moves the node on to a verdict that has been published.
 func (s *session) announce(h *held) {
+	s.shelf.announced(h.table.Epoch)
 	if h.table.Epoch <= s.latest.Load().table.Epoch {
 		return
 	}
 	s.giveNotice(h)
 	s.advance(h)
-	s.arena.Flush() // only now, or publishing would wait for the table's second copy
 	s.announcedAt = s.now().Mono
 	s.connect()
 	s.watch()

@@ -1,9 +1,12 @@
 package auditor
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -12,9 +15,9 @@ import (
 
 func TestStoredJobRecordsOutliveARestartAndATornWrite(t *testing.T) {
 	dir := t.TempDir()
-	start := func() *recordFiles { return &recordFiles{dir: dir, open: map[mesh.Epoch]*os.File{}} }
+	start := func() *recordFiles { return &recordFiles{dir: dir} }
 	add := func(f *recordFiles, due mesh.Epoch, name string) {
-		if err := f.add(due, 0, job.Record{Job: job.Job{Epoch: 1, Args: []string{name}}, Due: due}.Encode()); err != nil {
+		if err := f.add(namedRecord(due, name), 0); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -34,5 +37,50 @@ func TestStoredJobRecordsOutliveARestartAndATornWrite(t *testing.T) {
 	}
 	if left, _ := filepath.Glob(filepath.Join(dir, "1-*")); len(left) > 0 {
 		t.Errorf("%v outlived its verdict", left)
+	}
+}
+
+func namedRecord(due mesh.Epoch, name string) job.Record {
+	return job.Record{Job: job.Job{Epoch: 1, Args: []string{name}}, Due: due}
+}
+
+func storedRecords(dir string) (names []string) {
+	must(0, (&recordFiles{dir: dir}).read(0, func(r job.Record) { names = append(names, r.Args[0]) }))
+	slices.Sort(names)
+	return names
+}
+
+func TestAJobRecordThatIsSentAgainIsStoredOnce(t *testing.T) {
+	f := &recordFiles{dir: t.TempDir()}
+	for i := range 20 {
+		must(0, f.add(namedRecord(2, fmt.Sprint(i%2)), 0))
+	}
+	if got := storedRecords(f.dir); !slices.Equal(got, []string{"0", "1"}) {
+		t.Errorf("stored %q", got)
+	}
+}
+
+func TestAFailedSyncFailsEveryRecordThatSharedItAndCostsNoOther(t *testing.T) {
+	f := &recordFiles{dir: t.TempDir()}
+	must(0, f.add(namedRecord(2, "before"), 0))
+	synced := must(f.open[2].Stat()).Size()
+	shared := must(f.write(namedRecord(2, "shared"), 0))
+	// As Linux does, this loses the bytes, reports that once, and lets later syncs succeed.
+	f.sync = func(file *os.File) error {
+		f.sync = nil
+		must(file.WriteAt(make([]byte, must(file.Stat()).Size()-synced), synced))
+		return syscall.EIO
+	}
+	if err := f.add(namedRecord(2, "unlucky"), 0); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("got %v", err)
+	}
+	if err := f.await(shared); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the record that shared the sync got %v", err)
+	}
+	for _, name := range []string{"after", "before", "shared"} {
+		must(0, f.add(namedRecord(2, name), 0))
+	}
+	if got := storedRecords(f.dir); !slices.Equal(got, []string{"after", "before", "shared"}) {
+		t.Errorf("stored %q", got)
 	}
 }

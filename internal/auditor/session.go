@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,7 +54,7 @@ type session struct {
 	machine *replica.Machine
 	store   Store
 	outbox  outbox
-	arena   *spill.Arena // for batches and tables
+	arena   *spill.Arena // for batches
 
 	wake   *time.Timer
 	wakeAt time.Duration
@@ -79,8 +80,9 @@ type session struct {
 // runSession returns when ctx ends or a write fails.
 func (n *node) runSession(ctx context.Context) error {
 	// A disk that fails the arena fails the store too, which reports it.
-	arena := spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches or a table stay in memory", "error", err) })
+	arena := spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
 	defer arena.Wait()
+	n.resumeFromShelf()
 	log, replay, err := n.openStore(arena)
 	if err != nil {
 		return err
@@ -95,7 +97,9 @@ func (n *node) runSession(ctx context.Context) error {
 		drafter:    &drafter{due: make(chan struct{}, 1)},
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
-	s.machine = s.resume(replay)
+	records, salvaged := machineRecords(replay.Records), machineRecords(replay.Salvaged)
+	s.replay(slices.Concat(records, salvaged))
+	s.machine = s.resume(records, replay.Floor)
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
@@ -107,14 +111,54 @@ func (n *node) runSession(ctx context.Context) error {
 	}()
 	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
 	s.apply(s.machine.Tick(s.now()))
+	s.resubmit(salvaged)
 	return s.loop()
+}
+
+// resumeFromShelf moves on to a verdict that the last session published just before
+// it failed. The log may have records that follow it, and would look like a loss without it.
+func (n *node) resumeFromShelf() {
+	if h := n.shelf.unannounced.Swap(nil); h != nil && h.table.Epoch > n.latest.Load().table.Epoch {
+		n.giveNotice(h)
+		n.advance(h)
+		wait.Signal(n.gaps)
+		n.observe(Event{Step: Final, Epoch: h.table.Epoch, Hash: h.certificate.Root, Traffic: n.Traffic()})
+	}
+}
+
+// resubmit gives the machine this auditor's batches from behind damage to the log. A batch
+// proves itself, which a vote does not. The machine holds each back until it has recovered,
+// and refuses one for a slot that its peers show to have been signed.
+func (s *session) resubmit(salvaged []replica.Record) {
+	for _, b := range replica.StoredBatches(s.mesh, salvaged) {
+		roster := s.final.charterFor(b.Epoch).Roster
+		if seat, ok := roster.Seat(b.Author); ok && s.isSelf(roster[seat]) {
+			effects, _ := s.machine.Submit(s.now(), b) // it refuses those of final epochs
+			s.apply(effects)
+		}
+	}
+}
+
+func machineRecords(stored []store.Record) []replica.Record {
+	records := make([]replica.Record, len(stored))
+	for i, r := range stored {
+		records[i] = replica.Record(r)
+	}
+	return records
 }
 
 // openStore also proves that the disk takes a write, before any peer is called.
 func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	open := n.seams.OpenStore
 	if open == nil {
-		open = func(dir string) (Store, store.Replay, error) { return store.OpenKeeping(dir, arena.Keep) }
+		open = func(dir string) (Store, store.Replay, error) {
+			log, replay, err := store.OpenKeeping(dir, arena.Keep)
+			if err == nil {
+				seldom := rate.Sometimes{Interval: time.Minute}
+				log.Warn = func(err error) { seldom.Do(func() { n.log.Warn("cannot delete old records", "error", err) }) }
+			}
+			return log, replay, err
+		}
 	}
 	log, replay, err := open(filepath.Join(n.cfg.DataDir, RecordsDir))
 	if err != nil {
@@ -131,17 +175,12 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	return log, replay, nil
 }
 
-func (s *session) resume(replay store.Replay) *replica.Machine {
+func (s *session) resume(records []replica.Record, floor mesh.Epoch) *replica.Machine {
 	// Batches are all that liars can make an auditor hold in bulk, so they are kept in files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
-	records := make([]replica.Record, len(replay.Records))
-	for i, r := range replay.Records {
-		records[i] = replica.Record(r)
-	}
-	s.replay(records)
 	// Records were dropped for a verdict that is no longer on the shelf.
-	verdictLost := replay.Floor > s.final.table.Epoch+1
+	verdictLost := floor > s.final.table.Epoch+1
 	return replica.New(cfg, s.final.summary(), records, s.damaged || verdictLost)
 }
 

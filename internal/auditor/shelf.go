@@ -3,9 +3,11 @@ package auditor
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
@@ -38,10 +40,10 @@ func (h *held) certified(c *verdict.Certificate) *held {
 	return &final
 }
 
-// resting returns a final verdict as it is kept for the next epoch: without its input
-// set, and with its table ready for the arena's files. Each is many megabytes.
-func (s *session) resting(h *held) *held {
-	return &held{table: h.table.Moved(s.arena.KeepLater), next: h.next, after: h.after, certificate: h.certificate}
+// resting returns a final verdict as it is kept for the next epoch: without its input set,
+// which is many megabytes. The table stays in memory, since a mapped file can fail any reader.
+func (h *held) resting() *held {
+	return &held{table: h.table, next: h.next, after: h.after, certificate: h.certificate}
 }
 
 // shelf is the only writer of the published folder. The folder stages one
@@ -49,6 +51,11 @@ func (s *session) resting(h *held) *held {
 // computed here and those that are fetched.
 type shelf struct {
 	*publish.Dir
+	reckoned reckoning // as it was stored at the start
+	// doubts has the names of the changes and epochs whose files are there, but could not be checked.
+	doubts sync.Map
+	// unannounced is the last verdict published, until the node has moved on to it.
+	unannounced atomic.Pointer[held]
 
 	mu     sync.Mutex
 	staged *held
@@ -68,9 +75,6 @@ func (s *shelf) stageLocked(h *held) error {
 		encoded = h.set.Pieces()
 	}
 	for _, charter := range []*mesh.Charter{h.next, h.after} {
-		if charter == nil { // history needs none: its charters came with its path
-			continue
-		}
 		if err := s.AddCharter(charter); err != nil {
 			return err
 		}
@@ -92,7 +96,30 @@ func (s *shelf) publish(h *held) error {
 		}
 	}
 	s.staged = nil
-	return s.Publish(&verdict.Head{Header: h.table.Header, Certificate: *h.certificate})
+	err := s.Publish(&verdict.Head{Header: h.table.Header, Certificate: *h.certificate})
+	// It is served once its head is on disk, even if a later write fails.
+	if latest := s.Latest(); latest != nil && latest.Epoch == h.table.Epoch {
+		s.unannounced.Store(h.resting())
+	}
+	return err
+}
+
+// announced notes that the node has moved on to the verdict of epoch e.
+func (s *shelf) announced(e mesh.Epoch) {
+	if h := s.unannounced.Load(); h != nil && h.table.Epoch <= e {
+		s.unannounced.CompareAndSwap(h, nil)
+	}
+}
+
+// holds reports whether an epoch's files seem to be in order. It reads only the head.
+func (s *shelf) holds(e mesh.Epoch) bool {
+	_, err := s.Head(e)
+	return err == nil && s.Has(layout.Table(e)) && s.Has(layout.Inputs(e)) && !s.doubted(layout.Epoch(e))
+}
+
+func (s *shelf) doubted(name string) bool {
+	_, doubted := s.doubts.Load(name)
+	return doubted
 }
 
 // stagedWith returns the staged verdict if it has the given root.

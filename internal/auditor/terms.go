@@ -3,15 +3,24 @@ package auditor
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // notice gives providers time to act on a verdict that adopts a change. It
 // matters only if the verdict is late.
 type notice struct {
-	adopted, before uint64     // catalog versions
-	from            mesh.Epoch // the first to be audited under the adopted one
+	adopted, before uint64        // catalog versions
+	from            mesh.Epoch    // the first to be audited under the adopted one
+	given           time.Duration // by the monotonic clock
+}
+
+// runs reports whether the notice covers epoch e. A clock that was ahead when it was
+// given has since been put right, if it now dates that moment earlier.
+func (t notice) runs(e mesh.Epoch, schedule mesh.Schedule, now replica.Now) bool {
+	return e < min(t.from, schedule.Upcoming(now.Wall.Add(t.given-now.Mono+minClockSlack)))
 }
 
 // notices are those of the last adoption and of the one before, which may not have run out.
@@ -20,7 +29,8 @@ type notices [2]notice
 // giveNotice must see a verdict before it becomes the latest.
 func (n *node) giveNotice(h *held) {
 	if adopted, before := h.table.After.Catalog.Seq, h.table.Next.Catalog.Seq; adopted != before {
-		n.notices.Store(&notices{{adopted, before, n.schedule.Upcoming(n.now().Wall)}, n.givenNotices()[0]})
+		now := n.now()
+		n.notices.Store(&notices{{adopted, before, n.schedule.Upcoming(now.Wall), now.Mono}, n.givenNotices()[0]})
 	}
 }
 
@@ -34,7 +44,7 @@ func (n *node) terms(h *held, e mesh.Epoch) (seq uint64, charter *mesh.Charter) 
 		seq, charter = h.table.Next.Catalog.Seq, h.next
 	}
 	for _, given := range n.givenNotices() {
-		if seq == given.adopted && e < given.from {
+		if seq == given.adopted && given.runs(e, n.schedule, n.now()) {
 			seq = given.before
 		}
 	}

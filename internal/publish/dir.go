@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -33,11 +36,12 @@ const preparedFile = "prepared/inputs"
 // Dir is a folder of published verdicts. One process may write it at a time.
 // Its methods are safe for concurrent use.
 type Dir struct {
-	root   string
-	keep   mesh.Epoch // how many verdicts stay recomputable
-	latest atomic.Pointer[Announcement]
-	mapped mappedEpochs
-	recent recentProofs
+	root    string
+	keep    mesh.Epoch    // how many verdicts stay recomputable
+	present atomic.Uint64 // see SetPresent
+	latest  atomic.Pointer[Announcement]
+	mapped  mappedEpochs
+	recent  recentProofs
 
 	mu     sync.Mutex // serializes writers, and guards the rest
 	epochs []mesh.Epoch
@@ -55,11 +59,22 @@ type Announcement struct {
 	Superseded chan struct{}
 }
 
+// ErrDamaged is wrapped by the errors for a file that was read and found wrong.
+// One that is absent gives fs.ErrNotExist, and any other error says nothing of the file.
+var ErrDamaged = errors.New("is damaged")
+
 // Open prepares the folder at root for g's mesh. Verdicts are dropped when
-// they are more than keep (0 means DefaultKeep) behind the latest. That is
-// counted in epochs, so a clock that jumps cannot erase history.
+// they are more than keep (0 means DefaultKeep) behind the latest.
+//
+// It succeeds on a full disk, and where old verdicts cannot be dropped: Tidy reports those.
 func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
+	return OpenAt(root, g, keep, math.MaxUint64)
+}
+
+// OpenAt is Open for a caller that keeps its own count of time: see SetPresent.
+func OpenAt(root string, g *mesh.Genesis, keep time.Duration, present mesh.Epoch) (*Dir, error) {
 	d := &Dir{root: root, keep: mesh.Epoch(max(cmp.Or(keep, DefaultKeep)/g.Schedule.EpochLength(), 1))}
+	d.SetPresent(present)
 	if err := d.claim(g); err != nil {
 		return nil, err
 	}
@@ -75,32 +90,34 @@ func Open(root string, g *mesh.Genesis, keep time.Duration) (*Dir, error) {
 	slices.Sort(d.epochs)
 	d.latest.Store(&Announcement{Superseded: make(chan struct{})})
 	for _, e := range slices.Backward(d.epochs) {
-		head, err := d.Head(e)
-		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable && !errors.Is(err, fs.ErrNotExist) {
-			continue // it may be whole
-		}
-		intact := err == nil && !d.Uncertified(head)
-		if intact && d.Has(layout.Table(e)) {
-			// Pruning comes before any write, so that a lower keep frees a full disk.
-			if err := d.prune(head.Epoch); err != nil {
-				return nil, err
-			}
-			return d, d.announce(head)
+		head, err := d.CertifiedHead(e)
+		if err == nil && d.Has(layout.Table(e)) {
+			d.announce(head)
+			break
 		}
 		// Without its head an epoch is not served, and the gap is filled like any other.
-		if !intact {
+		if errors.Is(err, ErrDamaged) {
 			if err := os.RemoveAll(d.Path(layout.Head(e))); err != nil {
 				return nil, err
 			}
 		}
 	}
+	_ = d.Tidy() // the caller's own Tidy reports what is left
 	return d, nil
 }
 
-// claim writes the genesis, unless the folder belongs to another mesh.
+// claim writes the genesis, unless the folder belongs to another mesh. Where the genesis
+// in it and its latest verdict disagree, it is taken that one of them is damaged.
 func (d *Dir) claim(g *mesh.Genesis) error {
-	if old, err := mesh.LoadGenesis(d.Path(layout.Genesis)); err == nil && old.ID() != g.ID() {
+	old, unread := mesh.LoadGenesis(d.Path(layout.Genesis))
+	data, _ := os.ReadFile(d.Path(layout.Latest))
+	latest, noLatest := verdict.DecodeHead(data)
+	switch {
+	case unread == nil && old.ID() == g.ID() || noLatest == nil && latest.Mesh == g.ID():
+	case unread == nil:
 		return fmt.Errorf("%s holds the verdicts of mesh %q (%s), not %s", d.root, old.Name, old.ID().Short(), g.ID().Short())
+	case noLatest == nil:
+		return fmt.Errorf("%s holds the verdicts of mesh %s, not %s", d.root, latest.Mesh.Short(), g.ID().Short())
 	}
 	if err := durable.Ensure(d.Path(layout.Genesis), g.Encode()); err != nil {
 		return err
@@ -134,7 +151,7 @@ func (d *Dir) Head(e mesh.Epoch) (*verdict.Head, error) {
 		err = fmt.Errorf("it is the head of epoch %d", head.Epoch)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", d.Path(layout.Head(e)), err)
+		return nil, d.damaged(layout.Head(e), err)
 	}
 	return head, nil
 }
@@ -151,7 +168,7 @@ func (d *Dir) Table(e mesh.Epoch) (*verdict.Table, error) {
 	}
 	table, err := verdict.OpenTable(data, head.Certificate.Root)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", d.Path(layout.Table(e)), err)
+		return nil, d.damaged(layout.Table(e), err)
 	}
 	return table, nil
 }
@@ -163,10 +180,43 @@ func (d *Dir) Charter(hash mesh.Hash) (*mesh.Charter, error) {
 		return nil, err
 	}
 	charter, err := mesh.DecodeCharter(data)
-	if err != nil || charter.Hash() != hash {
-		return nil, fmt.Errorf("%s is damaged", d.Path(layout.Charter(hash)))
+	if err == nil && charter.Hash() != hash {
+		err = errors.New("it does not match its hash")
+	}
+	if err != nil {
+		return nil, d.damaged(layout.Charter(hash), err)
 	}
 	return charter, nil
+}
+
+// Inputs returns a published input set, checked against its head. The root does
+// not cover signatures, and outsiders check those too, so scope is needed.
+func (d *Dir) Inputs(head *verdict.Head, scope batch.Scope) (*inputs.Set, error) {
+	return d.readInputs(layout.Inputs(head.Epoch), head, scope)
+}
+
+// SpareInputs is Inputs for a set that was staged here, and displaced before its verdict was certified.
+func (d *Dir) SpareInputs(head *verdict.Head, scope batch.Scope) (*inputs.Set, error) {
+	return d.readInputs(spareInputs(&head.Header), head, scope)
+}
+
+func (d *Dir) readInputs(name string, head *verdict.Head, scope batch.Scope) (*inputs.Set, error) {
+	data, err := os.ReadFile(d.Path(name))
+	if err != nil {
+		return nil, err
+	}
+	set, err := inputs.Open(scope, data)
+	if err == nil && set.Root() != head.Inputs {
+		err = inputs.ErrWrongSet
+	}
+	if err != nil {
+		return nil, d.damaged(name, err)
+	}
+	return set, nil
+}
+
+func (d *Dir) damaged(name string, why error) error {
+	return fmt.Errorf("%s %w: %w", d.Path(name), ErrDamaged, why)
 }
 
 // Charters returns every published charter that is intact.
@@ -186,20 +236,31 @@ func (d *Dir) Charters() (charters []*mesh.Charter, err error) {
 
 // announce makes head the latest, unless a newer one is. Waiting clients hear
 // before the file is rewritten: Open restores it from the heads after a crash.
-func (d *Dir) announce(head *verdict.Head) error {
-	old := d.latest.Load()
-	if old.Head != nil && old.Head.Epoch > head.Epoch {
-		return nil
+func (d *Dir) announce(head *verdict.Head) {
+	if old := d.latest.Load(); old.Head == nil || old.Head.Epoch <= head.Epoch {
+		d.latest.Store(&Announcement{head, head.Encode(), make(chan struct{})})
+		close(old.Superseded)
 	}
-	encoded := head.Encode()
-	d.latest.Store(&Announcement{head, encoded, make(chan struct{})})
-	close(old.Superseded)
-	return durable.Ensure(d.Path(layout.Latest), encoded)
 }
 
-// Uncertified reports whether a stored head's certificate is damaged, which no
-// hash would show. Without the head's charter it cannot tell, and says no.
-func (d *Dir) Uncertified(head *verdict.Head) bool {
-	charter, err := d.Charter(head.Terms.Charter)
-	return err == nil && verdict.NewPanel(head.Mesh, charter.Roster).VerifyHead(head) != nil
+func (d *Dir) writeLatest() error {
+	return durable.Ensure(d.Path(layout.Latest), d.latest.Load().Encoded)
+}
+
+// CertifiedHead is Head, and also finds damage to the certificate, which no hash
+// would show. Without the head's charter it cannot tell, and finds none.
+func (d *Dir) CertifiedHead(e mesh.Epoch) (*verdict.Head, error) {
+	head, err := d.Head(e)
+	if err != nil {
+		return nil, err
+	}
+	if head.Certificate.Root != head.Root() {
+		return nil, d.damaged(layout.Head(e), errors.New("its certificate is for another verdict"))
+	}
+	if charter, err := d.Charter(head.Terms.Charter); err == nil {
+		if err := verdict.NewPanel(head.Mesh, charter.Roster).VerifyHead(head); err != nil {
+			return nil, d.damaged(layout.Head(e), err)
+		}
+	}
+	return head, nil
 }

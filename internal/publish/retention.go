@@ -3,42 +3,91 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// SetPresent says that no more time has passed than up to epoch e. A verdict of a later
+// epoch, which wrong clocks can bring about, then makes no other verdict older.
+func (d *Dir) SetPresent(e mesh.Epoch) { d.present.Store(uint64(e)) }
+
 // Horizon returns the oldest epoch whose files are kept when latest is the
 // newest: one more than is promised, since recomputing a verdict needs the one before.
-func (d *Dir) Horizon(latest mesh.Epoch) mesh.Epoch { return latest - min(d.keep, latest) }
-
-func (d *Dir) prune(latest mesh.Epoch) error {
-	for horizon := d.Horizon(latest); len(d.epochs) > 0 && d.epochs[0] < horizon; d.epochs = d.epochs[1:] {
-		if err := d.drop(d.epochs[0]); err != nil {
-			return fmt.Errorf("dropping verdict %d: %w", d.epochs[0], err)
-		}
-	}
-	return nil
+func (d *Dir) Horizon(latest mesh.Epoch) mesh.Epoch {
+	latest = min(latest, mesh.Epoch(d.present.Load()))
+	return latest - min(d.keep, latest)
 }
 
-// drop deletes an epoch's files, apart from a head that hands over the charter.
+// Tidy does what Open and Publish do not fail for: it drops the verdicts that are too
+// old, and writes the file of the latest head. What fails is tried again the next time.
+func (d *Dir) Tidy() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.Latest() == nil {
+		return nil
+	}
+	// Pruning comes before any write, so that a lower keep frees a full disk.
+	return errors.Join(d.prune(), d.writeLatest())
+}
+
+// prune returns the first failure. One verdict that cannot be dropped holds up no other.
+func (d *Dir) prune() (failure error) {
+	horizon := d.Horizon(d.Latest().Epoch)
+	d.epochs = slices.DeleteFunc(d.epochs, func(e mesh.Epoch) bool {
+		if e >= horizon {
+			return false
+		}
+		err := d.drop(e)
+		if err != nil && failure == nil {
+			failure = fmt.Errorf("dropping verdict %d: %w", e, err)
+		}
+		return err == nil
+	})
+	return failure
+}
+
+// drop deletes an epoch's files, apart from a head that hands over the charter,
+// or that cannot be read and so may do that.
 func (d *Dir) drop(e mesh.Epoch) error {
 	defer d.mapped.forget(e)
-	if head, err := d.Head(e); err != nil || !head.HandsOver() {
-		return os.RemoveAll(d.Path(layout.Epoch(e)))
+	folder := d.Path(layout.Epoch(e))
+	head, unread := d.Head(e)
+	if unread == nil && !head.HandsOver() || knownUseless(unread) {
+		return os.RemoveAll(folder)
 	}
-	return errors.Join(os.RemoveAll(d.Path(layout.Table(e))), os.RemoveAll(d.Path(layout.Inputs(e))))
+	entries, err := os.ReadDir(folder)
+	for _, entry := range entries {
+		if path := filepath.Join(folder, entry.Name()); path != d.Path(layout.Head(e)) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return errors.Join(unread, err)
+}
+
+// knownUseless reports whether reading a file showed it to be absent or damaged.
+func knownUseless(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged)
 }
 
 // OldestCatalog returns the oldest catalog version that a kept verdict was
-// computed from, or 0 if none is known. Versions before it are not needed.
+// computed from, or 0 if that is not known. Versions before it are not needed.
 func (d *Dir) OldestCatalog() uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, e := range d.epochs {
+	if d.Latest() == nil {
+		return 0
+	}
+	first, _ := slices.BinarySearch(d.epochs, d.Horizon(d.Latest().Epoch))
+	for _, e := range d.epochs[first:] {
 		if head, err := d.Head(e); err == nil && len(head.Readable) > 0 {
 			return head.Readable[0].Seq
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			break
 		}
 	}
 	return 0

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -50,6 +51,9 @@ func (d *Dir) Stage(table *verdict.Table, inputs ...[]byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.staged = mesh.Hash{}
+	if err := d.spareStaged(&table.Header, len(inputs) > 0); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(d.Path(stagedDir)); err != nil {
 		return err
 	}
@@ -66,6 +70,47 @@ func (d *Dir) Stage(table *verdict.Table, inputs ...[]byte) error {
 	}
 	d.staged = table.Root()
 	return nil
+}
+
+// spareInputs names an input set that is never served, since nobody has checked it.
+func spareInputs(h *verdict.Header) string {
+	return fmt.Sprint(layout.Epoch(h.Epoch), "/spare-", h.Inputs)
+}
+
+// spareStaged moves a staged input set to its epoch's folder, unless one for the same
+// epoch is about to replace it. Its verdict may have been certified unseen, and then
+// this may be the last copy.
+func (d *Dir) spareStaged(next *verdict.Header, withInputs bool) error {
+	if _, err := os.Stat(d.Path(stagedDir + "/inputs")); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	staged, err := d.stagedHeader()
+	if err != nil {
+		staged = next // the likeliest, and a spare is checked before it is used
+	}
+	if withInputs && staged.Epoch == next.Epoch {
+		return nil
+	}
+	if err := d.makeFolder(staged.Epoch); err != nil {
+		return err
+	}
+	if err := os.Rename(d.Path(stagedDir+"/inputs"), d.Path(spareInputs(staged))); err != nil {
+		return err
+	}
+	return durable.SyncDir(d.Path(layout.Epoch(staged.Epoch)))
+}
+
+func (d *Dir) stagedHeader() (*verdict.Header, error) {
+	f, info, err := durable.OpenRegular(os.OpenFile, d.Path(stagedDir+"/table"))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	table, err := verdict.OpenFile(f, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	return &table.Header, nil
 }
 
 // Publish serves the staged verdict under its certified head, and drops what
@@ -88,17 +133,23 @@ func (d *Dir) Publish(head *verdict.Head) error {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
 	d.mapped.forget(head.Epoch)
-	err := d.announce(head)
-	return errors.Join(err, d.prune(d.Latest().Epoch))
+	d.announce(head)
+	err := d.writeLatest()
+	_ = d.prune() // Tidy tries again, and reports it
+	return err
+}
+
+// makeFolder also lists the epoch, to be dropped in its time.
+func (d *Dir) makeFolder(e mesh.Epoch) error {
+	if i, found := slices.BinarySearch(d.epochs, e); !found {
+		d.epochs = slices.Insert(d.epochs, i, e)
+	}
+	return durable.MkdirAll(d.Path(layout.Epoch(e)))
 }
 
 func (d *Dir) moveStaged(e mesh.Epoch) error {
-	folder := d.Path(layout.Epoch(e))
-	if err := durable.MkdirAll(folder); err != nil {
+	if err := d.makeFolder(e); err != nil {
 		return err
-	}
-	if i, found := slices.BinarySearch(d.epochs, e); !found {
-		d.epochs = slices.Insert(d.epochs, i, e)
 	}
 	err := os.Rename(d.Path(stagedDir+"/inputs"), d.Path(layout.Inputs(e)))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -107,14 +158,51 @@ func (d *Dir) moveStaged(e mesh.Epoch) error {
 	return os.Rename(d.Path(stagedDir+"/table"), d.Path(layout.Table(e)))
 }
 
-// Withdraw deletes a damaged file of an epoch, named as in package layout. A
-// table's head goes first, and durably, since it promises that the table is there.
+// Mend stores checked files of a verdict that is no newer than the latest, each in place
+// of what is there, and then its head. Either may be nil. What is staged stays.
+func (d *Dir) Mend(head *verdict.Head, table *verdict.Table, set *inputs.Set) error {
+	e := head.Epoch
+	d.mu.Lock()
+	err := d.makeFolder(e)
+	d.mu.Unlock()
+	defer d.mapped.forget(e)
+	// The large writes hold no lock, so that they delay no new verdict.
+	if err == nil && table != nil {
+		err = durable.WriteFile(d.Path(layout.Table(e)), table.Pieces()...)
+	}
+	if err == nil && set != nil {
+		err = durable.WriteFile(d.Path(layout.Inputs(e)), set.Pieces()...)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// The epoch may have been dropped meanwhile, and must then be dropped again.
+	if err = errors.Join(err, d.makeFolder(e)); err == nil {
+		err = durable.Ensure(d.Path(layout.Head(e)), head.Encode())
+	}
+	if err != nil {
+		return fmt.Errorf("storing verdict %d: %w", e, err)
+	}
+	if set != nil {
+		_ = os.Remove(d.Path(spareInputs(&head.Header))) // or else it goes with its epoch
+	}
+	_ = os.Remove(d.Path(withheldHead(e))) // likewise
+	return nil
+}
+
+func withheldHead(e mesh.Epoch) string { return layout.Head(e) + "-withheld" }
+
+// Withdraw deletes a file of an epoch that was found damaged, named as in package layout.
+// A table's head is first set aside, and durably, since it promises that the table is
+// there. One that hands over the charter stays, since clients need it without its table.
 func (d *Dir) Withdraw(e mesh.Epoch, name string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.mapped.forget(e)
-	if name == layout.Table(e) {
-		if err := errors.Join(os.RemoveAll(d.Path(layout.Head(e))), durable.SyncDir(d.Path(layout.Epoch(e)))); err != nil {
+	if head, err := d.Head(e); name == layout.Table(e) && err == nil && !head.HandsOver() {
+		if err := os.Rename(d.Path(layout.Head(e)), d.Path(withheldHead(e))); err != nil {
+			return err
+		}
+		if err := durable.SyncDir(d.Path(layout.Epoch(e))); err != nil {
 			return err
 		}
 	}
@@ -137,7 +225,7 @@ func (d *Dir) AddPath(path *verdict.Path) error {
 		}
 	}
 	for _, head := range path.Handovers {
-		if _, err := d.Head(head.Epoch); err == nil {
+		if old, err := d.Head(head.Epoch); err == nil && old.Root() == head.Root() {
 			continue
 		}
 		if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), head.Encode()); err != nil {

@@ -53,15 +53,6 @@ func (t *Table) Section(name SectionName) *merkle.Map {
 	return nil
 }
 
-// Moved returns the same table, with its bytes in the copies that keep makes.
-func (t *Table) Moved(keep func([]byte) []byte) *Table {
-	moved := &Table{Header: t.Header}
-	for _, m := range t.maps {
-		moved.maps = append(moved.maps, m.Moved(keep))
-	}
-	return moved
-}
-
 // Find implements Reader.
 func (t *Table) Find(q Query) ([]merkle.Row, error) { return t.Section(q.Section).Find(q.Query) }
 

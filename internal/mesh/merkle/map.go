@@ -178,9 +178,6 @@ func (m *Map) Bytes() []byte {
 	return m.stored
 }
 
-// Moved returns the same map, with its stored form in the copy that keep makes.
-func (m *Map) Moved(keep func([]byte) []byte) *Map { return &Map{keep(m.stored), m.starts, m.root} }
-
 // At returns row i in key order.
 func (m *Map) At(i int) Row { return rowAt(m.stored, m.starts[i]) }
 

@@ -98,7 +98,7 @@ func (m *Mirror) Sync(ctx context.Context, head *verdict.Head, since mesh.Epoch)
 	if err := m.store.Prune(m.dir.OldestCatalog()); err != nil {
 		return result, err
 	}
-	return result, m.linkCatalog()
+	return result, errors.Join(m.linkCatalog(), m.dir.Tidy())
 }
 
 func isAbsent(err error) bool {

@@ -34,14 +34,13 @@ var mapped atomic.Int64
 // Bytes returns how much of what the runtime counts as heap is in files.
 func Bytes() uint64 { return uint64(mapped.Load()) }
 
-// An Arena holds at most maxWriting+1 chunks in memory, beside those that await Flush or a working disk. It is not
+// An Arena holds at most maxWriting+1 chunks in memory, beside those that await a working disk. It is not
 // safe for concurrent use.
 type Arena struct {
 	dir     string
 	failed  func(error)
 	current chunk
 	free    []byte // of current's pages
-	later   []chunk
 	places  chan struct{}
 	writing sync.WaitGroup
 }
@@ -88,25 +87,6 @@ func (a *Arena) KeepIf(data []byte, use func(copied []byte) bool) {
 func chunkOf(data []byte) (own chunk, copied []byte) {
 	own = make(chunk, len(data)+2*os.Getpagesize())
 	return own, own.pages()[:copy(own.pages(), data):len(data)]
-}
-
-// KeepLater is Keep, but leaves the disk alone until Flush. A copy is made only of
-// data that is worth a chunk to itself.
-func (a *Arena) KeepLater(data []byte) []byte {
-	if !supported || len(data) <= chunkBytes/2 {
-		return data
-	}
-	own, copied := chunkOf(data)
-	a.later = append(a.later, own)
-	return copied
-}
-
-// Flush begins to write what KeepLater has copied.
-func (a *Arena) Flush() {
-	for _, full := range a.later {
-		a.write(full)
-	}
-	a.later = nil
 }
 
 func (a *Arena) write(full chunk) {

@@ -1,0 +1,100 @@
+package auditor
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// scrubRest is how many times as long as a file took to read the scrub then rests.
+	scrubRest = 9
+	// scrubPause lies between one scrub and the next.
+	scrubPause = 7 * 24 * time.Hour
+)
+
+// scrubHistory reads through all that is kept, after each start and then now and again,
+// using a tenth of the time. It deletes only a published file that it has read and found
+// wrong, which is of use to nobody. Whatever it cannot vouch for, it leaves to keepHistory.
+func (n *node) scrubHistory(ctx context.Context) {
+	for n.scrub(ctx); wait.For(ctx, scrubPause); {
+		n.scrub(ctx)
+	}
+}
+
+func (n *node) scrub(ctx context.Context) {
+	latest := n.shelf.Latest()
+	if latest == nil {
+		return
+	}
+	began := time.Now()
+	rested := func() bool {
+		defer func() { began = time.Now() }()
+		return wait.For(ctx, scrubRest*time.Since(began))
+	}
+	// What is kept for good comes first, since every newcomer needs all of it.
+	for head := latest; head != nil && head.Terms.CharterSince > n.schedule.First && head.Terms.CharterSince <= head.Epoch && rested(); {
+		head = n.checkHead(head.Terms.CharterSince - 1)
+	}
+	for seq := n.catalog.Head().Seq; seq > 0 && rested(); seq-- {
+		if err := n.catalog.CheckChange(ctx, seq); err != nil && ctx.Err() == nil {
+			n.doubt(layout.Change(seq), err)
+		}
+	}
+	for e := latest.Epoch; e >= n.oldestKept() && rested(); e-- {
+		if head := n.checkHead(e); head != nil {
+			_, err := n.shelf.Table(e)
+			n.judgeFile(e, layout.Table(e), err)
+			n.dropDamagedInputs(head)
+		}
+	}
+}
+
+// checkHead returns a stored head, or nil unless it is intact.
+func (n *node) checkHead(e mesh.Epoch) *verdict.Head {
+	head, err := n.shelf.CertifiedHead(e)
+	n.judgeFile(e, layout.Head(e), err)
+	return head
+}
+
+// dropDamagedInputs deletes an epoch's input set if it does not match a trusted head.
+func (n *node) dropDamagedInputs(head *verdict.Head) {
+	charter, err := n.shelf.Charter(head.Terms.Charter)
+	if err != nil {
+		n.doubt(layout.Epoch(head.Epoch), err)
+		return
+	}
+	_, err = n.shelf.Inputs(head, n.pool.Scope(charter))
+	n.judgeFile(head.Epoch, layout.Inputs(head.Epoch), err)
+}
+
+// judgeFile acts on the result of reading one of an epoch's files.
+func (n *node) judgeFile(e mesh.Epoch, name string, err error) {
+	switch {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, publish.ErrDamaged):
+		n.log.Error("a published file is damaged, and will be fetched again", "file", n.shelf.Path(name))
+		n.metrics.diskFailures.Inc()
+		if err := n.shelf.Withdraw(e, name); err != nil {
+			n.doubt(layout.Epoch(e), err)
+		}
+		wait.Signal(n.gaps)
+	default:
+		n.doubt(layout.Epoch(e), err)
+	}
+}
+
+// doubt has keepHistory read a change or an epoch's files again, and replace them if need be.
+func (n *node) doubt(name string, why error) {
+	n.log.Warn("a kept file could not be checked; it stays until it can, or until a good copy is fetched", "name", name, "error", why)
+	n.metrics.diskFailures.Inc()
+	n.shelf.doubts.Store(name, true)
+	wait.Signal(n.gaps)
+}
