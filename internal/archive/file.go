@@ -32,10 +32,11 @@ type File struct {
 	ModifiedSeconds int64 `json:"modified_seconds,omitempty"`
 	Imported        int64 `json:"imported,omitempty"`
 	// Stamp spares hashing the file again, unless that was done within settleTime,
-	// which Unsettled marks. Hard links have the same, and Linked set.
+	// which Unsettled marks. Hard links have the same, with Linked and Device set.
 	Stamp     string `json:"stamp,omitempty"`
 	Unsettled bool   `json:"unsettled,omitempty"`
 	Linked    bool   `json:"hard_link,omitempty"`
+	Device    uint64 `json:"device,omitempty"`
 	// Through is the length of the start of Path that was a symbolic link, if the
 	// folder to import was named through one.
 	Through int `json:"through,omitempty"`

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -77,11 +76,12 @@ type wanted struct {
 
 // An inode is what the names of one imported file have in common.
 type inode struct {
-	stamp string
-	id    mesh.ItemID
+	device uint64
+	stamp  string
+	id     mesh.ItemID
 }
 
-func (f File) inode() inode { return inode{f.Stamp, f.ID} }
+func (f File) inode() inode { return inode{f.Device, f.Stamp, f.ID} }
 
 type restorer struct {
 	Restoring
@@ -147,15 +147,13 @@ func (r *restorer) open(first wanted) (err error) {
 	return nil
 }
 
-func (f File) perm() fs.FileMode { return fs.FileMode(f.Mode).Perm() }
-
 func (r *restorer) makeFolder(w wanted) error {
 	dir, err := r.tree.enter(w.name, 0o700)
 	if err != nil {
 		return err
 	}
 	r.folders = append(r.folders, w)
-	return dir.Chmod(".", w.perm()|0o700)
+	return dir.Chmod(".", w.permWithoutACL()|0o700)
 }
 
 // start restores a file in the background, as another name of first unless that is empty.

@@ -11,9 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -43,7 +40,7 @@ func (r *restorer) file(ctx context.Context, dir targetFolder, w wanted, first s
 	}
 	switch {
 	case first != "" && r.hardLink(dir.Root, w, first, old):
-	case intact && w.hasAttributes(old):
+	case intact && hasAttributes(dir.Root, old, w.File):
 	case intact && old.Sys().(*syscall.Stat_t).Nlink == 1:
 		err = setAttributes(dir.Root, name, w.File)
 	default: // even if it is intact: its other names may be outside the target
@@ -130,33 +127,4 @@ func (r *restorer) fetch(ctx context.Context, dir *os.Root, w wanted, replace bo
 		return err
 	}
 	return setAttributes(dir, file.Name, w.File)
-}
-
-func (f File) modified() time.Time { return time.Unix(0, f.Modified) }
-
-// hasAttributes reports whether setAttributes would change nothing.
-func (f File) hasAttributes(info fs.FileInfo) bool {
-	return info.ModTime().Equal(f.modified()) && (f.Mode == 0 || info.Mode() == f.perm())
-}
-
-func setAttributes(dir *os.Root, name string, f File) error {
-	err := setTime(dir, name, f)
-	if err == nil && f.Mode != 0 {
-		err = dir.Chmod(name, f.perm())
-	}
-	return err
-}
-
-// setTime follows no link, and unlike os.Chtimes it takes dates beyond 1678 to 2262.
-func setTime(dir *os.Root, name string, f File) error {
-	at, err := unix.TimeToTimespec(f.modified())
-	if err != nil {
-		return err
-	}
-	folder, err := dir.Open(".")
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return unix.UtimesNanoAt(int(folder.Fd()), name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW)
 }

@@ -110,6 +110,7 @@ func TestRestoreKeepsApartFilesOfTwoDisksWithOneStamp(t *testing.T) {
 	files := []File{
 		{Path: "/disks/one/a", ID: one}, {Path: "/disks/one/b", ID: one},
 		{Path: "/disks/two/a", ID: two}, {Path: "/disks/two/b", ID: two},
+		{Path: "/disks/two2/a", ID: two, Device: 1}, {Path: "/disks/two2/b", ID: two, Device: 1},
 	}
 	check(t, f.mergeManifest(func(visit func(File) error) (err error) {
 		for _, file := range files {
