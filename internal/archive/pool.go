@@ -37,6 +37,7 @@ type pool struct {
 	// comes, or every choice would first step over all the small, full providers.
 	open, full queue
 	seats      map[mesh.ProviderID]*seat
+	holding    []bool // by provider: whether it has copies that are known to be complete; never changed
 	uploading  map[mesh.ProviderID]chan struct{}
 	struck     Listing[Problem] // seats that are out, and why
 }
@@ -64,6 +65,7 @@ func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool
 	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}, uploading: map[mesh.ProviderID]chan struct{}{}}
 	p.open.less = func(a, b *seat) bool { return cmp.Or(cmp.Compare(a.used, b.used), cmp.Compare(a.ID, b.ID)) < 0 }
 	p.full.less = func(a, b *seat) bool { return a.room() > b.room() }
+	p.holding = make([]bool, len(p.providers))
 	for i := range p.providers {
 		host := &p.providers[i]
 		if host.Retired || host.Kind != catalog.Daemon {
@@ -73,6 +75,11 @@ func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool
 		if err != nil {
 			return nil, err
 		}
+		complete, err := v.Holdings(host.ID, 0)
+		if err != nil {
+			return nil, err
+		}
+		p.holding[i] = complete.Placements > 0
 		allowed := allow == nil || allow(host.ID)
 		onTrial := trial != nil && held.Placements == 0 && trial(host.ID)
 		if !allowed && !onTrial {

@@ -128,6 +128,7 @@ func (c *copier) upload(ctx context.Context, source *source, target mesh.Provide
 	}))
 	uploader := c.uploader
 	uploader.Basis = basis
+	uploader.Holds = c.pool.holding[to.ID]
 	err = uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
 	if errors.Is(err, fetch.ErrForbidden) {
 		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)

@@ -50,6 +50,10 @@ func (f *providerStoreFlags) open(ctx context.Context) (provider.Store, error) {
 	if f.bucket.URL == "" {
 		return provider.OpenFolder(f.dir)
 	}
+	return f.openBucket(ctx)
+}
+
+func (f *providerStoreFlags) openBucket(ctx context.Context) (*provider.Bucket, error) {
 	f.bucket.AccessKey, f.bucket.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	f.bucket.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 	return provider.OpenBucket(ctx, f.bucket)

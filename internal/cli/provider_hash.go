@@ -8,7 +8,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -29,7 +28,8 @@ func newProviderHashCommand() *cobra.Command {
 		Long: `Hashes every regular file under a folder, or every object under a prefix of the
 bucket. The data is neither changed nor copied: the store gets a tree file and
 a link for each item. Everything that is hashed becomes readable by anyone who
-knows its ID. Send the inventory (hash, size, provider) to the archive.
+knows its ID. Files that hold an auditmesh secret key are left out. Send the
+inventory (hash, size, provider) to the archive.
 
 Progress is kept in INVENTORY.progress. Run the command again after an
 interruption or a change, and it reads only new and changed files. If it cannot
@@ -52,6 +52,9 @@ read some, it leaves an earlier inventory as it is and writes INVENTORY.partial.
 func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	if err := mesh.CheckName(f.name); err != nil {
 		return usageError(err)
+	}
+	if err := errors.Join(checkOurInventory(f.inventory), checkOurInventory(f.inventory+partialSuffix)); err != nil {
+		return err
 	}
 	store, err := f.store.open(cmd.Context())
 	if err != nil {
@@ -80,7 +83,7 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	written := f.destination(totals)
-	if err := os.Rename(file.Name(), written); err != nil {
+	if err := finishInventory(file.Name(), written); err != nil {
 		return fmt.Errorf("writing the inventory: %w", err)
 	}
 	err = show(cmd, totals, func(w io.Writer) {
@@ -107,19 +110,4 @@ func (f *providerHashFlags) destination(totals provider.HashTotals) string {
 		return f.inventory + partialSuffix
 	}
 	return f.inventory
-}
-
-// createAlone empties a file and locks it until it is closed. Under a random
-// name, what a killed run left would be hashed as data by the next.
-func createAlone(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		err = fmt.Errorf("%s is in use by another run: %w", path, err)
-	} else if err = file.Truncate(0); err == nil {
-		return file, nil
-	}
-	return nil, errors.Join(err, file.Close())
 }

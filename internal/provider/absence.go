@@ -4,99 +4,33 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// A file that is not there may be lost, or its disk may not be mounted. An
-// unmounted disk leaves an empty folder or none. So a file counts as gone only
-// if its neighbours are still there, or once the operator has said so.
-
-// acceptHint ends each message about a disk that may not be mounted.
-const acceptHint = "mount the disk, or if it is gone for good run `auditmesh provider accept-loss`"
-
-// sampledFolders is how many of the store's 256 folders a health check looks into.
+// sampledFolders is how many of the store's 256 fans a health check looks into.
 const sampledFolders = 16
 
-// someNames returns up to limit names in a folder, and none if it is missing.
-func someNames(dir string, limit int) ([]string, error) {
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, ignoreMissing(err)
-	}
-	defer f.Close()
-	names, err := f.Readdirnames(limit)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return names, err
-}
-
-// itemFolders returns the folders under v1/items. They are never deleted.
-func (f *Folder) itemFolders() ([]string, error) {
-	names, err := someNames(f.path(itemsDir), -1)
-	return slices.DeleteFunc(names, func(name string) bool { return len(name) != 2 }), err // such as lost+found
-}
-
-func (f *Folder) used(ctx context.Context) (used bool, err error) {
-	err = f.disks.do(ctx, f.path(itemsDir), func() error {
-		folders, err := f.itemFolders()
-		used = len(folders) > 0
-		return err
-	})
-	return used, err
-}
-
-// unmounted returns an error if path is a link into a folder that is missing or empty.
-func unmounted(path string) error {
-	target, err := os.Readlink(path)
-	if err != nil {
-		return nil // it is no link
-	}
-	if _, err := os.Stat(path); !isMissing(err) {
-		return nil // reading it will show any other trouble
-	}
-	if !filepath.IsAbs(target) {
-		target = filepath.Join(filepath.Dir(path), target)
-	}
-	if beside, err := someNames(filepath.Dir(target), 1); err != nil || len(beside) > 0 {
-		return err
-	}
-	return unavailable("%s leads into %s, which is missing or empty: %s", path, filepath.Dir(target), acceptHint)
-}
-
-// checkMounted is unmounted for a file of the store and the two folders above
-// it, which an operator may have linked to other disks.
-func (f *Folder) checkMounted(path string) error {
-	for _, step := range []string{path, filepath.Dir(path), filepath.Dir(filepath.Dir(path))} {
-		if err := unmounted(step); err != nil {
-			f.away.Store(&step)
-			return err
+func (f *Folder) openProven(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	if err := f.provePlace(ctx, id); err != nil {
+		if errors.As(err, new(absentDisk)) {
+			f.away.Store(&id)
 		}
+		return content.Item{}, nil, err
 	}
-	return nil
+	return f.open(ctx, id, r)
 }
 
-// explainAbsence returns err, from opening an item, unless the file that it
-// names as missing may only be out of reach.
+// explainAbsence returns err, from opening an item, unless the copy is only out of service.
 func (f *Folder) explainAbsence(id mesh.ItemID, err error) error {
-	absent, ok := errors.AsType[*fs.PathError](err)
-	if !ok || !isMissing(err) {
+	if !isMissing(err) {
 		return err
 	}
 	if _, err := os.Lstat(f.asidePath(id)); err == nil {
 		return unavailable("prune has set item %v aside", id)
-	}
-	if away := f.checkMounted(absent.Path); away != nil {
-		return away
 	}
 	return err
 }
@@ -116,7 +50,8 @@ func (f *Folder) health(ctx context.Context) error {
 	if err = cmp.Or(f.disks.hung(), err); err != nil {
 		return err
 	}
-	return f.checkLinks(ctx)
+	_, err = orGiveUp(ctx, func() (any, error) { return nil, f.checkLinks(ctx) })
+	return err
 }
 
 // visit is disks.do that returns when ctx ends, even if the call hangs.
@@ -125,61 +60,44 @@ func (f *Folder) visit(ctx context.Context, path string, call func() error) erro
 	return err
 }
 
-// checkLinks looks at the link that last led nowhere, and at a few others.
+// checkLinks looks at the item whose disk was last found absent, and at a few others.
 func (f *Folder) checkLinks(ctx context.Context) error {
 	if away := f.away.Load(); away != nil {
-		if err := f.visit(ctx, *away, func() error { return unmounted(*away) }); err != nil {
+		if err := f.provePlace(ctx, *away); err != nil {
 			return err
 		}
 		f.away.CompareAndSwap(away, nil)
 	}
-	var folders []string
-	if err := f.visit(ctx, f.path(itemsDir), func() (err error) { folders, err = f.itemFolders(); return err }); err != nil {
+	var fans []string
+	if err := f.disks.do(ctx, f.path(itemsDir), func() (err error) { fans, err = f.fans(itemsDir); return err }); err != nil {
 		return err
 	}
-	rand.Shuffle(len(folders), func(i, j int) { folders[i], folders[j] = folders[j], folders[i] })
-	for _, name := range folders[:min(len(folders), sampledFolders)] {
-		dir, sample := f.path(itemsDir+"/"+name), ""
-		err := f.visit(ctx, dir, func() error {
-			items, _ := someNames(dir, 1) // a read will show any trouble with one folder
-			sample = filepath.Join(dir, append(items, "none")[0])
-			return nil
-		})
-		if err == nil {
-			err = f.visit(ctx, sample, func() error { return f.checkMounted(sample) })
-		}
-		if err != nil {
+	rand.Shuffle(len(fans), func(i, j int) { fans[i], fans[j] = fans[j], fans[i] })
+	for _, fan := range fans[:min(len(fans), sampledFolders)] {
+		if err := f.checkSample(ctx, fan); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// AcceptLoss records that what the store cannot reach is gone for good. From
-// then on an empty store counts as the real one, and the links that lead
-// nowhere are removed. It returns how many those were, and deletes no data.
-func (f *Folder) AcceptLoss() (links int, err error) {
-	var visit func(path string, depth int) error
-	visit = func(path string, depth int) error {
-		if _, err := os.Stat(path); isMissing(err) {
-			if _, err := os.Readlink(path); err != nil {
-				return nil
-			}
-			links++
-			return os.Remove(path)
-		} else if err != nil || depth == 0 {
-			return err
-		}
-		names, err := someNames(path, -1)
-		for _, name := range names {
-			if err == nil && name != "lost+found" {
-				err = visit(filepath.Join(path, name), depth-1)
-			}
-		}
+func (f *Folder) checkSample(ctx context.Context, fan string) error {
+	var ids []mesh.ItemID
+	err := f.checkLink(ctx, fan)
+	if err == nil {
+		err = f.disks.do(ctx, fan, func() error {
+			ids, _ = itemsIn(fan, 1) // a read will show any trouble with one fan
+			return nil
+		})
+	}
+	if err != nil || len(ids) == 0 {
 		return err
 	}
-	if err := errors.Join(visit(f.path(itemsDir), 2), visit(f.path(treesDir), 1)); err != nil {
-		return links, err
+	if err = f.checkLink(ctx, f.path(content.ItemPath(ids[0]))); !errors.As(err, new(absentDisk)) {
+		return err
 	}
-	return links, durable.MkdirAll(filepath.Dir(f.path(content.ItemPath(mesh.ItemID{}))))
+	if err = f.provePlace(ctx, ids[0]); errors.As(err, new(absentDisk)) {
+		f.away.Store(&ids[0])
+	}
+	return err
 }

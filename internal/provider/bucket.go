@@ -1,8 +1,8 @@
 package provider
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -21,6 +21,8 @@ import (
 
 // maxKeyBytes is S3's limit on an object's name.
 const maxKeyBytes = 1024
+
+const linksDir = "v1/links"
 
 // BucketConfig says where a bucket is.
 type BucketConfig struct {
@@ -87,104 +89,94 @@ func (b *Bucket) health(ctx context.Context) error {
 	return nil
 }
 
-// firstKey returns the least key that starts with prefix, or "" if none does.
-func (b *Bucket) firstKey(ctx context.Context, prefix string) (string, error) {
-	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, MaxKeys: 1}) {
-		return object.Key, object.Err
-	}
-	return "", ctx.Err()
-}
+func (b *Bucket) String() string { return b.s3.EndpointURL().Host + "/" + b.name + "/" + b.prefix }
 
 func (b *Bucket) used(ctx context.Context) (bool, error) {
-	key, err := b.firstKey(ctx, b.prefix+"v1/")
-	return key != "", err
-}
-
-// explainAbsence returns err, from opening an item, unless it calls an object
-// missing and a listing does not agree. A gateway says 404 to everything while
-// its backend restarts.
-func (b *Bucket) explainAbsence(ctx context.Context, id mesh.ItemID, err error) error {
-	absent, ok := errors.AsType[*fs.PathError](err)
-	if !ok {
-		return err
-	}
-	keys := []string{absent.Path}
-	if absent.Path == b.linkKey(id) { // it was asked for because the item's own object was said to be missing
-		keys = append(keys, b.prefix+content.ItemPath(id))
-	}
-	for _, key := range keys {
-		if first, err := b.firstKey(ctx, key); err != nil || first == key {
-			return unavailable("the bucket calls %s missing, and its listing does not confirm that (%v)", key, err)
+	for _, dir := range []string{itemsDir, linksDir} {
+		if o, err := b.first(ctx, b.prefix+dir+"/"); o.key != "" || err != nil {
+			return err == nil, err
 		}
 	}
-	return err
+	return false, nil
+}
+
+func (b *Bucket) identityKey() string { return b.prefix + itemsDir + "/" + identityFile }
+
+func (b *Bucket) identity(ctx context.Context) (identity, error) {
+	data, err := b.getSmall(ctx, unseen(b.identityKey()), maxIdentity)
+	if isMissing(err) { // a gateway says 404 to everything while its backend restarts
+		var listed object
+		if listed, err = b.list(ctx, b.identityKey()); err == nil {
+			data, err = b.getSmall(ctx, listed, maxIdentity)
+		}
+	}
+	if err != nil {
+		return identity{}, err
+	}
+	return decodeIdentity(b.identityKey(), data)
+}
+
+func (b *Bucket) mark(ctx context.Context, i identity, replace bool) error {
+	if _, err := b.list(ctx, b.identityKey()); !replace && !isMissing(err) {
+		return err
+	}
+	return b.write(ctx, b.identityKey(), bytes.NewReader(i.encode()), int64(len(i.encode())))
 }
 
 func (b *Bucket) scratch() string { return os.TempDir() }
 
 func (b *Bucket) linkKey(id mesh.ItemID) string { return b.prefix + content.Path("links", id) }
 
-// asFileError gives a missing object the error of a missing file.
-func asFileError(key string, err error) error {
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		return &fs.PathError{Op: "get", Path: key, Err: fs.ErrNotExist}
-	case "InvalidRange":
-		return fmt.Errorf("%s is too short: %w", key, content.ErrMismatch)
-	}
-	return err
-}
-
-func (b *Bucket) size(ctx context.Context, key string) (uint64, error) {
-	info, err := b.s3.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
-	return uint64(info.Size), asFileError(key, err)
-}
-
-func (b *Bucket) has(ctx context.Context, path string, size uint64) bool {
-	got, err := b.size(ctx, b.prefix+path)
-	return err == nil && got == size
-}
-
 func (b *Bucket) openTree(ctx context.Context, id mesh.ItemID) (io.ReadCloser, error) {
 	body, _, _, err := b.s3.GetObject(ctx, b.name, b.prefix+content.TreePath(id), minio.GetObjectOptions{})
 	return body, err
 }
 
-// locate returns the key and size of the object that holds an item.
-func (b *Bucket) locate(ctx context.Context, id mesh.ItemID) (key string, size uint64, err error) {
-	key = b.prefix + content.ItemPath(id)
-	if size, err = b.size(ctx, key); !isMissing(err) {
-		return key, size, err
-	}
-	if key, err = b.readLink(ctx, id); err != nil {
-		return "", 0, err
-	}
-	size, err = b.size(ctx, key)
-	return key, size, err
-}
+// A describer finds out about an object before it is read.
+type describer func(ctx context.Context, key string) (object, error)
 
-func (b *Bucket) readLink(ctx context.Context, id mesh.ItemID) (string, error) {
-	body, _, _, err := b.s3.GetObject(ctx, b.name, b.linkKey(id), minio.GetObjectOptions{})
-	if err != nil {
-		return "", asFileError(b.linkKey(id), err)
-	}
-	defer body.Close()
-	key, err := io.ReadAll(io.LimitReader(body, maxKeyBytes))
-	return string(key), err
-}
+func takeOnTrust(_ context.Context, key string) (object, error) { return unseen(key), nil }
 
 func (b *Bucket) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
-	key, size, err := b.locate(ctx, id)
+	return b.openBy(ctx, id, r, b.head, takeOnTrust)
+}
+
+func (b *Bucket) openProven(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	return b.openBy(ctx, id, r, b.list, b.list)
+}
+
+// openBy opens an item with one describer for its data, and one for its link and tree file.
+func (b *Bucket) openBy(ctx context.Context, id mesh.ItemID, r content.Range, ofData, ofOthers describer) (content.Item, func(), error) {
+	data, err := ofData(ctx, b.prefix+content.ItemPath(id))
+	if isMissing(err) {
+		var key string
+		if key, err = b.readLink(ctx, id, ofOthers); err == nil {
+			data, err = ofData(ctx, key)
+		}
+	}
+	var tree object
+	if err == nil && content.TreeSize(uint64(data.size)) > 0 {
+		tree, err = ofOthers(ctx, b.prefix+content.TreePath(id))
+	}
 	if err != nil {
-		return content.Item{}, nil, b.explainAbsence(ctx, id, err)
+		return content.Item{}, nil, err
 	}
 	reads := &objectReads{ctx: ctx, bucket: b}
-	item, err := content.Remote(size, r, reads.ranges(b.prefix+content.TreePath(id)), reads.ranges(key))
+	item, err := content.Remote(uint64(data.size), r, reads.ranges(tree), reads.ranges(data))
 	if err != nil {
 		reads.release()
-		return content.Item{}, nil, b.explainAbsence(ctx, id, err)
+		return content.Item{}, nil, err
 	}
 	return item, reads.release, nil
+}
+
+func (b *Bucket) readLink(ctx context.Context, id mesh.ItemID, describe describer) (string, error) {
+	link, err := describe(ctx, b.linkKey(id))
+	if err != nil {
+		return "", err
+	}
+	key, err := b.getSmall(ctx, link, maxKeyBytes)
+	return string(key), err
 }
 
 // objectReads makes ranged requests, with one body open at a time.
@@ -194,15 +186,11 @@ type objectReads struct {
 	body   io.ReadCloser
 }
 
-func (o *objectReads) ranges(key string) content.Opener {
+func (o *objectReads) ranges(of object) content.Opener {
 	return func(offset, length uint64) (_ io.Reader, err error) {
 		o.release()
-		var options minio.GetObjectOptions
-		if length > 0 {
-			options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
-		}
-		o.body, _, _, err = o.bucket.s3.GetObject(o.ctx, o.bucket.name, key, options)
-		return o.body, asFileError(key, err)
+		o.body, err = o.bucket.get(o.ctx, of, int64(offset), int64(length))
+		return o.body, err
 	}
 }
 
@@ -217,19 +205,14 @@ func (b *Bucket) install(ctx context.Context, path string, file *os.File, size u
 	return b.write(ctx, b.prefix+path, io.NewSectionReader(file, 0, int64(size)), int64(size))
 }
 
-func (b *Bucket) write(ctx context.Context, key string, data io.Reader, size int64) error {
-	_, err := b.s3.Client.PutObject(ctx, b.name, key, data, size, minio.PutObjectOptions{})
-	return err
-}
-
 func (b *Bucket) link(ctx context.Context, id mesh.ItemID, o original) error {
 	if !b.copy {
-		if key, _ := b.readLink(ctx, id); key == o.name {
+		if key, _ := b.readLink(ctx, id, takeOnTrust); key == o.name {
 			return nil
 		}
 		return b.write(ctx, b.linkKey(id), strings.NewReader(o.name), int64(len(o.name)))
 	}
-	if b.has(ctx, content.ItemPath(id), o.size) {
+	if copied, err := b.list(ctx, b.prefix+content.ItemPath(id)); err == nil && uint64(copied.size) == o.size {
 		return nil
 	}
 	// A copy on the server's side would be cheaper, but could not be verified,
@@ -239,7 +222,18 @@ func (b *Bucket) link(ctx context.Context, id mesh.ItemID, o original) error {
 		return err
 	}
 	defer data.Close()
-	return Put(ctx, b, id, o.size, data)
+	return put(ctx, b, id, o.size, data)
+}
+
+func (b *Bucket) unlink(ctx context.Context, id mesh.ItemID) error {
+	key := b.linkKey(id)
+	if b.copy {
+		key = b.prefix + content.ItemPath(id)
+	}
+	if _, err := b.list(ctx, key); err != nil {
+		return ignoreMissing(err)
+	}
+	return b.s3.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
 }
 
 func (b *Bucket) existing(ctx context.Context, under string) iter.Seq2[original, error] {
@@ -259,10 +253,5 @@ func (b *Bucket) existing(ctx context.Context, under string) iter.Seq2[original,
 }
 
 func (b *Bucket) read(ctx context.Context, o original) (io.ReadCloser, error) {
-	var options minio.GetObjectOptions
-	if err := options.SetMatchETag(o.stamp); err != nil {
-		return nil, err
-	}
-	body, _, _, err := b.s3.GetObject(ctx, b.name, o.name, options)
-	return body, err
+	return b.get(ctx, object{o.name, int64(o.size), o.stamp, true}, 0, int64(o.size))
 }

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -23,11 +24,10 @@ const (
 	keysPerPage  = 3
 )
 
-// fakeS3 is a read-only bucket "data" that wants a session token, and marks every object as expired.
+// fakeS3 is a bucket "data" that wants a session token, and marks every object as expired.
 type fakeS3 struct {
-	objects map[string][]byte
-
 	mu      sync.Mutex
+	objects map[string][]byte
 	meddler func(http.ResponseWriter, *http.Request) (answered bool)
 }
 
@@ -40,27 +40,60 @@ func (s *fakeS3) meddle(meddler func(http.ResponseWriter, *http.Request) bool) {
 func (s *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	meddler := s.meddler
-	s.mu.Unlock()
 	key := strings.TrimPrefix(r.URL.Path, "/data/")
 	data, found := s.objects[key]
+	s.mu.Unlock()
 	switch {
 	case r.Header.Get("X-Amz-Security-Token") != sessionToken:
 		w.WriteHeader(http.StatusForbidden)
 	case meddler != nil && meddler(w, r):
 	case r.Method == http.MethodPut:
-		_, _ = io.Copy(io.Discard, r.Body)
+		data = readSigned(r.Body)
+		s.set(key, data)
+		w.Header().Set("ETag", etag(data))
+	case r.Method == http.MethodDelete:
+		s.set(key, nil)
+		w.WriteHeader(http.StatusNoContent)
 	case key == "":
 		s.list(w, r.URL.Query().Get("prefix"), r.URL.Query().Get("continuation-token"))
 	case found:
 		w.Header().Set("Expires", "0")
-		w.Header().Set("ETag", `"tag"`)
+		w.Header().Set("ETag", etag(data))
 		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
 	default:
 		w.WriteHeader(http.StatusNotFound)
 	}
 }
 
+func etag(data []byte) string { return fmt.Sprintf(`"%.16s"`, content.ID(data)) }
+
+// readSigned returns the bytes of a body that is signed in pieces.
+func readSigned(body io.Reader) []byte {
+	data := []byte{}
+	for in := bufio.NewReader(body); ; _, _ = in.Discard(len("\r\n")) {
+		var size int
+		line, _ := in.ReadString('\n')
+		if _, _ = fmt.Sscanf(line, "%x;", &size); size == 0 {
+			return data
+		}
+		piece := make([]byte, size)
+		_, _ = io.ReadFull(in, piece)
+		data = append(data, piece...)
+	}
+}
+
+// set stores an object, or deletes it if data is nil.
+func (s *fakeS3) set(key string, data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.objects[key] = data; data == nil {
+		delete(s.objects, key)
+	}
+}
+
 func (s *fakeS3) list(w io.Writer, prefix, after string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(key string) bool { return !strings.HasPrefix(key, prefix) || key <= after })
 	fmt.Fprint(w, "<ListBucketResult>")
 	if len(keys) > keysPerPage {
@@ -68,7 +101,7 @@ func (s *fakeS3) list(w io.Writer, prefix, after string) {
 		fmt.Fprintf(w, "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>", keys[keysPerPage-1])
 	}
 	for _, key := range keys {
-		fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><ETag>tag</ETag></Contents>", key, len(s.objects[key]))
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>", key, len(s.objects[key]), etag(s.objects[key]))
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
 }
@@ -84,7 +117,9 @@ func startBucket(t *testing.T, data []byte) (*fakeS3, *daemon) {
 	t.Cleanup(server.Close)
 	bucket, err := OpenBucket(t.Context(), BucketConfig{URL: server.URL + "/data", Region: "test", AccessKey: "a", SecretKey: "s", SessionToken: sessionToken})
 	check(t, err)
-	return s3, start(t, func(c *Config) { c.Store = bucket })
+	d := start(t, func(c *Config) { c.Store = bucket })
+	check(t, d.identify(t.Context()))
+	return s3, d
 }
 
 func TestAStalledRequestToTheBucketLosesNoChallenge(t *testing.T) {

@@ -77,10 +77,14 @@ func (f *Folder) proveOpen(dst []byte, files *itemFiles, id mesh.ItemID, chunk u
 // content.ErrMismatch. Any other error says nothing about the item.
 func (s *Server) AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID, chunk uint64) ([]byte, error) {
 	proof, r := dst, content.Range{Offset: min(chunk, content.MaxSize/content.ChunkSize) * content.ChunkSize, Length: 1}
-	item, release, err := s.open(ctx, id, r)
+	item, release, err := s.config.Store.open(ctx, id, r)
 	if err == nil {
 		defer release()
 		if content.ChunkProofSize(item.Size, chunk) == 0 { // the asker's mistake, for all we know
+			if err := s.confirmSize(ctx, id, item.Size); err != nil {
+				s.failed(ctx, chunkKind, err, "item", id)
+				return dst, err
+			}
 			s.metrics.requests.WithLabelValues(chunkKind, "refused").Inc()
 			return dst, fmt.Errorf("%w: the item has %d bytes", content.ErrMismatch, item.Size)
 		}
@@ -88,7 +92,7 @@ func (s *Server) AwaitChunkProof(ctx context.Context, dst []byte, id mesh.ItemID
 			_, err = content.VerifyChunkProof(proof[len(dst):], id, item.Size, chunk)
 		}
 	}
-	if s.suspects.note(id, r, err) != nil {
+	if err = s.noteTrouble(ctx, id, r, err); err != nil {
 		s.failed(ctx, chunkKind, err, "item", id)
 		return dst, err
 	}

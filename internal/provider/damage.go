@@ -1,9 +1,7 @@
 package provider
 
 import (
-	"context"
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -38,16 +36,10 @@ func newSuspects(store Store) *suspects {
 	return &suspects{store: store, damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}}
 }
 
-// note takes the error, if any, from reading r of an item, and returns it.
-func (s *suspects) note(id mesh.ItemID, r content.Range, err error) error {
-	if err == nil {
-		return nil
-	}
-	if folder, ok := s.store.(*Folder); ok && (isMissing(err) || errors.Is(err, content.ErrMismatch)) {
+// note takes the error from reading r of an item.
+func (s *suspects) note(id mesh.ItemID, r content.Range, err error) {
+	if folder, ok := s.store.(*Folder); ok {
 		folder.trees.forgetPages(id)
-	}
-	if damage, ok := errors.AsType[content.Damage](err); ok {
-		r = content.Range{Offset: damage.Start, Length: 1}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -56,7 +48,6 @@ func (s *suspects) note(id mesh.ItemID, r content.Range, err error) error {
 	} else if isMissing(err) && len(s.missed) < maxMissed {
 		s.missed[id] = struct{}{}
 	}
-	return err
 }
 
 func (s *suspects) damage(id mesh.ItemID) (r content.Range, seen bool) {
@@ -119,39 +110,4 @@ func (s *Server) Suspects() []mesh.ItemID {
 	}
 	clear(s.suspects.missed)
 	return ids
-}
-
-// Lost reports whether the copy of an item is gone, has the wrong length, or
-// is still wrong where a read found it so. It reads no other bytes. An error
-// means that there is no telling, as when a disk is hung or not mounted.
-// It returns in time even then, and at once when the disk is known to be hung.
-func (s *Server) Lost(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallLimit)
-	defer cancel()
-	return orGiveUp(ctx, func() (bool, error) { return s.checkCopy(ctx, id, size) })
-}
-
-func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
-	if folder, ok := s.config.Store.(*Folder); ok {
-		if err := folder.hungUnder(ctx, id); err != nil {
-			return false, err
-		}
-	}
-	r, damaged := s.suspects.damage(id)
-	item, release, err := s.open(ctx, id, r)
-	if err == nil {
-		defer release()
-		if item.Size != size {
-			return true, nil
-		} else if damaged {
-			err = item.Copy(io.Discard, id, r)
-		}
-	}
-	switch {
-	case err == nil:
-		s.suspects.clear(id)
-	case isMissing(err) || errors.Is(err, content.ErrMismatch):
-		return true, nil
-	}
-	return false, err
 }

@@ -1,6 +1,12 @@
 package provider
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
 
 // resolveCached is RESOLVE_CACHED: fail if looking the path up needs the disk.
 const resolveCached = 0x20
@@ -25,3 +31,14 @@ func (f file) pread(p []byte, offset int64) (int, error) {
 }
 
 func (f file) readAhead() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_NORMAL) }
+
+// folderStamp tells a folder from any other that may come to have its path.
+func folderStamp(dir string) (string, error) {
+	var stat unix.Statx_t
+	var system unix.Statfs_t
+	dir += "/"
+	if err := cmp.Or(unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat), unix.Statfs(dir, &system)); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	return fmt.Sprintf("%x.%x-%d-%d.%d", uint32(system.Fsid.Val[0]), uint32(system.Fsid.Val[1]), stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
+}

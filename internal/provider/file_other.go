@@ -4,6 +4,8 @@ package provider
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,3 +20,12 @@ func openForReads(path string, cached bool) (int, error) {
 func (f file) pread(p []byte, offset int64) (int, error) { return unix.Pread(f.fd, p, offset) }
 
 func (file) readAhead() {} // it was never turned off
+
+// folderStamp tells a folder from any other that may come to have its path.
+func folderStamp(dir string) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(dir+"/", &stat); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	return fmt.Sprintf("%d-%d", stat.Ino, stat.Btim.Nano()), nil
+}

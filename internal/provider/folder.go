@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -27,8 +29,10 @@ type Folder struct {
 	root  string
 	disks *disks
 	trees trees
-	// away is a link that led into an unmounted disk, if one has been met.
-	away atomic.Pointer[string]
+	// away is an item whose disk was absent, if one has been met.
+	away      atomic.Pointer[mesh.ItemID]
+	survey    atomic.Pointer[survey]
+	surveying singleflight.Group
 	// fromMemory is held by the one read that goes through no lane. Even memory can wait
 	// for a disk, as when opening asks a server. Others then take the lanes.
 	fromMemory sync.Mutex
@@ -38,14 +42,15 @@ type Folder struct {
 
 // Folders of a store.
 const (
-	itemsDir = "v1/items"
-	treesDir = "v1/trees"
-	asideDir = "v1/aside" // copies that prune has taken out of service
+	itemsDir   = "v1/items"
+	treesDir   = "v1/trees"
+	sourcesDir = "v1/sources" // for each link, what its folder was when it was hashed
+	asideDir   = "v1/aside"   // copies that prune has taken out of service
 )
 
 // OpenFolder opens the store in dir, creating it if need be.
 func OpenFolder(dir string) (*Folder, error) {
-	if err := durable.MkdirAll(filepath.Join(dir, "v1", "scratch")); err != nil {
+	if err := cmp.Or(durable.MkdirAll(dir), makeFolder(filepath.Join(dir, "v1")), makeFolder(filepath.Join(dir, "v1", "scratch"))); err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	root, err := realPath(dir)
@@ -54,7 +59,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	}
 	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees()}
 	sweepScratch(f)
-	_ = durable.MkdirAll(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
+	_ = makeFolder(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
 }
 
@@ -65,6 +70,8 @@ func realPath(path string) (string, error) {
 	}
 	return filepath.EvalSymlinks(path)
 }
+
+func (f *Folder) String() string { return f.root }
 
 func (f *Folder) path(name string) string { return f.root + "/" + name }
 
@@ -132,10 +139,15 @@ func (f *Folder) openTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, err
 }
 
 // install renames over the old entry, so it never writes through a link into
-// the operator's own file.
+// the operator's own file. If the disk has gone meanwhile, it leaves nothing in its place.
 func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64) error {
+	if within(path, treesDir) {
+		if err := f.makeTrees(); err != nil {
+			return err
+		}
+	}
 	path = f.path(path)
-	if err := errors.Join(file.Chmod(0o644), file.Sync(), durable.MkdirAll(filepath.Dir(path))); err != nil {
+	if err := errors.Join(file.Chmod(0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
 		return err
 	}
 	lock := f.lock()
@@ -151,16 +163,37 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 // link does not sync: every run of Hash checks and mends the links.
 func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
 	path := f.path(content.ItemPath(id))
-	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
+	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := os.Symlink(o.name, path); !errors.Is(err, fs.ErrExist) {
+	err := os.Symlink(o.name, path)
+	if errors.Is(err, fs.ErrExist) {
+		switch linkTarget(path) {
+		case "":
+			return nil // the store has a file of its own
+		case o.name:
+			return f.noteSource(id, o.name, false)
+		}
+		err = renameio.Symlink(o.name, path)
+	}
+	if err != nil {
 		return err
 	}
-	if target, err := os.Readlink(path); err != nil || target == o.name {
-		return nil // the store has a file of its own, or the right link
-	}
-	return renameio.Symlink(o.name, path)
+	return f.noteSource(id, o.name, true)
+}
+
+func (f *Folder) unlink(_ context.Context, id mesh.ItemID) error {
+	return f.removeLink(f.path(content.ItemPath(id)))
+}
+
+// removeLink removes a link, but no upload that has taken its place.
+func (f *Folder) removeLink(path string) error {
+	return f.alone(func() error {
+		if linkTarget(path) == "" {
+			return nil
+		}
+		return os.Remove(path)
+	})
 }
 
 // existing lists regular files. It follows no links below under, which could
@@ -172,7 +205,7 @@ func (f *Folder) existing(_ context.Context, under string) iter.Seq2[original, e
 			yield(original{name: under}, err)
 			return
 		}
-		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(asideDir): true, f.scratch(): true, f.StateDir(): true}
+		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(sourcesDir): true, f.path(asideDir): true, f.scratch(): true, f.StateDir(): true}
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			o := original{name: path}
 			switch {

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // HashConfig describes one run of Hash.
@@ -40,6 +42,7 @@ type HashTotals struct {
 	Bytes       uint64 `json:"bytes"` // in those items
 	BytesHashed uint64 `json:"bytes_hashed"`
 	Failed      uint64 `json:"failed"`
+	SecretKeys  uint64 `json:"secret_keys"` // left out, and not counted as failed
 }
 
 // Hash makes existing data servable where it lies, without changing it. A run
@@ -48,6 +51,10 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 	progress, err := openProgress(config.ProgressFile)
 	if err != nil {
 		return HashTotals{}, err
+	}
+	store, err := progress.claim(ctx, config.Store)
+	if err != nil {
+		return HashTotals{}, errors.Join(err, progress.close())
 	}
 	h := hasher{HashConfig: config, progress: progress, seen: make(map[mesh.ItemID]struct{})}
 	var ignore []string
@@ -74,6 +81,10 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 	err = errors.Join(unlisted, workers.Wait(), progress.close())
 	if ctx.Err() != nil {
 		err = fmt.Errorf("interrupted; run it again to go on: %w", ctx.Err())
+	} else if err == nil {
+		if now, gone := config.Store.identity(ctx); gone != nil || now.ID != store.ID {
+			err = unavailable("%v is no longer the store that the run began with (%v)", config.Store, gone)
+		}
 	}
 	return h.totals, err
 }
@@ -96,7 +107,9 @@ func (h *hasher) file(ctx context.Context, o original) error {
 	}
 	id, tree, err := h.hash(ctx, o)
 	defer tree.discard()
-	if err != nil {
+	if errors.Is(err, errSecretKey) {
+		return h.withhold(ctx, id, o)
+	} else if err != nil {
 		if ctx.Err() == nil {
 			h.fail(o, err)
 		}
@@ -129,8 +142,36 @@ func (h *hasher) hash(ctx context.Context, o original) (mesh.ItemID, scratchFile
 	if err != nil {
 		return mesh.ItemID{}, scratchFile{}, err
 	}
-	id, tree, err := hashToScratch(h.Store, interruptible{ctx, data}, o.size)
-	return id, tree, errors.Join(err, data.Close())
+	var small bytes.Buffer // holds the very bytes that are hashed
+	in := io.Reader(interruptible{ctx, data})
+	if o.mayBeKey() {
+		in = io.TeeReader(in, &small)
+	}
+	id, tree, err := hashToScratch(h.Store, in, o.size)
+	if err = errors.Join(err, data.Close()); err != nil {
+		return id, tree, err
+	}
+	secret, err := keys.HoldsSecret(bytes.NewReader(small.Bytes()), int64(small.Len()))
+	if secret {
+		err = errSecretKey
+	}
+	return id, tree, err
+}
+
+var errSecretKey = errors.New("it holds a secret key; if an earlier inventory listed it, replace that key")
+
+func (o original) mayBeKey() bool { return o.size <= keys.MaxFileBytes }
+
+// withhold leaves a secret key out, and takes it out of service if an earlier release hashed it.
+func (h *hasher) withhold(ctx context.Context, id mesh.ItemID, o original) error {
+	if err := h.Store.unlink(ctx, id); err != nil {
+		return fmt.Errorf("withdrawing the secret key %q: %w", o.name, err)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.totals.SecretKeys++
+	h.Failed(o.name, errSecretKey)
+	return nil
 }
 
 // serve links an item to the first of its originals in this run. So a link to

@@ -2,8 +2,7 @@ package provider
 
 import (
 	"context"
-	"os"
-	"path/filepath"
+	"errors"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -16,8 +15,6 @@ const (
 	bucketHealthEvery = time.Minute
 	// healthLimit is how long a store may take over that: a challenge's time to answer.
 	healthLimit = 5 * time.Second
-	// usedNote, in Config.Notes, says that the store has held items.
-	usedNote = "used"
 )
 
 // health returns why the daemon is not ready, if it is not. It returns in time
@@ -32,7 +29,10 @@ func (s *Server) health(ctx context.Context) error {
 		if free, err := durable.FreeBytes(s.config.Store.scratch()); err == nil {
 			s.metrics.free.Set(float64(free))
 		}
-		return nil, s.checkEmpty(ctx)
+		if err := s.identify(ctx); !errors.Is(err, errNewStore) {
+			return nil, err
+		}
+		return nil, nil // it is ready for its first upload
 	})
 	select {
 	case r := <-result:
@@ -41,41 +41,6 @@ func (s *Server) health(ctx context.Context) error {
 		return unavailable("the store has not answered for %v", healthLimit)
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-// checkEmpty returns an error if the store has never held an item, and yet is
-// not a new one. That is what an unmounted disk looks like.
-func (s *Server) checkEmpty(ctx context.Context) error {
-	used, err := s.config.Store.used(ctx)
-	switch {
-	case err != nil:
-		return err
-	case used:
-		s.noteUsed()
-		return nil
-	case s.wasUsed.Load():
-		return unavailable("the store is empty, and held items before: %s", acceptHint)
-	case s.config.Authority == nil:
-		return unavailable("the store is empty, and takes no uploads: mount its disk, or fill it with `auditmesh provider hash`")
-	}
-	return s.config.Authority.expectsNothing()
-}
-
-// noteUsed remembers, on another disk than the store's, that it has held items.
-func (s *Server) noteUsed() {
-	if s.wasUsed.Swap(true) || s.config.Notes == "" {
-		return
-	}
-	if err := durable.Ensure(filepath.Join(s.config.Notes, usedNote), nil); err != nil {
-		s.config.Log.Warn("cannot note that the store is in use, so only the mesh can tell if its disk goes missing", "error", err)
-	}
-}
-
-func (s *Server) recallUsed() {
-	if s.config.Notes != "" {
-		_, err := os.Stat(filepath.Join(s.config.Notes, usedNote))
-		s.wasUsed.Store(err == nil)
 	}
 }
 

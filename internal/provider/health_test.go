@@ -72,7 +72,7 @@ func TestAStoreOnAnUnmountedDiskIsNotReadyAndHasLostNothing(t *testing.T) {
 		d.expect(name+", and it is mounted", data, mesh.Pass, "intact", true)
 		check(t, os.Remove(link))
 		d.expect(name+", and it is unmounted again", data, mesh.NoAnswer, "unknown", false)
-		_, err := d.folder.AcceptLoss()
+		_, err := d.folder.AcceptLoss(t.Context())
 		check(t, err)
 		d.expect(name+", and the loss is accepted", data, mesh.BadData, "lost", true)
 	}
@@ -97,7 +97,7 @@ func TestLinksIntoAnUnmountedDiskAreNotLosses(t *testing.T) {
 	check(t, errors.Join(os.Remove(disk), os.Rename(disk+".device", disk)))
 	d.expect("the disk is back", away, mesh.Pass, "intact", true)
 	unmount()
-	if links, err := d.folder.AcceptLoss(); links != 2 || err != nil {
+	if links, err := d.folder.AcceptLoss(t.Context()); links != 2 || err != nil {
 		t.Errorf("removed %d links: %v", links, err)
 	}
 	d.expect("the loss is accepted", away, mesh.BadData, "lost", true)

@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -40,7 +39,7 @@ type bucketAnswer struct {
 
 func (t bucketTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		return t.next.RoundTrip(r)
+		return t.attempt(r)
 	}
 	answers := make(chan bucketAnswer)
 	var cancels []context.CancelFunc
@@ -79,22 +78,34 @@ func (t bucketTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 }
 
+// attempt sends a request once. Every answer from the bucket passes through it.
 func (t bucketTransport) attempt(r *http.Request) (*http.Response, error) {
-	resp, err := t.next.RoundTrip(r)
+	ctx, cancel := context.WithCancel(r.Context())
+	resp, err := t.next.RoundTrip(r.WithContext(ctx))
 	if err != nil {
+		cancel()
 		return nil, err
 	}
 	resp.Header.Del("Expires") // the S3 client refuses the common value 0, and we cache nothing
-	if resp.ContentLength < 0 || resp.ContentLength > wholeAnswer {
-		return resp, nil
+	resp.Body = watchedBody{closingBody{resp.Body, cancel}}
+	if resp.ContentLength >= 0 && resp.ContentLength <= wholeAnswer {
+		_, err = buffer(resp, wholeAnswer)
 	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
+	if err == nil {
+		err = checkDocument(r, resp)
+	}
 	if err != nil {
 		return nil, err
 	}
-	resp.Body = io.NopCloser(bytes.NewReader(body))
 	return resp, nil
+}
+
+// watchedBody ends its request when a read has brought nothing for stallLimit.
+type watchedBody struct{ closingBody }
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	defer time.AfterFunc(stallLimit, b.cancel).Stop()
+	return b.closingBody.Read(p)
 }
 
 // closingBody ends its request's context when it is closed.

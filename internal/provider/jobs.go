@@ -106,9 +106,9 @@ func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {
 // result from a damaged copy would be convicted of cheating.
 func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, module []byte) (job.Result, error) {
 	whole := content.Range{Length: asked.InputSize}
-	item, release, err := s.open(ctx, asked.Input, whole)
+	item, release, err := s.config.Store.open(ctx, asked.Input, whole)
 	if err != nil {
-		return job.Result{}, s.suspects.note(asked.Input, whole, err)
+		return job.Result{}, s.noteTrouble(ctx, asked.Input, whole, err)
 	}
 	if item.Size != asked.InputSize {
 		release()
@@ -118,7 +118,7 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 	defer input.Close()
 	go func() {
 		defer release()
-		feed.CloseWithError(s.suspects.note(asked.Input, whole, item.Copy(feed, asked.Input, whole)))
+		feed.CloseWithError(s.noteTrouble(ctx, asked.Input, whole, item.Copy(feed, asked.Input, whole)))
 	}()
 	result, err := s.sandbox.Run(ctx, params, asked, module, input)
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)

@@ -20,6 +20,16 @@ func (l Lent) open(_ context.Context, id mesh.ItemID, _ content.Range) (content.
 	return item, func() {}, err
 }
 
+func (l Lent) openProven(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	return l.open(ctx, id, r)
+}
+
+func (Lent) String() string { return "memory" }
+
+func (Lent) identity(context.Context) (identity, error) { return identity{ID: "lent"}, nil }
+func (Lent) mark(context.Context, identity, bool) error { return errors.ErrUnsupported }
+func (Lent) unlink(context.Context, mesh.ItemID) error  { return errors.ErrUnsupported }
+
 func (l Lent) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, err error) {
 	item, err := l(id)
 	if err == nil {

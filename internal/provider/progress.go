@@ -3,6 +3,7 @@ package provider
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 
 // A progress file is progressTag and then records of one size: the key of an
 // original, its ID, and a CRC-32 of both. It only saves time, so a record that
-// is damaged, or a file of another format, counts as nothing.
+// is damaged, or a file of the first release's format, counts as nothing.
 const (
 	progressTag = "auditmesh progress 2\n"
 	recordSize  = len(progressKey{}) + len(mesh.ItemID{}) + crc32.Size
@@ -28,7 +29,11 @@ const (
 type progressKey [16]byte
 
 func (o original) key() progressKey {
-	sum := mesh.Sum("hashed original", fmt.Appendf(nil, "%q %d %q", o.name, o.size, o.stamp))
+	purpose := "hashed original"
+	if o.mayBeKey() {
+		purpose = "hashed original, no secret key" // earlier releases recorded it without looking
+	}
+	sum := mesh.Sum(purpose, fmt.Appendf(nil, "%q %d %q", o.name, o.size, o.stamp))
 	return progressKey(sum[:])
 }
 
@@ -43,10 +48,15 @@ type progress struct {
 // openProgress reads a progress file, and writes it anew without what is damaged.
 func openProgress(path string) (*progress, error) {
 	p := &progress{known: map[progressKey]mesh.ItemID{}}
-	old, err := os.Open(path)
+	old, _, err := durable.OpenRegular(os.OpenFile, path)
 	if err == nil {
-		p.load(bufio.NewReader(old))
-		err = old.Close()
+		in := bufio.NewReader(old)
+		if start, _ := in.Peek(len(progressTag)); isProgress(start) {
+			p.load(in)
+		} else {
+			err = fmt.Errorf("%s is some other file, and would be overwritten; move it, or name another inventory", path)
+		}
+		err = errors.Join(err, old.Close())
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = durable.Replace(path, 0o600, p.save)
@@ -58,6 +68,33 @@ func openProgress(path string) (*progress, error) {
 		return nil, fmt.Errorf("progress file: %w", err)
 	}
 	return p, nil
+}
+
+// isProgress reports whether a file starts as a progress file does, though perhaps
+// damaged. The first release kept a bbolt database.
+func isProgress(start []byte) bool {
+	const bboltMagic, bboltMagicAt = "\xed\xda\x0c\xed", 16
+	wrong := 0
+	for i, b := range start {
+		if b != progressTag[i] {
+			wrong++
+		}
+	}
+	return wrong <= len(start)/8 || bytes.HasPrefix(start[min(bboltMagicAt, len(start)):], []byte(bboltMagic))
+}
+
+// claim returns the identity of the store that a run fills. An empty store is not taken for
+// a new one if an earlier run filled one there: it is the folder that an unmounted disk leaves.
+func (p *progress) claim(ctx context.Context, store Store) (identity, error) {
+	place := original{stamp: "store at " + store.String()}
+	_, filled := p.find(place)
+	found, err := claim(ctx, store, !filled)
+	if errors.Is(err, errNewStore) {
+		return found, fmt.Errorf("%w, and an earlier run filled it: %s", err, acceptHint)
+	} else if err != nil || filled {
+		return found, err
+	}
+	return found, p.add(place, mesh.ItemID{})
 }
 
 func (p *progress) load(in io.Reader) {

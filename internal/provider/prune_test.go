@@ -18,6 +18,7 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 	gone, again, recent, linked := randomBytes(1, 40_000), randomBytes(2, 40_000), randomBytes(3, 100), randomBytes(4, 100)
 	own := filepath.Join(t.TempDir(), "own")
 	check(t, os.WriteFile(own, linked, 0o600))
+	d.add(recent)
 	check(t, d.folder.link(t.Context(), content.ID(linked), original{name: own}))
 	before := time.Now().Add(-time.Hour)
 	for _, data := range [][]byte{gone, again} {
@@ -26,7 +27,6 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 			check(t, os.Chtimes(path, time.Time{}, before.Add(-time.Hour)))
 		}
 	}
-	d.add(recent)
 	ids, err := d.folder.Copies(before)
 	if check(t, err); len(ids) != 2 || !slices.Contains(ids, content.ID(gone)) || !slices.Contains(ids, content.ID(again)) {
 		t.Fatalf("the old copies are %v", ids)

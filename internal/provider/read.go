@@ -2,7 +2,7 @@ package provider
 
 import (
 	"bufio"
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,20 +17,6 @@ import (
 
 // answers buffer enough that a challenge is whole before its status is chosen.
 var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
-
-// open is Store.open, except that a store that has never held an item calls
-// none missing. It may be the folder that an unmounted disk leaves behind.
-func (s *Server) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
-	item, release, err := s.config.Store.open(ctx, id, r)
-	if isMissing(err) {
-		if used, unknown := s.config.Store.used(ctx); unknown != nil {
-			err = unavailable("cannot tell whether item %v is missing: %v", id, unknown)
-		} else if !used {
-			err = unavailable("the store is empty")
-		}
-	}
-	return item, release, err
-}
 
 // read answers with a Bao slice, which it verifies on the way.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
@@ -49,13 +35,13 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 		}
 		out = s.uplink.download(r.Context(), patient, s.traffic)
 	}
-	item, release, err := s.open(r.Context(), id, want)
+	item, release, err := s.config.Store.open(r.Context(), id, want)
 	if err != nil {
-		return s.suspects.note(id, want, err)
+		return s.noteTrouble(r.Context(), id, want, err)
 	}
 	defer release()
 	if !want.Within(item.Size) {
-		return refuse(http.StatusRequestedRangeNotSatisfiable, "the item has %d bytes", item.Size)
+		return cmp.Or(s.confirmSize(r.Context(), id, item.Size), refuse(http.StatusRequestedRangeNotSatisfiable, "the item has %d bytes", item.Size))
 	}
 	describeSlice(w.Header(), content.SliceSize(item.Size, want))
 	if r.Method == http.MethodHead {
@@ -65,7 +51,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	buffer := answers.Get().(*bufio.Writer)
 	buffer.Reset(out)
 	// Filler for a wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
-	if err = s.suspects.note(id, want, item.WriteCheckedSlice(buffer, id, want)); err == nil || errors.As(err, new(content.Damage)) {
+	if err = s.noteTrouble(r.Context(), id, want, item.WriteCheckedSlice(buffer, id, want)); err == nil || errors.As(err, new(content.Damage)) {
 		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)

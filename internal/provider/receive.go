@@ -25,7 +25,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkPermit(r.Header.Get(upload.Header), id, size); err != nil {
 		return err
 	}
-	if err := s.checkEmpty(r.Context()); err != nil {
+	if err := s.identifyForUpload(r.Context(), r.Header.Get(upload.HoldsHeader) != ""); err != nil {
 		return err // an upload would land on the wrong disk
 	}
 	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
@@ -37,12 +37,16 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 
 	body := newPatientBody(w, r)
 	_ = body.control.SetWriteDeadline(time.Time{})
-	if err := Put(r.Context(), s.config.Store, id, size, body); errors.Is(err, content.ErrMismatch) {
+	if err := put(r.Context(), s.config.Store, id, size, body); errors.Is(err, content.ErrMismatch) {
 		return refusal{http.StatusUnprocessableEntity, err}
+	} else if isMissing(err) {
+		return unavailable("the store vanished during an upload: %v", err)
 	} else if err != nil {
 		return err
 	}
-	s.noteUsed()
+	if err := s.identify(r.Context()); err != nil {
+		return err // the disk was changed meanwhile
+	}
 	s.suspects.clear(id)
 	s.metrics.stored.Add(float64(size))
 	w.WriteHeader(http.StatusNoContent)

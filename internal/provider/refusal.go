@@ -33,6 +33,9 @@ var errCutOff = errors.New("answer cut off")
 
 func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 
+// isLoss reports whether err calls a copy missing or damaged.
+func isLoss(err error) bool { return isMissing(err) || errors.Is(err, content.ErrMismatch) }
+
 // explain returns what a caller is told of err. Local paths stay in the log.
 func explain(err error) (status int, result, message string) {
 	if r, ok := errors.AsType[refusal](err); ok {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -71,7 +70,7 @@ type Server struct {
 	traffic  *traffic
 	suspects *suspects
 	checking singleflight.Group // of health
-	wasUsed  atomic.Bool        // whether the store is known to have held items
+	own      ownStore
 }
 
 // NewServer returns a Server, which must be closed.
@@ -90,7 +89,7 @@ func NewServer(config Config) *Server {
 		suspects: newSuspects(config.Store),
 	}
 	s.metrics = newMetrics(config.Authority, s.traffic)
-	s.recallUsed()
+	s.recallStore()
 	s.recallTraffic()
 	s.recallDamage()
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)

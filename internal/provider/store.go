@@ -18,9 +18,14 @@ import (
 // Store holds items and tree files at content.ItemPath and content.TreePath.
 // It is a Folder or a Bucket.
 type Store interface {
-	// open returns an item for one read of r. A missing one is fs.ErrNotExist,
-	// and one that may only be out of reach is not.
+	// String says where the store is.
+	fmt.Stringer
+	// open returns an item for one read of r. If that seems missing (fs.ErrNotExist)
+	// or damaged, it may only be out of reach.
 	open(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
+	// openProven is a dearer open, whose size, bytes and absence are known to be those of
+	// the stored copy, provided that the store is the right one.
+	openProven(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
 	// scratch returns a local folder for files that are about to be installed.
 	scratch() string
 	// install durably puts a finished scratch file at a path in the store.
@@ -29,8 +34,12 @@ type Store interface {
 	openTree(ctx context.Context, id mesh.ItemID) (io.ReadCloser, error)
 	// health returns why the store cannot be reached, if it cannot.
 	health(ctx context.Context) error
-	// used reports whether the store holds items, or shows that it once did.
+	// used reports whether the store holds items.
 	used(ctx context.Context) (bool, error)
+	// identity returns the store's identity, or fs.ErrNotExist if it has none.
+	identity(ctx context.Context) (identity, error)
+	// mark gives the store an identity. Without replace it keeps any that it has.
+	mark(ctx context.Context, i identity, replace bool) error
 
 	// existing lists data that was there before us: the files under a folder,
 	// or the objects under a prefix. It leaves out the store's own files. An
@@ -40,6 +49,8 @@ type Store interface {
 	read(ctx context.Context, o original) (io.ReadCloser, error)
 	// link serves id from an original, unless the store has a copy of its own.
 	link(ctx context.Context, id mesh.ItemID, o original) error
+	// unlink undoes link.
+	unlink(ctx context.Context, id mesh.ItemID) error
 }
 
 // original is a file or object that is served where it lies.
@@ -49,10 +60,18 @@ type original struct {
 	stamp string // changes when the content may have
 }
 
-// Put stores size bytes of data as item id, replacing any earlier copy. Bytes
-// that hash to another ID are content.ErrMismatch, and change nothing. The
-// tree goes in first, so a crash never leaves an item that cannot be proved.
+// Put stores size bytes of data as item id, replacing any earlier copy. Bytes that hash
+// to another ID are content.ErrMismatch. It takes an empty store for a new one.
 func Put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.Reader) error {
+	if _, err := claim(ctx, store, true); err != nil {
+		return err
+	}
+	return put(ctx, store, id, size, data)
+}
+
+// put is Put into a store that has been identified. The tree goes in first, so a
+// crash never leaves an item that cannot be proved.
+func put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.Reader) error {
 	item, err := newScratch(store)
 	if err != nil {
 		return err

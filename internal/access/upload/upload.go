@@ -21,7 +21,9 @@ const (
 	// MaxAtOnce is how many uploads a provider takes at once.
 	MaxAtOnce = 16
 	// Header is the request header that carries the permit.
-	Header        = "Auditmesh-Upload"
+	Header = "Auditmesh-Upload"
+	// HoldsHeader says that the catalog lists copies at the provider.
+	HoldsHeader   = "Auditmesh-Holds"
 	permitVersion = 1
 	// permitLife is how long after it is signed that an upload may begin. It
 	// only keeps old uploads from being replayed, so it allows for bad clocks.
@@ -73,6 +75,9 @@ type Uploader struct {
 	HTTP   *http.Client // from fetch.Fetcher.HTTPClient
 	Secret *keys.Secret // the archive's, or an authorized client's
 	Basis  Basis        // sent unless it is zero
+	// Holds tells the provider that the catalog lists copies there. It then does not
+	// take an empty folder, such as an unmounted disk leaves, for a new store.
+	Holds bool
 }
 
 // Upload sends size bytes of data to the provider with the given address and
@@ -92,6 +97,9 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	put.Header.Set(Header, p.Encode())
 	if u.Basis != (Basis{}) {
 		put.Header.Set(BasisHeader, u.Basis.String())
+	}
+	if u.Holds {
+		put.Header.Set(HoldsHeader, "1")
 	}
 	if put.ContentLength = int64(size); size > 64<<10 {
 		put.Header.Set("Expect", "100-continue") // hear a refusal before sending it

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	fileVersion  = 1
-	maxFileBytes = 64 << 10
+	fileVersion = 1
+	// MaxFileBytes is the size of the largest key file.
+	MaxFileBytes = 64 << 10
 )
 
 // secretFile repeats the public signing key, so that a damaged seed is
@@ -43,7 +44,7 @@ func (s *Secret) Save(path string) error {
 
 // Load reads a file that Save wrote.
 func Load(path string) (*Secret, error) {
-	data, err := userfile.ReadText(path, maxFileBytes)
+	data, err := userfile.ReadText(path, MaxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reading key: %w", err)
 	}

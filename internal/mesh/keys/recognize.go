@@ -16,7 +16,7 @@ var seedField = regexp.MustCompile(`"(?i:secret_seed)"\s*:\s*"[[:xdigit:]]{64}"`
 // another encoding, or damaged outside its seed. A file that is too large for Load
 // is not read.
 func HoldsSecret(file io.ReaderAt, size int64) (bool, error) {
-	if size > maxFileBytes {
+	if size > MaxFileBytes {
 		return false, nil
 	}
 	text, err := io.ReadAll(userfile.Text(io.NewSectionReader(file, 0, size)))

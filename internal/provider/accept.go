@@ -1,0 +1,155 @@
+package provider
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+// AcceptLoss records that a disk is gone for good, so that its copies count as lost. It
+// deletes no data, and returns how many links it removed.
+//
+// Each of gone is a folder that the store links into, or one above it: the links into it
+// are removed if their disk is absent. The store's own folder stands for a store that
+// takes the place of another. With none it does both, but refuses if several disks are
+// absent, since some may only be unmounted.
+func (f *Folder) AcceptLoss(ctx context.Context, gone ...string) (links int, err error) {
+	absent, err := f.absentDisks(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if len(gone) == 0 {
+		if gone = outermost(slices.Collect(maps.Keys(absent))); len(gone) > 1 {
+			return 0, fmt.Errorf("several folders are absent, and some may only be unmounted; name each that is gone for good, or a folder above it: %q", gone)
+		}
+		return f.forget(ctx, slices.Concat(slices.Collect(maps.Values(absent))...), true)
+	}
+	var dead []string
+	replaced := false
+	for _, name := range gone {
+		path, err := resolveExisting(name)
+		if err != nil {
+			return 0, err
+		}
+		_, unproved := absent[f.root]
+		found := path == f.root || unproved && within(path, f.path("v1"))
+		replaced = replaced || found
+		for folder, paths := range absent {
+			for _, link := range paths {
+				if within(folder, path) || within(linkTarget(link), path) {
+					found, dead = true, append(dead, link)
+				}
+			}
+		}
+		if !found {
+			return 0, fmt.Errorf("the store links into no absent folder at or under %s", path)
+		}
+	}
+	slices.Sort(dead)
+	return f.forget(ctx, slices.Compact(dead), replaced)
+}
+
+// absentDisks returns the store's links by the absent folder that they lead into. It
+// lists the store's own folder too, if that has items and fails to prove itself.
+func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
+	absent := map[string][]string{}
+	note := func(link string, err error) error {
+		if disk, ok := errors.AsType[absentDisk](err); ok {
+			absent[disk.folder] = append(absent[disk.folder], link)
+			return nil
+		}
+		return err
+	}
+	for _, dir := range []string{itemsDir, treesDir} {
+		fans, err := f.fans(dir)
+		for _, path := range append(fans, f.path(dir)) {
+			err = errors.Join(err, note(path, f.checkLink(ctx, path)))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	s, err := f.newSurvey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, ids := range s.links {
+		for _, id := range ids {
+			if err := note(f.path(content.ItemPath(id)), f.proveSource(ctx, id)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if _, err := f.identity(ctx); err != nil && !isMissing(err) && !leadsNowhere(f.path(itemsDir)) && !leadsNowhere(f.path(treesDir)) {
+		absent[f.root] = nil
+	}
+	return absent, nil
+}
+
+// forget removes links. If the store was replaced, it tells the daemon to take it for its own.
+func (f *Folder) forget(ctx context.Context, links []string, replaced bool) (int, error) {
+	for i, link := range links {
+		replaced = replaced || link == f.path(itemsDir) || link == f.path(treesDir)
+		if err := f.removeLink(link); err != nil {
+			return i, err
+		}
+	}
+	if !replaced {
+		return len(links), nil
+	}
+	ofItems, _ := f.readIdentity(itemsDir) // one that cannot be read is replaced
+	ofTrees, _ := f.readIdentity(treesDir)
+	accepted := cmp.Or(ofItems, ofTrees, newIdentity(false))
+	accepted.Accepted = true
+	if err := f.mark(ctx, accepted, true); err != nil || ofTrees.ID == accepted.ID {
+		return len(links), err
+	}
+	return len(links), ignoreMissing(f.writeIdentity(treesDir, accepted))
+}
+
+// within reports whether a path is dir or lies under it.
+func within(path, dir string) bool {
+	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
+}
+
+// outermost returns the folders that lie under no other, sorted.
+func outermost(folders []string) (outer []string) {
+	slices.Sort(folders)
+	for _, folder := range folders {
+		if !slices.ContainsFunc(outer, func(dir string) bool { return within(folder, dir) }) {
+			outer = append(outer, folder)
+		}
+	}
+	return outer
+}
+
+// resolveExisting is realPath for a path whose end may be missing.
+func resolveExisting(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	if resolved, err := realPath(path); !isGone(err) {
+		return resolved, err
+	}
+	if leadsNowhere(path) {
+		return resolveExisting(linkTarget(path))
+	}
+	parent, err := resolveExisting(filepath.Dir(path))
+	return filepath.Join(parent, filepath.Base(path)), err
+}
+
+// AcceptLoss records that the bucket, as it is, takes the place of the store that was there.
+func (b *Bucket) AcceptLoss(ctx context.Context) error {
+	accepted, _ := b.identity(ctx) // one that cannot be read is replaced
+	accepted = cmp.Or(accepted, newIdentity(false))
+	accepted.Accepted = true
+	return b.mark(ctx, accepted, true)
+}

@@ -1,0 +1,243 @@
+package provider
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+// Whatever stands before a bucket may answer in its place, with any status, and with an
+// ETag and a length of its own. S3 itself sends errors inside a 200. Only a listing has a
+// form that no such page has, so it decides what the bucket holds, and other answers
+// count as proof only where they agree with it.
+
+const (
+	// maxDocument is several times a listing of 1,000 of the longest keys.
+	maxDocument = 16 << 20
+	// inPartsFrom is the size from which the S3 client uploads an object in parts.
+	inPartsFrom = 16 << 20
+	// unknownSize is that of an object which nothing has described yet.
+	unknownSize = -1
+)
+
+// expectedRoot returns the root element of the XML that answers a request, if that answer is
+// relied on. Servers differ in the roots of other documents.
+func expectedRoot(r *http.Request) string {
+	switch query := r.URL.Query(); {
+	case r.Method == http.MethodGet && query.Has("list-type"):
+		return "ListBucketResult"
+	case r.Method == http.MethodPost && query.Has("uploadId"):
+		return "CompleteMultipartUploadResult"
+	}
+	return ""
+}
+
+// checkDocument returns an error if a success is not the document that was asked for.
+// The S3 client would take any other XML for an empty one.
+func checkDocument(r *http.Request, resp *http.Response) error {
+	root := expectedRoot(r)
+	if root == "" || resp.StatusCode != http.StatusOK {
+		return nil
+	}
+	body, err := buffer(resp, maxDocument)
+	if err != nil {
+		return err
+	}
+	var document struct{ XMLName xml.Name }
+	if err := xml.Unmarshal(body, &document); err != nil || document.XMLName.Local != root {
+		return unavailable("the bucket's answer is no %s: %.200q", root, body)
+	}
+	return nil
+}
+
+// buffer reads an answer's body into memory, and leaves it there to be read again.
+func buffer(resp *http.Response, limit int64) ([]byte, error) {
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, limit))
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return body, err
+}
+
+// object is what is known of an object.
+type object struct {
+	key  string
+	size int64
+	etag string // may be empty
+	// listed means that a listing has just shown it, so no answer may call it missing.
+	listed bool
+}
+
+func unseen(key string) object { return object{key: key, size: unknownSize} }
+
+// agrees reports whether two descriptions may be of one object.
+func (o object) agrees(other object) bool {
+	bare := func(etag string) string { return strings.Trim(strings.TrimPrefix(etag, "W/"), `"`) }
+	return (o.size == other.size || o.size == unknownSize || other.size == unknownSize) &&
+		(bare(o.etag) == bare(other.etag) || o.etag == "" || other.etag == "")
+}
+
+func missingObject(key string) error { return &fs.PathError{Op: "get", Path: key, Err: fs.ErrNotExist} }
+
+func (o object) tooShort() error {
+	return fmt.Errorf("%s is too short: %w", o.key, content.ErrMismatch)
+}
+
+// explain gives a missing object the error of a missing file.
+func (o object) explain(err error) error {
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code != minio.NoSuchKey && code != "InvalidRange":
+		return err
+	case o.listed:
+		return unavailable("the bucket lists %s, and yet answers %s", o.key, code)
+	case code == minio.NoSuchKey:
+		return missingObject(o.key)
+	}
+	return o.tooShort()
+}
+
+// first returns the object with the least key that starts with prefix. If none does, its key is empty.
+func (b *Bucket) first(ctx context.Context, prefix string) (object, error) {
+	for o := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, MaxKeys: 1}) {
+		if o.Err != nil {
+			return object{}, unavailable("cannot list %s: %v", prefix, o.Err)
+		}
+		return object{o.Key, o.Size, o.ETag, true}, nil
+	}
+	return object{}, ctx.Err()
+}
+
+// list describes an object by a listing.
+func (b *Bucket) list(ctx context.Context, key string) (object, error) {
+	o, err := b.first(ctx, key)
+	if err == nil && o.key != key {
+		err = missingObject(key)
+	}
+	return o, err
+}
+
+// head describes an object by a cheaper request, which proves nothing.
+func (b *Bucket) head(ctx context.Context, key string) (object, error) {
+	info, err := b.s3.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+	if err == nil && info.Size < 0 { // HEAD may leave the length out
+		return b.list(ctx, key)
+	}
+	return object{key: key, size: info.Size}, unseen(key).explain(err)
+}
+
+// write returns nil once a listing shows the object that was written.
+func (b *Bucket) write(ctx context.Context, key string, data io.Reader, size int64) error {
+	info, err := b.s3.Client.PutObject(ctx, b.name, key, data, size, minio.PutObjectOptions{})
+	if err != nil {
+		return err
+	}
+	// The ETag tells it from an earlier copy. Servers disagree on that of an upload in parts,
+	// but checkDocument has seen such an upload completed.
+	written := object{size: size}
+	if size < inPartsFrom {
+		written.etag = cmp.Or(info.ETag, "none")
+	}
+	if stored, err := b.list(ctx, key); err != nil || !stored.agrees(written) {
+		return unavailable("the bucket took %s, and its listing does not show that (%v)", key, err)
+	}
+	return nil
+}
+
+// request asks for bytes of an object, or with a length of 0 for all. It returns the answer's
+// description of the object, and a body that starts at offset and may stop short.
+func (b *Bucket) request(ctx context.Context, o object, offset, length int64) (_ io.ReadCloser, seen object, err error) {
+	var options minio.GetObjectOptions
+	if length > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	}
+	body, info, header, err := b.s3.GetObject(ctx, b.name, o.key, options)
+	if err != nil {
+		return nil, o, o.explain(err)
+	}
+	var start, last int64
+	seen = object{o.key, info.Size, info.ETag, o.listed}
+	if stated := header.Get("Content-Range"); stated != "" {
+		seen.size = unknownSize // the total may be "*"
+		if fields, _ := fmt.Sscanf(stated, "bytes %d-%d/%d", &start, &last, &seen.size); fields < 2 || start < 0 || start > offset {
+			err = unavailable("the bucket sent the range %.50q of %s, and was asked for byte %d", stated, o.key, offset)
+		}
+	}
+	switch {
+	case err != nil:
+	case !o.agrees(seen):
+		err = unavailable("%s has changed, or the answer is some other page", o.key)
+	case seen.size != unknownSize && offset+length > seen.size:
+		err = o.tooShort()
+	default:
+		if _, err = io.CopyN(io.Discard, body, offset-start); err != nil { // a server may ignore the range
+			err = unavailable("reading %s: %v", o.key, err)
+		}
+	}
+	if err != nil {
+		return nil, o, errors.Join(err, body.Close())
+	}
+	return body, seen, nil
+}
+
+// getSmall returns the first limit bytes of an object.
+func (b *Bucket) getSmall(ctx context.Context, o object, limit int64) ([]byte, error) {
+	body, _, err := b.request(ctx, o, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, limit))
+}
+
+// get reads a range of an object. If an answer stalls or stops short, it asks for the rest.
+func (b *Bucket) get(ctx context.Context, o object, offset, length int64) (io.ReadCloser, error) {
+	if o.size != unknownSize && offset+length > o.size {
+		return nil, o.tooShort()
+	}
+	body, seen, err := b.request(ctx, o, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	o.etag = cmp.Or(o.etag, seen.etag)
+	return &objectBody{ReadCloser: body, left: length, rest: func(left int64) (io.ReadCloser, error) {
+		body, _, err := b.request(ctx, o, offset+length-left, left)
+		return body, err
+	}}, nil
+}
+
+type objectBody struct {
+	io.ReadCloser
+	left int64
+	rest func(left int64) (io.ReadCloser, error)
+}
+
+// Read gives up when a second answer in a row brings nothing.
+func (o *objectBody) Read(p []byte) (int, error) {
+	if o.left == 0 {
+		return 0, io.EOF
+	}
+	p = p[:min(int64(len(p)), o.left)]
+	n, err := o.ReadCloser.Read(p)
+	if n == 0 && err != nil {
+		var rest io.ReadCloser
+		if rest, err = o.rest(o.left); err == nil {
+			_ = o.Close()
+			o.ReadCloser = rest
+			n, err = rest.Read(p)
+		}
+	}
+	if o.left -= int64(n); n == 0 && err != nil {
+		return 0, unavailable("the bucket's answer stopped short: %v", err)
+	}
+	return n, nil
+}

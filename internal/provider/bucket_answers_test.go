@@ -1,0 +1,176 @@
+package provider
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+)
+
+const s3Error = `<?xml version="1.0"?><Error><Code>InternalError</Code></Error>`
+
+// pageFor answers some requests as a web server does with a static page.
+func pageFor(page string, asked func(*http.Request) bool) func(http.ResponseWriter, *http.Request) bool {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		if !asked(r) {
+			return false
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", fmt.Sprintf(`"5f3a-%x"`, len(page)))
+		w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", fmt.Sprint(len(page)))
+		_, _ = io.WriteString(w, page)
+		return true
+	}
+}
+
+func TestAnUploadToABucketIsConfirmedOnlyOnceItIsThere(t *testing.T) {
+	for _, page := range []string{"<html>Back soon.<br></html>", s3Error, ""} {
+		data, damaged := randomBytes(1, 100), randomBytes(2, 100)
+		s3, d := startBucket(t, damaged)
+		s3.set(content.ItemPath(content.ID(damaged)), make([]byte, 100))
+		s3.meddle(pageFor(page, func(r *http.Request) bool { return r.Method == http.MethodPut }))
+		for _, data := range [][]byte{data, damaged} {
+			if d.send(d.Archive, content.ID(data), len(data), bytes.NewReader(data)) == nil {
+				t.Errorf("an upload was confirmed on the page %q", page)
+			}
+		}
+		s3.meddle(nil)
+		d.add(damaged)
+		d.expect("uploaded", damaged, mesh.Pass, "intact", true)
+	}
+}
+
+func TestNoOtherPageMakesABucketsCopyLost(t *testing.T) {
+	page := strings.Repeat("Back soon.", 10)
+	for _, size := range []int{len(page), 5000, 100_000} {
+		data := randomBytes(1, size)
+		s3, d := startBucket(t, data)
+		item := "/data/" + content.ItemPath(content.ID(data))
+		for name, asked := range map[string]func(*http.Request) bool{
+			"everything":        func(*http.Request) bool { return true },
+			"the item":          func(r *http.Request) bool { return r.URL.Path == item },
+			"the item's length": func(r *http.Request) bool { return r.URL.Path == item && r.Method == http.MethodHead },
+			"the item's bytes":  func(r *http.Request) bool { return r.URL.Path == item && r.Method == http.MethodGet },
+			"tree files":        func(r *http.Request) bool { return strings.Contains(r.URL.Path, treesDir) },
+		} {
+			s3.meddle(pageFor(page, asked))
+			_, err := d.AwaitChunkProof(t.Context(), nil, content.ID(data), uint64(size-1)/content.ChunkSize)
+			if got := d.serves(data); got == mesh.BadData || isLoss(err) || d.lost(data) == "lost" {
+				t.Errorf("%d bytes, with a page for %s: a read gives %v, a chunk %v, and the copy is %s", size, name, got, err, d.lost(data))
+			}
+		}
+		s3.meddle(nil)
+		s3.set(content.ItemPath(content.ID(data)), randomBytes(2, size))
+		if d.serves(data) != mesh.BadData || d.lost(data) != "lost" {
+			t.Errorf("%d bytes: real damage is not a loss", size)
+		}
+	}
+}
+
+func TestABucketIsServedThroughWhateverHTTPAllows(t *testing.T) {
+	data := randomBytes(1, 300_000)
+	for name, meddler := range map[string]func(http.ResponseWriter, *http.Request) bool{
+		"ranges are ignored": func(_ http.ResponseWriter, r *http.Request) bool { r.Header.Del("Range"); return false },
+		"ranges stop short": func(_ http.ResponseWriter, r *http.Request) bool {
+			var first, last int
+			if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil {
+				r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, min(last, first+70_000)))
+			}
+			return false
+		},
+		"HEAD has no length": func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+			return r.Method == http.MethodHead
+		},
+	} {
+		s3, d := startBucket(t, data)
+		s3.meddle(meddler)
+		d.expect(name, data, mesh.Pass, "intact", true)
+		if _, err := d.AwaitChunkProof(t.Context(), nil, content.ID(data), 250); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAnEmptiedBucketComesBackOnceThatIsAccepted(t *testing.T) {
+	data := randomBytes(1, 100)
+	s3, d := startBucket(t, data)
+	bucket := d.config.Store.(*Bucket)
+	s3.set(content.ItemPath(content.ID(data)), nil)
+	s3.set(bucket.identityKey(), nil)
+	d.expect("emptied", data, mesh.NoAnswer, "unknown", false)
+	d.refusesUploads("emptied")
+	check(t, bucket.AcceptLoss(t.Context()))
+	d.expect("accepted", data, mesh.BadData, "lost", true)
+	d.add(data)
+}
+
+func (d *daemon) hashBucket(under string) (HashTotals, error) {
+	config := d.hashConfig(under)
+	config.Store, config.ProgressFile, config.Failed = d.config.Store, filepath.Join(d.t.TempDir(), "progress"), func(string, error) {}
+	return Hash(d.t.Context(), config)
+}
+
+func TestHashingABucketBelievesNoOtherPage(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(1, 100))
+	s3.meddle(pageFor(s3Error, func(r *http.Request) bool { return r.URL.Query().Has("continuation-token") }))
+	_, err := d.hashBucket("films/")
+	wantError(t, err, "listing")
+	s3.meddle(pageFor(strings.Repeat("Back soon.", 10), func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "films/3") }))
+	if got, err := d.hashBucket("films/"); err != nil || got.Items != 6 || got.Failed != 1 {
+		t.Errorf("with a page in an object's place: %+v, %v", got, err)
+	}
+}
+
+func TestHashingGoesOnWhereABucketsAnswerBrokeOff(t *testing.T) {
+	data := randomBytes(1, 300_000)
+	s3, d := startBucket(t, randomBytes(2, 100))
+	s3.set("long/film", data)
+	s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, "long/film") {
+			return false
+		}
+		s3.meddle(nil)
+		w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", "300000")
+		_, _ = w.Write(data[:150_000])
+		return true
+	})
+	if got, err := d.hashBucket("long/"); err != nil || got.Items != 1 || d.serves(data) != mesh.Pass {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// stallingBucket sends long answers whose bodies bring nothing.
+type stallingBucket struct{}
+
+func (stallingBucket) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, feed := io.Pipe()
+	context.AfterFunc(r.Context(), func() { feed.CloseWithError(r.Context().Err()) })
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: 2 * wholeAnswer, Header: http.Header{}, Body: body}, nil
+}
+
+func TestAStalledBodyEndsButASlowReaderIsWaitedFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		resp, err := newBucketTransport(stallingBucket{}).RoundTrip(httptest.NewRequest(http.MethodGet, "/data/film", nil))
+		check(t, err)
+		defer resp.Body.Close()
+		time.Sleep(2 * stallLimit)
+		began := time.Now()
+		if _, err := io.ReadAll(resp.Body); !errors.Is(err, context.Canceled) || time.Since(began) != stallLimit {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package provider
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A path or a bucket's name may lead to a bare mount point, or to another store. So a
+// store carries a random identity, and the daemon notes it on another disk. It confirms
+// no upload, and calls no copy missing or damaged, unless the two agree.
+
+const (
+	// identityFile lies among a store's items, so that it comes and goes with them.
+	identityFile    = "identity"
+	identityVersion = 1
+	maxIdentity     = 1 << 10 // bytes
+	// identityNote, in Config.Notes, holds the ID of the daemon's store. usedNote says
+	// only that the store has held items, and is for one that has no identity.
+	identityNote = "identity.json"
+	usedNote     = "used"
+	// markEvery is how often the daemon tries to give an identity to a store that it cannot write.
+	markEvery = time.Minute
+
+	// acceptHint ends each message about a disk that may not be mounted.
+	acceptHint = "mount the right disk, or if it is gone for good run `auditmesh provider accept-loss`"
+)
+
+// errNewStore means that the store is empty, and that nothing shows it to have held items.
+var errNewStore = unavailable("the store is empty")
+
+type identity struct {
+	Version int    `json:"version"`
+	ID      string `json:"id"`
+	// BeganEmpty is false for a store that had items before it had an identity.
+	BeganEmpty bool `json:"began_empty,omitempty"`
+	// Accepted is the operator's word that this store takes the place of any other.
+	// The daemon that takes the word clears it.
+	Accepted bool `json:"accepted,omitempty"`
+}
+
+func newIdentity(beganEmpty bool) identity {
+	return identity{Version: identityVersion, ID: rand.Text(), BeganEmpty: beganEmpty}
+}
+
+func (i identity) encode() []byte {
+	data, _ := json.Marshal(i) // it has only plain fields
+	return append(data, '\n')
+}
+
+func decodeIdentity(name string, data []byte) (i identity, err error) {
+	if err := json.Unmarshal(data, &i); err != nil || i.ID == "" || i.Version != identityVersion {
+		return identity{}, unavailable("%s is not a store's identity of version %d: %s", name, identityVersion, acceptHint)
+	}
+	return i, nil
+}
+
+// claim returns a store's identity, and first gives it one if it has none. It returns
+// errNewStore for an empty store, unless that may be taken for a new one.
+func claim(ctx context.Context, store Store, mayBeNew bool) (identity, error) {
+	if found, err := store.identity(ctx); !isMissing(err) {
+		return found, err
+	}
+	used, err := store.used(ctx)
+	if err != nil {
+		return identity{}, err
+	} else if !used && !mayBeNew {
+		return identity{}, errNewStore
+	}
+	if err := store.mark(ctx, newIdentity(!used), false); err != nil {
+		return identity{}, unavailable("cannot give the store an identity: %v", err)
+	}
+	return store.identity(ctx)
+}
+
+// ownStore is what the daemon knows of its store.
+type ownStore struct {
+	id       atomic.Pointer[string] // nil until it has seen an identity
+	wasUsed  atomic.Bool            // whether it has seen items in a store with none
+	marking  rate.Sometimes
+	changing sync.Mutex // held while the identity or its note is written
+}
+
+func (s *Server) recallStore() {
+	s.own.marking.Interval = markEvery
+	noted := func(name string) bool {
+		_, err := os.Stat(filepath.Join(s.config.Notes, name))
+		return s.config.Notes != "" && err == nil
+	}
+	s.own.wasUsed.Store(noted(usedNote))
+	if noted(identityNote) {
+		id := new(string) // if it stays empty, no store matches
+		if err := s.readNote(identityNote, id); err != nil {
+			s.config.Log.Warn("cannot recall which store is this daemon's", "error", err)
+		}
+		s.own.id.Store(id)
+	}
+}
+
+// identify returns nil if the store has just proved to be the daemon's own.
+func (s *Server) identify(ctx context.Context) error {
+	known := s.own.id.Load() // before the store is read, since a first upload may be setting both
+	found, err := s.config.Store.identity(ctx)
+	switch {
+	case isMissing(err) && known != nil:
+		return unavailable("the store has no identity, and had one before: %s", acceptHint)
+	case isMissing(err):
+		return s.identifyByItems(ctx)
+	case err != nil:
+		return err
+	case known != nil && *known == found.ID && !found.Accepted:
+		return nil
+	}
+	return s.adopt(ctx, found)
+}
+
+// adopt makes a store the daemon's own, unless it knows of another.
+func (s *Server) adopt(ctx context.Context, found identity) error {
+	s.own.changing.Lock()
+	defer s.own.changing.Unlock()
+	if known := s.own.id.Load(); known == nil || *known != found.ID {
+		if !found.Accepted && (known != nil || found.BeganEmpty && s.own.wasUsed.Load()) {
+			return unavailable("the store is another than the one that was served here before: %s", acceptHint)
+		}
+		s.own.id.Store(&found.ID)
+		s.noteStore(identityNote, found.ID)
+	}
+	if found.Accepted {
+		found.Accepted = false
+		if err := s.config.Store.mark(ctx, found, true); err != nil && s.logRate.Allow() {
+			s.config.Log.Warn("cannot write the store's identity", "error", err)
+		}
+	}
+	return nil
+}
+
+func (s *Server) noteStore(name string, value any) {
+	if err := s.writeNote(name, value); err != nil {
+		s.config.Log.Warn("cannot note which store this is, so after a restart only the mesh can tell if its disk is missing", "error", err)
+	}
+}
+
+// identifyByItems is identify for a store with no identity: a new one, or one that an
+// earlier release filled. That gains one if its items are there, and if it can be written.
+func (s *Server) identifyByItems(ctx context.Context) error {
+	used, err := s.config.Store.used(ctx)
+	switch {
+	case err != nil:
+		return err
+	case used:
+		s.own.marking.Do(func() {
+			if err := s.claim(ctx, false); err != nil && !s.own.wasUsed.Swap(true) {
+				s.config.Log.Warn("only its items can show that the store is there", "error", err)
+				s.noteStore(usedNote, true)
+			}
+		})
+		return nil
+	case s.own.wasUsed.Load():
+		return unavailable("the store is empty, and held items before: %s", acceptHint)
+	case s.config.Authority == nil:
+		return unavailable("the store is empty, and takes no uploads: mount its disk, or fill it with `auditmesh provider hash`")
+	}
+	if err := s.config.Authority.expectsNothing(); err != nil {
+		return err
+	}
+	return errNewStore
+}
+
+func (s *Server) claim(ctx context.Context, mayBeNew bool) error {
+	s.own.changing.Lock()
+	found, err := claim(ctx, s.config.Store, mayBeNew)
+	s.own.changing.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.adopt(ctx, found)
+}
+
+// identifyForUpload is identify that begins a new store, unless the sender knows of
+// copies here. It is the last witness, for a daemon that has neither notes nor a verdict.
+func (s *Server) identifyForUpload(ctx context.Context, holdsCopies bool) error {
+	err := s.identify(ctx)
+	switch {
+	case !errors.Is(err, errNewStore):
+		return err
+	case holdsCopies:
+		return fmt.Errorf("%w, and the archive lists copies here: %s", err, acceptHint)
+	}
+	return s.claim(ctx, true)
+}

@@ -1,0 +1,258 @@
+package provider
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// unmount leaves an empty folder in dir's place, and returns a function that undoes it.
+func unmount(t *testing.T, dir string) (mount func()) {
+	check(t, errors.Join(os.Rename(dir, dir+".device"), os.Mkdir(dir, 0o755)))
+	return func() { check(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".device", dir))) }
+}
+
+func swap(t *testing.T, a, b string) {
+	check(t, errors.Join(os.Rename(a, a+".swap"), os.Rename(b, a), os.Rename(a+".swap", b)))
+}
+
+// serveAt starts a daemon on a folder, with notes in another.
+func serveAt(t *testing.T, dir, notes string) *daemon {
+	folder, err := OpenFolder(dir)
+	check(t, err)
+	d := start(t, func(c *Config) { c.Store, c.Notes = folder, notes })
+	d.folder = folder
+	return d
+}
+
+func (d *daemon) refusesUploads(when string) {
+	d.t.Helper()
+	if data := randomBytes(77, 50_000); d.send(d.Archive, content.ID(data), len(data), bytes.NewReader(data)) == nil {
+		d.t.Errorf("%s: an upload was confirmed", when)
+	}
+}
+
+func (d *daemon) acceptLoss(gone ...string) int {
+	d.t.Helper()
+	links, err := d.folder.AcceptLoss(d.t.Context(), gone...)
+	check(d.t, err)
+	return links
+}
+
+// asEarlierRelease takes from a store what the releases without identities did not write.
+func (d *daemon) asEarlierRelease() {
+	for _, name := range []string{itemsDir + "/" + identityFile, treesDir + "/" + identityFile, sourcesDir} {
+		check(d.t, os.RemoveAll(d.folder.path(name)))
+	}
+}
+
+// atEnd calls a function when its reader has given all.
+type atEnd struct {
+	*bytes.Reader
+	call func()
+}
+
+func (r *atEnd) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if r.Len() == 0 && r.call != nil {
+		r.call()
+		r.call = nil
+	}
+	return n, err
+}
+
+func TestADiskThatGoesDuringAnUploadLeavesNoStoreBehind(t *testing.T) {
+	for _, size := range []int{100, 50_000} {
+		dir, notes := filepath.Join(t.TempDir(), "disk"), t.TempDir()
+		d, old, data := serveAt(t, dir, notes), randomBytes(1, 50_000), randomBytes(2, size)
+		d.add(old)
+		var mount func()
+		body := &atEnd{bytes.NewReader(data), func() { mount = unmount(t, dir) }}
+		if Put(t.Context(), d.folder, content.ID(data), uint64(size), struct{ io.Reader }{body}) == nil {
+			t.Error("the upload succeeded")
+		}
+		if left, _ := os.ReadDir(dir); len(left) > 0 {
+			t.Errorf("the mount point has %v", left)
+		}
+		d = serveAt(t, dir, notes)
+		d.expect("restarted without the disk", old, mesh.NoAnswer, "unknown", false)
+		d.refusesUploads("without the disk")
+		mount()
+		d.expect("the disk is back", old, mesh.Pass, "intact", true)
+	}
+}
+
+func TestHashingMakesNoStoreOfABareMountPoint(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		dir, notes, films, data := filepath.Join(t.TempDir(), "disk"), t.TempDir(), t.TempDir(), randomBytes(1, 50_000)
+		d := serveAt(t, dir, notes)
+		d.add(data)
+		writeFiles(t, films, map[string][]byte{"film": randomBytes(2, 100)})
+		totals := HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}
+		d.hash(films, totals)
+		if unmount(t, dir); upgraded {
+			notes = t.TempDir()
+			writeFiles(t, notes, map[string][]byte{usedNote: {}})
+		}
+		d = serveAt(t, dir, notes)
+		_, err := Hash(t.Context(), d.hashConfig(films))
+		wantError(t, err, "an earlier run filled it")
+		check(t, os.Remove(d.hashConfig(films).ProgressFile))
+		d.hash(films, totals) // it cannot know, but the daemon can
+		d.expect("after hashing", data, mesh.NoAnswer, "unknown", false)
+		d.refusesUploads("after hashing")
+	}
+}
+
+func TestSwappedStoresAreNotEachOthersUntilThatIsAccepted(t *testing.T) {
+	root, notes := t.TempDir(), []string{t.TempDir(), t.TempDir()}
+	dirs, data := []string{root + "/a", root + "/b"}, [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000)}
+	var daemons []*daemon
+	for i, dir := range dirs {
+		daemons = append(daemons, serveAt(t, dir, notes[i]))
+		daemons[i].add(data[i])
+		daemons[i].acceptLoss() // an earlier acceptance must not count
+		daemons[i].expect("before", data[i], mesh.Pass, "intact", true)
+	}
+	swap(t, dirs[0]+"/"+treesDir, dirs[1]+"/"+treesDir)
+	daemons[0].expect("the tree files are swapped", data[0], mesh.NoAnswer, "unknown", false)
+	swap(t, dirs[0]+"/"+treesDir, dirs[1]+"/"+treesDir)
+	swap(t, dirs[0], dirs[1])
+	for _, d := range []*daemon{daemons[0], serveAt(t, dirs[0], notes[0])} {
+		d.expect("swapped", data[0], mesh.NoAnswer, "unknown", false)
+		d.refusesUploads("swapped")
+	}
+	daemons[1].acceptLoss()
+	daemons[1].expect("accepted", data[1], mesh.BadData, "lost", true)
+	serveAt(t, dirs[1], notes[1]).add(data[1])
+}
+
+func TestAStoreOfAnEarlierReleaseGainsAnIdentityOnlyWhereItsItemsAre(t *testing.T) {
+	dir, notes, data, absent := filepath.Join(t.TempDir(), "disk"), t.TempDir(), randomBytes(1, 50_000), randomBytes(2, 100)
+	d := serveAt(t, dir, "")
+	d.add(data)
+	d.stop()
+	d.asEarlierRelease()
+	writeFiles(t, notes, map[string][]byte{usedNote: {}})
+	for _, part := range []string{".", itemsDir, treesDir} {
+		mount := unmount(t, filepath.Join(dir, part))
+		check(t, os.MkdirAll(filepath.Join(dir, itemsDir, "ab"), 0o755)) // as a failed upload left it
+		d = serveAt(t, dir, notes)
+		d.expect(part+" is unmounted", data, mesh.NoAnswer, "unknown", false)
+		d.refusesUploads(part + " is unmounted")
+		if _, err := d.folder.readIdentity(itemsDir); !isMissing(err) {
+			t.Fatalf("%s is unmounted, and there is an identity: %v", part, err)
+		}
+		d.stop()
+		mount()
+	}
+	d = serveAt(t, dir, notes)
+	d.expect("mounted", data, mesh.Pass, "intact", true)
+	d.expect("mounted", absent, mesh.BadData, "lost", true)
+	if _, err := d.folder.readIdentity(treesDir); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWithoutNotesTheSendersCatalogShowsThatAnEmptyStoreIsNotNew(t *testing.T) {
+	d := start(t, nil)
+	wantError(t, d.identifyForUpload(t.Context(), true), "the archive lists copies here")
+	d.acceptLoss()
+	check(t, d.identifyForUpload(t.Context(), true))
+}
+
+func TestAHashedDiskMustProveItself(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		d, disk := start(t, nil), filepath.Join(t.TempDir(), "disk")
+		a, b, c := randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000)
+		writeFiles(t, disk, map[string][]byte{"a": a, "b": b, "c": c, "empty": {}})
+		config := d.hashConfig(disk)
+		config.ProgressFile = filepath.Join(t.TempDir(), "progress")
+		hash := func() {
+			_, err := Hash(t.Context(), config)
+			check(t, err)
+			d.folder.survey.Store(nil)
+		}
+		if hash(); upgraded {
+			check(t, os.RemoveAll(d.folder.path(sourcesDir)))
+		}
+		for name, files := range map[string]map[string][]byte{
+			"a stray file":                     {"NOT_MOUNTED": []byte("stray"), "empty": {}},
+			"another disk with the same names": {"a": randomBytes(4, 60_000), "c": randomBytes(6, 50_000), "b": randomBytes(5, 100)},
+		} {
+			mount := unmount(t, disk)
+			writeFiles(t, disk, files)
+			for _, when := range []string{name, name + ", hashed"} {
+				d.expect(when, a, mesh.NoAnswer, "unknown", false)
+				d.expect(when, b, mesh.NoAnswer, "unknown", false)
+				if d.serves(c) != mesh.NoAnswer || d.lost(c) == "lost" {
+					t.Errorf("%s: a copy is taken for damaged", when)
+				}
+				hash()
+			}
+			mount()
+			d.acceptLoss() // of what was hashed meanwhile
+			d.expect("the disk is back", a, mesh.Pass, "intact", true)
+		}
+
+		unmount(t, disk)
+		writeFiles(t, disk, map[string][]byte{"b": b, "c": c})
+		d.folder.survey.Store(nil)
+		d.expect("a copy of the disk lacks a file", a, mesh.BadData, "lost", true)
+		hash()
+		check(t, errors.Join(os.Remove(disk+"/b"), os.WriteFile(disk+"/c", a, 0o644)))
+		d.folder.survey.Store(nil)
+		d.expect("no file is left as it was", b, mesh.BadData, "lost", true)
+		if d.serves(c) != mesh.BadData || d.lost(c) != "lost" {
+			t.Error("an edited file is not a loss")
+		}
+	}
+}
+
+func TestAcceptingOneDisksLossLeavesAnotherAlone(t *testing.T) {
+	d, root, dead, away := start(t, nil), t.TempDir(), randomBytes(1, 100), randomBytes(2, 100)
+	writeFiles(t, root, map[string][]byte{"one/films/a": dead, "two/films/a": away})
+	d.hash(root, HashTotals{Files: 2, Items: 2, Bytes: 200, BytesHashed: 200})
+	unmount(t, root+"/one")
+	mount := unmount(t, root+"/two")
+	_, err := d.folder.AcceptLoss(t.Context())
+	wantError(t, err, "several folders are absent")
+	_, err = d.folder.AcceptLoss(t.Context(), root+"/three")
+	wantError(t, err, "no absent folder")
+	if links := d.acceptLoss(root + "/one"); links != 1 {
+		t.Errorf("removed %d links", links)
+	}
+	d.expect("the other disk is away", away, mesh.NoAnswer, "unknown", false)
+	mount()
+	d.expect("the dead disk", dead, mesh.BadData, "lost", true)
+	d.expect("the other disk", away, mesh.Pass, "intact", true)
+}
+
+func TestFoldersThatRootMakesAreTheStoreOwners(t *testing.T) {
+	const owner = 61234
+	dir, films := t.TempDir(), t.TempDir()
+	if err := os.Chown(dir, owner, owner); err != nil {
+		t.Skip("only root can give a folder away:", err)
+	}
+	d := serveAt(t, dir, "")
+	d.acceptLoss()
+	writeFiles(t, films, map[string][]byte{"film": randomBytes(1, 50_000)})
+	d.hash(films, HashTotals{Files: 1, Items: 1, Bytes: 50_000, BytesHashed: 50_000})
+	check(t, filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
+		if err == nil && info.IsDir() && info.Sys().(*syscall.Stat_t).Uid != owner {
+			t.Errorf("%s is root's", path)
+		}
+		return err
+	}))
+	if d.admin("/readyz").Code != http.StatusOK {
+		t.Error("the daemon is not ready")
+	}
+}

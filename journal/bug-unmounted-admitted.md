@@ -1,0 +1,20 @@
+# The copies on an unmounted or swapped disk were admitted lost
+
+**Found by** three independent tests, by models: of verdicts, of providers, and of faults reported against similar systems.
+
+**How it showed.** With one stray file under the mount point of a hashed disk, all 20 of its copies were admitted. Two daemons whose disks came up in each other's
+places admitted all that they held.
+
+**Cause.** Any name beside a link's target counted as proof of its disk, and any store that had items counted as the right one.
+
+**Fix.** Swapped stores fail the [identity](bug-unmount-in-upload.md). Nothing may be written on a hashed disk, so `hash` notes for each link a stamp of
+its folder: inode, birth time and file system. If the stamp differs or was never noted, a file that was first hashed in the same folder must verify.
+
+**Cost.** One small file for each link. If a folder is replaced by one with none of its files, the daemon waits for `accept-loss` before it admits them. So
+it does for a link of an earlier release that `hash` has not seen since, if no file in its folder is left. A swapped disk that has one of the same
+files at the same path still passes.
+
+**Tests.** `TestAHashedDiskMustProveItself` and `TestSwappedStoresAreNotEachOthersUntilThatIsAccepted`.
+
+**Not taken.** Device numbers change between boots, and stamps alone would refuse a restored disk. One note for each folder would be replaced by a run of
+`hash` on the bare mount point.
