@@ -13,7 +13,7 @@ An auditor must serve every value that it has held, so no limit on bytes can ref
 | map files, and unmap them when the epoch is final | Batches are sliced and shared by auditing, drafts and computations. One slice that outlived its epoch would crash the auditor. |
 | **copy batches into chunks of the heap, and map a file over each full chunk** | Chosen. The collector still tracks every slice, and a finalizer puts plain memory back before the addresses are reused. |
 
-The protocol has one hook for it, and sees ordinary slices. The last verdict's table and a replayed log go the same way. The price is a second write of each batch, and 80 lines that depend on Linux and on a heap that does not move.
+The protocol has one hook for it, and sees ordinary slices. A replayed log goes the same way. The last verdict's table did too, as the figures below assume, until [a fault in its file](bug-mapped-file-sigbus.md) ended an auditor. The price is a second write of each batch, and 80 lines that depend on Linux and on a heap that does not move.
 The runtime still counts those bytes, so the collector's pace leaves them out; a `GOMEMLIMIT` would not.
 
 ## Results

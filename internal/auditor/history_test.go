@@ -182,15 +182,15 @@ func TestReportsBehindDamageToTheLogReachTheVerdict(t *testing.T) {
 	}
 }
 
-func TestACatalogThatEveryAuditorSetsAsideIsBuiltAgainFromItsOwnChanges(t *testing.T) {
+func TestACatalogThatIsSetAsideIsBuiltAgainFromItsOwnChanges(t *testing.T) {
 	c := running(t, nil)
-	c.progress(0, 1, 2, 3)
+	c.progress(0)
 	c.stop(0, 1, 2, 3)
-	for id := range mesh.AuditorID(4) {
-		must(0, os.Remove(c.dataDir(id, CatalogDir, "trees/1")))
-	}
-	c.start(0, 1, 2, 3)
-	c.progress(0, 1, 2, 3)
+	tree := c.dataDir(0, CatalogDir, "trees/1")
+	want := must(os.ReadFile(tree))
+	must(0, os.Remove(tree))
+	c.start(0)
+	c.holdsSame(tree, want)
 }
 
 func TestANoticeGivenUnderAWrongClockEndsWhenItIsPutRight(t *testing.T) {
@@ -200,5 +200,29 @@ func TestANoticeGivenUnderAWrongClockEndsWhenItIsPutRight(t *testing.T) {
 	later := replica.Now{Wall: right.Wall.Add(2 * time.Hour), Mono: right.Mono + 2*time.Hour}
 	if !given.runs(5, schedule, later) || given.runs(6, schedule, later) {
 		t.Error("it does not end with epoch 5")
+	}
+}
+
+func TestHistoryIsNotFetchedWhileAVerdictThatWasAskedForOnceIsMissing(t *testing.T) {
+	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.Providers(3), catalogtest.Items(6, 3, 2)))
+	for range 3 {
+		m.Close(publishtest.Epoch{})
+	}
+	n := newNode(Config{Genesis: m.Genesis, Secret: m.Auditors[0], Log: slog.New(slog.DiscardHandler)}, Seams{}, newMetrics())
+	nobody := remote.New(m.Genesis, remote.Options{Only: true})
+	n.shelf, n.catalog, n.pool, n.pastPool = &shelf{Dir: m.Published}, m.Store, nobody, nobody
+	n.latest.Store(must(n.shelf.load()))
+	mending := &mender{node: n}
+	if mending.pass(t.Context()); !n.historyTried.Load() {
+		t.Fatal("whole history does not count as fetched")
+	}
+	must(0, os.RemoveAll(n.shelf.Path(layout.Epoch(1))))
+	for try := 1; try <= historyTries; try++ {
+		if mending.pass(t.Context()); n.historyTried.Load() != (try == historyTries) {
+			t.Fatalf("after %d tries, history counts as fetched: %v", try, n.historyTried.Load())
+		}
+		missed := mending.misses[layout.Epoch(1)]
+		missed.again = time.Time{}
+		mending.misses[layout.Epoch(1)] = missed
 	}
 }

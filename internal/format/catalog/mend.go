@@ -87,7 +87,7 @@ func (s *Store) Rebuild(ctx context.Context, oldest uint64) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir) //nolint:errcheck // the next call tries again
+	defer os.RemoveAll(dir) // or else the next call does
 	built, err := Open(dir)
 	if err != nil {
 		return err

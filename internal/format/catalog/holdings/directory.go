@@ -23,7 +23,7 @@ type Row struct {
 // A Directory holds every provider's Row, in pages so that an edit rewrites
 // few of them. The zero Directory is empty.
 type Directory struct {
-	refs  []pack.Ref
+	refs []pack.Ref
 	// pages are copies, since a mapped file can fail at any later read. One is nil if it has no rows yet.
 	pages [][]byte
 }
