@@ -35,8 +35,8 @@ its ten missing copies among a thousand had not been drawn. Half of the items en
 
 The last is Dekker's flag: show that you are leaving before you look at who stays. Of the copies that were deleted, the one set aside last saw
 a copy in service after that, which therefore was never deleted. The argument needs no catalog, verdict or clock. It also covers two providers
-in one folder, and one that only forwards to the other, since the copy is gone from both while the read is made. It assumes that the other holder
-serves from its store and not from a cache in front of it, and that it prunes this way too.
+in one folder, and one that only forwards to the other, since the copy is gone from both while the read is made. It needs the other holder to
+serve from its store and [not from a cache](bug-prune-trusts-cache.md), and assumes that it prunes this way too.
 
 `TestNoOrderOfPrunesUploadsAndCrashesDeletesTheLastCopy` lets three real daemons prune at random, trust anyone, and crash between any two steps.
 With the read moved before the setting aside, it loses an item on its seventh seed.

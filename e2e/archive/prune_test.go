@@ -3,6 +3,7 @@
 package archive
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 func TestPruneDeletesReleasedCopiesButNotFromASharedFolder(t *testing.T) {
@@ -41,4 +43,24 @@ func TestPruneDeletesReleasedCopiesButNotFromASharedFolder(t *testing.T) {
 	if moved == 0 {
 		t.Error("p4 passes with no item")
 	}
+}
+
+func TestPruneRefusesAFolderThatAnotherArchiveUploadsTo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.untilEveryItemHasTwoPassingCopies()
+	prune := []string{"provider", "prune", "p0", "--dir", "p0", "--key", "p0.key", "--genesis", "archive/genesis.json"}
+	serveFor := func(name string, archive keys.SignKey) {
+		s.start(name, ":7500", "provider", "serve", "--dir", "p0", "--key", "p0.key", "--archive-key", fmt.Sprintf("%x", archive[:]))
+	}
+	serveFor("before-founding", s.client.Genesis().Charter.Archive)
+	s.until("prune takes the mesh's own archive", func(*client.Verdict, *client.Table) bool {
+		code, _, _ := s.try(prune...)
+		return code == 0
+	})
+	serveFor("second", keys.Generate().Public().Sign)
+	s.until("prune refuses the second", func(*client.Verdict, *client.Table) bool {
+		_, _, said := s.try(prune...)
+		return strings.Contains(said, "another archive")
+	})
 }

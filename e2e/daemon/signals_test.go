@@ -16,11 +16,13 @@ func TestServicesOutliveTheirLogsReaderAndEndInOrderOnAHangup(t *testing.T) {
 	for i := range 4 {
 		s.run("keys auditor --name a%d --out a%[1]d --url http://%s --peer %s", i, s.address(), s.address())
 	}
+	s.run("keys provider --name p --out p --url http://%s", s.address())
 	s.run("archive init a0.json a1.json a2.json a3.json")
 	s.run("archive found --name trial --test")
 	check(t, os.Mkdir(s.dir+"/store", 0o700))
 	for _, line := range []string{
 		"auditor --key a0.key --data-dir a0 --peer-listen " + s.address(),
+		"provider serve --dir store --key p.key",
 	} {
 		reader, log, err := os.Pipe()
 		check(t, err)

@@ -107,6 +107,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	if err := f.check(cmd); err != nil {
 		return usageError(err)
 	}
+	outliveReaders()
 	ctx, log := cmd.Context(), slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 	f.config.Log = log
 	if f.config.Store, err = f.store.open(ctx); err != nil {
@@ -183,7 +184,7 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 		return usageError(fmt.Errorf("--archive-key: %w", err))
 	}
 	f.config.Authority = provider.ArchiveOnly(archive)
-	return nil
+	return f.note(provider.ArchiveUser(archive))
 }
 
 // note tells `provider prune` whom a folder is served for.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +51,8 @@ func newProviderPruneCommand() *cobra.Command {
 		Long: `Deletes the copies that the catalog does not place on this provider: those that
 the archive has released, and uploads that it never listed. Unless the item has
 been dropped, each is first taken out of service and downloaded whole from a
-passing holder, so the last copy is never deleted.
+passing holder, so the last copy is never deleted. A copy stays while a change
+that concerns it is on its way, so a quorum of the auditors must answer.
 
 Data that was hashed in place is never touched. The daemon can keep running.
 It works on a folder, and not on a bucket.`,
@@ -96,21 +96,28 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	store, err := f.openStore(c.Genesis(), row)
+	store, err := f.openStore(row)
 	if err != nil {
 		return err
 	}
-	run := pruning{client: c, verdict: v, own: row.ID, before: time.Now().Add(-f.keep), done: pruned{Items: []client.ItemID{}, Kept: []keptCopy{}}}
+	run := pruning{client: c, store: store, verdict: v, before: time.Now().Add(-f.keep), done: pruned{Items: []client.ItemID{}, Kept: []keptCopy{}}}
 	ids, err := store.Copies(run.before)
 	if err == nil {
-		ids, err = v.Released(cmd.Context(), row.ID, ids)
+		run.release, err = v.Release(cmd.Context(), row.ID, ids)
 	}
 	if err != nil {
+		return err
+	}
+	users := []provider.User{provider.KeyUser(row.Key), provider.MeshUser(c.Genesis().Name)}
+	for _, key := range run.release.ArchiveKeys {
+		users = append(users, provider.ArchiveUser(key))
+	}
+	if err := store.OnlyFor(users...); err != nil {
 		return err
 	}
 	if f.dryRun {
-		run.done.Items = append(run.done.Items, ids...)
-	} else if err := run.remove(cmd.Context(), store, ids, slowProgress(cmd)); err != nil {
+		run.rehearse(cmd.Context())
+	} else if err := run.remove(cmd.Context(), slowProgress(cmd)); err != nil {
 		return fmt.Errorf("after deleting %d copies: %w", len(run.done.Items), err)
 	}
 	return show(cmd, run.done, func(w io.Writer) {
@@ -120,8 +127,8 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	})
 }
 
-// openStore opens the folder, if it is this provider's alone.
-func (f *providerPruneFlags) openStore(genesis *client.Genesis, row *client.Provider) (*provider.Folder, error) {
+// openStore opens the folder, if the key is this provider's.
+func (f *providerPruneFlags) openStore(row *client.Provider) (*provider.Folder, error) {
 	secret, err := keys.Load(f.key)
 	if err != nil {
 		return nil, err
@@ -129,52 +136,87 @@ func (f *providerPruneFlags) openStore(genesis *client.Genesis, row *client.Prov
 	if row.Key != secret.Public().Sign {
 		return nil, fmt.Errorf("%s is not the key of provider %q", f.key, row.Name)
 	}
-	store, err := openExistingFolder(f.dir)
-	if err != nil {
-		return nil, err
-	}
-	return store, store.OnlyFor(provider.KeyUser(row.Key), provider.MeshUser(genesis.Name))
+	return openExistingFolder(f.dir)
 }
 
 // pruning is one run of the command.
 type pruning struct {
-	client *client.Client
-	own    client.ProviderID
-	before time.Time
+	client  *client.Client
+	store   *provider.Folder
+	release *client.Release
+	before  time.Time
 
 	mu      sync.Mutex
 	verdict *client.Verdict
 	done    pruned
 }
 
-func (p *pruning) remove(ctx context.Context, store *provider.Folder, ids []client.ItemID, progress func(string)) (err error) {
-	pruner, err := store.Pruner(ctx)
+// rehearse lists what remove would try to delete.
+func (p *pruning) rehearse(ctx context.Context) {
+	for _, id := range p.release.Items {
+		if doubt := p.stillReleased(ctx, id); doubt != nil {
+			p.done.Kept = append(p.done.Kept, keptCopy{id, doubt.Error()})
+		} else {
+			p.done.Items = append(p.done.Items, id)
+		}
+	}
+}
+
+func (p *pruning) remove(ctx context.Context, progress func(string)) (err error) {
+	ids := p.release.Items
+	pruner, err := p.store.Pruner(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, pruner.Close()) }()
-	fetcher := fetch.New(fetch.Config{Allow: p.client.Allowed()})
+	fetcher := fetch.New(fetch.Config{Allow: p.client.Allowed()}).Fresh()
 	workers, running := errgroup.WithContext(ctx)
 	workers.SetLimit(pruneAtOnce)
 	for i := 0; i < len(ids) && running.Err() == nil; i++ {
 		workers.Go(func() error {
-			var doubt error
-			size, removed, err := pruner.Remove(ids[i], p.before, func() bool {
-				doubt = p.readElsewhere(running, fetcher, ids[i])
-				return doubt == nil
-			})
+			size, doubt, err := p.removeOne(running, pruner, fetcher, ids[i])
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			if removed {
-				p.done.Items, p.done.Bytes = append(p.done.Items, ids[i]), p.done.Bytes+size
-			} else if doubt != nil {
+			if doubt != nil {
 				p.done.Kept = append(p.done.Kept, keptCopy{ids[i], doubt.Error()})
+			} else {
+				p.done.Items, p.done.Bytes = append(p.done.Items, ids[i]), p.done.Bytes+size
 			}
 			progress(fmt.Sprintf("%d of %d copies deleted", len(p.done.Items), len(ids)))
 			return err
 		})
 	}
 	return cmp.Or(workers.Wait(), ctx.Err())
+}
+
+// removeOne returns the bytes that it freed, or else a doubt. The release is checked
+// before the copy leaves service, and again after the read, which can take hours.
+func (p *pruning) removeOne(ctx context.Context, pruner *provider.Pruner, fetcher *fetch.Fetcher, id client.ItemID) (size uint64, doubt, err error) {
+	if doubt = p.stillReleased(ctx, id); doubt != nil {
+		return 0, doubt, nil
+	}
+	size, removed, err := pruner.Remove(id, p.before, func() bool {
+		if doubt = p.readElsewhere(ctx, fetcher, id); doubt == nil {
+			doubt = p.stillReleased(ctx, id)
+		}
+		return doubt == nil
+	})
+	if !removed {
+		doubt = cmp.Or(doubt, err, errors.New("it has been uploaded again"))
+	}
+	return size, doubt, err
+}
+
+func (p *pruning) stillReleased(ctx context.Context, id client.ItemID) error {
+	v, err := p.latest(ctx)
+	if err != nil {
+		return err
+	}
+	basis, err := p.store.Basis(id)
+	if err != nil {
+		return err
+	}
+	return p.release.Check(ctx, v, id, basis)
 }
 
 // readElsewhere returns nil if a released item has been dropped, or if one other
@@ -189,9 +231,6 @@ func (p *pruning) readElsewhere(ctx context.Context, fetcher *fetch.Fetcher, id 
 		return nil // it was listed once, or it would not be released
 	} else if err != nil {
 		return err
-	}
-	if slices.ContainsFunc(item.Holders, func(h client.Holder) bool { return h.Provider.ID == p.own }) {
-		return errors.New("the archive has listed it here again")
 	}
 	err = errors.New("no other holder passes")
 	for _, holder := range item.Passing() {
@@ -221,15 +260,15 @@ func (p *pruning) latest(ctx context.Context) (*client.Verdict, error) {
 }
 
 func (p *pruned) print(w io.Writer, dryRun bool) {
-	if !dryRun {
-		fmt.Fprintf(w, "Deleted %d copies (%s).\n", len(p.Items), humanize.IBytes(p.Bytes))
-		for _, kept := range p.Kept {
-			fmt.Fprintf(w, "Kept %v: %s\n", kept.Item, printable(kept.Why))
+	if dryRun {
+		for _, id := range p.Items {
+			fmt.Fprintln(w, id)
 		}
-		return
+		fmt.Fprintf(w, "Would delete %d copies, after reading each from another holder.\n", len(p.Items))
+	} else {
+		fmt.Fprintf(w, "Deleted %d copies (%s).\n", len(p.Items), humanize.IBytes(p.Bytes))
 	}
-	for _, id := range p.Items {
-		fmt.Fprintln(w, id)
+	for _, kept := range p.Kept {
+		fmt.Fprintf(w, "Kept %v: %s\n", kept.Item, printable(kept.Why))
 	}
-	fmt.Fprintf(w, "Would delete %d copies, after reading each from another holder.\n", len(p.Items))
 }

@@ -50,12 +50,15 @@ const (
 
 // OpenFolder opens the store in dir, creating it if need be.
 func OpenFolder(dir string) (*Folder, error) {
-	if err := cmp.Or(durable.MkdirAll(dir), makeFolder(filepath.Join(dir, "v1")), makeFolder(filepath.Join(dir, "v1", "scratch"))); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	root, err := realPath(dir)
+	if err == nil {
+		err = cmp.Or(makeFolder(root+"/v1"), makeFolder(root+"/v1/scratch"))
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees()}
 	sweepScratch(f)
@@ -63,10 +66,14 @@ func OpenFolder(dir string) (*Folder, error) {
 	return f, nil
 }
 
+// realPath returns an absolute path with no links. filepath.Abs would take a link before ".." for a folder.
 func realPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+	if !filepath.IsAbs(path) {
+		dir, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = dir + "/" + path
 	}
 	return filepath.EvalSymlinks(path)
 }
@@ -150,18 +157,14 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 	if err := errors.Join(file.Chmod(0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
 		return err
 	}
-	lock := f.lock()
-	if err := lock.RLock(); err != nil {
-		return err
-	}
-	if err := errors.Join(os.Rename(file.Name(), path), lock.Unlock()); err != nil {
+	if err := f.beside(func() error { return os.Rename(file.Name(), path) }); err != nil {
 		return err
 	}
 	return durable.SyncDir(filepath.Dir(path))
 }
 
-// link does not sync: every run of Hash checks and mends the links.
-func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
+// link leaves syncing to syncLinks. A file of the store's own stays, if it is intact.
+func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 	path := f.path(content.ItemPath(id))
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
@@ -170,7 +173,9 @@ func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
 	if errors.Is(err, fs.ErrExist) {
 		switch linkTarget(path) {
 		case "":
-			return nil // the store has a file of its own
+			if isIntact(ctx, path, id) || ctx.Err() != nil {
+				return cmp.Or(ctx.Err(), f.setMark(originalMark, id, o.name))
+			}
 		case o.name:
 			return f.noteSource(id, o.name, false)
 		}
@@ -180,6 +185,28 @@ func (f *Folder) link(_ context.Context, id mesh.ItemID, o original) error {
 		return err
 	}
 	return f.noteSource(id, o.name, true)
+}
+
+func isIntact(ctx context.Context, path string, id mesh.ItemID) bool {
+	file, info, err := durable.OpenRegular(os.OpenFile, path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	got, err := content.Hash(interruptible{ctx, file}, uint64(info.Size()), nil)
+	return err == nil && got == id
+}
+
+// syncDir is replaced in tests, which cannot cut the power.
+var syncDir = durable.SyncDir
+
+// syncLinks makes durable the links that have been made so far.
+func (f *Folder) syncLinks() (err error) {
+	for first := range 256 {
+		folder := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{byte(first)})))
+		err = errors.Join(err, ignoreMissing(syncDir(folder)))
+	}
+	return err
 }
 
 func (f *Folder) unlink(_ context.Context, id mesh.ItemID) error {

@@ -79,6 +79,9 @@ func Hash(ctx context.Context, config HashConfig) (HashTotals, error) {
 		}
 	}
 	err = errors.Join(unlisted, workers.Wait(), progress.close())
+	if folder, ok := config.Store.(*Folder); ok {
+		err = errors.Join(err, folder.syncLinks())
+	}
 	if ctx.Err() != nil {
 		err = fmt.Errorf("interrupted; run it again to go on: %w", ctx.Err())
 	} else if err == nil {

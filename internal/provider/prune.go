@@ -122,10 +122,13 @@ func (p *Pruner) putAllBack() error {
 // elsewhere is step 2, and is called with the copy set aside: it reports whether
 // another provider has just served the whole item, or the archive has dropped it.
 func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool) (size uint64, removed bool, err error) {
-	f, old := p.folder, false
-	err = f.alone(func() error {
+	f, old, basis := p.folder, false, ""
+	err = f.alone(func() (err error) {
 		if size, old = f.oldCopy(id, before); !old {
 			return nil
+		}
+		if basis, err = f.readMark(basisMark, id); err != nil {
+			return err
 		}
 		return os.Rename(f.path(content.ItemPath(id)), f.asidePath(id))
 	})
@@ -135,15 +138,37 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 	if !elsewhere() {
 		return 0, false, p.putBack(id)
 	}
+	if err := f.alone(func() error { return f.linkOriginal(id) }); err != nil {
+		return 0, false, errors.Join(err, p.putBack(id))
+	}
 	if err := os.Remove(f.asidePath(id)); err != nil {
 		return 0, false, err
 	}
 	return size, true, f.alone(func() error {
+		if now, _ := f.readMark(basisMark, id); now != basis {
+			return nil // an upload is on its way
+		}
 		if _, err := os.Lstat(f.path(content.ItemPath(id))); !isMissing(err) || !f.oldTree(id, before) {
 			return nil // it has been uploaded or linked again
 		}
-		return ignoreMissing(os.Remove(f.path(content.TreePath(id))))
+		return errors.Join(ignoreMissing(os.Remove(f.path(content.TreePath(id)))), ignoreMissing(os.Remove(f.markPath(basisMark, id))))
 	})
+}
+
+// linkOriginal serves an item that is set aside from the operator's own file, if
+// hashing found one while the store had a copy.
+func (f *Folder) linkOriginal(id mesh.ItemID) error {
+	name, err := f.readMark(originalMark, id)
+	if name == "" {
+		return err
+	}
+	path := f.path(content.ItemPath(id))
+	if err := os.Symlink(name, path); errors.Is(err, fs.ErrExist) {
+		return nil // it has been uploaded or linked again
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(f.noteSource(id, name, true), durable.SyncDir(filepath.Dir(path)))
 }
 
 // putBack returns a copy to service, unless an upload has taken its place.
@@ -157,6 +182,11 @@ func (p *Pruner) putBack(id mesh.ItemID) error {
 			}
 			return os.Remove(f.asidePath(id))
 		}
+		if name, err := os.Readlink(path); err == nil { // it was hashed meanwhile
+			if err := f.setMark(originalMark, id, name); err != nil {
+				return err
+			}
+		}
 		return os.Rename(f.asidePath(id), path)
 	})
 }
@@ -165,6 +195,15 @@ func (p *Pruner) putBack(id mesh.ItemID) error {
 func (f *Folder) alone(change func() error) error {
 	lock := f.lock()
 	if err := lock.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(change(), lock.Unlock())
+}
+
+// beside runs change beside uploads, and while no copy is being set aside or put back.
+func (f *Folder) beside(change func() error) error {
+	lock := f.lock()
+	if err := lock.RLock(); err != nil {
 		return err
 	}
 	return errors.Join(change(), lock.Unlock())

@@ -35,6 +35,9 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer s.uploads.end(need)
 
+	if err := s.noteBasis(id, r.Header.Get(upload.BasisHeader)); err != nil {
+		return err
+	}
 	body := newPatientBody(w, r)
 	_ = body.control.SetWriteDeadline(time.Time{})
 	if err := put(r.Context(), s.config.Store, id, size, body); errors.Is(err, content.ErrMismatch) {
@@ -51,6 +54,19 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	s.metrics.stored.Add(float64(size))
 	w.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// noteBasis keeps an upload's basis, if it has one, for prune. That works only on a folder.
+func (s *Server) noteBasis(id mesh.ItemID, header string) error {
+	folder, prunable := s.config.Store.(*Folder)
+	if header == "" || !prunable {
+		return nil
+	}
+	basis, err := upload.ParseBasis(header)
+	if err != nil {
+		return refuse(http.StatusBadRequest, "header %s: %w", upload.BasisHeader, err)
+	}
+	return folder.noteBasis(id, basis)
 }
 
 func (s *Server) checkPermit(header string, id mesh.ItemID, size uint64) error {

@@ -12,12 +12,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// A User is a provider or a mesh that a folder has been served for. Each has an
+// A User is a provider, mesh or archive that a folder has been served for. Each has an
 // empty file, since what one has released another may still need.
 type User string
 
 // KeyUser is the provider with a key.
 func KeyUser(key keys.SignKey) User { return User("provider-" + hex.EncodeToString(key[:])) }
+
+// ArchiveUser is the archive with a key, which uploads to a daemon that follows no mesh.
+func ArchiveUser(key keys.SignKey) User { return User("archive-" + hex.EncodeToString(key[:])) }
 
 // MeshUser is the mesh with a name, which it keeps when it is founded again.
 func MeshUser(name string) User { return User("mesh-" + mesh.Sum("store user", []byte(name)).Short()) }
@@ -32,7 +35,7 @@ func (f *Folder) OnlyFor(users ...User) error {
 	entries, err := os.ReadDir(f.users())
 	for _, entry := range entries {
 		if name := entry.Name(); name[0] != '.' && !slices.Contains(users, User(name)) {
-			return fmt.Errorf("this folder has also been served for another provider key or mesh, whose copies could be deleted; if that is over, remove %s",
+			return fmt.Errorf("this folder has also been served for another provider key or mesh, or another archive, whose copies could be deleted; if that is over, remove %s",
 				filepath.Join(f.users(), name))
 		}
 	}
