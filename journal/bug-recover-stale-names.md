@@ -10,4 +10,7 @@
 
 **Cost.** Both commands seal and read back the manifest, and sign one more change. A recovered folder may name files that were imported and never placed.
 
-**Tests.** `TestImportAndDropKeepTheStoredNamesAndABackupIsNotTakenForCurrent`.
+**Tests.** `TestImportAndDropKeepTheStoredNamesAndABackupIsNotTakenForCurrent`, `TestAnEditGivesNoNamesToAProviderThatWasEmptied`.
+
+**A first attempt** chose providers as `place` does, the emptiest first. So an import put names on a provider that `move --all` had just emptied, which was then blamed for
+the released copies that it deleted. `TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider` caught it. An edit now passes over providers that hold nothing.

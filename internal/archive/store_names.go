@@ -86,6 +86,17 @@ func (a *Archive) KeepsNames() (bool, error) {
 	return a.copiesOfNames(found, s) > 0, nil
 }
 
+// UpdateNames is StoreNames after an edit, with as many copies as before. It passes
+// over providers that hold nothing, since they may have been emptied in order to leave.
+func (a *Archive) UpdateNames(ctx context.Context, how Copying) (changed bool, err error) {
+	admits := how.Targets
+	how.Trials, how.Targets = nil, func(p mesh.ProviderID) bool {
+		held, err := a.Version.Holdings(p, catalog.Eventually)
+		return err == nil && held.Placements > 0 && (admits == nil || admits(p))
+	}
+	return a.StoreNames(ctx, 1, how)
+}
+
 // copiesOfNames returns the most holders that a head of this archive has.
 func (a *Archive) copiesOfNames(found *sealedItems, s *stored) (copies int) {
 	for _, head := range found.heads {

@@ -164,6 +164,19 @@ func TestTheNamesNeverGetFewerCopiesThanTheyHad(t *testing.T) {
 	f.wantCopies(3, append(parts, head)...)
 }
 
+func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
+	f := newFixture(t, 3)
+	f.importFiles(3)
+	f.place()
+	must(f.Move(t.Context(), "p0", nil, f.how))
+	f.importFiles(4)
+	if !must(f.UpdateNames(t.Context(), f.how)) || f.held(0) != 0 {
+		t.Errorf("it holds %d items", f.held(0))
+	}
+	head, parts := f.storedNames()
+	f.wantCopies(2, append(parts, head)...)
+}
+
 func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
 	f := newFixture(t, 2)
 	f.write("lookalike", sealed.Key{}.SealHead(nil))

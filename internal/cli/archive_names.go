@@ -41,7 +41,7 @@ func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept archive
 		if !k.archive.noSubmit {
 			k.copies.avoidFailed(cmd, a)
 		}
-		kept.NamesStored, err = a.StoreNames(cmd.Context(), 1, k.copies.Copying)
+		kept.NamesStored, err = a.UpdateNames(cmd.Context(), k.copies.Copying)
 	}
 	if err != nil {
 		kept.NamesFailed = err.Error()
