@@ -45,8 +45,8 @@ func (p *process) hand(b *batch.Batch) {
 	p.handle(fx)
 }
 
-func (p *process) adoptable(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef {
-	if !p.w.RosterChange || p.w.now < p.importsAt {
+func (p *process) adoptable(_ mesh.CatalogRef, _ mesh.Epoch, _ bool, limit uint64) mesh.CatalogRef {
+	if !p.w.RosterChange || p.w.now < p.importsAt || p.w.change.Seq > limit {
 		return mesh.CatalogRef{}
 	}
 	return p.w.change
