@@ -57,7 +57,8 @@ func (n *node) heldUpRoster() string {
 		return ""
 	}
 	c, seen := others[len(others)-1], n.sightings()
-	if slices.ContainsFunc(c.charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked }) {
+	unasked := slices.ContainsFunc(c.charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked })
+	if unasked && n.schedule.Upcoming(n.now().Wall) <= c.knownFrom {
 		return "" // the first probes are under way
 	}
 	if err := seen.holdUp(old, c.charter); err != nil {
@@ -144,7 +145,7 @@ func (n *node) probeAll(ctx context.Context, records []mesh.Auditor) sightings {
 	return seen
 }
 
-// probe checks that a record leads to an auditor of this mesh that keeps up with it.
+// probe checks that a record leads to an auditor of this mesh, and notes its state.
 // This auditor knows its own state, but tries a new address of its own like any
 // other: the record may be mistaken.
 func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sighting, err error) {
@@ -158,12 +159,11 @@ func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sight
 		return s, errors.New("runs another mesh")
 	case len(status.Keys) > maxKeys || len(status.Unreachable) > maxUnreachable:
 		return s, errors.New("gives a status that cannot be true")
-	case status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq:
-		return s, errors.New("has not caught up")
 	}
 	s = sighting{
 		keys: status.Keys, rules: cmp.Or(status.NewestRules, unstatedRules), followsMoves: status.NewestRules != 0,
 		hasHistory: !status.FetchingHistory || latest.certificate == nil,
+		behind:     status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq,
 	}
 	for _, u := range status.Unreachable {
 		s.unreached = append(s.unreached, u.Key)

@@ -21,6 +21,7 @@ type sighting struct {
 	keys       []keys.SignKey
 	rules      uint64 // the newest that it knows
 	hasHistory bool
+	behind     bool // it lacks the verdict before the latest, or a change that is in force
 	// followsMoves is false for the releases that dial only a seat's newest address.
 	followsMoves bool
 	// connectedAs is the key that it goes by among peers, or zero if it is not connected to us.
@@ -41,6 +42,8 @@ func (s sighting) obstacle(a mesh.Auditor, rules uint64) error {
 		return errors.New("does not run with the key in its record")
 	case s.rules < rules:
 		return fmt.Errorf("lacks rules %d", rules)
+	case s.behind:
+		return errors.New("has not caught up")
 	case s.connectedAs == keys.SignKey{}:
 		return errors.New("is not connected")
 	}

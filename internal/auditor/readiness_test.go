@@ -52,6 +52,7 @@ func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 		down      edit = func(s *sighting) { *s = sighting{trouble: errors.New("gives no status")} }
 		otherKey  edit = func(s *sighting) { s.keys = []keys.SignKey{{1}} }
 		oldRules  edit = func(s *sighting) { s.rules = 2 }
+		behind    edit = func(s *sighting) { s.behind = true }
 		released  edit = func(s *sighting) { s.followsMoves = false }
 		noHistory edit = func(s *sighting) { s.hasHistory = false }
 		cutOff    edit = func(s *sighting) {
@@ -66,6 +67,7 @@ func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 	}{
 		"one that stays lacks its key":    {recordsOf(0, 7), recordsOf(1, 7), otherKey, recordsOf(1, 3), "auditor-1 does not run with the key"},
 		"one that stays lacks the rules":  {recordsOf(0, 7), recordsOf(1, 7), oldRules, recordsOf(5, 7), "auditor-5 lacks rules 3"},
+		"one that stays is behind":        {recordsOf(0, 7), recordsOf(1, 7), behind, recordsOf(5, 7), "auditor-5 has not caught up"},
 		"those that lack the rules leave": {recordsOf(0, 7), recordsOf(0, 5), oldRules, recordsOf(5, 7), ""},
 		"newcomers reach too few":         {recordsOf(0, 4), recordsOf(0, 6), cutOff, recordsOf(4, 6), "auditor-4 is not connected to a quorum"},
 		"the only newcomer is down":       {recordsOf(0, 4), recordsOf(0, 5), down, recordsOf(4, 5), "4 of its 5 auditors are ready and 5 are needed"},
