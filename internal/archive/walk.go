@@ -34,7 +34,9 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(File) bool) bool 
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skipped(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(info), stat.Nlink > 1
+		if f.Size, f.Stamp = uint64(info.Size()), stamp.Of(info); stat.Nlink > 1 {
+			f.Linked, f.Device = true, uint64(stat.Dev) //nolint:unconvert // it is shorter on macOS
+		}
 		return !w.readACLs(&f) || yield(f)
 	case info.IsDir():
 		f.Path = strings.TrimSuffix(path, "/") + "/"
