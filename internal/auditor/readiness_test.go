@@ -47,21 +47,20 @@ func (h *handover) edit(records []mesh.Auditor, edit func(*sighting)) {
 }
 
 func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
-	type edit = func(*sighting)
 	var (
-		down      edit = func(s *sighting) { *s = sighting{trouble: errors.New("gives no status")} }
-		otherKey  edit = func(s *sighting) { s.keys = []keys.SignKey{{1}} }
-		oldRules  edit = func(s *sighting) { s.rules = 2 }
-		behind    edit = func(s *sighting) { s.behind = true }
-		released  edit = func(s *sighting) { s.followsMoves = false }
-		noHistory edit = func(s *sighting) { s.hasHistory = false }
-		cutOff    edit = func(s *sighting) {
+		down      = func(s *sighting) { *s = sighting{trouble: errors.New("gives no status")} }
+		otherKey  = func(s *sighting) { s.keys = []keys.SignKey{{1}} }
+		oldRules  = func(s *sighting) { s.rules = 2 }
+		behind    = func(s *sighting) { s.behind = true }
+		released  = func(s *sighting) { s.followsMoves = false }
+		noHistory = func(s *sighting) { s.hasHistory = false }
+		cutOff    = func(s *sighting) {
 			s.unreached = []keys.SignKey{testAuditor(0).Keys.Sign, testAuditor(1).Keys.Sign}
 		}
 	)
 	for name, tc := range map[string]struct {
 		old, next []mesh.Auditor
-		edit      edit
+		edit      func(*sighting)
 		of        []mesh.Auditor
 		want      string // empty if it goes ahead
 	}{
