@@ -12,6 +12,8 @@ const (
 	staleReports = 3
 	// clockTolerance is the largest jump or offset that passes without a warning.
 	clockTolerance = 2 * time.Second
+	// minProbation is how long a larger jump of our clock must last before it ends epochs, unless an epoch is longer.
+	minProbation = 15 * time.Minute
 )
 
 // peerClock bounds a peer's wall clock, as its reading when our Mono was zero.
@@ -97,4 +99,35 @@ func (m *Machine) watchClock() {
 		m.announce = true
 	}
 	m.origin = origin
+	m.settled.follow(origin, m.now.Mono, max(minProbation, m.schedule.EpochLength()))
+}
+
+// settledClock is our wall clock without the large jumps that have yet to prove lasting.
+// Clocks that share a bad source jump together, and a final epoch cannot be reopened:
+// believing them at once would leave no verdict due until real time had caught up.
+// A jump may as well be a correction, so it is believed in the end.
+type settledClock struct {
+	origin time.Time     // the reading when our Mono was zero
+	heldAt time.Duration // when the wall clock last agreed with it
+}
+
+func (c *settledClock) follow(origin time.Time, mono, probation time.Duration) {
+	if c.origin.IsZero() || origin.Sub(c.origin).Abs() <= probation || mono-c.heldAt > probation {
+		c.origin, c.heldAt = origin, mono
+	}
+}
+
+// awaitsSettledClock reports whether e is past cutoff only by a jump that is on probation. The seals of
+// more than f others overrule that, so a clock that jumps to join the right ones delays nobody.
+func (m *Machine) awaitsSettledClock(e *epoch) bool {
+	if !m.settled.origin.Add(m.now.Mono).Before(m.schedule.Cutoff(e.Epoch)) || m.settled.origin.Equal(m.origin) {
+		return false
+	}
+	seals := 0
+	for seat := range e.ids {
+		if e.pool.SealOf(seat) != nil {
+			seals++
+		}
+	}
+	return seals <= e.Charter.Roster.Faulty()
 }

@@ -27,6 +27,7 @@ const (
 type settling struct {
 	starved  bool // the last look found no quorum
 	steadyAt time.Duration
+	settled  settledClock
 }
 
 // sealTiming tracks one epoch's wait to be sealed.
@@ -57,7 +58,7 @@ func (m *Machine) trySeal(e *epoch) {
 		e.ripe = false
 		return
 	}
-	if !m.due(e.lookAt) {
+	if m.awaitsSettledClock(e) || !m.due(e.lookAt) {
 		return
 	}
 	e.lookAt = m.now.Mono + lookGap

@@ -101,6 +101,8 @@ func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 			s.UsableSeals, s.Quorum, s.Seals, s.Missing)
 	case s.Late == 0:
 		return Auditing, fmt.Sprintf("the cutoff of epoch %d is in %v", e.Epoch, m.schedule.Cutoff(e.Epoch).Sub(m.now.Wall).Round(time.Second))
+	case m.awaitsSettledClock(e):
+		return Sealing, "the clock has jumped ahead, and is not believed until that has lasted or other auditors have sealed"
 	}
 	passes := m.clocksPass(e, m.schedule.Cutoff(e.Epoch))
 	if passed, _ := slices.BinarySearch(passes, m.now.Mono+1); passed < s.Quorum {

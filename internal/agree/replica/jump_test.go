@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func skewAll(w *world, skew time.Duration) {
+	for _, n := range w.nodes {
+		n.skew = skew
+	}
+}
+
+func TestClocksThatAllJumpAheadForAWhileEndNoEpochEarly(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.runUntil(5 * time.Second)
+	skewAll(w, 24*time.Hour)
+	w.runUntil(w.cutoff(1) - time.Millisecond)
+	if w.nodes[0].saw(Sealed) {
+		t.Fatal("sealed before cutoff")
+	}
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	skewAll(w, 0)
+	w.runUntil(w.cutoff(2) - time.Millisecond)
+	if final := w.nodes[0].m.final.Epoch; final != 1 {
+		t.Fatalf("epoch %d is final before its time", final)
+	}
+	w.expectFinal(2, w.cutoff(2)+3*time.Second)
+}
+
+func TestClocksThatAreAllPutRightAreBelievedInTheEnd(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	skewAll(w, -365*24*time.Hour)
+	w.startAll().runUntil(5 * time.Second)
+	skewAll(w, 0)
+	w.expectFinal(1, max(minProbation, w.cutoff(1))+15*time.Second)
+}
+
+func TestOneClockThatIsPutRightDelaysNoBareQuorum(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	w.nodes[0].skew = -365 * 24 * time.Hour
+	w.startAll().runUntil(5 * time.Second)
+	w.crash(w.nodes[3])
+	w.nodes[0].skew = 0
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+}

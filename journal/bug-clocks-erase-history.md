@@ -1,0 +1,23 @@
+# Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due
+
+**Found by** an independent test of agreement and recovery, by a model.
+
+**How it showed.** With every clock a day ahead for some seconds, the mesh finalized empty epochs as fast as it could. Each auditor deleted verdicts
+that were 30 s old. With the clocks put right, the next verdict was not due until real time had caught up.
+
+**Cause.** Age was counted from the latest verdict, and sealing believed a jump at once.
+
+**Fix.** Verdicts age by a stored reckoning, which follows the wall clock but gains at most an eighth on the monotonic one. A restart under the wrong clock thus erases nothing either.
+A jump of over 15 minutes, or an epoch if that is longer, must last that long before it ends an epoch. The seals of more than `f` others overrule this,
+so one clock that is put right delays nobody. A seal is safe at any time, so only its timing has changed.
+
+**Cost.** After downtime, verdicts are kept longer by that much, until the reckoning has caught up. If most clocks are put right together, or the machines are suspended together,
+verdicts are late by up to that probation.
+
+**What remains.** A jump that outlasts the probation, or that more than `f` auditors restart under, is believed: nothing tells it from a correction.
+The epochs that it finalizes cannot be reopened. While it lasts, verdicts age an eighth too fast. A mirror still counts age from its latest verdict.
+
+Limiting deletions to one an epoch would not do: a young mesh would lose its first verdicts, and a lower `--keep` could not free a full disk.
+
+**Tests.** `TestClocksThatAllJumpAheadEraseNoVerdict` in `internal/auditor`; `TestVerdictsAheadOfThePresentMakeNoOtherOld` in `internal/publish`;
+`TestClocksThatAllJumpAheadForAWhileEndNoEpochEarly`, `TestClocksThatAreAllPutRightAreBelievedInTheEnd` and `TestOneClockThatIsPutRightDelaysNoBareQuorum` in `internal/agree/replica`.
