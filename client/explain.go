@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -67,7 +66,7 @@ func (v *Verdict) Explain(ctx context.Context, s Subject) (*Explanation, error) 
 			return x, nil
 		}
 	}
-	return x, v.client.withCatalog(ctx, v.head.Terms.Catalog, func(store *catalog.Store) error {
+	return x, v.client.withCatalog(ctx, v.head.Next.Catalog, func(store *catalog.Store) error {
 		return v.client.searchChecks(ctx, x.Copy, epoch, s.SearchEpochs, store)
 	})
 }
@@ -113,7 +112,7 @@ func (c *Client) searchChecks(ctx context.Context, held *explain.Copy, epoch exp
 		if err == nil {
 			epoch, err = earlier.withInputs(ctx)
 		}
-		if errors.Is(err, fs.ErrNotExist) {
+		if remote.Absent(err) {
 			return nil
 		} else if err != nil {
 			return err

@@ -25,6 +25,10 @@ type MirrorOptions struct {
 
 // Mirror copies verdicts, their inputs and the catalog into dir, checking all
 // of it. Any web server that serves dir is then enough for clients and Verify.
+//
+// It also checks the files that are already there, and replaces damaged ones: all of
+// them at once, or with Follow some in each pass. It fails if no server confirms the
+// latest verdict.
 func (c *Client) Mirror(ctx context.Context, dir string, o MirrorOptions) (MirrorResult, error) {
 	unlock, err := c.waitForLock(ctx, dir, "mirror.lock")
 	if err != nil {
@@ -37,18 +41,29 @@ func (c *Client) Mirror(ctx context.Context, dir string, o MirrorOptions) (Mirro
 	}
 	m.Copying = func(e Epoch) { c.options.Progress(fmt.Sprint("copying verdict ", e)) }
 	m.CatalogProgress = c.catalogProgress()
+	m.Gradual = o.Follow != nil
 	v, err := c.Latest(ctx)
 	if o.Follow != nil && errors.Is(err, ErrNoVerdict) {
 		v, err = c.Next(ctx, 0)
 	}
-	for since := Epoch(0); err == nil; v, err = c.Next(ctx, v.Epoch) {
-		result, err := m.Sync(ctx, v.head, since)
-		if _, theirs := errors.AsType[*remote.Unserved](err); o.Follow == nil || err != nil && !theirs {
+	for ; err == nil; v, err = c.Next(ctx, v.Epoch) {
+		result, err := syncMirror(ctx, m, v)
+		if _, theirs := errors.AsType[*remote.Unserved](err); o.Follow == nil || err != nil && !theirs && v.Unconfirmed == nil {
 			return result, err
 		}
-		if o.Follow(result, err); err == nil {
-			since = v.Epoch // once more, in case its inputs were missing
-		}
+		o.Follow(result, err)
 	}
 	return MirrorResult{}, err
+}
+
+func syncMirror(ctx context.Context, m *mirror.Mirror, v *Verdict) (MirrorResult, error) {
+	if v.Unconfirmed != nil {
+		return MirrorResult{}, fmt.Errorf("the mirror cannot be brought up to date: %w", v.Unconfirmed)
+	}
+	late := v.Overdue() // before the copying, which may take long
+	result, err := m.Sync(ctx, v.head)
+	if result.Late = late; err != nil && len(result.Missing) > 0 {
+		err = fmt.Errorf("the mirror lacks all or part of epochs %v: %w", result.Missing, err)
+	}
+	return result, err
 }

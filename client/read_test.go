@@ -131,7 +131,7 @@ func TestAMirrorFollowsAndReportsWhatNobodyHas(t *testing.T) {
 		}
 	}})
 	wantError(t, err, context.Canceled)
-	if want := []client.MirrorResult{{Latest: 3, Copied: 2, Missing: []client.Epoch{2}}, {Latest: 4, Copied: 1, Missing: []client.Epoch{}}}; !reflect.DeepEqual(passes, want) {
+	if want := []client.MirrorResult{{Latest: 3, Copied: 2, Missing: []client.Epoch{2}}, {Latest: 4, Copied: 1, Missing: []client.Epoch{2}}}; !reflect.DeepEqual(passes, want) {
 		t.Errorf("the passes were %+v", passes)
 	}
 }

@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
@@ -19,7 +18,8 @@ type Results struct {
 	// Records are all on record, newest epoch first. If the provider has been
 	// caught once, these are the ones to redo elsewhere.
 	Records []JobRecord `json:"records"`
-	// Missing lists epochs whose inputs no server keeps.
+	// Missing lists epochs that were not searched: no server gave their inputs, and
+	// over two thirds said that they lack them.
 	Missing []Epoch `json:"missing"`
 }
 
@@ -39,7 +39,7 @@ func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) 
 	for e := r.To; e >= r.From; e-- {
 		c.options.Progress(fmt.Sprint("searching epoch ", e))
 		records, err := c.recordsIn(ctx, e, provider, seen)
-		if errors.Is(err, fs.ErrNotExist) {
+		if remote.Absent(err) {
 			r.Missing = append(r.Missing, e)
 		} else if err != nil {
 			return nil, err

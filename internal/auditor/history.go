@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -197,12 +195,7 @@ func (m *mender) fetchChange(ctx context.Context, seq uint64) error {
 	if m.catalog.CheckChange(ctx, seq) == nil {
 		return nil // it was only unreadable, or followed by a damaged one
 	}
-	_, err := remote.Race(ctx, m.pastPool, remote.Large, func(ctx context.Context, s remote.Server) (struct{}, error) {
-		return struct{}{}, m.catalog.MendChange(ctx, seq, func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
-			return s.Stream(ctx, layout.Change(seq))
-		})
-	})
-	return err
+	return m.pastPool.MendChange(ctx, m.catalog, seq)
 }
 
 // refreshPastPool lists every auditor that the mesh has ever had.

@@ -87,6 +87,12 @@ func (f *clientFlags) choose(cmd *cobra.Command, c *client.Client) (*client.Verd
 	if err != nil {
 		return nil, err
 	}
+	warnIfStale(cmd, v)
+	return v, nil
+}
+
+// warnIfStale says why the latest verdict may not show the present state, if it may not.
+func warnIfStale(cmd *cobra.Command, v *client.Verdict) {
 	if v.Unconfirmed != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: using verdict %d from the client's own record, because %v\n", v.Epoch, v.Unconfirmed)
 	} else if v.Thin && !v.Overdue() {
@@ -94,7 +100,6 @@ func (f *clientFlags) choose(cmd *cobra.Command, c *client.Client) (*client.Verd
 	} else if v.Overdue() {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the latest verdict, of epoch %d, is %v old; the next is late\n", v.Epoch, roundAge(v.Age()))
 	}
-	return v, nil
 }
 
 // asAnswer gives the client's sound answers of "no" their exit code.

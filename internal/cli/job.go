@@ -132,7 +132,7 @@ func newJobResultsCommand() *cobra.Command {
 				return err
 			}
 			if len(results.Missing) > 0 {
-				fmt.Fprintf(cmd.ErrOrStderr(), "warning: no server keeps the inputs of epochs %v\n", results.Missing)
+				fmt.Fprintf(cmd.ErrOrStderr(), "warning: epochs %v were not searched, since no server that answered keeps their inputs\n", results.Missing)
 			}
 			return show(cmd, results, func(w io.Writer) { printResults(w, p, results) })
 		}),

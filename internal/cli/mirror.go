@@ -20,7 +20,11 @@ func newMirrorCommand() *cobra.Command {
 		Short: "Copy verdicts, their inputs and the catalog to a folder for a static web server",
 		Long: `Copy what the auditors publish into a folder, checking all of it. Any web server
 that serves the folder is then enough for clients and for 'auditmesh verify'.
-Running it again copies only what is new, and drops what is older than --keep.`,
+Running it again copies what is new, missing or damaged, and drops what is older
+than --keep.
+
+The exit code is 1 if the servers fail to give something, unless they say that they
+do not keep it, and 3 if the next verdict is late.`,
 		Example: `  auditmesh mirror /srv/www/mesh --follow
   auditmesh mirror /srv/www/mesh --keep 7d`,
 		Args: cobra.ExactArgs(1),
@@ -49,7 +53,10 @@ Running it again copies only what is new, and drops what is older than --keep.`,
 			} else if err != nil {
 				return err
 			}
-			return showMirrored(cmd, result)
+			if err := showMirrored(cmd, result); err != nil || !result.Late {
+				return err
+			}
+			return overdueAfter(result.Latest)
 		},
 	}
 	addKeepFlag(cmd, &options.Keep, publish.DefaultKeep, "how much history to copy and keep")
@@ -60,8 +67,11 @@ Running it again copies only what is new, and drops what is older than --keep.`,
 func showMirrored(cmd *cobra.Command, result client.MirrorResult) error {
 	return show(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "The mirror is at epoch %d, with %d new verdicts.\n", result.Latest, result.Copied)
+		if result.Mended > 0 {
+			fmt.Fprintf(w, "Mended %d damaged or incomplete verdicts and catalog files.\n", result.Mended)
+		}
 		if len(result.Missing) > 0 {
-			fmt.Fprintf(w, "No server has all of epochs %v.\n", result.Missing)
+			fmt.Fprintf(w, "It lacks all or part of epochs %v, which no server gave.\n", result.Missing)
 		}
 	})
 }

@@ -37,14 +37,7 @@ verifies under half of the providers, as when the auditors were split.`,
 			if err != nil {
 				return err
 			}
-			late := f.epoch == 0 && v.Late()
-			if err := showVerdict(cmd, v, late); err != nil || !late {
-				return err
-			}
-			if !v.Overdue() {
-				return negative(fmt.Errorf("the verdict of epoch %d verifies under half of the providers; see 'auditmesh show coverage'", v.Epoch))
-			}
-			return negative(fmt.Errorf("the verdict after epoch %d is late", v.Epoch))
+			return answerVerdict(cmd, v, f.epoch == 0 && v.Late())
 		},
 	}
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and print each new verdict as it comes")
@@ -53,23 +46,44 @@ verifies under half of the providers, as when the auditors were split.`,
 	return cmd
 }
 
+// answerVerdict prints a verdict, and makes its being late the exit code.
+func answerVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
+	if err := showVerdict(cmd, v, late); err != nil || !late {
+		return err
+	}
+	if !v.Overdue() {
+		return negative(fmt.Errorf("the verdict of epoch %d verifies under half of the providers; see 'auditmesh show coverage'", v.Epoch))
+	}
+	return overdueAfter(v.Epoch)
+}
+
+func overdueAfter(e client.Epoch) error {
+	return negative(fmt.Errorf("the verdict after epoch %d is late", e))
+}
+
 func followVerdicts(cmd *cobra.Command, c *client.Client, follow bool) error {
 	var seen client.Epoch
-	if v, err := c.Latest(cmd.Context()); err != nil {
+	v, err := c.Latest(cmd.Context())
+	if err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "waiting, because %v\n", err)
-	} else if seen = v.Epoch; follow {
-		seen--
+	} else {
+		seen = v.Epoch
 	}
 	for {
-		v, err := c.Next(cmd.Context(), seen)
-		if follow && cmd.Context().Err() != nil {
+		if follow && v != nil {
+			warnIfStale(cmd, v)
+			if err := showVerdict(cmd, v, v.Late()); err != nil {
+				return err
+			}
+		}
+		v, err = c.Next(cmd.Context(), seen)
+		switch {
+		case follow && cmd.Context().Err() != nil:
 			return nil
-		}
-		if err == nil {
-			err = showVerdict(cmd, v, v.Late())
-		}
-		if err != nil || !follow {
+		case err != nil:
 			return err
+		case !follow:
+			return answerVerdict(cmd, v, v.Late())
 		}
 		seen = v.Epoch
 	}

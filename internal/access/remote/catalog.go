@@ -68,6 +68,16 @@ func (p *Pool) CatalogTo(ctx context.Context, store *catalog.Store, goal catalog
 	return fmt.Errorf("catalog version %d: %w", want.Seq, failures)
 }
 
+// MendChange replaces one of store's changes by a server's copy, once that is checked.
+func (p *Pool) MendChange(ctx context.Context, store *catalog.Store, seq uint64) error {
+	_, err := Race(ctx, p, Large, func(ctx context.Context, s Server) (struct{}, error) {
+		return struct{}{}, store.MendChange(ctx, seq, func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
+			return s.Stream(ctx, layout.Change(seq))
+		})
+	})
+	return err
+}
+
 // turn reads changes from one server. Only time spent waiting for that server
 // counts against it: building a catalog can take minutes.
 type turn struct {

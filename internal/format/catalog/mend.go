@@ -72,8 +72,7 @@ func (s *Store) MendChange(ctx context.Context, seq uint64, open Source) error {
 // stored changes from the first, in a second store, so readers and imports go on meanwhile.
 // Only one goroutine may call it.
 func (s *Store) Rebuild(ctx context.Context, oldest uint64) error {
-	dir := filepath.Join(s.dir, rebuildDir)
-	if err := os.RemoveAll(dir); err != nil {
+	if err := os.RemoveAll(filepath.Join(s.dir, rebuildDir)); err != nil {
 		return err
 	}
 	last := s.Head().Seq
@@ -83,8 +82,17 @@ func (s *Store) Rebuild(ctx context.Context, oldest uint64) error {
 	if last < max(oldest, 1) {
 		return nil
 	}
+	return s.withRebuilt(ctx, oldest, last, s.takeVersions)
+}
+
+// withRebuilt calls use with a second store that has the versions from oldest to last.
+func (s *Store) withRebuilt(ctx context.Context, oldest, last uint64, use func(built *Store) error) error {
 	ref, err := s.refOf(last)
 	if err != nil {
+		return err
+	}
+	dir := filepath.Join(s.dir, rebuildDir)
+	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir) // or else the next call does
@@ -95,7 +103,7 @@ func (s *Store) Rebuild(ctx context.Context, oldest uint64) error {
 	if err := built.Fetch(ctx, Goal{Ref: ref, Keep: oldest}, Changes(s.dir)); err != nil {
 		return fmt.Errorf("building catalog versions %d to %d again: %w", oldest, last, err)
 	}
-	return s.takeVersions(built)
+	return use(built)
 }
 
 // takeVersions moves in the versions that s lacks from another store of its chain.

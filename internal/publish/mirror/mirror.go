@@ -3,23 +3,22 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // storeDir holds the imported catalog, which the published files are hard links into.
@@ -36,6 +35,10 @@ type Mirror struct {
 	pool  *remote.Pool
 	dir   *publish.Dir
 	store *catalog.Store
+	scrub scrub
+	// Gradual spreads the checking of kept files over many calls of Sync, so that it
+	// holds up no new verdict for long. Otherwise the first call checks them all.
+	Gradual bool
 	// Copying, if set, is told of each epoch before it is fetched.
 	Copying func(mesh.Epoch)
 	// CatalogProgress, if set, gets a copy of the changes as they are read.
@@ -45,7 +48,7 @@ type Mirror struct {
 // Open prepares a mirror at root, with the explorer page, that keeps verdicts
 // for keep (0 is the default).
 func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (m *Mirror, err error) {
-	m = &Mirror{root: root, first: g.Schedule.First, pool: pool, Copying: func(mesh.Epoch) {}}
+	m = &Mirror{root: root, first: g.Schedule.First, pool: pool, scrub: scrub{intact: map[string]bool{}}, Copying: func(mesh.Epoch) {}}
 	if err := checkVacant(root); err != nil {
 		return nil, err
 	}
@@ -65,115 +68,200 @@ func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (
 type Result struct {
 	Latest mesh.Epoch `json:"latest"`
 	Copied int        `json:"copied"`
-	// Missing lists epochs that no server had in full, newest first, up to where
-	// their history seems to end.
+	// Mended counts the verdicts and catalog files that were damaged or incomplete, and are now whole.
+	Mended int `json:"mended"`
+	// Missing lists the epochs that the mirror does not have in full, newest first, back
+	// to its oldest or to where the servers' history seems to end. Each Sync asks for them again.
 	Missing []mesh.Epoch `json:"missing"`
+	// Late means that the verdict after Latest is overdue. Sync leaves it to its caller.
+	Late bool `json:"late"`
 }
 
-// Sync copies whatever the mirror lacks of the epochs from since to a trusted
-// head, newest first. A verdict appears only after all that is needed to use
-// it, so the folder can be served meanwhile, and an interrupted Sync resumes.
-func (m *Mirror) Sync(ctx context.Context, head *verdict.Head, since mesh.Epoch) (Result, error) {
-	result := Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}
-	if err := m.pool.Catalog(ctx, m.store, head.After.Catalog, m.CatalogProgress); err != nil {
-		return result, err
+// Sync copies whatever the mirror lacks or finds damaged, up to a trusted head and
+// newest first. A new verdict appears only after all that is needed to use it, so the
+// folder can be served meanwhile, and an interrupted Sync resumes.
+//
+// An older file that the servers fail to give holds up no other. Unless they say
+// that they lack it, Sync then ends with an error that wraps a *remote.Unserved.
+func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
+	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}}
+	m.scrub.begin(m.Gradual)
+	err := p.run(ctx, head)
+	return p.Result, cmp.Or(err, p.unserved)
+}
+
+// A pass is one call of Sync.
+type pass struct {
+	*Mirror
+	Result
+	unserved error // the first that was put off
+}
+
+func (p *pass) run(ctx context.Context, head *verdict.Head) error {
+	if err := p.mendCatalog(ctx); err != nil {
+		return err
 	}
-	if err := m.linkCatalog(); err != nil {
-		return result, err
+	if err := p.pool.Catalog(ctx, p.store, head.After.Catalog, p.CatalogProgress); err != nil {
+		return err
 	}
-	for e, gap := head.Epoch, 0; e >= max(since, m.first, m.dir.Horizon(head.Epoch)) && gap < maxGap; e-- {
-		if m.dir.Has(layout.Head(e)) && m.dir.Has(layout.Table(e)) && m.dir.Has(layout.Inputs(e)) {
+	if err := p.linkCatalog(); err != nil {
+		return err
+	}
+	// Every client needs the handovers and charters, however old they are.
+	found, err := p.fetchHead(ctx, head.Epoch)
+	if err != nil {
+		return err
+	}
+	if err := p.mendHandovers(found.Path); err != nil {
+		return err
+	}
+	if err := p.copyEpochs(ctx); err != nil {
+		return err
+	}
+	return errors.Join(p.fitCatalog(ctx), p.dir.Tidy())
+}
+
+// putOff leaves a failure of the servers for the end of the pass, and returns any other.
+func (p *pass) putOff(err error) error {
+	if _, theirs := errors.AsType[*remote.Unserved](err); !theirs {
+		return err
+	}
+	p.unserved = cmp.Or(p.unserved, err)
+	return nil
+}
+
+func (p *pass) copyEpochs(ctx context.Context) error {
+	var unasked []mesh.Epoch // they are missing only if the mirror has an older one
+	for e, gap := p.Latest, 0; e >= max(p.first, p.dir.Horizon(p.Latest)); e-- {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		held := p.dir.Has(layout.Table(e)) || p.dir.Has(layout.Inputs(e))
+		if held {
+			p.Missing, unasked = append(p.Missing, unasked...), nil
+		} else if gap >= maxGap {
+			unasked = append(unasked, e)
+			continue
+		}
+		if p.whole(e) {
 			gap = 0
 			continue
 		}
-		switch err := m.copy(ctx, e); {
-		case err == nil:
-			result.Copied, gap = result.Copied+1, 0
-		case isAbsent(err) && m.dir.Has(layout.Table(head.Epoch)):
-			result.Missing, gap = append(result.Missing, e), gap+1
-		default:
-			return result, err
+		err := p.copy(ctx, e)
+		if err == nil {
+			if gap = 0; held {
+				p.Mended++
+			} else {
+				p.Copied++
+			}
+			continue
+		}
+		if !p.dir.Has(layout.Table(p.Latest)) {
+			return err
+		}
+		if p.Missing, gap = append(p.Missing, e), gap+1; !remote.Absent(err) && p.putOff(err) != nil {
+			return err
 		}
 	}
-	if err := m.store.Prune(m.dir.OldestCatalog()); err != nil {
-		return result, err
-	}
-	return result, errors.Join(m.linkCatalog(), m.dir.Tidy())
+	return nil
 }
 
-func isAbsent(err error) bool {
-	unserved, ok := errors.AsType[*remote.Unserved](err)
-	return ok && errors.Is(unserved, fs.ErrNotExist)
-}
-
-// copy publishes one epoch. If no server has its inputs, it publishes the
-// verdict all the same, and reports them missing.
-func (m *Mirror) copy(ctx context.Context, e mesh.Epoch) error {
-	m.Copying(e)
-	found, err := m.pool.Head(ctx, m.pool.Origin(), e)
-	if err != nil {
-		return err
+// whole reports whether an epoch's files are there, and not known to be damaged.
+func (m *Mirror) whole(e mesh.Epoch) bool {
+	if !m.dir.Has(layout.Head(e)) || !m.dir.Has(layout.Table(e)) || !m.dir.Has(layout.Inputs(e)) {
+		return false
 	}
-	table, err := m.pool.Table(ctx, e, found.Head.Certificate.Root)
-	if err != nil {
-		return err
-	}
-	var encoded [][]byte
-	set, absent := m.pool.Inputs(ctx, &found.Head.Header, found.Charter())
-	if absent == nil {
-		encoded = set.Pieces()
-	} else if !isAbsent(absent) {
-		return absent
-	}
-	if err := m.addCharters(ctx, found); err != nil {
-		return err
-	}
-	if err := m.dir.Stage(table, encoded...); err != nil {
-		return err
-	}
-	if err := m.dir.Publish(found.Head); err != nil {
-		return err
-	}
-	return absent
-}
-
-// addCharters publishes the path to a head, and the charters that it announces,
-// which an auditor that catches up from the mirror needs.
-func (m *Mirror) addCharters(ctx context.Context, found *remote.Found) error {
-	for _, terms := range []mesh.Terms{found.Head.Next, found.Head.After} {
-		charter, err := m.pool.Charter(ctx, terms.Charter)
+	return m.scrub.passes(layout.Epoch(e), func() error {
+		head, err := m.dir.CertifiedHead(e)
 		if err != nil {
 			return err
 		}
-		if err := m.dir.AddCharter(charter); err != nil {
+		charter, err := m.dir.Charter(head.Terms.Charter)
+		if err != nil {
+			return err
+		}
+		_, badTable := m.dir.Table(e)
+		_, badInputs := m.dir.Inputs(head, m.pool.Scope(charter))
+		return errors.Join(badTable, badInputs)
+	})
+}
+
+// copy publishes one epoch, fetching only the files that are not intact here. If the
+// servers lack its inputs, it publishes the verdict all the same, and reports them missing.
+func (m *Mirror) copy(ctx context.Context, e mesh.Epoch) error {
+	m.Copying(e)
+	found, err := m.fetchHead(ctx, e)
+	if err != nil {
+		return err
+	}
+	head := found.Head
+	older := m.dir.Latest() != nil && e <= m.dir.Latest().Epoch
+	if older && m.dir.Has(layout.Table(e)) {
+		if err := m.dir.Mend(head, nil, nil); err != nil { // the table is checked against it
 			return err
 		}
 	}
-	return m.dir.AddPath(found.Path)
+	var table *verdict.Table
+	if _, err := m.dir.Table(e); err != nil || !older {
+		if table, err = m.pool.Table(ctx, e, head.Certificate.Root); err != nil {
+			return err
+		}
+	}
+	var set *inputs.Set
+	var absent error
+	if _, err := m.dir.Inputs(head, m.pool.Scope(found.Charter())); err != nil {
+		if set, absent = m.pool.Inputs(ctx, &head.Header, found.Charter()); absent != nil && !remote.Absent(absent) {
+			return absent
+		}
+	}
+	if older {
+		err = m.dir.Mend(head, table, set)
+	} else {
+		err = m.publish(head, table, set)
+	}
+	if err = cmp.Or(err, absent); err == nil {
+		m.scrub.note(layout.Epoch(e), true)
+	}
+	return err
 }
 
-// linkCatalog makes the published changes and tree files match the store's.
-func (m *Mirror) linkCatalog() error {
-	for name, locate := range map[string]func(uint64) (string, error){layout.Changes: m.store.ChangeFile, layout.Trees: m.store.TreeFile} {
-		dir := filepath.Join(m.root, filepath.FromSlash(name))
-		if err := durable.MkdirAll(dir); err != nil {
-			return err
+func (m *Mirror) publish(head *verdict.Head, table *verdict.Table, set *inputs.Set) error {
+	var pieces [][]byte
+	if set != nil {
+		pieces = set.Pieces()
+	}
+	if err := m.dir.Stage(table, pieces...); err != nil {
+		return err
+	}
+	return m.dir.Publish(head)
+}
+
+// fetchHead also publishes the path to the head, and the charters that it announces,
+// which an auditor that catches up from the mirror needs.
+func (m *Mirror) fetchHead(ctx context.Context, e mesh.Epoch) (*remote.Found, error) {
+	found, err := m.pool.Head(ctx, m.pool.Origin(), e)
+	if err != nil {
+		return nil, err
+	}
+	for _, terms := range []mesh.Terms{found.Head.Next, found.Head.After} {
+		charter, err := m.pool.Charter(ctx, terms.Charter)
+		if err != nil {
+			return nil, fmt.Errorf("a charter of verdict %d: %w", e, err)
 		}
-		for seq := m.store.Head().Seq; seq > 0; seq-- {
-			link := filepath.Join(dir, fmt.Sprint(seq))
-			target, err := locate(seq)
-			if err == nil {
-				err = os.Link(target, link)
-			}
-			if errors.Is(err, catalog.ErrPruned) || errors.Is(err, fs.ErrNotExist) {
-				err = os.RemoveAll(link)
-			}
-			if err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := m.dir.AddCharter(charter); err != nil {
+			return nil, err
+		}
+	}
+	return found, m.dir.AddPath(found.Path)
+}
+
+// mendHandovers replaces those on the way to a head whose certificate is damaged. AddPath compares only roots.
+func (m *Mirror) mendHandovers(path *verdict.Path) error {
+	for _, head := range path.Handovers {
+		if _, err := m.dir.CertifiedHead(head.Epoch); err != nil {
+			if err := m.dir.Mend(head, nil, nil); err != nil {
 				return err
 			}
-		}
-		if err := durable.SyncDir(dir); err != nil {
-			return err
 		}
 	}
 	return nil

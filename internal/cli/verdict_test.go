@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+)
+
+// stalledMesh has one verdict, which is days old. The flags make a client of it, through a server that calls handle.
+func stalledMesh(t *testing.T, handle func(*publishtest.Mesh, http.ResponseWriter, *http.Request)) (flags []string) {
+	founders := meshtest.New(4)
+	founders.Genesis.Schedule.StartMillis = time.Now().Add(-100 * time.Hour).UnixMilli()
+	item := catalog.Item{ID: catalog.EmptyItem, Holders: []catalog.Holder{{Provider: 0}}}
+	m := publishtest.New(t, catalogtest.Found(t, founders, catalogtest.Providers(1), []catalog.Item{item}))
+	m.Close(publishtest.Epoch{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(m, w, r) }))
+	t.Cleanup(server.Close)
+	return []string{"--genesis", m.Published.Path(layout.Genesis), "--state", t.TempDir(), "--server", server.URL, "--only"}
+}
+
+func TestALateVerdictIsNeverASuccess(t *testing.T) {
+	flags := stalledMesh(t, func(m *publishtest.Mesh, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("after") {
+			m.Close(publishtest.Epoch{})
+		}
+		m.Handler().ServeHTTP(w, r)
+	})
+	for _, command := range [][]string{{"verdict"}, {"mirror", t.TempDir()}, {"verdict", "--wait"}} {
+		if code, out := try(t, slices.Concat(command, flags)...); code != exitNegative || !strings.Contains(out, "is late") {
+			t.Errorf("%v exits with %d:\n%s", command, code, out)
+		}
+	}
+}
+
+func TestFollowingDoesNotConfirmTheClientsOwnRecord(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	down := make(chan struct{})
+	flags := stalledMesh(t, func(m *publishtest.Mesh, w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-down:
+			if w.WriteHeader(http.StatusServiceUnavailable); r.URL.Query().Has("after") {
+				stop()
+			}
+		default:
+			m.Handler().ServeHTTP(w, r)
+		}
+	})
+	try(t, append([]string{"verdict"}, flags...)...)
+	close(down)
+	var out strings.Builder
+	root := newRoot()
+	root.SetArgs(append([]string{"verdict", "--follow", "--json"}, flags...))
+	root.SetOut(&out)
+	root.SetErr(&out)
+	execute(ctx, root)
+	if got := strings.ReplaceAll(out.String(), " ", ""); !strings.Contains(got, `"confirmed":false`) || !strings.Contains(got, "warning") {
+		t.Error(out.String())
+	}
+}

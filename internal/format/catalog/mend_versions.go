@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// MendVersions builds the kept versions again from the stored changes, replaces each
+// file that differs, and returns how many did. It costs as much as importing every
+// change. Nothing else may use the store meanwhile.
+func (s *Store) MendVersions(ctx context.Context) (mended int, err error) {
+	kept, err := s.list(indexDir)
+	if err != nil || len(kept) == 0 {
+		return 0, err
+	}
+	s.recent = nil // they may have been read from damaged files
+	err = s.withRebuilt(ctx, kept[0], s.Head().Seq, func(built *Store) error {
+		for _, seq := range kept {
+			for _, sub := range []string{treesDir, indexDir} {
+				want, err := fileSum(built.path(sub, seq))
+				if err != nil {
+					return err
+				}
+				if got, err := fileSum(s.path(sub, seq)); err == nil && got == want {
+					continue
+				}
+				if err := os.Rename(built.path(sub, seq), s.path(sub, seq)); err != nil {
+					return err
+				}
+				if err := durable.SyncDir(filepath.Join(s.dir, sub)); err != nil {
+					return err
+				}
+				mended++
+			}
+		}
+		return nil
+	})
+	return mended, err
+}
+
+func fileSum(path string) (sum [sha256.Size]byte, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return sum, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, file)
+	return [sha256.Size]byte(hash.Sum(nil)), err
+}
