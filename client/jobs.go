@@ -48,6 +48,9 @@ var ErrUnrunnable = job.ErrUnrunnable
 // ErrJobRefused means that the key may not submit jobs, or that the job is over a limit.
 var ErrJobRefused = errors.New("job refused")
 
+// ErrInputTooLarge comes with ErrJobRefused if it is the item that is over the limit.
+var ErrInputTooLarge = errors.New("the item is too large for a job")
+
 // Job is a WASI module to run on a stored item, which it reads as standard input.
 type Job struct {
 	Module []byte
@@ -102,6 +105,9 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	params := v.charter.Params
 	order := job.NewProgram(key.Public().Sign, j.Module, params).On(c.epochIn(0), 0, item.ID, item.Size, j.Args...)
 	if err := errors.Join(order.Check(params), order.CheckModule(j.Module, params)); err != nil {
+		if item.Size > params.JobInputBytes {
+			err = fmt.Errorf("%w: %w", ErrInputTooLarge, err)
+		}
 		return nil, fmt.Errorf("%w: %w", ErrJobRefused, err)
 	}
 	run := &JobRun{Epoch: v.Epoch}
@@ -138,10 +144,16 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	return nil, fmt.Errorf("no passing holder ran the job:\n%w", errors.Join(failures...))
 }
 
-// epochIn returns the epoch that will be running so many slots from now.
+// epochIn returns the epoch that will be running so many slots from now. However slow the
+// clock is, an epoch that has a verdict is over.
 func (c *Client) epochIn(slots time.Duration) Epoch {
 	s := c.genesis.Schedule
 	e, _, _ := s.At(c.options.Now().Add(slots * s.SlotLength()))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest != nil {
+		e = max(e, c.newest.Epoch+1)
+	}
 	return max(e, s.First)
 }
 

@@ -37,14 +37,24 @@ func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item It
 // it again. Latest is the newest verdict, or nil before the first.
 func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
 	roster, seq := c.genesis.Charter.Roster, c.genesis.Catalog.Seq
+	epochs := []Epoch{c.epochIn(0)}
 	if latest != nil {
 		roster, seq = latest.charter.Roster, latest.head.After.Catalog.Seq
+		// By this clock the next verdict should have come. Either it is late, and auditors
+		// refuse its epoch, or the clock is fast, and they would hold the other for later.
+		if latest.overdue() > 0 {
+			epochs = slices.Compact([]Epoch{latest.Epoch + 1, epochs[0]})
+		}
 	}
 	for some := range slices.Chunk(slices.Clone(items), batch.MaxAdmitted) {
-		admission := batch.Admission{Provider: provider, Epoch: c.epochIn(0), Catalog: seq, Items: some}
-		admission.Sign(key, c.pool.Origin().Mesh)
-		if err := c.post(ctx, roster, 1, batch.AdmissionsPath, admission.Encode()); err != nil {
-			return err
+		for ; ; epochs = epochs[1:] {
+			admission := batch.Admission{Provider: provider, Epoch: epochs[0], Catalog: seq, Items: some}
+			admission.Sign(key, c.pool.Origin().Mesh)
+			if err := c.post(ctx, roster, 1, batch.AdmissionsPath, admission.Encode()); err == nil {
+				break
+			} else if len(epochs) == 1 {
+				return err
+			}
 		}
 	}
 	return nil

@@ -96,9 +96,10 @@ func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slo
 func (a *admitter) step(ctx context.Context) error {
 	epoch, _, begun := a.schedule.At(time.Now())
 	duty, ok := a.verdicts.Latest(ctx)
-	if !begun || !ok {
+	if !begun && duty.Epoch == 0 || !ok {
 		return nil
 	}
+	epoch = max(epoch, duty.Epoch+1) // in case the clock is slow
 	suspects := slices.DeleteFunc(a.server.Suspects(), func(id mesh.ItemID) bool { return a.lost[id] })
 	unknown := slices.ContainsFunc(suspects, func(id mesh.ItemID) bool { _, placed := a.placed[id]; return !placed })
 	if a.placed == nil && duty.Epoch == 0 && !unknown {
