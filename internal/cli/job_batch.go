@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +21,8 @@ const (
 	// firstRetryPause doubles with each further try of one job.
 	firstRetryPause = 500 * time.Millisecond
 	// hopelessJobs is how many jobs may give no result, before any has given one,
-	// for a batch to stop: the module, the key or the mesh is then at fault.
+	// for a batch to stop: the module, the key or the mesh is then at fault. Those
+	// refused for their item's sake do not count.
 	hopelessJobs = 20
 )
 
@@ -82,6 +85,8 @@ type jobBatch struct {
 	results *jobResults
 	// Jobs in all, and those that exited with 0, ended otherwise, or gave no result.
 	total, succeeded, failed, unrun int
+	// unexplained are those of unrun whose item was not plainly the cause.
+	unexplained int
 }
 
 func (b *jobBatch) summary() string {
@@ -97,6 +102,8 @@ func (b *jobBatch) runAll(ctx context.Context, inputs []client.ItemID) error {
 			todo = append(todo, id)
 		}
 	}
+	// Items that gave no result go last, so that they never keep the others from their turn.
+	slices.SortStableFunc(todo, func(x, y client.ItemID) int { return cmp.Compare(b.results.misses[x], b.results.misses[y]) })
 	b.total = len(inputs)
 	jobs, running := errgroup.WithContext(ctx)
 	jobs.SetLimit(b.parallel)
@@ -109,7 +116,7 @@ func (b *jobBatch) runAll(ctx context.Context, inputs []client.ItemID) error {
 			if err != nil && running.Err() != nil {
 				return nil // interrupted, and left for the next time
 			}
-			return b.record(id, run, err)
+			return errors.Join(b.record(id, run, err), b.results.sync())
 		})
 	}
 	return errors.Join(jobs.Wait(), ctx.Err())
@@ -151,8 +158,10 @@ func (b *jobBatch) record(input client.ItemID, run *client.JobRun, cause error) 
 	}
 	if cause == nil {
 		b.count(run.Result.Failed())
-	} else if b.unrun++; b.unrun == hopelessJobs && b.succeeded+b.failed == 0 {
-		return fmt.Errorf("stopping, since none of the first %d jobs gave a result: %w", hopelessJobs, cause)
+	} else if b.unrun++; !errors.Is(cause, client.ErrInputTooLarge) && !errors.Is(cause, client.ErrNotFound) {
+		if b.unexplained++; b.unexplained == hopelessJobs && b.succeeded+b.failed == 0 {
+			return fmt.Errorf("stopping, since none of the first %d jobs gave a result: %w", b.unrun, cause)
+		}
 	}
 	b.progress(b.summary())
 	return nil

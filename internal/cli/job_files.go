@@ -3,11 +3,13 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
@@ -79,12 +82,17 @@ type jobResults struct {
 	program jobLine // what all lines share
 	// earlier has the items that had a result at the start, and whether each job failed.
 	earlier map[client.ItemID]bool
+	// misses counts the lines that said, at the start, that an item gave no result.
+	misses map[client.ItemID]int
 }
 
 // openJobResults makes or continues the results of j's module and arguments.
 func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
-	r := &jobResults{lock: flock.New(path), program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[client.ItemID]bool{}}
-	if r.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666); err != nil {
+	r := &jobResults{lock: flock.New(path), program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[client.ItemID]bool{}, misses: map[client.ItemID]int{}}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s: %w, and a batch reads its results back to go on", path, durable.ErrNotRegular)
+	}
+	if r.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666); err != nil {
 		return nil, err
 	}
 	locked, err := r.lock.TryLock()
@@ -94,38 +102,99 @@ func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
 	if err == nil {
 		err = r.readEarlier()
 	}
+	if err == nil {
+		err = syncName(path)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.close())
 	}
 	return r, nil
 }
 
-// readEarlier also cuts off a last line that a crash left unfinished.
+// syncName makes the name of the file that path leads to durable.
+func syncName(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// A span is a range of bytes in a file.
+type span struct{ at, length int64 }
+
+// readEarlier also removes what a crash leaves: an unfinished last line, and zeros
+// where the disk had not yet been written. It changes no file that is not of this batch.
 func (r *jobResults) readEarlier() error {
 	const start = `{"input":"`
-	lines, whole := bufio.NewReader(r.file), int64(0)
-	for number := 1; ; number++ {
-		if head, _ := lines.Peek(len(start)); !bytes.HasPrefix([]byte(start), head) {
+	lines, whole, doubtful := bufio.NewReader(r.file), int64(0), false
+	var holes []span
+	for at, number := int64(0), 1; ; number++ {
+		head, _ := lines.Peek(len(start))
+		if head, _, _ = bytes.Cut(head, []byte{0}); !strings.HasPrefix(start, string(bytes.TrimLeft(head, " "))) {
 			return fmt.Errorf("line %d is not a job's result; choose another --out", number)
 		}
 		text, err := lines.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return r.file.Truncate(whole)
-		}
-		var line jobLine
-		if err == nil {
-			err = json.Unmarshal(text, &line)
-		}
-		if err != nil {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return fmt.Errorf("line %d: %w", number, err)
 		}
-		if line.Module != r.program.Module || !slices.Equal(line.Args, r.program.Args) {
-			return fmt.Errorf("line %d is of another module or other arguments; choose another --out", number)
+		// JSON has no zero byte. A whole line may follow the last.
+		rest := text[bytes.LastIndexByte(text, 0)+1:]
+		var line jobLine
+		invalid := cmp.Or(err, json.Unmarshal(rest, &line))
+		switch {
+		case invalid == nil:
+			if err := r.remember(line); err != nil {
+				return fmt.Errorf("line %d %w; choose another --out", number, err)
+			}
+			if whole = at + int64(len(text)); len(rest) < len(text) {
+				holes = append(holes, span{at, int64(len(text) - len(rest))})
+			}
+		case err == nil && len(rest) == len(text):
+			return fmt.Errorf("line %d: %w", number, invalid)
+		default:
+			holes = append(holes, span{at, int64(len(text))})
+			written := bytes.TrimRight(text, "\x00")
+			doubtful = doubtful || !bytes.HasPrefix(written, []byte(start)) && !bytes.HasPrefix([]byte(start), written)
 		}
-		if whole += int64(len(text)); line.ExitCode != nil {
-			r.earlier[line.Input] = line.Status != client.JobExited.String() || *line.ExitCode != 0
+		if at += int64(len(text)); err == nil {
+			continue
+		}
+		if doubtful && whole == 0 {
+			return errors.New("it holds no job's result; choose another --out")
+		}
+		return r.repair(holes, whole)
+	}
+}
+
+func (r *jobResults) remember(line jobLine) error {
+	if line.Module != r.program.Module || !slices.Equal(line.Args, r.program.Args) {
+		return errors.New("is of another module or other arguments")
+	}
+	if line.ExitCode == nil {
+		r.misses[line.Input]++
+	} else {
+		r.earlier[line.Input] = line.Status != client.JobExited.String() || *line.ExitCode != 0
+	}
+	return nil
+}
+
+// repair cuts the file after its last whole line, and turns the holes before that into
+// spaces, which JSON allows before a line. Zeros go first, so that a hole stays one until it is gone.
+func (r *jobResults) repair(holes []span, whole int64) error {
+	holes = slices.DeleteFunc(holes, func(hole span) bool { return hole.at >= whole })
+	for _, filler := range []byte{0, ' '} {
+		for _, hole := range holes {
+			if _, err := r.file.WriteAt(bytes.Repeat([]byte{filler}, int(hole.length)), hole.at); err != nil {
+				return err
+			}
+			if err := r.file.Sync(); err != nil {
+				return err
+			}
 		}
 	}
+	_, err := r.file.Seek(whole, io.SeekStart)
+	return errors.Join(err, r.file.Truncate(whole))
 }
 
 // add writes a job's result, or the cause of its having none.
@@ -145,5 +214,8 @@ func (r *jobResults) add(input client.ItemID, run *client.JobRun, cause error) e
 	}
 	return json.NewEncoder(r.file).Encode(line)
 }
+
+// sync makes the lines added so far outlast a power cut. It may run beside add.
+func (r *jobResults) sync() error { return r.file.Sync() }
 
 func (r *jobResults) close() error { return errors.Join(r.file.Sync(), r.file.Close(), r.lock.Close()) }
