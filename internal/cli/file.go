@@ -81,20 +81,23 @@ func (o output) openStream() (*os.File, error) {
 }
 
 // writeOutput runs write on standard output if path is "-" or empty. A file
-// appears only once write has succeeded.
+// appears only once write has succeeded. A stream can block for ever, so after
+// an interrupt write may still be running.
 func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) error {
 	o, err := findOutput(path)
 	switch {
 	case err != nil:
 		return err
 	case o.descriptor == syscall.Stdout:
-		return write(cmd.OutOrStdout())
+		return unlessInterrupted(cmd.Context(), func() error { return write(cmd.OutOrStdout()) })
 	case o.isStream():
-		file, err := o.openStream()
-		if err != nil {
-			return cannotWrite(path, err)
-		}
-		return errors.Join(write(file), file.Close())
+		return unlessInterrupted(cmd.Context(), func() error {
+			file, err := o.openStream()
+			if err != nil {
+				return cannotWrite(path, err)
+			}
+			return errors.Join(write(file), file.Close())
+		})
 	}
 	begun := false
 	err = durable.Replace(o.path, 0o666, func(file *os.File) error { begun = true; return write(file) })

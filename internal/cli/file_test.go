@@ -28,7 +28,7 @@ func TestAnOutputNeverReplacesALink(t *testing.T) {
 		os.Symlink("a/b", "folder"), os.Symlink("folder/../new", "dangling"))
 	for link, want := range map[string][2]string{"descriptor": {"redirected", "12"}, "dangling": {"a/new", "2"}} {
 		for _, text := range []string{"1", "2"} {
-			check(t, writeOutput(new(cobra.Command), link, func(w io.Writer) error { _, err := io.WriteString(w, text); return err }))
+			check(t, writeOutput(commandOf(t), link, func(w io.Writer) error { _, err := io.WriteString(w, text); return err }))
 		}
 		_, replaced := os.Readlink(link)
 		if got, _ := os.ReadFile(want[0]); string(got) != want[1] || replaced != nil {
@@ -79,4 +79,10 @@ func TestKeysReplaceOnlyTheSamePartysRecord(t *testing.T) {
 			t.Errorf("%s exits with %d: %s", step.line, code, out)
 		}
 	}
+}
+
+func commandOf(t *testing.T) *cobra.Command {
+	cmd := new(cobra.Command)
+	cmd.SetContext(t.Context())
+	return cmd
 }

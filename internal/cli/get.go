@@ -103,11 +103,15 @@ func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) 
 		return nil, err
 	}
 	if out.isStream() || f.offset != 0 || f.length != client.ToEnd {
+		var done *client.Transfer
 		err = writeOutput(cmd, f.out, func(w io.Writer) (err error) {
-			transfer, err = c.GetRange(cmd.Context(), id, uint64(f.offset), uint64(f.length), w)
+			done, err = c.GetRange(cmd.Context(), id, uint64(f.offset), uint64(f.length), w)
 			return err
 		})
-		return transfer, err
+		if err != nil {
+			return nil, err
+		}
+		return done, nil
 	}
 	folder, err := os.OpenRoot(filepath.Dir(out.path))
 	if err != nil {

@@ -17,6 +17,19 @@ func interruptible() (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(context.Background(), signals...)
 }
 
+// unlessInterrupted returns when call does or ctx ends. It is for system calls that
+// nothing can cancel, and leaves them behind for the process's exit to end.
+func unlessInterrupted(ctx context.Context, call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // outliveReaders keeps a service running once the reader of its log has gone. Go
 // would otherwise end it at its next line, even if SIGPIPE was ignored at the start.
 func outliveReaders() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
