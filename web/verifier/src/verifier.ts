@@ -41,23 +41,40 @@ export class Verifier {
 
   /** Returns the remembered head, if it is of this mesh. It refuses an offer that the memory rules out. */
   private async recall({ epoch, root }: Header): Promise<Head | undefined> {
-    const kept = await this.memory.load();
-    if (!kept) return undefined;
-    const known = decodeHead(kept.head);
-    const isOurs = known.header.mesh === this.genesis.id;
+    const known = await this.remembered();
+    if (!known) return undefined;
+    const kept = known.header;
+    const isOurs = kept.mesh === this.genesis.id;
     check(
       epoch >= kept.epoch,
       `the server offers epoch ${epoch}, older than epoch ${kept.epoch}, which was already verified`,
     );
     check(
-      epoch > kept.epoch || (isOurs && known.header.root === root),
+      epoch > kept.epoch || (isOurs && kept.root === root),
       `the server offers a different verdict for epoch ${epoch} than the one already verified`,
     );
     return isOurs ? known : undefined;
   }
 
+  /**
+   * Returns the remembered head, and refuses to go on if it is of a mesh that may have begun later than this one. The
+   * old auditors can go on signing, so epochs cannot tell. No charter is older than its mesh, and that date can.
+   */
+  private async remembered(): Promise<Head | undefined> {
+    const kept = await this.memory.load();
+    if (!kept) return undefined;
+    const known = decodeHead(kept.head);
+    const { mesh, terms } = known.header;
+    check(
+      mesh === this.genesis.id || terms.charterSince <= this.genesis.schedule.firstEpoch,
+      "a later mesh was already verified, under another genesis; if it is unrelated, use another memory",
+    );
+    return known;
+  }
+
   private async accept(trusted: Header, head: Head): Promise<void> {
     await this.follower.follow(trusted, head);
+    await this.remembered();
     await this.memory.raise({ epoch: head.header.epoch, head: head.encoded.slice() });
   }
 

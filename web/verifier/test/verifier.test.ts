@@ -87,6 +87,20 @@ test("what was remembered of one mesh vouches for nothing in another", async () 
   for (const epoch of [3, 4, 5]) await assert.rejects(new Verifier(other, offering(epoch), memory).latest(), Refused);
 });
 
+test("an old mesh stays refused once a later one is remembered, though its auditors go on", async () => {
+  const remembering = async (epoch: number) => {
+    const memory = volatileMemory();
+    await memory.raise({ epoch, head: flip(siteFile(`v1/epochs/${epoch}/head`), 1) }); // under another mesh's ID
+    return memory;
+  };
+  const later = await remembering(7);
+  assert.ok(decodeHead(siteFile("v1/epochs/7/head")).header.terms.charterSince > genesis.schedule.firstEpoch);
+  await assert.rejects(verifierOf(offering(8), later).latest(), /a later mesh/);
+  await assert.rejects(verifierOf(mirror(), later).at(8), /a later mesh/);
+  assert.equal((await later.load())?.epoch, 7);
+  assert.equal((await verifierOf(offering(8), await remembering(1)).latest()).epoch, 8);
+});
+
 test("a genesis is refused if it is not the pinned one, or has unknown fields", () => {
   assert.equal(parseGenesis(genesisText, genesis.id).id, genesis.id);
   assert.throws(() => parseGenesis(genesisText.replace("auditor-0", "auditor-x"), genesis.id), /not the pinned one/);
