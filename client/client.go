@@ -166,7 +166,7 @@ func (c *Client) At(ctx context.Context, epoch Epoch) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.record(found); err != nil {
+	if _, err := c.accept(ctx, found); err != nil {
 		return nil, err
 	}
 	return c.newVerdict(found.Head, found.Charter()), nil
@@ -200,8 +200,8 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 			"if that mesh is unrelated, use another state folder", found.Head.Epoch, c.state.dir, mark.head.Epoch, mark.head.Mesh.Short())
 	}
 	if c.newest == nil || c.newest.head != mark.head {
-		if c.newest == nil || c.newest.head.Terms.Charter != mark.head.Terms.Charter {
-			c.pool.SetRoster(mark.charter.Roster)
+		if c.newest == nil || c.newest.head.Terms.Charter != mark.head.Terms.Charter || len(announced(mark.head)) > 0 {
+			c.pool.SetRoster(c.state.servers(mark))
 		}
 		c.newest = c.newVerdict(mark.head, mark.charter)
 	}

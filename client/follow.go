@@ -39,7 +39,7 @@ func (c *Client) survey(ctx context.Context, auditors int) (*Verdict, error) {
 		c.heard()
 	}
 	// Even with nothing found, another process may have moved on meanwhile.
-	v, err := c.record(found)
+	v, err := c.accept(ctx, found)
 	switch due := c.genesis.Schedule.Cutoff(c.genesis.Schedule.First); {
 	case err != nil:
 		return nil, err
@@ -91,7 +91,7 @@ func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *
 		}
 		attached = found.Attached
 		// A liar could feed a client that is behind one old verdict at a time.
-		if v, err = c.record(found); err == nil && v.Epoch < c.pool.Due() {
+		if v, err = c.accept(ctx, found); err == nil && v.Epoch < c.pool.Due() {
 			v, err = c.survey(ctx, catchUpOpinions)
 		}
 		c.heard()

@@ -174,8 +174,8 @@ func (s *state) read(path string) (*mark, error) {
 	return m, nil
 }
 
-func (s *state) charterPath(head *verdict.Head) string {
-	return filepath.Join(s.dir, "charter-"+head.Terms.Charter.String())
+func (s *state) charterPath(hash Hash) string {
+	return filepath.Join(s.dir, "charter-"+hash.String())
 }
 
 // filed reports whether a head's charter is read from the folder. The founding
@@ -188,12 +188,16 @@ func (s *state) readCharter(head *verdict.Head) (*mesh.Charter, error) {
 	if !s.filed(head) {
 		return s.founding, nil
 	}
-	data, err := os.ReadFile(s.charterPath(head))
+	return s.charter(head.Terms.Charter)
+}
+
+func (s *state) charter(hash Hash) (*mesh.Charter, error) {
+	data, err := os.ReadFile(s.charterPath(hash))
 	if err != nil {
 		return nil, err
 	}
 	charter, err := mesh.DecodeCharter(data)
-	if err == nil && charter.Hash() != head.Terms.Charter {
+	if err == nil && charter.Hash() != hash {
 		err = errors.New("the charter beside it is not the verdict's")
 	}
 	return charter, err
@@ -206,12 +210,12 @@ func (s *state) write(path string, m, stored *mark) error {
 		return durable.WriteFile(path, m.encoded)
 	}
 	if s.filed(m.head) {
-		if err := durable.WriteFile(s.charterPath(m.head), m.charter.Encode()); err != nil {
+		if err := durable.WriteFile(s.charterPath(m.head.Terms.Charter), m.charter.Encode()); err != nil {
 			return err
 		}
 	}
 	if err := durable.WriteFile(path, m.encoded); err != nil || stored == nil || stored.head.Terms.Charter == m.head.Terms.Charter {
 		return err
 	}
-	return os.RemoveAll(s.charterPath(stored.head))
+	return os.RemoveAll(s.charterPath(stored.head.Terms.Charter))
 }
