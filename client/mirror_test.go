@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
 // published returns the files that a mirror serves, by name.
@@ -188,10 +190,14 @@ func TestOneServersWordDoesNotEndHistory(t *testing.T) {
 
 func TestACopyIsExplainedInEveryEpochAfterAChange(t *testing.T) {
 	w := newWorld(t)
-	w.pass(1)
+	charter := *w.Genesis.Charter
+	charter.Params.Rules = 3
+	w.Change(t, catalog.Draft{Charter: &charter})
+	w.pass(2)
 	w.grow(5)
 	for range 4 {
-		w.pass(1)
+		adopted := w.Last.After.Catalog.Seq
+		w.Close(publishtest.Epoch{Edit: func(h *batch.Header, b *batch.Body) { h.Version, b.Newest = batch.V2, adopted }})
 		if _, err := w.latest().Explain(t.Context(), client.Subject{Item: new(content.ID(w.data)), SearchEpochs: 1}); err != nil {
 			t.Error(err)
 		}
