@@ -62,6 +62,8 @@ type Archive struct {
 	dir, keyPath string
 	secret       *keys.Secret
 	lock         *flock.Flock
+	// displaced, unless nil, hears of each name that a rewriting of the manifest makes an earlier version, because it clashes.
+	displaced func(path string)
 }
 
 // Open opens the archive in dir. The key is read from keyPath, or from the
@@ -105,6 +107,23 @@ func (a *Archive) load() (err error) {
 		return err
 	}
 	return a.Store.Bind(a.Genesis)
+}
+
+// holdNewest reads the folder afresh, and keeps its items readable, though other
+// commands may sign and prune at any moment.
+func (a *Archive) holdNewest() error {
+	for {
+		err := a.load()
+		if err == nil {
+			err = a.Version.KeepItems()
+		}
+		if err == nil {
+			return nil
+		}
+		if now, unknown := catalog.Open(a.Path(CatalogDir)); unknown != nil || a.Store == nil || now.Head() == a.Store.Head() {
+			return err
+		}
+	}
 }
 
 // Path returns the path of one of the archive's files.

@@ -106,6 +106,9 @@ func (a *Archive) unmergedHeads() (heads []mesh.ItemID, err error) {
 // lacks, as it does if it was put back from a backup. Only if there are any does it
 // wait for other commands, or need the key. It returns ErrStale if some are left.
 func (a *Archive) CatchUp(ctx context.Context, fetcher *fetch.Fetcher) error {
+	if err := a.holdNewest(); err != nil {
+		return err
+	}
 	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 {
 		return err
 	}

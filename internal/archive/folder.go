@@ -30,6 +30,9 @@ type Imported struct {
 	NewItems uint64 `json:"new_items"` // the other files repeat an item, or were imported before
 	// Replaced are the files that had other bytes before. Those stay, as earlier versions.
 	Replaced Listing[string] `json:"replaced"`
+	// Displaced are names that a file or link now has in place of a folder, or the
+	// reverse, and the names under such a folder. They too stay, as earlier versions.
+	Displaced Listing[string] `json:"displaced"`
 	// Skipped are devices, secret keys and the archive's own files. Unreadable are
 	// files and folders that should have been imported.
 	Skipped    Listing[Problem] `json:"skipped"`
@@ -66,8 +69,13 @@ func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, err
 	if err != nil {
 		return nil, err
 	}
+	a.displaced = im.report.Displaced.add
+	defer func() { a.displaced = nil }()
 	err = a.replaceManifest(im.revision, func(write func(File) error) error { return im.merge(ctx, files, write) })
 	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	if err := im.completeDrops(); err != nil {
 		return nil, err
 	}
 	if err := a.begin(); err != nil {
@@ -96,6 +104,8 @@ type importer struct {
 	// behind means that the mesh has names that the manifest lacks. What looks
 	// unchanged here may then be news to those.
 	behind bool
+	// unlisted are the items of version 1's lines that the catalog lacks.
+	unlisted []mesh.ItemID
 
 	mu     sync.Mutex
 	report Imported
@@ -168,8 +178,26 @@ func (im *importer) record(e *entry, write func(File) error) error {
 		if err := write(v); err != nil {
 			return err
 		}
+		if v.ofVersion1() {
+			if _, listed, err := im.archive.Version.Item(v.ID); err != nil {
+				return err
+			} else if !listed {
+				im.unlisted = append(im.unlisted, v.ID)
+			}
+		}
 	}
 	return nil
+}
+
+func (f File) ofVersion1() bool { return f.Mode == 0 && f.Revision == 0 && f.IsRegular() && !f.Dropped }
+
+// completeDrops takes away the names of items that the first release dropped. It left them in the manifest.
+func (im *importer) completeDrops() error {
+	dropped, err := im.archive.Store.Dropped(im.archive.Version.Ref().Seq, im.unlisted)
+	if len(dropped) == 0 {
+		return err
+	}
+	return im.archive.markDropped(func(f File) bool { return f.ofVersion1() && dropped[f.ID] > 0 })
 }
 
 // withNewest returns the versions of a path at which f was found.

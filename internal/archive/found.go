@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,11 +85,19 @@ func (a *Archive) Found(f Founding) (*mesh.Genesis, error) {
 	if old == nil && f.Anew {
 		return nil, errors.New("there is no earlier genesis to continue from")
 	}
-	g, err := a.draftGenesis(f)
+	g, later, err := a.draftGenesis(f)
 	if err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
+	if err := a.checkChanges(context.Background(), nil); err != nil {
+		return nil, err
+	}
 	if g.Charter.Hash() != a.Version.CharterHash() {
+		if later != nil { // this change undoes them
+			if err := a.note(owed{a.Version.Ref().Seq + 1, *later}); err != nil {
+				return nil, err
+			}
+		}
 		// The new parameters answer to the new schedule, not the old genesis's.
 		if a.Store, err = catalog.Open(a.Path(CatalogDir)); err != nil {
 			return nil, err
@@ -98,19 +107,28 @@ func (a *Archive) Found(f Founding) (*mesh.Genesis, error) {
 		}
 	}
 	g.Catalog = a.Version.Ref()
-	if old != nil {
-		if err := durable.WriteFile(a.Path("genesis-"+old.ID().Short()+".json"), old.Encode()); err != nil {
-			return nil, err
-		}
-	}
-	if err := durable.WriteFile(a.Path(GenesisFile), g.Encode()); err != nil {
+	if err := a.setGenesis(g); err != nil {
 		return nil, err
 	}
-	a.Genesis = g
-	return g, a.Store.Bind(g)
+	return g, a.settle()
 }
 
-func (a *Archive) draftGenesis(f Founding) (*mesh.Genesis, error) {
+// setGenesis makes the folder that of a mesh, and keeps any earlier genesis beside it.
+func (a *Archive) setGenesis(g *mesh.Genesis) error {
+	if err := a.Store.Bind(g); err != nil {
+		return err
+	}
+	if old := a.Genesis; old != nil && old.ID() != g.ID() {
+		if err := durable.WriteFile(a.Path("genesis-"+old.ID().Short()+".json"), old.Encode()); err != nil {
+			return err
+		}
+	}
+	a.Genesis = g
+	return durable.Ensure(a.Path(GenesisFile), g.Encode())
+}
+
+// draftGenesis also returns the scheduled parameters, if any, as they carry over.
+func (a *Archive) draftGenesis(f Founding) (*mesh.Genesis, *Scheduled, error) {
 	if f.Start.IsZero() {
 		f.Start = a.Now()
 	}
@@ -121,24 +139,36 @@ func (a *Archive) draftGenesis(f Founding) (*mesh.Genesis, error) {
 		s.First = max(a.Epoch(), then, old.Schedule.First) + 1
 	}
 	if f.First != 0 && f.First < s.First {
-		return nil, fmt.Errorf("the first epoch must be %d or later, or clients would see epochs go backwards", s.First)
+		return nil, nil, fmt.Errorf("the first epoch must be %d or later, or clients would see epochs go backwards", s.First)
 	}
 	o, err := a.Outlook()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.First = cmp.Or(f.First, max(s.First, o.notBefore))
 	if err := s.Check(f.Test); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	charter := *o.Charter // what was scheduled was for the old mesh
-	if f.Test {
-		fits := min(s.SlotLength(), s.Grace()*5/8)
-		charter.Params.AnswerMillis = min(charter.Params.AnswerMillis, uint64(fits.Milliseconds()))
-	}
-	if err := setParams(&charter.Params, f.Params); err != nil {
-		return nil, err
+	charter := *o.Charter
+	if err := f.adjust(&charter.Params, s); err != nil {
+		return nil, nil, err
 	}
 	g := &mesh.Genesis{Version: mesh.GenesisVersion, Name: f.Name, Test: f.Test, Schedule: s, Charter: &charter}
-	return g, g.Check()
+	if err := g.Check(); err != nil || o.Scheduled == nil {
+		return g, nil, err
+	}
+	later := &Scheduled{max(o.Scheduled.From, s.First+2), o.Scheduled.Params}
+	if err := cmp.Or(f.adjust(&later.Params, s), later.Params.Check(s, f.Test)); err != nil {
+		return nil, nil, fmt.Errorf("the parameters scheduled for epoch %d: %w", o.Scheduled.From, err)
+	}
+	return g, later, nil
+}
+
+// adjust applies the founder's settings to parameters.
+func (f Founding) adjust(p *mesh.Params, s mesh.Schedule) error {
+	if f.Test {
+		fits := min(s.SlotLength(), s.Grace()*5/8)
+		p.AnswerMillis = min(p.AnswerMillis, uint64(fits.Milliseconds()))
+	}
+	return setParams(p, f.Params)
 }

@@ -5,19 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // Recovery says where Recover looks.
@@ -34,6 +32,8 @@ type Recovered struct {
 	// SetAside reports that the folder had signed rivals to the mesh's changes.
 	// They are now in catalog/rivals, and what they did must be done again.
 	SetAside bool `json:"set_aside"`
+	// Unsalvaged reports that DamagedDir has changes that could not be used, and that the mesh lacks.
+	Unsalvaged bool `json:"unsalvaged"`
 	// Confirmed reports that a quorum of auditors has no further change.
 	Confirmed bool `json:"confirmed"`
 	// Manifests counts those in the mesh whose names the folder now has.
@@ -41,24 +41,31 @@ type Recovered struct {
 	Files     uint64 `json:"files"`
 }
 
-// Adopt opens a folder, which may be new, as the archive of a mesh. It has no
-// Version until Recover has run.
+// Adopt opens a folder, which may be new or damaged, as the archive of a mesh, or of
+// the one that was founded anew in its place. It may have no Version until Recover has run.
 func Adopt(dir, keyPath string, g *mesh.Genesis) (*Archive, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	a, err := open(dir, keyPath)
+	if err == nil {
+		err = a.checkVersion()
+	}
+	if errors.Is(err, catalog.ErrDamaged) {
+		err = a.setDamagedAside()
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case a.Genesis != nil && a.Genesis.ID() != g.ID():
+	case a.Genesis != nil && a.Genesis.ID() != g.ID() && !succeeds(g, a.Genesis):
 		return nil, fmt.Errorf("%s belongs to another mesh, %q (%s)", dir, a.Genesis.Name, a.Genesis.ID().Short())
 	}
-	if err := a.Store.Bind(g); err != nil {
-		return nil, err
-	}
-	a.Genesis = g
-	return a, durable.Ensure(a.Path(GenesisFile), g.Encode())
+	return a, a.setGenesis(g)
+}
+
+// succeeds reports whether g could have been founded anew in place of old.
+func succeeds(g, old *mesh.Genesis) bool {
+	return g.Name == old.Name && g.Schedule.First > old.Schedule.First && g.Catalog.Seq >= old.Catalog.Seq
 }
 
 // Recover brings the folder up to date from the mesh: the chain of changes from
@@ -74,23 +81,39 @@ func (a *Archive) Recover(ctx context.Context, how Recovery) (*Recovered, error)
 	if err := a.exclude(); err != nil {
 		return nil, err
 	}
-	before := a.Store.Head()
-	confirmed, err := a.fetchChain(ctx, how.Servers)
+	if _, err := a.salvage(ctx); err != nil { // first, since no auditor may answer
+		return nil, errors.Join(err, a.Close())
+	}
+	before, got := a.Store.Head(), new(Recovered)
+	pool := remote.New(a.Genesis, remote.Options{Servers: how.Servers, HTTP: auditorClient, RosterHTTP: auditorClient, Now: a.Now})
+	if a.Version != nil {
+		pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
+	}
+	unmended := a.checkChanges(ctx, pool.Servers()) // it may be a rival, which is about to go
+	pool.SetRoster(a.Genesis.Charter.Roster)
+	got.Confirmed, err = a.fetchChain(ctx, pool)
+	if err == nil {
+		got.Unsalvaged, err = a.salvage(ctx)
+	}
+	if err == nil && unmended != nil {
+		err = a.checkChanges(ctx, pool.Servers())
+	}
 	if err := errors.Join(err, a.load(), a.Close()); err != nil {
 		return nil, err
 	}
-	got := &Recovered{Catalog: a.Store.Head(), Confirmed: confirmed, SetAside: before.Seq > 0 && a.Store.Expect(before) != nil}
+	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
 	return got, a.recoverNames(ctx, how.Fetcher, got)
 }
 
 // fetchChain fetches the changes that the latest verdict adopted, and then any
 // later ones. It reports whether a quorum of auditors said that those are all.
-func (a *Archive) fetchChain(ctx context.Context, servers []string) (confirmed bool, err error) {
-	pool := remote.New(a.Genesis, remote.Options{Servers: servers, HTTP: auditorClient, RosterHTTP: auditorClient, Now: a.Now})
+func (a *Archive) fetchChain(ctx context.Context, pool *remote.Pool) (confirmed bool, err error) {
 	adopted := a.Genesis.Catalog
 	if found, err := pool.Latest(ctx, pool.Origin()); err == nil { // there may be no verdict yet
 		adopted = found.Head.After.Catalog
 		pool.SetRoster(found.Charter().Roster)
+	} else if err := a.checkNotReplaced(ctx, pool.Servers()); err != nil {
+		return false, err
 	}
 	var received uint64
 	progress := onWrite(func(n int) { received += uint64(n); a.Progress(a.Store.Head().Seq, received) })
@@ -107,10 +130,7 @@ func (a *Archive) fetchChain(ctx context.Context, servers []string) (confirmed b
 			return quorum, ctx.Err()
 		}
 		for _, url := range holders {
-			server := remote.Server{URL: strings.TrimSuffix(url, "/"), HTTP: auditorClient}
-			open := func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
-				return server.Stream(ctx, layout.Change(seq))
-			}
+			open := changesOf(remote.NewServer(url, auditorClient))
 			if err = a.Store.Fetch(ctx, catalog.Goal{Ref: next, Displace: true}, open); err == nil {
 				break
 			}
@@ -119,6 +139,26 @@ func (a *Archive) fetchChain(ctx context.Context, servers []string) (confirmed b
 			return false, err
 		}
 	}
+}
+
+// checkNotReplaced fails if more servers have a mesh that succeeds the folder's than have its own.
+func (a *Archive) checkNotReplaced(ctx context.Context, servers []remote.Server) error {
+	var own, later atomic.Int32
+	var asking sync.WaitGroup
+	for _, s := range servers {
+		asking.Go(func() {
+			data, _ := s.Get(ctx, layout.Genesis, mesh.MaxGenesisBytes) // no answer is no genesis
+			if g, err := mesh.ParseGenesis(data); err == nil && g.ID() == a.Genesis.ID() {
+				own.Add(1)
+			} else if err == nil && succeeds(g, a.Genesis) {
+				later.Add(1)
+			}
+		})
+	}
+	if asking.Wait(); later.Load() > own.Load() {
+		return errors.New("the auditors say that the mesh has been founded anew since this genesis; give the new one with --genesis")
+	}
+	return nil
 }
 
 // pollNext asks the auditors for the change after last, whose charter is given. It

@@ -51,6 +51,9 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 	if err != nil {
 		return nil, err
 	}
+	if err := a.holdNewest(); err != nil {
+		return nil, err
+	}
 	r := &restorer{Restoring: how, target: target, progress: a.Progress, begun: map[inode]bool{}, firsts: map[inode]string{}}
 	if r.reader, err = a.newReader(how.Fetcher, how.Health); err != nil {
 		return nil, err

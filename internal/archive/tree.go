@@ -74,7 +74,11 @@ func (a *Archive) writeWithoutClashes(out *os.File, revision uint64, fill func(w
 	return writeManifest(out, revision, func(write func(File) error) error {
 		return readManifest(ManifestFile, fromStart(first), nil, func(f File) error {
 			replaced := slices.ContainsFunc(seen.clashes(f), func(leaf File) bool { return newestFirst(leaf, f) < 0 })
-			f.Earlier = f.Earlier || replaced || outdone[f.Path] && !f.Dropped
+			if f.isCurrent() && (replaced || outdone[f.Path]) {
+				if f.Earlier = true; a.displaced != nil {
+					a.displaced(f.Path)
+				}
+			}
 			return write(f)
 		})
 	})

@@ -44,6 +44,10 @@ then uploads the files and their names. Once it has, each import stores the new 
 				printProblems(w, "skipped", got.Skipped)
 				printProblems(w, "could not read", got.Unreadable)
 				fmt.Fprintf(w, "%d files (%s) gave %d new items.\n", got.Files, humanize.IBytes(got.Bytes), got.NewItems)
+				if got.Displaced.Count > 0 {
+					fmt.Fprintf(w, "%d names, such as %q, became earlier versions, since a file or link has taken a folder's name or the reverse. 'archive files --all' lists them.\n",
+						got.Displaced.Count, got.Displaced.First[0])
+				}
 				if got.Replaced.Count > 0 {
 					fmt.Fprintf(w, "%d had changed, such as %q. Their earlier versions are kept; 'archive files --all' lists them.\n", got.Replaced.Count, got.Replaced.First[0])
 				}

@@ -19,7 +19,7 @@ func (f *archiveFlags) recoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
 		Long: `Fetches the catalog from the auditors, and the names from the providers. It needs only
-the archive's key and the genesis. Run it also on a folder restored from a backup.
+the archive's key and the genesis. Run it also on a folder that is damaged, or restored from a backup.
 It signs nothing, removes only names that were dropped, and can be interrupted and run again.`,
 		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
 		Args:    cobra.NoArgs,
@@ -62,6 +62,9 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
 		if got.SetAside {
 			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals; run their commands again.")
+		}
+		if got.Unsalvaged {
+			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)
 		}
 		if got.Manifests == 0 && err == nil {
 			fmt.Fprintln(w, "The mesh holds no names; 'archive place' stores them.")

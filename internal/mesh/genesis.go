@@ -124,12 +124,12 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	return g, nil
 }
 
-// maxGenesisBytes leaves room for the largest charter, indented and in UTF-16.
-const maxGenesisBytes = 64 << 20
+// MaxGenesisBytes leaves room for the largest charter, indented and in UTF-16.
+const MaxGenesisBytes = 64 << 20
 
 // LoadGenesis reads the genesis file at path.
 func LoadGenesis(path string) (*Genesis, error) {
-	data, err := userfile.ReadText(path, maxGenesisBytes)
+	data, err := userfile.ReadText(path, MaxGenesisBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reading genesis: %w", err)
 	}

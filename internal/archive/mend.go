@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// DamagedDir is where Adopt puts a catalog whose newest version cannot be read. Nothing deletes it.
+const DamagedDir = CatalogDir + ".damaged"
+
+// checkVersion reads all of the newest version, if there is one.
+func (a *Archive) checkVersion() error {
+	if a.Version == nil {
+		return nil
+	}
+	err := a.Version.Items(func(catalog.Item) error { return nil })
+	for _, p := range a.Version.Providers() {
+		if err == nil {
+			err = a.Version.HeldBy(p.ID, func(catalog.Placement) error { return nil })
+		}
+	}
+	return err
+}
+
+// setDamagedAside begins an empty catalog in place of a damaged one, such as a
+// backup has if a change was signed while it was taken.
+func (a *Archive) setDamagedAside() error {
+	defer a.Close()
+	err := a.exclude()
+	if err == nil {
+		err = a.checkVersion()
+	}
+	if !errors.Is(err, catalog.ErrDamaged) {
+		return err
+	}
+	aside := a.Path(DamagedDir)
+	if err := os.Rename(aside, aside+"-"+rand.Text()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(os.Rename(a.Path(CatalogDir), aside), durable.SyncDir(a.dir)); err != nil {
+		return err
+	}
+	a.Version = nil
+	return a.load()
+}
+
+// salvage takes from a damaged catalog the changes that continue the chain, which
+// may never have been sent. It reports whether that catalog has later ones.
+func (a *Archive) salvage(ctx context.Context) (left bool, err error) {
+	open, founding := catalog.Changes(a.Path(DamagedDir)), a.Genesis.Catalog
+	if a.Store.Fetch(ctx, catalog.Goal{Ref: founding, Keep: founding.Seq}, open) != nil {
+		return false, ctx.Err() // the auditors have those
+	}
+	for ctx.Err() == nil {
+		change, err := open(ctx, a.Store.Head().Seq+1)
+		if err != nil {
+			return false, ignoreAbsent(err)
+		}
+		ref, err := a.Store.Import(change)
+		if change.Close(); err == nil {
+			err = a.Store.Prune(ref.Seq)
+		}
+		if errors.Is(err, catalog.ErrRefused) || errors.Is(err, catalog.ErrConflict) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, ctx.Err()
+}
+
+func ignoreAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// checkChanges reads every change, newest first, and fetches those that are not the
+// chain's from the servers. A mesh that is founded anew has no other source for them.
+func (a *Archive) checkChanges(ctx context.Context, servers []remote.Server) error {
+	for seq := a.Store.Head().Seq; seq > 0; seq-- {
+		wrong := a.Store.CheckChange(ctx, seq)
+		for i := 0; wrong != nil && i < len(servers); i++ {
+			if a.Store.MendChange(ctx, seq, changesOf(servers[i])) == nil {
+				wrong = nil
+			}
+		}
+		if wrong != nil {
+			return fmt.Errorf("change %d in %s is damaged, and 'auditmesh archive recover' must get it from an auditor or a mirror: %w", seq, a.Path(CatalogDir), wrong)
+		}
+	}
+	return nil
+}
+
+func changesOf(server remote.Server) catalog.Source {
+	return func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
+		return server.Stream(ctx, layout.Change(seq))
+	}
+}
