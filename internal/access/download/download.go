@@ -45,7 +45,7 @@ const (
 	Backup          // also races for a piece that is kept waiting
 	tooSlow         // in this download; it still races
 	LastResort      // not before all the others have failed
-	failed          // in this download
+	failed          // in this download; it races again after a rest
 )
 
 // Holder is one place to read from.
@@ -68,6 +68,7 @@ type Share struct {
 	Bytes  uint64 // that it was the first to deliver
 	Slow   bool   // another was many times faster
 	// Err is its last failure, if it had any, and FailedAt the byte that it failed.
+	// Only further damage takes the place of damage, which callers report.
 	Err      error
 	FailedAt uint64
 }

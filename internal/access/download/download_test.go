@@ -35,6 +35,7 @@ type server struct {
 	rate    int
 	delay   time.Duration
 	damaged []uint64 // numbers of groups
+	busy    int      // how many requests it refuses first
 	sent    atomic.Uint64
 }
 
@@ -50,6 +51,10 @@ func (all servers) Read(ctx context.Context, w io.Writer, from fetch.Source, _ m
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	if s.busy > 0 {
+		s.busy--
+		return 0, errors.New("busy")
 	}
 	if s.rate == 0 {
 		return 0, errors.Join(sleep(fetch.DefaultTimeout), os.ErrDeadlineExceeded)
@@ -113,6 +118,26 @@ func TestASlowOrSilentHolderIsLeft(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAFastHolderThatLostARaceOrFailedIsAskedAgain(t *testing.T) {
+	for name, fast := range map[string]*server{
+		"slow to begin": {rate: 100 * mb, delay: 2 * time.Second},
+		"busy once":     {rate: 100 * mb, busy: 1},
+		"busy thrice":   {rate: 100 * mb, busy: 3},
+		"damaged":       {rate: 100 * mb, damaged: []uint64{0}},
+	} {
+		if shares, took, err := (servers{fast, {rate: 16 << 10}}).read(t, 0, 6*mb); err != nil || took > 20*time.Second {
+			t.Errorf("%s: it took %v: %+v, %v", name, took, shares, err)
+		}
+	}
+}
+
+func TestRacingAgainWastesLittle(t *testing.T) {
+	all := servers{{rate: 16 << 10}, {rate: 16 << 10}}
+	if _, _, err := all.read(t, 0, mb); err != nil || all[0].sent.Load()+all[1].sent.Load() > mb+mb/4 {
+		t.Errorf("they sent %d and %d bytes: %v", all[0].sent.Load(), all[1].sent.Load(), err)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	// races for it, and raceTime how long it then has to get ahead.
 	patience = 250 * time.Millisecond
 	raceTime = time.Second
+	// A holder that lost a race or failed may race again after a rest, which doubles
+	// from minRest to maxRest until it finishes a piece.
+	minRest, maxRest = time.Second, time.Minute
 	// A holder is slow if another is slowFactor times as fast.
 	slowFactor = 4
 )
@@ -39,13 +44,16 @@ type holder struct {
 	received uint64
 	spent    time.Duration // on transfers that have ended
 	doing    *transfer     // nil while it is idle
+	failing  bool          // it has finished no piece since it last failed
+	rest     time.Duration
+	rested   time.Time // when its rest is over
 }
 
 type piece struct {
 	start, end uint64
 	data       []byte      // from start, as far as it has come
 	transfers  []*transfer // the one that leads, then any that race it
-	raced      []*holder   // have had their turn
+	raced      []*holder   // have had their first turn
 	failures   map[*holder]failure
 }
 
@@ -168,14 +176,18 @@ func (p *plan) racer(now time.Time, c *piece) *holder {
 	}
 	worst := max(p.tier(now, lead.holder), tooSlow)
 	return p.bestIdle(now, func(h *holder) bool {
-		return h.doing == nil && p.tier(now, h) <= worst && !slices.Contains(c.raced, h)
+		if h.doing != nil || !c.mayAsk(h) {
+			return false
+		}
+		firstTurn := p.tier(now, h) <= worst && !slices.Contains(c.raced, h)
+		return firstTurn || h.Tier <= worst && !now.Before(h.rested)
 	})
 }
 
 // tier is a holder's tier by what it has done so far.
 func (p *plan) tier(now time.Time, h *holder) Tier {
 	switch {
-	case h.share.Err != nil:
+	case h.failing:
 		return failed
 	case p.slow(now, h):
 		return max(h.Tier, tooSlow)
@@ -185,7 +197,7 @@ func (p *plan) tier(now time.Time, h *holder) Tier {
 
 func (p *plan) slow(now time.Time, h *holder) bool {
 	return h.busy(now) >= patience && slices.ContainsFunc(p.holders, func(other *holder) bool {
-		return other.share.Err == nil && other.rate(now) > slowFactor*h.rate(now)
+		return !other.failing && other.rate(now) > slowFactor*h.rate(now)
 	})
 }
 
@@ -257,11 +269,19 @@ func (t *transfer) end(now time.Time, err error) {
 	h, c := t.holder, t.piece
 	h.spent, h.doing = h.busy(now), nil
 	c.transfers = slices.DeleteFunc(c.transfers, func(other *transfer) bool { return other == t })
-	if err == nil {
+	if t.at == c.end {
+		h.failing, h.rest = false, 0
+	} else {
+		h.rest = min(max(2*h.rest, minRest), maxRest)
+	}
+	if h.rested = now.Add(h.rest); err == nil {
 		return
 	}
 	if c.failures == nil {
 		c.failures = map[*holder]failure{}
 	}
-	c.failures[h], h.share.Err, h.share.FailedAt = failure{t.at, err}, err, t.at
+	c.failures[h], h.failing = failure{t.at, err}, true
+	if !errors.Is(h.share.Err, content.ErrMismatch) || errors.Is(err, content.ErrMismatch) {
+		h.share.Err, h.share.FailedAt = err, t.at
+	}
 }
