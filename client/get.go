@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -50,7 +51,7 @@ func (c *Client) Get(ctx context.Context, id ItemID, w io.Writer) (*Transfer, er
 // GetRange is Get for length bytes from offset, or fewer if the item ends first.
 func (c *Client) GetRange(ctx context.Context, id ItemID, offset, length uint64, w io.Writer) (*Transfer, error) {
 	return c.read(ctx, id, func(it download.Item) ([]download.Share, error) {
-		return download.Range(ctx, c.fetcher, it, offset, min(length, it.Size-min(offset, it.Size)), io.MultiWriter(w, c.readProgress()))
+		return download.Range(ctx, download.Over(line.New(), c.fetcher), it, offset, min(length, it.Size-min(offset, it.Size)), io.MultiWriter(w, c.readProgress()))
 	})
 }
 
@@ -59,7 +60,7 @@ func (c *Client) GetRange(ctx context.Context, id ItemID, offset, length uint64,
 // The file must be open for reading and writing, and not for appending.
 func (c *Client) Resume(ctx context.Context, id ItemID, file *os.File) (*Transfer, error) {
 	return c.read(ctx, id, func(it download.Item) ([]download.Share, error) {
-		return download.Resume(ctx, c.fetcher, it, file, c.readProgress())
+		return download.Resume(ctx, download.Over(line.New(), c.fetcher), it, file, c.readProgress())
 	})
 }
 

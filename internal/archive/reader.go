@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -16,7 +17,8 @@ import (
 // A reader fetches items from the holders that the archive's own catalog lists, so
 // it needs no auditor. It is safe for concurrent use.
 type reader struct {
-	fetcher *fetch.Fetcher
+	line    *line.Line      // shared by its reads, and by the uploads of what it reads
+	fetcher download.Reader // reads over line
 	version *catalog.Version
 	health  *Health  // nil if there is no verdict to go by
 	poor    sync.Map // a set of the names of providers that have failed it, or been slow
@@ -24,7 +26,8 @@ type reader struct {
 
 // newReader returns a reader of the newest version, which other commands may prune meanwhile.
 func (a *Archive) newReader(fetcher *fetch.Fetcher, health *Health) (*reader, error) {
-	return &reader{fetcher: fetcher, version: a.Version, health: health}, a.Version.KeepItems()
+	shared := line.New()
+	return &reader{line: shared, fetcher: download.Over(shared, fetcher), version: a.Version, health: health}, a.Version.KeepItems()
 }
 
 // read calls run with an item's holders, and learns from how they do. The doubtful

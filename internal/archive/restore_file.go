@@ -118,7 +118,7 @@ func (r *restorer) fetch(ctx context.Context, dir *os.Root, w wanted, replace bo
 	})
 	err := file.Write(func(part *os.File) error {
 		return r.reader.read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
-			return download.Resume(ctx, r.Fetcher, it, part, progress)
+			return download.Resume(ctx, r.reader.fetcher, it, part, progress)
 		})
 	})
 	if errors.Is(err, fs.ErrExist) {

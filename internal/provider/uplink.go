@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -26,11 +27,14 @@ const (
 // uplink shares the provider's link among downloads, and leaves room for small reads.
 type uplink struct {
 	limiter *rate.Limiter // nil for no limit
-	queue   routerQueue
+	// turn is held by the one download that waits for the limiter. If all waited there,
+	// those that hang up would leave it in debt, and the link idle for as long.
+	turn  *semaphore.Weighted
+	queue routerQueue
 }
 
 func newUplink(bytesPerSecond uint64) *uplink {
-	u := new(uplink)
+	u := &uplink{turn: semaphore.NewWeighted(1)}
 	if bytesPerSecond > 0 {
 		u.limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(ratePiece, int(bytesPerSecond/10)))
 	}
@@ -104,5 +108,9 @@ func (d *download) awaitRoom(want int) (int, error) {
 		return min(want, d.room), nil
 	}
 	want = min(want, d.room, ratePiece)
+	if err := d.uplink.turn.Acquire(d.ctx, 1); err != nil {
+		return 0, err
+	}
+	defer d.uplink.turn.Release(1)
 	return want, d.uplink.limiter.WaitN(d.ctx, want)
 }

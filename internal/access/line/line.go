@@ -1,0 +1,155 @@
+// Package line keeps one command's transfers from starving each other.
+//
+// Each transfer has a limit on the time without progress. Many at once, on a slow
+// line or under a peer's limit on rate, can all miss it although the peer is sound.
+// So a transfer that starved in company is tried again alone. If it then gets
+// through, fewer run at once from then on. If not, the fault is the peer's.
+package line
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// capacity is the room on a line, and how many transfers it takes at first.
+	// Each takes an equal part, by how many are allowed when it asks.
+	capacity = 1 << 20
+	// backOff divides the number of transfers that starved each other.
+	backOff = 4
+)
+
+// Line admits transfers in the order that they ask. It is safe for concurrent use.
+type Line struct {
+	room *semaphore.Weighted
+
+	mu      sync.Mutex
+	allowed float64 // transfers at once
+	running map[*attempt]struct{}
+	peers   map[string]*peer
+}
+
+// An attempt is one try of a transfer.
+type attempt struct {
+	crowd int // the most that ran at once while it did, itself included
+}
+
+type peer struct {
+	// trial is held by the one transfer that finds out for all whether the peer is at fault.
+	trial   *semaphore.Weighted
+	cleared int  // how often one has found that it is not
+	silent  bool // it starved a transfer that ran alone, and has answered none since
+}
+
+// New returns a line that holds nothing back until transfers starve.
+func New() *Line {
+	return &Line{room: semaphore.NewWeighted(capacity), allowed: capacity, running: map[*attempt]struct{}{}, peers: map[string]*peer{}}
+}
+
+// TimedOut reports whether err is a missed time limit, which is how most transfers starve.
+func TimedOut(err error) bool {
+	e, ok := errors.AsType[net.Error](err)
+	return ok && e.Timeout()
+}
+
+// Carry runs a transfer with the named peer when there is room, and returns its last
+// error. It calls try again only after an error that starved accepts, and only alone
+// or after another transfer got through, so it ends. Try must not call Carry.
+//
+// A dead peer holds up the line for one time limit, however many transfers wait for it.
+func (l *Line) Carry(ctx context.Context, name string, starved func(error) bool, try func() error) error {
+	for {
+		l.mu.Lock()
+		p := l.peer(name)
+		cleared, allowed := p.cleared, int64(l.allowed)
+		l.mu.Unlock()
+		crowd, err := l.run(ctx, allowed, try)
+		if ctx.Err() != nil {
+			return err
+		}
+		if hungry := err != nil && starved(err); !hungry || crowd == 1 {
+			l.note(p, hungry, err == nil)
+			return err
+		}
+		if again, err := l.judge(ctx, p, cleared, crowd, err, starved, try); !again {
+			return err
+		}
+	}
+}
+
+// judge decides about a transfer that starved in a crowd with the given failure, when
+// its peer had been cleared so often. It returns the transfer's result, or that it goes again.
+func (l *Line) judge(ctx context.Context, p *peer, cleared, crowd int, failure error, starved func(error) bool, try func() error) (again bool, err error) {
+	if err := p.trial.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer p.trial.Release(1)
+	l.mu.Lock()
+	silent, again := p.silent, p.cleared > cleared
+	l.mu.Unlock()
+	if silent || again {
+		return !silent, failure
+	}
+	// The line stays held until the finding is noted, so that nothing starts without it.
+	_, err = l.run(ctx, 1, func() error {
+		err := try()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if err == nil {
+			p.cleared, l.allowed = p.cleared+1, min(l.allowed, max(float64(crowd/backOff), 1))
+		} else if ctx.Err() == nil {
+			p.silent = starved(err)
+		}
+		return err
+	})
+	return false, err
+}
+
+// run calls try among at most so many transfers, and returns the most that there were.
+func (l *Line) run(ctx context.Context, among int64, try func() error) (crowd int, err error) {
+	if err := l.room.Acquire(ctx, capacity/among); err != nil {
+		return 0, err
+	}
+	defer l.room.Release(capacity / among)
+	a := new(attempt)
+	l.mu.Lock()
+	l.running[a] = struct{}{}
+	for other := range l.running {
+		other.crowd = max(other.crowd, len(l.running))
+	}
+	l.mu.Unlock()
+	err = try()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.running, a)
+	return a.crowd, err
+}
+
+// note records how a transfer ended. Each round of successes allows one more at
+// once, so that a passing jam does not slow the rest of a long command.
+func (l *Line) note(p *peer, silent, succeeded bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p.silent = silent; succeeded {
+		l.allowed = min(l.allowed+1/l.allowed, capacity)
+	}
+}
+
+// Silent reports whether the named peer starved a transfer that ran alone, and has answered none since.
+func (l *Line) Silent(name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.peer(name).silent
+}
+
+// peer returns the record of a name. The caller holds the lock.
+func (l *Line) peer(name string) *peer {
+	if l.peers[name] == nil {
+		l.peers[name] = &peer{trial: semaphore.NewWeighted(1)}
+	}
+	return l.peers[name]
+}

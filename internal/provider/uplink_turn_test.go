@@ -1,0 +1,30 @@
+package provider
+
+import (
+	"context"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestDownloadsThatHangUpDoNotUseUpTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newUplink(ratePiece)
+		await := func(ctx context.Context) error {
+			_, err := (&download{ctx: ctx, uplink: u, room: math.MaxInt}).awaitRoom(ratePiece)
+			return err
+		}
+		for range 64 {
+			ctx, hangUp := context.WithCancel(t.Context())
+			time.AfterFunc(5*time.Second, hangUp)
+			go func() { _ = await(ctx) }()
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		if err := await(t.Context()); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("a second's worth of bytes waited %v: %v", time.Since(began), err)
+		}
+	})
+}
