@@ -61,7 +61,7 @@ func findLayout(start string) (csvLayout, error) {
 	return csvLayout{}, errors.New("line 1: no header names the columns hash and size, and no line starts with a hash")
 }
 
-func (p *parser) readCSV(r io.Reader, start string) error {
+func (p *parser) readCSV(r *lineGuard, start string) error {
 	s, err := findLayout(start)
 	if err != nil {
 		return err
@@ -69,6 +69,9 @@ func (p *parser) readCSV(r io.Reader, start string) error {
 	p.sizes.commaGroups = s.comma == ','
 	record := &io.LimitedReader{R: r}
 	rows := newCSVReader(record, s.comma)
+	// A row may leave out its last cells. But one that has fewer than the row before,
+	// and ends the file without a line end, may have lost the end of its size too.
+	width, shorter := len(s.header), false
 	for line := 0; ; {
 		record.N = maxRecord
 		cells, err := rows.Read()
@@ -79,15 +82,19 @@ func (p *parser) readCSV(r io.Reader, start string) error {
 			continue
 		} else if ok {
 			return fmt.Errorf("line %d: %w", bad.StartLine, bad.Err)
+		} else if errors.Is(err, io.EOF) && shorter && r.length > 0 {
+			return fmt.Errorf("line %d: the file ends in the middle of this row, so it may have been cut short", line)
 		} else if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		line, _ = rows.FieldPos(0)
+		shorter = false
 		if line < s.firstLine || blank(cells) || slices.Equal(cells, s.header) {
 			continue
 		}
+		width, shorter = len(cells), len(cells) < width
 		if err := p.csvRow(s, line, cells); err != nil {
 			return err
 		}

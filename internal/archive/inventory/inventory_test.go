@@ -84,6 +84,22 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsCutShortGivesNoWrongSize(t *testing.T) {
+	for _, start := range []string{"hash,size,provider\n", "hash,size,provider\r\nHB,7,p\r\n", "HB,7,p\n"} {
+		whole := hashes.Replace(start + "HA,123456,\"p\"\n")
+		for end := strings.LastIndex(whole, "123456"); end <= len(whole); end++ {
+			if got, err := readAll(whole[:end]); err == nil && !strings.HasPrefix(got[len(got)-1], "ab 123456 ") {
+				t.Errorf("%q gives %q", whole[:end], got)
+			}
+		}
+	}
+	for _, text := range []string{"hash,size,provider\nHB,7,p\nHA,5\n", "hash,size,provider\nHB,7\nHA,5", "hash,size\nHB,7\nHA,5"} {
+		if got, err := readAll(hashes.Replace(text)); err != nil || len(got) != 2 {
+			t.Errorf("%q gives %q, %v", text, got, err)
+		}
+	}
+}
+
 func TestSorterGroupsLikeAMap(t *testing.T) {
 	r, s := rand.New(rand.NewPCG(1, 1)), NewSorter(t.TempDir())
 	defer s.Close()
