@@ -10,9 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -28,6 +30,9 @@ const (
 // auditorClient reaches the auditors, at addresses that the archive itself chose.
 var auditorClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
+// AuditorClient returns what reaches the auditors that the archive's own roster names.
+func AuditorClient() *http.Client { return auditorClient }
+
 var (
 	errAhead    = errors.New("it holds a newer change")
 	errWithheld = errors.New("nothing is sent until a quorum answers")
@@ -38,10 +43,11 @@ type courier struct {
 	url     string
 	store   *catalog.Store
 	genesis *mesh.Genesis
+	places  *sendingPlaces // shared by the couriers of one delivery
 }
 
 func (a *Archive) courier(url string) courier {
-	return courier{strings.TrimSuffix(url, "/"), a.Store, a.Genesis}
+	return courier{strings.TrimSuffix(url, "/"), a.Store, a.Genesis, new(sendingPlaces)}
 }
 
 // deliver sends the changes up to a number. It returns nil if the auditor then has them all.
@@ -62,7 +68,9 @@ func (c courier) deliver(ctx context.Context, upTo uint64) error {
 // compare returns nil if the auditor answers, and holds no change that we lack.
 func (c courier) compare(ctx context.Context) error {
 	head := c.store.Head()
-	if held, err := c.newestHeld(ctx); err != nil || held < head.Seq {
+	if held, err := c.newestHeld(ctx); err == nil && held == 0 {
+		return c.identify(ctx)
+	} else if err != nil || held < head.Seq {
 		return err
 	}
 	next, err := c.header(ctx, head.Seq+1)
@@ -74,6 +82,22 @@ func (c courier) compare(ctx context.Context) error {
 		err = fmt.Errorf("%w, number %d", errAhead, next.Seq)
 	}
 	return err
+}
+
+// identify returns nil if the server has this mesh's genesis. That it lacks a change
+// proves nothing, since any web server does.
+func (c courier) identify(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	data, err := remote.NewServer(c.url, auditorClient).Get(ctx, layout.Genesis, mesh.MaxGenesisBytes)
+	if err != nil {
+		return fmt.Errorf("it serves no genesis: %w", err)
+	}
+	var g mesh.Genesis // its ID is enough, so its keys need no checking
+	if wire.DecodeJSON(data, &g) != nil || g.Charter == nil || g.ID() != c.genesis.ID() {
+		return errors.New("it is no auditor of this mesh")
+	}
+	return nil
 }
 
 // follows reports whether h is the archive's own next change after last, whose
@@ -150,8 +174,7 @@ func (c courier) header(ctx context.Context, seq uint64) (*catalog.Header, error
 		return nil, err
 	}
 	defer resp.Body.Close()
-	// An auditor that serves nothing yet may be waiting for these very changes.
-	if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusServiceUnavailable {
+	if resp.StatusCode == http.StatusNotFound {
 		return nil, nil
 	}
 	if err := statusError(resp); err != nil {
@@ -195,6 +218,11 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 		return err
 	}
 	size := min(info.Size(), limit)
+	leave, err := c.places.take(ctx, seq, size)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	ctx, cancel := context.WithTimeout(ctx, importTimeout+time.Duration(size)*slowestPerByte)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/"+layout.Changes, io.LimitReader(f, size))

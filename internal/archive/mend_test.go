@@ -77,6 +77,7 @@ func TestABackupFromBeforeAFoundingAnewIsRecoveredOnlyIntoTheNewMesh(t *testing.
 	f := newFounded(t)
 	old := f.Genesis
 	anew := must(f.Found(Founding{Name: "m", Anew: true}))
+	geneses.Store(t, anew)
 	must(f.Submit(t.Context()))
 	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(anew.Encode()) }))
 	defer mirror.Close()

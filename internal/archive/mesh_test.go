@@ -7,10 +7,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
@@ -160,12 +162,26 @@ func TestAfterRotationOnlyTheNewKeySignsAndOneCommandAtATime(t *testing.T) {
 	}
 }
 
+// geneses has, for each test, the genesis that its auditors were started with.
+var geneses sync.Map
+
+// foundMesh founds a mesh, and gives the test's auditors its genesis.
+func foundMesh(t *testing.T, a *Archive) {
+	geneses.Store(t, must(a.Found(Founding{Name: "m"})))
+	t.Cleanup(func() { geneses.Delete(t) })
+}
+
 // serveChanges is the part of an auditor that takes and serves changes.
 func serveChanges(t *testing.T) (*catalog.Store, *httptest.Server) {
 	store, mux := must(catalog.Open(t.TempDir())), http.NewServeMux()
 	mux.HandleFunc("GET /v1/changes/{seq}", func(w http.ResponseWriter, r *http.Request) {
 		path, _ := store.ChangeFile(must(strconv.ParseUint(r.PathValue("seq"), 10, 64)))
 		http.ServeFile(w, r, path)
+	})
+	mux.HandleFunc("GET /"+layout.Genesis, func(w http.ResponseWriter, _ *http.Request) {
+		if g, ok := geneses.Load(t); ok {
+			_, _ = w.Write(g.(*mesh.Genesis).Encode())
+		}
 	})
 	mux.HandleFunc("POST /v1/changes", func(w http.ResponseWriter, r *http.Request) {
 		if _, err := store.Import(r.Body); err != nil {
@@ -186,7 +202,7 @@ func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
 	}
 	a := must(Init(t.TempDir(), "", records...))
 	defer a.Close()
-	must(a.Found(Founding{Name: "m"}))
+	foundMesh(t, a)
 	for _, changes := range []int{0, 1, 9, 0} {
 		for range changes {
 			check(t, a.SetParams(map[string]uint64{"cheat_epochs": a.Store.Head().Seq}, 0))

@@ -169,7 +169,13 @@ func (a *Archive) pollNext(ctx context.Context, last mesh.CatalogRef, charter *m
 	held, answers := map[mesh.CatalogRef][]string{}, 0
 	for _, auditor := range charter.Roster {
 		asking.Go(func() {
-			h, err := a.courier(auditor.URL).header(ctx, last.Seq+1)
+			c := a.courier(auditor.URL)
+			h, err := c.header(ctx, last.Seq+1)
+			if h == nil && err == nil {
+				if ours, _ := c.has(ctx, last.Seq); !ours {
+					err = c.identify(ctx)
+				}
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {

@@ -19,7 +19,7 @@ func newFounded(t *testing.T) *fixture {
 	f := newFixture(t, 2)
 	_, records := newKeepers(t, 4)
 	check(t, f.Update(records...))
-	must(f.Found(Founding{Name: "m"}))
+	foundMesh(t, f.Archive)
 	return f
 }
 

@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-const parallelAuditors = 32
+// deliveryGrace is the least time that delivery goes on once a quorum has a change.
+const deliveryGrace = askTimeout
+
+var errStraggler = errors.New("it was still busy long after a quorum had finished")
 
 // Delivery says which auditors hold the newest change.
 type Delivery struct {
@@ -38,15 +40,26 @@ func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 	if !s.quorum(s.rosters[0]) {
 		upTo = a.Genesis.Catalog.Seq
 	}
-	var senders errgroup.Group
-	senders.SetLimit(parallelAuditors)
-	for i, target := range s.targets {
-		senders.Go(func() error { s.errs[i] = a.courier(target.URL).deliver(ctx, upTo); return nil })
-	}
-	if err := errors.Join(senders.Wait(), ctx.Err()); err != nil {
-		return nil, err
+	if s.deliver(ctx, a, upTo); ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	return s.tally(a.Store.Head().Seq), nil
+}
+
+// deliver sends to all auditors. Once a quorum has the changes, the others get as long
+// again as that took, since any may stall on purpose, and they fetch from each other anyway.
+func (s *survey) deliver(ctx context.Context, a *Archive, upTo uint64) {
+	began, places := time.Now(), new(sendingPlaces)
+	grace := func() time.Duration { return max(deliveryGrace, time.Since(began)) }
+	s.ask(ctx, grace, func(ctx context.Context, url string) error {
+		c := a.courier(url)
+		c.places = places
+		err := c.deliver(ctx, upTo)
+		if err != nil && ctx.Err() != nil {
+			return errStraggler
+		}
+		return err
+	})
 }
 
 func (s *survey) tally(seq uint64) *Delivery {

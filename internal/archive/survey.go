@@ -55,7 +55,7 @@ func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, erro
 	s := &survey{rosters: rosters, targets: slices.Concat(rosters...)}
 	slices.SortStableFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
 	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL })
-	s.ask(ctx, a)
+	s.ask(ctx, func() time.Duration { return stragglerWait }, func(ctx context.Context, url string) error { return a.courier(url).compare(ctx) })
 	stale := s.stale()
 	if stale == nil {
 		return s, nil
@@ -70,7 +70,9 @@ func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, erro
 	return nil, fmt.Errorf("%w: %w; unless a thief signed it, 'auditmesh archive recover' brings the folder up to date", ErrStale, stale)
 }
 
-func (s *survey) ask(ctx context.Context, a *Archive) {
+// ask calls all targets at once, and records how each call ends. Those that are left
+// once a quorum has succeeded are cancelled after a grace.
+func (s *survey) ask(ctx context.Context, grace func() time.Duration, call func(ctx context.Context, url string) error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	type answer struct {
@@ -78,15 +80,16 @@ func (s *survey) ask(ctx context.Context, a *Archive) {
 		err    error
 	}
 	answers := make(chan answer)
+	s.errs = nil
 	for i, target := range s.targets {
 		s.errs = append(s.errs, context.Canceled)
-		go func() { answers <- answer{i, a.courier(target.URL).compare(ctx)} }()
+		go func() { answers <- answer{i, call(ctx, target.URL)} }()
 	}
 	var ending *time.Timer
 	for range s.targets {
 		got := <-answers
 		if s.errs[got.target] = got.err; ending == nil && s.quorum(s.rosters[0]) {
-			ending = time.AfterFunc(stragglerWait, stop)
+			ending = time.AfterFunc(grace(), stop)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func online(t *testing.T, a *Archive) *Archive {
 
 func foundOn(t *testing.T, records []Record) *Archive {
 	a := must(Init(t.TempDir(), "", records...))
-	must(a.Found(Founding{Name: "m"}))
+	foundMesh(t, a)
 	must(a.Submit(t.Context()))
 	return online(t, a)
 }
