@@ -10,6 +10,7 @@
 //	manifest.jsonl  which path held which item
 //	manifest-stored.json  which manifests in the mesh that one includes; it can be made anew
 //	owed.json       briefly, parameters that are still to be scheduled again
+//	resized.json    briefly, items that are still to be listed with their true sizes
 package archive
 
 import (
@@ -130,10 +131,15 @@ func (a *Archive) holdNewest() error {
 func (a *Archive) Path(name string) string { return filepath.Join(a.dir, name) }
 
 // sign commits the next change. Old versions are of no use to the archive.
+//
+// A commit that fails may be on disk all the same. The folder is then given up, so
+// that the next change reads it afresh.
 func (a *Archive) sign(d catalog.Draft) error {
 	v, err := a.Store.Commit(a.secret, d)
-	if err != nil {
+	if errors.Is(err, ErrNoChange) {
 		return err
+	} else if err != nil {
+		return errors.Join(err, a.Close())
 	}
 	a.Version, a.Signed = v, true
 	return a.Store.Prune(v.Ref().Seq)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -44,8 +43,11 @@ type Copying struct {
 	Fetcher *fetch.Fetcher
 	// Targets admits providers for new copies. Nil admits all.
 	Targets func(mesh.ProviderID) bool
-	// Trials admits further providers, if they hold nothing, for a few spare copies each.
-	Trials func(mesh.ProviderID) bool
+	// Verdict, unless it is nil or returns nil, says which copies are gone and which
+	// providers fail. Those get no copies, except a few spare ones once they hold nothing.
+	Verdict func() *Health
+	// EvenFailing lets providers that fail have any number of spare copies.
+	EvenFailing bool
 	// MaxBytes caps the bytes uploaded, unless it is 0. An item that does not fit
 	// is left for later, and smaller ones after it still go.
 	MaxBytes uint64
@@ -62,7 +64,7 @@ type Copying struct {
 	Stall time.Duration
 }
 
-// Copied says what was copied, or in a dry run what would be.
+// Copied says which copies were signed into the catalog, or in a dry run would be.
 type Copied struct {
 	Copies   Listing[Copy]    `json:"copies"`
 	Bytes    uint64           `json:"bytes"`
@@ -71,6 +73,8 @@ type Copied struct {
 	Failed   Listing[Problem] `json:"failed"`   // items that are still short of copies
 	// Outdated counts the items that were replaced before they got any copy.
 	Outdated uint64 `json:"outdated"`
+	// Relisted counts the imported files' items that the catalog lacked, or had with a wrong size.
+	Relisted uint64 `json:"relisted,omitempty"`
 	// NamesStored reports that a new manifest is in the mesh, and NamesFailed why one is not.
 	NamesStored bool   `json:"names_stored,omitempty"`
 	NamesFailed string `json:"names_failed,omitempty"`
@@ -88,27 +92,32 @@ type Copy struct {
 // A copier runs tasks. The catalog names a copy only after its provider has
 // confirmed it, so a new copy is due at once.
 //
-// It holds the folder only to sign. Its tasks come from the version that it began
+// It holds the folder only to sign. Its tasks come from the version that a pass began
 // with, and what they did is then merged into whatever version is the newest.
 type copier struct {
 	Copying
 	archive  *Archive
+	began    uint64 // the newest change when the command began
+	health   *Health
 	pool     *pool
 	reader   *reader
 	files    map[mesh.ItemID][]string // of this round's items
 	outdated map[mesh.ItemID]bool     // of those, the ones that are only earlier versions
 	uploader upload.Uploader
+	probed   bool
 	holdBack bool // sign nothing: the caller lists what was done
 
-	mu     sync.Mutex
-	known  []catalog.Provider
-	left   uint64 // of MaxBytes, after the copies that are made or under way
-	report Copied
-	done   []result // since signed
-	signed time.Time
+	mu                sync.Mutex
+	known             []catalog.Provider
+	left              uint64 // of MaxBytes, after the copies that are made or under way
+	report            Copied
+	uploads, uploaded uint64          // the count and bytes of those confirmed, listed or not
+	mended            map[Placed]bool // lost copies that have been uploaded again
+	done              []result        // since signed
+	signed            time.Time
 }
 
-// A result is the new holders of an item, and those that they may replace.
+// A result is the new holders of an item, and those that they replace, as far as they are as many.
 type result struct {
 	item           catalog.Item // as the task found it
 	added, replace []mesh.ProviderID
@@ -124,13 +133,9 @@ func (a *Archive) beginCopying(how Copying) error {
 
 // work does the task that plan gives each item of todo, in order, and signs what
 // succeeded even if ctx ends.
-func (a *Archive) work(ctx context.Context, todo *backlog, how Copying, plan func(catalog.Item) task) (*Copied, error) {
-	c, err := a.newCopier(how)
-	if err != nil {
-		return nil, err
-	}
+func (c *copier) work(ctx context.Context, todo *backlog, plan func(catalog.Item) task) error {
 	var tasks []task
-	err = todo.each(func(id mesh.ItemID) error {
+	err := todo.each(func(id mesh.ItemID) error {
 		it, _, err := c.reader.version.Item(id)
 		if err != nil {
 			return err
@@ -144,11 +149,11 @@ func (a *Archive) work(ctx context.Context, todo *backlog, how Copying, plan fun
 		err = c.round(ctx, tasks)
 	}
 	c.report.StruckOut = c.pool.struck
-	return &c.report, err
+	return err
 }
 
 func (c *copier) round(ctx context.Context, tasks []task) error {
-	if err := c.findFiles(tasks); err != nil {
+	if err := c.findFiles(ctx, tasks); err != nil {
 		return err
 	}
 	err := c.runAll(ctx, tasks)
@@ -159,6 +164,9 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 }
 
 func (c *copier) runAll(ctx context.Context, tasks []task) error {
+	if len(tasks) > 0 {
+		c.probeIdle(ctx)
+	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var workers sync.WaitGroup
@@ -224,6 +232,7 @@ func (c *copier) sign() error {
 	c.done, c.signed = nil, a.Now()
 	c.mu.Unlock()
 	if len(done) == 0 || c.DryRun {
+		c.count(done)
 		return nil
 	}
 	err := a.begin()
@@ -238,37 +247,55 @@ func (c *copier) sign() error {
 
 // merge signs results into the newest version. It releases one old copy for each
 // that is new to that version, so commands that overlap never leave an item fewer.
+// What they have made pointless is left out, and the next pass finds the item short.
 func (c *copier) merge(done []result) error {
 	v := c.archive.Version
 	var changed []catalog.Item
+	var merged []result
 	for _, r := range done {
 		it, listed, err := v.Item(r.item.ID)
 		if err != nil {
 			return err
 		}
-		had := len(it.Holders)
-		for _, p := range r.added {
-			if _, holds := it.Holder(p); !holds && !v.Providers()[p].Retired {
-				it.Holders = append(it.Holders, catalog.Holder{Provider: p})
-			}
-		}
-		if !listed || len(it.Holders) == had {
+		holds := func(p mesh.ProviderID) bool { _, holds := it.Holder(p); return holds }
+		r.added = slices.DeleteFunc(r.added, func(p mesh.ProviderID) bool { return holds(p) || v.Providers()[p].Retired })
+		if !listed || len(r.added) == 0 {
 			continue
 		}
-		for _, p := range r.replace {
-			if len(it.Holders) > had {
-				it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return h.Provider == p })
-			}
+		r.replace = slices.DeleteFunc(r.replace, func(p mesh.ProviderID) bool { return !holds(p) })
+		it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return slices.Contains(r.released(), h.Provider) })
+		for _, p := range r.added {
+			it.Holders = append(it.Holders, catalog.Holder{Provider: p})
 		}
-		changed = append(changed, it)
+		changed, merged = append(changed, it), append(merged, r)
 	}
 	c.mu.Lock()
 	c.known = v.Providers()
 	c.mu.Unlock()
+	c.pool.unseatRetired(v.Providers())
 	if len(changed) == 0 {
 		return nil
 	}
-	return c.archive.commit(catalog.Draft{Items: catalog.Sorted(changed...)})
+	err := c.archive.commit(catalog.Draft{Items: catalog.Sorted(changed...)})
+	if err == nil {
+		c.count(merged)
+	}
+	return err
+}
+
+func (r result) released() []mesh.ProviderID { return r.replace[:min(len(r.added), len(r.replace))] }
+
+// count reports results that the catalog lists.
+func (c *copier) count(listed []result) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range listed {
+		for _, p := range r.added {
+			c.report.Copies.add(Copy{r.item.ID, r.item.Size, c.known[p].Name})
+			c.report.Bytes += r.item.Size
+		}
+		c.report.Released += uint64(len(r.released()))
+	}
 }
 
 // provider returns a provider's record, as of the last change signed.
@@ -278,7 +305,7 @@ func (c *copier) provider(id mesh.ProviderID) *catalog.Provider {
 	return &c.known[id]
 }
 
-func (c *copier) findFiles(tasks []task) error {
+func (c *copier) findFiles(ctx context.Context, tasks []task) error {
 	c.files, c.outdated = make(map[mesh.ItemID][]string, len(tasks)), map[mesh.ItemID]bool{}
 	for _, t := range tasks {
 		c.files[t.item.ID] = nil
@@ -287,26 +314,48 @@ func (c *copier) findFiles(tasks []task) error {
 	return c.archive.filesOf(wanted, func(f File) error {
 		if paths := c.files[f.ID]; f.Earlier {
 			c.outdated[f.ID] = true
-		} else if len(paths) < maxPaths/2 || looksUnchanged(f) {
+		} else if len(paths) < maxPaths/2 || looksUnchanged(ctx, f) {
 			c.files[f.ID] = append(paths, f.Path)
 		}
 		return nil
 	})
 }
 
-func looksUnchanged(f File) bool {
-	info, err := os.Stat(f.Path)
+func looksUnchanged(ctx context.Context, f File) bool {
+	info, err := statPatiently(ctx, f.Path)
 	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().Equal(f.ModTime())
 }
 
-func (a *Archive) newCopier(how Copying) (c *copier, err error) {
-	c = &copier{Copying: how, archive: a, known: a.Version.Providers(), left: how.MaxBytes, signed: a.Now()}
-	if c.reader, err = a.newReader(how.Fetcher, nil); err != nil {
-		return nil, err
+// newCopier returns a copier that is ready once refresh has run.
+func (a *Archive) newCopier(how Copying) *copier {
+	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, left: how.MaxBytes, signed: a.Now(), mended: map[Placed]bool{}}
+	c.pool = &pool{out: map[mesh.ProviderID]bool{}}
+	c.uploader.HTTP = how.Fetcher.HTTPClientFor(int(atOnce(c.Parallel)))
+	return c
+}
+
+// refresh takes up the latest verdict and the newest version. Providers that were
+// given up on stay so. No task may be under way.
+func (c *copier) refresh() (err error) {
+	a := c.archive
+	c.health = c.latestHealth()
+	if err := a.holdNewest(); err != nil {
+		return err
 	}
-	c.uploader = upload.Uploader{HTTP: how.Fetcher.HTTPClientFor(int(atOnce(c.Parallel))), Secret: a.secret}
-	c.pool, err = newPool(a.Version, how.Targets, how.Trials)
-	return c, err
+	c.known, c.uploader.Secret = a.Version.Providers(), a.secret
+	if c.reader, err = a.newReader(c.Fetcher, nil); err != nil {
+		return err
+	}
+	admitted := func(p mesh.ProviderID) bool { return (c.Targets == nil || c.Targets(p)) && !c.pool.struckOut(p) }
+	allow := func(p mesh.ProviderID) bool { return admitted(p) && (c.EvenFailing || c.health.Usable(p)) }
+	trial := func(p mesh.ProviderID) bool { return admitted(p) && c.health.Untested(p) }
+	pool, err := newPool(a.Version, allow, trial)
+	if err == nil {
+		pool.health, pool.out, pool.struck = c.health, c.pool.out, c.pool.struck
+		pool.avoidDrained(a.Version, c.began)
+		c.pool = pool
+	}
+	return err
 }
 
 // admit returns how many of a task's copies may be tried, and sets their bytes

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"os"
@@ -14,10 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
@@ -81,18 +78,7 @@ func (a *Archive) ImportFolder(ctx context.Context, root string) (*Imported, err
 	if err := a.begin(); err != nil {
 		return nil, err
 	}
-	err = a.commitStream(catalog.Draft{}, func(add func(catalog.Item) error) error {
-		return im.items.Items(func(it catalog.Item, _ int) error {
-			if _, listed, err := a.Version.Item(it.ID); listed || err != nil {
-				return err
-			}
-			im.report.NewItems++
-			return cmp.Or(ctx.Err(), add(catalog.Item{ID: it.ID, Size: it.Size}))
-		})
-	})
-	if errors.Is(err, ErrNoChange) {
-		err = nil
-	}
+	im.report.NewItems, err = a.listHashed(ctx, im.items)
 	return &im.report, err
 }
 
@@ -267,29 +253,17 @@ func (im *importer) leaveOut(list *Listing[Problem], path, why string) {
 	list.add(Problem{path, why})
 }
 
-var errSecret = errors.New("it holds a secret key, and all that is stored is public")
-
 // hashFile returns the ID of a file, which must keep the given size throughout.
-// Every file passes here before it is listed or uploaded, so this is where a
-// secret key is refused, with errSecret.
 func hashFile(ctx context.Context, path string, size uint64) (mesh.ItemID, error) {
-	f, err := os.Open(path)
+	f, err := openPublic(path, size)
 	if err != nil {
 		return mesh.ItemID{}, err
 	}
 	defer f.Close()
 	defer context.AfterFunc(ctx, func() { f.Close() })()
-	if secret, err := keys.HoldsSecret(f, int64(size)); secret || err != nil {
-		return mesh.ItemID{}, cmp.Or(err, errSecret)
-	}
 	id, err := content.Hash(io.LimitReader(f, int64(size)), size, nil)
 	if err != nil {
 		return id, err
 	}
-	if info, err := f.Stat(); err != nil {
-		return id, err
-	} else if uint64(info.Size()) != size {
-		return id, fmt.Errorf("its size changed from %d to %d bytes", size, info.Size())
-	}
-	return id, nil
+	return id, checkSize(f, size)
 }

@@ -140,7 +140,7 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 		merged = catalog.Item{ID: it.ID, Size: it.Size, Holders: make([]catalog.Holder, 0, len(it.Holders))}
 		listed.NewItems++
 	} else if merged.Size != it.Size {
-		return merged, false, fmt.Errorf("item %s has %d bytes here, but %d in the catalog", it.ID, it.Size, merged.Size)
+		return merged, false, fmt.Errorf("item %s has %d bytes here, but %d in the catalog; if the catalog is wrong, import the file, or drop the item first", it.ID, it.Size, merged.Size)
 	}
 	for _, h := range it.Holders {
 		if _, holds := merged.Holder(h.Provider); !holds {

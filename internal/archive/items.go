@@ -1,81 +1,12 @@
 package archive
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// Place uploads items until each has the given number of holders, from the
-// imported files or else from other holders.
-func (a *Archive) Place(ctx context.Context, copies int, how Copying) (*Copied, error) {
-	if err := checkCopies(copies); err != nil {
-		return nil, err
-	}
-	if err := a.beginCopying(how); err != nil {
-		return nil, err
-	}
-	todo := newBacklog(a.dir)
-	defer todo.close()
-	err := a.Version.Items(func(it catalog.Item) error {
-		if len(it.Holders) >= copies || sealed.IsNote(it) {
-			return nil
-		}
-		return todo.add(it.ID, rank{})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return a.work(ctx, todo, how, func(it catalog.Item) task {
-		return task{item: it, need: copies - len(it.Holders)}
-	})
-}
-
-// PlaceWithNames is StoreNames and then Place. The names go first, since placing may
-// take days, and trouble with them does not hold up the data.
-func (a *Archive) PlaceWithNames(ctx context.Context, copies int, how Copying) (*Copied, error) {
-	if how.DryRun {
-		return a.Place(ctx, copies, how)
-	}
-	stored, namesErr := a.StoreNames(ctx, copies, how)
-	got, err := a.Place(ctx, copies, how)
-	if got != nil && namesErr != nil {
-		got.NamesFailed = namesErr.Error()
-	} else if got != nil {
-		got.NamesStored = stored
-	}
-	return got, cmp.Or(err, ctx.Err())
-}
-
-func checkCopies(copies int) error {
-	if copies < 1 || copies > catalog.MaxHolders {
-		return fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
-	}
-	return nil
-}
-
-// Move copies items from a provider to others, and releases each old copy once
-// the new one is stored. With no IDs it moves all that the provider holds.
-func (a *Archive) Move(ctx context.Context, from string, ids []mesh.ItemID, how Copying) (*Copied, error) {
-	if err := a.beginCopying(how); err != nil {
-		return nil, err
-	}
-	todo := newBacklog(a.dir)
-	defer todo.close()
-	p, err := a.eachHeld(from, ids, func(it catalog.Item) error { return todo.add(it.ID, rank{}) })
-	if err != nil {
-		return nil, err
-	}
-	return a.work(ctx, todo, how, func(it catalog.Item) task {
-		// The provider that is leaving is the likeliest to be down, so it is asked last.
-		return task{item: it, need: 1, doubtful: []mesh.ProviderID{p}, replace: []mesh.ProviderID{p}}
-	})
-}
 
 // Assign places items on a provider that will get them by other means, such as
 // rsync or a shipped disk. They are not audited or paid for until the returned
@@ -129,19 +60,24 @@ func (a *Archive) MarkDone(provider string, ids []mesh.ItemID) error {
 	})
 }
 
-// Release frees a provider of items, or of all that it holds if there are no
-// IDs. Unless forced, it refuses to give up an item's last finished copy.
-func (a *Archive) Release(provider string, ids []mesh.ItemID, force bool) error {
+// Release frees a provider of items, or of all that it holds if there are no IDs.
+// Unless forced, it gives up a finished copy only if the item has another that is
+// good by h, which is nil if the mesh has had no verdict.
+func (a *Archive) Release(provider string, ids []mesh.ItemID, h *Health, force bool) error {
 	p, items, err := a.heldBy(provider, ids)
 	if err != nil {
 		return err
 	}
-	now := a.Epoch()
+	if h == nil {
+		h = a.unaudited()
+	}
+	now := max(a.Epoch(), h.Epoch)
+	if a.Genesis != nil { // a mesh that is founded anew has had epochs before its start
+		now = max(now, a.Genesis.Schedule.First-1)
+	}
 	for _, it := range items {
-		own, _ := it.Holder(p)
-		other := func(h catalog.Holder) bool { return h.Provider != p && h.Due <= now }
-		if !force && own.Due <= now && !slices.ContainsFunc(it.Holders, other) {
-			return fmt.Errorf("%q has the only finished copy of item %s; move it, or release it with --force", provider, it.ID)
+		if own, _ := it.Holder(p); !force && own.Due <= now && !h.canSpare(it, p) {
+			return fmt.Errorf("%q has the only finished copy of item %s that may be good; move it, or release it with --force", provider, it.ID)
 		}
 	}
 	return a.editItems(0, items, func(it *catalog.Item) bool {

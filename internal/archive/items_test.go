@@ -204,7 +204,7 @@ func TestMoveReleasesACopyOnlyOnceItsReplacementIsStored(t *testing.T) {
 	ids := f.importFiles(4)
 	must(f.Place(t.Context(), 1, f.how))
 	check(t, os.RemoveAll(f.data))
-	wantError(t, f.Release("p0", nil, false), "only finished copy")
+	wantError(t, f.Release("p0", nil, nil, false), "only finished copy")
 
 	f.hosts[1].down.Store(true)
 	if got := must(f.Move(t.Context(), "p0", nil, f.how)); got.Released != 0 || f.held(0) != 2 {

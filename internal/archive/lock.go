@@ -76,7 +76,10 @@ func (a *Archive) begin() error {
 	if err := a.loadKey(); err != nil {
 		return err
 	}
-	return a.settle()
+	if err := a.settle(); err != nil {
+		return err
+	}
+	return a.finishResizing()
 }
 
 // Ready returns the reason, if any, why a change could not be signed after long work.

@@ -39,7 +39,9 @@ type pool struct {
 	seats      map[mesh.ProviderID]*seat
 	holding    []bool // by provider: whether it has copies that are known to be complete; never changed
 	uploading  map[mesh.ProviderID]chan struct{}
-	struck     Listing[Problem] // seats that are out, and why
+	health     *Health
+	out        map[mesh.ProviderID]bool // the providers that were given up on
+	struck     Listing[Problem]         // the same, and why
 }
 
 type seat struct {
@@ -47,6 +49,7 @@ type seat struct {
 	used    uint64
 	strikes int
 	trial   bool
+	drained bool   // see avoidDrained
 	given   int    // copies reserved
 	in      *queue // nil once struck out
 	index   int
@@ -63,7 +66,13 @@ func (s *seat) room() uint64 {
 // that hold nothing and trial admits.
 func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool, error) {
 	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}, uploading: map[mesh.ProviderID]chan struct{}{}}
-	p.open.less = func(a, b *seat) bool { return cmp.Or(cmp.Compare(a.used, b.used), cmp.Compare(a.ID, b.ID)) < 0 }
+	p.health, p.out = new(Health), map[mesh.ProviderID]bool{}
+	p.open.less = func(a, b *seat) bool {
+		if a.drained != b.drained {
+			return b.drained
+		}
+		return cmp.Or(cmp.Compare(a.used, b.used), cmp.Compare(a.ID, b.ID)) < 0
+	}
 	p.full.less = func(a, b *seat) bool { return a.room() > b.room() }
 	p.holding = make([]bool, len(p.providers))
 	for i := range p.providers {
@@ -91,9 +100,18 @@ func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool
 	return p, nil
 }
 
+// avoidDrained puts last the providers that have had copies released since a change.
+// Being emptiest, they would get back just what a move has taken off them.
+func (p *pool) avoidDrained(v *catalog.Version, since uint64) {
+	for id, s := range p.seats {
+		s.drained = v.ReleasedSince(id, since)
+	}
+	heap.Init(&p.open)
+}
+
 // reserve picks a provider for a copy of it, other than its holders and those
 // tried, and counts the bytes against it. It returns nil if there is none.
-// Only a spare copy may go to a provider on trial.
+// Only a spare copy may go to a provider that fails.
 func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *catalog.Provider {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -112,7 +130,7 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *ca
 			continue
 		}
 		seen = append(seen, s)
-		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) || s.trial && !spare {
+		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) || !spare && !p.health.Usable(s.ID) {
 			continue
 		}
 		samePayee := func(h catalog.Holder) bool { return payee(&p.providers[h.Provider]) == payee(s.Provider) }
@@ -163,7 +181,7 @@ func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failu
 		return nil, errors.New("its last uploads failed")
 	}
 	return func(failure error) {
-		if ctx.Err() == nil { // otherwise it was cut off from this side
+		if ctx.Err() == nil && !errors.Is(failure, errSpoiled) { // otherwise the fault is on this side
 			p.judge(id, failure)
 		}
 		<-turns
@@ -173,7 +191,7 @@ func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failu
 func (p *pool) struckOut(id mesh.ProviderID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.seats[id] != nil && p.seats[id].strikes >= maxStrikes
+	return p.out[id]
 }
 
 // judge records whether a provider stored an upload. One that only has a lost
@@ -188,9 +206,30 @@ func (p *pool) judge(id mesh.ProviderID, failure error) {
 	if s.strikes++; failure == nil {
 		s.strikes = 0
 	}
-	if s.strikes >= maxStrikes && s.in != nil {
+	if s.strikes >= maxStrikes {
+		p.strikeOut(s, failure)
+	}
+}
+
+// strikeOut gives up on a provider. The caller holds the lock.
+func (p *pool) strikeOut(s *seat, why error) {
+	if s.in != nil {
 		heap.Remove(s.in, s.index)
-		p.struck.add(Problem{s.Name, failure.Error()})
+	}
+	if !p.out[s.ID] {
+		p.out[s.ID] = true
+		p.struck.add(Problem{s.Name, why.Error()})
+	}
+}
+
+// unseatRetired gives up on the providers that a later version has retired.
+func (p *pool) unseatRetired(providers []catalog.Provider) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, s := range p.seats {
+		if providers[id].Retired {
+			p.strikeOut(s, errors.New("it was retired meanwhile"))
+		}
 	}
 }
 

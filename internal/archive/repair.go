@@ -33,6 +33,9 @@ func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []ver
 	return h
 }
 
+// unaudited is the health of a mesh that has had no verdict.
+func (a *Archive) unaudited() *Health { return &Health{Epoch: a.Epoch()} }
+
 // Placed names one copy.
 type Placed struct {
 	Item     mesh.ItemID
@@ -92,9 +95,11 @@ type Need struct {
 // than the verdict, so that what has been repaired is not listed again.
 func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
 	needs := []Need{}
-	err := h.eachNeed(v, policy, func(need Need) error {
-		need.Item.Holders = slices.Clone(need.Item.Holders)
-		needs = append(needs, need)
+	err := v.Items(func(it catalog.Item) error {
+		if need := h.assess(it, policy); need.Missing > 0 {
+			need.Item.Holders = slices.Clone(it.Holders)
+			needs = append(needs, need)
+		}
 		return nil
 	})
 	slices.SortStableFunc(needs, func(x, y Need) int { return x.rank().compare(y.rank()) })
@@ -103,16 +108,7 @@ func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
 
 func (n Need) rank() rank { return rank{n.Good, n.Readable, -n.Missing} }
 
-// eachNeed goes by rising ID. The item's Holders are overwritten after each call.
-func (h *Health) eachNeed(v *catalog.Version, policy Policy, visit func(Need) error) error {
-	return v.Items(func(it catalog.Item) error {
-		if need := h.assess(it, policy); need.Missing > 0 {
-			return visit(need)
-		}
-		return nil
-	})
-}
-
+// assess is the one judgement of which copies are good, for every command.
 func (h *Health) assess(it catalog.Item, policy Policy) Need {
 	need := Need{Item: it}
 	if !sealed.IsNote(it) {
@@ -136,6 +132,15 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 	return need
 }
 
+// canSpare reports whether an item keeps a good copy without those at some providers,
+// and a readable one if it has one now.
+func (h *Health) canSpare(it catalog.Item, providers ...mesh.ProviderID) bool {
+	before := h.assess(it, Policy{})
+	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool { return slices.Contains(providers, holder.Provider) })
+	after := h.assess(it, Policy{})
+	return after.Readable > 0 || after.Good > 0 && before.Readable == 0
+}
+
 // Repair makes the copies that the repair list asks for, worst first, and
 // releases a copy that is gone for each one made. If no other provider has room
 // it overwrites a lost copy where it is, and auditors then clear the loss.
@@ -143,19 +148,18 @@ func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copy
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
 	}
-	how.Targets, how.Trials = h.Usable, h.Untested
+	how.Targets, how.Verdict = nil, func() *Health { return h }
 	_ = a.mendNames(ctx, h, policy, how) // what it leaves unmended fails below, like any other item
-	todo := newBacklog(a.dir)
-	defer todo.close()
-	err := h.eachNeed(a.Version, policy, func(need Need) error { return todo.add(need.Item.ID, need.rank()) })
-	if err != nil {
-		return nil, err
-	}
-	return a.work(ctx, todo, how, func(it catalog.Item) task { return h.repairTask(h.assess(it, policy), a.Version.Providers()) })
+	return a.reach(ctx, goal{each: a.eachItem, plan: func(h *Health, it catalog.Item) task {
+		return h.repairTask(h.assess(it, policy), a.Version.Providers())
+	}}, how)
 }
 
 func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
-	t := task{item: need.Item, need: need.Missing, replace: slices.Concat(need.Failed, need.Lost)}
+	if need.Missing == 0 {
+		return task{}
+	}
+	t := task{item: need.Item, need: need.Missing, rank: need.rank(), replace: slices.Concat(need.Failed, need.Lost)}
 	for _, p := range holderIDs(need.Item) {
 		// Every byte read is verified, so a failing holder is worth a try when it is
 		// the last hope. So is a lost copy, which may lack only what another has.

@@ -2,16 +2,12 @@ package archive
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // Scheduled is parameters that are signed, and wait for their epoch.
@@ -35,7 +31,21 @@ type Outlook struct {
 }
 
 // Outlook tells the charter that is about to be in force from scheduled parameters.
+// Those that an interrupted command still owes count as scheduled, since the next signs them.
 func (a *Archive) Outlook() (Outlook, error) {
+	o, err := a.signedOutlook()
+	if err != nil {
+		return o, err
+	}
+	var note owed
+	found, err := a.readNote(owedFile, &note)
+	if found && note.After == a.Version.Ref().Seq && note.Params != o.Charter.Params {
+		o.Scheduled = &note.Scheduled
+	}
+	return o, err
+}
+
+func (a *Archive) signedOutlook() (Outlook, error) {
 	charter := *a.Version.Charter()
 	o, seq := Outlook{Charter: &charter, notBefore: a.Version.NotBefore()}, a.Version.Ref().Seq
 	for a.Genesis != nil && seq > a.Genesis.Catalog.Seq && o.notBefore > a.Earliest() {
@@ -113,30 +123,21 @@ type owed struct {
 	Scheduled
 }
 
-func (a *Archive) note(o owed) error {
-	data, err := json.Marshal(o)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(a.Path(owedFile), data)
-}
+func (a *Archive) note(o owed) error { return a.writeNote(owedFile, o) }
 
 // settle schedules what is owed. A note is void if its change was never signed,
 // or is no longer the newest.
 func (a *Archive) settle() error {
 	var o owed
-	data, err := os.ReadFile(a.Path(owedFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err = cmp.Or(err, json.Unmarshal(data, &o)); err != nil {
-		return fmt.Errorf("%s: %w", a.Path(owedFile), err)
+	if found, err := a.readNote(owedFile, &o); !found || err != nil {
+		return err
 	}
 	if a.Version != nil && o.After == a.Version.Ref().Seq {
 		if err := a.schedule(o.Scheduled); err != nil {
 			return err
 		}
 	}
-	return errors.Join(os.Remove(a.Path(owedFile)), durable.SyncDir(a.dir))
+	return a.removeNote(owedFile)
 }
 
 func (a *Archive) schedule(s Scheduled) error {

@@ -2,10 +2,7 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
@@ -74,12 +71,11 @@ func TestScheduledParametersSurviveAFailureBetweenTheTwoChanges(t *testing.T) {
 	check(t, f.SetParams(map[string]uint64{"copy_epochs": 7}, 50))
 	want := *must(f.Outlook()).Scheduled
 	// The import's change undoes them, and the one that schedules them again cannot be stored.
-	obstacle := filepath.Join(f.Path(CatalogDir), "trees", fmt.Sprint(f.Store.Head().Seq+2))
-	check(t, os.Mkdir(obstacle, 0o755))
+	unblock := f.obstruct(f.Store.Head().Seq + 2)
 	f.write("a", []byte("a"))
 	_, err := f.ImportFolder(t.Context(), f.data)
 	wantError(t, err, "scheduling parameters")
-	check(t, errors.Join(f.Close(), os.Remove(obstacle)))
+	unblock()
 
 	f.Archive = must(Open(f.dir, ""))
 	must(f.ImportFolder(t.Context(), f.data))

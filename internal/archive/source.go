@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -15,48 +16,78 @@ import (
 type source struct {
 	copier *copier
 	task   task
-	file   *os.File
-	err    error
+	// The bytes are in an imported file, or were fetched from holders, or err says why not.
+	original *original
+	fetched  *os.File
+	err      error
+
+	filesTried   int
+	holdersTried bool
+	why          []error // of each attempt
 }
 
-func (s *source) open(ctx context.Context) (*os.File, error) {
-	if s.file == nil && s.err == nil {
-		s.err = s.find(ctx)
+// find makes the bytes ready. Imported files come first, unless some disk hangs.
+func (s *source) find(ctx context.Context) error {
+	for s.original == nil && s.fetched == nil && s.err == nil {
+		switch paths := s.copier.files[s.task.item.ID][s.filesTried:]; {
+		case !s.holdersTried && (len(paths) == 0 || hungReads.Load() > 0 && len(s.task.item.Holders) > 0):
+			s.holdersTried = true
+			if err := s.download(ctx); err != nil {
+				s.why = append(s.why, err)
+			}
+		case len(paths) > 0:
+			patience := originalPatience
+			if s.holdersTried || len(s.task.item.Holders) == 0 {
+				patience = lastPatience
+			}
+			s.filesTried++
+			s.original = &original{paths[0], s.task.item, patience}
+			s.spoiled(ctx)
+		default:
+			s.err = fmt.Errorf("it cannot be read: %w", errors.Join(s.why...))
+		}
 	}
-	return s.file, s.err
+	return s.err
 }
 
-func (s *source) find(ctx context.Context) (err error) {
-	it := s.task.item
-	var why []error
-	for _, path := range s.copier.files[it.ID] {
-		id, err := hashFile(ctx, path, it.Size)
-		if err == nil && id != it.ID {
-			err = errors.New("it has changed since it was imported; import it again, or drop it")
-		}
-		if err == nil {
-			s.file, err = os.Open(path)
-			return err
-		}
-		why = append(why, fmt.Errorf("file %q: %w", path, err))
+// spoiled reports whether the imported file in use does not have the item's bytes, or
+// no longer. If so, find moves on from it.
+func (s *source) spoiled(ctx context.Context) bool {
+	if s.original == nil {
+		return false
 	}
-	if s.file, err = durable.Nameless(s.copier.archive.dir); err != nil {
-		return err
+	err := s.original.check(ctx)
+	if err != nil {
+		s.why, s.original = append(s.why, fmt.Errorf("file %q: %w", s.original.path, err)), nil
 	}
-	if failures := s.download(ctx); failures != nil {
-		return fmt.Errorf("it cannot be read: %w", errors.Join(append(why, failures)...))
+	return err != nil
+}
+
+// open returns the bytes that find has made ready.
+func (s *source) open(ctx context.Context) io.ReadCloser {
+	if s.original != nil {
+		return s.original.open(ctx)
 	}
-	return nil
+	return io.NopCloser(io.NewSectionReader(s.fetched, 0, int64(s.task.item.Size)))
 }
 
 func (s *source) download(ctx context.Context) error {
-	return s.copier.reader.read(s.task.item.ID, s.task.doubtful, func(it download.Item) ([]download.Share, error) {
-		return download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, s.file)
+	file, err := durable.Nameless(s.copier.archive.dir)
+	if err != nil {
+		return err
+	}
+	err = s.copier.reader.read(s.task.item.ID, s.task.doubtful, func(it download.Item) ([]download.Share, error) {
+		return download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, file)
 	})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.fetched = file
+	return nil
 }
 
 func (s *source) close() {
-	if s.file != nil {
-		s.file.Close()
+	if s.fetched != nil {
+		s.fetched.Close()
 	}
 }

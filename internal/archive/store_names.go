@@ -90,7 +90,7 @@ func (a *Archive) KeepsNames() (bool, error) {
 // over providers that hold nothing, since they may have been emptied in order to leave.
 func (a *Archive) UpdateNames(ctx context.Context, how Copying) (changed bool, err error) {
 	admits := how.Targets
-	how.Trials, how.Targets = nil, func(p mesh.ProviderID) bool {
+	how.Targets = func(p mesh.ProviderID) bool {
 		held, err := a.Version.Holdings(p, catalog.Eventually)
 		return err == nil && held.Placements > 0 && (admits == nil || admits(p))
 	}
@@ -211,8 +211,8 @@ func (a *Archive) sealParts(ctx context.Context, key sealed.Key, dir string) (pa
 func (st *storing) upload(ctx context.Context) error {
 	how, made := st.how, map[mesh.ItemID]bool{}
 	how.MaxBytes, how.Made = 0, func(c Copy) { made[c.Item] = true }
-	c, err := st.archive.newCopier(how)
-	if err != nil {
+	c := st.archive.newCopier(how)
+	if err := c.refresh(); err != nil {
 		return err
 	}
 	c.files, c.holdBack = map[mesh.ItemID][]string{}, true

@@ -26,6 +26,7 @@ const (
 type task struct {
 	item catalog.Item
 	need int
+	rank rank
 	// doubtful lists the holders that are read last, if no local file has it.
 	doubtful []mesh.ProviderID
 	// replace lists holders, one of which is released for each copy made. A copy
@@ -43,40 +44,42 @@ func (c *copier) run(ctx context.Context, t task) {
 	it.Holders = slices.Clone(it.Holders)
 	added, err := c.addCopies(ctx, source, &it, t.need)
 	released := t.replace[:min(len(added), len(t.replace))]
-	made := slices.Clone(added)
+	var rewritten []mesh.ProviderID
 	for _, id := range t.rewrite {
-		if len(made) < t.need && !slices.Contains(released, id) && c.upload(ctx, source, id) == nil {
-			made = append(made, id)
+		if len(added)+len(rewritten) < t.need && !slices.Contains(released, id) && c.upload(ctx, source, id) == nil {
+			rewritten = append(rewritten, id)
 		}
 	}
+	made := slices.Concat(added, rewritten)
+	c.count([]result{{item: it, added: rewritten}}) // they are listed already
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(added) > 0 {
-		c.done = append(c.done, result{t.item, added, t.replace})
+		c.done = append(c.done, result{t.item, added, slices.Clone(t.replace)})
 	}
 	for _, id := range made {
-		upload := Copy{it.ID, it.Size, c.known[id].Name}
-		if c.report.Copies.add(upload); c.Made != nil {
-			c.Made(upload)
+		if c.uploads, c.uploaded = c.uploads+1, c.uploaded+it.Size; c.Made != nil {
+			c.Made(Copy{it.ID, it.Size, c.known[id].Name})
 		}
-		c.report.Bytes += it.Size
+		if placed := (Placed{it.ID, id}); c.health.Lost[placed] {
+			c.mended[placed] = true
+		}
 	}
 	c.left += uint64(t.need-len(made)) * it.Size
-	c.report.Released += uint64(len(released))
 	if len(made) < t.need && ctx.Err() == nil {
 		c.report.Failed.add(Problem{it.ID.String(), err.Error()})
 	}
-	c.archive.Progress(uint64(c.report.Copies.Count), c.report.Bytes)
+	c.archive.Progress(c.uploads, c.uploaded)
 }
 
 // addCopies uploads to new providers, moving on from any that fails, and adds
 // them to its holders. The error says why there are fewer than need.
 func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item, need int) (added []mesh.ProviderID, err error) {
 	var tried []mesh.ProviderID
-	why := errors.New("no other provider has room and takes uploads, of those that pass or are new")
+	why := errors.New("no other provider has room and takes uploads, of those that pass or are new; one that fails never gets an item's only good copy")
 	for len(added) < need {
-		target := c.pool.reserve(*it, tried, len(it.Holders) > len(source.task.replace))
+		target := c.pool.reserve(*it, tried, c.health.canSpare(*it, source.task.replace...))
 		if target == nil {
 			return added, why
 		}
@@ -95,31 +98,49 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 	return added, nil
 }
 
+// errSpoiled means that an upload failed through no fault of the provider.
+var errSpoiled = errors.New("the imported file changed or failed during the upload")
+
+// upload stores a source's item at a provider.
 func (c *copier) upload(ctx context.Context, source *source, target mesh.ProviderID) error {
 	if c.DryRun {
 		return nil
 	}
-	it, to := source.task.item, c.provider(target)
-	file, err := source.open(ctx)
-	if err != nil {
-		return err
+	for {
+		if err := c.tryUpload(ctx, source, c.provider(target)); !errors.Is(err, errSpoiled) {
+			return err
+		}
 	}
-	basis, err := c.archive.basis()
-	if err != nil {
+}
+
+func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Provider) error {
+	if err := source.find(ctx); err != nil {
 		return err
 	}
 	end, err := c.pool.takeTurn(ctx, to.ID)
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
-	defer func() { end(err) }()
+	if err = c.send(ctx, source, to); err != nil && ctx.Err() == nil && source.spoiled(ctx) {
+		err = errSpoiled
+	}
+	end(err)
+	return err
+}
+
+func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider) error {
+	basis, err := c.archive.basis()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := cmp.Or(c.Stall, defaultStall)
+	it, stall, file := source.task.item, cmp.Or(c.Stall, defaultStall), source.open(ctx)
+	defer file.Close()
 	watchdog := time.AfterFunc(stall, func() { cancel(fmt.Errorf("the upload stalled for %v", stall)) })
 	defer watchdog.Stop()
 	unsent := it.Size
-	data := io.TeeReader(io.NewSectionReader(file, 0, int64(it.Size)), onWrite(func(n int) {
+	data := io.TeeReader(file, onWrite(func(n int) {
 		limit := stall
 		if unsent -= uint64(n); unsent == 0 {
 			limit += time.Duration(it.Size/storeRate) * time.Second

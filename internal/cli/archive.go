@@ -162,7 +162,8 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 		Delivery  *archive.Delivery  `json:"delivery,omitempty"`
 	}{Scheduled: outlook.Scheduled, Signed: signed, Catalog: a.Version.Ref(), Details: out.details}
 	var undelivered error
-	if signed && a.Genesis != nil && !f.noSubmit {
+	// Even if nothing was signed now, a run that was killed may have left its change unsent.
+	if dryRun, _ := cmd.Flags().GetBool("dry-run"); a.Genesis != nil && !f.noSubmit && !dryRun {
 		result.Delivery, undelivered = deliver(cmd, a)
 	}
 	err = show(cmd, result, func(w io.Writer) {
@@ -171,6 +172,9 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 		}
 		if !signed {
 			fmt.Fprintln(w, "The catalog is unchanged.")
+			if undelivered != nil {
+				printDelivery(w, a, result.Delivery)
+			}
 			return
 		}
 		fmt.Fprintf(w, "Signed change %d (root %s).\n", result.Catalog.Seq, result.Catalog.Root.Short())

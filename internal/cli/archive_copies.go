@@ -18,6 +18,8 @@ import (
 type copyFlags struct {
 	archive.Copying
 	mesh meshFlags
+	// whole means that the command answers even for what --max-bytes leaves.
+	whole bool
 }
 
 func (f *copyFlags) add(cmd *cobra.Command) {
@@ -27,10 +29,15 @@ func (f *copyFlags) add(cmd *cobra.Command) {
 	f.mesh.add(cmd)
 }
 
-// avoidFailed keeps new copies from providers that fail, if there is a verdict to say which.
+// avoidFailed makes copying go by the latest verdict, if there is one. A command that
+// outlasts an epoch asks again.
 func (f *copyFlags) avoidFailed(cmd *cobra.Command, a *archive.Archive) {
-	if health := f.mesh.healthIfAny(cmd, a); health != nil {
-		f.Targets, f.Trials = health.Usable, health.Untested
+	health, asked := f.mesh.healthIfAny(cmd, a), a.Epoch()
+	f.Verdict = func() *archive.Health {
+		if now := a.Epoch(); now != asked {
+			health, asked = cmp.Or(f.mesh.healthIfAny(cmd, a), health), now
+		}
+		return health
 	}
 }
 
@@ -62,6 +69,8 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 		out := outcome{details: got, text: func(w io.Writer) { f.print(w, got) }}
 		if got.Failed.Count > 0 {
 			out.shortfall = fmt.Errorf("%d items are still short of copies", got.Failed.Count)
+		} else if got.Deferred > 0 && f.whole && !f.DryRun && got.NamesFailed == "" {
+			out.shortfall = negative(fmt.Errorf("%d items are still short of copies, because of --max-bytes", got.Deferred))
 		}
 		if got.NamesFailed != "" {
 			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the names are not stored in the mesh: %s", printable(got.NamesFailed)))
@@ -81,6 +90,11 @@ func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
 	if got.NamesStored {
 		fmt.Fprintln(w, "Stored the names in the mesh, encrypted.")
 	}
+	if got.Relisted > 0 && f.DryRun {
+		fmt.Fprintf(w, "The catalog lacks %d imported files, or has their sizes wrong. They would be listed and placed too.\n", got.Relisted)
+	} else if got.Relisted > 0 {
+		fmt.Fprintf(w, "Listed %d imported files that the catalog lacked, or had with a wrong size.\n", got.Relisted)
+	}
 	if got.Outdated > 0 {
 		fmt.Fprintf(w, "%d earlier versions of files were replaced before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
 	}
@@ -90,7 +104,7 @@ func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
 }
 
 func (f *archiveFlags) placeCommand() *cobra.Command {
-	var how copyFlags
+	how := copyFlags{whole: true}
 	var copies int
 	cmd := &cobra.Command{
 		Use:   "place",
@@ -98,15 +112,18 @@ func (f *archiveFlags) placeCommand() *cobra.Command {
 		Long: `Each copy goes to the provider daemon that holds least and has room, under another
 payee if there is one. It is listed only once the provider has confirmed it.
 The manifest is stored too, encrypted, so that 'archive recover' can get it back.
+Copies that the latest verdict knows to be gone do not count. It exits with 0 only
+if the signed catalog has all the copies, and with 3 if --max-bytes left some out.
 Run the command again to go on after an interruption.`,
 		Example: "  auditmesh archive place --copies 3",
 		Args:    cobra.NoArgs,
 		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*archive.Copied, error) {
-			if a.Version.Totals().Items == 0 {
+			how.avoidFailed(cmd, a)
+			got, err := a.PlaceWithNames(cmd.Context(), copies, how.Copying)
+			if err == nil && a.Version.Totals().Items+got.Relisted == 0 {
 				cmd.PrintErrln("warning: the catalog has no items; 'archive import' lists files")
 			}
-			how.avoidFailed(cmd, a)
-			return a.PlaceWithNames(cmd.Context(), copies, how.Copying)
+			return got, err
 		}),
 	}
 	how.add(cmd)
@@ -127,14 +144,12 @@ func (f *archiveFlags) moveCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			if to == "" {
-				how.avoidFailed(cmd, a)
-			} else {
+			if how.avoidFailed(cmd, a); to != "" {
 				target, err := a.Provider(to)
 				if err != nil {
 					return nil, err
 				}
-				how.Targets = func(p mesh.ProviderID) bool { return p == target.ID }
+				how.EvenFailing, how.Targets = true, func(p mesh.ProviderID) bool { return p == target.ID }
 			}
 			return a.Move(cmd.Context(), args[0], ids, how.Copying)
 		}),

@@ -194,17 +194,6 @@ func takeProviderAndItems(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// withItems resolves the arguments after the provider's name.
-func (f *archiveFlags) withItems(change func(a *archive.Archive, provider string, ids []mesh.ItemID) error) func(*cobra.Command, []string) error {
-	return f.simply(func(a *archive.Archive, args []string) error {
-		ids, err := a.Resolve(args[1:]...)
-		if err != nil {
-			return err
-		}
-		return change(a, args[0], ids)
-	})
-}
-
 func (f *archiveFlags) assignCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "assign PROVIDER ITEM...",
@@ -234,22 +223,43 @@ func (f *archiveFlags) doneCommand() *cobra.Command {
 		Short:   "Mark assigned copies as finished, so that audits and pay begin",
 		Long:    itemsHelp,
 		Example: "  auditmesh archive done bucket --all",
-		RunE:    f.withItems((*archive.Archive).MarkDone),
+		RunE: f.simply(func(a *archive.Archive, args []string) error {
+			ids, err := a.Resolve(args[1:]...)
+			if err != nil {
+				return err
+			}
+			return a.MarkDone(args[0], ids)
+		}),
 	})
 }
 
 func (f *archiveFlags) releaseCommand() *cobra.Command {
 	var force bool
+	var reach meshFlags
+	reach.options.HTTPClient = archive.AuditorClient() // the auditors that get the change, wherever they are
 	cmd := takeProviderAndItems(&cobra.Command{
-		Use:     "release PROVIDER ITEM...|--all",
-		Short:   "Free a provider of copies, without replacing them",
-		Long:    "The provider may delete them once the change has taken force.\n" + itemsHelp,
+		Use:   "release PROVIDER ITEM...|--all",
+		Short: "Free a provider of copies, without replacing them",
+		Long: `The provider may delete them once the change has taken force. Each item must keep a
+copy that is good by the latest verdict.
+` + itemsHelp,
 		Example: "  auditmesh archive release attic /data/films/trailer.mkv",
-		RunE: f.withItems(func(a *archive.Archive, provider string, ids []mesh.ItemID) error {
-			return a.Release(provider, ids, force)
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			ids, err := a.Resolve(args[1:]...)
+			if err != nil {
+				return outcome{}, err
+			}
+			var health *archive.Health
+			if !force {
+				if health, err = reach.healthIfDue(cmd, a); err != nil {
+					return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
+				}
+			}
+			return outcome{}, a.Release(args[0], ids, health, force)
 		}),
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "release even an item's last copy")
+	reach.add(cmd)
+	cmd.Flags().BoolVar(&force, "force", false, "release even an item's last good copy")
 	return cmd
 }
 

@@ -66,12 +66,17 @@ func healthBy(cmd *cobra.Command, v *client.Verdict) (*archive.Health, error) {
 	return archive.NewHealth(table.Epoch, table.Providers, table.Findings), nil
 }
 
+// healthIfDue is health, or nil if the mesh cannot have had a verdict yet.
+func (f *meshFlags) healthIfDue(cmd *cobra.Command, a *archive.Archive) (*archive.Health, error) {
+	if a.Genesis == nil || a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First)) {
+		return nil, nil
+	}
+	return f.health(cmd, a)
+}
+
 // healthIfAny is health for work that must go on while the mesh is down. It may be nil.
 func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *archive.Health {
-	if a.Genesis == nil || a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First)) {
-		return nil
-	}
-	health, err := f.health(cmd, a)
+	health, err := f.healthIfDue(cmd, a)
 	if err != nil {
 		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", err)
 	}

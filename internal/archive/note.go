@@ -1,0 +1,37 @@
+package archive
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// Work that takes two changes leaves a note of the second in the folder before it signs
+// the first. Whichever command comes next after a crash signs what the note says.
+
+func (a *Archive) writeNote(name string, note any) error {
+	data, err := json.Marshal(note)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(a.Path(name), data)
+}
+
+func (a *Archive) readNote(name string, note any) (found bool, err error) {
+	data, err := os.ReadFile(a.Path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err = cmp.Or(err, json.Unmarshal(data, note)); err != nil {
+		return false, fmt.Errorf("%s: %w", a.Path(name), err)
+	}
+	return true, nil
+}
+
+func (a *Archive) removeNote(name string) error {
+	return errors.Join(os.Remove(a.Path(name)), durable.SyncDir(a.dir))
+}

@@ -1,0 +1,13 @@
+# `import` and `place` accepted a file that an inventory had given a wrong size
+
+**Found by** an independent search for ways to lose data, by a model.
+
+**How it showed.** Both exited with 0, and `restore` failed at both holders.
+
+**Cause.** `import` skipped an ID that was listed, without comparing sizes.
+
+**Fix.** Hashing proves the size, so `import` and `place` correct the catalog. No change may alter a size, so one drops the item and the next lists it again with its holders. `resized.json` is on disk before the first, and any command that signs finishes the job after a crash.
+
+**Cost.** Two changes. If the process dies between them and only `submit` follows, the mesh sees the drop alone until some command signs.
+
+**Tests.** `TestHashingCorrectsASizeAndNoCrashCostsTheHolders`.
