@@ -6,13 +6,14 @@
 
 **Cause.** A seal names only its newest change. Seals that name N, N+1 and N+1 reach N by number, but only one vouches for N's hash, and it could be a liar's.
 
-**Fix.** An auditor that sees this amends its seal: it signs the same listing again, with its own change N. The rule for a valid value is unchanged, and so are all formats.
-Promise 2 rests only on a seal's listing, so two versions of it do no harm. At a start, a seal that a peer shows is compared by its listing alone.
-Released programs ignore an amendment, and accept a proposal that has one. They send none, so the fix needs more than `f` that name N or have upgraded.
+**Still open.** One attempt was made, and undone. An auditor that saw this amended its seal: it signed the same listing again, with its own change N. No format or rule for a valid value changed,
+the case passed, and so did the model check, the simulation's seeds and its planted bugs.
 
-**Cost.** Such an epoch closes a round trip later, or up to 1 s later if seals or amendments do not come. Other epochs are as before.
+An independent test of that fix, by a model, then stopped agreement for good. The same three seals now gave two values, one with the amendments and one without. After two of the three auditors restarted,
+they had forgotten one value that the third insisted on, and every round split. That is a fault in how `agree` spreads values, which amendments made easy to reach. A stall is worse than a change adopted late.
+The simulation missed it because it has only one change, so nobody ever amended. A second attempt needs that fault fixed first, and differing changes in the simulation.
 
-**Tests.** `TestAVerdictAdoptsTheNewestChangeThatAQuorumReaches`, and the others in `internal/agree/replica/amend_test.go`.
+**Test.** `knownbugs/record/adoption_slips.py`, expected to fail.
 
-**Options that lost.** Seals that list their ancestors need a new format, which old and new programs could not share. Naming only changes of a certain age moves the boundary and keeps the fault.
+**Other options.** Seals that list their ancestors need a new format, which old and new programs could not share. Naming only changes of a certain age moves the boundary and keeps the fault.
 Naming the oldest change after a verdict that adopts nothing still loses an epoch.

@@ -6,8 +6,6 @@
 
 **Cause.** A quorum reached k by number, but nobody named the k that two of them shared. The first auditor gives up its rival only when the other is adopted.
 
-**Fix.** The two now [amend their seals](bug-adoption-slips.md) to name their k. That is adopted, and displaces the rival.
+**Still open.** Having the two [amend their seals](bug-adoption-slips.md) to name their k passed the case, but could stop agreement, and was undone. It also did not help where the lone rival was a change that had to wait.
 
-**Cost.** None beyond that of amendments.
-
-**Test.** The rows with a rival chain in `TestAVerdictAdoptsTheNewestChangeThatAQuorumReaches`.
+**Test.** `knownbugs/core/rival_freeze.py`, expected to fail.

@@ -40,9 +40,9 @@ const (
 // probedAuditors has what the last round of probes saw of each record.
 type probedAuditors = atomic.Pointer[sightings]
 
-func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef {
+func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef {
 	seen := sync.OnceValue(n.sightings)
-	return n.pending.adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
+	return n.pending.adoptable(adopted, effective, late, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
 }
 
 // dueHandovers is pendingChanges.handovers, for every epoch that a seal may soon govern.

@@ -2,7 +2,6 @@ package auditor
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 
@@ -12,23 +11,14 @@ import (
 
 // named returns the change that a seal names when every roster could carry on.
 func (p *pendingChanges) named(effective mesh.Epoch, late bool) uint64 {
-	return p.adoptable(p.adopted, effective, late, math.MaxUint64, func(_, _ *mesh.Charter) bool { return true }).Seq
+	return p.adoptable(p.adopted, effective, late, func(_, _ *mesh.Charter) bool { return true }).Seq
 }
 
 func TestNoSealNamesAChangeThatFollowsADisplacedOne(t *testing.T) {
 	ours, rival := mesh.CatalogRef{Seq: 4, Root: mesh.Hash{1}}, mesh.CatalogRef{Seq: 4, Root: mesh.Hash{2}}
 	p := pendingChanges{changes: []pendingChange{{ref: ours}, {ref: mesh.CatalogRef{Seq: 5}}}}
-	if kept, displaced := p.adoptable(ours, 9, false, 9, nil).Seq, p.adoptable(rival, 9, false, 9, nil).Seq; kept != 5 || displaced != 0 {
+	if kept, displaced := p.adoptable(ours, 9, false, nil).Seq, p.adoptable(rival, 9, false, nil).Seq; kept != 5 || displaced != 0 {
 		t.Errorf("it names change %d after its own, and %d after the rival", kept, displaced)
-	}
-}
-
-func TestAnAmendmentNamesNothingAfterItsLimit(t *testing.T) {
-	p := pendingChanges{changes: []pendingChange{{ref: mesh.CatalogRef{Seq: 4}}, {ref: mesh.CatalogRef{Seq: 5}, notBefore: 20}, {ref: mesh.CatalogRef{Seq: 6}}}}
-	for limit, want := range map[uint64]uint64{3: 0, 4: 4, 5: 4, 6: 6} {
-		if got := p.adoptable(p.adopted, 9, false, limit, nil).Seq; got != want {
-			t.Errorf("up to %d it names change %d, want %d", limit, got, want)
-		}
 	}
 }
 

@@ -98,7 +98,7 @@ func TestNewRulesWaitForTheRosterThatWillApplyThem(t *testing.T) {
 	old, next := charterOf(recordsOf(0, 4)...), charterOf(recordsOf(0, 4)...)
 	next.Params.Rules++
 	p := pendingChanges{base: old, changes: []pendingChange{{ref: mesh.CatalogRef{Seq: 4}, charter: next}}}
-	if named := p.adoptable(p.adopted, 9, false, 9, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
+	if named := p.adoptable(p.adopted, 9, false, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
 		t.Errorf("change %d is named", named.Seq)
 	}
 }

@@ -56,7 +56,7 @@ func (m *Machine) steerCompute(e *epoch) {
 		m.computeValue(e, likelyValue, likely)
 	case e.basis < lastSlotIn && m.inGrace(e) && e.pool.Complete():
 		e.panel.Prepare()
-		m.compute(e, lastSlotIn, e.pool.Guess(m.adoptable(e, anyChange)))
+		m.compute(e, lastSlotIn, e.pool.Guess(m.adoptable(e)))
 	}
 }
 

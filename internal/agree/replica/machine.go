@@ -37,9 +37,8 @@ type Config struct {
 	Nonce [16]byte
 	// Adoptable returns the newest change that follows adopted, is fully imported,
 	// has rules that this build supports, and may take effect in the given epoch.
-	// late says that the epoch has begun, or is about to. Changes numbered above limit
-	// do not count. Nil means none.
-	Adoptable func(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef
+	// late says that the epoch has begun, or is about to. Nil means none.
+	Adoptable func(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef
 	Timing    agree.Timing
 	// Keep is exchange.Config.Keep.
 	Keep exchange.Keeper

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (m *Machine) trySeal(e *epoch) {
 	if e.pool.Syncing() && !m.due(e.syncUntil()) {
 		return
 	}
-	e.pool.Seal(m.now.Mono, m.adoptable(e, anyChange))
+	e.pool.Seal(m.now.Mono, m.adoptable(e))
 	m.note(Sealed, e.Epoch, e.pool.SealOf(e.seat).Digest)
 }
 
@@ -125,16 +124,13 @@ func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 	return passes
 }
 
-// anyChange is the limit of a seal that is not an amendment.
-const anyChange = math.MaxUint64
-
-// adoptable returns the change up to limit that our seal of e should name, or zero.
+// adoptable returns the change that our seal of e should name, or zero.
 //
 // A seal is late if auditors that run ahead will have planned epoch e+2 before
 // they can know of the change. Late seals name none for an epoch before lateFloor.
 // So a backlog that is worked off alters no epoch's terms, and a mesh that stays
 // late adopts a change only for epochs that were audited under the one before.
-func (m *Machine) adoptable(e *epoch, limit uint64) mesh.CatalogRef {
+func (m *Machine) adoptable(e *epoch) mesh.CatalogRef {
 	effective, upcoming := e.Epoch+2, m.schedule.Upcoming(m.now.Wall)
 	late := upcoming > effective
 	if !late {
@@ -145,7 +141,7 @@ func (m *Machine) adoptable(e *epoch, limit uint64) mesh.CatalogRef {
 	if m.cfg.Adoptable == nil || effective < m.lateFloor {
 		return mesh.CatalogRef{}
 	}
-	if change := m.cfg.Adoptable(m.final.Adopted, effective, late, limit); change.Seq > m.final.Adopted.Seq {
+	if change := m.cfg.Adoptable(m.final.Adopted, effective, late); change.Seq > m.final.Adopted.Seq {
 		return change
 	}
 	return mesh.CatalogRef{}

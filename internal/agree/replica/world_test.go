@@ -66,7 +66,6 @@ type node struct {
 	mute    bool          // makes no batches
 	faulty  bool          // its messages may be refused
 	change  mesh.CatalogRef
-	earlier map[uint64]mesh.CatalogRef // the changes before that one
 
 	extraRuns int                      // results in a batch, beyond the world's
 	results   map[[2]int]batch.Results // by slot and number of runs
@@ -138,12 +137,7 @@ func (w *world) startAll() *world {
 func (w *world) start(n *node) {
 	w.serial++
 	cfg := Config{Genesis: w.genesis, Secrets: n.secrets, Nonce: [16]byte{byte(w.serial), byte(w.serial >> 8), byte(w.serial >> 16)}}
-	cfg.Adoptable = func(_ mesh.CatalogRef, _ mesh.Epoch, _ bool, limit uint64) mesh.CatalogRef {
-		if n.change.Seq > limit {
-			return n.earlier[limit]
-		}
-		return n.change
-	}
+	cfg.Adoptable = func(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef { return n.change }
 	n.m, n.wake = New(cfg, n.base, n.log, false), -1
 	w.call(n, (*Machine).Tick)
 	for _, other := range w.nodes {

@@ -45,8 +45,8 @@ func (p *process) hand(b *batch.Batch) {
 	p.handle(fx)
 }
 
-func (p *process) adoptable(_ mesh.CatalogRef, _ mesh.Epoch, _ bool, limit uint64) mesh.CatalogRef {
-	if !p.w.RosterChange || p.w.now < p.importsAt || p.w.change.Seq > limit {
+func (p *process) adoptable(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef {
+	if !p.w.RosterChange || p.w.now < p.importsAt {
 		return mesh.CatalogRef{}
 	}
 	return p.w.change
