@@ -156,21 +156,30 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	if err := c.findFiles(ctx, tasks); err != nil {
 		return err
 	}
-	err := c.runAll(ctx, tasks)
+	var later []task
+	err := c.runAll(ctx, tasks, &later)
 	if err == nil {
 		err = c.sign()
+	}
+	if err == nil && len(later) > 0 {
+		if c.Listed != nil {
+			c.Listed()
+		}
+		if err = c.runAll(ctx, later, nil); err == nil {
+			err = c.sign()
+		}
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (c *copier) runAll(ctx context.Context, tasks []task) error {
+func (c *copier) runAll(ctx context.Context, tasks []task, later *[]task) error {
 	if len(tasks) > 0 {
 		c.probeIdle(ctx)
 	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var workers sync.WaitGroup
-	err := c.launch(running, tasks, &workers)
+	err := c.launch(running, tasks, later, &workers)
 	if err != nil {
 		stop()
 	}
@@ -190,13 +199,18 @@ func weigh(parallel int, size uint64) int64 {
 }
 
 // launch starts tasks as there is room for them, until ctx ends, and signs now
-// and then what they have done.
-func (c *copier) launch(ctx context.Context, tasks []task, workers *sync.WaitGroup) error {
+// and then what they have done. It leaves unpromising ones in later, unless that is nil.
+func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, workers *sync.WaitGroup) error {
 	room := semaphore.NewWeighted(atOnce(c.Parallel))
 	for _, t := range tasks {
 		weight := weigh(c.Parallel, t.item.Size)
 		if room.Acquire(ctx, weight) != nil {
 			break
+		}
+		if later != nil && c.unpromising(t) {
+			*later = append(*later, t)
+			room.Release(weight)
+			continue
 		}
 		if !c.holdBack && c.changeIsDue() {
 			if err := c.sign(); err != nil {

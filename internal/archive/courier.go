@@ -21,10 +21,13 @@ import (
 const (
 	askTimeout   = 10 * time.Second
 	maxBusyPause = 8 * time.Second
-	// An upload gets time for the auditor to write a whole catalog, and for the
-	// change to arrive over a slow link.
+	// An upload may stand still while the auditor writes a whole catalog, which takes
+	// importTimeout, and slowestPerByte more for each byte of the change.
 	importTimeout  = 5 * time.Minute
 	slowestPerByte = time.Second / (256 << 10)
+	// dripPerByte is the pace at which an auditor gives up on an upload. One that
+	// takes it more slowly still is stalling.
+	dripPerByte = layout.UploadPatience / layout.UploadStep
 )
 
 // auditorClient reaches the auditors, at addresses that the archive itself chose.
@@ -195,7 +198,7 @@ func (c courier) send(ctx context.Context, seq uint64, limit int64) error {
 			return nil
 		}
 		if r, ok := errors.AsType[*refusal](err); !ok || r.status != http.StatusServiceUnavailable || pause > maxBusyPause {
-			return fmt.Errorf("change %d: %w", seq, err)
+			return sendError{fmt.Errorf("change %d: %w", seq, err)}
 		}
 		if !wait.For(ctx, pause) {
 			return ctx.Err()
@@ -223,9 +226,15 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 		return err
 	}
 	defer leave()
-	ctx, cancel := context.WithTimeout(ctx, importTimeout+time.Duration(size)*slowestPerByte)
+	stall := importTimeout + time.Duration(size)*slowestPerByte
+	ctx, cancel := context.WithTimeoutCause(ctx, stall+time.Duration(size)*dripPerByte, errors.New("the auditor took it too slowly"))
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/"+layout.Changes, io.LimitReader(f, size))
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	watchdog := time.AfterFunc(stall, func() { giveUp(fmt.Errorf("the auditor took nothing for %v", stall)) })
+	defer watchdog.Stop()
+	body := io.TeeReader(io.LimitReader(f, size), onWrite(func(int) { watchdog.Reset(stall) }))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/"+layout.Changes, body)
 	if err != nil {
 		return err
 	}
@@ -246,6 +255,11 @@ func statusError(resp *http.Response) error {
 	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 512)) // the status alone will do
 	return &refusal{resp.StatusCode, strings.TrimSpace(string(reason))}
 }
+
+// A sendError is the failure of an upload, as opposed to a question.
+type sendError struct{ error }
+
+func (e sendError) Unwrap() error { return e.error }
 
 // A refusal is an auditor's answer other than success.
 type refusal struct {

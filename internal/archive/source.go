@@ -77,7 +77,7 @@ func (s *source) download(ctx context.Context) error {
 		return err
 	}
 	err = s.copier.reader.read(s.task.item.ID, s.task.doubtful, func(it download.Item) ([]download.Share, error) {
-		return download.Range(ctx, s.copier.Fetcher, it, 0, it.Size, file)
+		return download.Range(ctx, s.copier.reader.fetcher, it, 0, it.Size, file)
 	})
 	if err != nil {
 		return errors.Join(err, file.Close())

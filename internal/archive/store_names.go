@@ -229,7 +229,7 @@ func (st *storing) upload(ctx context.Context) error {
 		return err
 	}
 	tasks = slices.DeleteFunc(tasks, func(t task) bool { return t.need <= 0 })
-	if err := cmp.Or(c.runAll(ctx, tasks), ctx.Err()); err != nil {
+	if err := cmp.Or(c.runAll(ctx, tasks, nil), ctx.Err()); err != nil {
 		return err
 	}
 	for _, t := range tasks {

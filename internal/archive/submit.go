@@ -60,6 +60,7 @@ func (s *survey) deliver(ctx context.Context, a *Archive, upTo uint64) {
 		}
 		return err
 	})
+	s.deliverSingly(ctx, a, upTo)
 }
 
 func (s *survey) tally(seq uint64) *Delivery {

@@ -121,7 +121,7 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
-	if err = c.send(ctx, source, to); err != nil && ctx.Err() == nil && source.spoiled(ctx) {
+	if err = c.sendInTurn(ctx, source, to); err != nil && ctx.Err() == nil && source.spoiled(ctx) {
 		err = errSpoiled
 	}
 	end(err)
@@ -137,7 +137,7 @@ func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider)
 	defer cancel(nil)
 	it, stall, file := source.task.item, cmp.Or(c.Stall, defaultStall), source.open(ctx)
 	defer file.Close()
-	watchdog := time.AfterFunc(stall, func() { cancel(fmt.Errorf("the upload stalled for %v", stall)) })
+	watchdog := time.AfterFunc(stall, func() { cancel(fmt.Errorf("%w for %v", errStalled, stall)) })
 	defer watchdog.Stop()
 	unsent := it.Size
 	data := io.TeeReader(file, onWrite(func(n int) {

@@ -17,12 +17,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Limits on uploads. A sender gets uploadPatience for each uploadStep bytes.
+// Limits on uploads.
 const (
 	maxChangeUploads = 4
 	maxModuleUploads = 32 << 20 // bytes in memory at once, or one module
-	uploadPatience   = 10 * time.Second
-	uploadStep       = 256 << 10
 	maxRank          = 15
 )
 
@@ -50,7 +48,10 @@ func (n *node) takeChange(w http.ResponseWriter, r *http.Request, uploads *semap
 	// The header is read first, so that dripping one takes none of the places.
 	var start bytes.Buffer
 	body := paced(w, r)
-	if _, err := catalog.ReadHeader(io.TeeReader(body, &start)); err != nil {
+	if _, err := catalog.ReadHeader(io.TeeReader(body, &start)); err != nil && body.err != nil {
+		answer(w, http.StatusBadRequest, "the change did not arrive whole")
+		return
+	} else if err != nil {
 		answer(w, http.StatusUnprocessableEntity, err.Error())
 		return
 	}
@@ -148,8 +149,8 @@ func paced(w http.ResponseWriter, r *http.Request) *pacedBody {
 
 func (p *pacedBody) Read(buf []byte) (int, error) {
 	if p.credit <= 0 {
-		p.credit = uploadStep
-		_ = p.control.SetReadDeadline(time.Now().Add(uploadPatience)) // a dead connection fails the read too
+		p.credit = layout.UploadStep
+		_ = p.control.SetReadDeadline(time.Now().Add(layout.UploadPatience)) // a dead connection fails the read too
 	}
 	n, err := p.body.Read(buf)
 	if p.credit -= n; !errors.Is(err, io.EOF) {

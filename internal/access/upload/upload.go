@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,6 +30,9 @@ const (
 	// only keeps old uploads from being replayed, so it allows for bad clocks.
 	permitLife = time.Hour
 )
+
+// ErrIncomplete means that the provider could not read the request, as when it tires of waiting for the rest.
+var ErrIncomplete = errors.New("the upload did not arrive whole")
 
 // Permit is a signed order to one provider to store one item. It names no
 // mesh, because an archive places its first copies before it has a genesis.
@@ -111,7 +115,11 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusNoContent {
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
-		return fmt.Errorf("provider refused item %v (status %d): %q", id, resp.StatusCode, bytes.TrimSpace(reason))
+		err := fmt.Errorf("provider refused item %v (status %d): %q", id, resp.StatusCode, bytes.TrimSpace(reason))
+		if resp.StatusCode == http.StatusBadRequest || resp.StatusCode == http.StatusRequestTimeout {
+			return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		}
+		return err
 	}
 	return nil
 }

@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A jam holds the first so many transfers until all have come, and starves them.
+type jam struct {
+	left atomic.Int64
+	full chan struct{}
+}
+
+func newJam(transfers int64) *jam {
+	j := &jam{full: make(chan struct{})}
+	j.left.Store(transfers)
+	return j
+}
+
+func (j *jam) starves() bool {
+	left := j.left.Add(-1)
+	if left == 0 {
+		close(j.full)
+	}
+	<-j.full
+	return left >= 0
+}
+
+// dialing returns a Fetcher whose connections fail with the error that fault gives, if any.
+func dialing(fault func(address string) error) *fetch.Fetcher {
+	return fetch.New(fetch.Config{Allow: fetch.Loopback, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if err := fault(address); err != nil {
+			return nil, err
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+}
+
+func jammed(transfers int64, failure error) *fetch.Fetcher {
+	j := newJam(transfers)
+	return dialing(func(string) error {
+		if j.starves() {
+			return failure
+		}
+		return nil
+	})
+}
+
+func TestTransfersThatStarveEachOtherCostNoCopyFileOrProvider(t *testing.T) {
+	for _, failure := range []error{os.ErrDeadlineExceeded, syscall.ECONNRESET} {
+		f := newFixture(t, 1)
+		ids := f.importFiles(uploadsEach)
+		f.how.Fetcher = jammed(uploadsEach, failure)
+		if copied := must(f.Place(t.Context(), 1, f.how)); copied.Failed.Count+copied.StruckOut.Count > 0 {
+			t.Fatalf("%v: %+v", failure, copied)
+		}
+		f.wantCopies(1, ids...)
+		restored := must(f.Restore(t.Context(), f.data, t.TempDir(), Restoring{Fetcher: jammed(uploadsEach, os.ErrDeadlineExceeded)}))
+		if restored.Files != uploadsEach {
+			t.Errorf("%+v", restored)
+		}
+	}
+}
+
+func TestItemsAtASilentHolderGoAfterTheOthers(t *testing.T) {
+	f := newFixture(t, 3)
+	var tasks []task
+	for i := range 20 {
+		data := bytes.Repeat([]byte{byte(i)}, 100)
+		tasks = append(tasks, task{need: 1, item: catalog.Item{ID: content.ID(data), Size: 100, Holders: []catalog.Holder{{Provider: 0}}}})
+	}
+	tasks = append(tasks, task{need: 1, item: f.item(f.importFiles(1)[0])})
+	var items []catalog.Item
+	for _, unreadable := range tasks[:20] {
+		items = append(items, unreadable.item)
+	}
+	check(t, f.begin())
+	check(t, f.commit(catalog.Draft{Items: catalog.Sorted(items...)}))
+	var dials, before atomic.Int64
+	silent := f.Version.Providers()[0].URL
+	f.how.Fetcher = dialing(func(address string) error {
+		if strings.HasSuffix(silent, address) {
+			dials.Add(1)
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	})
+	f.how.Parallel, f.how.Listed = 1, func() { before.Store(dials.Load()) }
+	f.how.Targets = func(p mesh.ProviderID) bool { return p != 0 }
+	c := f.newCopier(f.how)
+	check(t, c.refresh())
+	check(t, c.round(t.Context(), tasks))
+	if f.wantCopies(1, tasks[20].item.ID); before.Load() != 1 || c.report.Failed.Count != 20 {
+		t.Errorf("the readable item was listed after %d of %d timeouts; %d items failed", before.Load(), dials.Load(), c.report.Failed.Count)
+	}
+}
+
+func TestAChangeWhoseUploadsStarveEachOtherIsDelivered(t *testing.T) {
+	const auditors = 4
+	var a *Archive
+	var holding sync.Map
+	j, records := newJam(auditors), auditorRecords(auditors)
+	for i := range records {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				if _, _ = io.Copy(io.Discard, r.Body); j.starves() {
+					http.Error(w, "the change did not arrive whole", http.StatusBadRequest)
+				} else {
+					holding.Store(i, true)
+				}
+				return
+			}
+			_, holds := holding.Load(i)
+			for seq := uint64(1); seq < a.Store.Head().Seq || holds && seq == a.Store.Head().Seq; seq++ {
+				if r.URL.Path == "/"+layout.Change(seq) {
+					http.ServeFile(w, r, must(a.Store.ChangeFile(seq)))
+					return
+				}
+			}
+			http.NotFound(w, r)
+		}))
+		defer server.Close()
+		records[i].URL = server.URL
+	}
+	a = must(Init(t.TempDir(), "", records...))
+	defer a.Close()
+	must(a.Found(Founding{Name: "m"}))
+	check(t, a.SetParams(map[string]uint64{"rerun_percent": 30}, 0))
+	if d := must(a.Submit(t.Context())); !d.Enough {
+		t.Errorf("%+v", d)
+	}
+}
