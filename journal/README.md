@@ -130,3 +130,132 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [second-verifier](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.
 - [seams-review](seams-review.md): Faults found where the parts meet.
 - [reliable-tests](reliable-tests.md): Scenarios stretch time on a small machine, and each flaky test had a cause.
+
+## Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and cost, and its test. The README lists those that are [still open](../README.md#known-issues).
+
+- [accept-loss-other-disk](bug-accept-loss-other-disk.md): `accept-loss` also unlinked a disk that was only unmounted.
+- [accept-loss-sudo](bug-accept-loss-sudo.md): `accept-loss` did not bring a provider back, under sudo or for a bucket.
+- [adoption-slips](bug-adoption-slips.md): A change that arrived at cutoff kept the epoch's earlier ones from being adopted.
+- [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
+- [archive-live-backup](bug-archive-live-backup.md): `recover` could neither open nor mend a damaged catalog.
+- [auditor-holds-up-repair](bug-auditor-holds-up-repair.md): One slow auditor stopped `repair --follow`, and hung `submit`.
+- [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
+- [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
+- [batch-pipe](bug-batch-pipe.md): `job batch` hung when its output was a pipe.
+- [batch-power-cut](bug-batch-power-cut.md): After a power cut, `job batch` could not resume.
+- [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
+- [behind-then-panics](bug-behind-then-panics.md): Auditors panicked when a verdict listed a lost copy at a provider that their plan lacked.
+- [bucket-listing](bug-bucket-listing.md): An S3 error inside a 200 cut an inventory short.
+- [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
+- [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
+- [bucket-stall](bug-bucket-stall.md): A stalled body from a bucket hung `provider hash`.
+- [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
+- [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
+- [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
+- [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
+- [claim-exhausts-memory](bug-claim-exhausts-memory.md): One claim about provider 4,294,967,295 exhausted every honest auditor's memory.
+- [clock-stale-catalog](bug-clock-stale-catalog.md): After a wrong clock was put right, an auditor audited an old catalog, or never pruned its log.
+- [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
+- [clocks-erase-history](bug-clocks-erase-history.md): Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due.
+- [crash-hides-schedule](bug-crash-hides-schedule.md): After a crash, `archive show` hid parameters that the next command would schedule.
+- [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
+- [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
+- [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
+- [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
+- [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
+- [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
+- [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
+- [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
+- [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
+- [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
+- [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
+- [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
+- [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
+- [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
+- [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
+- [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.
+- [get-decimal-range](bug-get-decimal-range.md): `--offset 8.2MB` and `--length 8.2MB` were a byte off.
+- [get-ignores-signals](bug-get-ignores-signals.md): `get` ignored SIGINT and SIGTERM while its pipe was full.
+- [get-slow-winner](bug-get-slow-winner.md): `get` stayed with a slow holder while a fast one was idle.
+- [get-to-stdout-link](bug-get-to-stdout-link.md): `get -o` replaced a link to standard output.
+- [handover-head-deleted](bug-handover-head-deleted.md): One failed read deleted the head of a handover for good.
+- [hash-keeps-damaged-upload](bug-hash-keeps-damaged-upload.md): `provider hash` listed an item whose stored upload was damaged.
+- [hash-own-inventory](bug-hash-own-inventory.md): `provider hash .` overwrote the owner's own `inventory.csv`.
+- [hash-power-cut](bug-hash-power-cut.md): `provider hash` exited 0 before its links were on disk.
+- [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
+- [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
+- [import-clock-back](bug-import-clock-back.md): After a clock was put back, `place` undid a newer import and never uploaded it.
+- [import-other-size](bug-import-other-size.md): `import` and `place` accepted a file that an inventory had given a wrong size.
+- [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
+- [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
+- [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
+- [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
+- [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
+- [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
+- [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
+- [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
+- [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
+- [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
+- [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
+- [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
+- [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
+- [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
+- [names-lose-copies](bug-names-lose-copies.md): `place --copies 1` cut all the archive's names to one copy.
+- [names-without-items](bug-names-without-items.md): `place` skipped files that `archive files` lists.
+- [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
+- [newcomer-reaches-nobody](bug-newcomer-reaches-nobody.md): A newcomer counted as ready even if it could reach nobody.
+- [offline-looks-fresh](bug-offline-looks-fresh.md): With no server or a late verdict, `mirror` and `verdict` could report success.
+- [old-changes-rot](bug-old-changes-rot.md): Damage to old changes was never mended.
+- [old-counts-as-ready](bug-old-counts-as-ready.md): An old build that could not sign counted as ready, and a change of roster stopped the mesh.
+- [old-drop-breaks-restore](bug-old-drop-breaks-restore.md): Files dropped under the first release were listed again after the upgrade.
+- [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
+- [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
+- [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
+- [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
+- [place-breaks-unread-names](bug-place-breaks-unread-names.md): `place` destroyed stored names that it could not read.
+- [place-eio-loses-schedule](bug-place-eio-loses-schedule.md): One failed sync during `place` called off scheduled parameters.
+- [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
+- [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
+- [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
+- [prune-after-hash](bug-prune-after-hash.md): `prune` deleted what `provider hash` had just listed.
+- [prune-second-archive](bug-prune-second-archive.md): `prune` deleted the only copies of a second archive that shared the folder.
+- [prune-trusts-cache](bug-prune-trusts-cache.md): `prune` deleted a last copy because a cache answered for the other holder.
+- [prune-undone-drop](bug-prune-undone-drop.md): `prune` deleted copies that a change on its way had listed.
+- [readd-new-key](bug-readd-new-key.md): A new key by `remove` and `add` took an auditor out of its seat before adoption.
+- [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
+- [records-after-failed-sync](bug-records-after-failed-sync.md): Job records that were accepted after a failed sync were lost.
+- [recover-after-rival](bug-recover-after-rival.md): `recover` could not mend a folder that had signed a large rival.
+- [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
+- [recover-stale-names](bug-recover-stale-names.md): `recover` lacked names imported since the last `place`, and had those dropped since.
+- [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
+- [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
+- [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
+- [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
+- [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
+- [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
+- [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
+- [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
+- [restore-over-new-file](bug-restore-over-new-file.md): `restore` overwrote files without `--overwrite`.
+- [restore-part-file](bug-restore-part-file.md): `restore` gave a truncated file if an unfinished read of it had been imported.
+- [restore-slow-line](bug-restore-slow-line.md): `restore` and `repair` lost files to their own parallel reads on a slow line or a rate-limited holder.
+- [restore-through-hard-link](bug-restore-through-hard-link.md): `restore` changed, merged and split hard links.
+- [restore-through-link](bug-restore-through-link.md): `restore --overwrite` put old files over the newest, through a link.
+- [retire-during-place](bug-retire-during-place.md): `place` beside `retire` reported copies that were never listed.
+- [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
+- [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
+- [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
+- [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
+- [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
+- [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
+- [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
+- [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
+- [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
+- [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
+- [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
+- [unread-heads-prune-catalog](bug-unread-heads-prune-catalog.md): Heads that could not be read for a moment cost kept verdicts their catalog.
+- [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
+- [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
+- [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
+- [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
