@@ -22,13 +22,18 @@ func TestEachKnownIssueNamesACaseAndEachCaseIsAKnownIssue(t *testing.T) {
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
 	link := regexp.MustCompile(`\]\(knownbugs/(\w+/\w+\.py)\)`)
+	goTest := regexp.MustCompile(`\[(TestKnownBug\w+)\]\((\S+_test\.go)\)`) // these skip for as long as their bug shows
 	var named []string
 	for line := range strings.Lines(section) {
 		if !strings.HasPrefix(line, "| ") || strings.HasPrefix(line, "| what happens") {
 			continue
 		}
 		links := link.FindAllStringSubmatch(line, -1)
-		if len(links) == 0 {
+		if test := goTest.FindStringSubmatch(line); test != nil {
+			if source, _ := os.ReadFile("../" + test[2]); !strings.Contains(string(source), "func "+test[1]+"(") {
+				t.Errorf("%s has no %s", test[2], test[1])
+			}
+		} else if len(links) == 0 {
 			t.Errorf("no case shows %s", line)
 		}
 		for _, match := range links {
