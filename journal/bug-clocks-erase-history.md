@@ -11,13 +11,17 @@ that were 30 s old. With the clocks put right, the next verdict was not due unti
 A jump of over 15 minutes, or an epoch if that is longer, must last that long before it ends an epoch. The seals of more than `f` others overrule this,
 so one clock that is put right delays nobody. A seal is safe at any time, so only its timing has changed.
 
-**Cost.** After downtime, verdicts are kept longer by that much, until the reckoning has caught up. If most clocks are put right together, or the machines are suspended together,
-verdicts are late by up to that probation.
+**Two regressions,** found by an independent test of the fix, by a model. After downtime the reckoning lagged, so an auditor kept and fetched far more than `--keep`, and filled its disk.
+Now it fetches only what is promised, and verdicts that are not thin age those before them, since each took a whole epoch. And auditors that booted with clocks an hour behind
+held their correction on probation, which stopped verdicts for 15 minutes. A clock that is before the end of a final epoch is now known to be wrong, so its jump is believed.
+
+**Cost.** If most clocks are put right together from a time after the last verdict, or the machines are suspended together, verdicts are late by up to the probation.
+Under rules 1 and 2, which mark no verdict thin, an auditor keeps verdicts longer by its downtime.
 
 **What remains.** A jump that outlasts the probation, or that more than `f` auditors restart under, is believed: nothing tells it from a correction.
 The epochs that it finalizes cannot be reopened. While it lasts, verdicts age an eighth too fast. A mirror still counts age from its latest verdict.
 
 Limiting deletions to one an epoch would not do: a young mesh would lose its first verdicts, and a lower `--keep` could not free a full disk.
 
-**Tests.** `TestClocksThatAllJumpAheadEraseNoVerdict` in `internal/auditor`; `TestVerdictsAheadOfThePresentMakeNoOtherOld` in `internal/publish`;
-`TestClocksThatAllJumpAheadForAWhileEndNoEpochEarly`, `TestClocksThatAreAllPutRightAreBelievedInTheEnd` and `TestOneClockThatIsPutRightDelaysNoBareQuorum` in `internal/agree/replica`.
+**Tests.** `TestClocksThatAllJumpAheadEraseNoVerdict` and `TestDowntimeAgesVerdictsThoughAJumpOfTheClocksDoesNot` in `internal/auditor`; `TestVerdictsAheadOfThePresentMakeNoOtherOld` in `internal/publish`;
+`TestClocksThatAllJumpAheadForAWhileEndNoEpochEarly`, `TestClocksThatAreAllPutRightAreBelievedInTheEnd` and the others in `jump_test.go` in `internal/agree/replica`.

@@ -8,6 +8,8 @@
 
 **Fix.** It also reads every change and handover, and repeats weekly. The mender replaces a change by a copy that matches the root in the next one's header, and checks charters in each pass.
 
+The scrub first walked back along the handovers, and so stopped at the first damaged one. An independent test of the fix, by a model, damaged two. It now goes by their folders.
+
 **Cost.** All changes are read once after each start and weekly, in a tenth of the time.
 
-**Tests.** `TestWhatIsKeptForGoodIsMended` in `internal/auditor`; `TestADamagedChangeIsFoundAndReplacedOnlyByAGoodCopy` in `internal/format/catalog`.
+**Tests.** `TestWhatIsKeptForGoodIsMended` and `TestTheScrubFindsADamagedHandoverBehindAnother` in `internal/auditor`; `TestADamagedChangeIsFoundAndReplacedOnlyByAGoodCopy` in `internal/format/catalog`.

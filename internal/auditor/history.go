@@ -263,5 +263,5 @@ func (n *node) fetchInputs(ctx context.Context, head *verdict.Head) (*inputs.Set
 }
 
 func (n *node) oldestKept() mesh.Epoch {
-	return max(n.shelf.Horizon(n.shelf.Latest().Epoch), n.schedule.First)
+	return max(n.shelf.Promised(n.shelf.Latest().Epoch), n.schedule.First)
 }

@@ -66,7 +66,11 @@ func (n *node) keepRetention(ctx context.Context) {
 		if r.IsZero() {
 			r = reckoning{n.schedule.Cutoff(latest.Epoch)}
 		}
-		r = r.after(passed, now.Wall)
+		if r = r.after(passed, now.Wall); r.present(n.schedule, now.Wall) < latest.Epoch {
+			if e := n.shelf.Vouched(); e > 0 && r.Before(n.schedule.Start(e-1)) {
+				r = reckoning{n.schedule.Start(e - 1)}
+			}
+		}
 		// The next verdict may come before the next look.
 		n.shelf.SetPresent(r.present(n.schedule, now.Wall) + 1)
 		err := errors.Join(n.shelf.Tidy(), durable.WriteFile(filepath.Join(n.cfg.DataDir, reckoningFile), r.UTC().AppendFormat(nil, time.RFC3339Nano)))

@@ -40,8 +40,15 @@ func (n *node) scrub(ctx context.Context) {
 		return wait.For(ctx, scrubRest*time.Since(began))
 	}
 	// What is kept for good comes first, since every newcomer needs all of it.
-	for head := latest; head != nil && head.Terms.CharterSince > n.schedule.First && head.Terms.CharterSince <= head.Epoch && rested(); {
-		head = n.checkHead(head.Terms.CharterSince - 1)
+	// They are found by their folders, since a damaged head does not say which came before it.
+	stored, err := n.shelf.Stored()
+	if err != nil {
+		n.log.Warn("cannot list the kept verdicts, so old handovers go unchecked", "error", err)
+	}
+	for _, e := range stored {
+		if e < n.oldestKept() && rested() {
+			n.checkHead(e)
+		}
 	}
 	for seq := n.catalog.Head().Seq; seq > 0 && rested(); seq-- {
 		if err := n.catalog.CheckChange(ctx, seq); err != nil && ctx.Err() == nil {

@@ -78,16 +78,10 @@ func OpenAt(root string, g *mesh.Genesis, keep time.Duration, present mesh.Epoch
 	if err := d.claim(g); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(d.Path(layout.Epochs))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var err error
+	if d.epochs, err = d.Stored(); err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if e, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
-			d.epochs = append(d.epochs, mesh.Epoch(e))
-		}
-	}
-	slices.Sort(d.epochs)
 	d.latest.Store(&Announcement{Superseded: make(chan struct{})})
 	for _, e := range slices.Backward(d.epochs) {
 		head, err := d.CertifiedHead(e)
@@ -104,6 +98,21 @@ func OpenAt(root string, g *mesh.Genesis, keep time.Duration, present mesh.Epoch
 	}
 	_ = d.Tidy() // the caller's own Tidy reports what is left
 	return d, nil
+}
+
+// Stored lists the epochs that have a folder, oldest first, including those that are kept only for their handover.
+func (d *Dir) Stored() (epochs []mesh.Epoch, err error) {
+	entries, err := os.ReadDir(d.Path(layout.Epochs))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if e, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			epochs = append(epochs, mesh.Epoch(e))
+		}
+	}
+	slices.Sort(epochs)
+	return epochs, nil
 }
 
 // claim writes the genesis, unless the folder belongs to another mesh. Where the genesis

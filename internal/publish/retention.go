@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -19,8 +20,29 @@ func (d *Dir) SetPresent(e mesh.Epoch) { d.present.Store(uint64(e)) }
 // Horizon returns the oldest epoch whose files are kept when latest is the
 // newest: one more than is promised, since recomputing a verdict needs the one before.
 func (d *Dir) Horizon(latest mesh.Epoch) mesh.Epoch {
-	latest = min(latest, mesh.Epoch(d.present.Load()))
-	return latest - min(d.keep, latest)
+	return d.Promised(min(latest, mesh.Epoch(d.present.Load())))
+}
+
+// Promised is Horizon, if as much time has passed as latest says. Older verdicts
+// may be kept in doubt, but need not be fetched.
+func (d *Dir) Promised(latest mesh.Epoch) mesh.Epoch { return latest - min(d.keep, latest) }
+
+// Vouched returns a present that the kept verdicts themselves show to have come, or 0. Wrong
+// clocks pass epochs in no time, but a verified verdict takes a whole epoch of auditing. So a
+// verdict that enough such follow is old, as after downtime, whatever any count of time says.
+func (d *Dir) Vouched() mesh.Epoch {
+	d.mu.Lock()
+	epochs := slices.Clone(d.epochs)
+	d.mu.Unlock()
+	verified := mesh.Epoch(0)
+	for _, e := range slices.Backward(epochs) {
+		if head, err := d.Head(e); err == nil && head.Commitment(verdict.CoverageSection).Count > 0 && !head.Thin() {
+			if verified++; verified > d.keep {
+				return e + d.keep
+			}
+		}
+	}
+	return 0
 }
 
 // Tidy does what Open and Publish do not fail for: it drops the verdicts that are too

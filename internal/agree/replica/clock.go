@@ -99,6 +99,9 @@ func (m *Machine) watchClock() {
 		m.announce = true
 	}
 	m.origin = origin
+	if m.final.Certificate != nil && m.settled.origin.Add(m.now.Mono).Before(m.schedule.Start(m.final.Epoch+1)) {
+		m.settled = settledClock{} // by its time a final epoch has yet to end, so a jump is a correction
+	}
 	m.settled.follow(origin, m.now.Mono, max(minProbation, m.schedule.EpochLength()))
 }
 

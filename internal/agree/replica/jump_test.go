@@ -44,3 +44,15 @@ func TestOneClockThatIsPutRightDelaysNoBareQuorum(t *testing.T) {
 	w.nodes[0].skew = 0
 	w.expectFinal(1, w.cutoff(1)+3*time.Second)
 }
+
+func TestClocksThatStartBehindTheLastVerdictAreBelievedOnceTheyArePutRight(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	for _, n := range w.nodes {
+		w.crash(n)
+	}
+	skewAll(w, -24*time.Hour)
+	w.startAll().runUntil(w.cutoff(1) + 6*time.Second)
+	skewAll(w, 0)
+	w.expectFinal(2, w.cutoff(2)+3*time.Second)
+}
