@@ -10,3 +10,6 @@ Claims made after a suspicion's epoch no longer hold it back beyond that epoch's
 **Cost.** A fork still delays a loss by one verdict. Claims on a lapsed subject are all rechecked by all, within the same budget and cap.
 
 **Tests.** `TestLiarsThatTakeTurnsHoldAClaimBackForOneVerdict`, `TestNothingLapsesThatTheVerdictBearsOutOrKeepsOpen` and `TestPromisesHoldAgainstForgedBatches`.
+
+**A regression,** found by an independent test of the fix, by a model. A lapsed claim also ended the reliance on admissions of its copy, so one false claim had a provider fail
+when it later owned up. Only a loss that was expected and did not come now does that. `TestAClaimThatAVerdictLackedKeepsNoProviderFromOwningUp` shows it.

@@ -23,9 +23,14 @@ const lapseEpochs = 24
 type lapses struct {
 	subjects map[subject]mesh.Epoch        // by the verdict of that epoch
 	accusers map[mesh.AuditorID]mesh.Epoch // whose claim it lacked
+	// losses are the subjects whose copies were taken for lost meanwhile. A claim alone never
+	// does that, so no liar's claim can keep a provider from being heard when it owns up.
+	losses map[subject]mesh.Epoch
 }
 
-func newLapses() lapses { return lapses{map[subject]mesh.Epoch{}, map[mesh.AuditorID]mesh.Epoch{}} }
+func newLapses() lapses {
+	return lapses{map[subject]mesh.Epoch{}, map[mesh.AuditorID]mesh.Epoch{}, map[subject]mesh.Epoch{}}
+}
 
 func (a *Agenda) lapsed(s subject) bool { return a.lapses.subjects[s] != 0 }
 
@@ -58,7 +63,9 @@ func (a *Agenda) borneOut(s subject) bool {
 // noteLapses holds the claims and votes heard up to the latest verdict's epoch against
 // that verdict. Before is the state that it replaced, and follows says that it was the one before.
 func (a *Agenda) noteLapses(before *docket.State, follows bool, owed func(batch.Target) bool) {
-	maps.DeleteFunc(a.lapses.subjects, func(s subject, in mesh.Epoch) bool { return in+lapseEpochs <= a.settled || a.borneOut(s) })
+	over := func(s subject, in mesh.Epoch) bool { return in+lapseEpochs <= a.settled || a.borneOut(s) }
+	maps.DeleteFunc(a.lapses.subjects, over)
+	maps.DeleteFunc(a.lapses.losses, over)
 	maps.DeleteFunc(a.lapses.accusers, func(_ mesh.AuditorID, in mesh.Epoch) bool { return in+docket.Lifetime <= a.settled })
 	carried := map[mesh.Hash]uint32{}
 	for _, f := range a.state.Filings {

@@ -166,3 +166,13 @@ func TestAnUncheckedClaimOfAWrongJobHoldsASuspicionBackForOneSlotAtMost(t *testi
 		}
 	}
 }
+
+func TestAClaimThatAVerdictLackedKeepsNoProviderFromOwningUp(t *testing.T) {
+	c := newCourt(t)
+	a := c.agenda()
+	c.hear(a, c.accuse(9, 0, c.claim(batch.Lost, 0)))
+	c.settleWithout(a, func() {})
+	if c.hear(a, c.admit(1, c.items[0])); !a.Lost(c.target(0)) {
+		t.Error("the admitted copy is still drawn")
+	}
+}

@@ -109,7 +109,7 @@ func (a *Agenda) noteStanding(c *batch.Claim, epoch mesh.Epoch) {
 }
 
 func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
-	if a.lapsed(c.loss()) {
+	if a.lapses.losses[c.loss()] != 0 {
 		return
 	}
 	heard, known := a.expected[c]
@@ -143,9 +143,9 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 	for c, heard := range a.expected {
 		listed := a.state.Loss(c.provider, c.item) != nil
 		if heard.first <= a.settled && !listed && owed(batch.Target{Provider: c.provider, Item: c.item}) {
-			a.lapses.subjects[c.loss()] = a.settled
+			a.lapses.subjects[c.loss()], a.lapses.losses[c.loss()] = a.settled, a.settled
 		}
-		if heard.last <= a.settled || a.lapsed(c.loss()) {
+		if heard.last <= a.settled || a.lapses.losses[c.loss()] != 0 {
 			delete(a.expected, c)
 			continue
 		}
