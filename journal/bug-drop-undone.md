@@ -13,3 +13,6 @@
 **Tests.** `TestEveryEditSurvivesAMergeWithAnOlderCopyWhateverTheClockSays`, `TestAManifestThatWasCutShortDoesNotReplaceTheMeshsNames`.
 
 **Not taken.** Listing the merged heads inside the manifest. A copy that was cut short would keep that claim, and replace the whole one in the mesh.
+
+**A regression,** found by an independent test of the fix, by a model. `restore` merged the stored names into a current folder of the last release that `tar` had moved, and so undid its drops.
+It now goes by that release's notes: `TestCatchingUpBringsNoDroppedNameBackToACopiedFolderOfTheLastRelease`. The next `place` still merges them, as that release did.

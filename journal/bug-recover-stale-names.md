@@ -14,3 +14,7 @@
 
 **A first attempt** chose providers as `place` does, the emptiest first. So an import put names on a provider that `move --all` had just emptied, which was then blamed for
 the released copies that it deleted. `TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider` caught it. An edit now passes over providers that hold nothing.
+
+**Two regressions,** found by an independent test of the fix, by a model. With the names stored at `import`, a machine lost before `place` left newest versions that had no copy, and `restore` gave nothing for them.
+It now gives the newest version that has a holder, and still fails the file: `TestRestoreGivesAnEarlierVersionOfAFileWhoseNewestWasNeverPlaced`.
+And `import` and `drop` waited two minutes for each hung provider. Storing the names now gives a silent provider 3 s, and takes 25 s in all, with more for a large manifest.

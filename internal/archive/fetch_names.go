@@ -109,15 +109,12 @@ func (a *Archive) CatchUp(ctx context.Context, fetcher *fetch.Fetcher) error {
 	if err := a.holdNewest(); err != nil {
 		return err
 	}
-	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 {
+	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 || a.notedBeforeVersion3(unmerged) {
 		return err
 	}
 	err := a.fetchUnmerged(ctx, fetcher)
 	if err == nil || ctx.Err() != nil {
 		return err
-	}
-	if unmerged, unknown := a.unmergedHeads(); unknown == nil && a.notedBeforeVersion3(unmerged) {
-		return nil
 	}
 	return fmt.Errorf("%w: the mesh has names that it may lack: %w", ErrStale, err)
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -54,7 +55,7 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 	if err := a.holdNewest(); err != nil {
 		return nil, err
 	}
-	r := &restorer{Restoring: how, target: target, progress: a.Progress, begun: map[inode]bool{}, firsts: map[inode]string{}}
+	r := &restorer{Restoring: how, target: target, progress: a.Progress, begun: map[inode]bool{}, firsts: map[inode]string{}, copyless: map[string]wanted{}}
 	if r.reader, err = a.newReader(how.Fetcher, how.Health); err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func (a *Archive) Restore(ctx context.Context, folder, target string, how Restor
 		return nil, cmp.Or(err, fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder))
 	}
 	defer r.tree.close()
-	r.finish(ctx)
+	r.finish(ctx, a)
 	return &r.report, cmp.Or(err, ctx.Err())
 }
 
@@ -100,9 +101,10 @@ type restorer struct {
 	parts, hardLinks, links, folders []wanted
 	begun                            map[inode]bool
 
-	mu     sync.Mutex
-	firsts map[inode]string // the name of a restored file that has hard links
-	report Restored
+	mu       sync.Mutex
+	firsts   map[inode]string  // the name of a restored file that has hard links
+	copyless map[string]wanted // by path, the files whose newest version has no holder
+	report   Restored
 }
 
 // take begins to restore an entry. Only trouble with the whole target is an error.
@@ -137,14 +139,14 @@ func (r *restorer) takeFile(ctx context.Context, w wanted) {
 	r.start(ctx, w, "")
 }
 
-// open makes the target. One that exists with other permissions than the restored
-// folder's, such as a home folder, keeps them, and its time.
+// open makes the target. One that exists with another owner or other permissions than the
+// restored folder's, such as a home folder, keeps them, and its time.
 func (r *restorer) open(first wanted) (err error) {
 	old, absent := os.Stat(r.target)
 	if r.tree, err = openTarget(r.target); err != nil {
 		return err
 	}
-	if first.name == "." && (absent != nil || old.Mode().Perm()|0o700 == first.perm().Perm()|0o700) {
+	if first.name == "." && (absent != nil || standsFor(r.target, old, first.File)) {
 		return r.makeFolder(first)
 	}
 	return nil
@@ -171,11 +173,43 @@ func (r *restorer) start(ctx context.Context, w wanted, first string) {
 		if err == nil {
 			err = errors.Join(r.file(ctx, dir, w, first), dir.Close())
 		}
-		r.note(ctx, w, err)
+		if errors.Is(err, download.ErrNoHolder) && !w.Earlier {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.copyless[w.Path] = w
+		} else {
+			r.note(ctx, w, err)
+		}
 	})
 }
 
-func (r *restorer) finish(ctx context.Context) {
+// fallBack restores the newest version that has a holder, of each file whose newest has none, as when
+// the archive's machine was lost between import and place. It replaces nothing, and the file fails all the same.
+func (r *restorer) fallBack(ctx context.Context, a *Archive) {
+	if len(r.copyless) == 0 {
+		return
+	}
+	err := a.Entries(func(f File) error {
+		newest, lacks := r.copyless[f.Path]
+		if !lacks || !f.Earlier || !f.IsRegular() || a.holders(f.ID) == 0 {
+			return ctx.Err()
+		}
+		if _, absent := r.tree.root.Lstat(newest.name); absent != nil {
+			delete(r.copyless, f.Path)
+			r.note(ctx, newest, errors.New("its newest version has no holder, so an earlier one is restored in its place"))
+			f.Linked = false
+			r.start(ctx, wanted{f, newest.name}, "")
+		}
+		return nil
+	})
+	r.workers.Wait()
+	r.note(ctx, wanted{File: File{Path: r.target}}, err)
+	for _, path := range slices.Sorted(maps.Keys(r.copyless)) {
+		r.note(ctx, r.copyless[path], download.ErrNoHolder)
+	}
+}
+
+func (r *restorer) finish(ctx context.Context, a *Archive) {
 	r.workers.Wait()
 	for _, w := range r.parts {
 		r.takeFile(ctx, w)
@@ -185,7 +219,8 @@ func (r *restorer) finish(ctx context.Context) {
 	for _, w := range r.hardLinks {
 		r.start(ctx, w, firsts[w.inode()])
 	}
-	if r.workers.Wait(); ctx.Err() != nil {
+	r.workers.Wait()
+	if r.fallBack(ctx, a); ctx.Err() != nil {
 		return
 	}
 	for _, w := range r.links {

@@ -30,6 +30,21 @@ func (f File) permWithoutACL() fs.FileMode {
 	return f.perm()
 }
 
+// standsFor reports whether an existing target may be taken for the folder f: it is ours
+// to change, and has f's permissions, or those that an interrupted restore left it.
+func standsFor(target string, info fs.FileInfo, f File) bool {
+	if user := os.Geteuid(); user != 0 && uint32(user) != info.Sys().(*syscall.Stat_t).Uid {
+		return false
+	}
+	for attribute, own := range map[string]string{accessACL: f.ACL, defaultACL: f.DefaultACL} {
+		if list, err := readACL(target, attribute); err != nil || list != "" && list != own {
+			return false
+		}
+	}
+	perm := info.Mode().Perm() | 0o700
+	return perm == f.perm().Perm()|0o700 || perm == f.permWithoutACL().Perm()|0o700
+}
+
 // hasAttributes reports whether setAttributes would change nothing about a file in dir.
 func hasAttributes(dir *os.Root, info fs.FileInfo, f File) bool {
 	if !info.ModTime().Equal(f.ModTime()) || f.Mode != 0 && info.Mode() != f.perm() {

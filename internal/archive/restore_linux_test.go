@@ -50,3 +50,17 @@ func TestRestoreOpensNothingToMorePeopleAndKeepsFarDates(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreLeavesTheListsOfATargetWhoseModeOnlyLooksAlike(t *testing.T) {
+	f := newFixture(t, 2)
+	f.write("file", []byte("data"))
+	target := t.TempDir()
+	if err := unix.Setxattr(target, accessACL, must(hex.DecodeString(oneUser)), 0); errors.Is(err, errors.ErrUnsupported) {
+		t.Skip("the temporary folder takes no access control lists")
+	}
+	check(t, os.Chmod(f.data, must(os.Stat(target)).Mode()))
+	f.place()
+	if f.restore(target, false); must(readACL(target, accessACL)) != oneUser {
+		t.Error("the target lost its list")
+	}
+}

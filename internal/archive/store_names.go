@@ -88,14 +88,35 @@ func (a *Archive) KeepsNames() (bool, error) {
 
 // UpdateNames is StoreNames after an edit, with as many copies as before. It passes
 // over providers that hold nothing, since they may have been emptied in order to leave.
+// The edit's change waits for it, so it has little patience, and leaves the rest to place.
 func (a *Archive) UpdateNames(ctx context.Context, how Copying) (changed bool, err error) {
+	limit := updatePatience
+	if info, err := os.Stat(a.Path(ManifestFile)); err == nil {
+		limit += time.Duration(info.Size()/updateRate) * time.Second
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, errUpdateSlow)
+	defer cancel()
+	how.Stall = cmp.Or(how.Stall, updateStall)
 	admits := how.Targets
 	how.Targets = func(p mesh.ProviderID) bool {
 		held, err := a.Version.Holdings(p, catalog.Eventually)
 		return err == nil && held.Placements > 0 && (admits == nil || admits(p))
 	}
-	return a.StoreNames(ctx, 1, how)
+	if changed, err = a.StoreNames(ctx, 1, how); err != nil && errors.Is(context.Cause(ctx), errUpdateSlow) {
+		err = errUpdateSlow
+	}
+	return changed, err
 }
+
+// UpdateNames gives up on a provider that is silent for updateStall. In all it takes
+// updatePatience at most, and a second more for each updateRate bytes of the manifest.
+const (
+	updateStall    = 3 * time.Second
+	updatePatience = 25 * time.Second
+	updateRate     = 256 << 10
+)
+
+var errUpdateSlow = errors.New("the providers are too slow, or out of reach")
 
 // copiesOfNames returns the most holders that a head of this archive has.
 func (a *Archive) copiesOfNames(found *sealedItems, s *stored) (copies int) {

@@ -77,8 +77,8 @@ func (a *Archive) loadStored() (*stored, error) {
 }
 
 // notedBeforeVersion3 reports whether notes that have only a stamp list all the heads.
-// A plain copy of the folder voids the stamp, so where the heads cannot be merged this is all
-// there is to go by.
+// A plain copy of the folder voids the stamp, and merging the heads again would
+// bring back the names that were dropped since, so this is all there is to go by.
 func (a *Archive) notedBeforeVersion3(heads []mesh.ItemID) bool {
 	s, err := a.readStored()
 	return err == nil && s.Stamp != "" && !slices.ContainsFunc(heads, func(id mesh.ItemID) bool { return !s.knows(id) })

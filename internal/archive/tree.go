@@ -37,10 +37,10 @@ func (l *leaves) above(f File) (above []File) {
 }
 
 // clashes is above for those that clash with f. Before version 3 it was not
-// recorded whether an import went through a link, so two such lines do not clash.
+// recorded whether an import went through a link, so such a line clashes with none.
 func (l *leaves) clashes(f File) []File {
 	return slices.DeleteFunc(l.above(f), func(leaf File) bool {
-		return leaf.Link != "" && (len(leaf.Path) <= f.Through || leaf.Revision == 0 && f.Revision == 0)
+		return leaf.Link != "" && (len(leaf.Path) <= f.Through || f.Revision == 0)
 	})
 }
 
