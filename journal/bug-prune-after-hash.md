@@ -7,3 +7,5 @@
 - **Cost:** a small file for each item that is both uploaded and hashed.
 - **Test:** `TestHashedDataIsStillServedOnceAnOldUploadOfItIsPruned`.
 - **Options that lost:** renewing the copy's time only delays the loss by `--keep`. Replacing it at once gives up a confirmed copy for a file that its owner may edit.
+
+- **A regression,** found by an independent test of the fix, by a model. The link was made even if the original had been deleted since, and the daemon then took its disk for absent. The original is now hashed first: `TestPruneMakesNoLinkToAnOriginalThatIsGone`.

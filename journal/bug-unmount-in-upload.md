@@ -21,3 +21,8 @@ and in `internal/archive`, `TestAnEmptyFolderGetsNoUploadsInThePlaceOfAStoreWith
 
 **Not taken.** Giving the identity at start-up would mark a bare mount point, so it is given at the first upload. A note beside the key would not help in a
 container, where that is mounted read-only.
+
+**A regression,** found by an independent test of the fix, by a model. A store whose last large item an earlier `prune` had freed had an empty `v1/trees`, which passed for a bare mount point.
+That is now so only if some item needs a tree: `TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems`. Tree files that are all deleted by hand still need `accept-loss`, since nothing tells that from a missing disk.
+
+**Still open.** A daemon that has lost its notes takes a store that `hash` has begun on the bare mount point.

@@ -18,3 +18,8 @@ files at the same path still passes.
 
 **Not taken.** Device numbers change between boots, and stamps alone would refuse a restored disk. One note for each folder would be replaced by a run of
 `hash` on the bare mount point.
+
+**A regression,** found by an independent test of the fix, by a model. The loss of a file that an earlier release had hashed alone in its folder was never admitted, since nothing could vouch for the folder.
+If the file is still there, another such folder on its file system now can: `TestAnEditedFileThatAnEarlierReleaseHashedAloneInItsFolderIsLost`.
+
+**Still open.** Swapped disks pass if they have one file in common, or if their file system gives all disks one stamp, as exFAT through FUSE does.

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -31,8 +33,8 @@ func (f *Folder) identity(ctx context.Context) (found identity, err error) {
 	switch {
 	case isMissing(err) && (ofTrees.ID != "" || leadsNowhere(f.path(itemsDir))):
 		return identity{}, f.notOurs(itemsDir)
-	case isMissing(err) && errors.Is(treesErr, errUnavailable): // only a new store may begin with an empty v1/trees
-		if used, unknown := f.used(ctx); used || unknown != nil {
+	case isMissing(err) && errors.Is(treesErr, errUnavailable): // an empty v1/trees is right if no item needs a tree
+		if f.disks.do(ctx, f.path(itemsDir), f.needsNoTrees) != nil {
 			err = treesErr
 		}
 		return identity{}, err
@@ -104,7 +106,7 @@ func (f *Folder) mark(_ context.Context, i identity, replace bool) error {
 		if err := makeFolder(f.path(itemsDir)); err != nil {
 			return err
 		}
-		if err := f.writeIdentity(itemsDir, i); err != nil || replace || !i.BeganEmpty {
+		if err := f.writeIdentity(itemsDir, i); err != nil || replace || f.needsNoTrees() != nil {
 			return err
 		}
 		return ignoreMissing(f.writeIdentity(treesDir, i))
@@ -207,6 +209,21 @@ func (f *Folder) holdsEntries(dir string) (holds bool, err error) {
 		return true, nil
 	}
 	return false, err
+}
+
+// needsNoTrees returns nil if every item is known to be too small for a tree file.
+func (f *Folder) needsNoTrees() error {
+	fans, err := f.fans(itemsDir)
+	for i := 0; i < len(fans) && err == nil; i++ {
+		var ids []mesh.ItemID
+		ids, err = itemsIn(fans[i], -1)
+		for _, id := range ids {
+			if info, err := os.Stat(f.path(content.ItemPath(id))); err != nil || info.Size() > content.GroupSize {
+				return cmp.Or(err, errors.New("an item needs a tree file"))
+			}
+		}
+	}
+	return err
 }
 
 func (f *Folder) used(ctx context.Context) (used bool, err error) {

@@ -54,3 +54,37 @@ func TestDotDotAfterALinkLeadsWhereTheSystemSays(t *testing.T) {
 		}
 	}
 }
+
+func TestPruneMakesNoLinkToAnOriginalThatIsGone(t *testing.T) {
+	d, dir, data := start(t, nil), t.TempDir(), randomBytes(1, 3000)
+	d.add(data)
+	writeFiles(t, dir, map[string][]byte{"own": data})
+	_, err := Hash(t.Context(), d.hashConfig(dir))
+	check(t, errors.Join(err, os.RemoveAll(dir)))
+	d.prune(data, func() bool { return true })
+	if _, err := os.Lstat(d.folder.path(content.ItemPath(content.ID(data)))); !isMissing(err) {
+		t.Errorf("the store links to nothing: %v", err)
+	}
+}
+
+func TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems(t *testing.T) {
+	dir, small, large := t.TempDir(), randomBytes(1, 100), randomBytes(2, 50_000)
+	d := serveAt(t, dir, t.TempDir())
+	d.add(small)
+	id := d.add(large).ID
+	d.asEarlierRelease()
+	check(t, errors.Join(os.Remove(d.folder.path(content.ItemPath(id))), os.Remove(d.folder.path(content.TreePath(id)))))
+	upgraded := serveAt(t, dir, t.TempDir())
+	for range 2 { // before and after it gains its identity
+		check(t, upgraded.identify(t.Context()))
+	}
+}
+
+func TestAnEditedFileThatAnEarlierReleaseHashedAloneInItsFolderIsLost(t *testing.T) {
+	d, disk, data := start(t, nil), t.TempDir(), randomBytes(1, 3000)
+	writeFiles(t, disk, map[string][]byte{"a/film": data, "b/film": randomBytes(2, 3000)})
+	_, err := Hash(t.Context(), d.hashConfig(disk))
+	check(t, errors.Join(err, os.RemoveAll(d.folder.path(sourcesDir))))
+	writeFiles(t, disk, map[string][]byte{"a/film": randomBytes(3, 3000)})
+	check(t, d.folder.proveSource(t.Context(), content.ID(data)))
+}

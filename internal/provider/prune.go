@@ -138,7 +138,7 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 	if !elsewhere() {
 		return 0, false, p.putBack(id)
 	}
-	if err := f.alone(func() error { return f.linkOriginal(id) }); err != nil {
+	if err := f.linkOriginal(id); err != nil {
 		return 0, false, errors.Join(err, p.putBack(id))
 	}
 	if err := os.Remove(f.asidePath(id)); err != nil {
@@ -156,10 +156,10 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 }
 
 // linkOriginal serves an item that is set aside from the operator's own file, if
-// hashing found one while the store had a copy.
+// hashing found one while the store had a copy, and it is still intact.
 func (f *Folder) linkOriginal(id mesh.ItemID) error {
 	name, err := f.readMark(originalMark, id)
-	if name == "" {
+	if name == "" || !isIntact(context.Background(), name, id) {
 		return err
 	}
 	path := f.path(content.ItemPath(id))

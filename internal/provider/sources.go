@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -146,7 +147,43 @@ func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 	if err != nil || now == noted.last {
 		return err
 	}
-	return f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now)
+	if err = f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now); err != nil && noted.first == "" && f.provedByItsDisk(ctx, target) {
+		return nil
+	}
+	return err
+}
+
+// provedByItsDisk reports whether a file that an earlier release linked is still there, on a
+// file system where another folder of such links proves itself. It may be alone in its own.
+func (f *Folder) provedByItsDisk(ctx context.Context, target string) bool {
+	device := func(path string) (uint64, error) {
+		var device uint64
+		err := f.disks.do(ctx, path, func() error {
+			info, err := os.Stat(path)
+			if err == nil {
+				device = uint64(info.Sys().(*syscall.Stat_t).Dev) //nolint:unconvert // it is shorter on macOS
+			}
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		return device, nil
+	}
+	own, absent := device(target)
+	s, err := f.recentSurvey(ctx)
+	if absent != nil || err != nil {
+		return false
+	}
+	for group := range s.links {
+		if group.first != "" || group.dir == filepath.Dir(target) {
+			continue
+		}
+		if other, err := device(group.dir); err == nil && other == own && f.proveByNeighbours(ctx, group, fmt.Sprint("device ", own)) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // neighbours names the links that were made into one folder on one disk.
