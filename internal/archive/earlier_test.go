@@ -10,7 +10,7 @@ import (
 func TestANewLineForALinkHidesNothingThatAnEarlierReleaseImportedThroughIt(t *testing.T) {
 	f := newFixture(t, 0)
 	check(t, os.Symlink(t.TempDir(), f.path("films")))
-	check(t, os.WriteFile(f.Path(ManifestFile), f.version2(fileLine(f.path("films/deleted"), 1, `"mode":33188`)), 0o600))
+	check(t, os.WriteFile(f.Path(ManifestFile), f.version2(fileLine("/films/deleted", 1, `"mode":33188`)), 0o600))
 	f.reimport()
 	f.wantNames("deleted")
 }
