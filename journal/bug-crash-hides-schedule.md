@@ -6,8 +6,8 @@
 
 **Cause.** `Outlook` did not read `owed.json`.
 
-**Fix.** It does.
+**Fix.** It does, and `submit` and `repair --follow` sign what is owed before they send.
 
-**Cost.** None.
+**Cost.** After such a crash, `submit` needs the key.
 
 **Tests.** `TestHashingCorrectsASizeAndNoCrashCostsTheHolders`.

@@ -6,8 +6,8 @@
 
 **Cause.** `import` skipped an ID that was listed, without comparing sizes.
 
-**Fix.** Hashing proves the size, so `import` and `place` correct the catalog. No change may alter a size, so one drops the item and the next lists it again with its holders. `resized.json` is on disk before the first, and any command that signs finishes the job after a crash.
+**Fix.** Hashing proves the size, so `import` and `place` correct the catalog. No change may alter a size, so one drops the item and the next lists it again with its holders. `resized.json` is on disk before the first, and any command that signs or submits finishes the job after a crash.
 
-**Cost.** Two changes. If the process dies between them and only `submit` follows, the mesh sees the drop alone until some command signs.
+**Cost.** Two changes. After a crash between them, `submit` needs the key.
 
-**Tests.** `TestHashingCorrectsASizeAndNoCrashCostsTheHolders`.
+**Tests.** `TestHashingCorrectsASizeAndNoCrashCostsTheHolders`, `TestADropThatCorrectsASizeIsNeverSentAlone`.

@@ -254,7 +254,7 @@ func (c *copier) sign() error {
 		time.Sleep(signRetry)
 	}
 	if err == nil {
-		err = c.merge(done)
+		err = cmp.Or(c.merge(done), c.noteBasis())
 	}
 	return errors.Join(err, a.Close())
 }
@@ -354,6 +354,9 @@ func (c *copier) refresh() (err error) {
 	a := c.archive
 	c.health = c.latestHealth()
 	if err := a.holdNewest(); err != nil {
+		return err
+	}
+	if err := c.noteBasis(); err != nil {
 		return err
 	}
 	c.known, c.uploader.Secret = a.Version.Providers(), a.secret

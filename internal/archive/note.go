@@ -32,6 +32,20 @@ func (a *Archive) readNote(name string, note any) (found bool, err error) {
 	return true, nil
 }
 
+// finishNoted signs what any note still asks for, so that no first change is sent without
+// its second. Only then does it need the key.
+func (a *Archive) finishNoted() error {
+	for _, name := range []string{owedFile, resizedFile} {
+		if _, err := os.Stat(a.Path(name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := a.Ready(); err != nil {
+			return fmt.Errorf("an interrupted command still owes the change that %s describes: %w", name, err)
+		}
+	}
+	return nil
+}
+
 func (a *Archive) removeNote(name string) error {
 	return errors.Join(os.Remove(a.Path(name)), durable.SyncDir(a.dir))
 }

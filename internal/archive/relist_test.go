@@ -74,6 +74,22 @@ func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 	}
 }
 
+func TestADropThatCorrectsASizeIsNeverSentAlone(t *testing.T) {
+	f := newFounded(t)
+	id := f.write("a", []byte("seven b"))
+	must(f.ImportInventory(t.Context(), strings.NewReader(id.String()+",8,p0\n"), Inventory{}))
+	unblock := f.obstruct(f.Store.Head().Seq + 2)
+	if _, err := f.ImportFolder(t.Context(), f.data); err == nil {
+		t.Fatal("the import signed both changes")
+	}
+	unblock()
+	_, err := must(Open(f.dir, f.path("no key"))).Submit(t.Context())
+	wantError(t, err, "still owes")
+	if d := must(f.Submit(t.Context())); !d.Enough || d.Change != f.Version.Ref().Seq || len(f.item(id).Holders) != 1 {
+		t.Errorf("%+v", d)
+	}
+}
+
 // A failed sync leaves the change on disk, as the second folder's does here.
 func TestACommitThatFailsButLandsCallsOffNoSchedule(t *testing.T) {
 	f := newFixture(t, 1)

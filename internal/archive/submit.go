@@ -32,6 +32,9 @@ func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 	if a.Genesis == nil {
 		return nil, errors.New("the mesh is not founded yet")
 	}
+	if err := a.finishNoted(); err != nil {
+		return nil, err
+	}
 	s, err := a.survey(ctx, a.Version.Charter().Roster)
 	if err != nil {
 		return nil, err

@@ -129,10 +129,6 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 }
 
 func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider) error {
-	basis, err := c.archive.basis()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	it, stall, file := source.task.item, cmp.Or(c.Stall, defaultStall), source.open(ctx)
@@ -147,10 +143,11 @@ func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider)
 		}
 		watchdog.Reset(limit)
 	}))
+	c.mu.Lock()
 	uploader := c.uploader
-	uploader.Basis = basis
+	c.mu.Unlock()
 	uploader.Holds = c.pool.holding[to.ID]
-	err = uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
+	err := uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
 	if errors.Is(err, fetch.ErrForbidden) {
 		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)
 	} else if err != nil {
@@ -159,13 +156,18 @@ func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider)
 	return nil
 }
 
-// basis names the newest change, so that no earlier drop or release frees a copy that is uploaded now.
-func (a *Archive) basis() (upload.Basis, error) {
-	first, err := a.Store.Header(1)
+// noteBasis makes later uploads name the newest change, so that no earlier drop or release
+// frees their copies. They cannot ask the archive, which signing reads afresh meanwhile.
+func (c *copier) noteBasis() error {
+	store := c.archive.Store
+	first, err := store.Header(1)
 	if err != nil {
-		return upload.Basis{}, err
+		return err
 	}
-	return upload.Basis{Chain: first.Ref().Root, Seq: a.Store.Head().Seq}, nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.uploader.Basis = upload.Basis{Chain: first.Ref().Root, Seq: store.Head().Seq}
+	return nil
 }
 
 // onWrite is a writer that only reports how much is written to it.
