@@ -17,4 +17,4 @@ the released copies that it deleted. `TestCopiesBeingMadeOrReleasedAreNeverHeldA
 
 **Two regressions,** found by an independent test of the fix, by a model. With the names stored at `import`, a machine lost before `place` left newest versions that had no copy, and `restore` gave nothing for them.
 It now gives the newest version that has a holder, and still fails the file: `TestRestoreGivesAnEarlierVersionOfAFileWhoseNewestWasNeverPlaced`.
-And `import` and `drop` waited two minutes for each hung provider. Storing the names now gives a silent provider 3 s, and takes 25 s in all, with more for a large manifest.
+And `import` and `drop` waited two minutes for each hung provider. Storing the names now gives a silent provider 3 s, and takes 25 s in all, with more for a large manifest: `TestAnEditDoesNotWaitOutAHungProvider`.

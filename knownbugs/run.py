@@ -17,7 +17,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 CASE_SECONDS = 1200
 # These show their bug in most runs, and not in all.
-BY_CHANCE = {"head_changes", "unreadable_block", "full_disk_exit", "missed_admission_ignored"}
+BY_CHANCE = {"head_changes", "unreadable_block"}
 
 
 def is_case(path: Path) -> bool:

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +13,7 @@ func TestANewLineForALinkHidesNothingThatAnEarlierReleaseImportedThroughIt(t *te
 	check(t, os.Symlink(t.TempDir(), f.path("films")))
 	check(t, os.WriteFile(f.Path(ManifestFile), f.version2(fileLine("/films/deleted", 1, `"mode":33188`)), 0o600))
 	f.reimport()
-	f.wantNames("deleted")
+	f.wantNames("films/deleted")
 }
 
 func TestRestoreGivesAnEarlierVersionOfAFileWhoseNewestWasNeverPlaced(t *testing.T) {
@@ -41,4 +42,19 @@ func TestCatchingUpBringsNoDroppedNameBackToACopiedFolderOfTheLastRelease(t *tes
 	check(t, os.WriteFile(f.Path(storedFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":"1-2-3"}`, head), 0o600))
 	check(t, f.CatchUp(t.Context(), f.how.Fetcher))
 	f.wantNames("kept")
+}
+
+// The limit is far above what the edit may take, and below one stall of place.
+func TestAnEditDoesNotWaitOutAHungProvider(t *testing.T) {
+	f := newFixture(t, 3)
+	f.importFiles(6)
+	must(f.PlaceWithNames(t.Context(), 3, f.how))
+	f.hosts[0].hung.Store(true)
+	f.write("new", []byte("new"))
+	f.reimport()
+	ctx, cancel := context.WithTimeout(t.Context(), defaultStall*3/4)
+	defer cancel()
+	if _, err := f.UpdateNames(ctx, f.how); ctx.Err() != nil {
+		t.Errorf("it was still waiting: %v", err)
+	}
 }

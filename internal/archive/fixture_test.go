@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -65,6 +66,7 @@ type fixture struct {
 type host struct {
 	dir       string
 	down      atomic.Bool
+	hung      atomic.Bool
 	authority *provider.Authority
 }
 
@@ -79,6 +81,11 @@ func newFixture(t *testing.T, providers int) *fixture {
 			Authority: h.authority, Log: slog.New(slog.DiscardHandler),
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if h.hung.Load() {
+				_, _ = io.Copy(io.Discard, r.Body)
+				<-r.Context().Done()
+				return
+			}
 			if h.down.Load() {
 				http.Error(w, "down", http.StatusInternalServerError)
 				return

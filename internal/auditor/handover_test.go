@@ -95,7 +95,11 @@ func TestARosterThatCouldNotCarryOnWaitsUntilItCan(t *testing.T) {
 				}
 			}
 			if spoil == nil {
-				c.start(4, 5)
+				c.start(4)
+				if c.await(0, Final, c.current()+4); c.status(0).Adopted != 1 {
+					t.Fatal("a roster was adopted whose absent newcomer leaves it a bare quorum")
+				}
+				c.start(5)
 			} else {
 				c.seat(0, 1, 2, 3)
 			}

@@ -56,3 +56,14 @@ func TestClocksThatStartBehindTheLastVerdictAreBelievedOnceTheyArePutRight(t *te
 	skewAll(w, 0)
 	w.expectFinal(2, w.cutoff(2)+3*time.Second)
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-clocks-erase-history.md.
+func TestKnownBugClocksThatAreAheadAtARestartEndEpochsEarly(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	skewAll(w, w.cutoff(3))
+	w.startAll().runUntil(w.cutoff(1) - time.Millisecond)
+	if w.nodes[0].m.final.Epoch == 0 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: epochs that have yet to pass are final")
+}
