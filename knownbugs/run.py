@@ -18,14 +18,16 @@ HERE = Path(__file__).resolve().parent
 CASE_SECONDS = 1200
 # These show their bug in most runs, and not in all.
 BY_CHANCE = {"head_changes", "unreadable_block"}
+# Some cases must hit a narrow moment, and say so when they have missed it.
+SET_UP_TRIES = 5
 
 
 def is_case(path: Path) -> bool:
     return path.stem != "rig" and not path.stem.endswith("_lib")
 
 
-def run(case: Path, control: bool) -> bool:
-    """Runs a case, prints its outcome, and returns whether that was the expected one."""
+def attempt(case: Path, control: bool) -> tuple[str, str]:
+    """Runs a case once, and returns its outcome and its last line."""
     program = str(Path("bin/auditmesh").resolve())
     env = dict(os.environ, AM=program, AUDITMESH=program, PYTHONDONTWRITEBYTECODE="1")
     env["PATH"] += os.pathsep + str(Path(".tools/bin").resolve())
@@ -40,9 +42,18 @@ def run(case: Path, control: bool) -> bool:
     lines = done.stdout.strip().splitlines() or [""]
     crashed = "Traceback (most recent call last):" in lines[-30:]
     outcome = "not run" if crashed else {0: "passes", 1: "fails"}.get(done.returncode, "not run")
+    return outcome, lines[-1]
+
+
+def run(case: Path, control: bool) -> bool:
+    """Runs a case, prints its outcome, and returns whether that was the expected one."""
+    for _ in range(SET_UP_TRIES):
+        outcome, said = attempt(case, control)
+        if outcome != "not run":
+            break
     expected = {"passes"} if control else {"fails", "passes"} if case.stem in BY_CHANCE else {"fails"}
     as_expected = outcome in expected
-    print(f"{outcome if as_expected else outcome.upper():7} {case.relative_to(HERE)}: {lines[-1][:200]}", flush=True)
+    print(f"{outcome if as_expected else outcome.upper():7} {case.relative_to(HERE)}: {said[:200]}", flush=True)
     return as_expected
 
 
