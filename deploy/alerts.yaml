@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The auditor is running but takes no part. `auditmesh status` says why.
+      - alert: AuditorHasAProblem
+        expr: auditmesh_problems > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The auditor cannot do part of its work, or a change of roster waits. `auditmesh status` says which.
       - alert: VerdictLate
         expr: auditmesh_verdict_late_seconds > 60
         labels: {severity: critical}

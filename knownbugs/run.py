@@ -17,7 +17,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 CASE_SECONDS = 1200
 # These show their bug in most runs, and not in all.
-BY_CHANCE = {"head_changes", "unreadable_block"}
+BY_CHANCE = {"head_changes", "unreadable_block", "move_in_split_fails", "slow_disk"}
 # Some cases must hit a narrow moment, and say so when they have missed it.
 SET_UP_TRIES = 5
 

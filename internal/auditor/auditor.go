@@ -142,7 +142,9 @@ type node struct {
 	brake    *brake
 	snapshot atomic.Pointer[snapshot] // nil between sessions
 	troubles troubles
-	metrics  *metrics
+	// writeBegan is the start of the session's write, or nil if none is in progress.
+	writeBegan atomic.Pointer[time.Time]
+	metrics    *metrics
 }
 
 func newNode(cfg Config, seams Seams, metrics *metrics) *node {

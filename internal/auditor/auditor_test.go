@@ -172,6 +172,45 @@ func TestAFullDiskAcknowledgesNothingAndRejoinsByItself(t *testing.T) {
 	}
 }
 
+// A hangingDisk makes no write while it is locked.
+type hangingDisk struct {
+	sync.Mutex
+	Store
+}
+
+func (d *hangingDisk) Commit(records []store.Record, floor mesh.Epoch) error {
+	d.Lock()
+	defer d.Unlock()
+	return d.Store.Commit(records, floor)
+}
+
+func TestAnAuditorWhoseDiskHangsIsNotReady(t *testing.T) {
+	var disk hangingDisk
+	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
+		if id == 3 {
+			seams.HungAfter = time.Second
+			seams.OpenStore = func(dir string) (_ Store, replay store.Replay, err error) {
+				disk.Store, replay, err = store.Open(dir)
+				return &disk, replay, err
+			}
+		}
+	})
+	c.progress(3)
+	disk.Lock()
+	answer := sync.OnceFunc(disk.Unlock)
+	defer answer()
+	c.eventually("status names the disk", func() bool {
+		s := c.status(3)
+		return !s.Ready && s.Phase == Stopped && strings.Contains(strings.Join(s.Problems, ""), "a write has not ended")
+	})
+	c.expect(http.StatusServiceUnavailable, http.MethodGet, 3, "readyz", nil)
+	c.expect(http.StatusServiceUnavailable, http.MethodGet, 3, layout.Latest, nil)
+	c.seat(0, 1, 3, 4)
+	c.waitsFor(0, "auditor-3 waits for its disk")
+	answer()
+	c.eventually("it is ready again", func() bool { return c.status(3).Ready })
+}
+
 func TestNoVerdictIsServedBeforeRecovery(t *testing.T) {
 	c := running(t, nil)
 	e := c.progress(0)

@@ -164,6 +164,7 @@ func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sight
 		keys: status.Keys, rules: cmp.Or(status.NewestRules, unstatedRules), followsMoves: status.NewestRules != 0,
 		hasHistory: !status.FetchingHistory || latest.certificate == nil,
 		behind:     status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq,
+		stopped:    status.Phase == Stopped, wrongClock: status.ClockOffset.Abs() > max(n.schedule.SlotLength(), minClockSlack),
 	}
 	for _, u := range status.Unreachable {
 		s.unreached = append(s.unreached, u.Key)

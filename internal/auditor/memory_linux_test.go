@@ -20,7 +20,7 @@ import (
 
 // The stand-in of internal/lab/standin measures a whole process against 99 such liars.
 func TestTheLargestBatchesAreHeldInFiles(t *testing.T) {
-	c := newCluster(t, nil, func(g *mesh.Genesis) {
+	c := newCluster(t, func(_ mesh.AuditorID, _ *Config, seams *Seams) { seams.BatchMemory = 1 }, func(g *mesh.Genesis) {
 		g.Schedule.StartMillis += time.Hour.Milliseconds()
 		g.Charter.Params.BatchProviders = 1 << 22
 	})

@@ -7,7 +7,9 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -174,6 +176,20 @@ func TestNewcomersThatCanCallNobodyAreNotReady(t *testing.T) {
 	c.seat(0, 1, 4, 5)
 	c.waitsFor(0, "auditor-4 is not connected")
 	c.waitsFor(1, "auditor-5 is not connected")
+}
+
+func TestAnAuditorWithASlowClockIsNotReady(t *testing.T) {
+	var lag atomic.Int64
+	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
+		if id == 3 {
+			seams.Now = func() time.Time { return time.Now().Add(-time.Duration(lag.Load())) }
+		}
+	})
+	c.progress(3)
+	lag.Store(int64(time.Hour))
+	c.eventually("it notices", func() bool { return c.status(3).ClockOffset < -time.Minute })
+	c.seat(0, 1, 3, 4)
+	c.waitsFor(0, "auditor-3 has a wrong clock")
 }
 
 func TestAbsentNewcomersMayNotLeaveABareQuorum(t *testing.T) {

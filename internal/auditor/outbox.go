@@ -1,6 +1,8 @@
 package auditor
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	// sync, and at most a twentieth of a slot. From calmUntil before cutoff, none waits.
 	longestGather = 200 * time.Millisecond
 	calmUntil     = 1500 * time.Millisecond
+	// hungAfter is how long a write may run before the disk counts as failing.
+	hungAfter = 30 * time.Second
 )
 
 // outbox holds effects back until the records before them are on disk. This is
@@ -135,6 +139,9 @@ func (s *session) startWrite() {
 
 // write runs off the loop.
 func (s *session) write(final *held, records []store.Record, floor mesh.Epoch) error {
+	began := time.Now()
+	s.writeBegan.Store(&began)
+	defer s.writeBegan.Store(nil)
 	if final != nil {
 		if err := s.shelf.publish(final); err != nil {
 			return err
@@ -145,6 +152,14 @@ func (s *session) write(final *held, records []store.Record, floor mesh.Epoch) e
 	}
 	defer timed(s.metrics.syncSeconds, time.Now())
 	return s.store.Commit(records, floor)
+}
+
+// hung returns an error while a write is overdue. Nothing that follows it can be sent or published.
+func (n *node) hung() error {
+	if began := n.writeBegan.Load(); began != nil && time.Since(*began) > cmp.Or(n.seams.HungAfter, hungAfter) {
+		return fmt.Errorf("a write has not ended after %v", time.Since(*began).Round(time.Second))
+	}
+	return nil
 }
 
 // releaseWritten acts on the steps that the finished write covered, and on

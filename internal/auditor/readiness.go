@@ -22,6 +22,8 @@ type sighting struct {
 	rules      uint64 // the newest that it knows
 	hasHistory bool
 	behind     bool // it lacks the verdict before the latest, or a change that is in force
+	stopped    bool // by its disk
+	wrongClock bool // by over a slot, so that it would seal at the wrong time
 	// followsMoves is false for the releases that dial only a seat's newest address.
 	followsMoves bool
 	// connectedAs is the key that it goes by among peers, or zero if it is not connected to us.
@@ -42,6 +44,10 @@ func (s sighting) obstacle(a mesh.Auditor, rules uint64) error {
 		return errors.New("does not run with the key in its record")
 	case s.rules < rules:
 		return fmt.Errorf("lacks rules %d", rules)
+	case s.stopped:
+		return errors.New("waits for its disk")
+	case s.wrongClock:
+		return errors.New("has a wrong clock")
 	case s.behind:
 		return errors.New("has not caught up")
 	case s.connectedAs == keys.SignKey{}:

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	// The pause before trying a failed disk again doubles between these.
 	minDiskPause = 250 * time.Millisecond
 	maxDiskPause = 2 * time.Second
+	// batchMemory is many times what 300 honest auditors send in an epoch, so that only a flood is mapped from files.
+	batchMemory = 64 << 20
 )
 
 // keepSession takes part in the mesh whenever the disk works.
@@ -80,7 +83,7 @@ type session struct {
 // runSession returns when ctx ends or a write fails.
 func (n *node) runSession(ctx context.Context) error {
 	// A disk that fails the arena fails the store too, which reports it.
-	arena := spill.New(n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
+	arena := spill.New(cmp.Or(n.seams.BatchMemory, batchMemory), n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
 	defer arena.Wait()
 	n.resumeFromShelf()
 	log, replay, err := n.openStore(arena)
@@ -176,7 +179,7 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 }
 
 func (s *session) resume(records []replica.Record, floor mesh.Epoch) *replica.Machine {
-	// Batches are all that liars can make an auditor hold in bulk, so they are kept in files.
+	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	// Records were dropped for a verdict that is no longer on the shelf.

@@ -66,7 +66,7 @@ type Unreachable struct {
 
 func (n *node) ready() bool {
 	snap := n.snapshot.Load()
-	return snap != nil && snap.Recovered
+	return snap != nil && snap.Recovered && n.hung() == nil
 }
 
 // name returns this auditor's name, or "" if neither of the next two epochs has its key.
@@ -93,6 +93,9 @@ func (n *node) status() Status {
 		s.Auditors, s.Quorum = len(latest.next.Roster), latest.next.Roster.Quorum()
 		s.Late = max(n.now().Wall.Sub(n.schedule.Cutoff(latest.table.Epoch+1)), 0)
 		s.Phase, s.Why = Stopped, "this auditor takes no part until it has read its records and can write more"
+	}
+	if n.hung() != nil {
+		s.Phase, s.Why = Stopped, "this auditor takes no part until its disk answers"
 	}
 	if s.Final = latest.table.Epoch; latest.certificate != nil {
 		s.Root, s.Thin = latest.certificate.Root, latest.table.Thin()
@@ -166,6 +169,9 @@ func (n *node) problems() []string {
 		if err := n.troubles.causes[what]; err != nil {
 			problems = append(problems, fmt.Sprintf("%s: %v", what, err))
 		}
+	}
+	if err := n.hung(); err != nil {
+		problems = append(problems, fmt.Sprintf("%s: %v", troubleDisk, err))
 	}
 	if seq := n.pending.firstUnsupported(); seq != 0 {
 		problems = append(problems, fmt.Sprintf("change %d needs scoring rules that this program lacks; upgrade it", seq))

@@ -15,6 +15,8 @@ tests:
       - {series: 'up{job="auditmesh", instance="AuditorDown"}', values: 0x30}
       - {series: 'auditmesh_ready{job="auditmesh", instance="AuditorNotReady"}', values: 0x30}
       - {series: 'auditmesh_verdict_late_seconds{job="auditmesh", instance="VerdictLate"}', values: 0+60x30}
+      - {series: 'auditmesh_problems{job="auditmesh", instance="healthy"}', values: 0x15 1x5 0x10}
+      - {series: 'auditmesh_problems{job="auditmesh", instance="AuditorHasAProblem"}', values: 1x30}
       - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="healthy"}', values: 0x30}
       - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="VerdictThin"}', values: 1x30}
       - {series: 'auditmesh_clock_offset_seconds{job="auditmesh", instance="ClockOff"}', values: -3x30}
@@ -42,6 +44,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="AuditorDown", instance="AuditorDown"}', value: 1}
           - {labels: '{alertname="AuditorNotReady", instance="AuditorNotReady"}', value: 1}
+          - {labels: '{alertname="AuditorHasAProblem", instance="AuditorHasAProblem"}', value: 1}
           - {labels: '{alertname="VerdictThin", instance="VerdictThin"}', value: 1}
           - {labels: '{alertname="VerdictLate", instance="VerdictLate"}', value: 1}
           - {labels: '{alertname="ClockOff", instance="ClockOff"}', value: 1}

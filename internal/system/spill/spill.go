@@ -6,6 +6,9 @@
 // The collector still knows every slice into the chunk, so a mapping cannot end while
 // one is left, and callers need not say when they are done. That needs Linux.
 // See journal/bounded-memory.md.
+//
+// A mapped page that the disk cannot give back ends the process, so an Arena
+// maps only what exceeds its room in memory.
 package spill
 
 import (
@@ -34,9 +37,10 @@ var mapped atomic.Int64
 // Bytes returns how much of what the runtime counts as heap is in files.
 func Bytes() uint64 { return uint64(mapped.Load()) }
 
-// An Arena holds at most maxWriting+1 chunks in memory, beside those that await a working disk. It is not
+// An Arena holds at most its room and maxWriting+1 chunks in memory, beside those that await a working disk. It is not
 // safe for concurrent use.
 type Arena struct {
+	room    *atomic.Int64 // what is left of it
 	dir     string
 	failed  func(error)
 	current chunk
@@ -45,10 +49,12 @@ type Arena struct {
 	writing sync.WaitGroup
 }
 
-// New returns an arena whose files are in dir. A chunk that cannot be written
-// stays in memory, and failed is told why, on any goroutine.
-func New(dir string, failed func(error)) *Arena {
-	return &Arena{dir: dir, failed: failed, places: make(chan struct{}, maxWriting)}
+// New returns an arena with room for so many bytes in memory, and files in dir for the rest. A chunk
+// that cannot be written stays in memory, and failed is told why, on any goroutine.
+func New(room int64, dir string, failed func(error)) *Arena {
+	a := &Arena{room: new(atomic.Int64), dir: dir, failed: failed, places: make(chan struct{}, maxWriting)}
+	a.room.Store(room)
+	return a
 }
 
 // Keep returns a copy of data that must not be written to. It waits only if the disk is behind.
@@ -67,12 +73,12 @@ func (a *Arena) KeepIf(data []byte, use func(copied []byte) bool) {
 		use(data)
 	case len(data) > chunkBytes/2:
 		if own, copied := chunkOf(data); use(copied) {
-			a.write(own)
+			a.put(own)
 		}
 	default:
 		if len(data) > len(a.free) {
 			if a.current != nil {
-				a.write(a.current)
+				a.put(a.current)
 			}
 			a.current = make(chunk, chunkBytes)
 			a.free = a.current.pages()
@@ -89,7 +95,13 @@ func chunkOf(data []byte) (own chunk, copied []byte) {
 	return own, own.pages()[:copy(own.pages(), data):len(data)]
 }
 
-func (a *Arena) write(full chunk) {
+// put leaves a full chunk in memory if there is room, and otherwise starts to write it.
+func (a *Arena) put(full chunk) {
+	if size := int64(len(full)); size <= a.room.Load() {
+		a.room.Add(-size)
+		runtime.AddCleanup(&full[0], func(room *atomic.Int64) { room.Add(size) }, a.room)
+		return
+	}
 	a.places <- struct{}{}
 	a.writing.Go(func() {
 		defer func() { <-a.places }()

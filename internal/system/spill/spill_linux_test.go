@@ -24,7 +24,7 @@ func awaitBytes(want uint64) {
 
 func TestKeptBytesStayWhileAnySliceDoesAndTheirMemoryIsThenReused(t *testing.T) {
 	for range 3 {
-		arena := New(t.TempDir(), func(err error) { t.Error(err) })
+		arena := New(0, t.TempDir(), func(err error) { t.Error(err) })
 		tail := arena.Keep(filled(1000))[999:]
 		first := &arena.current[0]
 		var readers sync.WaitGroup
@@ -48,9 +48,32 @@ func TestKeptBytesStayWhileAnySliceDoesAndTheirMemoryIsThenReused(t *testing.T) 
 	}
 }
 
+func TestOnlyWhatExceedsTheRoomDependsOnTheDisk(t *testing.T) {
+	const size, fit = chunkBytes, 3
+	var writes atomic.Int32
+	arena := New(fit*size+size/2, filepath.Join(t.TempDir(), "missing"), func(error) { writes.Add(1) })
+	for round := range int32(3) {
+		var kept [][]byte
+		for range fit {
+			kept = append(kept, arena.Keep(filled(size)))
+		}
+		if arena.Wait(); writes.Load() != round {
+			t.Fatalf("round %d: bytes went to the disk while there was room", round)
+		}
+		arena.Keep(filled(size))
+		if arena.Wait(); writes.Load() != round+1 {
+			t.Fatalf("round %d: bytes stayed in memory beyond the room", round)
+		}
+		runtime.KeepAlive(kept)
+		for arena.room.Load() < fit*size+size/2 {
+			runtime.GC()
+		}
+	}
+}
+
 func TestBytesStayInMemoryIfTheDiskFails(t *testing.T) {
 	var failures atomic.Int32
-	arena := New(filepath.Join(t.TempDir(), "missing"), func(error) { failures.Add(1) })
+	arena := New(0, filepath.Join(t.TempDir(), "missing"), func(error) { failures.Add(1) })
 	first := arena.Keep(filled(chunkBytes/2 + 1))
 	if arena.Wait(); failures.Load() != 1 || !bytes.Equal(first, filled(len(first))) {
 		t.Errorf("%d failures were reported, or the bytes changed", failures.Load())
@@ -72,7 +95,7 @@ func TestPagesSurviveAFileThatCannotBeMapped(t *testing.T) {
 }
 
 func TestWhatIsRefusedTakesNoRoom(t *testing.T) {
-	arena := New(filepath.Join(t.TempDir(), "missing"), func(error) { t.Error("a chunk was written") })
+	arena := New(0, filepath.Join(t.TempDir(), "missing"), func(error) { t.Error("a chunk was written") })
 	kept := arena.Keep(filled(1000))
 	for size := 1; size < 2*chunkBytes; size += chunkBytes / 8 {
 		arena.KeepIf(filled(size), func(copied []byte) bool { return !bytes.Equal(copied, filled(size)) })
