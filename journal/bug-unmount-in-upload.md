@@ -25,4 +25,7 @@ container, where that is mounted read-only.
 **A regression,** found by an independent test of the fix, by a model. A store whose last large item an earlier `prune` had freed had an empty `v1/trees`, which passed for a bare mount point.
 That is now so only if some item needs a tree: `TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems`. Tree files that are all deleted by hand still need `accept-loss`, since nothing tells that from a missing disk.
 
-**Still open.** A daemon that has lost its notes takes a store that `hash` has begun on the bare mount point.
+**A second find,** by the same test. A daemon without notes took a store that `hash` had begun on the bare mount point. It now refuses one that was made after it found the place empty while the mesh audited copies there:
+`TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne`. A first attempt refused every store that had begun empty, and so the right one too: `TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate`.
+
+**What cannot be told.** If the daemon has no notes and starts only after that run of `hash`, and the run's progress file is gone too, all that it sees is the same as after a disk was replaced and hashed anew. There the copies are lost, and must be admitted.

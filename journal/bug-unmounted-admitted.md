@@ -11,8 +11,8 @@ places admitted all that they held.
 its folder: inode, birth time and file system. If the stamp differs or was never noted, a file that was first hashed in the same folder must verify.
 
 **Cost.** One small file for each link. If a folder is replaced by one with none of its files, the daemon waits for `accept-loss` before it admits them. So
-it does for a link of an earlier release that `hash` has not seen since, if no file in its folder is left. A swapped disk that has one of the same
-files at the same path still passes.
+it does for a link of an earlier release that `hash` has not seen since, if no file in its folder is left. A disk that was never hashed, and has one of the same
+files at the same path, passes for a copy of the disk.
 
 **Tests.** `TestAHashedDiskMustProveItself` and `TestSwappedStoresAreNotEachOthersUntilThatIsAccepted`.
 
@@ -22,4 +22,5 @@ files at the same path still passes.
 **A regression,** found by an independent test of the fix, by a model. The loss of a file that an earlier release had hashed alone in its folder was never admitted, since nothing could vouch for the folder.
 If the file is still there, another such folder on its file system now can: `TestAnEditedFileThatAnEarlierReleaseHashedAloneInItsFolderIsLost`.
 
-**Still open.** Swapped disks pass if they have one file in common, or if their file system gives all disks one stamp, as exFAT through FUSE does.
+**Two more finds,** by the same test. Swapped disks passed if they had one file in common, or if their file system gave all disks one stamp, as exFAT through FUSE does.
+A folder with the stamp of one that was hashed elsewhere is now refused, and an inode alone is no stamp: `TestSwappedDisksAreNotProvedByAFileThatBothHave`, `TestAnInodeAloneIsNoStamp`.

@@ -59,6 +59,14 @@ func (f *providerStoreFlags) openBucket(ctx context.Context) (*provider.Bucket, 
 	return provider.OpenBucket(ctx, f.bucket)
 }
 
+// abortUploads tidies a bucket after a writer that was killed. A folder's scratch files are swept as it is opened.
+func abortUploads(ctx context.Context, store provider.Store) error {
+	if bucket, ok := store.(*provider.Bucket); ok {
+		return bucket.AbortUploads(ctx)
+	}
+	return nil
+}
+
 type providerServeFlags struct {
 	verdicts        *ownVerdicts // nil unless the daemon follows a mesh
 	store           providerStoreFlags
@@ -128,6 +136,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 		if admin, err = listen.Listen(ctx, "tcp", f.admin); err != nil {
 			return err
 		}
+	}
+	if err := abortUploads(ctx, f.config.Store); err != nil {
+		log.Warn("cannot drop the bucket's unfinished uploads", "error", err)
 	}
 	server := provider.NewServer(f.config)
 	defer server.Close()

@@ -65,6 +65,11 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 		return fmt.Errorf("writing the inventory: %w", err)
 	}
 	defer file.Close()
+	if f.store.bucket.Copy {
+		if err := abortUploads(cmd.Context(), store); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: cannot drop the bucket's unfinished uploads:", err)
+		}
+	}
 	rows, progress := inventory.NewWriter(file, false), slowProgress(cmd)
 	totals, err := provider.Hash(cmd.Context(), provider.HashConfig{
 		Store: store, Under: under, Workers: f.workers,

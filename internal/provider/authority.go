@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -79,6 +80,8 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 // Update replaces the charter with a later one that has been verified.
 func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(charter) }
 
+var errAudited = unavailable("the store is empty, and the mesh audits copies here")
+
 // expectsNothing returns an error unless an empty store may be all that the
 // mesh expects of this provider.
 func (a *Authority) expectsNothing() error {
@@ -86,7 +89,7 @@ func (a *Authority) expectsNothing() error {
 	case standing == nil && a.charter.Load() == nil:
 		return unavailable("the store is empty, and no verdict has said yet whether it should be")
 	case standing != nil && standing.Row != nil && standing.Row.Runs > 0:
-		return unavailable("the store is empty, and verdict %d audits copies here: %s", standing.Epoch, acceptHint)
+		return fmt.Errorf("%w in verdict %d: %s", errAudited, standing.Epoch, acceptHint)
 	}
 	return nil
 }

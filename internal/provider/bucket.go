@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -23,6 +25,9 @@ import (
 const maxKeyBytes = 1024
 
 const linksDir = "v1/links"
+
+// abortWithin bounds how long tidying may delay a start.
+const abortWithin = 5 * time.Second
 
 // BucketConfig says where a bucket is.
 type BucketConfig struct {
@@ -123,6 +128,25 @@ func (b *Bucket) mark(ctx context.Context, i identity, replace bool) error {
 	return b.write(ctx, b.identityKey(), bytes.NewReader(i.encode()), int64(len(i.encode())))
 }
 
+// AbortUploads drops the parts that a killed process has left of the store's objects, which
+// no listing of objects shows. It is for the one process that writes items, as it starts.
+func (b *Bucket) AbortUploads(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, abortWithin)
+	defer cancel()
+	var failures error
+	for upload := range b.s3.ListIncompleteUploads(ctx, b.name, b.prefix+"v1/", true) {
+		if upload.Err == nil && b.owns(upload.Key) {
+			upload.Err = b.s3.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID)
+		}
+		failures = cmp.Or(failures, upload.Err)
+	}
+	return failures
+}
+
+func (b *Bucket) owns(key string) bool {
+	return slices.ContainsFunc([]string{itemsDir, treesDir, linksDir}, func(dir string) bool { return strings.HasPrefix(key, b.prefix+dir+"/") })
+}
+
 func (b *Bucket) scratch() string { return os.TempDir() }
 
 func (b *Bucket) linkKey(id mesh.ItemID) string { return b.prefix + content.Path("links", id) }
@@ -212,9 +236,6 @@ func (b *Bucket) link(ctx context.Context, id mesh.ItemID, o original) error {
 		}
 		return b.write(ctx, b.linkKey(id), strings.NewReader(o.name), int64(len(o.name)))
 	}
-	if copied, err := b.list(ctx, b.prefix+content.ItemPath(id)); err == nil && uint64(copied.size) == o.size {
-		return nil
-	}
 	// A copy on the server's side would be cheaper, but could not be verified,
 	// and servers disagree on the ETags that guard it.
 	data, err := b.read(ctx, o)
@@ -239,10 +260,7 @@ func (b *Bucket) unlink(ctx context.Context, id mesh.ItemID) error {
 func (b *Bucket) existing(ctx context.Context, under string) iter.Seq2[original, error] {
 	return func(yield func(original, error) bool) {
 		for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: under, Recursive: true}) {
-			own := slices.ContainsFunc([]string{"v1/items/", "v1/trees/", "v1/links/"}, func(kind string) bool {
-				return strings.HasPrefix(object.Key, b.prefix+kind)
-			})
-			if isFolder := strings.HasSuffix(object.Key, "/") && object.Size == 0; own || isFolder {
+			if isFolder := strings.HasSuffix(object.Key, "/") && object.Size == 0; isFolder || b.owns(object.Key) {
 				continue
 			}
 			if !yield(original{object.Key, uint64(object.Size), object.ETag}, object.Err) {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,6 +122,54 @@ func (d *daemon) hashBucket(under string) (HashTotals, error) {
 	config := d.hashConfig(under)
 	config.Store, config.ProgressFile, config.Failed = d.config.Store, filepath.Join(d.t.TempDir(), "progress"), func(string, error) {}
 	return Hash(d.t.Context(), config)
+}
+
+func TestCopyingMendsADamagedCopyOfTheRightSize(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(9, 100))
+	config, film := d.hashConfig("films/1"), randomBytes(1, 100)
+	config.Store, config.ProgressFile = d.config.Store, filepath.Join(t.TempDir(), "progress")
+	config.Store.(*Bucket).copy = true
+	key := content.ItemPath(content.ID(film))
+	var touched atomic.Int32
+	s3.meddle(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, key) {
+			touched.Add(1)
+		}
+		return false
+	})
+	hash := func() {
+		touched.Store(0)
+		_, err := Hash(t.Context(), config)
+		check(t, err)
+	}
+	hash()
+	hash()
+	if hash(); touched.Load() != 0 {
+		t.Error("a copy that was checked is read or written again")
+	}
+	s3.set(key, randomBytes(2, len(film)))
+	if hash(); d.serves(film) != mesh.Pass {
+		t.Error("the copy is still damaged")
+	}
+}
+
+func TestOnlyTheStoresUnfinishedUploadsAreAborted(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(1, 100))
+	aborted := make(chan string, 2)
+	s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			aborted <- r.URL.Query().Get("uploadId")
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			_, _ = io.WriteString(w, `<ListMultipartUploadsResult><Upload><Key>v1/notes.tar</Key><UploadId>theirs</UploadId></Upload>
+				<Upload><Key>v1/items/ab/abcd</Key><UploadId>ours</UploadId></Upload></ListMultipartUploadsResult>`)
+		}
+		return true
+	})
+	check(t, d.config.Store.(*Bucket).AbortUploads(t.Context()))
+	if len(aborted) != 1 || <-aborted != "ours" {
+		t.Error("not just the store's own upload was aborted")
+	}
 }
 
 func TestHashingABucketBelievesNoOtherPage(t *testing.T) {

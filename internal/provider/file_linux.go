@@ -40,5 +40,12 @@ func folderStamp(dir string) (string, error) {
 	if err := cmp.Or(unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat), unix.Statfs(dir, &system)); err != nil {
 		return "", &fs.PathError{Op: "stat", Path: dir, Err: err}
 	}
-	return fmt.Sprintf("%x.%x-%d-%d.%d", uint32(system.Fsid.Val[0]), uint32(system.Fsid.Val[1]), stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
+	return stampOf(system.Fsid, stat.Ino, stat.Btime), nil
+}
+
+func stampOf(system unix.Fsid, inode uint64, born unix.StatxTimestamp) string {
+	if system == (unix.Fsid{}) && born.Sec == 0 { // as with FUSE, where every disk's root has inode 1
+		return noStamp
+	}
+	return fmt.Sprintf("%x.%x-%d-%d.%d", uint32(system.Val[0]), uint32(system.Val[1]), inode, born.Sec, born.Nsec)
 }

@@ -184,7 +184,7 @@ func (h *hasher) serve(ctx context.Context, id mesh.ItemID, o original, hashed u
 	_, duplicate := h.seen[id]
 	h.seen[id] = struct{}{}
 	h.mu.Unlock()
-	if !duplicate {
+	if !duplicate && !h.isCopied(ctx, id) {
 		if err := h.Store.link(ctx, id, o); err != nil {
 			return fmt.Errorf("linking %q: %w", o.name, err)
 		}
@@ -200,6 +200,25 @@ func (h *hasher) serve(ctx context.Context, id mesh.ItemID, o original, hashed u
 	h.totals.Items++
 	h.totals.Bytes += o.size
 	return h.Item(id, o.size)
+}
+
+// isCopied reports whether a bucket that takes copies has the item's bytes. It reads each version of a copy once.
+func (h *hasher) isCopied(ctx context.Context, id mesh.ItemID) bool {
+	b, ok := h.Store.(*Bucket)
+	if !ok || !b.copy {
+		return false
+	}
+	listed, err := b.list(ctx, b.prefix+content.ItemPath(id))
+	if err != nil {
+		return false
+	}
+	copied := original{listed.key, uint64(listed.size), listed.etag}
+	if known, _ := h.progress.find(copied); known == id {
+		return true
+	}
+	found, tree, err := h.hash(ctx, copied)
+	tree.discard()
+	return err == nil && found == id && h.progress.add(copied, id) == nil
 }
 
 func (h *hasher) fail(o original, err error) {

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -42,14 +43,15 @@ type identity struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
 	// BeganEmpty is false for a store that had items before it had an identity.
-	BeganEmpty bool `json:"began_empty,omitempty"`
+	BeganEmpty bool      `json:"began_empty,omitempty"`
+	Made       time.Time `json:"made,omitzero"`
 	// Accepted is the operator's word that this store takes the place of any other.
 	// The daemon that takes the word clears it.
 	Accepted bool `json:"accepted,omitempty"`
 }
 
 func newIdentity(beganEmpty bool) identity {
-	return identity{Version: identityVersion, ID: rand.Text(), BeganEmpty: beganEmpty}
+	return identity{Version: identityVersion, ID: rand.Text(), BeganEmpty: beganEmpty, Made: time.Now().UTC()}
 }
 
 func (i identity) encode() []byte {
@@ -84,10 +86,17 @@ func claim(ctx context.Context, store Store, mayBeNew bool) (identity, error) {
 
 // ownStore is what the daemon knows of its store.
 type ownStore struct {
-	id       atomic.Pointer[string] // nil until it has seen an identity
-	wasUsed  atomic.Bool            // whether it has seen items in a store with none
+	id       atomic.Pointer[string]    // nil until it has seen an identity
+	wasUsed  atomic.Bool               // whether it has seen items in a store with none
+	missedAt atomic.Pointer[time.Time] // when it first found no store, though the mesh audits one
 	marking  rate.Sometimes
 	changing sync.Mutex // held while the identity or its note is written
+}
+
+// predates reports whether the daemon's store had items before another was begun.
+func (o *ownStore) predates(other identity) bool {
+	missed := o.missedAt.Load()
+	return other.BeganEmpty && (o.wasUsed.Load() || missed != nil && other.Made.After(*missed))
 }
 
 func (s *Server) recallStore() {
@@ -128,7 +137,7 @@ func (s *Server) adopt(ctx context.Context, found identity) error {
 	s.own.changing.Lock()
 	defer s.own.changing.Unlock()
 	if known := s.own.id.Load(); known == nil || *known != found.ID {
-		if !found.Accepted && (known != nil || found.BeganEmpty && s.own.wasUsed.Load()) {
+		if !found.Accepted && (known != nil || s.own.predates(found)) {
 			return unavailable("the store is another than the one that was served here before: %s", acceptHint)
 		}
 		s.own.id.Store(&found.ID)
@@ -169,10 +178,11 @@ func (s *Server) identifyByItems(ctx context.Context) error {
 	case s.config.Authority == nil:
 		return unavailable("the store is empty, and takes no uploads: mount its disk, or fill it with `auditmesh provider hash`")
 	}
-	if err := s.config.Authority.expectsNothing(); err != nil {
-		return err
+	err = s.config.Authority.expectsNothing()
+	if now := time.Now(); errors.Is(err, errAudited) {
+		s.own.missedAt.CompareAndSwap(nil, &now)
 	}
-	return errNewStore
+	return cmp.Or(err, errNewStore)
 }
 
 func (s *Server) claim(ctx context.Context, mayBeNew bool) error {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -215,6 +216,44 @@ func TestAHashedDiskMustProveItself(t *testing.T) {
 			t.Error("an edited file is not a loss")
 		}
 	}
+}
+
+func TestSwappedDisksAreNotProvedByAFileThatBothHave(t *testing.T) {
+	d, root, notice := start(t, nil), t.TempDir(), randomBytes(9, 100)
+	films := [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000)}
+	for i, disk := range []string{root + "/one", root + "/two"} {
+		writeFiles(t, disk, map[string][]byte{"README": notice, filepath.Base(disk): films[i]})
+	}
+	d.hash(root, HashTotals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
+	swap(t, root+"/one", root+"/two")
+	d.folder.survey.Store(nil)
+	for _, film := range films {
+		d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
+	}
+}
+
+func TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne(t *testing.T) {
+	d, films, uploaded := start(t, nil), t.TempDir(), randomBytes(1, 100)
+	d.config.Authority.standing.Store(&Standing{Epoch: 1, Row: &verdict.ProviderRow{Runs: 1}})
+	d.expect("the mount point is bare", uploaded, mesh.NoAnswer, "unknown", false)
+	writeFiles(t, films, map[string][]byte{"film": randomBytes(2, 100)})
+	d.hash(films, HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100})
+	d.expect("hashing has begun a store there", uploaded, mesh.NoAnswer, "unknown", false)
+	d.refusesUploads("hashing has begun a store there")
+	d.acceptLoss()
+	d.expect("the loss is accepted", uploaded, mesh.BadData, "lost", true)
+}
+
+func TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate(t *testing.T) {
+	dir, films, film := t.TempDir(), t.TempDir(), randomBytes(1, 100)
+	writeFiles(t, films, map[string][]byte{"film": film})
+	serveAt(t, dir, "").hash(films, HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100})
+	mount := unmount(t, dir)
+	d := serveAt(t, dir, "")
+	d.config.Authority.standing.Store(&Standing{Epoch: 1, Row: &verdict.ProviderRow{Runs: 1}})
+	d.expect("the mount point is bare", film, mesh.NoAnswer, "unknown", false)
+	mount()
+	d.expect("the disk has come", film, mesh.Pass, "intact", true)
 }
 
 func TestAcceptingOneDisksLossLeavesAnotherAlone(t *testing.T) {

@@ -26,10 +26,14 @@ import (
 //     under this stamp. That serves links of earlier releases, copies of a disk, and
 //     file systems whose stamps change at each mount.
 //
-// A stray file under a bare mount point proves nothing, even once it has been hashed.
+// A stray file under a bare mount point proves nothing, even once it has been hashed. Nor does
+// any file in a folder with the stamp of one that was hashed elsewhere: disks share some files.
 
 // surveyFor is how long a list of the store's links, and what it has shown, is used.
 const surveyFor = time.Minute
+
+// noStamp is the stamp of a folder whose file system has nothing to tell it from another disk's.
+const noStamp = "none"
 
 // source is the stamps that a link's folder had when the link was made, and when
 // hashing last found the file there. Either is empty if it was not noted.
@@ -144,7 +148,7 @@ func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 		}
 		return err
 	})
-	if err != nil || now == noted.last {
+	if err != nil || now == noted.last && now != noStamp {
 		return err
 	}
 	if err = f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now); err != nil && noted.first == "" && f.provedByItsDisk(ctx, target) {
@@ -193,7 +197,8 @@ type neighbours struct{ dir, first string }
 type survey struct {
 	made  time.Time
 	links map[neighbours][]mesh.ItemID
-	found sync.Map // of sighting to whether any of the links verified
+	dirs  map[string]string // where hashing last found the folder with each stamp
+	found sync.Map          // of sighting to whether any of the links verified
 }
 
 type sighting struct {
@@ -207,6 +212,9 @@ func (f *Folder) proveByNeighbours(ctx context.Context, group neighbours, stamp 
 		return err
 	}
 	proved, known := s.found.Load(sighting{group, stamp})
+	if dir, hashed := s.dirs[stamp]; !known && hashed && dir != group.dir {
+		return absentDisk{group.dir}
+	}
 	if !known {
 		if proved, err = f.anyVerifies(ctx, s.links[group]); err != nil {
 			return err
@@ -254,7 +262,7 @@ func (f *Folder) recentSurvey(ctx context.Context) (*survey, error) {
 }
 
 func (f *Folder) newSurvey(ctx context.Context) (*survey, error) {
-	s := &survey{links: map[neighbours][]mesh.ItemID{}}
+	s := &survey{links: map[neighbours][]mesh.ItemID{}, dirs: map[string]string{}}
 	var fans []string
 	if err := f.disks.do(ctx, f.path(itemsDir), func() (err error) { fans, err = f.fans(itemsDir); return err }); err != nil {
 		return nil, err
@@ -282,7 +290,8 @@ func (f *Folder) addLink(s *survey, id mesh.ItemID) error {
 	noted, err := f.readSource(id)
 	group := neighbours{filepath.Dir(target), noted.first}
 	s.links[group] = append(s.links[group], id)
-	if id != content.ID(nil) { // any disk may have an empty file
+	if id != content.ID(nil) && noted.last != noStamp { // any disk may have an empty file
+		s.dirs[noted.last] = group.dir
 		s.found.Store(sighting{group, noted.last}, true)
 	}
 	return err
