@@ -11,7 +11,7 @@ the case passed, and so did the model check, the simulation's seeds and its plan
 
 An independent test of that fix, by a model, then stopped agreement for good. The same three seals now gave two values, one with the amendments and one without. After two of the three auditors restarted,
 they had forgotten one value that the third insisted on, and every round split. That is a fault in how `agree` spreads values, which amendments made easy to reach. A stall is worse than a change adopted late.
-The simulation missed it because it has only one change, so nobody ever amended. A second attempt needs that fault fixed first, and differing changes in the simulation.
+The simulation missed it because it has only one change, so nobody ever amended. That fault is [fixed](bug-forgotten-common-value.md). A second attempt needs differing changes in the simulation.
 
 **Test.** `knownbugs/record/adoption_slips.py`, expected to fail.
 

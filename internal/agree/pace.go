@@ -143,6 +143,7 @@ func (in *Instance) abandoned() bool {
 // openRound builds the round's state from what peers have already sent for it.
 func (in *Instance) openRound() {
 	in.patience = in.cfg.Timing.patience(in.at.round)
+	in.forgetUncommon()
 	in.cur = roundState{enteredAt: in.now, quorumAt: never, known: in.recallKnown()}
 	if round := max(in.at.round, 1); round != in.draw.round {
 		in.draw = draw{round: round, heard: make([]uint8, len(in.peers)), credential: in.draw.nextCredential, early: in.draw.nextProposal}

@@ -31,6 +31,8 @@ const (
 	maxHeld = maxSought + 1
 	// maxAvailable allows for every value that most honest auditors can hold, and a backing's.
 	maxAvailable = 2*maxHeld + 1
+	// uncommonAfter is in units of patience, of which two trips take a half.
+	uncommonAfter = 4
 )
 
 // A holding is all that its sender says about values, so only the newest matters.
@@ -101,6 +103,16 @@ func (in *Instance) noteIfCommon(value mesh.Hash) {
 	if in.support[value].available >= in.quorum && !slices.Contains(in.common, value) && len(in.common) < maxAvailable {
 		if in.common, in.commonAt = append(in.common, value), append(in.commonAt, in.now); len(in.common) == 1 {
 			in.commonRound = in.draw.round
+		}
+	}
+}
+
+// forgetUncommon drops the values that a quorum no longer says are available, though every
+// honest auditor has had time to. Those that said so have restarted, and would not vote for them.
+func (in *Instance) forgetUncommon() {
+	for i := len(in.common) - 1; i >= 0; i-- {
+		if in.support[in.common[i]].available < in.quorum && in.now-in.commonAt[i] > uncommonAfter*in.patience {
+			in.common, in.commonAt = slices.Delete(in.common, i, i+1), slices.Delete(in.commonAt, i, i+1)
 		}
 	}
 }

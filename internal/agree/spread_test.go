@@ -69,3 +69,30 @@ func TestALeadIsNotPrevotedAgainstALock(t *testing.T) {
 		t.Fatalf("it prevoted %s, and is locked on %s", got.Short(), value(0).Short())
 	}
 }
+
+// What is common is not stored, so seats that restart can forget a value that another knows to be common.
+func TestSeatsThatRestartWhileTwoValuesSpreadStillDecide(t *testing.T) {
+	low, high := value(1), value(2)
+	for seed := range uint64(5) {
+		w := newWorld(t, seed, 4, 1)
+		w.delay = func(int, int) (time.Duration, bool) { return 0, false }
+		w.launch(func(seat int) mesh.Hash { return value(min(seat, 2)) })
+		for _, nd := range w.nodes[1:] { // round 1 has failed
+			nd.held[low], nd.held[high] = true, true
+			nd.in.enter(1)
+			nd.in.pass(precommitted, nil)
+			nd.disk = nd.in.encodeRecord()
+		}
+		both := holding{held: []mesh.Hash{low, high}, available: []mesh.Hash{low, high}}
+		w.nodes[1].in.setHolding(1, both)
+		w.deliver(2, 1, encodeMessage(&both))
+		w.deliver(3, 1, encodeMessage(&both))
+		// The restarted seats hear of the first one's values before its proposal.
+		w.delay = func(from, _ int) (time.Duration, bool) { return trip, from != 1 || w.now > time.Second }
+		for _, seat := range []int{2, 3} {
+			w.boot(seat)
+			w.deliver(1, seat, encodeMessage(&both))
+		}
+		w.finish(time.Minute)
+	}
+}
