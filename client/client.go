@@ -47,6 +47,10 @@ type Options struct {
 	// Any number of clients and processes may share it. The default is a folder
 	// under $XDG_STATE_HOME/auditmesh or ~/.local/state/auditmesh.
 	StateDir string
+	// Unrecorded, if set, is told when StateDir cannot be written, and the client then
+	// goes on from memory. After a restart it could accept an older verdict. It is for
+	// servers, which would otherwise go on acting on an older one.
+	Unrecorded func(error)
 	// CatalogDir is where the catalog is kept for Verify and Explain, the
 	// only calls that download it. One process may use it at a time; others
 	// wait. The default is inside StateDir.
@@ -107,7 +111,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient
 	}
 	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
-	c.state = &state{dir: o.StateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin()}
+	c.state = &state{dir: o.StateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
 	return c, nil
 }
 

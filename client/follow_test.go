@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -66,6 +67,22 @@ func TestPromise5AClientNeverGoesBackEvenAfterARestart(t *testing.T) {
 	must(0, os.RemoveAll(options.StateDir))
 	if v, again := must(restarted.Latest(t.Context())), must(w.open(options, stale).Latest(t.Context())); v.Epoch != 3 || again.Epoch != 3 {
 		t.Fatalf("with the record deleted under a running client, got epochs %d and %d", v.Epoch, again.Epoch)
+	}
+}
+
+func TestAServerThatCannotRecordFollowsFromMemoryAndNeverGoesBack(t *testing.T) {
+	w, dir, reports := newWorld(t), t.TempDir(), 0
+	w.pass(1)
+	only := w.offering(must(w.Published.Head(1)))
+	c := w.open(client.Options{StateDir: dir, OnlyServers: true, Unrecorded: func(error) { reports++ }}, only)
+	must(c.Latest(t.Context()))
+	must(0, errors.Join(os.Remove(filepath.Join(dir, "lock")), os.Symlink("missing/lock", filepath.Join(dir, "lock"))))
+	w.pass(2)
+	for _, offered := range []client.Epoch{3, 2} {
+		only.serve(*w.offering(must(w.Published.Head(offered))).handler.Load())
+		if v := must(c.Latest(t.Context())); v.Epoch != 3 || reports == 0 {
+			t.Fatalf("offered verdict %d, it has %d after %d reports", offered, v.Epoch, reports)
+		}
 	}
 }
 

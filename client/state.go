@@ -67,11 +67,21 @@ func decodeMark(data []byte) (*verdict.Head, error) {
 
 // state is the folder that clients share. The caller serializes advance.
 type state struct {
-	dir      string
-	origin   *verdict.Header
-	founding *mesh.Charter
-	first    mesh.Epoch // of the mesh
-	mark     *mark      // the highest that this client has found durable
+	dir        string
+	origin     *verdict.Header
+	founding   *mesh.Charter
+	first      mesh.Epoch // of the mesh
+	mark       *mark      // the highest that this client has found durable, or has reported as unrecorded
+	unrecorded func(error)
+}
+
+// unwritten returns the error of a write, unless the client may go on without.
+func (s *state) unwritten(err error) error {
+	if err == nil || s.unrecorded == nil {
+		return err
+	}
+	s.unrecorded(err)
+	return nil
 }
 
 // lock excludes other users of the named lock, in any process, until unlock.
@@ -95,11 +105,12 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 			return s.mark, nil // the usual case needs no lock
 		}
 	}
-	unlock, err := lock(s.dir, "lock")
-	if err != nil {
+	unlock, unlocked := lock(s.dir, "lock")
+	if unlocked == nil {
+		defer unlock()
+	} else if err := s.unwritten(unlocked); err != nil {
 		return nil, err
 	}
-	defer unlock()
 	stored, err := s.read(path)
 	if err != nil {
 		return nil, err
@@ -111,45 +122,50 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 	if found != nil && above(found.Head, highest) {
 		highest = &mark{found.Head, found.Charter(), encodeMark(found.Head)}
 	}
+	isNew := false
 	if highest != nil && highest.head.Mesh == s.origin.Mesh {
-		if err := s.noteFounding(); err != nil {
+		if isNew, err = s.checkFounding(); err != nil {
 			return nil, err
 		}
 	}
-	if highest != stored {
+	if unlocked == nil && isNew {
+		err = durable.WriteFile(s.foundedPath(), fmt.Appendln(nil, uint64(s.first)))
+	}
+	switch {
+	case unlocked != nil || err != nil:
+	case highest != stored:
 		err = s.write(path, highest, stored)
-	} else if highest != s.mark {
+	case highest != s.mark:
 		err = durable.SyncDir(s.dir) // its writer may have died before syncing
 	}
-	if err != nil {
+	if err = s.unwritten(err); err != nil {
 		return nil, err
 	}
 	s.mark = highest
 	return highest, nil
 }
 
-// noteFounding records the first epoch of the mesh, and fails if a mesh that began
-// later has been seen. The old mesh's auditors may go on signing higher epochs, so
-// the mark cannot tell. The caller holds the lock.
-func (s *state) noteFounding() error {
-	path := filepath.Join(s.dir, "founded")
+func (s *state) foundedPath() string { return filepath.Join(s.dir, "founded") }
+
+// checkFounding reports whether the mesh's first epoch has yet to be recorded, and fails if a mesh
+// that began later has been seen. The old mesh's auditors may go on signing higher epochs, so
+// the mark cannot tell.
+func (s *state) checkFounding() (isNew bool, err error) {
+	path := s.foundedPath()
 	var newest mesh.Epoch
 	data, err := os.ReadFile(path)
 	if err == nil {
 		if _, err := fmt.Sscanf(string(data), "%d\n", &newest); err != nil {
-			return fmt.Errorf("%s is damaged (%w); deleting it lets the client go on, at the risk of an older mesh's verdict", path, err)
+			return false, fmt.Errorf("%s is damaged (%w); deleting it lets the client go on, at the risk of an older mesh's verdict", path, err)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return false, err
 	}
-	switch {
-	case newest > s.first:
-		return fmt.Errorf("%s has seen the mesh founded anew at epoch %d, under another genesis, and never goes back to this one; "+
+	if newest > s.first {
+		return false, fmt.Errorf("%s has seen the mesh founded anew at epoch %d, under another genesis, and never goes back to this one; "+
 			"if that mesh is unrelated, use another state folder", s.dir, newest)
-	case newest < s.first:
-		return durable.WriteFile(path, fmt.Appendln(nil, uint64(s.first)))
 	}
-	return nil
+	return newest < s.first, nil
 }
 
 func above(head *verdict.Head, m *mark) bool { return m == nil || head.Epoch > m.head.Epoch }

@@ -147,10 +147,25 @@ func paced(w http.ResponseWriter, r *http.Request) *pacedBody {
 	return &pacedBody{body: r.Body, control: http.NewResponseController(w)}
 }
 
+// boundUnreadBodies gives every body the deadline of an upload's first step. net/http drains
+// a body that the handler has left before it sends the answer, and would wait for good.
+func boundUnreadBodies(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			paced(w, r).renew()
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (p *pacedBody) renew() {
+	p.credit = layout.UploadStep
+	_ = p.control.SetReadDeadline(time.Now().Add(layout.UploadPatience)) // a dead connection fails the read too
+}
+
 func (p *pacedBody) Read(buf []byte) (int, error) {
 	if p.credit <= 0 {
-		p.credit = layout.UploadStep
-		_ = p.control.SetReadDeadline(time.Now().Add(layout.UploadPatience)) // a dead connection fails the read too
+		p.renew()
 	}
 	n, err := p.body.Read(buf)
 	if p.credit -= n; !errors.Is(err, io.EOF) {

@@ -1,7 +1,10 @@
 package auditor
 
 import (
+	"bytes"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -39,4 +42,34 @@ func TestAnUploadOverASlowLineIsTakenAndADripIsNot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// oneCall is a listener with one connection.
+type oneCall struct{ conns chan net.Conn }
+
+func (l oneCall) Close() error   { return nil }
+func (l oneCall) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l oneCall) Accept() (net.Conn, error) {
+	if conn, ok := <-l.conns; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func TestAStalledBodyThatNobodyReadsIsCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		defer ours.Close()
+		listener := oneCall{make(chan net.Conn, 1)}
+		listener.conns <- theirs
+		close(listener.conns)
+		n := &node{log: slog.New(slog.DiscardHandler), fail: func(error) {}}
+		go n.server(listener, 4, http.NotFoundHandler())(t.Context())
+		must(io.WriteString(ours, "POST /v1/jobs HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\n1"))
+		must(0, ours.SetReadDeadline(time.Now().Add(time.Minute)))
+		if answer, err := io.ReadAll(ours); err != nil || !bytes.Contains(answer, []byte("404")) {
+			t.Errorf("after a minute: %q, %v", answer, err)
+		}
+	})
 }

@@ -61,7 +61,7 @@ func (n *node) server(listener net.Listener, places int, handler http.Handler) f
 	listener = crowd.ListenHTTP(listener, places)
 	return func(ctx context.Context) {
 		server := &http.Server{
-			Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+			Handler: boundUnreadBodies(handler), MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 			ConnContext: crowd.ConnContext, // ends the waits for the next verdict
 			ErrorLog:    slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 		}

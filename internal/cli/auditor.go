@@ -14,6 +14,7 @@ import (
 )
 
 type auditorFlags struct {
+	level                             slog.Level
 	genesis, key, formerKey, logLevel string
 	allow, sources                    []string
 	config                            auditor.Config
@@ -31,12 +32,15 @@ the data folder may start empty. It logs JSON lines to standard error.`,
   auditmesh auditor --config /etc/auditmesh/auditor.yaml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := f.parse(cmd); err != nil {
+			if err := f.parse(); err != nil {
 				return usageError(err)
 			}
 			if err := f.load(); err != nil {
 				return err
 			}
+			log, flush := startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, &slog.HandlerOptions{Level: f.level, ReplaceAttr: readableDurations})
+			defer flush()
+			f.config.Log = log
 			return auditor.Run(cmd.Context(), f.config, auditor.Seams{})
 		},
 	}
@@ -61,13 +65,10 @@ the data folder may start empty. It logs JSON lines to standard error.`,
 	return cmd
 }
 
-func (f *auditorFlags) parse(cmd *cobra.Command) (err error) {
-	var level slog.Level
-	if level.UnmarshalText([]byte(f.logLevel)) != nil {
+func (f *auditorFlags) parse() (err error) {
+	if f.level.UnmarshalText([]byte(f.logLevel)) != nil {
 		return fmt.Errorf("--log-level is %q; it must be debug, info, warn or error", f.logLevel)
 	}
-	outliveReaders()
-	f.config.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: readableDurations}))
 	if f.config.Keep <= 0 || f.config.MaxClients <= 0 {
 		return fmt.Errorf("--keep (%v) and --max-connections (%d) must be positive", f.config.Keep, f.config.MaxClients)
 	}

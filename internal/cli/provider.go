@@ -115,8 +115,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	if err := f.check(cmd); err != nil {
 		return usageError(err)
 	}
-	outliveReaders()
-	ctx, log := cmd.Context(), slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+	ctx := cmd.Context()
+	log, flush := startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)
+	defer flush()
 	f.config.Log = log
 	if f.config.Store, err = f.store.open(ctx); err != nil {
 		return err

@@ -143,12 +143,17 @@ func (f *providerCheckFlags) inventoryItems(_ context.Context, visit func(provid
 	}
 	defer file.Close()
 	var stopped error // kept apart, or Read would blame the line
+	matched := false
 	err = inventory.Read(file, func(row inventory.Row) error {
 		if stopped == nil && (f.name == "" || row.Provider == "" || row.Provider == f.name) {
+			matched = true
 			stopped = visit(provider.Listed{ID: row.ID, Size: row.Size})
 		}
 		return nil
 	})
+	if err == nil && !matched && f.name != "" {
+		return fmt.Errorf("%s has no row for a provider named %q", f.inventory, f.name)
+	}
 	return errors.Join(err, stopped)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -16,14 +17,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
 
-// searchEvery is how often a daemon that the mesh does not list looks for its
-// key again, unless providers have joined. Each search takes a whole verdict.
-const searchEvery = time.Hour
-
 // follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
 func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	if folder, ok := f.config.Store.(*provider.Folder); ok && f.mesh.options.StateDir == "" {
 		f.mesh.options.StateDir = folder.StateDir()
+	}
+	// Stopping at an old verdict would be worse than returning to it after a restart.
+	seldom := rate.Sometimes{Interval: time.Hour}
+	f.mesh.options.Unrecorded = func(err error) {
+		seldom.Do(func() { f.config.Log.Warn("cannot record the latest verdict, so only memory has it", "error", err) })
 	}
 	c, err := f.mesh.open(cmd)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -42,7 +44,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 			return nil, own.Standing, err
 		}
 		if v.Epoch > own.Epoch {
-			if err = own.update(ctx, v); err == nil {
+			if err = own.update(ctx, v.Epoch, v); err == nil {
 				f.onVerdict(v, own.Row)
 			}
 		}
@@ -63,16 +65,22 @@ func (f *providerServeFlags) onVerdict(v *client.Verdict, row *client.Provider) 
 type ownRow struct {
 	provider.Standing
 	key keys.SignKey
-	// When the whole verdict was last searched, and how many providers it had.
-	searched time.Time
-	among    int
+	// absentFrom is the version of the catalog that was last found to lack the key. A search takes a whole verdict.
+	absentFrom *uint64
 }
 
 func (o *ownRow) is(row client.Provider) bool {
 	return row.Key == o.key && row.Standing != client.Retired
 }
 
-func (o *ownRow) update(ctx context.Context, v *client.Verdict) (err error) {
+// providerRows is what ownRow needs of a verdict.
+type providerRows interface {
+	CatalogVersion() uint64
+	Provider(context.Context, client.ProviderID) (*client.Provider, error)
+	Table(context.Context) (*client.Table, error)
+}
+
+func (o *ownRow) update(ctx context.Context, epoch client.Epoch, v providerRows) (err error) {
 	var row *client.Provider
 	if o.Row != nil {
 		row, err = v.Provider(ctx, o.Row.ID)
@@ -81,22 +89,22 @@ func (o *ownRow) update(ctx context.Context, v *client.Verdict) (err error) {
 		row, err = o.search(ctx, v)
 	}
 	if err == nil {
-		o.Standing = provider.Standing{Epoch: v.Epoch, Row: row}
+		o.Standing = provider.Standing{Epoch: epoch, Row: row}
 	}
 	return err
 }
 
-func (o *ownRow) search(ctx context.Context, v *client.Verdict) (*client.Provider, error) {
-	if o.Row == nil && v.ProviderCount == o.among && time.Since(o.searched) < searchEvery {
+func (o *ownRow) search(ctx context.Context, v providerRows) (*client.Provider, error) {
+	if o.absentFrom != nil && *o.absentFrom == v.CatalogVersion() {
 		return nil, nil
 	}
 	table, err := v.Table(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o.searched, o.among = time.Now(), v.ProviderCount
 	if i := slices.IndexFunc(table.Providers, o.is); i >= 0 {
 		return new(table.Providers[i]), nil
 	}
+	o.absentFrom = new(v.CatalogVersion())
 	return nil, nil
 }

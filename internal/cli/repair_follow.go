@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -48,11 +49,14 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	outliveReaders()
-	r := &repairFollower{f, cmd, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), newRepairMetrics(a)}
-	if wantsJSON(cmd) {
-		r.log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
-	}
+	log, flush := startLog(cmd.ErrOrStderr(), func(out io.Writer, options *slog.HandlerOptions) slog.Handler {
+		if wantsJSON(cmd) {
+			return slog.NewJSONHandler(out, options)
+		}
+		return slog.NewTextHandler(out, options)
+	}, nil)
+	defer flush()
+	r := &repairFollower{f, cmd, log, newRepairMetrics(a)}
 	if f.metrics != "" {
 		listener, err := net.Listen("tcp", f.metrics)
 		if err != nil {

@@ -59,6 +59,7 @@ type admitter struct {
 	placed   map[mesh.ItemID]catalog.Placement
 	listed   Duty // under which placed was got
 	listedAt time.Time
+	lastDue  mesh.Epoch // of placed; until then the archive may bring a copy's date forward
 	nextScan time.Time
 	lost     map[mesh.ItemID]bool
 	marked   map[mesh.ItemID]bool
@@ -106,7 +107,7 @@ func (a *admitter) step(ctx context.Context) error {
 		return nil // before the first verdict a list takes the whole catalog
 	}
 	if a.placed == nil || duty.Catalog != a.listed.Catalog &&
-		(unknown || len(a.lost) > 0 || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
+		(unknown || len(a.lost) > 0 || a.lastDue > epoch || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
 		if err := a.list(ctx, duty); err != nil {
 			return err
 		}
@@ -131,8 +132,9 @@ func (a *admitter) list(ctx context.Context, duty Duty) error {
 		return err
 	}
 	a.placed, a.listed, a.listedAt = make(map[mesh.ItemID]catalog.Placement, len(placements)), duty, time.Now()
+	a.lastDue = 0
 	for _, p := range placements {
-		a.placed[p.Item] = p
+		a.placed[p.Item], a.lastDue = p, max(a.lastDue, p.Due)
 	}
 	placed := func(id mesh.ItemID) bool { _, listed := a.placed[id]; return listed }
 	a.server.suspects.keepOnly(placed)

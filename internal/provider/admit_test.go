@@ -110,6 +110,16 @@ func TestNothingIsAdmittedThatIsUnmountedReleasedOrNotDue(t *testing.T) {
 	o.expectAdmitted("after a copy was released, and another placed")
 }
 
+func TestACopyWhoseDateIsBroughtForwardIsAdmittedWhenLost(t *testing.T) {
+	o := startOwning(t)
+	o.placed[0].Due, o.Duty.Catalog, o.Duty.Copies = 100, 2, 4
+	o.expectAdmitted("while it is being copied")
+	o.placed[0].Due, o.Duty.Catalog = 2, 3
+	o.remove(0)
+	o.serves(o.data[0])
+	o.expectAdmitted("after it was done, and lost", o.id(0))
+}
+
 // crash puts a new daemon, on the same store and notes, in the old one's place.
 func (o *owning) crash() {
 	next := NewServer(o.config)

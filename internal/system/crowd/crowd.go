@@ -7,9 +7,11 @@ package crowd
 
 import (
 	"container/list"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 )
 
 // Room holds at most a fixed number of places.
@@ -27,9 +29,20 @@ type party struct {
 	places int
 }
 
-// NewRoom returns an empty room with limit places.
+// NewRoom returns an empty room with limit places, or as many as the process has descriptors for.
 func NewRoom(limit int) *Room {
 	return &Room{limit: limit, sources: map[netip.Prefix]*party{}}
+}
+
+// affordable allows a place a socket and two files, and leaves a quarter of the descriptors for other work.
+// It asks each time, since an operator can change the limit of a running process.
+func affordable() int {
+	const descriptorsPerPlace = 4
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt
+	}
+	return int(max(files.Cur/descriptorsPerPlace, 1))
 }
 
 // A Guest is one connection in a Room.
@@ -75,7 +88,7 @@ func (r *Room) resize(g *Guest, by int) {
 
 // makeRoom frees places. A connection that has the room to itself may outgrow it.
 func (r *Room) makeRoom(places int) (evicted []*Guest) {
-	for r.size+places > r.limit {
+	for limit := min(r.limit, affordable()); r.size+places > limit; {
 		g := r.largestSource().Front().Value.(*Guest)
 		if places == 0 && g.places == r.size {
 			break
