@@ -106,10 +106,19 @@ func (a *Archive) unmergedHeads() (heads []mesh.ItemID, err error) {
 // lacks, as it does if it was put back from a backup. Only if there are any does it
 // wait for other commands, or need the key. It returns ErrStale if some are left.
 func (a *Archive) CatchUp(ctx context.Context, fetcher *fetch.Fetcher) error {
+	return a.catchUp(ctx, fetcher, a.notedBeforeVersion3)
+}
+
+// CatchUpToEdit is CatchUp that takes no earlier release's word, since a drop must know of every name.
+func (a *Archive) CatchUpToEdit(ctx context.Context, fetcher *fetch.Fetcher) error {
+	return a.catchUp(ctx, fetcher, func([]mesh.ItemID) bool { return false })
+}
+
+func (a *Archive) catchUp(ctx context.Context, fetcher *fetch.Fetcher, known func(heads []mesh.ItemID) bool) error {
 	if err := a.holdNewest(); err != nil {
 		return err
 	}
-	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 || a.notedBeforeVersion3(unmerged) {
+	if unmerged, err := a.unmergedHeads(); len(unmerged) == 0 || known(unmerged) {
 		return err
 	}
 	err := a.fetchUnmerged(ctx, fetcher)

@@ -98,6 +98,8 @@ func (f File) stage() int {
 
 func (f File) isCurrent() bool { return f.stage() == stageCurrent }
 
+func (f File) undated() bool { return f.Revision == 0 && f.Imported == 0 }
+
 // newestFirst orders lines by revision. The clock decides only among those that have none.
 func newestFirst(a, b File) int {
 	return cmp.Or(cmp.Compare(b.Revision, a.Revision), cmp.Compare(b.Imported, a.Imported))

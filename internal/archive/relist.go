@@ -33,7 +33,11 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 	}
 	items := inventory.NewSorter(a.dir)
 	defer items.Close()
-	if err := a.findUnlisted(ctx, items, &count); err != nil || count == 0 || dryRun {
+	dropped, err := a.findUnlisted(ctx, items, &count)
+	if err == nil && len(dropped) > 0 && !dryRun {
+		err = a.markDropped(func(f File) bool { return f.Revision == 0 && dropped[f.ID] > 0 })
+	}
+	if err != nil || count == 0 || dryRun {
 		return count, err
 	}
 	if err := a.begin(); err != nil {
@@ -44,15 +48,16 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 }
 
 // findUnlisted adds to items the current files that the catalog lacks, or has with another size.
-func (a *Archive) findUnlisted(ctx context.Context, items *inventory.Sorter, count *uint64) error {
+// It returns the items that an earlier release dropped, whose names it left or a merge has brought back.
+func (a *Archive) findUnlisted(ctx context.Context, items *inventory.Sorter, count *uint64) (dropped map[mesh.ItemID]uint64, err error) {
 	add := func(f File) error { *count++; return items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0) }
-	var old []File // the first release left the names of the items that it dropped
+	var old []File
 	var oldIDs []mesh.ItemID
-	err := a.Files(func(f File) error {
+	err = a.Files(func(f File) error {
 		it, listed, err := a.Version.Item(f.ID)
 		switch {
 		case err != nil || listed && it.Size == f.Size:
-		case !listed && f.ofVersion1():
+		case !listed && f.Revision == 0:
 			old, oldIDs = append(old, f), append(oldIDs, f.ID)
 		default:
 			err = add(f)
@@ -60,15 +65,15 @@ func (a *Archive) findUnlisted(ctx context.Context, items *inventory.Sorter, cou
 		return cmp.Or(err, ctx.Err())
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	dropped, err := a.Store.Dropped(a.Version.Ref().Seq, oldIDs)
+	dropped, err = a.Store.Dropped(a.Version.Ref().Seq, oldIDs)
 	for _, f := range old {
 		if err == nil && dropped[f.ID] == 0 {
 			err = add(f)
 		}
 	}
-	return err
+	return dropped, err
 }
 
 // listHashed lists items whose sizes hashing has proved, and counts those that were

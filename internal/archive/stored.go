@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -68,8 +68,11 @@ func (a *Archive) loadStored() (*stored, error) {
 	if err := cmp.Or(errLocal, errStored); err != nil {
 		return nil, err
 	}
-	// A stamp begins with the time of modification, which a move of the folder keeps.
-	if !slices.Contains(s.Holds, hash) && !strings.HasPrefix(s.Stamp, fmt.Sprint(modified, "-")) {
+	// A stamp begins with the time of modification. A move of the folder keeps that, and tar its whole seconds.
+	var stamped int64
+	_, _ = fmt.Sscanf(s.Stamp, "%d-", &stamped) // with no stamp it stays 0
+	moved := stamped != 0 && (modified == stamped || modified == stamped-stamped%int64(time.Second))
+	if !slices.Contains(s.Holds, hash) && !moved {
 		clear(s.Merged)
 	}
 	s.Holds, s.Stamp = []mesh.ItemID{hash}, ""

@@ -38,9 +38,10 @@ func (l *leaves) above(f File) (above []File) {
 
 // clashes is above for those that clash with f. Before version 3 it was not
 // recorded whether an import went through a link, so such a line clashes with none.
+// Nor do two lines of version 1, of which nothing says which is newer: both stay current.
 func (l *leaves) clashes(f File) []File {
 	return slices.DeleteFunc(l.above(f), func(leaf File) bool {
-		return leaf.Link != "" && (len(leaf.Path) <= f.Through || f.Revision == 0)
+		return leaf.Link != "" && (len(leaf.Path) <= f.Through || f.Revision == 0) || leaf.undated() && f.undated()
 	})
 }
 
@@ -89,16 +90,16 @@ func fromStart(f *os.File) io.Reader { return io.NewSectionReader(f, 0, math.Max
 
 // tree visits the newest entries at and under an absolute path, as an import of that
 // path would find them. So a link inside it hides what was imported through the
-// link, and if the path itself is such a link, it gives way to that.
+// link, and if the path itself is such a link, it gives way to that. A file hides nothing.
 func (a *Archive) tree(path string, visit func(File) error) error {
 	var seen leaves
 	var itself *File
 	err := a.Entries(func(f File) error {
 		switch {
 		case f.Earlier || !within(f.Path, path):
-		case f.Path == path && !f.IsFolder():
+		case f.Path == path && f.Link != "":
 			itself = &f
-		case len(seen.above(f)) == 0:
+		case !slices.ContainsFunc(seen.above(f), func(leaf File) bool { return leaf.Link != "" }):
 			itself = nil
 			return visit(f)
 		}

@@ -27,7 +27,7 @@ func (k *nameKeeper) prepare(cmd *cobra.Command, a *archive.Archive) error {
 	if err := k.copies.prepare(cmd, a); err != nil {
 		return err
 	}
-	if k.behind = a.CatchUp(cmd.Context(), k.copies.Fetcher); errors.Is(k.behind, archive.ErrStale) {
+	if k.behind = a.CatchUpToEdit(cmd.Context(), k.copies.Fetcher); errors.Is(k.behind, archive.ErrStale) {
 		return nil
 	}
 	return k.behind

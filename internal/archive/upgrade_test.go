@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
+)
+
+func TestAFileAndAFolderOfVersion1HideNeitherTheOther(t *testing.T) {
+	f := newFixture(t, 0)
+	const line = `{"path":%q,"id":"%s","size":3,"modified":5}` + "\n"
+	text := fmt.Sprintf(`{"manifest_version":1}`+"\n"+line+line, f.path("a"), mesh.ItemID{1}, f.path("a/b"), mesh.ItemID{2})
+	check(t, os.WriteFile(f.Path(ManifestFile), []byte(text), 0o600))
+	f.wantTree("a", "/a /a/b")
+	f.write("other", []byte("other"))
+	f.reimport()
+	f.wantTree("a", "/a /a/b")
+}
+
+func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
+	for how, modified := range map[string]func(time.Time) time.Time{
+		"tar": func(was time.Time) time.Time { return was.Truncate(time.Second) },
+		"cp":  func(was time.Time) time.Time { return was.Add(time.Hour) },
+	} {
+		f := newFixture(t, 2)
+		ids := f.importFiles(2)
+		line := func(i int) string {
+			return fmt.Sprintf(`{"path":%q,"id":"%s","size":%d,"mode":33188,"imported":10}`, f.path(fmt.Sprint(i)), ids[i], must(f.listed(ids[i])).Size)
+		}
+		kept, header := line(0)+"\n", `{"manifest_version":2}`+"\n"
+		head := f.storeAsItIs([]byte(header + kept + line(1) + "\n"))
+		check(t, f.commit(catalog.Draft{Drop: ids[1:]}))
+		check(t, os.WriteFile(f.Path(ManifestFile), []byte(header+kept), 0o600))
+		info := must(os.Stat(f.Path(ManifestFile)))
+		check(t, os.WriteFile(f.Path(storedFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(info)), 0o600))
+		check(t, os.Chtimes(f.Path(ManifestFile), time.Time{}, modified(info.ModTime())))
+		if unmerged := must(f.unmergedHeads()); (len(unmerged) == 0) != (how == "tar") {
+			t.Errorf("after %s, %d stored manifests are to be merged", how, len(unmerged))
+		}
+		check(t, f.CatchUpToEdit(t.Context(), f.how.Fetcher))
+		check(t, f.knowsAllNames([]File{{Path: f.path("0")}}))
+		must(f.PlaceWithNames(t.Context(), 2, f.how))
+		f.wantNames("0")
+		_, err := f.listed(ids[1])
+		wantError(t, err, "not in the catalog")
+	}
+}
+
+func TestAnExportPassesNoUnfinishedCopyForASpareOne(t *testing.T) {
+	f := newFixture(t, 2)
+	must(f.Found(Founding{Name: "m"}))
+	held, coming := mesh.ItemID{1}.String(), mesh.ItemID{2}.String()
+	must(f.ImportInventory(t.Context(), strings.NewReader(held+",5,p0\n"), Inventory{}))
+	must(f.ImportInventory(t.Context(), strings.NewReader(held+",5,p1\n"+coming+",5,p1\n"), Inventory{Copying: true}))
+	var out strings.Builder
+	check(t, f.ExportInventory(&out, false))
+	if want := "hash,size,provider\n" + held + ",5,p0\n" + coming + ",5,p1\n"; strings.ReplaceAll(out.String(), `"`, "") != want {
+		t.Errorf("exported %s", &out)
+	}
+}
