@@ -12,6 +12,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
+// uploadsTo sets a provider's uploads apart from its reads, which go by the bare URL: it may
+// take uploads and serve nothing, or the reverse.
+const uploadsTo = "to "
+
 // errStalled means that an upload made no progress for too long.
 var errStalled = errors.New("the upload stalled")
 
@@ -28,8 +32,7 @@ func starved(err error) bool {
 // sendInTurn uploads over the line that all of the copier's transfers share, so that
 // a provider is never blamed for an upload that the others starved.
 func (c *copier) sendInTurn(ctx context.Context, source *source, to *catalog.Provider) error {
-	// Reads go by the bare URL: a provider may take uploads and serve nothing, or the reverse.
-	return c.reader.line.Carry(ctx, "to "+to.URL, starved, func() error { return c.send(ctx, source, to) })
+	return c.reader.line.Carry(ctx, uploadsTo+to.URL, starved, func() error { return c.send(ctx, source, to) })
 }
 
 // unpromising reports whether a task's bytes can come only from holders that have fallen

@@ -109,6 +109,17 @@ func TestPlaceCountsNoCopyThatIsKnownToBeGone(t *testing.T) {
 	}
 }
 
+func TestPlaceIsAsPatientAsTheLastRepair(t *testing.T) {
+	f := newFixture(t, 3)
+	f.importFiles(1)
+	must(f.Place(t.Context(), 2, f.how))
+	away := health(4, 0, 0)
+	must(f.Repair(t.Context(), away, Policy{Patience: 24}, f.how))
+	if got := must(f.Place(t.Context(), 2, f.by(away))); got.Copies.Count != 0 || f.held(0) != 1 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestReleaseKeepsAGoodCopyUnlessForced(t *testing.T) {
 	f := newFixture(t, 2)
 	id := f.importFiles(1)[0]

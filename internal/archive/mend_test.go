@@ -92,6 +92,16 @@ func TestABackupFromBeforeAFoundingAnewIsRecoveredOnlyIntoTheNewMesh(t *testing.
 	wantError(t, err, "another mesh")
 }
 
+func TestRecoverLeavesAnotherArchiveOfTheSameNameAlone(t *testing.T) {
+	f, other := newFounded(t), newFounded(t)
+	namesake := must(other.Found(Founding{Name: f.Genesis.Name, Anew: true}))
+	_, err := f.recoverInPlace(namesake)
+	wantError(t, err, "another mesh")
+	if must(Open(f.dir, "")).Genesis.ID() != f.Genesis.ID() {
+		t.Error("the folder's genesis was replaced")
+	}
+}
+
 func TestImportSaysWhichNamesAFileHasDisplaced(t *testing.T) {
 	f := newFixture(t, 0)
 	f.write("2019/a", []byte("a"))

@@ -22,8 +22,12 @@ func (a *Archive) place(ctx context.Context, copies int, how Copying, prepare fu
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
 	}
+	patience, err := a.lastPatience()
+	if err != nil {
+		return nil, err
+	}
 	return a.reach(ctx, goal{prepare, a.eachItem, func(h *Health, it catalog.Item) task {
-		need := h.assess(it, Policy{Copies: copies})
+		need := h.assess(it, Policy{Copies: copies, Patience: patience})
 		t := h.repairTask(need, a.Version.Providers())
 		t.need -= max(len(it.Holders)-copies, 0) // more copies than were asked for are left to repair
 		return t

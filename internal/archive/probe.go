@@ -2,12 +2,12 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/auditmesh/auditmesh/internal/access/line"
 )
 
 // probesAtOnce is how many idle providers are called at once.
@@ -32,18 +32,26 @@ func (c *copier) probeIdle(ctx context.Context) {
 }
 
 func (c *copier) probe(ctx context.Context, s *seat) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodHead, s.URL, nil)
-	if err != nil {
-		return
-	}
-	resp, err := c.uploader.HTTP.Do(req)
-	if err == nil {
-		resp.Body.Close()
-	} else if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+	if err := silence(ctx, c.uploader.HTTP, s.URL); err != nil {
 		c.pool.mu.Lock()
 		defer c.pool.mu.Unlock()
 		c.pool.strikeOut(s, fmt.Errorf("it holds nothing, and does not answer: %w", err))
 	}
+}
+
+// silence returns the timeout of a provider that neither answers nor refuses the least of requests.
+func silence(ctx context.Context, client *http.Client, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return nil // a transfer will report it
+	}
+	resp, err := client.Do(req)
+	if err == nil {
+		resp.Body.Close()
+	} else if line.TimedOut(err) {
+		return err
+	}
+	return nil
 }

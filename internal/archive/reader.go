@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -27,6 +28,11 @@ type reader struct {
 // newReader returns a reader of the newest version, which other commands may prune meanwhile.
 func (a *Archive) newReader(fetcher *fetch.Fetcher, health *Health) (*reader, error) {
 	shared := line.New()
+	shared.Mute = func(ctx context.Context, name string) bool {
+		client := fetcher.HTTPClient()
+		defer client.CloseIdleConnections()
+		return silence(ctx, client, strings.TrimPrefix(name, uploadsTo)) != nil
+	}
 	return &reader{line: shared, fetcher: download.Over(shared, fetcher), version: a.Version, health: health}, a.Version.KeepItems()
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Recovery says where Recover looks.
@@ -57,10 +58,15 @@ func Adopt(dir, keyPath string, g *mesh.Genesis) (*Archive, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case a.Genesis != nil && a.Genesis.ID() != g.ID() && !succeeds(g, a.Genesis):
+	case a.Genesis != nil && a.Genesis.ID() != g.ID() && (!succeeds(g, a.Genesis) || !a.hadKey(g.Charter.Archive)):
 		return nil, fmt.Errorf("%s belongs to another mesh, %q (%s)", dir, a.Genesis.Name, a.Genesis.ID().Short())
 	}
 	return a, a.setGenesis(g)
+}
+
+// hadKey reports whether the folder's mesh was founded under a key, or has it now. Names are not unique.
+func (a *Archive) hadKey(key keys.SignKey) bool {
+	return key == a.Genesis.Charter.Archive || a.Version != nil && key == a.Version.Charter().Archive
 }
 
 // succeeds reports whether g could have been founded anew in place of old.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -36,6 +37,22 @@ func (f *fixture) recoverWith(secret *keys.Secret) (*Archive, error) {
 func entries(a *Archive) (all []File) {
 	must(0, a.Entries(func(f File) error { all = append(all, f); return nil }))
 	return all
+}
+
+func TestPlaceFailsWhileARetiredKeyReadsTheNames(t *testing.T) {
+	f := newFounded(t)
+	f.importFiles(1)
+	must(f.PlaceWithNames(t.Context(), len(f.hosts), f.how))
+	check(t, f.RotateKey(meshtest.Key("second")))
+	for _, h := range f.hosts {
+		h.authority.Update(f.Version.Charter())
+	}
+	for _, down := range []bool{true, false} {
+		f.setDown(down, 0)
+		if got := must(f.PlaceWithNames(t.Context(), 1, f.how)); strings.Contains(got.NamesFailed, "a retired key still reads") != down {
+			t.Errorf("with a provider down: %v, %+v", down, got)
+		}
+	}
 }
 
 func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {

@@ -35,7 +35,7 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 	defer items.Close()
 	dropped, err := a.findUnlisted(ctx, items, &count)
 	if err == nil && len(dropped) > 0 && !dryRun {
-		err = a.markDropped(func(f File) bool { return f.Revision == 0 && dropped[f.ID] > 0 })
+		err = a.markDropped(func(f File) bool { return f.precedes(dropped[f.ID]) })
 	}
 	if err != nil || count == 0 || dryRun {
 		return count, err
@@ -47,34 +47,40 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 	return count, errors.Join(err, a.Close())
 }
 
-// findUnlisted adds to items the current files that the catalog lacks, or has with another size.
-// It returns the items that an earlier release dropped, whose names it left or a merge has brought back.
+// findUnlisted adds to items the current files that the catalog lacks, or has with another size,
+// unless it has dropped them since their import. It returns the changes that dropped those.
+// Their names were left by an earlier release, or are back from an older copy of the manifest.
 func (a *Archive) findUnlisted(ctx context.Context, items *inventory.Sorter, count *uint64) (dropped map[mesh.ItemID]uint64, err error) {
-	add := func(f File) error { *count++; return items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0) }
-	var old []File
-	var oldIDs []mesh.ItemID
+	var ids []mesh.ItemID
 	err = a.Files(func(f File) error {
 		it, listed, err := a.Version.Item(f.ID)
-		switch {
-		case err != nil || listed && it.Size == f.Size:
-		case !listed && f.Revision == 0:
-			old, oldIDs = append(old, f), append(oldIDs, f.ID)
-		default:
-			err = add(f)
+		if err == nil && (!listed || it.Size != f.Size) {
+			ids = append(ids, f.ID)
 		}
 		return cmp.Or(err, ctx.Err())
 	})
-	if err != nil {
+	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
-	dropped, err = a.Store.Dropped(a.Version.Ref().Seq, oldIDs)
-	for _, f := range old {
-		if err == nil && dropped[f.ID] == 0 {
-			err = add(f)
-		}
+	if dropped, err = a.Store.Dropped(a.Version.Ref().Seq, ids); err != nil {
+		return nil, err
 	}
+	err = a.Files(func(f File) error {
+		switch it, listed, err := a.Version.Item(f.ID); {
+		case err != nil || listed && it.Size == f.Size:
+			return err
+		case listed || !f.precedes(dropped[f.ID]):
+			delete(dropped, f.ID)
+			*count++
+			return items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0)
+		}
+		return nil
+	})
 	return dropped, err
 }
+
+// precedes reports whether a line was last edited before a change was signed.
+func (f File) precedes(change uint64) bool { return f.Revision < change*revisionsPerChange }
 
 // listHashed lists items whose sizes hashing has proved, and counts those that were
 // missing or had another size, such as an inventory may give. The caller holds the folder.

@@ -49,6 +49,26 @@ func TestPlaceDoesNotUndoADropByTheFirstRelease(t *testing.T) {
 	wantError(t, err, "not in the catalog")
 }
 
+func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T) {
+	f := newFixture(t, 1)
+	id := f.importFiles(1)[0]
+	stale := f.keep(ManifestFile)
+	must(f.Drop(f.path("0")))
+	stale()
+	must(f.PlaceWithNames(t.Context(), 1, f.how))
+	_, err := f.listed(id)
+	wantError(t, err, "not in the catalog")
+	f.wantNames("")
+
+	unblock := f.obstruct(f.Store.Head().Seq + 1)
+	if _, err := f.ImportFolder(t.Context(), f.data); err == nil {
+		t.Fatal("the import signed")
+	}
+	unblock()
+	must(f.PlaceWithNames(t.Context(), 1, f.how))
+	f.wantCopies(1, id)
+}
+
 func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 	for failing := range uint64(5) { // the drop, the schedule, the listing, the schedule, or none
 		t.Run(fmt.Sprint(failing), func(t *testing.T) {

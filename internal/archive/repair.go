@@ -148,11 +148,29 @@ func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copy
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
 	}
+	if !how.DryRun {
+		a.NotePolicy(policy)
+	}
 	how.Targets, how.Verdict = nil, func() *Health { return h }
 	_ = a.mendNames(ctx, h, policy, how) // what it leaves unmended fails below, like any other item
 	return a.reach(ctx, goal{each: a.eachItem, plan: func(h *Health, it catalog.Item) task {
 		return h.repairTask(h.assess(it, policy), a.Version.Providers())
 	}}, how)
+}
+
+// patienceFile has the patience of the last repair, so that Place gives up on no provider sooner.
+const patienceFile = "patience.json"
+
+// NotePolicy tells later commands by which policy the archive is being repaired.
+func (a *Archive) NotePolicy(policy Policy) {
+	if was, err := a.lastPatience(); err != nil || was != policy.Patience {
+		_ = a.writeNote(patienceFile, policy.Patience) // a full disk must not stop a repair here
+	}
+}
+
+func (a *Archive) lastPatience() (epochs uint32, err error) {
+	_, err = a.readNote(patienceFile, &epochs)
+	return epochs, err
 }
 
 func (h *Health) repairTask(need Need, providers []catalog.Provider) task {

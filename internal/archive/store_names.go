@@ -67,6 +67,9 @@ func (a *Archive) StoreNames(ctx context.Context, copies int, how Copying) (chan
 	if err := errors.Join(st.list(), a.Close()); err != nil {
 		return false, err
 	}
+	if len(st.found.notes) > 0 && len(st.stored.Merged) > 1 && len(st.found.unread) == 0 {
+		return st.uploaded, fmt.Errorf("a retired key still reads the older names, which stay until the new ones have as many copies, %d", st.copies)
+	}
 	return st.uploaded, unreadError(st.found.unread...)
 }
 

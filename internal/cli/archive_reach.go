@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -42,7 +44,23 @@ func (f *meshFlags) client(cmd *cobra.Command, a *archive.Archive) (*client.Clie
 	if g, err := mesh.LoadGenesis(f.genesis); err == nil && g.ID() != a.Genesis.ID() {
 		return nil, fmt.Errorf("%s is not the genesis of this archive's mesh", f.genesis)
 	}
-	return f.open(cmd)
+	own := f.clientFlags
+	if len(own.options.Servers) == 0 && !own.options.OnlyServers {
+		own.options.Servers = someSuccessors(a.Genesis.Charter.Roster, a.Version.Charter().Roster)
+	}
+	return own.open(cmd)
+}
+
+// someSuccessors returns the URLs of a few auditors that were not among the founders. A client
+// that has not followed the mesh knows only those, and all of them may have left.
+func someSuccessors(founders, now mesh.Roster) (urls []string) {
+	const few = 4
+	for _, i := range rand.Perm(len(now)) {
+		if len(urls) < few && !slices.ContainsFunc(founders, func(a mesh.Auditor) bool { return a.URL == now[i].URL }) {
+			urls = append(urls, now[i].URL)
+		}
+	}
+	return urls
 }
 
 // health returns what the latest verdict says of copies.

@@ -25,6 +25,10 @@ const (
 
 // Line admits transfers in the order that they ask. It is safe for concurrent use.
 type Line struct {
+	// Mute, if set, reports whether a peer stays silent even when it is asked for next to nothing.
+	// Once one peer is found at fault, those that await their trials are all asked together.
+	Mute func(ctx context.Context, name string) bool
+
 	room *semaphore.Weighted
 
 	mu      sync.Mutex
@@ -41,6 +45,7 @@ type attempt struct {
 type peer struct {
 	// trial is held by the one transfer that finds out for all whether the peer is at fault.
 	trial   *semaphore.Weighted
+	awaited int  // by transfers that have starved
 	cleared int  // how often one has found that it is not
 	silent  bool // it starved a transfer that ran alone, and has answered none since
 }
@@ -84,6 +89,8 @@ func (l *Line) Carry(ctx context.Context, name string, starved func(error) bool,
 // judge decides about a transfer that starved in a crowd with the given failure, when
 // its peer had been cleared so often. It returns the transfer's result, or that it goes again.
 func (l *Line) judge(ctx context.Context, p *peer, cleared, crowd int, failure error, starved func(error) bool, try func() error) (again bool, err error) {
+	l.await(p, 1)
+	defer l.await(p, -1)
 	if err := p.trial.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
@@ -96,17 +103,50 @@ func (l *Line) judge(ctx context.Context, p *peer, cleared, crowd int, failure e
 	}
 	// The line stays held until the finding is noted, so that nothing starts without it.
 	_, err = l.run(ctx, 1, func() error {
+		l.mu.Lock()
+		silent := p.silent // another's trial may have shown it
+		l.mu.Unlock()
+		if silent {
+			return failure
+		}
 		err := try()
 		l.mu.Lock()
-		defer l.mu.Unlock()
 		if err == nil {
 			p.cleared, l.allowed = p.cleared+1, min(l.allowed, max(float64(crowd/backOff), 1))
 		} else if ctx.Err() == nil {
 			p.silent = starved(err)
 		}
+		silent = p.silent
+		l.mu.Unlock()
+		if silent && err != nil {
+			l.callAwaited(ctx)
+		}
 		return err
 	})
 	return false, err
+}
+
+func (l *Line) await(p *peer, change int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.awaited += change
+}
+
+// callAwaited spares the mute among the peers their trials, each of which would hold the line for a time limit.
+func (l *Line) callAwaited(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, p := range l.peers {
+		if l.Mute != nil && p.awaited > 0 && !p.silent {
+			calls.Go(func() {
+				if l.Mute(ctx, name) && ctx.Err() == nil {
+					l.note(p, true, false)
+				}
+			})
+		}
+	}
 }
 
 // run calls try among at most so many transfers, and returns the most that there were.

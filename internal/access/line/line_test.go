@@ -112,3 +112,17 @@ func TestAnInterruptionBlamesNoPeer(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadPeersAreNotWaitedForInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := New(), time.Now()
+		l.Mute = func(context.Context, string) bool { return hang() != nil }
+		var all sync.WaitGroup
+		for peer := range 'l' - 'a' {
+			all.Go(func() { carryAll(t.Context(), l, 4, string('a'+peer), hang) })
+		}
+		if all.Wait(); time.Since(began) != 3*limit {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
