@@ -76,6 +76,7 @@ func payIsHeld(h *History, r *Result) {
 
 // earned adds up a provider's shares, with those that were held if its next settled row passes.
 // If it is retired or emptied before that, its last row with more than f reporters decides those up to its own.
+// Under the revised rules the others wait until auditors are known to have stopped asking it.
 func earned(verdicts []*verdict, provider int) (shares int) {
 	var judged, unjudged int // what is held up to that row, and since
 	spokenFor := false
@@ -94,12 +95,18 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 			if leaves && spokenFor || !leaves && p.Standing == "passing" {
 				shares += judged
 			}
-			if judged = 0; retired {
+			if judged = 0; retired && (!v.Revised() || p.Runs == 0 && v.planKnown()) {
 				unjudged = 0
 			}
 		}
 	}
 	return shares
+}
+
+// planKnown reports whether more than f auditors reported on some provider, or none has runs.
+func (v *verdict) planKnown() bool {
+	return slices.ContainsFunc(v.table.Providers, func(p format.Provider) bool { return p.Reporters > v.F() }) ||
+		!slices.ContainsFunc(v.table.Providers, func(p format.Provider) bool { return p.Runs > 0 })
 }
 
 // payIsSettled compares what `rewards` pays for the whole run with the checker's own sum.

@@ -36,11 +36,16 @@ func (h *History) readable() []*verdict {
 
 // excused reports whether a release may have excused some of a provider's reads. Under the first rules any
 // could. Now all of them are, if it has nothing left to keep and over f auditors found that it had begun to delete.
+// The revised rules ask that an earlier verdict adopted the release.
 func (h *History) excused(v *verdict, provider int) bool {
 	if !v.Verifies() {
 		return h.releases(v, provider)
 	}
-	if p := v.table.Providers[provider]; p.Standing != "unproven" || p.Runs == 0 || p.Challenges > 0 || !h.emptied(v, provider) {
+	if last := h.verdicts[v.Epoch-1]; v.Revised() && last != nil && !h.emptiedBy(last.After.Catalog, v, provider) {
+		return false
+	}
+	p := v.table.Providers[provider]
+	if remembered := v.Revised() && p.Failed() && p.Unverified; p.Standing != "unproven" && !remembered || p.Runs == 0 || p.Challenges > 0 || !h.emptied(v, provider) {
 		return false
 	}
 	h.read(v)
@@ -66,6 +71,8 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	p.Reporters, p.Accusers, p.Unverified, p.Disputed = read.Reporters, read.Accusers, false, false
 	few, shutOut := read.Reporters <= v.F(), p.ShutOutBy > v.F() && (!v.Verifies() || read.Accusers > v.F())
 	switch {
+	case v.Revised() && p.Runs == 0 && was.Failed() && !was.Disputed:
+		p.Standing, p.Unverified = was.Standing, true
 	case v.Verifies() && p.Runs == 0:
 		p.Standing, p.Unverified = "unproven", true
 	case v.Verifies() && few:

@@ -58,7 +58,12 @@ func (h *History) releases(v *verdict, provider int) bool {
 
 // emptied reports whether the newest catalog that an epoch's verdict knows may leave a provider with no copy that is due.
 func (h *History) emptied(v *verdict, provider int) bool {
-	newest := h.catalogs[v.After.Catalog]
+	return h.emptiedBy(v.After.Catalog, v, provider)
+}
+
+// emptiedBy is emptied by a given version.
+func (h *History) emptiedBy(version format.Ref, v *verdict, provider int) bool {
+	newest := h.catalogs[version]
 	if newest == nil {
 		return true
 	}

@@ -3,14 +3,14 @@ package format
 import "slices"
 
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
-// has had a pass in a slot that is none. It returns, by provider, whether the auditor met
+// has had a pass in a slot that is none. It returns, by provider, in how many runs the auditor met
 // silence while away, and whether a break leaves it away at the end.
-func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []bool, stillAway bool) {
+func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []int, stillAway bool) {
 	runs := 0
 	for _, p := range table.Providers {
 		runs = max(runs, p.FirstRun+p.Runs)
 	}
-	failed, silent := make([]bool, runs), make([]bool, len(table.Providers))
+	failed, silent := make([]bool, runs), make([]int, len(table.Providers))
 	asked, beganAway, missing, most := make([]bool, runs), away, false, 0
 	for slot := range g.Schedule.Slots {
 		i := slices.IndexFunc(batches, func(b *Batch) bool { return b.Slot == slot })
@@ -30,7 +30,7 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 		}
 		isBreak := i < 0 || 10*unasked > runs
 		for j := 0; (away || isBreak) && j < len(fellSilent); j++ {
-			silent[fellSilent[j]] = true
+			silent[fellSilent[j]]++
 		}
 		away, missing, most = isBreak || away && !passed, missing || i < 0, max(most, unasked)
 	}
@@ -63,10 +63,16 @@ func shouldAnswer(c *Charter, table, last *Table, all [][]Tally) []int {
 }
 
 // widespread reports whether over a tenth of some providers, and at least two, were silent.
-func widespread(silent []bool, among []int) bool {
+func widespread(silent []int, among []int) bool {
 	count := 0
 	for _, id := range among {
-		count += oneIf(silent[id])
+		count += oneIf(silent[id] > 0)
 	}
 	return count >= 2 && 10*count > len(among)
+}
+
+// mayBeLate reports whether silence on an auditor's return is not held against a provider:
+// the last verdict did not fail it, or was thin and only disputed it.
+func mayBeLate(c *Charter, last *Table, id int) bool {
+	return c.Revised() && (id >= len(last.Providers) || !last.Providers[id].Failed() || last.Thin && last.Providers[id].Disputed)
 }

@@ -122,7 +122,7 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		return
 	}
 	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
-	silences := make([][]bool, h.N())
+	silences := make([][]int, h.N())
 	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
 		id := h.Roster[seat].ID
 		silent, away := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
@@ -151,7 +151,8 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 				r.Missing += 1 - thorough
 			}
 			r.Reporters, r.Accusers = r.Reporters+min(1, t.Challenges()), r.Accusers+min(1, t.Failures())
-			r.Counted += oneIf(t.Failures() > 0 && !slices.Contains(in.CutOff, seat))
+			late := mayBeLate(h.Charter, last, id) && 2*silences[seat][id] > t.Failures()
+			r.Counted += oneIf(t.Failures() > 0 && !late && !slices.Contains(in.CutOff, seat))
 			r.Thorough += thorough
 			r.Doubters += oneIf(t.Failures() > 0 || t.Passes < planned)
 		}

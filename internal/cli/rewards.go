@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/reward"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/export"
 )
 
@@ -98,9 +99,9 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 	ledger := new(reward.Ledger)
 	for epoch := client.Epoch(f.from); epoch <= client.Epoch(f.to); epoch++ {
 		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", epoch, f.from, f.to))
-		table, err := tableAt(ctx, c, epoch)
+		charter, table, err := tableAt(ctx, c, epoch)
 		if err == nil {
-			err = ledger.Add(table.Epoch, len(table.Auditors), table.Providers, table.Held, table.Unallocated)
+			err = ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.Unallocated)
 		}
 		if err != nil {
 			return nil, err
@@ -115,25 +116,25 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 	}
 	for epoch := client.Epoch(f.to) + 1; epoch <= latest.Epoch && ledger.Waiting(); epoch++ {
 		f.options.Progress(fmt.Sprintf("epoch %d, to settle the pay that is held", epoch))
-		table, err := tableAt(ctx, c, epoch)
+		charter, table, err := tableAt(ctx, c, epoch)
 		if err != nil {
 			return nil, err
 		}
-		ledger.Settle(len(table.Auditors), table.Providers)
+		ledger.Settle(charter, table.Providers)
 	}
 	return ledger, nil
 }
 
-func tableAt(ctx context.Context, c *client.Client, epoch client.Epoch) (*client.Table, error) {
+func tableAt(ctx context.Context, c *client.Client, epoch client.Epoch) (*mesh.Charter, *client.Table, error) {
 	v, err := c.At(ctx, epoch)
 	if err != nil {
-		return nil, gapAt(epoch, err)
+		return nil, nil, gapAt(epoch, err)
 	}
 	table, err := v.Table(ctx)
 	if err != nil {
-		return nil, gapAt(epoch, err)
+		return nil, nil, gapAt(epoch, err)
 	}
-	return table, nil
+	return v.Charter(), table, nil
 }
 
 func gapAt(epoch client.Epoch, cause error) error {

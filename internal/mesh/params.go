@@ -32,6 +32,10 @@ type Params struct {
 	JobModuleBytes   uint64 `json:"job_module_bytes"`
 }
 
+// Revised reports whether the rules are of version 4 or later, which mends version 3
+// in scoring, in the docket and in the settling of pay. docs/scoring.md lists how.
+func (p *Params) Revised() bool { return p.Rules >= 4 }
+
 // param describes one parameter: the one place that gives its default and range.
 type param struct {
 	name                string
@@ -42,7 +46,7 @@ type param struct {
 // table lists the parameters in their encoded order.
 func (p *Params) table() []param {
 	return []param{
-		{"rules", &p.Rules, 3, 1, 1 << 16},
+		{"rules", &p.Rules, 4, 1, 1 << 16},
 		{"answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
 		{"min_runs", &p.MinRuns, 300, 1, 10_000},
 		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},

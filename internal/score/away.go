@@ -32,6 +32,20 @@ func (s *Hearing) broke(t *testimony) bool {
 	return t.skipped || t.next < s.slots || missedLine*(t.mostUnasked-never) > runs || 2*never > runs
 }
 
+// returned reports whether t's auditor was away in the epoch, by a break of its own.
+func (s *Hearing) returned(t *testimony) bool { return t.beganAway || s.broke(t) }
+
+// mostlySilentAway reports whether over half of t's failures, in the runs from first
+// up to end, were silence while it was away.
+func (t *testimony) mostlySilentAway(first, end int) bool {
+	silent, failed := 0, 0
+	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
+		runs := runsBelow(tile, end) &^ runsBelow(tile, first)
+		silent, failed = silent+bits.OnesCount64(t.silent.at(tile)&runs), failed+bits.OnesCount64(t.failed(tile)&runs)
+	}
+	return 2*silent > failed
+}
+
 // slotSum counts one report's open runs.
 type slotSum struct{ unasked, passed int }
 
@@ -65,7 +79,7 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 // among those that counts accepts.
 func (s *Hearing) silentOnReturn(seat int, counts []bool) (providers int) {
 	p, t := 0, s.testimonies[seat]
-	if !t.beganAway && !s.broke(t) {
+	if !s.returned(t) {
 		return 0
 	}
 	for tile, word := range t.silent {

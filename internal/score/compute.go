@@ -51,7 +51,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	cases := docket.Input{Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, Drawn: e.plans, Batches: e.batches, Vouchers: in.Vouchers}
+	cases := docket.Input{Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, InForce: e.terms, Drawn: e.plans, Batches: e.batches, Vouchers: in.Vouchers}
 	if d := e.draft; d != nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -68,14 +68,21 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 		return nil, err
 	}
 
+	var losses auditedLosses
+	if e.rules.Revised {
+		if losses, err = e.auditedLosses(in.Prev, cases.Prev, settled.State); err != nil {
+			return nil, err
+		}
+	}
 	var rows Rows
 	var findings []Finding
-	if rows.Providers, findings, err = e.providerRows(in.Prev, settled); err != nil {
+	if rows.Providers, findings, err = e.providerRows(in.Prev, settled, losses.bytes); err != nil {
 		return nil, err
 	}
 	if rows.Auditors, err = auditorRows(in, e.charter.Roster, settled); err != nil {
 		return nil, err
 	}
+	rows.AfterThin = in.Prev.Thin()
 	e.rules.Grade(hearing, &rows, findings, e.charter.Params.JobRewardPercent)
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -86,6 +93,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
 	sections[verdict.Names] = verdict.NameSection(rows.Providers, in.Prev)
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
+	sections[verdict.ReleasedLosses] = losses.released
 	totals := verdict.Totals{StorageShare: rows.StorageShare, JobShare: rows.JobShare}
 	for i := range rows.Providers {
 		totals.Add(&rows.Providers[i], e.newest.Holdings(mesh.ProviderID(i)).Placements)
@@ -121,13 +129,19 @@ func (e *epoch) copies(prev *verdict.Table) (*merkle.Map, error) {
 
 // providerRows returns the last verdict's rows, brought up to date with the
 // newest catalog and the docket, and what else those say about each provider.
-func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings) ([]verdict.ProviderRow, []Finding, error) {
+func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings, auditedLost []uint64) ([]verdict.ProviderRow, []Finding, error) {
 	rows, err := prev.ProviderRows()
 	if err != nil {
 		return nil, nil, err
 	}
 	providers := e.newest.Catalog.Providers()
 	rows = append(rows, make([]verdict.ProviderRow, len(providers)-len(rows))...) // IDs are never taken back.
+	var known *catalog.Version                                                    // adopted before this verdict
+	if e.rules.Revised {
+		if known, err = versionAt(e.catalogs, prev.After.Catalog); err != nil {
+			return nil, nil, err
+		}
+	}
 	findings := make([]Finding, len(providers))
 	for i := range providers {
 		p, row, found := &providers[i], &rows[i], &settled.Providers[i]
@@ -144,7 +158,19 @@ func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings) ([]v
 			// also clears a loss, so that never comes to more than in the last epoch.
 			intact = max(intact, min(row.PassingBytes, audited-min(found.LostBytes, audited)))
 		}
-		findings[i] = Finding{Retired: p.Retired, Emptied: e.newest.RunsOf(p.ID) == 0, ShutOut: found.ShutOut, IntactBytes: intact}
+		emptied := e.newest.RunsOf(p.ID) == 0
+		if e.rules.Revised {
+			// New bytes do not make up for lost ones, and a release excuses no read that came before its adoption.
+			intact = min(intact, audited-min(auditedLost[i], audited))
+			if emptied && int(p.ID) < len(known.Providers()) {
+				held, err := known.Holdings(p.ID, e.header.Epoch)
+				if err != nil {
+					return nil, nil, err
+				}
+				emptied = held.Placements == 0
+			}
+		}
+		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact}
 	}
 	return rows, findings, nil
 }

@@ -18,10 +18,12 @@ type epoch struct {
 	rules   Rules
 	batches []*batch.Batch // those that name a readable version, by author and slot
 	away    []bool         // by seat, as the last verdict left them
+	prev    *verdict.Header
 
 	draft    *Draft // nil unless it is of this epoch
 	catalogs Catalogs
 	plans    map[uint64]*challenge.Plan // by version
+	terms    *catalog.Version           // in force
 	usual    *challenge.Plan            // the one that most auditors followed
 	newest   *challenge.Plan            // under the newest version adopted, by this verdict too
 	damage   error                      // met while looking for released placements
@@ -43,7 +45,7 @@ func openEpoch(in Input) (*epoch, error) {
 	if in.Set.Epoch != in.Prev.Epoch+1 {
 		return nil, fmt.Errorf("the verdict given as the one before is of epoch %d", in.Prev.Epoch)
 	}
-	e := &epoch{catalogs: in.Catalogs, plans: map[uint64]*challenge.Plan{}}
+	e := &epoch{prev: &in.Prev.Header, catalogs: in.Catalogs, plans: map[uint64]*challenge.Plan{}}
 	if in.Draft.Follows(in.Prev) {
 		e.draft = in.Draft
 	}
@@ -56,7 +58,7 @@ func openEpoch(in Input) (*epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.charter = terms.Charter()
+	e.terms, e.charter = terms, terms.Charter()
 	e.away = awayAfter(in.Prev, e.charter.Roster)
 	if e.rules, err = RulesOf(e.charter.Params.Rules); err != nil {
 		return nil, err
@@ -90,6 +92,9 @@ func openEpoch(in Input) (*epoch, error) {
 		if votes[i] > votes[winner] {
 			winner = i
 		}
+	}
+	if e.rules.Revised && votes[winner] <= e.charter.Roster.Faulty() {
+		winner = len(votes) - 1 // They may all be liars, so the version in force stands.
 	}
 	e.usual, err = e.plan(e.header.Readable[winner])
 	return e, err
@@ -128,18 +133,35 @@ func (e *epoch) hearing(slots int) (*Hearing, error) {
 	}
 	hearing := e.newHearing(slots)
 	hearing.away = e.away
+	freed, err := e.freed()
+	if err != nil {
+		return nil, err
+	}
 	e.record(hearing, func(b *batch.Batch, r *Report) {
-		if b.Catalog >= e.usual.Catalog.Ref().Seq {
+		if freed == nil || b.Catalog >= freed.Ref().Seq {
 			return
 		}
-		// A provider may delete a copy once most auditors have stopped drawing it.
-		// Which reads that concerns must not depend on what they met.
-		r.Ignored = func(p mesh.ProviderID) bool { return e.usual.Catalog.ReleasedSince(p, b.Catalog) }
+		// Which reads a deletion concerns must not depend on what they met.
+		r.Ignored = func(p mesh.ProviderID) bool { return freed.ReleasedSince(p, b.Catalog) }
 		if r.Layout == nil {
 			r.Layout = hearing.layout
 		}
 	})
 	return hearing, nil
+}
+
+// freed returns the newest version whose released copies a provider may have deleted,
+// or nil if no batch can be older. Most auditors have stopped drawing those. Under the
+// revised rules the last verdict's epoch also ran without them, which is when they are pruned.
+func (e *epoch) freed() (challenge.Catalog, error) {
+	last := e.prev.Terms.Catalog
+	switch {
+	case !e.rules.Revised || last.Seq >= e.usual.Catalog.Ref().Seq:
+		return e.usual.Catalog, nil
+	case last.Seq <= e.header.Readable[0].Seq:
+		return nil, nil
+	}
+	return versionAt(e.catalogs, last)
 }
 
 func layoutOf(plan *challenge.Plan) Layout { return NewLayout(plan.Providers(), plan.RunsOf) }

@@ -10,7 +10,7 @@ import (
 // Finding is what the catalog and the rechecks say about one provider.
 type Finding struct {
 	Retired     bool
-	Emptied     bool   // the newest version releases all that was due from it
+	Emptied     bool   // all that was due from it is released; under the revised rules, by an earlier verdict
 	ShutOut     bool   // more than f auditors were shut out
 	IntactBytes uint64 // due, and not confirmed lost
 }
@@ -20,6 +20,7 @@ type Finding struct {
 type Rows struct {
 	Providers []verdict.ProviderRow // by ID; Jobs and BarredUntil are already this epoch's
 	Auditors  []verdict.AuditorRow  // by seat; Doubt is already Forked, Idle or NoDoubt
+	AfterThin bool                  // the last verdict was thin
 	// The parts of verdict.Whole.
 	StorageShare, JobShare, Unallocated uint64
 
@@ -32,7 +33,7 @@ type Rows struct {
 // order: trust depends on who passed, and never the other way round. There is
 // one finding for each provider's row.
 func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint64) {
-	conduct, reach := newConduct(r, s), newReach(s, rows.Providers)
+	conduct, reach := newConduct(r, s), newReach(r, s, rows)
 	all := s.scan(nil)
 	scored, surpluses := make([]bool, len(rows.Providers)), make([]surplus, len(rows.Providers))
 	for p := range rows.Providers {
@@ -41,7 +42,7 @@ func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint
 		lastBand := r.band(row)
 		surpluses[p] = all.count(row, mesh.ProviderID(p)).surplus
 		if r.Waits {
-			judge(row, findings[p], s.seats, s.attended(mesh.ProviderID(p)))
+			r.judge(row, findings[p], s.seats, s.attended(mesh.ProviderID(p)))
 			reach.add(p, row, all.accusers)
 		} else {
 			judgeAtOnce(row, findings[p], mesh.Faulty(s.seats))

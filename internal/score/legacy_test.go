@@ -21,13 +21,14 @@ var releasedParams = mesh.Params{
 	JobMemoryBytes: 64 << 20, JobInputBytes: 64 << 20, JobOutputBytes: 1 << 20, JobModuleBytes: 8 << 20,
 }
 
-// The roots are those that the first release computed. Each commits to all the
+// The roots are those that the releases computed. Each commits to all the
 // verdicts before it, in which providers drop requests, copies are released,
 // auditors go missing, and from two to seven of them say anything at all.
 func TestPromise3VerdictsUnderReleasedRulesRecompute(t *testing.T) {
 	for rules, want := range map[uint64]string{
 		1: "e6d7a7fe5ae6f20cdee64951bd96357f737bca7a37641a5dd5d1a82b1d265904",
 		2: "1bf906016482adffa5cebe6006da2f6f0171e78eaaf97fae0e83765f177cd2dd",
+		3: "71e0ebfb579e7797de2b7ea78e1b1396585be35b595e2aecffe86542f5b13812",
 	} {
 		c := newChainWith(t, func(g *mesh.Genesis) { g.Charter.Params = releasedParams; g.Charter.Params.Rules = rules })
 		r := rand.New(rand.NewPCG(rules, 6))

@@ -231,6 +231,17 @@ func slowCutOff(layout Layout, all []said) []bool {
 }
 
 func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
+	met := slowSilentAway(layout, s)
+	for _, p := range among {
+		if slices.Contains(met[layout[p]:layout[p+1]], true) {
+			silent++
+		}
+	}
+	return silent
+}
+
+// slowSilentAway returns the runs that ended in silence while their auditor was away.
+func slowSilentAway(layout Layout, s said) []bool {
 	away, ended, met := false, make([]bool, layout.Total()), make([]bool, layout.Total())
 	asked, mostUnasked, missing := map[int]bool{}, 0, false
 	for _, results := range s {
@@ -266,14 +277,9 @@ func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
 		away = isBreak || away && !passed
 	}
 	if runs, never := float64(len(ended)), len(ended)-len(asked); !missing && float64(mostUnasked-never) <= runs/10 && float64(never) <= runs/2 {
-		return 0
+		clear(met)
 	}
-	for _, p := range among {
-		if slices.Contains(met[layout[p]:layout[p+1]], true) {
-			silent++
-		}
-	}
-	return silent
+	return met
 }
 
 func FuzzStandingMatchesBruteForce(f *testing.F) {
@@ -294,20 +300,24 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 			}
 		}
 		faulty := mesh.Faulty(len(all))
-		rows := grade(freshRows(len(all), 8), layout, all)
+		rows, released := grade(freshRows(len(all), 8), layout, all), gradeUnder(versions[3], freshRows(len(all), 8), layout, all)
 		cutOff := slowCutOff(layout, all)
 		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want {
 			t.Fatalf("%d auditors are cut off, want %d", len(rows.Coverage.CutOff), want)
 		}
 		for p, row := range rows.Providers {
 			var tallies []Tally
-			var ended, challenges, failures, reporters, accusers int64
+			var ended, challenges, failures, reporters, accusers, notLate int64
 			for seat, s := range all {
 				tally, e := slowTally(s, layout[p], layout[p+1]-layout[p])
 				tallies = append(tallies, tally)
 				ended, challenges, failures = ended+e, challenges+tally.Challenges, failures+tally.Failures
 				if reporters += min(tally.Challenges, 1); !cutOff[seat] {
 					accusers += min(tally.Failures, 1)
+					away := slices.DeleteFunc(slowSilentAway(layout, s)[layout[p]:layout[p+1]], func(met bool) bool { return !met })
+					if 2*int64(len(away)) <= tally.Failures {
+						notLate += min(tally.Failures, 1)
+					}
 				}
 			}
 			want := verdict.Unproven
@@ -321,7 +331,8 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				want = verdict.Passing
 			}
 			if row.Standing != want || row.Challenges != uint64(challenges) || row.Silences+row.BadData != uint64(failures) ||
-				row.EndedRuns != uint64(ended) || row.Disputed != (want.Failed() && int(accusers) <= faulty) {
+				row.EndedRuns != uint64(ended) || row.Disputed != (want.Failed() && int(notLate) <= faulty) ||
+				released.Providers[p].Standing != want || released.Providers[p].Disputed != (want.Failed() && int(accusers) <= faulty) {
 				t.Fatalf("provider %d: want %v from %v with %d runs ended, got %+v", p, want, tallies, ended, row)
 			}
 		}

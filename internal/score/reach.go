@@ -29,10 +29,17 @@ const (
 // it without a failure. If all auditors come back from a break before the providers
 // do, no quorum has reached any, and those that the last verdict did not fail stand in. With no break, silence from every
 // provider is their outage, and nobody is cut off.
+//
+// Providers need not all return at once. So under the revised rules an auditor is also no
+// accuser of a provider that was mostly silent to it while it was away. That spares one
+// that is really gone for an epoch, or for as long as verdicts are thin.
 type reach struct {
 	hearing           *Hearing
 	reached, expected providerSet
 	witnessed         bool // a whole quorum reached some provider
+
+	mayBeLate []bool // by provider
+	returned  []bool // by seat: it was away
 
 	accused []int // by seat: of the providers that were reached
 
@@ -49,12 +56,18 @@ type providerSet struct {
 func (s *providerSet) add(p int) { s.has[p], s.size = true, s.size+1 }
 
 // newReach takes the last verdict's rows.
-func newReach(s *Hearing, last []verdict.ProviderRow) *reach {
+func newReach(r Rules, s *Hearing, rows *Rows) *reach {
+	last := rows.Providers
 	c, providers := &reach{hearing: s, accused: make([]int, s.seats)}, s.layout.Providers()
 	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
+	c.mayBeLate, c.returned = make([]bool, providers), make([]bool, s.seats)
+	for seat, t := range s.testimonies {
+		c.returned[seat] = r.Revised && t.silent != nil && s.returned(t)
+	}
 	for p := range min(len(last), providers) {
 		if s.layout[p+1] > s.layout[p] && !last[p].ProvenFailed() {
 			c.expected.add(p)
+			c.mayBeLate[p] = rows.AfterThin || !last[p].Standing.Failed()
 		}
 	}
 	return c
@@ -68,6 +81,7 @@ func tooMany(accused, of, percent int) bool {
 func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 	if row.Standing.Failed() && !row.Unverified {
 		c.failed, c.accusers = append(c.failed, row), append(c.accusers, accusers...)
+		c.spareLate(p, c.accusers[len(c.accusers)-len(accusers):])
 	}
 	if int(row.Reporters-row.Accusers) <= mesh.Faulty(len(c.accused)) {
 		return
@@ -77,6 +91,15 @@ func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 	for i, seats := range accusers {
 		for ; seats != 0; seats &= seats - 1 {
 			c.accused[64*i+bits.TrailingZeros64(seats)]++
+		}
+	}
+}
+
+// spareLate takes from p's accusers those that it may only have returned later than.
+func (c *reach) spareLate(p int, accusers []uint64) {
+	for seat, returned := range c.returned {
+		if returned && c.mayBeLate[p] && c.hearing.testimonies[seat].mostlySilentAway(c.hearing.layout[p], c.hearing.layout[p+1]) {
+			accusers[seat/64] &^= 1 << (seat % 64)
 		}
 	}
 }

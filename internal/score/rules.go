@@ -9,7 +9,7 @@ import (
 )
 
 // NewestRules is the highest version of the scoring rules that this build knows.
-const NewestRules = 3
+const NewestRules = 4
 
 // ErrUnknownRules means that the epoch's charter names a version of the rules
 // that only a newer build can compute.
@@ -22,6 +22,8 @@ type Rules struct {
 	// Waits is set from version 3 on. Judgement, trust and pay then wait for more
 	// evidence than f liars could have made up, and no single read is excused.
 	Waits bool
+	// Revised is set from version 4 on, as mesh.Params.Revised is.
+	Revised bool
 	// ScoreMemory is how slowly a score follows: it moves 1/ScoreMemory of the
 	// way to each epoch's own figure.
 	ScoreMemory uint64
@@ -44,6 +46,7 @@ var versions = [NewestRules + 1]Rules{
 	// from hourly to 5-minute epochs forgives no faster by the clock.
 	2: {ScoreMemory: 48, TrustReturn: unit / 96, PreTrust: unit / 10, Bands: []int64{8, 4, 2}, Squarings: 3},
 	3: {Waits: true, ScoreMemory: 4, TrustReturn: unit / 8, PreTrust: unit / 10, Bands: []int64{8, 4, 2}, Squarings: 3},
+	4: {Waits: true, Revised: true, ScoreMemory: 4, TrustReturn: unit / 8, PreTrust: unit / 10, Bands: []int64{8, 4, 2}, Squarings: 3},
 }
 
 // Paced returns r for a mesh. From version 3 on, scores and trust forgive no

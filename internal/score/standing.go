@@ -8,7 +8,7 @@ import (
 // judge sets the standing of a provider from the counts in its row, and from how
 // many of the n auditors asked it through nearly all of the epoch. Whether a
 // failure is disputed is known only once every provider is judged: see reach.
-func judge(row *verdict.ProviderRow, found Finding, n, attended int) {
+func (r Rules) judge(row *verdict.ProviderRow, found Finding, n, attended int) {
 	f := mesh.Faulty(n)
 	left := found.Emptied && row.BadData > 0 && int(row.Accusers) > f && failureOf(row, found.ShutOut).Failed()
 	if left {
@@ -19,8 +19,10 @@ func judge(row *verdict.ProviderRow, found Finding, n, attended int) {
 	switch {
 	case found.Retired:
 		row.Standing, row.Disputed, row.Unverified = verdict.Retired, false, false
+	case (row.Runs == 0 || left) && r.Revised && row.ProvenFailed():
+		// Emptying it mends nothing. The archive gives it a few spare copies to pass by.
+		row.Unverified = true
 	case row.Runs == 0, left:
-		// With nothing due it could never pass again, so it must not stay failed.
 		row.Standing, row.Disputed, row.Unverified, row.FailedEpochs = verdict.Unproven, false, true, 0
 	case int(row.Reporters) <= f:
 		// Every report may be a liar's, so none of them changes anything.

@@ -220,10 +220,12 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 			all[seat] = s
 		}
 		failed := 0
-		for p, row := range grade(rows, layout, all).Providers {
+		revised := grade(&Rows{Providers: slices.Clone(rows.Providers), Auditors: slices.Clone(rows.Auditors)}, layout, all).Providers
+		for p, row := range gradeUnder(versions[3], rows, layout, all).Providers {
 			if row.Standing.Failed() {
-				if failed++; row.Disputed != c.disputed {
-					t.Errorf("%s: provider %d has %+v", name, p, row)
+				// From rules 4 on it need not be widespread, for a provider that passed before.
+				if failed++; row.Disputed != c.disputed || revised[p].Disputed != (!c.noBreak && p >= c.failedBefore) {
+					t.Errorf("%s: provider %d has %+v, and under rules 4 %+v", name, p, row, revised[p])
 				}
 			}
 		}
@@ -247,7 +249,7 @@ func TestADisputedNewcomerStartsWithItsOwnScore(t *testing.T) {
 func TestReportsOfAShutOutNeedAsManyAccusers(t *testing.T) {
 	for accusers, want := range map[int]verdict.Standing{0: verdict.Passing, 2: verdict.Passing, 3: verdict.FailedShutOut} {
 		row := verdict.ProviderRow{Runs: 1, PlannedRuns: 7, Reporters: 7, Accusers: uint32(accusers), HarshChallenges: 100}
-		if judge(&row, Finding{ShutOut: true}, 7, 7); row.Standing != want {
+		if versions[NewestRules].judge(&row, Finding{ShutOut: true}, 7, 7); row.Standing != want {
 			t.Errorf("with %d accusers it is %v", accusers, row.Standing)
 		}
 	}
@@ -264,12 +266,19 @@ func TestPromise4AReleaseExcusesNoFailureWhileMostAuditorsDrawTheCopy(t *testing
 	}
 }
 
+func rules3(g *mesh.Genesis) { g.Charter.Params.Rules = 3 }
+
 func TestAReleaseInForceVoidsPassesAndFailuresTogether(t *testing.T) {
-	c := newChain(t)
+	voidsTogether(t, newChainWith(t, rules3), 2)
+	voidsTogether(t, newChain(t), 3) // once the copies may be pruned
+}
+
+func voidsTogether(t *testing.T, c *chain, after int) {
 	gone := c.heldBy(0)[:5]
 	c.Change(t, catalog.Draft{Drop: gone})
-	c.finish(c.audit(1, always, everyone...))
-	c.finish(c.audit(1, always, everyone...))
+	for range after {
+		c.finish(c.audit(1, always, everyone...))
+	}
 	// Provider 0 has deleted them, and two auditors still draw them. Provider 1 is down.
 	served := func(target batch.Target) bool { return !slices.Contains(gone, target.Item) && target.Provider != 1 }
 	rows := c.finish(append(c.audit(2, served, everyone[2:]...), c.audit(1, served, 0, 1)...))
@@ -278,8 +287,8 @@ func TestAReleaseInForceVoidsPassesAndFailuresTogether(t *testing.T) {
 	}
 }
 
-func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
-	c := newChain(t)
+func TestUnderRules3AnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
+	c := newChainWith(t, rules3)
 	secondIsDown := func() (batches []*batch.Batch) {
 		said := steady(evenly(4, 43), 1)
 		for _, seat := range everyone {
@@ -307,9 +316,16 @@ func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
 }
 
 func TestAProviderMayDeleteItsCopiesOnceAllAreReleased(t *testing.T) {
-	c := newChain(t)
+	mayDelete(t, newChainWith(t, rules3), 0)
+	mayDelete(t, newChain(t), 1) // once a verdict has adopted the release
+}
+
+func mayDelete(t *testing.T, c *chain, after int) {
 	c.finish(c.audit(1, always, everyone...))
 	c.Change(t, catalog.Draft{Drop: append(c.heldBy(0), c.heldBy(1)...)})
+	for range after {
+		c.finish(c.audit(1, always, everyone...))
+	}
 	// Provider 0 deletes them, and two liars say the same of provider 1.
 	rows := c.finish(append(
 		c.audit(1, func(target batch.Target) bool { return target.Provider > 1 }, 0, 1),

@@ -42,7 +42,7 @@ type account struct {
 // Add counts the next verdict, which the caller has verified. A provider's
 // share goes to the payee that it had in that epoch. The shares that the verdict
 // holds, by provider ID, are part of unallocated until a later verdict settles them.
-func (l *Ledger) Add(epoch mesh.Epoch, auditors int, rows []verdict.ProviderRow, held []uint64, unallocated uint64) error {
+func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.ProviderRow, held []uint64, unallocated uint64) error {
 	if l.last != 0 && epoch != l.last+1 {
 		return fmt.Errorf("%w: the verdict of epoch %d does not follow that of epoch %d", ErrGap, epoch, l.last)
 	}
@@ -77,7 +77,7 @@ func (l *Ledger) Add(epoch mesh.Epoch, auditors int, rows []verdict.ProviderRow,
 		}
 	}
 	l.last, l.unallocated = epoch, l.unallocated+unallocated
-	l.Settle(auditors, rows)
+	l.Settle(charter, rows)
 	return nil
 }
 
@@ -87,14 +87,19 @@ func payee(row *verdict.ProviderRow) string { return cmp.Or(row.Payee, row.Name)
 // through the verdicts after the range, in order, and give each to Settle.
 func (l *Ledger) Waiting() bool { return len(l.held) > 0 }
 
-// Settle takes the rows of a verdict with a roster of so many auditors. A verified
+// Settle takes the rows of a verdict, and its epoch's charter. A verified
 // row settles all that is held for its provider: that is paid if it passes, and
 // otherwise stays unallocated for good.
 //
 // A provider that is retired or emptied gets no such row, so the last reports on it
 // decide. They say nothing of the epochs after them, in which it may have been dead.
-// Those are never paid to one that is retired, and wait for an emptied one's return.
-func (l *Ledger) Settle(auditors int, rows []verdict.ProviderRow) {
+// Those wait for an emptied one's return, and are not paid to one that is retired. But under
+// the revised rules they wait for as long as auditors that missed the retirement may report on it.
+func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow) {
+	auditors := len(charter.Roster)
+	// With too few reports, the plan is not known to be the one that auditors follow.
+	planUnknown := slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return row.Runs > 0 }) &&
+		!slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return int(row.Reporters) > mesh.Faulty(auditors) })
 	for id, a := range l.held {
 		if int(id) >= len(rows) {
 			continue
@@ -113,7 +118,8 @@ func (l *Ledger) Settle(auditors int, rows []verdict.ProviderRow) {
 			if a.good {
 				l.pay(a.heard)
 			}
-			if clear(a.heard); retired || len(a.unheard) == 0 {
+			gone := retired && (!charter.Params.Revised() || row.Runs == 0 && !planUnknown)
+			if clear(a.heard); gone || len(a.unheard) == 0 {
 				delete(l.held, id)
 			}
 		}

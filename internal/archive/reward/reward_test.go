@@ -106,7 +106,11 @@ func TestHeldPayIsSettledByTheNextVerifiedVerdict(t *testing.T) {
 	}
 }
 
-const auditors = 7
+var auditors = charterOf(3)
+
+func charterOf(rules uint64) *mesh.Charter {
+	return &mesh.Charter{Roster: make(mesh.Roster, 7), Params: mesh.Params{Rules: rules}}
+}
 
 func TestPromise6TheLastReportsSettleForAProviderThatLeaves(t *testing.T) {
 	reported := func(standing verdict.Standing, reporters, accusers uint32) verdict.ProviderRow {
@@ -190,4 +194,37 @@ func FuzzAmount(f *testing.F) {
 			t.Errorf("%q prints as %s", text, amount)
 		}
 	})
+}
+
+func TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit(t *testing.T) {
+	type rows = []verdict.ProviderRow
+	retired := func(runs, reporters, accusers uint32) verdict.ProviderRow {
+		return verdict.ProviderRow{
+			Name: "p", Standing: verdict.Retired, Runs: runs, Reporters: reporters, Accusers: accusers,
+			HarshChallenges: uint64(reporters), HarshFailures: uint64(accusers),
+		}
+	}
+	unseen := verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Passing, Unverified: true}
+	seen := verdict.ProviderRow{Name: "peer", Runs: 1, Standing: verdict.Passing, Reporters: 7}
+	for name, c := range map[string]struct {
+		rules uint64
+		after []rows // the split, in which it was retired
+		paid  uint64
+	}{
+		"it is alive":           {4, []rows{{retired(1, 7, 0), seen}}, 1},
+		"it is dead":            {4, []rows{{retired(1, 7, 7), seen}, {retired(1, 7, 0), seen}}, 0},
+		"nobody asks it again":  {4, []rows{{retired(0, 0, 0), seen}}, 0},
+		"past payouts stay put": {3, []rows{{retired(1, 7, 0), seen}}, 0},
+	} {
+		var ledger Ledger
+		if err := ledger.Add(1, charterOf(c.rules), rows{unseen, unseen}, []uint64{verdict.Whole}, verdict.Whole); err != nil {
+			t.Fatal(err)
+		}
+		for _, later := range append([]rows{{retired(1, 0, 0), unseen}, {retired(0, 0, 0), unseen}}, c.after...) {
+			ledger.Settle(charterOf(c.rules), later)
+		}
+		if payout, _ := ledger.Split(Amount{units: 1}); 1-payout.Unallocated.units != c.paid || ledger.Waiting() {
+			t.Errorf("%s: the payout is %+v, and waiting is %v", name, payout, ledger.Waiting())
+		}
+	}
 }

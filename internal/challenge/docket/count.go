@@ -100,6 +100,9 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 	}
 	paid := make([]uint64, 0, records)
 	for _, j := range distinct(lists, records) {
+		if in.Charter.Params.Revised() && in.Prev.Paid.hasSince(j.id, j.ran) {
+			continue
+		}
 		if paid = append(paid, j.short); int(j.provider) < len(providers) {
 			providers[j.provider].Jobs++
 		}
@@ -107,7 +110,7 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 	if batch.VersionUnder(in.Charter).LateEpochs() == 0 {
 		return nil
 	}
-	return in.Prev.Paid.then(in.Plan.Epoch, paid)
+	return in.Prev.Paid.then(in.Charter, in.Plan.Epoch, paid)
 }
 
 // sortedJob is a job with the start of its ID at hand, which nearly always decides its place.

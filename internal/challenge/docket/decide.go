@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -180,6 +181,9 @@ func (d *decider) admit(authors [][]*batch.Batch) error {
 		account := NewAccount(len(authors))
 		for _, b := range batches {
 			for a := range account.Admitted(d.Mesh, d.Drawn[b.Catalog], b, d.Vouchers) {
+				if d.Charter.Params.Revised() && !sameKey(d.Drawn[b.Catalog].Catalog, d.InForce, a.Provider) {
+					continue // In a quiet archive, a batch can name a retired key's version for good.
+				}
 				d.located = d.located[:0]
 				for _, item := range a.Items {
 					d.located = append(d.located, batch.Claim{Provider: a.Provider, Item: item, Chunks: 1})
@@ -193,6 +197,11 @@ func (d *decider) admit(authors [][]*batch.Batch) error {
 		}
 	}
 	return nil
+}
+
+// sameKey reports whether a provider of an older version has the same key in a newer one.
+func sameKey(older, newer challenge.Catalog, p mesh.ProviderID) bool {
+	return older.Providers()[p].Key == newer.Providers()[p].Key
 }
 
 // needed returns how many auditors must confirm c. Those that a provider shuts

@@ -13,8 +13,10 @@ import (
 // paidPerRow is how many jobs one row of a verdict lists.
 const paidPerRow = 1024
 
-// Paid lists the jobs that a verdict counted, and the job.LateEpochs verdicts before
-// it, oldest first. It lets a record count after its due epoch, and yet only once.
+// Paid lists the jobs that a verdict counted, and some verdicts before it, oldest first.
+// It lets a record count after its due epoch, and yet only once. Rules 3 keep job.LateEpochs
+// earlier lists. The revised rules keep job.MaxDelay more, since a client can countersign
+// one job for each of that many epochs.
 // Verdicts under rules 1 and 2 list nothing.
 type Paid []paidEpoch
 
@@ -23,12 +25,18 @@ type paidEpoch struct {
 	jobs  []uint64 // the ShortID of each, in order
 }
 
-// ShortID is enough to tell that a job was not counted. A match by chance only costs a late record its pay.
+// ShortID is enough to tell that a job was not counted. A match by chance only costs a record its pay.
 func ShortID(id mesh.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // Has reports whether a listed verdict counted the job.
-func (p Paid) Has(id mesh.Hash) bool {
+func (p Paid) Has(id mesh.Hash) bool { return p.hasSince(id, 0) }
+
+// hasSince is Has by the verdicts from an epoch on.
+func (p Paid) hasSince(id mesh.Hash, first mesh.Epoch) bool {
 	return slices.ContainsFunc(p, func(e paidEpoch) bool {
+		if e.epoch < first {
+			return false
+		}
 		_, found := slices.BinarySearch(e.jobs, ShortID(id))
 		return found
 	})
@@ -48,8 +56,12 @@ func (p Paid) owes(id mesh.Hash, due mesh.Epoch) bool {
 }
 
 // then returns the lists of the next verdict, which counts the given jobs, in order.
-func (p Paid) then(epoch mesh.Epoch, jobs []uint64) Paid {
-	return slices.Concat(p[max(0, len(p)-job.LateEpochs):], Paid{{epoch, jobs}})
+func (p Paid) then(c *mesh.Charter, epoch mesh.Epoch, jobs []uint64) Paid {
+	kept := job.LateEpochs
+	if c.Params.Revised() {
+		kept += job.MaxDelay
+	}
+	return slices.Concat(p[max(0, len(p)-kept):], Paid{{epoch, jobs}})
 }
 
 // addTo gives each epoch a row, and more if it has many jobs.

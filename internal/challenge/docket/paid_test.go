@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -61,5 +62,26 @@ func TestLateRecordsThatWereCheckedBeforeTheLastVerdictAreCheckedAgain(t *testin
 	vouchers.Check(c.id, clients, earlier, b)
 	if found := vouchers.jobsIn(c.id, clients, c.state.Paid, b); len(found.jobs) != 1 || found.jobs[0].provider != 2 {
 		t.Errorf("found %+v", found.jobs)
+	}
+}
+
+func TestAJobIsPaidOnceHoweverOftenItIsCountersigned(t *testing.T) {
+	c := newCourt(t)
+	c.Genesis.Charter.Params.Rules = 4
+	rec, paid := c.record(1, "a"), 0
+	for c.epoch <= rec.Epoch+job.MaxDelay+job.LateEpochs {
+		if err := rec.Countersign(c.Archive, c.id, min(c.epoch, rec.Epoch+job.MaxDelay)); err != nil {
+			t.Fatal(err)
+		}
+		c.carryJobs(0, rec)
+		paid += int(c.settle().Providers[1].Jobs)
+	}
+	if paid != 1 {
+		t.Errorf("the job was paid %d times", paid)
+	}
+	for key := range c.state.Sections()[verdict.Cases].All() {
+		if key[0] == paidRow {
+			t.Fatal("the lists are in the section where the first release refuses them")
+		}
 	}
 }

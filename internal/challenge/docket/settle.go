@@ -18,6 +18,8 @@ type Input struct {
 	// Plan is the epoch's plan under the newest adopted catalog version, so
 	// that nothing released is held against a provider.
 	Plan *challenge.Plan
+	// InForce is the version of the epoch's terms. Only the revised rules read it.
+	InForce challenge.Catalog
 	// Drawn has the plan of each version that a batch names. Its author knew no other.
 	Drawn map[uint64]*challenge.Plan
 	Prev  *State
@@ -59,7 +61,7 @@ func Settle(in Input) (*Findings, error) {
 	countShutOuts(authors, out.Providers)
 	paid := countJobs(in, authors, out.Providers)
 
-	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq, Paid: paid}}
+	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq, Paid: paid, PaidApart: in.Charter.Params.Revised()}}
 	if err := d.decide(authors); err != nil {
 		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
 	}

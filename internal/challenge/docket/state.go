@@ -22,6 +22,9 @@ type State struct {
 	Filings    []Filing               // with open claims, oldest first
 	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
 	Paid       Paid
+	// PaidApart says that Paid has its own section. Under rules 3 it is in verdict.Cases,
+	// where clients of the first release refuse it.
+	PaidApart bool
 }
 
 // The first byte of a key in verdict.Cases says what its row holds.
@@ -69,7 +72,7 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
-	var placements, wrongJobs, cases merkle.Builder
+	var placements, wrongJobs, cases, paid merkle.Builder
 	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
 	for i := range s.Placements {
 		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
@@ -87,19 +90,23 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 		counts := s.Jobs[first:min(first+jobsPerRow, len(s.Jobs))]
 		cases.Add(binary.BigEndian.AppendUint32([]byte{jobsRow}, uint32(first)), slices.Concat([]byte{rowVersion}, counts))
 	}
-	s.Paid.addTo(&cases)
+	if s.PaidApart {
+		s.Paid.addTo(&paid)
+	} else {
+		s.Paid.addTo(&cases)
+	}
 	return map[verdict.SectionName]*merkle.Map{
-		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(),
+		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
 	}
 }
 
 // Load returns the state that a verdict carries.
 func Load(t *verdict.Table) (*State, error) {
-	s := &State{Placements: make([]verdict.PlacementRow, 0, t.Section(verdict.Placements).Len())}
+	s := &State{Placements: make([]verdict.PlacementRow, 0, t.Section(verdict.Placements).Len()), PaidApart: t.Section(verdict.PaidSection).Len() > 0}
 	for _, section := range []struct {
 		name verdict.SectionName
 		add  func(key, value []byte) error
-	}{{verdict.Placements, s.addPlacement}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}} {
+	}{{verdict.Placements, s.addPlacement}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}} {
 		for key, value := range t.Section(section.name).All() {
 			if err := section.add(key, value); err != nil {
 				return nil, fmt.Errorf("verdict %d, section %q: %w", t.Epoch, section.name, err)

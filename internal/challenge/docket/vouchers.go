@@ -54,6 +54,7 @@ func lookUp(clients job.Clients, tag job.ClientTag) lookup {
 type paidJob struct {
 	id       mesh.Hash
 	provider mesh.ProviderID
+	ran      mesh.Epoch // no earlier verdict can have counted it
 }
 
 // Check returns the records in b that count in its epoch: those that one of clients
@@ -99,7 +100,7 @@ func (v *Vouchers) gather(meshID mesh.Hash, clients job.Clients, paid Paid, b *b
 			found.clients = append(found.clients, l)
 		}
 		if claim, known := rec.ClientClaim(meshID, clients); known {
-			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider})
+			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider, rec.Epoch})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)
 			}

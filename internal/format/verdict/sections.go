@@ -23,12 +23,15 @@ const (
 	// AwaySection has an empty row, by AuditorKey, for each auditor that had a break
 	// and has not been seen to reach providers since. Only the next verdict reads it.
 	AwaySection SectionName = "away"
+	// Verdicts have these two from rules 4 on, and only the next one reads them.
+	PaidSection    SectionName = "paid"            // the jobs that recent verdicts counted
+	ReleasedLosses SectionName = "released losses" // PlacementKey; lost copies that are released, and still audited
 )
 
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements, HeldSection, CopiesSection, AwaySection:
+	case Names, Placements, HeldSection, CopiesSection, AwaySection, ReleasedLosses:
 		return 256
 	case Providers, Auditors:
 		return 1536
