@@ -132,14 +132,14 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 
 func TestARepairGoesAheadOfScheduledRules(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
+	s := newSite(t, "--param", "rules=3")
 	s.untilEveryItemHasTwoPassingCopies()
-	s.run("archive", "params", "rules=2", "--from-epoch", "5000")
+	s.run("archive", "params", "rules=4", "--from-epoch", "5000")
 	s.kill("p3")
 	s.until("p3 has failed", func(_ *client.Verdict, table *client.Table) bool { return table.Providers[3].FailedEpochs >= 1 })
 	s.run("repair", "--patience", "1")
 	s.untilEveryItemHasTwoPassingCopies()
-	if shown := s.run("archive", "show"); !strings.Contains(shown, "rules=2 from epoch 5000") {
+	if shown := s.run("archive", "show"); !strings.Contains(shown, "rules=4 from epoch 5000") {
 		t.Errorf("the repair lost the schedule:\n%s", shown)
 	}
 
@@ -162,7 +162,7 @@ func TestARepairGoesAheadOfScheduledRules(t *testing.T) {
 
 func TestRosterKeysAndRulesChangeWhileTheMeshRuns(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
+	s := newSite(t, "--param", "rules=3")
 	s.untilEveryItemHasTwoPassingCopies()
 	s.refused("roster has 3", "archive", "remove", "auditor", "a0")
 	s.refused("does not fit in a slot", "archive", "params", "answer_ms=5000")
@@ -171,7 +171,7 @@ func TestRosterKeysAndRulesChangeWhileTheMeshRuns(t *testing.T) {
 	s.run("archive", "rotate-key", "next.key")
 	s.refused("not the archive's current key", "archive", "params", "rules=2")
 	s.check(os.Rename(s.path("next.key"), s.path("archive", "archive.key")))
-	s.run("archive", "params", "rules=2", "--from-epoch", fmt.Sprint(must(s.client.Latest(t.Context())).Epoch+6))
+	s.run("archive", "params", "rules=4", "--from-epoch", fmt.Sprint(must(s.client.Latest(t.Context())).Epoch+6))
 
 	s.run("archive", "add", s.auditorKeys("a4"))
 	s.startAuditor("a4")

@@ -46,7 +46,7 @@ func TestAMeshOfTheFirstReleaseCarriesOn(t *testing.T) {
 	s.until("every auditor reports under the old rules", func() bool { return s.latest() > last.Epoch+1 && s.allReport() })
 	s.keepsWhatWasStored(last)
 
-	s.run("archive", "params", "rules=3")
+	s.run("archive", "params", "cheat_epochs=25") // Any change takes the newest rules with it.
 	s.until("the provider that lost a copy passes on the rest, as only the new rules let it", func() bool {
 		row := ask[struct {
 			Provider struct {

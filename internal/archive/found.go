@@ -106,6 +106,9 @@ func (a *Archive) Found(f Founding) (*mesh.Genesis, error) {
 			return nil, err
 		}
 	}
+	if err := a.noteChosen(f.Params); err != nil {
+		return nil, err
+	}
 	g.Catalog = a.Version.Ref()
 	if err := a.setGenesis(g); err != nil {
 		return nil, err

@@ -128,6 +128,11 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 		}
 		defer a.Close()
 		out, err := change(cmd, a, args)
+		if a.Signed && err == nil {
+			if news := f.raiseRules(cmd.Context(), a); news != "" {
+				cmd.PrintErrln(news)
+			}
+		}
 		signed := a.Signed
 		a.Close() // delivery can be slow
 		if errors.Is(err, context.Canceled) {

@@ -173,15 +173,18 @@ func (f *archiveFlags) paramsCommand() *cobra.Command {
 		Short: "Change parameters, or the version of the scoring rules",
 		Long: `With --from-epoch the values wait for that epoch, in place of any that were
 scheduled, and other changes go ahead meanwhile. To call them off, set the
-present values again. 'archive show --json' lists the parameters.`,
-		Example: "  auditmesh archive params rerun_percent=20\n  auditmesh archive params rules=2 --from-epoch 900",
+present values again. 'archive show --json' lists the parameters.
+
+The rules rise by themselves once every auditor knows newer ones, unless older
+ones were chosen here. They never go below those that the mesh has adopted.`,
+		Example: "  auditmesh archive params rerun_percent=20\n  auditmesh archive params rules=4 --from-epoch 900",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: f.simply(func(a *archive.Archive, args []string) error {
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			values, err := parseParams(args)
 			if err != nil {
-				return usageError(err)
+				return outcome{}, usageError(err)
 			}
-			return a.SetParams(values, mesh.Epoch(from))
+			return outcome{}, a.ChooseParams(cmd.Context(), values, mesh.Epoch(from))
 		}),
 	}
 	cmd.Flags().Uint64Var(&from, "from-epoch", 0, "first `epoch` under the new values (default: as soon as possible)")

@@ -112,6 +112,9 @@ func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err err
 	if census.ToRepair > 0 {
 		err = r.copy(ctx, a, health)
 	}
+	if news := r.archive.raiseRules(ctx, a); news != "" {
+		r.log.Info("rules", "news", news)
+	}
 	// Submitting every time also sends what a crash or an outage left unsent.
 	if !r.archive.noSubmit && ctx.Err() == nil {
 		_, undelivered := deliver(r.cmd, a)
