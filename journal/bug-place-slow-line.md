@@ -10,3 +10,6 @@
 **Cost.** Each dead provider stops a pass's transfers once: until those under way have ended, and then for 5 s, or for two minutes if it takes connections and hangs.
 
 **Test.** `TestTransfersThatStarveEachOtherCostNoCopyFileOrProvider`.
+
+**A remainder,** found by an independent test of the fix, by a model. At 64 kbit/s two of six sound providers were still given up on. A daemon that has waited too long for a header closes
+the connection without a word, and that was not taken for starvation. It now is.

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"syscall"
@@ -25,7 +26,7 @@ func starved(err error) bool {
 	if r, ok := errors.AsType[*refusal](err); ok {
 		return r.status == http.StatusBadRequest || r.status == http.StatusRequestTimeout
 	}
-	return line.TimedOut(err) || slices.ContainsFunc([]error{errStalled, upload.ErrIncomplete, syscall.ECONNRESET, syscall.EPIPE},
+	return line.TimedOut(err) || slices.ContainsFunc([]error{errStalled, upload.ErrIncomplete, io.EOF, syscall.ECONNRESET, syscall.EPIPE},
 		func(sign error) bool { return errors.Is(err, sign) })
 }
 

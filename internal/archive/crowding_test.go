@@ -63,7 +63,7 @@ func jammed(transfers int64, failure error) *fetch.Fetcher {
 }
 
 func TestTransfersThatStarveEachOtherCostNoCopyFileOrProvider(t *testing.T) {
-	for _, failure := range []error{os.ErrDeadlineExceeded, syscall.ECONNRESET} {
+	for _, failure := range []error{os.ErrDeadlineExceeded, syscall.ECONNRESET, io.EOF} {
 		f := newFixture(t, 1)
 		ids := f.importFiles(uploadsEach)
 		f.how.Fetcher = jammed(uploadsEach, failure)
