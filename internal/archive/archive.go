@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -57,6 +58,8 @@ type Archive struct {
 	// Guard may forbid a change, given the roster that it leaves. By default it
 	// forbids none. A caller that can reach the auditors sets it to call Vet.
 	Guard func(mesh.Roster) error
+	// skew is how far the auditors' clocks were ahead of Now at the last survey.
+	skew atomic.Int64
 	// Signed reports whether this process has signed a change.
 	Signed bool
 
@@ -145,12 +148,12 @@ func (a *Archive) sign(d catalog.Draft) error {
 	return a.Store.Prune(v.Ref().Seq)
 }
 
-// Epoch returns the mesh's epoch by this machine's clock, or 0 before the first.
+// Epoch returns the mesh's epoch, by the auditors' clocks once they have been asked, or 0 before the first.
 func (a *Archive) Epoch() mesh.Epoch {
 	if a.Genesis == nil {
 		return 0
 	}
-	epoch, _, _ := a.Genesis.Schedule.At(a.Now())
+	epoch, _, _ := a.Genesis.Schedule.At(a.Now().Add(time.Duration(a.skew.Load())))
 	return epoch
 }
 

@@ -47,10 +47,11 @@ type courier struct {
 	store   *catalog.Store
 	genesis *mesh.Genesis
 	places  *sendingPlaces // shared by the couriers of one delivery
+	clocks  *clockPoll     // may be nil
 }
 
 func (a *Archive) courier(url string) courier {
-	return courier{strings.TrimSuffix(url, "/"), a.Store, a.Genesis, new(sendingPlaces)}
+	return courier{strings.TrimSuffix(url, "/"), a.Store, a.Genesis, new(sendingPlaces), nil}
 }
 
 // deliver sends the changes up to a number. It returns nil if the auditor then has them all.
@@ -177,6 +178,7 @@ func (c courier) header(ctx context.Context, seq uint64) (*catalog.Header, error
 		return nil, err
 	}
 	defer resp.Body.Close()
+	c.clocks.note(c.url, resp.Header)
 	if resp.StatusCode == http.StatusNotFound {
 		return nil, nil
 	}

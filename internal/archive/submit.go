@@ -19,7 +19,7 @@ type Delivery struct {
 	Change   uint64    `json:"change"`
 	Accepted int       `json:"accepted"`
 	Failed   []Problem `json:"failed"`
-	// Enough reports whether a quorum holds it, so that a verdict can adopt it.
+	// Enough reports whether a quorum of the roster in office, or of the next, holds it, so that a verdict can adopt it.
 	Enough bool `json:"enough"`
 }
 
@@ -68,7 +68,7 @@ func (s *survey) deliver(ctx context.Context, a *Archive, upTo uint64) {
 
 func (s *survey) tally(seq uint64) *Delivery {
 	holds := s.auditors(func(err error) bool { return err == nil })
-	d, accepted := &Delivery{Change: seq, Enough: slices.ContainsFunc(s.rosters, s.quorum)}, map[mesh.AuditorID]bool{}
+	d, accepted := &Delivery{Change: seq, Enough: slices.ContainsFunc(s.rosters[max(len(s.rosters)-2, 0):], s.quorum)}, map[mesh.AuditorID]bool{}
 	for i, target := range s.targets {
 		if holds[target.URL] {
 			accepted[target.ID] = true // an auditor that is moving may hold it twice
@@ -78,20 +78,4 @@ func (s *survey) tally(seq uint64) *Delivery {
 	}
 	d.Accepted = len(accepted)
 	return d
-}
-
-// rosters returns newest and the roster before it, since a change of roster is
-// adopted by the auditors that it replaces.
-func (a *Archive) rosters(newest mesh.Roster) ([]mesh.Roster, error) {
-	for seq := a.Store.Head().Seq; seq >= a.Genesis.Catalog.Seq; seq-- {
-		charter, since, err := a.Store.Charter(seq)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.Equal(charter.Roster, newest) {
-			return []mesh.Roster{newest, charter.Roster}, nil
-		}
-		seq = since
-	}
-	return []mesh.Roster{newest}, nil
 }

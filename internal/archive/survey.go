@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -46,16 +47,38 @@ func (a *Archive) Vet(ctx context.Context, roster mesh.Roster) error {
 		roster.Quorum(), len(roster), len(roster)-len(down), strings.Join(down, ", "))
 }
 
-// survey asks the auditors of a roster, and of the one before. It fails with ErrStale.
+// Unsent reports whether so many auditors say that they lack the newest change that no quorum can have it.
+func (a *Archive) Unsent(ctx context.Context) bool {
+	roster, lacking := a.Version.Charter().Roster, new(atomic.Int64)
+	s := &survey{rosters: []mesh.Roster{roster}, targets: roster}
+	s.ask(ctx, func() time.Duration { return stragglerWait }, func(ctx context.Context, url string) error {
+		has, err := a.courier(url).has(ctx, a.Store.Head().Seq)
+		if !has && err == nil {
+			lacking.Add(1)
+		}
+		return err
+	})
+	return len(roster)-int(lacking.Load()) < roster.Quorum()
+}
+
+// survey asks the auditors of a roster, and of those before it that may be in office. It fails with ErrStale.
 func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, error) {
-	rosters, err := a.rosters(roster)
+	rosters, err := a.rosters(ctx, roster)
 	if err != nil {
 		return nil, err
 	}
 	s := &survey{rosters: rosters, targets: slices.Concat(rosters...)}
 	slices.SortStableFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
 	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL })
-	s.ask(ctx, func() time.Duration { return stragglerWait }, func(ctx context.Context, url string) error { return a.courier(url).compare(ctx) })
+	var clocks clockPoll
+	s.ask(ctx, func() time.Duration { return stragglerWait }, func(ctx context.Context, url string) error {
+		c := a.courier(url)
+		c.clocks = &clocks
+		return c.compare(ctx)
+	})
+	if skew, known := clocks.skew(roster); known {
+		a.skew.Store(int64(skew))
+	}
 	stale := s.stale()
 	if stale == nil {
 		return s, nil

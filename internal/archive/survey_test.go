@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -16,7 +18,9 @@ import (
 // A keeper is the part of an auditor that takes and serves changes, and can be down.
 type keeper struct {
 	*catalog.Store
-	down atomic.Bool
+	down   atomic.Bool
+	status atomic.Pointer[seatStatus] // nil for none
+	ahead  atomic.Int64               // its clock's lead
 }
 
 func newKeepers(t *testing.T, n mesh.AuditorID) (keepers []*keeper, records []Record) {
@@ -26,6 +30,11 @@ func newKeepers(t *testing.T, n mesh.AuditorID) (keepers []*keeper, records []Re
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if k.down.Load() {
 				panic(http.ErrAbortHandler)
+			}
+			w.Header().Set("Date", time.Now().Add(time.Duration(k.ahead.Load())).UTC().Format(http.TimeFormat))
+			if status := k.status.Load(); status != nil && r.URL.Path == "/"+statusPath {
+				_ = json.NewEncoder(w).Encode(status) // the client sees a failure
+				return
 			}
 			inner.Config.Handler.ServeHTTP(w, r)
 		}))
@@ -87,6 +96,48 @@ func TestARosterThatCouldNotMakeAQuorumIsNeitherSignedNorSent(t *testing.T) {
 	check(t, a.Remove(RoleAuditor, "auditor-5", "auditor-6"))
 	if d := must(a.Submit(t.Context())); !d.Enough {
 		t.Errorf("%+v", d)
+	}
+}
+
+func TestSubmitReachesTheRosterInOfficeBehindSeveralChangesOfRoster(t *testing.T) {
+	keepers, records := newKeepers(t, 9)
+	a := foundOn(t, records[:4])
+	for _, k := range keepers {
+		k.status.Store(&seatStatus{Genesis: a.Genesis.ID(), Adopted: a.Store.Head().Seq})
+	}
+	check(t, a.Add(records[4:8]...))
+	check(t, a.Remove(RoleAuditor, "auditor-0", "auditor-1", "auditor-2", "auditor-3"))
+	check(t, a.Add(records[8]))
+	if !a.Unsent(t.Context()) {
+		t.Error("changes that nobody has count as sent")
+	}
+	for _, down := range [][]int{{0, 1, 2, 3}, nil} {
+		setDown(keepers, down...)
+		if d := must(a.Submit(t.Context())); d.Enough != (down == nil) || d.Enough != (keepers[0].Head() == a.Store.Head()) {
+			t.Errorf("with %v down: %+v, and the first founder has change %d", down, d, keepers[0].Head().Seq)
+		}
+	}
+	if a.Unsent(t.Context()) {
+		t.Error("changes that all have count as unsent")
+	}
+	for _, k := range keepers {
+		k.status.Store(&seatStatus{Genesis: a.Genesis.ID(), Adopted: a.Store.Head().Seq})
+	}
+	if setDown(keepers, 0, 1, 2, 3); !must(a.Submit(t.Context())).Enough {
+		t.Error("the founders are needed after they have left")
+	}
+}
+
+func TestChangesAreDatedByTheAuditorsClocksAndNotByOneOfThem(t *testing.T) {
+	keepers, records := newKeepers(t, 4)
+	a := foundOn(t, records)
+	right := a.Earliest()
+	for i, k := range keepers[:3] {
+		k.ahead.Store(int64(100 * a.Genesis.Schedule.EpochLength()))
+		check(t, a.Vet(t.Context(), a.Version.Charter().Roster))
+		if got := a.Earliest(); i == 0 && got > right+1 || i == 2 && got < right+99 {
+			t.Errorf("with %d clocks 100 epochs ahead, the earliest went from %d to %d", i+1, right, got)
+		}
 	}
 }
 

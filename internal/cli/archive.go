@@ -138,12 +138,15 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 		if errors.Is(err, context.Canceled) {
 			err = errInterrupted
 		}
-		if err != nil && signed {
+		switch {
+		case err == nil || errors.Is(err, archive.ErrNoChange):
+			return f.report(cmd, a, signed, out)
+		case signed:
 			return fmt.Errorf("%w; the work done is signed as change %d, which 'archive submit' sends", err, a.Version.Ref().Seq)
-		} else if err != nil && !errors.Is(err, archive.ErrNoChange) {
-			return err
+		case f.submitting(cmd, a) != nil && a.Unsent(cmd.Context()): // as when a run that was killed has done the work
+			return fmt.Errorf("%w; change %d is signed and no quorum has it, so run 'archive submit'", err, a.Version.Ref().Seq)
 		}
-		return f.report(cmd, a, signed, out)
+		return err
 	}
 }
 

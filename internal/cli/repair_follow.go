@@ -109,7 +109,7 @@ func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err err
 	if err != nil || r.copies.DryRun {
 		return err
 	}
-	if census.ToRepair > 0 {
+	if a.NotePolicy(r.policy); census.ToRepair > 0 {
 		err = r.copy(ctx, a, health)
 	}
 	if news := r.archive.raiseRules(ctx, a); news != "" {

@@ -1,0 +1,42 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// rosters returns newest and those before it, back to the one in office, since a change of
+// roster is adopted by the auditors that it replaces. It always has the one before newest.
+func (a *Archive) rosters(ctx context.Context, newest mesh.Roster) ([]mesh.Roster, error) {
+	rosters, adopted := []mesh.Roster{newest}, uint64(0)
+	for seq := a.Store.Head().Seq; seq >= max(a.Genesis.Catalog.Seq, adopted); seq-- {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Equal(charter.Roster, rosters[len(rosters)-1]) {
+			if len(rosters) == 2 {
+				if adopted = a.adoptedChange(ctx, newest); adopted > seq {
+					break
+				}
+			}
+			rosters = append(rosters, charter.Roster)
+		}
+		seq = since
+	}
+	return rosters, nil
+}
+
+// adoptedChange returns the change that the middle one of a roster's auditors calls adopted, or if none answers, the newest.
+func (a *Archive) adoptedChange(ctx context.Context, roster mesh.Roster) uint64 {
+	var said []uint64
+	for _, status := range a.statuses(ctx, roster) {
+		said = append(said, status.Adopted)
+	}
+	if slices.Sort(said); len(said) == 0 {
+		return a.Store.Head().Seq
+	}
+	return said[len(said)/2]
+}
