@@ -24,25 +24,49 @@ var ErrFull = errors.New("this auditor has no room for it now; ask another")
 type Tips struct {
 	mu         sync.Mutex
 	admissions []batch.Admission
-	used       map[mesh.Epoch]int // of the auditor's share
+	shares     map[mesh.Epoch]*share
 	damaged    reportTree
 }
 
+// share is what the admissions that an auditor has taken for an epoch use of its share.
+type share struct {
+	used   int
+	usedBy map[mesh.ProviderID]int
+	copies map[batch.Target]int // how many of them name each
+}
+
+// count adds an admission, or with a sign of -1 takes it away.
+func (s *share) count(a *batch.Admission, sign int) {
+	s.used += sign * docket.Weight(a)
+	s.usedBy[a.Provider] += sign * docket.Weight(a)
+	for _, item := range a.Items {
+		t := batch.Target{Provider: a.Provider, Item: item}
+		if s.copies[t] += sign; s.copies[t] == 0 {
+			delete(s.copies, t)
+		}
+	}
+}
+
 // Admit takes an admission whose signature has been checked, if it is within the
-// share of one auditor on a roster of that many.
+// share of one auditor on a roster of that many. One that names no new copy takes none
+// of it. A provider is given more only while it has less than would be left for others.
 func (t *Tips) Admit(a batch.Admission, auditors int) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if slices.ContainsFunc(t.admissions, func(b batch.Admission) bool { return b.Signature == a.Signature }) {
+	if t.shares == nil {
+		t.shares = map[mesh.Epoch]*share{}
+	}
+	if t.shares[a.Epoch] == nil {
+		t.shares[a.Epoch] = &share{usedBy: map[mesh.ProviderID]int{}, copies: map[batch.Target]int{}}
+	}
+	s := t.shares[a.Epoch]
+	if !slices.ContainsFunc(a.Items, func(item mesh.ItemID) bool { return s.copies[batch.Target{Provider: a.Provider, Item: item}] == 0 }) {
 		return nil
 	}
-	if t.used[a.Epoch]+docket.Weight(&a) > docket.AdmissionShare(auditors) {
+	if s.usedBy[a.Provider] > docket.AdmissionShare(auditors)-s.used-docket.Weight(&a) {
 		return ErrFull
 	}
-	if t.used == nil {
-		t.used = map[mesh.Epoch]int{}
-	}
-	t.used[a.Epoch] += docket.Weight(&a)
+	s.count(&a, 1)
 	t.admissions = append(t.admissions, a)
 	return nil
 }
@@ -69,7 +93,7 @@ func (x *Examiner) Admissions(s Slot, room int) batch.AdmissionList {
 	t.admissions = slices.DeleteFunc(t.admissions, func(a batch.Admission) bool {
 		switch size := len(a.Encode()); {
 		case a.Epoch < s.Epoch || x.Agenda.Admitted(&a):
-			t.used[a.Epoch] -= docket.Weight(&a)
+			t.shares[a.Epoch].count(&a, -1)
 		case a.Epoch > s.Epoch || size > room || s.Plan.Version() < batch.V2:
 			return false
 		default:
@@ -77,9 +101,9 @@ func (x *Examiner) Admissions(s Slot, room int) batch.AdmissionList {
 		}
 		return true
 	})
-	for epoch := range t.used {
+	for epoch := range t.shares {
 		if epoch < s.Epoch {
-			delete(t.used, epoch)
+			delete(t.shares, epoch)
 		}
 	}
 	return batch.NewAdmissionList(taken...)
