@@ -55,6 +55,8 @@ type Setup struct {
 	// with the version that the epoch should be planned under. It is called
 	// for every slot, and an error stops that slot from being run.
 	View func(epoch mesh.Epoch, seq uint64) (View, error)
+	// Verdict returns an epoch's final verdict, if the auditor has it. It may be nil.
+	Verdict func(mesh.Epoch) (*verdict.Table, error)
 	// Watch may be nil.
 	Watch Watch
 	// Vouchers, if shared with scoring, spares that checking job records again.
@@ -101,6 +103,7 @@ type Desk struct {
 	now, before *term
 	slot        mesh.Slot // the latest opened
 	final       mesh.Epoch
+	recalled    mesh.Epoch                    // the agenda knows of the losses that were released up to this verdict
 	verdict     verdict.Header                // the latest
 	signed      map[batch.Origin]*batch.Batch // own, of epochs that are not final
 	unheard     map[batch.Origin]bool         // of those, signed here and not yet stored
@@ -127,6 +130,9 @@ func NewDesk(setup Setup) *Desk {
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		verdict: verdict.Origin(setup.Genesis).Header,
 		idle:    map[mesh.AuditorID]bool{},
+	}
+	d.agenda.Carry = func(a batch.Admission) bool {
+		return a.Epoch == d.now.plan.Epoch && d.Tips.Admit(a, len(d.now.Charter.Roster)) == nil
 	}
 	d.exams = exam.New(exam.Setup{
 		Schedule: setup.Genesis.Schedule, Agenda: d.agenda, Tips: setup.Tips, LeastReads: setup.LeastReads,
@@ -173,6 +179,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	d.slot = slot
 	d.exams.Enter(d.slotOf(t, origin))
 	d.openNewest(epoch)
+	d.recallReleased()
 	d.hearEarly()
 	if d.signed[origin] != nil {
 		return nil, ErrSigned

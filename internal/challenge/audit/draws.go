@@ -2,6 +2,7 @@ package audit
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -108,6 +109,28 @@ func (d *Desk) learnLosses(epoch mesh.Epoch, adopted mesh.CatalogRef, state *doc
 	d.openNewest(epoch + 1)
 	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.released(t) })
 	d.exams.Learn(epoch, state)
+	if d.now != nil && d.recalled+1 == epoch {
+		d.recalled = epoch
+	}
+}
+
+// recallReleased finds the lost copies that were released while the desk was not
+// following the verdicts. The latest no longer lists them, but the plan may have them.
+func (d *Desk) recallReleased() {
+	if d.Verdict == nil || d.adopted.Seq > 0 && !d.hasNewest() {
+		return
+	}
+	for epoch := max(1, d.recalled, d.final-min(d.final, agenda.ReleaseEpochs)); epoch < d.final; epoch++ {
+		table, err := d.Verdict(epoch)
+		if err != nil { // an auditor that has just joined has no earlier verdicts
+			continue
+		}
+		state, err := docket.Load(table)
+		if d.note(err); err == nil {
+			d.agenda.Recall(epoch, state, func(t batch.Target) bool { return !d.released(t) })
+		}
+	}
+	d.recalled = d.final
 }
 
 // adoptionLag is how many epochs after its verdict's an adopted version comes into force.

@@ -30,6 +30,7 @@ const (
 	steadyShutOut
 	steadyHit
 	steadyFewHit
+	steadyManyHit
 	steadyStays
 	steadyRepaired
 	steadyManyRepaired
@@ -45,6 +46,7 @@ var steadyNames = [steadyCounts]string{
 	steadyShutOut:      "providers that shut out f+1 auditors, yet passed",
 	steadyHit:          "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
 	steadyFewHit:       "lost copies hit, yet not failed by then, where a provider had a few",
+	steadyManyHit:      "the same where it had many",
 	steadyStays:        "confirmed losses that passed again without repair",
 	steadyRepaired:     "repaired copies still failed after two epochs, where a provider had a few",
 	steadyManyRepaired: "the same where it had more than the cap on its load lets auditors recheck",
@@ -165,8 +167,12 @@ func (c *steadyCase) gradeLoss(loss *caseLoss) {
 	} else if listed {
 		loss.listed = c.epoch
 	}
-	if !many && int(c.epoch) == c.dueIn(loss) {
-		c.count(steadyFewHit, !c.failed(loss))
+	if int(c.epoch) == c.dueIn(loss) {
+		what := steadyFewHit
+		if many {
+			what = steadyManyHit
+		}
+		c.count(what, !c.failed(loss))
 	}
 }
 
@@ -194,7 +200,7 @@ func (c *steadyCase) results(o CaseOptions) (rows []CaseRow) {
 	for what, n := range c.counts {
 		if n.outOf > 0 { // there may be no liars, or no time for repairs
 			row := caseNone(steadyNames[what], n.bad, n.outOf)
-			if what == steadyFewHit || what == steadyManyRepaired {
+			if what == steadyFewHit || what == steadyManyHit || what == steadyManyRepaired {
 				row.Target, row.Met = "measured only", true
 			}
 			rows = append(rows, row)

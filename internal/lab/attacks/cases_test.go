@@ -25,6 +25,33 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	}
 }
 
+// This test is expected to fail, and is skipped when it does. It has the mesh and the targets of
+// the first release, which the cap on a provider's load rules out. See journal/bug-losses-and-repairs-late.md.
+func TestKnownBugLossesAndRepairsAreLateUnderTheTightestCap(t *testing.T) {
+	rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 12, Seed: 1}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var late []string
+	for _, row := range rows {
+		switch slices.Index(steadyNames[:], row.Name) {
+		case -1: // the shares that are confirmed in 8 epochs, which are for 300 auditors
+		case steadyFewHit, steadyManyHit, steadyRepaired, steadyManyRepaired:
+			if !strings.HasPrefix(row.Measured, "0 of ") {
+				late = append(late, row.Name+": "+row.Measured)
+			}
+		default:
+			if !row.Met {
+				t.Errorf("missed: %s: %s", row.Name, row.Measured)
+			}
+		}
+	}
+	if len(late) > 0 {
+		t.Skipf("known bug: %q", late)
+	}
+	t.Error("the bug is gone: make this an ordinary test")
+}
+
 // With one run, the cap on a provider's load leaves each auditor two reads a slot.
 func TestAFirstLossIsInTimeUnderTheTightestCap(t *testing.T) {
 	rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 3, Seed: 1}, t.TempDir())

@@ -38,6 +38,10 @@ type author struct {
 
 // Agenda is not safe for concurrent use.
 type Agenda struct {
+	// Carry, if not nil, is handed the admissions heard whose copies have lapsed. It
+	// reports whether this auditor's own batch will carry one too.
+	Carry func(batch.Admission) bool
+
 	mesh        mesh.Hash
 	vouchers    *docket.Vouchers
 	state       *docket.State

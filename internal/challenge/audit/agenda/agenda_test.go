@@ -341,9 +341,9 @@ func TestALostCopyIsNotDrawnWhileItsReleaseTakesForce(t *testing.T) {
 	c.admit(9, c.items[0])
 	c.settle()
 	a.Learn(1, c.state, allOwed)
-	for epoch := mesh.Epoch(2); epoch <= 2+releaseEpochs; epoch++ {
+	for epoch := mesh.Epoch(2); epoch <= 2+ReleaseEpochs; epoch++ {
 		a.Learn(epoch, new(docket.State), func(batch.Target) bool { return false })
-		if want := epoch < 2+releaseEpochs; a.Lost(c.target(0)) != want || (a.Losses(0) == 1) != want {
+		if want := epoch < 2+ReleaseEpochs; a.Lost(c.target(0)) != want || (a.Losses(0) == 1) != want {
 			t.Errorf("after verdict %d, %d copies count as lost", epoch, a.Losses(0))
 		}
 	}

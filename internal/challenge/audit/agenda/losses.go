@@ -2,6 +2,7 @@ package agenda
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -9,8 +10,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// releaseEpochs is how long after a verdict adopts a release the copy may still be drawn.
-const releaseEpochs = 3
+// ReleaseEpochs is how long after a verdict adopts a release the copy may still be drawn.
+const ReleaseEpochs = 3
 
 type copyID struct {
 	provider mesh.ProviderID
@@ -86,32 +87,38 @@ func (a *Agenda) Restorable(p mesh.ProviderID, item mesh.ItemID) bool {
 }
 
 // Admitted reports whether the batches heard already say all that an admission does.
-// They do not while an earlier epoch's word on one of its copies awaits its verdict.
+// They do not while an earlier epoch's word on one of its copies awaits its verdict, or has lapsed.
 func (a *Agenda) Admitted(admission *batch.Admission) bool {
 	for _, item := range admission.Items {
-		if a.expected[copyID{admission.Provider, item}].first != admission.Epoch {
+		if c := (copyID{admission.Provider, item}); a.expected[c].first != admission.Epoch || a.missed(c) {
 			return false
 		}
 	}
 	return true
 }
 
+// missed reports whether a copy was lately taken for lost, and the verdict lacked that.
+func (a *Agenda) missed(c copyID) bool { return a.lapses.losses[c.loss()] != 0 }
+
+// noteAdmission takes one that a batch carries. Where a carrier has failed before, the
+// auditor relies only on its own batch, so that no fork is held against the provider.
 func (a *Agenda) noteAdmission(admission *batch.Admission) {
+	missed := func(item mesh.ItemID) bool { return a.missed(copyID{admission.Provider, item}) }
+	carried := a.Carry != nil && slices.ContainsFunc(admission.Items, missed) && a.Carry(*admission)
 	for _, item := range admission.Items {
-		a.expect(copyID{admission.Provider, item}, admission.Epoch)
+		if carried || !missed(item) {
+			a.expect(copyID{admission.Provider, item}, admission.Epoch)
+		}
 	}
 }
 
 func (a *Agenda) noteStanding(c *batch.Claim, epoch mesh.Epoch) {
-	if c.Kind == batch.Lost {
-		a.expect(copyID{c.Provider, c.Item}, epoch)
+	if id := (copyID{c.Provider, c.Item}); c.Kind == batch.Lost && !a.missed(id) {
+		a.expect(id, epoch)
 	}
 }
 
 func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
-	if a.lapses.losses[c.loss()] != 0 {
-		return
-	}
 	heard, known := a.expected[c]
 	if !known && a.released[c] == 0 && a.state.Loss(c.provider, c.item) == nil {
 		a.losses.count[c.provider]++
@@ -119,17 +126,26 @@ func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
 	a.expected[c] = expectation{min(cmp.Or(heard.first, epoch), epoch), max(heard.last, epoch)}
 }
 
-// learnLosses brings the losses up to date with a verdict that replaces the one before.
-func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool) {
-	for i := range before.Placements {
-		if row := &before.Placements[i]; row.Lost && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
-			a.released[copyID{row.Provider, row.Item}] = a.settled
+// Recall takes the state of a verdict before the latest, for its losses that have been released since.
+func (a *Agenda) Recall(epoch mesh.Epoch, state *docket.State, owed func(batch.Target) bool) {
+	for i := range state.Placements {
+		if row := &state.Placements[i]; row.Lost && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
+			if !a.Lost(row.Target) {
+				a.losses.count[row.Provider]++
+			}
+			c := copyID{row.Provider, row.Item}
+			a.released[c] = max(a.released[c], epoch+1)
 		}
 	}
+}
+
+// learnLosses brings the losses up to date with a verdict that replaces the one before.
+func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool) {
+	a.Recall(a.settled-1, before, owed)
 	clear(a.losses.count)
 	clear(a.remaining)
 	for c, epoch := range a.released {
-		if epoch+releaseEpochs <= a.settled || a.state.Loss(c.provider, c.item) != nil || owed(batch.Target{Provider: c.provider, Item: c.item}) {
+		if epoch+ReleaseEpochs <= a.settled || a.state.Loss(c.provider, c.item) != nil || owed(batch.Target{Provider: c.provider, Item: c.item}) {
 			delete(a.released, c)
 		} else {
 			a.losses.count[c.provider]++
@@ -145,7 +161,7 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 		if heard.first <= a.settled && !listed && owed(batch.Target{Provider: c.provider, Item: c.item}) {
 			a.lapses.subjects[c.loss()], a.lapses.losses[c.loss()] = a.settled, a.settled
 		}
-		if heard.last <= a.settled || a.lapses.losses[c.loss()] != 0 {
+		if heard.last <= a.settled || a.missed(c) {
 			delete(a.expected, c)
 			continue
 		}
