@@ -191,7 +191,7 @@ func (im *importer) withNewest(f File, old []File) []File {
 	if f.Imported = im.began; len(old) > 0 && old[0].isCurrent() {
 		if !old[0].sameContent(f) {
 			im.report.Replaced.add(f.Path)
-		} else if f.Imported, f.Revision = old[0].Imported, old[0].Revision; f == old[0] && !im.behind && !f.presumedUnsettled() {
+		} else if f.Imported, f.Revision = old[0].Imported, old[0].Revision; f == old[0] && !im.behind && f.Revision > 0 {
 			return old
 		}
 	}

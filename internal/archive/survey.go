@@ -9,12 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // stragglerWait is how long a survey goes on once a quorum has answered.
 const stragglerWait = 300 * time.Millisecond
+
+// silenceLasts is how long a command that every auditor has left waiting signs without asking them again.
+const silenceLasts = time.Minute
 
 // ErrStale means that auditors hold changes that the archive's folder lacks.
 var ErrStale = errors.New("this folder is out of date")
@@ -33,8 +37,15 @@ func (a *Archive) Vet(ctx context.Context, roster mesh.Roster) error {
 	if a.Genesis == nil {
 		return nil
 	}
+	unchanged := slices.Equal(roster, a.Version.Charter().Roster)
+	if unchanged && time.Since(a.unanswered) < silenceLasts {
+		return nil
+	}
 	s, err := a.survey(ctx, roster)
-	if err != nil || s.quorum(roster) || slices.Equal(roster, a.Version.Charter().Roster) {
+	if err == nil && !slices.ContainsFunc(s.errs, func(err error) bool { return !line.TimedOut(err) }) {
+		a.unanswered = time.Now()
+	}
+	if err != nil || s.quorum(roster) || unchanged {
 		return err
 	}
 	up, down := s.auditors(func(err error) bool { return err == nil }), []string{}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -138,6 +139,22 @@ func TestChangesAreDatedByTheAuditorsClocksAndNotByOneOfThem(t *testing.T) {
 		if got := a.Earliest(); i == 0 && got > right+1 || i == 2 && got < right+99 {
 			t.Errorf("with %d clocks 100 epochs ahead, the earliest went from %d to %d", i+1, right, got)
 		}
+	}
+}
+
+func TestSilentAuditorsAreNotWaitedForAtEachChange(t *testing.T) {
+	_, records := newKeepers(t, 4)
+	a := foundOn(t, records)
+	roster := a.Version.Charter().Roster
+	late, cancel := context.WithDeadline(t.Context(), time.Time{}.Add(1))
+	defer cancel()
+	check(t, a.Vet(late, roster))
+	rival := backUp(t, a)
+	check(t, rival.touch(7))
+	must(rival.Submit(t.Context()))
+	check(t, a.Vet(t.Context(), roster))
+	if _, err := a.Submit(t.Context()); !errors.Is(err, ErrStale) {
+		t.Errorf("delivery did not ask again: %v", err)
 	}
 }
 

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -63,4 +65,35 @@ func TestAnExportPassesNoUnfinishedCopyForASpareOne(t *testing.T) {
 	if want := "hash,size,provider\n" + held + ",5,p0\n" + coming + ",5,p1\n"; strings.ReplaceAll(out.String(), `"`, "") != want {
 		t.Errorf("exported %s", &out)
 	}
+}
+
+// folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.
+func folderThatBecomesALink(t *testing.T, importBetween bool) string {
+	f := newFixture(t, 0)
+	f.write("cur/a", []byte("old"))
+	check(t, os.Chtimes(f.path("cur/a"), time.Time{}, time.Unix(1e9, 0)))
+	f.reimport()
+	text := regexp.MustCompile(`,"revision":\d+`).ReplaceAll(must(os.ReadFile(f.Path(ManifestFile))), nil)
+	_, lines, _ := strings.Cut(string(text), "\n")
+	check(t, os.WriteFile(f.Path(ManifestFile), []byte(`{"manifest_version":2}`+"\n"+lines), 0o600))
+	if importBetween {
+		f.reimport()
+	}
+	check(t, errors.Join(os.RemoveAll(f.path("cur")), os.Symlink("elsewhere", f.path("cur"))))
+	f.reimport()
+	return strings.Join(f.current("cur"), " ")
+}
+
+func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
+	if got := folderThatBecomesALink(t, true); got != "/cur" {
+		t.Errorf("the tree is %q", got)
+	}
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-upgraded-folder-becomes-link.md.
+func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
+	if folderThatBecomesALink(t, false) == "/cur" {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the old files are still current")
 }
