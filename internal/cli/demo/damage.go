@@ -98,10 +98,15 @@ func invert(path string) error {
 	}
 }
 
+// empty moves a store's folders out before it deletes them, since its daemon may be writing in them.
 func empty(dir string) error {
+	bin, err := os.MkdirTemp(filepath.Dir(dir), "deleted")
+	if err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		err = errors.Join(err, os.Rename(filepath.Join(dir, entry.Name()), filepath.Join(bin, entry.Name())))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(bin))
 }
