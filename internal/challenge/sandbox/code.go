@@ -144,6 +144,8 @@ func (w *rewriter) function(b []byte, p *parser, params uint64) []byte {
 			b = w.appendCheckpoint(b, bulkFuel)
 		case (in.op == opGlobalSet || in.op == opGlobalGet) && in.arg >= w.globals:
 			p.failf("unknown global %d", in.arg) // it would be valid once ours are added
+		case in.op >= opLocalGet && in.op <= opLocalTee && in.arg >= scratch:
+			p.failf("unknown local %d", in.arg) // ours hold NaNs as the processor made them
 		}
 	}
 	return b

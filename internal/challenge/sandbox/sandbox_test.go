@@ -208,3 +208,18 @@ func BenchmarkWordCount(b *testing.B) {
 		})
 	}
 }
+
+// The rewriter adds two locals, which hold each NaN before it is made canonical.
+func TestAModuleCannotNameTheLocalsThatAreAddedToIt(t *testing.T) {
+	const start = wasmHeader + "\x01\x04\x01\x60\x00\x00\x03\x02\x01\x00\x05\x03\x01\x00\x01\x07\x0a\x01\x06_start\x00\x00"
+	const oneF32, f32, f64 = "\x01\x01\x7d", "\x43\x00\x00\x00\x00", "\x44\x00\x00\x00\x00\x00\x00\x00\x00"
+	for code, valid := range map[string]bool{
+		"\x20\x00\x1a": true, f32 + "\x21\x00": true, f32 + "\x22\x00\x1a": true,
+		"\x20\x01\x1a": false, "\x20\x02\x1a": false, f32 + "\x21\x01": false, f64 + "\x22\x02\x1a": false,
+	} {
+		module := appendSized([]byte(start+"\x0a"), appendSized([]byte{1}, []byte(oneF32+code+"\x0b")))
+		if _, err := run(t, patient(), module, ""); valid && err != nil || !valid && !errors.Is(err, ErrModule) {
+			t.Errorf("% x: got %v", code, err)
+		}
+	}
+}
