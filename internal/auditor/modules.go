@@ -24,6 +24,10 @@ const (
 	maxInvited = 4096
 )
 
+// modulePace has short turns, since re-runs wait for a module one at a time. Turns grow
+// until the module fits into one.
+var modulePace = remote.Pace{Hedge: 200 * time.Millisecond, Width: 8, Turn: time.Second}
+
 // modules keeps job modules by hash, so that a cheat cannot escape a re-run by
 // withholding one.
 type modules struct {
@@ -115,7 +119,7 @@ func (n *node) module(ctx context.Context, hash mesh.Hash) ([]byte, error) {
 		return data, nil
 	}
 	limit := n.latest.Load().largestModule()
-	data, err := remote.Race(ctx, n.pool, remote.Pace{Hedge: 200 * time.Millisecond, Width: 8}, func(ctx context.Context, s remote.Server) ([]byte, error) {
+	data, err := remote.Seek(ctx, n.pool, modulePace, func(ctx context.Context, s remote.Server) ([]byte, error) {
 		data, err := s.Get(ctx, modulePath(hash), limit)
 		if err == nil && job.ModuleHash(data) != hash {
 			return nil, errWrongModule

@@ -32,7 +32,15 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 	return race(ctx, p, p.Servers(), pace, attempt)
 }
 
-// race is Race, in the given order.
+// Seek is Race for what few servers have. It asks in random order and ranks none.
+// Otherwise the honest ones that lack it would go to the back, and leave the front to liars that stall.
+func Seek[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.Context, Server) (T, error)) (T, error) {
+	servers := p.Servers()
+	shuffle(servers)
+	return race(ctx, new(Pool), servers, pace, attempt)
+}
+
+// race is Race, in the given order. It ranks those of the servers that are in p.
 func race[T any](ctx context.Context, p *Pool, waiting []Server, pace Pace, attempt func(context.Context, Server) (T, error)) (winner T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
