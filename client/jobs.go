@@ -99,10 +99,17 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !v.charter.Authorizes(key.Public().Sign) {
-		return nil, fmt.Errorf("%w: the archive has not authorized this key to submit jobs, as of epoch %d", ErrJobRefused, v.Epoch)
+	charters, err := v.Charters(ctx)
+	if err != nil {
+		return nil, err
 	}
-	params := v.charter.Params
+	// Providers go by the running epoch, and auditors by the one in which the record is due.
+	for _, epoch := range [...]Epoch{c.epochIn(0), c.dueEpoch()} {
+		if !charters.For(epoch).Authorizes(key.Public().Sign) {
+			return nil, fmt.Errorf("%w: the archive has not authorized this key to submit jobs, as of epoch %d", ErrJobRefused, epoch)
+		}
+	}
+	params := charters.For(c.epochIn(0)).Params
 	order := job.NewProgram(key.Public().Sign, j.Module, params).On(c.epochIn(0), 0, item.ID, item.Size, j.Args...)
 	if err := errors.Join(order.Check(params), order.CheckModule(j.Module, params)); err != nil {
 		if item.Size > params.JobInputBytes {
@@ -125,7 +132,7 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 			order = order.Program.On(c.epochIn(0), p.ID, item.ID, item.Size, j.Args...) // A provider takes an order once.
 			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params)
 			if run.Attempts = append(run.Attempts, attempt(p, uint64(len(run.Result.Output)), err)); err == nil {
-				return run, c.handOver(ctx, key, run, j.Module, v.charter.Roster)
+				return run, c.handOver(ctx, key, run, j.Module, charters)
 			}
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
@@ -163,10 +170,16 @@ func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Jo
 	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module)
 }
 
-// handOver countersigns the record and gives it to auditors chosen at random.
+// dueEpoch returns the epoch that is to count a record that is handed over now.
+func (c *Client) dueEpoch() Epoch {
+	return min(max(c.epochIn(leadSlots), Epoch(c.fullThrough.Load())+1), c.epochIn(0)+job.MaxAhead)
+}
+
+// handOver countersigns the record and gives it to auditors of its due epoch, chosen at random.
 // One that refuses is replaced, and one that is silent is joined by others.
-func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []byte, roster mesh.Roster) error {
-	due := min(max(c.epochIn(leadSlots), Epoch(c.fullThrough.Load())+1), c.epochIn(0)+job.MaxAhead)
+func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []byte, charters *Charters) error {
+	due := c.dueEpoch()
+	roster := charters.For(due).Roster
 	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, due); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}

@@ -28,7 +28,11 @@ const (
 func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item ItemID, offset uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, damagePatience)
 	defer cancel()
-	return v.client.post(ctx, v.charter.Roster, damageWitnesses, batch.DamagePath, batch.EncodeDamage(provider, item, offset))
+	roster, err := v.runningRoster(ctx)
+	if err != nil {
+		return err
+	}
+	return v.client.post(ctx, roster, damageWitnesses, batch.DamagePath, batch.EncodeDamage(provider, item, offset))
 }
 
 // Admit is a provider's own word that it has lost copies, which the verdict of
@@ -36,10 +40,14 @@ func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item It
 // Each 128 go to one auditor, which may drop them: if the verdict lacks some, call
 // it again. Latest is the newest verdict, or nil before the first.
 func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
-	roster, seq := c.genesis.Charter.Roster, c.genesis.Catalog.Seq
+	charters, seq := mesh.Unchanging(c.genesis.Charter), c.genesis.Catalog.Seq
 	epochs := []Epoch{c.epochIn(0)}
 	if latest != nil {
-		roster, seq = latest.charter.Roster, latest.head.After.Catalog.Seq
+		var err error
+		if charters, err = latest.Charters(ctx); err != nil {
+			return err
+		}
+		seq = latest.head.After.Catalog.Seq
 		// By this clock the next verdict should have come. Either it is late, and auditors
 		// refuse its epoch, or the clock is fast, and they would hold the other for later.
 		if latest.overdue() > 0 {
@@ -50,7 +58,7 @@ func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider 
 		for ; ; epochs = epochs[1:] {
 			admission := batch.Admission{Provider: provider, Epoch: epochs[0], Catalog: seq, Items: some}
 			admission.Sign(key, c.pool.Origin().Mesh)
-			if err := c.post(ctx, roster, 1, batch.AdmissionsPath, admission.Encode()); err == nil {
+			if err := c.post(ctx, charters.For(epochs[0]).Roster, 1, batch.AdmissionsPath, admission.Encode()); err == nil {
 				break
 			} else if len(epochs) == 1 {
 				return err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,6 +41,46 @@ func (c *Client) keepCharter(ctx context.Context, hash Hash) error {
 		return err
 	}
 	return durable.WriteFile(c.state.charterPath(hash), charter.Encode())
+}
+
+// Charters are those of a verdict's epoch and of the two after it.
+type Charters = mesh.Charters
+
+// Charters returns the charters that the verdict names, and fetches those that
+// the client has not kept. They must not be changed.
+func (v *Verdict) Charters(ctx context.Context) (*Charters, error) {
+	next, err := v.announcedCharter(ctx, v.head.Next.Charter)
+	if err != nil {
+		return nil, err
+	}
+	after, err := v.announcedCharter(ctx, v.head.After.Charter)
+	if err != nil {
+		return nil, err
+	}
+	return &Charters{Epoch: v.Epoch, Own: v.charter, Next: next, After: after}, nil
+}
+
+func (v *Verdict) announcedCharter(ctx context.Context, hash Hash) (*mesh.Charter, error) {
+	if hash == v.head.Terms.Charter {
+		return v.charter, nil
+	}
+	if kept, err := v.client.state.charter(hash); err == nil {
+		return kept, nil
+	}
+	charter, err := v.client.pool.Charter(ctx, hash)
+	if err != nil {
+		return nil, fmt.Errorf("the charter that verdict %d announces: %w", v.Epoch, err)
+	}
+	return charter, nil
+}
+
+// runningRoster returns the auditors of the running epoch.
+func (v *Verdict) runningRoster(ctx context.Context) (mesh.Roster, error) {
+	charters, err := v.Charters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return charters.For(v.client.epochIn(0)).Roster, nil
 }
 
 // servers returns the auditors of a mark, and those of the kept charters that it announces.

@@ -67,10 +67,7 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 
 // charterFor returns the charter of an epoch after h's, or the newest known.
 func (h *held) charterFor(e mesh.Epoch) *mesh.Charter {
-	if e <= h.table.Epoch+1 {
-		return h.next
-	}
-	return h.after
+	return (&mesh.Charters{Epoch: h.table.Epoch, Next: h.next, After: h.after}).For(e)
 }
 
 // restoreRecords takes up the records that were accepted before this start. Those that

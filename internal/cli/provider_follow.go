@@ -38,7 +38,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	}
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret}
 	own := ownRow{key: f.config.Secret.Public().Sign}
-	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charter, provider.Standing, error) {
+	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
 		v, err := c.Latest(ctx)
 		if err != nil {
 			return nil, own.Standing, err
@@ -48,7 +48,8 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 				f.onVerdict(v, own.Row)
 			}
 		}
-		return v.Charter(), own.Standing, err
+		charters, unfetched := v.Charters(ctx)
+		return charters, own.Standing, errors.Join(err, unfetched)
 	})
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -19,7 +20,7 @@ import (
 type Authority struct {
 	genesis  *mesh.Genesis // nil before the mesh is founded
 	meshID   mesh.Hash
-	charter  atomic.Pointer[mesh.Charter]
+	charter  atomic.Pointer[mesh.Charters]
 	standing atomic.Pointer[Standing]
 }
 
@@ -36,12 +37,12 @@ func NewAuthority(genesis *mesh.Genesis) *Authority {
 	return a
 }
 
-// Follow returns an Authority that asks latest for the verified charter and
-// standing once a slot, until ctx ends. A charter may come with an error, and
-// then has no standing. While the auditors cannot be reached, the last stays in
+// Follow returns an Authority that asks latest for the verified charters and
+// standing once a slot, until ctx ends. Charters may come with an error, and
+// then have no standing. While the auditors cannot be reached, the last stays in
 // force. The founding charter is used only while it cannot yet have changed: a
 // restart must not bring back a client that the archive has removed.
-func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest func(context.Context) (*mesh.Charter, Standing, error)) *Authority {
+func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest func(context.Context) (*mesh.Charters, Standing, error)) *Authority {
 	a, schedule := NewAuthority(genesis), genesis.Schedule
 	mayHaveChanged := func() bool { return time.Now().After(schedule.Start(schedule.First + 2)) }
 	if mayHaveChanged() {
@@ -50,14 +51,14 @@ func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest
 	go func() {
 		for ctx.Err() == nil {
 			asking, cancel := context.WithTimeout(ctx, time.Minute)
-			charter, standing, err := latest(asking)
+			charters, standing, err := latest(asking)
 			cancel()
 			pause := max(schedule.SlotLength(), time.Second)
-			if charter != nil {
+			if charters != nil {
 				if err == nil {
 					a.standing.Store(&standing)
 				}
-				a.Update(charter)
+				a.charter.Store(charters)
 			}
 			if err != nil && ctx.Err() == nil && mayHaveChanged() {
 				log.Warn("cannot follow the mesh's verdicts; reads are not affected", "error", err)
@@ -78,7 +79,7 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 }
 
 // Update replaces the charter with a later one that has been verified.
-func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(charter) }
+func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(mesh.Unchanging(charter)) }
 
 var errAudited = unavailable("the store is empty, and the mesh audits copies here")
 
@@ -94,17 +95,27 @@ func (a *Authority) expectsNothing() error {
 	return nil
 }
 
-// admit returns the charter under which key may act.
-func (a *Authority) admit(key keys.SignKey) (*mesh.Charter, error) {
+// admit returns the limits on key's jobs, if the running epoch's charter lets it act.
+// A client that has yet to learn of a lower limit is held to the one before.
+func (a *Authority) admit(key keys.SignKey) (*mesh.Params, error) {
 	if a == nil {
 		return nil, refuse(http.StatusForbidden, "this provider is read-only")
 	}
-	charter := a.charter.Load()
-	if charter == nil {
+	charters := a.charter.Load()
+	if charters == nil {
 		return nil, refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
 	}
+	var running mesh.Epoch
+	if a.genesis != nil {
+		running, _, _ = a.genesis.Schedule.At(time.Now())
+	}
+	charter := charters.For(running)
 	if !charter.Authorizes(key) {
 		return nil, refuse(http.StatusForbidden, "the archive has not authorized key %x", key)
 	}
-	return charter, nil
+	earlier := charters.Own
+	if running > charters.Epoch+1 {
+		earlier = charters.Next
+	}
+	return new(job.Widest(charter.Params, earlier.Params)), nil
 }

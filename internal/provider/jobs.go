@@ -80,17 +80,17 @@ func (s *Server) admitJob(header string) (asked job.Job, params mesh.Params, err
 	if err != nil {
 		return asked, params, refuse(http.StatusUnauthorized, "header %s: %w", job.Header, err)
 	}
-	charter, err := authority.admit(req.Key)
+	limits, err := authority.admit(req.Key)
 	if err != nil {
 		return asked, params, err
 	}
 	if own := s.config.Secret.Public().Sign; !req.Verify(authority.meshID, own) {
 		return asked, params, refuse(http.StatusForbidden, "the job is not signed for this mesh and this provider, whose key is %x", own)
 	}
-	if err := req.Check(charter.Params); err != nil {
+	if err := req.Check(*limits); err != nil {
 		return asked, params, refusal{http.StatusBadRequest, err}
 	}
-	return req.Job, charter.Params, checkEpoch(req.Epoch, authority.genesis.Schedule, time.Now())
+	return req.Job, *limits, checkEpoch(req.Epoch, authority.genesis.Schedule, time.Now())
 }
 
 func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {

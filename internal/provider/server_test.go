@@ -297,10 +297,10 @@ func TestAnOldFoundingCharterAdmitsNobodyUntilAVerdictIsSeen(t *testing.T) {
 		genesis.Schedule = mesh.NewSchedule(time.Now().Add(-100*time.Hour), time.Hour)
 		genesis.Charter.Clients = []mesh.Client{{Key: stranger.Public().Sign}}
 		charters := make(chan *mesh.Charter)
-		a := Follow(t.Context(), genesis, slog.New(slog.DiscardHandler), func(ctx context.Context) (*mesh.Charter, Standing, error) {
+		a := Follow(t.Context(), genesis, slog.New(slog.DiscardHandler), func(ctx context.Context) (*mesh.Charters, Standing, error) {
 			select {
 			case c := <-charters:
-				return c, Standing{}, nil
+				return mesh.Unchanging(c), Standing{}, nil
 			case <-ctx.Done():
 				return nil, Standing{}, ctx.Err()
 			}
@@ -314,5 +314,29 @@ func TestAnOldFoundingCharterAdmitsNobodyUntilAVerdictIsSeen(t *testing.T) {
 		wantError(t, err, "not authorized")
 		_, err = a.admit(client.Public().Sign)
 		check(t, err)
+	})
+}
+
+func TestADaemonGoesByTheCharterOfTheRunningEpoch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		genesis := meshtest.New(4).Genesis
+		genesis.Schedule = mesh.NewSchedule(time.Now().Add(-100*time.Hour), time.Hour)
+		running, _, _ := genesis.Schedule.At(time.Now())
+		of := func(key *keys.Secret, output uint64) *mesh.Charter {
+			return &mesh.Charter{Clients: []mesh.Client{{Key: key.Public().Sign}}, Params: mesh.Params{JobOutputBytes: output}}
+		}
+		named := &mesh.Charters{Epoch: running - 1, Own: of(stranger, 3), Next: of(client, 2), After: of(stranger, 1)}
+		a := Follow(t.Context(), genesis, slog.New(slog.DiscardHandler), func(context.Context) (*mesh.Charters, Standing, error) {
+			return named, Standing{}, nil
+		})
+		time.Sleep(time.Second)
+		for i, key := range []*keys.Secret{client, stranger} {
+			if limits, err := a.admit(key.Public().Sign); err != nil || limits.JobOutputBytes != uint64(3-i) {
+				t.Fatalf("%d epochs later: got %+v, %v", i, limits, err)
+			}
+			_, err := a.admit([]*keys.Secret{stranger, client}[i].Public().Sign)
+			wantError(t, err, "not authorized")
+			time.Sleep(time.Hour)
+		}
 	})
 }

@@ -104,6 +104,17 @@ func (j Job) Check(params mesh.Params) error {
 		within("output", j.OutputBytes, params.JobOutputBytes))
 }
 
+// Widest returns params with each limit on jobs raised to the other's, where that is higher.
+// A job that was ordered under either fits.
+func Widest(params, other mesh.Params) mesh.Params {
+	params.JobMillis = max(params.JobMillis, other.JobMillis)
+	params.JobMemoryBytes = max(params.JobMemoryBytes, other.JobMemoryBytes)
+	params.JobInputBytes = max(params.JobInputBytes, other.JobInputBytes)
+	params.JobOutputBytes = max(params.JobOutputBytes, other.JobOutputBytes)
+	params.JobModuleBytes = max(params.JobModuleBytes, other.JobModuleBytes)
+	return params
+}
+
 // CheckModule returns the reason, if any, why module is not j's or is too large.
 func (j Job) CheckModule(module []byte, params mesh.Params) error {
 	if err := within("module", uint64(len(module)), params.JobModuleBytes); err != nil {
