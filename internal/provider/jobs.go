@@ -23,6 +23,9 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.oweInput(w.Header(), asked, params); err != nil {
+		return err
+	}
 	stale := s.config.Authority.genesis.Schedule.Start(asked.Epoch + 1).Add(clockSlack)
 	turn, err := s.turns.take(r.Context(), asked, time.Duration(params.JobMillis)*time.Millisecond, stale)
 	if err != nil {

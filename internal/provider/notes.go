@@ -40,5 +40,6 @@ func (s *Server) writeNote(name string, value any) error {
 // saveNotes saves what has changed since the last call.
 func (s *Server) saveNotes() {
 	s.saveTraffic()
+	s.saveJobInputs()
 	s.saveDamage()
 }

@@ -30,8 +30,10 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	patient := &patientWriter{w: w}
 	out := io.Writer(patient)
 	if isDownload(want) {
-		if err := s.traffic.admit(w.Header(), time.Now()); err != nil {
-			return err
+		if now := time.Now(); !s.jobInputs.has(id, now) {
+			if err := s.traffic.admit(w.Header(), now); err != nil {
+				return err
+			}
 		}
 		out = s.uplink.download(r.Context(), patient, s.traffic)
 	}

@@ -66,11 +66,12 @@ type Server struct {
 	turns   *turns
 	sandbox sandbox.Pool
 
-	uplink   *uplink
-	traffic  *traffic
-	suspects *suspects
-	checking singleflight.Group // of health
-	own      ownStore
+	uplink    *uplink
+	traffic   *traffic
+	jobInputs jobInputs
+	suspects  *suspects
+	checking  singleflight.Group // of health
+	own       ownStore
 }
 
 // NewServer returns a Server, which must be closed.
@@ -91,6 +92,7 @@ func NewServer(config Config) *Server {
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	s.recallStore()
 	s.recallTraffic()
+	s.recallJobInputs()
 	s.recallDamage()
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
