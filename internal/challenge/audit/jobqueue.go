@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Bounds on the re-runs that wait. Claims get only part of the room, or they would
@@ -28,8 +28,8 @@ type World interface {
 // Inquiry is the re-run of a job. One runs at a time, and it may outlast its slot.
 type Inquiry struct {
 	at     time.Time
-	mesh   mesh.Hash
 	term   *term
+	terms  jobTerms // set when it begins
 	record *job.Record
 	claim  *agenda.Case // nil if the job was sampled
 	tries  int          // that a sampled job has left
@@ -47,12 +47,14 @@ func (q *Inquiry) Due() time.Time { return q.at }
 // A record that no client vouched for is not run at all: liars could otherwise have any
 // code run by every auditor.
 func (q *Inquiry) Run(w World) {
-	rec, providers := q.record, q.term.Catalog.Providers()
-	if int(rec.Provider) >= len(providers) || !rec.VerifyClient(q.mesh, q.term.clients) || !rec.VerifyProvider(q.mesh, providers[rec.Provider].Key) {
-		q.vote = agenda.Dismiss
-		return
+	rec, digest := q.record, job.Digest{}
+	view, err := q.terms.viewFor(rec)
+	if err == nil {
+		digest, err = w.Rerun(view, rec)
 	}
-	switch digest, err := w.Rerun(q.term.View, rec); {
+	switch {
+	case errors.Is(err, errUnsigned):
+		q.vote = agenda.Dismiss
 	case err != nil:
 		q.vote, q.err = agenda.NoResult, fmt.Errorf("re-running job %s of provider %d: %w", rec.ID().Short(), rec.Provider, err)
 	case digest != rec.Result:
@@ -74,7 +76,7 @@ func (d *Desk) recheckJob(c agenda.Case, at time.Time) {
 
 // schedule queues a re-run if there is room.
 func (d *Desk) schedule(q *Inquiry) {
-	if q.mesh = d.mesh; d.hasRoomFor(q) {
+	if d.hasRoomFor(q) {
 		d.reruns.waiting.Add(q)
 	} else if q.claim != nil {
 		d.agenda.Conclude(*q.claim, agenda.Undecided)
@@ -103,6 +105,7 @@ func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 			d.agenda.Conclude(*q.claim, agenda.Undecided)
 		default:
 			d.reruns.running = true
+			q.terms = jobTerms{mesh: d.mesh, term: q.term, latest: d.verdict, view: d.View, first: d.Genesis.Schedule.First}
 			return q
 		}
 	}

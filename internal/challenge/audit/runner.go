@@ -35,6 +35,8 @@ type Config struct {
 	Transport Transport
 	// Rerun runs a job again.
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
+	// Header, if not nil, returns that of an earlier verdict, for re-runs. It may block.
+	Header func(mesh.Epoch) (*verdict.Header, error)
 	// Trouble, if not nil, is told of each Crash, and of nil once a slot has been signed since.
 	Trouble func(error)
 	Log     *slog.Logger
@@ -236,6 +238,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 		transport.Begin(ctx, effects.Reads)
 		for _, q := range effects.Jobs {
 			start(func() {
+				q.terms.header = c.Header
 				q.Run(rerunner{ctx, c})
 				r.post(func(d *Desk) { d.Finish(q) })
 			})

@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// errUnsigned means that a record lacks its client's or its provider's signature.
+var errUnsigned = errors.New("the job's record is not properly signed")
+
+// jobTerms finds the keys, limits and catalog that a job is judged by: any that its client
+// could rightly have used. The plan's are no guide. A client goes by the newest version
+// that its verdict adopts, which is ahead of the plan, and a claim is heard epochs later.
+type jobTerms struct {
+	mesh   mesh.Hash
+	term   *term          // in which the job came up
+	latest verdict.Header // when the re-run begins
+	view   func(epoch mesh.Epoch, seq uint64) (View, error)
+	header func(mesh.Epoch) (*verdict.Header, error) // of an earlier verdict; may be nil
+	first  mesh.Epoch                                // the first that has a verdict
+}
+
+// viewFor returns what to re-run a record under. It returns errUnsigned only if it had
+// every version at hand under which the record could have been signed.
+func (t *jobTerms) viewFor(rec *job.Record) (View, error) {
+	counting, unseen := t.versions(rec.Due, rec.Due)
+	vouched := func(c challenge.Catalog) bool { return rec.VerifyClient(t.mesh, job.ClientsOf(c.Charter())) }
+	if !rec.VerifyClient(t.mesh, t.term.clients) && !slices.ContainsFunc(counting, vouched) {
+		return View{}, cmp.Or(unseen, t.awaits(rec.Due, adoptionLag), errUnsigned)
+	}
+	// The client had the verdict before its job's epoch or, just after a cutoff, the one before that.
+	ordered, unseen := t.versions(max(rec.Epoch, 2)-2, max(rec.Epoch, 1)-1)
+	unseen = cmp.Or(unseen, t.awaits(rec.Epoch, 1))
+	ordered = slices.DeleteFunc(ordered, func(c challenge.Catalog) bool { return int(rec.Provider) >= len(c.Providers()) })
+	if !slices.ContainsFunc(ordered, func(c challenge.Catalog) bool { return rec.VerifyProvider(t.mesh, c.Providers()[rec.Provider].Key) }) {
+		return View{}, cmp.Or(unseen, errUnsigned)
+	}
+	charter := *t.term.Charter
+	for _, c := range ordered {
+		charter.Params = job.Widest(charter.Params, c.Charter().Params)
+	}
+	// The newest version that lists the input knows best who holds it. If none does, the re-run says so.
+	listing := slices.IndexFunc(ordered, func(c challenge.Catalog) bool {
+		_, found, _ := c.Item(rec.Input)
+		return found
+	})
+	return View{Catalog: ordered[max(listing, 0)], Charter: &charter, Listings: t.term.Listings}, nil
+}
+
+// awaits returns an error if the verdict that came lag epochs before e is not known yet.
+func (t *jobTerms) awaits(e, lag mesh.Epoch) error {
+	if e > t.latest.Epoch+lag {
+		return fmt.Errorf("the job may rest on verdict %d, which has not come yet", e-lag)
+	}
+	return nil
+}
+
+// versions returns, newest first, the plan's catalog version and those that the latest verdict
+// and the verdicts of some epochs put in force. The error says why any is missing.
+func (t *jobTerms) versions(from, to mesh.Epoch) (found []challenge.Catalog, unseen error) {
+	headers := []*verdict.Header{&t.latest}
+	for e := max(from, t.first); e <= to && e < t.latest.Epoch && t.header != nil; e++ {
+		if h, err := t.header(e); err != nil {
+			unseen = fmt.Errorf("verdict %d: %w", e, err)
+		} else {
+			headers = append(headers, h)
+		}
+	}
+	found = []challenge.Catalog{t.term.Catalog}
+	for _, h := range headers {
+		for _, ref := range [...]mesh.CatalogRef{h.Terms.Catalog, h.Next.Catalog, h.After.Catalog} {
+			if slices.ContainsFunc(found, func(c challenge.Catalog) bool { return c.Ref() == ref }) {
+				continue
+			}
+			if view, err := t.view(t.term.plan.Epoch, ref.Seq); err != nil {
+				unseen = err
+			} else if view.Catalog.Ref() != ref {
+				unseen = fmt.Errorf("only a rival of catalog version %d is at hand", ref.Seq)
+			} else {
+				found = append(found, view.Catalog)
+			}
+		}
+	}
+	slices.SortFunc(found, func(a, b challenge.Catalog) int { return cmp.Compare(b.Ref().Seq, a.Ref().Seq) })
+	return found, unseen
+}
