@@ -183,14 +183,19 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, due); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
-	auditors := c.shuffled(roster)
+	auditors, ids := c.shuffled(roster), map[string]AuditorID{}
+	for _, a := range roster {
+		ids[baseURL(a)] = a.ID
+	}
+	signed := run.Record // attempts may outlast this call
 	record, moduleName := run.Record.Encode(), "v1/modules/"+run.Record.Module.String()
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var full atomic.Int32
 	var err error
 	run.Witnesses, err = remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
-		status, err := to.Send(ctx, http.MethodPost, fmt.Sprint("v1/jobs?rank=", to.Rank), record)
+		signature := job.Witness{Auditor: ids[to.URL], Rank: to.Rank}.Sign(key, c.pool.Origin().Mesh, &signed)
+		status, err := to.Send(ctx, http.MethodPost, fmt.Sprintf("v1/jobs?rank=%d&signature=%x", to.Rank, signature[:]), record)
 		if refusal, ok := errors.AsType[*remote.StatusError](err); ok && refusal.Code == http.StatusTooManyRequests && full.Add(1) == fullAuditors {
 			enough()
 		}

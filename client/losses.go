@@ -80,10 +80,12 @@ func (c *Client) post(ctx context.Context, roster mesh.Roster, count int, path s
 func (c *Client) shuffled(roster mesh.Roster) []remote.Server {
 	auditors := make([]remote.Server, len(roster))
 	for i, seat := range rand.Perm(len(roster)) {
-		auditors[i] = remote.Server{URL: strings.TrimRight(roster[seat].URL, "/"), HTTP: c.auditors}
+		auditors[i] = remote.Server{URL: baseURL(roster[seat]), HTTP: c.auditors}
 	}
 	return auditors
 }
+
+func baseURL(a mesh.Auditor) string { return strings.TrimRight(a.URL, "/") }
 
 // CatalogVersion returns the number of the newest catalog version that the verdict adopts.
 func (v *Verdict) CatalogVersion() uint64 { return v.head.After.Catalog.Seq }

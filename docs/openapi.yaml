@@ -168,6 +168,12 @@ paths:
           in: query
           description: This auditor's place among those that the client tells. Rank 0 carries the record, and the others do if it has not.
           schema: {type: integer, minimum: 0, maximum: 15, default: 0}
+        - name: signature
+          in: query
+          description: >-
+            The client's signature, in hex, on Sum("job witness", what it signed in the record ‖ this auditor's ID uint ‖ rank uint).
+            Once a client has sent one, its records that come without share about a tenth of this auditor's room.
+          schema: {type: string}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "202": {description: "The record is accepted, and the auditor lacks its module, which the client should now upload."}

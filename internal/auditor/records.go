@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -45,11 +46,22 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusUnprocessableEntity, "no authorized client has countersigned the job record")
 		return
 	}
-	if !slices.ContainsFunc(charter.Roster, n.isSelf) {
+	seat := slices.IndexFunc(charter.Roster, n.isSelf)
+	if seat < 0 {
 		busy(w, fmt.Sprint("this auditor is not on the roster of epoch ", record.Due))
 		return
 	}
-	switch err := n.records.Accept(record, int(rank), charter, n.seams.Now()); {
+	accept := n.records.AcceptUnaddressed
+	if text := r.URL.Query().Get("signature"); text != "" {
+		witness := job.Witness{Auditor: charter.Roster[seat].ID, Rank: int(rank)}
+		var signature keys.Signature
+		if signature.UnmarshalText([]byte(text)) != nil || !witness.Verify(n.mesh, job.ClientsOf(charter), &record, signature) {
+			answer(w, http.StatusUnprocessableEntity, "the client has not chosen this auditor for the job record, at this rank")
+			return
+		}
+		accept = n.records.Accept
+	}
+	switch err := accept(record, int(rank), charter, n.seams.Now()); {
 	case errors.Is(err, carry.ErrFull):
 		answer(w, http.StatusTooManyRequests, err.Error())
 	case err != nil:

@@ -3,6 +3,7 @@ package auditor
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -93,6 +94,12 @@ func TestOnlyAuthorizedClientsGetRecordsAndModulesIn(t *testing.T) {
 	c.expect(http.StatusUnprocessableEntity, http.MethodPut, 0, module, []byte("another module"))
 	c.expect(http.StatusNoContent, http.MethodPut, 0, module, job.WordCount)
 	c.expect(http.StatusNoContent, http.MethodPost, 0, jobs+"?rank=15", record.Encode())
+	for witness, status := range map[job.Witness]int{
+		{Rank: 1}: http.StatusNoContent, {Rank: 2}: http.StatusUnprocessableEntity, {Auditor: 1, Rank: 1}: http.StatusUnprocessableEntity,
+	} {
+		signature := witness.Sign(c.Archive, c.Genesis.ID(), &record)
+		c.expect(status, http.MethodPost, 0, jobs+"?rank=1&signature="+hex.EncodeToString(signature[:]), record.Encode())
+	}
 	if !bytes.Equal(c.served(0, module), job.WordCount) {
 		t.Error("the module came back changed")
 	}

@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ const (
 	// backupPercent is how full an epoch may be and still take backups, so that
 	// they never crowd out the only copy of a record.
 	backupPercent = 90
+	// unaddressedPercent is the part of an epoch's room for records that anyone may have replayed.
+	unaddressedPercent = 10
 	// leastWeight is about the size of a usual record in a list. A record weighs
 	// its bytes but no less, so that weight bounds their number too.
 	leastWeight = 192
@@ -51,9 +54,12 @@ type Book struct {
 	mu       sync.Mutex
 	held     map[key]*entry
 	reserved map[mesh.Epoch]int // weight
-	final    mesh.Epoch         // of the last verdict learnt
-	counts   Counts
-	told     uint64 // of counts.Missed, by Take
+	// unaddressed is the weight that AcceptUnaddressed has capped, by due epoch.
+	unaddressed map[mesh.Epoch]int
+	addressing  map[job.ClientTag]bool // clients that have been seen to name their witnesses
+	final       mesh.Epoch             // of the last verdict learnt
+	counts      Counts
+	told        uint64 // of counts.Missed, by Take
 }
 
 // Counts says what has become of records.
@@ -81,7 +87,10 @@ type entry struct {
 
 // New returns an empty book.
 func New(schedule mesh.Schedule) *Book {
-	return &Book{schedule: schedule, held: map[key]*entry{}, reserved: map[mesh.Epoch]int{}}
+	return &Book{
+		schedule: schedule, held: map[key]*entry{}, reserved: map[mesh.Epoch]int{},
+		unaddressed: map[mesh.Epoch]int{}, addressing: map[job.ClientTag]bool{},
+	}
 }
 
 // usable returns the weight that one batch can be counted on to carry: two
@@ -92,8 +101,20 @@ func usable(c *mesh.Charter) int {
 }
 
 // Accept promises to carry a record whose countersignature the caller has
-// verified under charter c. It leaves one slot spare, unless only one is left.
+// verified under charter c, as it has the client's choice of this auditor and rank.
+// It leaves one slot spare, unless only one is left.
 func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) error {
+	return b.accept(rec, rank, true, c, now)
+}
+
+// AcceptUnaddressed is Accept for a record that came without its client's choice of
+// witness. If that client is known to sign its choices, this is likely a replay, and
+// such records share a small part of the room.
+func (b *Book) AcceptUnaddressed(rec job.Record, rank int, c *mesh.Charter, now time.Time) error {
+	return b.accept(rec, rank, false, c, now)
+}
+
+func (b *Book) accept(rec job.Record, rank int, addressed bool, c *mesh.Charter, now time.Time) error {
 	epoch, slot, _ := b.schedule.At(now)
 	if rec.Due < epoch || rec.Due > epoch+job.MaxAhead {
 		return fmt.Errorf("%w: in epoch %d, and this is epoch %d", ErrNotDue, rec.Due, epoch)
@@ -101,8 +122,14 @@ func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) 
 	e := b.newEntry(rec, rank, c, now)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if addressed {
+		b.addressing[rec.Client] = true
+	}
+	doubted := !addressed && b.addressing[rec.Client]
 	if old := b.held[e.key]; old != nil {
-		old.ripe = min(old.ripe, e.ripe)
+		if !doubted {
+			old.ripe = min(old.ripe, e.ripe)
+		}
 		return nil
 	}
 	fits := func(in mesh.Epoch) bool {
@@ -119,11 +146,13 @@ func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) 
 	for e.roomIn > rec.Due && !fits(e.roomIn) {
 		e.roomIn--
 	}
-	if !fits(rec.Due) {
+	if !fits(rec.Due) || doubted && b.unaddressed[rec.Due]+e.weight > b.schedule.Slots*usable(c)*unaddressedPercent/100 {
 		b.counts.Refused++
 		return fmt.Errorf("%w in epoch %d", ErrFull, rec.Due)
 	}
-	b.counts.Accepted++
+	if b.counts.Accepted++; doubted {
+		b.unaddressed[rec.Due] += e.weight
+	}
 	b.add(e)
 	return nil
 }
@@ -193,6 +222,7 @@ func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.final = final
+	maps.DeleteFunc(b.unaddressed, func(due mesh.Epoch, _ int) bool { return due <= final })
 	for _, e := range b.held {
 		if paid(e.id) {
 			b.remove(e)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -196,5 +197,26 @@ func TestABadDayHasRoomWithAThirdOfTheAuditorsDown(t *testing.T) {
 				carriedAt[rec.ID()] = tick + 1
 			}
 		}
+	}
+}
+
+func TestReplaysTakeLittleOfTheRoom(t *testing.T) {
+	c := charter(300)
+	fill := func(accept func(job.Record, int, *mesh.Charter, time.Time) error, from int) (taken int) {
+		for accept(record(from+taken, 0, 1), 0, c, schedule.Start(1)) == nil {
+			taken++
+		}
+		return taken
+	}
+	room := fill(New(schedule).Accept, 0)
+	if got := fill(New(schedule).AcceptUnaddressed, 0); got != room {
+		t.Errorf("a client that names no witnesses has room for %d records of %d", got, room)
+	}
+	book := New(schedule)
+	if err := book.Accept(record(-1, 0, 1), 0, c, schedule.Start(1)); err != nil {
+		t.Fatal(err)
+	}
+	if replayed, own := fill(book.AcceptUnaddressed, 0), fill(book.Accept, room); replayed == 0 || own < room*85/100 {
+		t.Errorf("after %d replays there was room for %d records of %d", replayed, own, room)
 	}
 }
