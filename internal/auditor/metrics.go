@@ -87,8 +87,8 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	count("unheard_datagrams_total", "Reads by datagram that had to turn to a connection.", paths.Unheard, nil)
 	gauge("suspect_providers", "Providers that are suspected of refusing ordinary reads, and so get no others.", float64(paths.Suspects))
 	records := n.records.Counts()
-	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed} {
-		count("job_records_total", "Job records accepted, refused for lack of room, and accepted but counted by no verdict.", total, prometheus.Labels{"fate": fate})
+	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed, "untraced": records.Untraced} {
+		count("job_records_total", "Job records accepted, refused for lack of room, accepted but counted by no verdict, and due in verdicts that this auditor was away for.", total, prometheus.Labels{"fate": fate})
 	}
 	count("reruns_total", "Jobs run again.", s.Audit.Reruns, nil)
 	count("refused_handshakes_total", "Connections to the peer port that were not from a member.", n.network.Stats().Refused, nil)

@@ -21,6 +21,9 @@ const rerunTries = 3
 // recordsFor returns the records for a slot's batch, within room bytes.
 func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
 	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[docket.ShortID(id)] })
+	if untraced := d.Records.Untraced(); untraced > 0 {
+		d.note(fmt.Errorf("this auditor was away for the verdicts that could count %d of its job records; `job results` lists what they counted", untraced))
+	}
 	if missed > 0 {
 		d.note(fmt.Errorf("%d job records that this auditor accepted are in no verdict, and it is too late to carry them", missed))
 	}

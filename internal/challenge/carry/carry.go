@@ -55,11 +55,12 @@ type Book struct {
 	held     map[key]*entry
 	reserved map[mesh.Epoch]int // weight
 	// unaddressed is the weight that AcceptUnaddressed has capped, by due epoch.
-	unaddressed map[mesh.Epoch]int
-	addressing  map[job.ClientTag]bool // clients that have been seen to name their witnesses
-	final       mesh.Epoch             // of the last verdict learnt
-	counts      Counts
-	told        uint64 // of counts.Missed, by Take
+	unaddressed  map[mesh.Epoch]int
+	addressing   map[job.ClientTag]bool // clients that have been seen to name their witnesses
+	final        mesh.Epoch             // of the last verdict learnt
+	counts       Counts
+	told         uint64 // of counts.Missed, by Take
+	toldUntraced uint64 // of counts.Untraced, by Untraced
 }
 
 // Counts says what has become of records.
@@ -68,6 +69,8 @@ type Counts struct {
 	// Missed records were accepted, and no verdict is known to have counted them: this
 	// auditor was stopped or cut off to their last epoch's end, or a new charter shut them out.
 	Missed uint64
+	// Untraced records may have been counted, by a verdict that this auditor was away for.
+	Untraced uint64
 }
 
 type key struct {
@@ -82,6 +85,7 @@ type entry struct {
 	ripe    int        // the first slot of its due epoch in which it is this auditor's turn
 	last    mesh.Epoch // in which it can count
 	roomIn  mesh.Epoch // where its weight is reserved, or 0
+	unpaid  mesh.Epoch // no verdict before this one's has counted it
 	carried mesh.Epoch // the last epoch in which a batch is known to have it, or 0
 }
 
@@ -171,7 +175,7 @@ func (b *Book) Restore(rec job.Record, c *mesh.Charter, now time.Time) {
 func (b *Book) newEntry(rec job.Record, rank int, c *mesh.Charter, now time.Time) *entry {
 	e := &entry{
 		Record: rec, key: key{rec.Due, rec.ID()}, weight: max(len(rec.Encode()), leastWeight),
-		ripe: rank * slotsPerRank, last: rec.Due + batch.VersionUnder(c).LateEpochs(), roomIn: rec.Due,
+		ripe: rank * slotsPerRank, last: rec.Due + batch.VersionUnder(c).LateEpochs(), roomIn: rec.Due, unpaid: rec.Due,
 	}
 	if epoch, slot, _ := b.schedule.At(now); rec.Due == epoch {
 		e.ripe += int(slot)
@@ -217,19 +221,26 @@ func (b *Book) noteCarried(e *entry, epoch mesh.Epoch) {
 }
 
 // Learn takes the verdict of an epoch, and lets go of the records that paid shows it
-// or an earlier one to have counted.
+// or an earlier one to have counted. Paid must know of the job.LateEpochs verdicts before it.
 func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.final = final
 	maps.DeleteFunc(b.unaddressed, func(due mesh.Epoch, _ int) bool { return due <= final })
 	for _, e := range b.held {
-		if paid(e.id) {
-			b.remove(e)
-		} else if e.last <= final {
-			b.remove(e)
-			b.counts.Missed++
+		if final <= e.unpaid+job.LateEpochs {
+			e.unpaid = max(e.unpaid, final+1)
 		}
+		switch {
+		case paid(e.id):
+		case e.last > final:
+			continue
+		case e.last < e.unpaid:
+			b.counts.Missed++
+		default:
+			b.counts.Untraced++
+		}
+		b.remove(e)
 	}
 }
 
@@ -286,6 +297,14 @@ func (b *Book) turn(e *entry, epoch mesh.Epoch) int {
 		return -1
 	}
 	return b.schedule.Slots
+}
+
+// Untraced returns how many records have been counted as such since the last call.
+func (b *Book) Untraced() (n int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n, b.toldUntraced = int(b.counts.Untraced-b.toldUntraced), b.counts.Untraced
+	return n
 }
 
 // Counts returns the totals so far.

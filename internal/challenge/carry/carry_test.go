@@ -220,3 +220,20 @@ func TestReplaysTakeLittleOfTheRoom(t *testing.T) {
 		t.Errorf("after %d replays there was room for %d records of %d", replayed, own, room)
 	}
 }
+
+func TestARecordIsMissedOnlyIfEveryVerdictThatCouldCountItWasSeen(t *testing.T) {
+	// A record that is due in epoch 3 can count until 5. No list that is seen has it.
+	for _, tc := range []struct {
+		learnt []mesh.Epoch
+		missed bool
+	}{{[]mesh.Epoch{5}, true}, {[]mesh.Epoch{3, 6}, true}, {[]mesh.Epoch{2, 6}, false}, {[]mesh.Epoch{4, 8}, false}, {[]mesh.Epoch{9}, false}} {
+		book := New(schedule)
+		book.Restore(record(1, 0, 3), charter(4), schedule.Start(3))
+		for _, final := range tc.learnt {
+			book.Learn(final, never)
+		}
+		if counts := book.Counts(); (counts.Missed == 1) != tc.missed || int(counts.Missed)+book.Untraced() != 1 || book.Untraced() != 0 {
+			t.Errorf("after verdicts %v: %+v", tc.learnt, counts)
+		}
+	}
+}
