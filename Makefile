@@ -36,9 +36,10 @@ test: tools $(NODE_MODULES)
 
 # The auditor's tests run whole meshes with one-second epochs. Beside the other
 # packages they get too little processor time, and fall behind their clocks.
+# So they do beside too many of each other: a mesh takes up to three cores.
 unit:
 	$(GO_TEST) -race $$(go list ./... | grep -v '/internal/auditor$$')
-	$(GO_TEST) -race ./internal/auditor
+	$(GO_TEST) -race -parallel $$((2 * $(LANES))) ./internal/auditor
 
 web: $(NODE_MODULES)
 	cd web && npm test
