@@ -20,6 +20,8 @@ const (
 	damageWitnesses = 4
 	// damagePatience bounds how long a read waits to report the damage that it met.
 	damagePatience = 2 * time.Second
+	// guessPatience bounds the wait for auditors that may all refuse an admission's epoch, since some may hang.
+	guessPatience = 2 * time.Second
 )
 
 // ReportDamage tells some auditors that a provider's copy is missing, or wrong at
@@ -58,7 +60,12 @@ func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider 
 		for ; ; epochs = epochs[1:] {
 			admission := batch.Admission{Provider: provider, Epoch: epochs[0], Catalog: seq, Items: some}
 			admission.Sign(key, c.pool.Origin().Mesh)
-			if err := c.post(ctx, charters.For(epochs[0]).Roster, 1, batch.AdmissionsPath, admission.Encode()); err == nil {
+			asking, cancel := ctx, func() {}
+			if len(epochs) > 1 {
+				asking, cancel = context.WithTimeout(ctx, guessPatience)
+			}
+			err := c.post(asking, charters.For(epochs[0]).Roster, 1, batch.AdmissionsPath, admission.Encode())
+			if cancel(); err == nil {
 				break
 			} else if len(epochs) == 1 {
 				return err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -37,5 +38,27 @@ func TestAnAdmissionNamesTheRunningEpochThoughTheClockIsWrong(t *testing.T) {
 		if err != nil || client.Epoch(taken.Load()) != test.running {
 			t.Errorf("%+v: admitted for epoch %d: %v", test, taken.Load(), err)
 		}
+	}
+}
+
+func TestAHungAuditorHoldsUpNoAdmissionWhileAVerdictIsLate(t *testing.T) {
+	w := newWorld(t)
+	w.pass(3)
+	c := w.open(client.Options{})
+	v := must(c.Latest(t.Context()))
+	for i, s := range w.auditors {
+		s.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if epoch := must(batch.DecodeAdmission(must(io.ReadAll(r.Body)))).Epoch; i == 0 {
+				<-r.Context().Done()
+			} else if epoch != 5 {
+				out.WriteHeader(http.StatusUnprocessableEntity)
+			}
+		}))
+	}
+	w.skew.Store(int64(time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second) // less than the limit on one request
+	defer cancel()
+	if err := c.Admit(ctx, v, catalogtest.ProviderKey(0), 0, []client.ItemID{content.ID(w.data)}); err != nil {
+		t.Error(err)
 	}
 }

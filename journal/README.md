@@ -137,9 +137,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 
 - [accept-loss-other-disk](bug-accept-loss-other-disk.md): `accept-loss` also unlinked a disk that was only unmounted.
 - [accept-loss-sudo](bug-accept-loss-sudo.md): `accept-loss` did not bring a provider back, under sudo or for a bucket.
+- [admissions-crowded-out](bug-admissions-crowded-out.md): One provider kept all others' admissions out.
 - [adoption-slips](bug-adoption-slips.md): A change that arrived at cutoff kept the epoch's earlier ones from being adopted.
 - [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
+- [archive-clock-ahead](bug-archive-clock-ahead.md): A change signed under a fast clock waited, while `submit` said that it was coming.
 - [archive-live-backup](bug-archive-live-backup.md): `recover` could neither open nor mend a damaged catalog.
+- [archive-stranded-by-own-roster](bug-archive-stranded-by-own-roster.md): The archive's commands could not find the roster that they had signed.
 - [auditor-holds-up-repair](bug-auditor-holds-up-repair.md): One slow auditor stopped `repair --follow`, and hung `submit`.
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
@@ -147,6 +150,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [batch-power-cut](bug-batch-power-cut.md): After a power cut, `job batch` could not resume.
 - [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
 - [behind-then-panics](bug-behind-then-panics.md): Auditors panicked when a verdict listed a lost copy at a provider that their plan lacked.
+- [blind-auditor-no-alert](bug-blind-auditor-no-alert.md): No alert fired for an auditor that challenged nobody.
 - [bucket-listing](bug-bucket-listing.md): An S3 error inside a 200 cut an inventory short.
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
@@ -155,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
 - [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
+- [check-mistyped-name](bug-check-mistyped-name.md): `provider check` with a mistyped name found no problems.
 - [claim-exhausts-memory](bug-claim-exhausts-memory.md): One claim about provider 4,294,967,295 exhausted every honest auditor's memory.
 - [clock-stale-catalog](bug-clock-stale-catalog.md): After a wrong clock was put right, an auditor audited an old catalog, or never pruned its log.
 - [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
@@ -163,18 +168,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
 - [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
+- [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
+- [done-never-admitted](bug-done-never-admitted.md): After `archive done`, a daemon admitted no loss among those copies.
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
+- [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
+- [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
 - [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
 - [folder-becomes-link](bug-folder-becomes-link.md): .
+- [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
+- [forked-carrier](bug-forked-carrier.md): A carrier's fork failed a provider that had owned up.
+- [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
 - [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.
 - [get-decimal-range](bug-get-decimal-range.md): `--offset 8.2MB` and `--length 8.2MB` were a byte off.
@@ -182,29 +194,43 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [get-slow-winner](bug-get-slow-winner.md): `get` stayed with a slow holder while a fast one was idle.
 - [get-to-stdout-link](bug-get-to-stdout-link.md): `get -o` replaced a link to standard output.
 - [handover-head-deleted](bug-handover-head-deleted.md): One failed read deleted the head of a handover for good.
+- [hash-copy-same-size](bug-hash-copy-same-size.md): `hash --copy` left a damaged copy of the right size.
 - [hash-keeps-damaged-upload](bug-hash-keeps-damaged-upload.md): `provider hash` listed an item whose stored upload was damaged.
 - [hash-own-inventory](bug-hash-own-inventory.md): `provider hash .` overwrote the owner's own `inventory.csv`.
 - [hash-power-cut](bug-hash-power-cut.md): `provider hash` exited 0 before its links were on disk.
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
+- [hung-auditor-ready](bug-hung-auditor-ready.md): An auditor whose disk hung stayed ready.
 - [import-clock-back](bug-import-clock-back.md): After a clock was put back, `place` undid a newer import and never uploaded it.
 - [import-other-size](bug-import-other-size.md): `import` and `place` accepted a file that an inventory had given a wrong size.
+- [import-silent-auditors](bug-import-silent-auditors.md): While the auditors were silent, `import` stored no names and blamed the providers.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
+- [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
+- [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
+- [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
+- [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
+- [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
 - [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
+- [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
+- [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stops when many copies are gone, and repairs are late.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
 - [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
+- [modules-dripped](bug-modules-dripped.md): Auditors that dripped modules stopped all re-runs.
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
+- [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
+- [multipart-after-kill](bug-multipart-after-kill.md): A killed daemon left the parts of an upload in its bucket.
 - [names-lose-copies](bug-names-lose-copies.md): `place --copies 1` cut all the archive's names to one copy.
 - [names-without-items](bug-names-without-items.md): `place` skipped files that `archive files` lists.
+- [nan-leak](bug-nan-leak.md): A module could read a raw NaN, and get an honest provider convicted.
 - [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
 - [newcomer-reaches-nobody](bug-newcomer-reaches-nobody.md): A newcomer counted as ready even if it could reach nobody.
 - [offline-looks-fresh](bug-offline-looks-fresh.md): With no server or a late verdict, `mirror` and `verdict` could report success.
@@ -213,12 +239,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [old-drop-breaks-restore](bug-old-drop-breaks-restore.md): Files dropped under the first release were listed again after the upgrade.
 - [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
+- [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
+- [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
 - [place-breaks-unread-names](bug-place-breaks-unread-names.md): `place` destroyed stored names that it could not read.
 - [place-eio-loses-schedule](bug-place-eio-loses-schedule.md): One failed sync during `place` called off scheduled parameters.
+- [place-ignores-patience](bug-place-ignores-patience.md): `place` moved the copies of a provider that `repair` was waiting for.
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
 - [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
+- [provider-few-descriptors](bug-provider-few-descriptors.md): Downloads used up a daemon's descriptors, and it failed.
 - [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
 - [prune-after-hash](bug-prune-after-hash.md): `prune` deleted what `provider hash` had just listed.
 - [prune-second-archive](bug-prune-second-archive.md): `prune` deleted the only copies of a second archive that shared the folder.
@@ -229,11 +259,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [records-after-failed-sync](bug-records-after-failed-sync.md): Job records that were accepted after a failed sync were lost.
 - [recover-after-rival](bug-recover-after-rival.md): `recover` could not mend a folder that had signed a large rival.
 - [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
+- [recover-other-mesh](bug-recover-other-mesh.md): `recover` took over another archive's folder of the same name.
+- [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
 - [recover-stale-names](bug-recover-stale-names.md): `recover` lacked names imported since the last `place`, and had those dropped since.
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
+- [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
+- [release-hides-reports](bug-release-hides-reports.md): One release hid the reports of auditors that heard of it late.
 - [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
+- [released-losses-forgotten](bug-released-losses-forgotten.md): Restarted auditors failed a provider on copies that were lost and released.
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
+- [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
+- [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
@@ -244,11 +281,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [restore-through-hard-link](bug-restore-through-hard-link.md): `restore` changed, merged and split hard links.
 - [restore-through-link](bug-restore-through-link.md): `restore --overwrite` put old files over the newest, through a link.
 - [retire-during-place](bug-retire-during-place.md): `place` beside `retire` reported copies that were never listed.
+- [retired-key-admits](bug-retired-key-admits.md): A provider's retired key and one liar marked all its copies lost.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
+- [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
+- [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
+- [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
+- [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
+- [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
+- [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
+- [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
@@ -257,6 +302,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
 - [unread-heads-prune-catalog](bug-unread-heads-prune-catalog.md): Heads that could not be read for a moment cost kept verdicts their catalog.
 - [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
+- [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
+- [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.

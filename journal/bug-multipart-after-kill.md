@@ -6,8 +6,10 @@
 
 **Cause.** Only the process that began an upload aborted it.
 
-**Fix.** The daemon and `hash --copy` abort the unfinished uploads of the store's own keys as they start.
+**Fix.** The daemon and `hash --copy` abort the store's unfinished uploads that are over a day old as they start, and those of an object once it is stored.
 
-**Cost.** One listing at the start. If both run on one store, the start of one can fail an upload of the other, which is then not confirmed.
+**Cost.** One listing at the start, and one after each upload in parts.
 
 **Tests.** `TestOnlyTheStoresUnfinishedUploadsAreAborted`.
+
+**A regression,** found by an independent test of the fix, by a model. The first fix aborted uploads of any age, so a second daemon's start failed the first one's upload.

@@ -6,3 +6,5 @@
 - **Fix:** an epoch that has a verdict is over, whatever the clock says. If the next verdict is due by the clock, the admission is first offered for that verdict's epoch, since the clock may be fast.
 - **Cost:** while a verdict is due or late, each auditor refuses one admission before the right one is sent. A daemon with a slow clock is still refused from the start of an epoch until it has the verdict before.
 - **Test:** `TestAnAdmissionNamesTheRunningEpochThoughTheClockIsWrong`.
+
+**A regression,** found by an independent test of the fix, by a model. While a verdict was late, one hung auditor held each admission up for 10 s, since all had to refuse the first epoch. That try now gets 2 s: `TestAHungAuditorHoldsUpNoAdmissionWhileAVerdictIsLate`.

@@ -29,3 +29,5 @@ That is now so only if some item needs a tree: `TestAStoreOfAnEarlierReleaseNeed
 `TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne`. A first attempt refused every store that had begun empty, and so the right one too: `TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate`.
 
 **What cannot be told.** If the daemon has no notes and starts only after that run of `hash`, and the run's progress file is gone too, all that it sees is the same as after a disk was replaced and hashed anew. There the copies are lost, and must be admitted.
+
+**A regression** of that second fix, found by an independent test of the fix, by a model. A provider that started its daemon on a new machine, and then ran `hash`, stayed unready. Such a store is now taken once it has every copy that is due: `TestAStoreThatIsBegunLateIsTakenOnceItHasEveryCopy`.

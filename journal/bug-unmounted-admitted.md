@@ -24,3 +24,7 @@ If the file is still there, another such folder on its file system now can: `Tes
 
 **Two more finds,** by the same test. Swapped disks passed if they had one file in common, or if their file system gave all disks one stamp, as exFAT through FUSE does.
 A folder with the stamp of one that was hashed elsewhere is now refused, and an inode alone is no stamp: `TestSwappedDisksAreNotProvedByAFileThatBothHave`, `TestAnInodeAloneIsNoStamp`.
+
+**A regression** of that, found by an independent test of the fix, by a model. On FUSE, an edited file that was alone in its folder was no longer admitted. Another folder on its disk now vouches for it: `TestAnEditedFileAloneInAFolderWithNoStampIsLost`.
+
+**Still open.** Swapped FUSE disks that also share a file pass. Asking most of a folder's files to verify was not taken, since a large real loss would then go unadmitted.

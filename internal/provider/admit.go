@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -112,6 +113,9 @@ func (a *admitter) step(ctx context.Context) error {
 			return err
 		}
 	}
+	if own := &a.server.own; own.missedAt.Load() != nil && a.holdsAll(ctx, epoch) {
+		own.missedAt.Store(nil) // a store that was begun here has been filled, as on a new machine
+	}
 	if fresh := a.check(ctx, slices.Values(suspects), epoch); fresh || !time.Now().Before(a.nextScan) {
 		began := time.Now()
 		a.check(ctx, maps.Keys(a.placed), epoch)
@@ -141,6 +145,20 @@ func (a *admitter) list(ctx context.Context, duty Duty) error {
 	maps.DeleteFunc(a.lost, func(id mesh.ItemID, _ bool) bool { return !placed(id) })
 	maps.DeleteFunc(a.tries, func(id mesh.ItemID, _ try) bool { return !a.lost[id] })
 	return nil
+}
+
+// holdsAll reports whether the store has every copy that is due, whichever store it is.
+func (a *admitter) holdsAll(ctx context.Context, epoch mesh.Epoch) bool {
+	for id, p := range a.placed {
+		if p.Due <= epoch {
+			_, release, err := a.server.config.Store.open(ctx, id, content.Range{Length: min(p.Size, 1)})
+			if err != nil {
+				return false
+			}
+			release()
+		}
+	}
+	return true
 }
 
 // check looks at those of the items that are due, and reports whether any is newly lost.

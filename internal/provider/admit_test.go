@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -147,5 +149,24 @@ func TestDamageIsAdmittedAcrossRestartsUntilItIsMendedOrReleased(t *testing.T) {
 	o.crash()
 	if got := o.admitter.server.Suspects(); !slices.Equal(got, []mesh.ItemID{o.id(2)}) {
 		t.Errorf("it still remembers %v", got)
+	}
+}
+
+func TestAStoreThatIsBegunLateIsTakenOnceItHasEveryCopy(t *testing.T) {
+	d, films, listed := start(t, nil), t.TempDir(), &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1}}
+	d.config.Authority.standing.Store(&Standing{Epoch: 1, Row: &verdict.ProviderRow{Runs: 1}})
+	wantError(t, d.identify(t.Context()), "the mesh audits copies here")
+	data := [][]byte{randomBytes(1, 100), randomBytes(2, 100)}
+	for _, film := range data {
+		listed.placed = append(listed.placed, catalog.Placement{Item: content.ID(film), Size: 100})
+	}
+	a := d.newAdmitter(listed, mesh.NewSchedule(time.Now().Add(-90*time.Minute), time.Hour), slog.New(slog.DiscardHandler))
+	for i, name := range []string{"first", "second"} {
+		writeFiles(t, films, map[string][]byte{name: data[i]})
+		_, err := Hash(t.Context(), d.hashConfig(films))
+		check(t, errors.Join(err, a.step(t.Context())))
+		if err := d.identify(t.Context()); (err == nil) != (name == "second") || len(listed.admitted) > 0 {
+			t.Errorf("with the %s copy: %v, and %d admitted", name, err, len(listed.admitted))
+		}
 	}
 }

@@ -26,8 +26,11 @@ const maxKeyBytes = 1024
 
 const linksDir = "v1/links"
 
-// abortWithin bounds how long tidying may delay a start.
-const abortWithin = 5 * time.Second
+const (
+	// abortWithin bounds how long tidying may delay a start or an upload.
+	abortWithin   = 5 * time.Second
+	longestUpload = 24 * time.Hour
+)
 
 // BucketConfig says where a bucket is.
 type BucketConfig struct {
@@ -129,13 +132,17 @@ func (b *Bucket) mark(ctx context.Context, i identity, replace bool) error {
 }
 
 // AbortUploads drops the parts that a killed process has left of the store's objects, which
-// no listing of objects shows. It is for the one process that writes items, as it starts.
+// no listing of objects shows. It spares those that another process may still be sending.
 func (b *Bucket) AbortUploads(ctx context.Context) error {
+	return b.abortUploads(ctx, b.prefix+"v1/", func(begun time.Time) bool { return time.Since(begun) > longestUpload })
+}
+
+func (b *Bucket) abortUploads(ctx context.Context, under string, useless func(begun time.Time) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, abortWithin)
 	defer cancel()
 	var failures error
-	for upload := range b.s3.ListIncompleteUploads(ctx, b.name, b.prefix+"v1/", true) {
-		if upload.Err == nil && b.owns(upload.Key) {
+	for upload := range b.s3.ListIncompleteUploads(ctx, b.name, under, true) {
+		if upload.Err == nil && b.owns(upload.Key) && useless(upload.Initiated) {
 			upload.Err = b.s3.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID)
 		}
 		failures = cmp.Or(failures, upload.Err)

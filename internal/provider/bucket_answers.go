@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -149,6 +150,9 @@ func (b *Bucket) write(ctx context.Context, key string, data io.Reader, size int
 	}
 	if stored, err := b.list(ctx, key); err != nil || !stored.agrees(written) {
 		return unavailable("the bucket took %s, and its listing does not show that (%v)", key, err)
+	}
+	if size >= inPartsFrom {
+		_ = b.abortUploads(ctx, key, func(time.Time) bool { return true }) // of earlier tries; a later start sweeps them too
 	}
 	return nil
 }

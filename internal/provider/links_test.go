@@ -88,3 +88,14 @@ func TestAnEditedFileThatAnEarlierReleaseHashedAloneInItsFolderIsLost(t *testing
 	writeFiles(t, disk, map[string][]byte{"a/film": randomBytes(3, 3000)})
 	check(t, d.folder.proveSource(t.Context(), content.ID(data)))
 }
+
+func TestAnEditedFileAloneInAFolderWithNoStampIsLost(t *testing.T) {
+	d, disk, data, other := start(t, nil), t.TempDir(), randomBytes(1, 3000), randomBytes(2, 3000)
+	writeFiles(t, disk, map[string][]byte{"a/film": data, "b/film": other})
+	_, err := Hash(t.Context(), d.hashConfig(disk))
+	for _, hashed := range [][]byte{data, other} {
+		check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644)))
+	}
+	writeFiles(t, disk, map[string][]byte{"a/film": randomBytes(3, 3000)})
+	check(t, d.folder.proveSource(t.Context(), content.ID(data)))
+}

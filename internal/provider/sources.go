@@ -151,13 +151,15 @@ func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 	if err != nil || now == noted.last && now != noStamp {
 		return err
 	}
-	if err = f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now); err != nil && noted.first == "" && f.provedByItsDisk(ctx, target) {
+	if err = f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now); err != nil && unstamped(noted.first) && f.provedByItsDisk(ctx, target) {
 		return nil
 	}
 	return err
 }
 
-// provedByItsDisk reports whether a file that an earlier release linked is still there, on a
+func unstamped(stamp string) bool { return stamp == "" || stamp == noStamp }
+
+// provedByItsDisk reports whether a file whose link has no stamp is still there, on a
 // file system where another folder of such links proves itself. It may be alone in its own.
 func (f *Folder) provedByItsDisk(ctx context.Context, target string) bool {
 	device := func(path string) (uint64, error) {
@@ -180,7 +182,7 @@ func (f *Folder) provedByItsDisk(ctx context.Context, target string) bool {
 		return false
 	}
 	for group := range s.links {
-		if group.first != "" || group.dir == filepath.Dir(target) {
+		if !unstamped(group.first) || group.dir == filepath.Dir(target) {
 			continue
 		}
 		if other, err := device(group.dir); err == nil && other == own && f.proveByNeighbours(ctx, group, fmt.Sprint("device ", own)) == nil {
