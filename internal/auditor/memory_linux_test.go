@@ -1,11 +1,14 @@
 package auditor
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -69,4 +72,12 @@ func TestTheLargestBatchesAreHeldInFiles(t *testing.T) {
 		t.Fatalf("the batches have only %d bytes", sent)
 	}
 	c.eventually("the batches are in files", func() bool { return spill.Bytes() >= uint64(sent-filling) })
+}
+
+// The test above shrinks the room in memory. The manual's bound on memory rests on its real size.
+func TestBatchesHaveTheRoomInMemoryThatTheManualStates(t *testing.T) {
+	stated := fmt.Appendf(nil, "batches beyond %d MiB are held in mapped files", batchMemory>>20)
+	if !bytes.Contains(must(os.ReadFile("../../docs/exchange.md")), stated) {
+		t.Errorf("docs/exchange.md does not say that %s", stated)
+	}
 }

@@ -134,7 +134,7 @@ func (b *Bucket) mark(ctx context.Context, i identity, replace bool) error {
 // AbortUploads drops the parts that a killed process has left of the store's objects, which
 // no listing of objects shows. It spares those that another process may still be sending.
 func (b *Bucket) AbortUploads(ctx context.Context) error {
-	return b.abortUploads(ctx, b.prefix+"v1/", func(begun time.Time) bool { return time.Since(begun) > longestUpload })
+	return b.abortUploads(ctx, b.prefix+"v1/", func(begun time.Time) bool { return !begun.IsZero() && time.Since(begun) > longestUpload }) // some servers give no date
 }
 
 func (b *Bucket) abortUploads(ctx context.Context, under string, useless func(begun time.Time) bool) error {

@@ -155,14 +155,15 @@ func TestCopyingMendsADamagedCopyOfTheRightSize(t *testing.T) {
 
 func TestOnlyTheStoresUnfinishedUploadsAreAborted(t *testing.T) {
 	s3, d := startBucket(t, randomBytes(1, 100))
-	aborted := make(chan string, 3)
+	aborted := make(chan string, 4)
 	s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodDelete {
 			aborted <- r.URL.Query().Get("uploadId")
 			w.WriteHeader(http.StatusNoContent)
 		} else {
-			_, _ = io.WriteString(w, `<ListMultipartUploadsResult><Upload><Key>v1/notes.tar</Key><UploadId>theirs</UploadId></Upload>
-				<Upload><Key>v1/items/ab/abcd</Key><UploadId>ours</UploadId></Upload>
+			_, _ = io.WriteString(w, `<ListMultipartUploadsResult><Upload><Key>v1/notes.tar</Key><UploadId>theirs</UploadId><Initiated>2020-01-01T00:00:00Z</Initiated></Upload>
+				<Upload><Key>v1/items/ab/abcd</Key><UploadId>ours</UploadId><Initiated>2020-01-01T00:00:00Z</Initiated></Upload>
+				<Upload><Key>v1/items/ab/ab00</Key><UploadId>undated</UploadId></Upload>
 				<Upload><Key>v1/items/ab/abef</Key><UploadId>running</UploadId><Initiated>`+time.Now().UTC().Format(time.RFC3339)+`</Initiated></Upload></ListMultipartUploadsResult>`)
 		}
 		return true
