@@ -25,3 +25,6 @@ Limiting deletions to one an epoch would not do: a young mesh would lose its fir
 
 **Tests.** `TestClocksThatAllJumpAheadEraseNoVerdict` and `TestDowntimeAgesVerdictsThoughAJumpOfTheClocksDoesNot` in `internal/auditor`; `TestVerdictsAheadOfThePresentMakeNoOtherOld` in `internal/publish`;
 `TestClocksThatAllJumpAheadForAWhileEndNoEpochEarly`, `TestClocksThatAreAllPutRightAreBelievedInTheEnd` and the others in `jump_test.go` in `internal/agree/replica`.
+
+**A remainder,** found by an independent test of the fix, by a model. After all clocks had stepped back a minute, a jump of a day passed for a correction, and was believed at once.
+The settled clock now goes back to its highest reading instead, if that fits the last verdict: `TestASmallStepBackDoesNotMakeAJumpAheadBelievable`.

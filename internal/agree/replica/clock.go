@@ -99,8 +99,12 @@ func (m *Machine) watchClock() {
 		m.announce = true
 	}
 	m.origin = origin
-	if m.final.Certificate != nil && m.settled.origin.Add(m.now.Mono).Before(m.schedule.Start(m.final.Epoch+1)) {
-		m.settled = settledClock{} // by its time a final epoch has yet to end, so a jump is a correction
+	// If by its time a final epoch has yet to end, the settled clock is wrong. Unless it was right
+	// before a step back, a jump is then a correction.
+	if ended := m.schedule.Start(m.final.Epoch + 1).Add(-m.now.Mono); m.final.Certificate != nil && m.settled.origin.Before(ended) {
+		if m.settled.origin = m.settled.highest; m.settled.origin.Before(ended) {
+			m.settled = settledClock{}
+		}
 	}
 	m.settled.follow(origin, m.now.Mono, max(minProbation, m.schedule.EpochLength()))
 }
@@ -110,11 +114,15 @@ func (m *Machine) watchClock() {
 // believing them at once would leave no verdict due until real time had caught up.
 // A jump may as well be a correction, so it is believed in the end.
 type settledClock struct {
-	origin time.Time     // the reading when our Mono was zero
-	heldAt time.Duration // when the wall clock last agreed with it
+	highest time.Time     // of its origins
+	origin  time.Time     // the reading when our Mono was zero
+	heldAt  time.Duration // when the wall clock last agreed with it
 }
 
 func (c *settledClock) follow(origin time.Time, mono, probation time.Duration) {
+	if c.origin.After(c.highest) {
+		c.highest = c.origin
+	}
 	if c.origin.IsZero() || origin.Sub(c.origin).Abs() <= probation || mono-c.heldAt > probation {
 		c.origin, c.heldAt = origin, mono
 	}

@@ -57,6 +57,20 @@ func TestClocksThatStartBehindTheLastVerdictAreBelievedOnceTheyArePutRight(t *te
 	w.expectFinal(2, w.cutoff(2)+3*time.Second)
 }
 
+func TestASmallStepBackDoesNotMakeAJumpAheadBelievable(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	skewAll(w, -time.Minute)
+	w.runUntil(w.cutoff(1) + 6*time.Second)
+	skewAll(w, 24*time.Hour)
+	w.runUntil(w.cutoff(2) - time.Millisecond)
+	if final := w.nodes[0].m.final.Epoch; final != 1 {
+		t.Fatalf("epoch %d is final before its time", final)
+	}
+	skewAll(w, 0)
+	w.expectFinal(2, w.cutoff(2)+3*time.Second)
+}
+
 // This test is expected to fail, and is skipped when it does. See journal/bug-clocks-erase-history.md.
 func TestKnownBugClocksThatAreAheadAtARestartEndEpochsEarly(t *testing.T) {
 	w := newWorld(t, 4, 1)
