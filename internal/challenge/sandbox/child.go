@@ -67,6 +67,9 @@ func serveParent() error {
 	// If memory runs out, Linux is to end this process and not its parent.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	signal.Ignore(syscall.SIGTERM) // systemd sends it to a whole service, which still finishes its jobs
+	if err := confine(); err != nil {
+		return fmt.Errorf("confining the job's process: %w", err)
+	}
 	stdin := bufio.NewReaderSize(os.Stdin, 64<<10)
 	parent := &parent{pid: os.Getppid(), send: gob.NewEncoder(os.Stdout), receive: gob.NewDecoder(stdin), piece: io.LimitedReader{R: stdin}}
 	var sandbox *Sandbox
