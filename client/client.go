@@ -61,10 +61,11 @@ type Options struct {
 	// OnlyServers keeps the client from asking those auditors for verdicts.
 	OnlyServers bool
 	// Allow lists loopback and private networks that the mesh's own lists of
-	// auditors and providers may lead to. A test mesh may always use loopback.
+	// auditors and providers, and redirects from Servers, may lead to. A test
+	// mesh may always use loopback.
 	Allow []netip.Prefix
-	// HTTPClient, if set, makes every request to auditors and mirrors, in place
-	// of http.DefaultClient for Servers and a client that obeys Allow for the rest.
+	// HTTPClient, if set, makes every request to auditors and mirrors, in place of
+	// http.DefaultTransport for Servers and a client that obeys Allow for the rest.
 	HTTPClient *http.Client
 	// Progress, if set, is told how long work is going, in a short phrase.
 	Progress func(phrase string)
@@ -106,7 +107,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
 	c.guarded = c.fetcher.HTTPClient()
-	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: http.DefaultClient, RosterHTTP: c.guarded, Now: o.Now}
+	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: c.fetcher.ChosenClient(http.DefaultTransport), RosterHTTP: c.guarded, Now: o.Now}
 	if o.HTTPClient != nil {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient
 	}

@@ -8,16 +8,14 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
-	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
-// How many auditors a search hears, while none has the verdict that is due.
-// Just after a cutoff none has, and all clients ask at the same time.
 const (
-	allOpinions     = mesh.MaxAuditors // more than may lie
-	catchUpOpinions = 8                // after a verdict that came when a later one was due
-	closingOpinions = 2                // for reads and jobs, within closingTime of the cutoff
-	closingTime     = 10 * time.Second
+	// catchUpOpinions is how many auditors Next hears, after a verdict that came when a later one was due.
+	catchUpOpinions = 8
+	// closingTime is how long after its cutoff a verdict is expected.
+	closingTime = 10 * time.Second
 	// settled is how long Next needs to find a verdict that is already there.
 	settled = 2 * time.Second
 )
@@ -26,15 +24,15 @@ const (
 // new as the client's own record, it returns that record, with Unconfirmed set.
 // Check Age or Late to tell whether the result is fresh enough.
 func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
-	return c.survey(ctx, allOpinions)
+	return c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.Latest(ctx, trusted) })
 }
 
-func (c *Client) survey(ctx context.Context, auditors int) (*Verdict, error) {
+func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header) (*remote.Found, error)) (*Verdict, error) {
 	known, err := c.record(nil)
 	if err != nil {
 		return nil, err
 	}
-	found, cause := c.pool.Survey(ctx, c.trusted(known), auditors)
+	found, cause := search(c.trusted(known))
 	if ctx.Err() == nil {
 		c.heard()
 	}
@@ -92,7 +90,9 @@ func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *
 		attached = found.Attached
 		// A liar could feed a client that is behind one old verdict at a time.
 		if v, err = c.accept(ctx, found); err == nil && v.Epoch < c.pool.Due() {
-			v, err = c.survey(ctx, catchUpOpinions)
+			v, err = c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) {
+				return c.pool.Survey(ctx, trusted, catchUpOpinions)
+			})
 		}
 		c.heard()
 	}
@@ -129,9 +129,6 @@ func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 	}
 	if v, err = c.record(nil); err != nil || c.fresh(v) {
 		return v, err
-	}
-	if v != nil && v.overdue() < closingTime {
-		return c.survey(ctx, closingOpinions)
 	}
 	return c.Latest(ctx)
 }

@@ -6,28 +6,23 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-const (
-	// glanceHints is how many of the machine's suggested auditors a glance asks.
-	glanceHints   = 3
-	glanceTimeout = 2 * time.Second
-)
+// glanceHints is how many of the machine's suggested auditors a glance asks.
+const glanceHints = 3
 
 // catchUp fetches, checks and publishes the newest verdict after base.
 func (n *node) catchUp(ctx context.Context, base *held, hints []mesh.Auditor) (*held, error) {
-	leads := n.glance(ctx, base.table.Epoch, hints)
+	leads := n.pool.Glance(ctx, base.table.Epoch, n.likelyHolders(hints))
 	if leads == nil {
 		return nil, remote.ErrNothingNewer
 	}
-	found, err := n.pool.Latest(ctx, &base.table.Header, leads...)
+	found, err := n.pool.Survey(ctx, &base.table.Header, mesh.MaxAuditors, leads...)
 	if err != nil {
 		return nil, err
 	}
@@ -60,48 +55,22 @@ func (n *node) fetchVerdict(ctx context.Context, head *verdict.Head) (h *held, e
 	return h, err
 }
 
-// glance asks a few servers for a verdict after base. If one claims it, glance returns
-// that one and those yet to answer, since a liar may be the quickest.
-//
-// The machine asks to catch up every second of a partition, and a full search hears
-// a third of the roster each time before it concludes that there is nothing.
-func (n *node) glance(ctx context.Context, base mesh.Epoch, hints []mesh.Auditor) []remote.Server {
-	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
-	defer cancel()
+// likelyHolders returns the few servers to glance at. The machine asks to catch up every second
+// of a partition, and a full search hears a third of the roster before it concludes that there is nothing.
+func (n *node) likelyHolders(hints []mesh.Auditor) (likely []remote.Server) {
 	wanted := slices.Clone(n.cfg.Bootstrap)
 	for _, a := range hints[:min(len(hints), glanceHints)] {
 		wanted = append(wanted, a.URL)
 	}
 	// One more at random, since the pool knows rosters that the machine does not.
 	servers := n.pool.Servers()
-	type answer struct {
-		remote.Server
-		newer bool
-	}
-	var asked []remote.Server
-	extra, answers := rand.N(max(len(servers), 1)), make(chan answer, len(servers))
+	extra := rand.N(max(len(servers), 1))
 	for i, s := range servers {
 		if i == extra || slices.ContainsFunc(wanted, func(url string) bool { return strings.TrimRight(url, "/") == s.URL }) {
-			asked = append(asked, s)
-			go func() { answers <- answer{s, claimsNewer(ctx, s, base)} }()
+			likely = append(likely, s)
 		}
 	}
-	for len(asked) > 0 {
-		a := <-answers
-		if asked = slices.DeleteFunc(asked, func(s remote.Server) bool { return s == a.Server }); a.newer {
-			return slices.Insert(asked, 0, a.Server)
-		}
-	}
-	return nil
-}
-
-func claimsNewer(ctx context.Context, s remote.Server, base mesh.Epoch) bool {
-	data, err := s.Get(ctx, layout.Latest, verdict.MaxHeadBytes)
-	if err != nil {
-		return false
-	}
-	head, err := verdict.DecodeHead(data)
-	return err == nil && head.Epoch > base
+	return likely
 }
 
 func (s *session) startCatchUp(hints []mesh.Auditor) {

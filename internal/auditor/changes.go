@@ -106,10 +106,13 @@ func (n *node) requireCatalog(ctx context.Context, goal catalog.Goal) error {
 
 func (n *node) asideCatalog() string { return filepath.Join(n.cfg.DataDir, CatalogDir+asideSuffix) }
 
+// oldestCatalogPatience is short, since auditing waits. History that needs an older version builds it later.
+const oldestCatalogPatience = 2 * time.Second
+
 // oldestCatalogNeeded returns the oldest version that the kept verdicts will
 // need once history is filled in. Peers may keep fewer, so it tries ever later ones.
 func (n *node) oldestCatalogNeeded(ctx context.Context, latest *verdict.Head) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, oldestCatalogPatience)
 	defer cancel()
 	for e, stride := n.oldestKept(), mesh.Epoch(1); e < latest.Epoch; e, stride = e+stride, 2*stride {
 		if head, err := n.shelf.Head(e); err == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -52,7 +53,7 @@ ready, is not on the roster, has a problem, or its next verdict is late.`,
 }
 
 func fetchStatus(ctx context.Context, url string) (*auditor.Status, error) {
-	data, err := remote.Server{URL: strings.TrimRight(url, "/"), HTTP: http.DefaultClient}.Get(ctx, auditor.StatusPath, maxStatusBytes)
+	data, err := remote.NewServer(url, fetch.New(fetch.Config{}).ChosenClient(http.DefaultTransport)).Get(ctx, auditor.StatusPath, maxStatusBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -129,6 +130,7 @@ func (d *Dir) Publish(head *verdict.Head) error {
 	if err := d.moveStaged(head.Epoch); err != nil {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
+	head = d.firstServed(head)
 	if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), head.Encode()); err != nil {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
@@ -137,6 +139,28 @@ func (d *Dir) Publish(head *verdict.Head) error {
 	err := d.writeLatest()
 	_ = d.prune() // Tidy tries again, and reports it
 	return err
+}
+
+// firstServed returns the intact head that this folder has served for a verdict, or else the given
+// one. Each auditor has its own certificate for the same root, and a published file never changes.
+func (d *Dir) firstServed(head *verdict.Head) *verdict.Head {
+	for _, name := range []string{layout.Head(head.Epoch), withheldHead(head.Epoch)} {
+		data, err := os.ReadFile(d.Path(name))
+		if err != nil {
+			continue
+		}
+		if bytes.Equal(data, head.Encode()) {
+			break
+		}
+		old, err := verdict.DecodeHead(data)
+		if err != nil || old.Root() != head.Root() {
+			continue
+		}
+		if charter, err := d.Charter(old.Terms.Charter); err == nil && verdict.NewPanel(old.Mesh, charter.Roster).VerifyHead(old) == nil {
+			return old
+		}
+	}
+	return head
 }
 
 // makeFolder also lists the epoch, to be dropped in its time.
@@ -159,7 +183,7 @@ func (d *Dir) moveStaged(e mesh.Epoch) error {
 }
 
 // Mend stores checked files of a verdict that is no newer than the latest, each in place
-// of what is there, and then its head. Either may be nil. What is staged stays.
+// of what is there, and then its head, unless that is intact. Either may be nil. What is staged stays.
 func (d *Dir) Mend(head *verdict.Head, table *verdict.Table, set *inputs.Set) error {
 	e := head.Epoch
 	d.mu.Lock()
@@ -177,7 +201,7 @@ func (d *Dir) Mend(head *verdict.Head, table *verdict.Table, set *inputs.Set) er
 	defer d.mu.Unlock()
 	// The epoch may have been dropped meanwhile, and must then be dropped again.
 	if err = errors.Join(err, d.makeFolder(e)); err == nil {
-		err = durable.Ensure(d.Path(layout.Head(e)), head.Encode())
+		err = durable.Ensure(d.Path(layout.Head(e)), d.firstServed(head).Encode())
 	}
 	if err != nil {
 		return fmt.Errorf("storing verdict %d: %w", e, err)
@@ -228,7 +252,7 @@ func (d *Dir) AddPath(path *verdict.Path) error {
 		if old, err := d.Head(head.Epoch); err == nil && old.Root() == head.Root() {
 			continue
 		}
-		if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), head.Encode()); err != nil {
+		if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), d.firstServed(head).Encode()); err != nil {
 			return err
 		}
 	}

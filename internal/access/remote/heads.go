@@ -46,6 +46,19 @@ func (p *Pool) Head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch) 
 
 // ask fetches a head from one server, and follows it from trusted.
 func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.Header, wait time.Duration) (*Found, error) {
+	offered, err := s.offer(ctx, name, trusted, wait)
+	if err != nil {
+		return nil, err
+	}
+	found, err := p.check(trusted, offered.Head, source{ctx, s})
+	if err != nil {
+		return nil, err
+	}
+	return &Found{found.Head, found.Path, offered.Attached}, nil
+}
+
+// offer fetches a head that is no older than trusted. It is not verified, and has no path.
+func (s Server) offer(ctx context.Context, name string, trusted *verdict.Header, wait time.Duration) (*Found, error) {
 	body, err := s.do(ctx, http.MethodGet, name, nil, nil, wait)
 	if err != nil {
 		return nil, err
@@ -64,24 +77,20 @@ func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.
 	case head.Mesh == trusted.Mesh && head.Epoch < trusted.Epoch:
 		return nil, fmt.Errorf("%w: it offers verdict %d, and %d has been seen", ErrStale, head.Epoch, trusted.Epoch)
 	}
-	found, err := p.check(trusted, head, source{ctx, s})
-	if err != nil {
-		return nil, err
-	}
 	attached, _ := base64.StdEncoding.DecodeString(body.Header.Get(layout.ProofHeader)) // junk will not verify
-	return &Found{found.Head, found.Path, attached}, nil
+	return &Found{Head: head, Attached: attached}, nil
 }
 
 // check follows a head. Several servers often send the same one at once, each
 // with its own certificate, so checks take turns and the last is remembered.
-func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src source) (*Found, error) {
+func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src verdict.Source) (*Found, error) {
 	c, from := &p.checked, trusted.Root()
 	c.Lock()
 	defer c.Unlock()
 	if c.found != nil && c.from == from && c.found.Head.Certificate.Root == head.Certificate.Root {
 		return c.found, nil
 	}
-	path, err := p.Follow(trusted, head, yielding{src, c})
+	path, err := p.Follow(trusted, head, yielding{p.bound(trusted, src), c})
 	if err != nil {
 		return nil, err
 	}
@@ -97,25 +106,52 @@ type lastCheck struct {
 
 // yielding is a source that gives up its turn while it waits for the server.
 type yielding struct {
-	source
+	verdict.Source
 	turn sync.Locker
 }
 
 func (y yielding) Head(e mesh.Epoch) ([]byte, error) {
 	y.turn.Unlock()
 	defer y.turn.Lock()
-	return y.source.Head(e)
+	return y.Source.Head(e)
 }
 
 func (y yielding) Charter(hash mesh.Hash) ([]byte, error) {
 	y.turn.Unlock()
 	defer y.turn.Lock()
-	return y.source.Charter(hash)
+	return y.Source.Charter(hash)
+}
+
+// spareHandovers is how many more a walk may have than epochs have passed, since the clock may be slow.
+const spareHandovers = 10_000
+
+var errTooManyHandovers = errors.New("it names more changes of charter than there was time for")
+
+// bound keeps a server from leading a walk from trusted on for ever. An epoch has one handover at most.
+func (p *Pool) bound(trusted *verdict.Header, src verdict.Source) verdict.Source {
+	left := spareHandovers + max(p.Due(), trusted.Epoch) - trusted.Epoch
+	return metered{src, func() bool {
+		left--
+		return left > 0
+	}}
+}
+
+// metered is a source that needs leave for each head.
+type metered struct {
+	verdict.Source
+	allow func() bool
+}
+
+func (m metered) Head(e mesh.Epoch) ([]byte, error) {
+	if !m.allow() {
+		return nil, errTooManyHandovers
+	}
+	return m.Source.Head(e)
 }
 
 // PathTo returns how a head is reached from the genesis.
 func (p *Pool) PathTo(ctx context.Context, head *verdict.Head) (*verdict.Path, error) {
 	return Race(ctx, p, Small, func(ctx context.Context, s Server) (*verdict.Path, error) {
-		return p.Follow(p.Origin(), head, source{ctx, s})
+		return p.Follow(p.Origin(), head, p.bound(p.Origin(), source{ctx, s}))
 	})
 }

@@ -4,17 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
-
-// secondOpinion is how long Latest goes on looking, once it has an answer
-// that is valid but older than the clock calls for.
-const secondOpinion = 2 * time.Second
 
 // Due returns the newest epoch whose cutoff has passed.
 func (p *Pool) Due() mesh.Epoch {
@@ -27,84 +22,76 @@ func (p *Pool) Due() mesh.Epoch {
 
 // Latest returns the newest verdict after trusted, which may be Origin().
 //
-// One server is enough if it has the verdict that is due. Otherwise it may be
-// holding a newer one back, so Latest hears more than f servers, if they
-// answer in time, and takes the newest.
+// Any server may be holding a newer one back, and our clock may be too slow to
+// tell. So Latest hears more than f servers, and takes the newest.
 //
 // A verdict may be on one server alone. So leads, which are thought to have a
 // newer one, are asked first, and no number of other answers makes up for theirs.
 func (p *Pool) Latest(ctx context.Context, trusted *verdict.Header, leads ...Server) (*Found, error) {
-	return p.Survey(ctx, trusted, mesh.MaxAuditors, leads...)
+	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, leads: slices.Clone(leads)})
 }
 
-// Survey is Latest, but hears no more than so many auditors. It is for the times
-// when honest ones may well lack the verdict that is due, and every client asks.
+// Survey is Latest for a caller that will look again, and so loses little by a verdict that
+// is not the newest. It hears no more than so many auditors, and one that has the verdict that is due.
 func (p *Pool) Survey(ctx context.Context, trusted *verdict.Header, auditors int, leads ...Server) (*Found, error) {
-	search, stop := context.WithCancel(ctx)
-	defer stop()
+	return p.search(ctx, trusted, &poll{wanted: auditors, leads: slices.Clone(leads), believesClock: true})
+}
+
+func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*Found, error) {
+	p.Forget(trusted)
+	ctx, o.stop = context.WithCancel(ctx)
+	defer o.stop()
 	p.mu.Lock()
-	poll := &opinions{wanted: min(p.faulty+1, auditors) + len(p.options.Servers), leads: slices.Clone(leads), stop: stop}
+	faulty := p.faulty
 	p.mu.Unlock()
-	due := p.Due()
-	order := slices.Concat(leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(leads, s) }))
-	_, err := race(search, p, order, Pace{Hedge: Small.Hedge / 2, Width: Small.Width}, func(ctx context.Context, s Server) (struct{}, error) {
-		found, err := p.ask(ctx, s, layout.Latest, trusted, patience)
-		valid := err == nil || errors.Is(err, ErrNothingNewer)
-		if poll.add(s, found, valid); !valid {
+	o.wanted, o.doubted = min(faulty+1, o.wanted)+len(p.options.Servers), faulty+len(p.options.Servers)
+	o.newest, o.due, o.walks = trusted.Epoch, p.Due(), map[Server]*walk{}
+
+	hear := func(servers []Server) error {
+		// Faulty auditors cannot take all the places.
+		_, err := race(ctx, p, servers, Pace{Hedge: Small.Hedge / 2, Width: Small.Width + faulty}, func(ctx context.Context, s Server) (struct{}, error) {
+			found, err := p.opinion(ctx, s, trusted, o)
+			valid := err == nil || errors.Is(err, ErrNothingNewer)
+			if o.add(s, found, valid); valid {
+				err = ErrStale // the poll ends the race
+			}
 			return struct{}{}, err
+		})
+		return err
+	}
+	go func() { // A long walk may be a liar's, and outlast the others' outage.
+		for wait.For(ctx, 2*patience) {
+			go hear(o.takeFailed()) //nolint:errcheck // the first round's causes are reported
 		}
-		if found != nil && found.Head.Epoch >= due || found == nil && trusted.Epoch >= due && !poll.awaitsLead() {
-			return struct{}{}, nil
-		}
-		return struct{}{}, ErrStale
-	})
-	best, heard := poll.result()
+	}()
+	err := hear(slices.Concat(o.leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(o.leads, s) })))
+
+	best, current := o.result()
+	for _, s := range slices.Backward(current) {
+		p.rank(s, true)
+	}
 	switch {
 	case best != nil:
 		return best, nil
-	case heard:
+	case len(current) > 0:
 		return nil, ErrNothingNewer
 	}
 	return nil, err
 }
 
-// opinions collects valid answers, and stops the search when it has enough.
-type opinions struct {
-	wanted int
-	stop   func()
-
-	mu    sync.Mutex
-	leads []Server // those that have yet to answer
-	heard int
-	best  *Found
-}
-
-// add notes that a server has answered or failed.
-func (o *opinions) add(s Server, found *Found, valid bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.leads = slices.DeleteFunc(o.leads, func(lead Server) bool { return lead == s })
-	if found != nil && (o.best == nil || found.Head.Epoch > o.best.Head.Epoch) {
-		o.best = found
+// opinion fetches one server's latest head, and follows it for as long as o has a use for that.
+func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o *poll) (*Found, error) {
+	offered, err := s.offer(ctx, layout.Latest, trusted, patience)
+	if err != nil {
+		return nil, err
 	}
-	if valid {
-		if o.heard++; o.heard == 1 {
-			time.AfterFunc(secondOpinion, o.stop)
-		}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	w := &walk{claim: offered.Head.Epoch, cancel: cancel}
+	o.begin(s, w)
+	found, err := p.check(trusted, offered.Head, metered{source{ctx, s}, func() bool { return o.step(w) }})
+	if err != nil && errors.Is(err, ctx.Err()) || errors.Is(err, ErrNothingNewer) {
+		return nil, context.Cause(ctx)
 	}
-	if o.heard >= o.wanted && (o.best != nil || len(o.leads) == 0) {
-		o.stop()
-	}
-}
-
-func (o *opinions) awaitsLead() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return len(o.leads) > 0
-}
-
-func (o *opinions) result() (best *Found, heard bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.best, o.heard > 0
+	return found, err
 }

@@ -39,6 +39,7 @@ type Pool struct {
 	options  Options
 	mirror   atomic.Pointer[mirror] // the last that gave a proof
 	checked  lastCheck
+	claims   sync.Map // by Server, the epoch that it gave a glance
 
 	mu      sync.Mutex
 	servers []Server // best first

@@ -3,31 +3,38 @@ package verdict
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Limits on what Follow fetches.
-const (
-	MaxHandovers    = 10_000
-	MaxCharterBytes = 16 << 20
-)
+// MaxCharterBytes bounds an encoded charter.
+const MaxCharterBytes = 16 << 20
 
-// Source supplies encoded heads and charters. Nothing from it is trusted.
+// Source supplies encoded heads and charters. Nothing from it is trusted. No head can be
+// checked until the oldest is there, so a source that could make them up must limit their number.
 type Source interface {
 	Head(mesh.Epoch) ([]byte, error)
 	Charter(mesh.Hash) ([]byte, error)
 }
 
-// Follower checks heads against the genesis, through changes of charter. It
-// is safe for concurrent use.
+// Follower checks heads against the genesis, through changes of charter. It keeps
+// the handovers that it has verified, so a walk that breaks off is taken up where
+// it ended, from any source. It is safe for concurrent use.
 type Follower struct {
 	origin *Header
 
 	mu     sync.Mutex
 	panels []seated // the genesis charter, then those fetched last
+	passed map[mesh.Epoch]handover
+}
+
+// A handover is verified, and has the charter that signed it.
+type handover struct {
+	head    *Head
+	charter *mesh.Charter
 }
 
 type seated struct {
@@ -42,7 +49,7 @@ const keptPanels = 4
 func NewFollower(g *mesh.Genesis) *Follower {
 	origin := &Origin(g).Header
 	first := seated{origin.Terms.Charter, g.Charter, NewPanel(origin.Mesh, g.Charter.Roster)}
-	return &Follower{origin: origin, panels: []seated{first}}
+	return &Follower{origin: origin, panels: []seated{first}, passed: map[mesh.Epoch]handover{}}
 }
 
 // Origin returns the header that every chain of trust starts from.
@@ -77,20 +84,52 @@ func (f *Follower) Follow(trusted *Header, head *Head, src Source) (*Path, error
 		return nil, err
 	}
 	path := &Path{Handovers: chain[:len(chain)-1]}
-	for _, h := range chain {
+	for i, h := range chain {
 		if err := trusted.leadsTo(&h.Header); err != nil {
 			return nil, fmt.Errorf("verdict %d is %w: %w", h.Epoch, ErrUncertified, err)
 		}
-		s, err := f.seat(h.Terms.Charter, src)
-		if err != nil {
-			return nil, err
+		link := f.kept(h.Epoch)
+		if h == head || link.head == nil || link.head.Root() != h.Root() {
+			if link, err = f.verify(h, src); err != nil {
+				return nil, err
+			}
 		}
-		if err := s.panel.VerifyHead(h); err != nil {
-			return nil, err
+		if h != head {
+			f.keep(link)
+			path.Handovers[i] = link.head // h may have another certificate, which is unchecked
 		}
-		trusted, path.Charters = &h.Header, append(path.Charters, s.charter)
+		trusted, path.Charters = &h.Header, append(path.Charters, link.charter)
 	}
 	return path, nil
+}
+
+// verify checks the certificate of a head whose charter is trusted.
+func (f *Follower) verify(h *Head, src Source) (handover, error) {
+	s, err := f.seat(h.Terms.Charter, src)
+	if err != nil {
+		return handover{}, err
+	}
+	return handover{h, s.charter}, s.panel.VerifyHead(h)
+}
+
+func (f *Follower) keep(h handover) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.passed[h.head.Epoch] = h
+}
+
+// kept returns the zero value if it has no handover of that epoch.
+func (f *Follower) kept(e mesh.Epoch) handover {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.passed[e]
+}
+
+// Forget frees the handovers that no walk from trusted needs.
+func (f *Follower) Forget(trusted *Header) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.passed, func(e mesh.Epoch, _ handover) bool { return e <= trusted.Epoch })
 }
 
 // trace walks back from head, through the verdict before each charter took
@@ -104,23 +143,32 @@ func (f *Follower) trace(trusted *Header, head *Head, src Source) ([]*Head, erro
 	// that whoever follows can serve the path to others.
 	for h := head; h.Terms.CharterSince > trusted.Epoch+1; {
 		last := h.Terms.CharterSince - 1
-		if last >= h.Epoch || len(chain) > MaxHandovers {
+		if last >= h.Epoch {
 			return nil, fmt.Errorf("verdict %d is %w: its charters do not lead back to the genesis", head.Epoch, ErrUncertified)
 		}
-		data, err := src.Head(last)
-		if err == nil {
-			h, err = DecodeHead(data)
-		}
-		if err == nil && h.Epoch != last {
-			err = fmt.Errorf("got verdict %d instead", h.Epoch)
-		}
-		if err != nil {
+		var err error
+		if h, err = f.handoverAt(last, src); err != nil {
 			return nil, fmt.Errorf("verdict %d, which changed the charter: %w", last, err)
 		}
 		chain = append(chain, h)
 	}
 	slices.Reverse(chain)
 	return chain, nil
+}
+
+func (f *Follower) handoverAt(e mesh.Epoch, src Source) (*Head, error) {
+	if known := f.kept(e); known.head != nil {
+		return known.head, nil
+	}
+	data, err := src.Head(e)
+	if err != nil {
+		return nil, err
+	}
+	h, err := DecodeHead(data)
+	if err == nil && h.Epoch != e {
+		err = fmt.Errorf("got verdict %d instead", h.Epoch)
+	}
+	return h, err
 }
 
 // leadsTo checks that later runs under the charter that h handed on. A roster

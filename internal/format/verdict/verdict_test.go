@@ -132,14 +132,18 @@ func TestFollowingCostsOneHeadForEachChangeOfCharter(t *testing.T) {
 		h := src.heads[e-1].Successor(mesh.Hash{}, mesh.CatalogRef{Seq: uint64(e)}, charter.Hash())
 		src.heads[e] = certify(t, h, src.charters[h.Terms.Charter].Roster, 3)
 	}
-	follower := NewFollower(g)
 	for from := range mesh.Epoch(len(firstID)) {
 		handovers := 0
 		for to := from + 1; int(to) < len(firstID); to++ {
 			src.fetched = 0
+			follower := NewFollower(g)
 			path, err := follower.Follow(&src.heads[from].Header, src.heads[to], src)
 			if err != nil || src.fetched != handovers || len(path.Handovers) != handovers || path.Charter().Hash() != src.heads[to].Terms.Charter {
 				t.Fatalf("from %d to %d: %d heads fetched, want %d: %v", from, to, src.fetched, handovers, err)
+			}
+			if again, err := follower.Follow(&src.heads[from].Header, src.heads[to], src); err != nil || src.fetched != handovers ||
+				!slices.Equal(again.Handovers, path.Handovers) || again.Charter().Hash() != path.Charter().Hash() {
+				t.Fatalf("from %d to %d again: %d heads fetched in all, want %d: %v", from, to, src.fetched, handovers, err)
 			}
 			if src.heads[to].HandsOver() {
 				handovers++

@@ -1,0 +1,140 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// secondOpinion is how long a search goes on once it has enough answers, or the verdict that is due.
+const secondOpinion = 2 * time.Second
+
+// A poll collects the answers of one search for the newest verdict, and decides when to stop.
+//
+// While it lacks answers, only stalls limit it, so a slow link or a long history costs only time.
+// But a walk proves nothing until it ends. So that liars cannot hold the search with one,
+// it is cut short once there are enough answers, unless too many servers are on one for all to be lying.
+type poll struct {
+	wanted        int  // valid answers
+	doubted       int  // servers that may all be lying
+	believesClock bool // the verdict that is due needs no second opinion
+	due           mesh.Epoch
+	stop          func()
+
+	mu      sync.Mutex
+	leads   []Server // those that have yet to answer
+	walks   map[Server]*walk
+	failed  []Server
+	heard   int
+	best    *Found
+	newest  mesh.Epoch // of best, or else of the trusted header
+	current []Server   // those that were heard to have it
+	// since is when the search could first have ended, and is zero while it has no time limit.
+	since time.Time
+	limit *time.Timer
+}
+
+// A walk is the following of one server's head back to the trusted one.
+type walk struct {
+	claim  mesh.Epoch
+	steps  mesh.Epoch // since the last better answer
+	cancel context.CancelCauseFunc
+}
+
+func (o *poll) begin(s Server, w *walk) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.walks[s] = w
+	o.review()
+}
+
+// step reports whether a walk may fetch another handover. Those up to the best answer
+// are kept, so an honest server needs one at most for each epoch since.
+func (o *poll) step(w *walk) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.heard == 0 || o.newest >= o.due || o.ahead() > o.doubted {
+		return true
+	}
+	w.steps++
+	return w.steps <= o.due-o.newest+1
+}
+
+// add notes that a server has answered or failed.
+func (o *poll) add(s Server, found *Found, valid bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.leads = slices.DeleteFunc(o.leads, func(lead Server) bool { return lead == s })
+	delete(o.walks, s)
+	if found != nil && found.Head.Epoch > o.newest {
+		o.best, o.newest, o.current = found, found.Head.Epoch, nil
+		for _, w := range o.walks {
+			w.steps = 0
+		}
+	}
+	if !valid {
+		o.failed = append(o.failed, s)
+	} else if o.heard++; o.best == nil || found != nil && found.Head.Epoch == o.newest {
+		o.current = append(o.current, s)
+	}
+	o.review()
+}
+
+// ahead counts the walks that may end in a better answer.
+func (o *poll) ahead() (n int) {
+	for _, w := range o.walks {
+		if w.claim > o.newest {
+			n++
+		}
+	}
+	return n
+}
+
+// review stops the search, or sets its time limit.
+func (o *poll) review() {
+	for _, w := range o.walks {
+		if o.best != nil && w.claim <= o.newest {
+			w.cancel(ErrNothingNewer) // true or not, that is its opinion
+		}
+	}
+	if o.limit != nil {
+		o.limit.Stop()
+	}
+	ahead, awaitsLead := o.ahead(), o.best == nil && len(o.leads) > 0
+	enough, isDue := o.heard >= o.wanted, o.heard > 0 && o.newest >= o.due
+	switch {
+	case !awaitsLead && (enough && ahead == 0 || isDue && o.believesClock):
+		o.stop()
+	case ahead > o.doubted || !enough && !isDue:
+		o.since = time.Time{}
+	case awaitsLead:
+		o.endAfter(patience)
+	default:
+		o.endAfter(secondOpinion)
+	}
+}
+
+func (o *poll) endAfter(d time.Duration) {
+	if o.since.IsZero() {
+		o.since = time.Now()
+	}
+	o.limit = time.AfterFunc(d-time.Since(o.since), o.stop)
+}
+
+// takeFailed returns the servers that have failed since it was last called.
+func (o *poll) takeFailed() (failed []Server) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	failed, o.failed = o.failed, nil
+	return failed
+}
+
+// result returns the best answer, if any is newer than the trusted header, and the servers that gave the newest.
+func (o *poll) result() (best *Found, current []Server) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.best, slices.Clone(o.current)
+}
