@@ -3,11 +3,12 @@
 import { type Charter, decodeCharter } from "./charter.js";
 import { KeyRing } from "./crypto.js";
 import { check } from "./errors.js";
-import type { Genesis } from "./genesis.js";
+import { cutoff, type Genesis } from "./genesis.js";
 import { checkCertificate, decodeHead, type Head, type Header } from "./head.js";
 import type { Hex } from "./wire.js";
 
-const MAX_HANDOVERS = 10_000;
+/** How many more handovers a chain may have than epochs have passed, since the clock may be slow. */
+const SPARE_HANDOVERS = 10_000;
 
 /** Supplies what following needs. It is not trusted. */
 export interface PathSource {
@@ -55,10 +56,13 @@ export class Follower {
   /** The handovers since `trusted`, oldest first, and then the head. None is checked yet. */
   private async chain(trusted: Header, head: Head): Promise<Head[]> {
     const chain = [head];
+    // An epoch has one handover at most, so no server can lead on for ever.
+    const { schedule } = this.genesis;
+    const most = SPARE_HANDOVERS + Math.max(Date.now() - cutoff(schedule, trusted.epoch), 0) / schedule.epochMs;
     for (let first = head; first.header.terms.charterSince > trusted.epoch + 1; chain.unshift(first)) {
       const epoch = first.header.terms.charterSince - 1;
       check(epoch < first.header.epoch, "a charter starts after its verdict");
-      check(chain.length <= MAX_HANDOVERS, "there are too many changes of roster");
+      check(chain.length <= most, "there are more changes of charter than there was time for");
       first = decodeHead(await this.source.head(epoch));
       check(first.header.epoch === epoch, `the handover of epoch ${epoch} is of another epoch`);
     }
