@@ -50,9 +50,7 @@ func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest
 	}
 	go func() {
 		for ctx.Err() == nil {
-			asking, cancel := context.WithTimeout(ctx, time.Minute)
-			charters, standing, err := latest(asking)
-			cancel()
+			charters, standing, err := latest(ctx) // it gives up on servers that stall, and a long history takes long
 			pause := max(schedule.SlotLength(), time.Second)
 			if charters != nil {
 				if err == nil {
