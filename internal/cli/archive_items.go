@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"time"
 
@@ -140,7 +139,7 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			in := cmd.InOrStdin()
 			if args[0] != "-" {
-				file, err := os.Open(args[0])
+				file, err := openInput(cmd.Context(), args[0])
 				if err != nil {
 					return outcome{}, err
 				}

@@ -47,7 +47,7 @@ The exit code is 3 if any job gave no result, or did not exit with 0.`,
 			if toStdout(out) || b.parallel < 1 || b.parallel > maxParallelJobs {
 				return usageError(fmt.Errorf("--out must name a file, and --parallel be from 1 to %d", maxParallelJobs))
 			}
-			inputs, err := readItemList(args[1])
+			inputs, err := readItemList(cmd.Context(), args[1])
 			if err != nil {
 				return err
 			}

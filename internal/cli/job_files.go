@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,8 +27,8 @@ import (
 
 // readItemList returns the IDs that begin a file's lines, each once. It passes
 // over empty lines, comments, and the header that "archive export" writes.
-func readItemList(path string) (ids []client.ItemID, err error) {
-	file, err := os.Open(path)
+func readItemList(ctx context.Context, path string) (ids []client.ItemID, err error) {
+	file, err := openInput(ctx, path)
 	if err != nil {
 		return nil, err
 	}

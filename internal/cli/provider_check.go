@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -136,8 +135,8 @@ func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (pr
 	}, nil
 }
 
-func (f *providerCheckFlags) inventoryItems(_ context.Context, visit func(provider.Listed) error) error {
-	file, err := os.Open(f.inventory)
+func (f *providerCheckFlags) inventoryItems(ctx context.Context, visit func(provider.Listed) error) error {
+	file, err := openInput(ctx, f.inventory)
 	if err != nil {
 		return err
 	}

@@ -96,6 +96,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		return err
 	}
 	refuseUnknownSubcommands(root)
+	root.SetIn(&interruptibleReader{ctx: ctx, r: root.InOrStdin()})
+	root.SetOut(newInterruptibleWriter(ctx, root.OutOrStdout()))
+	root.SetErr(newInterruptibleWriter(ctx, root.ErrOrStderr()))
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
