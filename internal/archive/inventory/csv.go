@@ -18,7 +18,7 @@ type csvLayout struct {
 	comma     rune
 	at        [columns]int
 	header    []string // nil if there is none
-	algorithm []algorithmColumn
+	remarks   []remark
 	firstLine int // what comes before it is a title or the header
 }
 
@@ -44,10 +44,11 @@ func findLayout(start string) (csvLayout, error) {
 				return csvLayout{}, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			if at[hashColumn] >= 0 && at[sizeColumn] >= 0 {
-				if err := checkTitle(strings.Join(lines[:i], " ") + " " + cells[at[hashColumn]]); err != nil {
+				title := strings.Join(lines[:i], " ")
+				if err := cmp.Or(checkTitle(title+" "+cells[at[hashColumn]]), checkTitleUnit(title, cells[at[sizeColumn]])); err != nil {
 					return csvLayout{}, fmt.Errorf("the title: %w", err)
 				}
-				return csvLayout{comma, at, cells, findAlgorithmColumns(cells), i + 2}, nil
+				return csvLayout{comma, at, cells, findRemarks(cells, at), i + 2}, nil
 			}
 			if err := checkTitle(line); at[sizeColumn] >= 0 && err != nil {
 				return csvLayout{}, fmt.Errorf("line %d: %w", i+1, err)
@@ -66,7 +67,8 @@ func (p *parser) readCSV(r *lineGuard, start string) error {
 	if err != nil {
 		return err
 	}
-	p.sizes.commaGroups = s.comma == ','
+	p.sizes.commaGroups, r.title = s.comma == ',', s.firstLine-1
+	var split splitWatch
 	record := &io.LimitedReader{R: r}
 	rows := newCSVReader(record, s.comma)
 	// A row may leave out its last cells. But one that has fewer than the row before,
@@ -78,14 +80,12 @@ func (p *parser) readCSV(r *lineGuard, start string) error {
 		if record.N == 0 {
 			return fmt.Errorf("line %d: a quote is never closed, or a row is over the limit of %d bytes", line+1, maxRecord)
 		}
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok && bad.Line < s.firstLine {
-			continue
-		} else if ok {
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return fmt.Errorf("line %d: %w", bad.StartLine, bad.Err)
 		} else if errors.Is(err, io.EOF) && shorter && r.length > 0 {
 			return fmt.Errorf("line %d: the file ends in the middle of this row, so it may have been cut short", line)
 		} else if errors.Is(err, io.EOF) {
-			return nil
+			return split.end()
 		} else if err != nil {
 			return err
 		}
@@ -98,15 +98,36 @@ func (p *parser) readCSV(r *lineGuard, start string) error {
 		if err := p.csvRow(s, line, cells); err != nil {
 			return err
 		}
+		if err := split.see(s, rows, cells); err != nil {
+			return err
+		}
 	}
+}
+
+func (s csvLayout) width() int { return cmp.Or(len(s.header), columns) }
+
+// swallowsRow reports whether a later line of a quoted cell looks like a row.
+func (s csvLayout) swallowsRow(cell string) bool {
+	_, later, _ := strings.Cut(cell, "\n")
+	for line := range strings.Lines(later) {
+		if cells := strings.Split(line, string(s.comma)); len(cells) > max(s.at[hashColumn], s.at[sizeColumn]) {
+			if _, err := mesh.ParseItemID(strings.TrimSpace(cells[s.at[hashColumn]])); err == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (p *parser) csvRow(s csvLayout, line int, cells []string) error {
 	// An unquoted "1,024" would otherwise be read as a size of 1.
-	if width := cmp.Or(len(s.header), columns); len(cells) > width && !blank(cells[width:]) {
+	if width := s.width(); len(cells) > width && !blank(cells[width:]) {
 		return p.fail(line, fmt.Errorf("it has %d cells, more than there are columns", len(cells)))
 	}
-	for _, column := range s.algorithm {
+	if slices.ContainsFunc(cells, s.swallowsRow) {
+		return p.fail(line, errors.New("a quote that opens here takes in the rows after it"))
+	}
+	for _, column := range s.remarks {
 		if column.at < len(cells) {
 			if err := column.check(cells[column.at]); err != nil {
 				return p.fail(line, err)

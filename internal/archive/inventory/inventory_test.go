@@ -17,7 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-var hashes = strings.NewReplacer("HA", strings.Repeat("ab", 32), "HB", strings.Repeat("CD", 32))
+var hashes = strings.NewReplacer("SHA", "SHA", "HA", strings.Repeat("ab", 32), "HB", strings.Repeat("CD", 32))
 
 func readAll(text string) (got []string, err error) {
 	err = Read(iotest.HalfReader(strings.NewReader(text)), func(r Row) error {
@@ -165,16 +165,27 @@ func FuzzRead(f *testing.F) {
 
 func TestHashesOfAnotherAlgorithmAreRefused(t *testing.T) {
 	for text, refused := range map[string]bool{
-		"hash,size,algorithm\nHA,1,sha256\n":           true,
-		"Hash Type;hash;size\nwhirlpool;HA;1\n":        true,
-		"hash,size,type\nHA,1,Sha-256\n":               true,
-		"# made with sha256sum\nhash,size\nHA,1\n":     true,
-		"Hash (Sha3-256),size\nHA,1\n":                 true,
-		`{"hash":"HA","size":1,"alg":"blake2b"}`:       true,
-		"hash,size,algorithm\nHA,1,BLAKE3\nHB,2,\n":    false,
-		"hash,sha256,size,type\nHA,HB,1,video\n":       false,
-		"Moved from MD5\nblake3,size\nHA,1\n":          false,
-		"Natasha 2030\nhash,size,name\nHA,1,md5.txt\n": false,
+		"hash,size,algorithm\nHA,1,sha256\n":                                    true,
+		"Hash Type;hash;size\nwhirlpool;HA;1\n":                                 true,
+		"hash,size,type\nHA,1,Sha-256\n":                                        true,
+		"# made with sha256sum\nhash,size\nHA,1\n":                              true,
+		"Hash (Sha3-256),size\nHA,1\n":                                          true,
+		`{"hash":"HA","size":1,"alg":"blake2b"}`:                                true,
+		"hash,size,fixity_type\nHA,1,SHA256\n":                                  true,
+		"hash,size,hash format\nHA,1,SHA256\n":                                  true,
+		"ChecksumSHA256 report\nhash,size\nHA,1\n":                              true,
+		"ChecksumSha1 report\nhash,size\nHA,1\n":                                true,
+		"SHA\u2011256\nhash,size\nHA,1\n":                                       true,
+		`{"hash":"HA","size":1,"algorithm":{"name":"sha256"}}`:                  true,
+		`{"hash":"HA","size":1,"algorithms":["whirlpool"]}`:                     true,
+		`{"hash":"HA","size":1,"fixity":{"type":"sha256"}}`:                     true,
+		`{"hash":"HA","size":1,"algorithm":{"name":"BLAKE3","encoding":"hex"}}`: false,
+		`{"hash":"HA","size":1,"checksum":{"type":"sha256","value":"HB"}}`:      false,
+		"hash,size,hash format\nHA,1,hex\n":                                     false,
+		"hash,size,algorithm\nHA,1,BLAKE3\nHB,2,\n":                             false,
+		"hash,sha256,size,type\nHA,HB,1,video\n":                                false,
+		"Moved from MD5\nblake3,size\nHA,1\n":                                   false,
+		"Natasha 2030\nhash,size,name\nHA,1,md5.txt\n":                          false,
 	} {
 		if _, err := readAll(hashes.Replace(text)); (err != nil) != refused || refused && !strings.Contains(err.Error(), "its BLAKE3 hash") {
 			t.Errorf("%q: %v", text, err)
@@ -197,4 +208,53 @@ func TestAQuoteThatIsNeverClosedEndsTheReading(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(err), "line 2: a quote is never closed") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// wantRead checks, for each text, its rows or else a part of its error.
+func wantRead(t *testing.T, cases map[string]string) {
+	t.Helper()
+	for text, want := range cases {
+		got, err := readAll(hashes.Replace(text))
+		if err == nil && fmt.Sprint(got) != want || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: want %q, got %q, %v", text, want, got, err)
+		}
+	}
+}
+
+func TestAStrayQuoteSwallowsNoRow(t *testing.T) {
+	wantRead(t, map[string]string{
+		"\"Attic\nhash,size,provider,name\nHA,5,p,12\"\nHB,7,p,z\n":        "line 3: bare \"",
+		"\"Attic\nhash,size,provider,name\nHA,5,p,x\nHB,7,p,z\n":           "[ab 5 p cd 7 p]",
+		"\"Attic\nlist\"\nhash,size,provider\nHA,5,p\n":                    "[ab 5 p]",
+		"hash,size,provider,name\nHA,5,p,\"x\nHB,7,p,12\"\n":               "line 2: a quote",
+		"hash,size,provider,name\nHA,5,p,\"it was\nHB\nonce\"\nHB,7,p,z\n": "[ab 5 p cd 7 p]",
+	})
+}
+
+func TestSizesInAnotherUnitAreRefused(t *testing.T) {
+	wantRead(t, map[string]string{
+		"hash,size,unit\nHA,5,MB\n":                  `line 2: it says that the sizes are in "MB"`,
+		"hash,size,Size units\nHA,5,kilobytes\n":     `are in "kilobytes"`,
+		`{"hash":"HA","size":5,"unit":"KiB"}`:        `are in "KiB"`,
+		"Sizes in KiB\nhash,size\nHA,5\n":            `are in "KiB"`,
+		"All sizes are in MB.\nhash,size\nHA,5\n":    `are in "MB"`,
+		"Unit: GB\nhash,size\nHA,5\n":                `are in "GB"`,
+		"hash,size,unit\nHA,5,B\nHB,7,rack 3\n":      "[ab 5  cd 7 ]",
+		"Total size (GB): 4\nhash,size\nHA,5\n":      "[ab 5 ]",
+		"Held in GB, size 4 TB\nhash,size\nHA,5\n":   "[ab 5 ]",
+		"Disk sizes in TB: 4, 8\nhash,bytes\nHA,5\n": "[ab 5 ]",
+	})
+}
+
+func TestASizeThatItsCommaSplitIsRefused(t *testing.T) {
+	const header = "hash,provider,size,more\n"
+	wantRead(t, map[string]string{
+		header + "HA,p,1,024\n":                "line 2: its size could be 1 or 1,024",
+		header + "HB,p,5000,x\nHA,p,1,234\n":   "line 3: its size could be 1 or 1,234",
+		header + "HB,p,5000,7\nHA,p,1,234,\n":  "line 3: its size could be 1 or 1,234",
+		header + "HA,p,512,644\nHB,p,5000,644": "[ab 512 p cd 5000 p]",
+		header + "HA,p,\"512\",644\n":          "[ab 512 p]",
+		"hash;size;mode\nHA;512;644\n":         "[ab 512 ]",
+		"hash,size,provider\nHA,512,007\n":     "[ab 512 007]",
+	})
 }

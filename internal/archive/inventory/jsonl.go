@@ -34,10 +34,10 @@ func (p *parser) readJSON(r io.Reader) error {
 
 // A jsonObject decodes lines, remembering which keys were which columns.
 type jsonObject struct {
-	fields    map[string]json.RawMessage
-	keys      []string
-	at        [columns]int
-	algorithm []algorithmColumn
+	fields  map[string]json.RawMessage
+	keys    []string
+	at      [columns]int
+	remarks []remark
 }
 
 func (o *jsonObject) cells(line []byte) (cells [columns]string, err error) {
@@ -51,11 +51,12 @@ func (o *jsonObject) cells(line []byte) (cells [columns]string, err error) {
 		if err != nil {
 			return cells, err
 		}
-		o.keys, o.at, o.algorithm = keys, at, findAlgorithmColumns(keys)
+		o.keys, o.at, o.remarks = keys, at, findRemarks(keys, at)
 	}
-	for _, column := range o.algorithm {
-		text, _ := jsonText(o.fields[o.keys[column.at]]) // other values name nothing
-		if err := column.check(text); err != nil {
+	for _, column := range o.remarks {
+		var value any
+		_ = json.Unmarshal(o.fields[o.keys[column.at]], &value) // it is valid, and a number out of range names nothing
+		if err := column.check(textsIn(value)...); err != nil {
 			return cells, err
 		}
 	}
@@ -68,6 +69,23 @@ func (o *jsonObject) cells(line []byte) (cells [columns]string, err error) {
 		}
 	}
 	return cells, err
+}
+
+// textsIn returns the strings in a decoded value, however deep.
+func textsIn(value any) (texts []string) {
+	switch value := value.(type) {
+	case string:
+		return []string{value}
+	case []any:
+		for _, part := range value {
+			texts = append(texts, textsIn(part)...)
+		}
+	case map[string]any:
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			texts = append(texts, textsIn(value[key])...)
+		}
+	}
+	return texts
 }
 
 // jsonText returns a string's value, or a number's digits.

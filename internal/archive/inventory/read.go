@@ -151,6 +151,8 @@ func lettersAndDigits(r rune) rune {
 type lineGuard struct {
 	r            *bufio.Reader
 	line, length int
+	// title is how many lines come before the rows. Their quotes are blanked, so that none runs on into the rows.
+	title int
 }
 
 func (g *lineGuard) Read(b []byte) (int, error) {
@@ -158,6 +160,8 @@ func (g *lineGuard) Read(b []byte) (int, error) {
 	for i, c := range b[:n] {
 		if c == '\r' && g.after(b[i+1:n]) != '\n' {
 			b[i] = '\n'
+		} else if c == '"' && g.line < g.title {
+			b[i] = ' '
 		}
 		if g.length++; b[i] == '\n' {
 			g.line, g.length = g.line+1, 0
