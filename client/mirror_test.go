@@ -102,6 +102,32 @@ func TestAMirrorMendsAnyDamagedFile(t *testing.T) {
 	}
 }
 
+func TestAMirrorMendsTheFilesThatItOpensBy(t *testing.T) {
+	w := newWorld(t)
+	w.grow(5)
+	w.pass(3)
+	c, dir := w.open(client.Options{}), t.TempDir()
+	must(c.Mirror(t.Context(), dir, client.MirrorOptions{}))
+	want := published(dir)
+	mend := func(what string) {
+		t.Helper()
+		if _, err := c.Mirror(t.Context(), dir, client.MirrorOptions{}); err != nil {
+			t.Fatalf("%s: %v", what, err)
+		}
+		wantPublished(t, dir, want)
+	}
+	for seq := w.Version.Ref().Seq; seq > 0; seq-- {
+		for _, at := range []int{0, 20, 60, 100} { // in the header
+			damaged := bytes.Clone(want[layout.Change(seq)])
+			damaged[at] ^= 1
+			must(0, os.WriteFile(filepath.Join(dir, layout.Change(seq)), damaged, 0o644))
+			mend(fmt.Sprint("byte ", at, " of change ", seq))
+		}
+	}
+	must(0, os.Remove(filepath.Join(dir, layout.Genesis)))
+	mend("no genesis")
+}
+
 func TestAMirrorNamesDamageThatNoServerCanMend(t *testing.T) {
 	w := newWorld(t)
 	w.pass(3)

@@ -6,9 +6,28 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
+
+// OpenCopy is Open for a store whose changes can all be fetched again, and that nothing else
+// uses. The newest change vouches for the others, so while its header does not fit its
+// index, it is taken back as if its import had been cut short.
+func OpenCopy(dir string) (*Store, error) {
+	s := &Store{dir: dir}
+	seqs, _ := s.list(indexDir) // Open creates the folder, or says why not
+	for _, seq := range slices.Backward(seqs) {
+		var index indexHead
+		if h, err := s.readHeader(seq); err == nil && s.readHead(indexDir, seq, &index) == nil && index.Root == h.Ref().Root {
+			break
+		}
+		if err := os.Remove(s.path(indexDir, seq)); err != nil {
+			return nil, err
+		}
+	}
+	return Open(dir)
+}
 
 // MendVersions builds the kept versions again from the stored changes, replaces each
 // file that differs, and returns how many did. It costs as much as importing every

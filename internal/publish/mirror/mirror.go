@@ -30,12 +30,12 @@ const maxGap = 16
 
 // Mirror is a folder of published files. One process may write it at a time.
 type Mirror struct {
-	root  string
-	first mesh.Epoch
-	pool  *remote.Pool
-	dir   *publish.Dir
-	store *catalog.Store
-	scrub scrub
+	root    string
+	genesis *mesh.Genesis
+	pool    *remote.Pool
+	dir     *publish.Dir
+	store   *catalog.Store
+	scrub   scrub
 	// Gradual spreads the checking of kept files over many calls of Sync, so that it
 	// holds up no new verdict for long. Otherwise the first call checks them all.
 	Gradual bool
@@ -48,8 +48,8 @@ type Mirror struct {
 // Open prepares a mirror at root, with the explorer page, that keeps verdicts
 // for keep (0 is the default).
 func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (m *Mirror, err error) {
-	m = &Mirror{root: root, first: g.Schedule.First, pool: pool, scrub: scrub{intact: map[string]bool{}}, Copying: func(mesh.Epoch) {}}
-	if err := checkVacant(root); err != nil {
+	m = &Mirror{root: root, genesis: g, pool: pool, scrub: scrub{intact: map[string]bool{}}, Copying: func(mesh.Epoch) {}}
+	if err := checkVacant(root, g); err != nil {
 		return nil, err
 	}
 	if m.dir, err = publish.Open(root, g, keep); err != nil {
@@ -58,10 +58,10 @@ func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (
 	if err = explorer.Write(root); err != nil {
 		return nil, err
 	}
-	if m.store, err = catalog.Open(filepath.Join(root, storeDir)); err != nil {
+	if m.store, err = catalog.OpenCopy(filepath.Join(root, storeDir)); err != nil {
 		return nil, err
 	}
-	return m, m.store.Bind(g)
+	return m, nil
 }
 
 // Result says what one Sync did.
@@ -101,6 +101,9 @@ func (p *pass) run(ctx context.Context, head *verdict.Head) error {
 	if err := p.mendCatalog(ctx); err != nil {
 		return err
 	}
+	if err := p.store.Bind(p.genesis); err != nil { // it reads a change, which may have needed mending
+		return cmp.Or(p.unserved, err)
+	}
 	if err := p.pool.Catalog(ctx, p.store, head.After.Catalog, p.CatalogProgress); err != nil {
 		return err
 	}
@@ -132,7 +135,7 @@ func (p *pass) putOff(err error) error {
 
 func (p *pass) copyEpochs(ctx context.Context) error {
 	var unasked []mesh.Epoch // they are missing only if the mirror has an older one
-	for e, gap := p.Latest, 0; e >= max(p.first, p.dir.Horizon(p.Latest)); e-- {
+	for e, gap := p.Latest, 0; e >= max(p.genesis.Schedule.First, p.dir.Horizon(p.Latest)); e-- {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -12,14 +12,18 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
 )
 
 // checkVacant refuses a folder that is no mirror yet, if it has something where a
 // mirror writes and deletes. The rest of a web site may be beside it.
-func checkVacant(root string) error {
-	if _, err := os.Stat(filepath.Join(root, layout.Genesis)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func checkVacant(root string, g *mesh.Genesis) error {
+	// A mirror has both from its first run on, and may lose either.
+	for _, name := range []string{layout.Genesis, layout.Charter(g.Charter.Hash())} {
+		if _, err := os.Stat(filepath.Join(root, name)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	for _, name := range []string{path.Dir(layout.Genesis), "staged", explorer.Path, storeDir} {
 		dir := filepath.Join(root, name)
