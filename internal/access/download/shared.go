@@ -2,7 +2,9 @@ package download
 
 import (
 	"context"
+	"errors"
 	"io"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/line"
@@ -11,6 +13,7 @@ import (
 
 // Over returns a Reader whose reads share a line, on which holders go by their URLs.
 // A read that the others starve goes on later from the same byte, and does not fail.
+// So does one that makes room for others.
 func Over(l *line.Line, r Reader) Reader { return sharedReader{l, r} }
 
 type sharedReader struct {
@@ -19,10 +22,34 @@ type sharedReader struct {
 }
 
 func (s sharedReader) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (written uint64, err error) {
-	err = s.line.Carry(ctx, from.URL, line.TimedOut, func() error {
-		n, err := s.reader.Read(ctx, w, from, id, size, offset+written, length-written)
-		written += n
-		return err
-	})
-	return written, err
+	for {
+		err = s.line.Carry(ctx, from.URL, line.TimedOut, func() error {
+			n, err := s.reader.Read(ctx, &yieldingWriter{w, s.line, time.Now(), length - written}, from, id, size, offset+written, length-written)
+			if written += n; errors.Is(err, errYield) {
+				return nil
+			}
+			return err
+		})
+		if err != nil || written == length {
+			return written, err
+		}
+	}
+}
+
+var errYield = errors.New("the line is wanted")
+
+// A yieldingWriter ends its read early, after a write, if the line is wanted.
+type yieldingWriter struct {
+	w     io.Writer
+	line  *line.Line
+	began time.Time
+	left  uint64
+}
+
+func (y *yieldingWriter) Write(data []byte) (int, error) {
+	n, err := y.w.Write(data)
+	if y.left -= uint64(n); err == nil && n > 0 && y.left > 0 && y.line.Wanted(time.Since(y.began)) {
+		return n, errYield
+	}
+	return n, err
 }

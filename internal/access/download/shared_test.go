@@ -67,3 +67,59 @@ func TestDownloadsThatStarveEachOtherAllFinish(t *testing.T) {
 		}
 	}
 }
+
+func TestAHungRacerStopsOtherDownloadsForOneTimeLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := servers{{rate: 20_000}, {}, {rate: mb}}
+		r, slow, sound := Over(line.New(), all), all.item(mb), all.item(mb)
+		slow.Holders, sound.Holders = slow.Holders[:2], sound.Holders[2:]
+		var downloads sync.WaitGroup
+		defer downloads.Wait()
+		read := func(it Item) {
+			var got bytes.Buffer
+			if _, err := Range(t.Context(), r, it, 0, mb, &got); err != nil || !bytes.Equal(got.Bytes(), data[:mb]) {
+				t.Errorf("%d bytes: %v", got.Len(), err)
+			}
+		}
+		downloads.Go(func() { read(slow) })
+		began := time.Now()
+		for range 30 {
+			read(sound)
+		}
+		if took := time.Since(began); took > 32*time.Second+fetch.DefaultTimeout {
+			t.Errorf("30 s of work took %v", took)
+		}
+	})
+}
+
+// An outage makes every read time out that runs at a given moment.
+type outage struct {
+	Reader
+	at time.Time
+}
+
+func (o outage) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
+	if time.Now().After(o.at) {
+		return o.Reader.Read(ctx, w, from, id, size, offset, length)
+	}
+	until, cancel := context.WithDeadline(ctx, o.at)
+	defer cancel()
+	n, err := o.Reader.Read(until, w, from, id, size, offset, length)
+	if err != nil && ctx.Err() == nil {
+		time.Sleep(fetch.DefaultTimeout)
+	}
+	return n, err
+}
+
+func TestAfterAnOutageAFastHolderStillRacesASlowOne(t *testing.T) {
+	for _, all := range []servers{{{rate: 2 * mb}, {rate: 20_000}}, {{rate: 20_000}, {rate: 2 * mb}}} {
+		synctest.Test(t, func(t *testing.T) {
+			var got bytes.Buffer
+			began := time.Now()
+			_, err := Range(t.Context(), Over(line.New(), outage{all, began.Add(2 * time.Second)}), all.item(12*mb), 0, 12*mb, &got)
+			if took := time.Since(began); err != nil || !bytes.Equal(got.Bytes(), data[:12*mb]) || took > 25*time.Second {
+				t.Errorf("%d bytes took %v: %v", got.Len(), took, err)
+			}
+		})
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -21,6 +23,8 @@ const (
 	capacity = 1 << 20
 	// backOff divides the number of transfers that starved each other.
 	backOff = 4
+	// turn is how long a transfer that can be resumed may keep others waiting for room.
+	turn = 5 * time.Second
 )
 
 // Line admits transfers in the order that they ask. It is safe for concurrent use.
@@ -29,7 +33,8 @@ type Line struct {
 	// Once one peer is found at fault, those that await their trials are all asked together.
 	Mute func(ctx context.Context, name string) bool
 
-	room *semaphore.Weighted
+	room    *semaphore.Weighted
+	starved atomic.Int64 // transfers that are at a trial or await one
 
 	mu      sync.Mutex
 	allowed float64 // transfers at once
@@ -130,6 +135,14 @@ func (l *Line) await(p *peer, change int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.awaited += change
+	l.starved.Add(int64(change))
+}
+
+// Wanted reports whether a transfer that has run for so long, and has just made progress,
+// should end as a success and ask for room again. Otherwise a trial stops the line until the
+// slowest transfer is over, and a racer may wait behind the very read that it is to race.
+func (l *Line) Wanted(ran time.Duration) bool {
+	return l.starved.Load() > 0 || ran >= turn && !l.room.TryAcquire(0) // which fails only if some wait
 }
 
 // callAwaited spares the mute among the peers their trials, each of which would hold the line for a time limit.
