@@ -57,7 +57,7 @@ func TestThePageShowsTheTruthOrRefuses(t *testing.T) {
 	vectors := serve(t, withPage(http.FileServer(http.Dir("../../testdata/vectors/site"))))
 	browse(t, "pages", append(env, "VECTORS="+vectors)...)
 	browse(t, "lies", env...)
-	browse(t, "mishaps", env...)
+	browse(t, "mishaps", append(env, "LAGGING="+serve(t, withPage(laggingMesh(t).Handler())))...)
 }
 
 func TestThePageAtFullScale(t *testing.T) {

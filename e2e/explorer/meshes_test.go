@@ -87,6 +87,18 @@ func troubles(epoch int, a mesh.AuditorID, slot mesh.Slot, p mesh.ProviderID, ra
 	return mesh.Pass
 }
 
+// laggingMesh has one epoch, in which auditor 0 reports nothing, and auditor 1 every slot but few challenges.
+func laggingMesh(t *testing.T) *publishtest.Mesh {
+	m := publishtest.New(t, catalogtest.Found(t, onSchedule(7, 1), catalogtest.Providers(10), catalogtest.Items(100, 10, 3)))
+	m.Close(publishtest.Epoch{Silent: []mesh.AuditorID{0}, Outcome: func(a mesh.AuditorID, slot mesh.Slot, _ batch.Target) mesh.Outcome {
+		if a == 1 && slot < 5 {
+			return mesh.NotAsked
+		}
+		return mesh.Pass
+	}})
+	return m
+}
+
 // fullMesh has 300 auditors and 40,000 providers, with one run each. 60
 // auditors cover for the first 200 providers, and the rest drop 1% of challenges.
 // The page downloads the first epoch's input set unasked. The second's is too large.

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func printChecked(w io.Writer, checked *client.Checked) {
@@ -114,8 +116,16 @@ func printAuditors(w io.Writer, _ *client.Table, rows []client.Auditor) {
 	fmt.Fprintln(w, "ID\tAUDITOR\tTRUST\tWEIGHT\tSLOTS\tACCUSED\tDOUBT")
 	for _, a := range rows {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n", a.ID, a.Name,
-			percentOf(uint64(a.Trust), client.Unit), percentOf(uint64(a.Weight), client.Unit), a.Slots, a.Accused, a.Doubt)
+			percentOf(uint64(a.Trust), client.Unit), percentOf(uint64(a.Weight), client.Unit), a.Slots, a.Accused, doubtText(&a))
 	}
+}
+
+// doubtText parts missing slots from missing challenges, for which a verdict has one word.
+func doubtText(a *client.Auditor) string {
+	if a.Doubt == verdict.Absent && a.Slots >= mesh.StandardSlots {
+		return "few challenges"
+	}
+	return a.Doubt.String()
 }
 
 func printFindings(w io.Writer, t *client.Table, rows []client.Finding) {

@@ -1,6 +1,7 @@
 // The page when its user mistypes, or the connection fails.
 
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { card, figure, sees, setting, settled, visitor } from "./browser.js";
 
@@ -89,4 +90,63 @@ test("a refused mesh stays refused after a click and a reload, and is not rememb
   await page.reload();
   await sees(page, "This is not the pinned mesh");
   assert.equal(await page.evaluate(() => localStorage.length), 0);
+});
+
+test("one epoch's figures are never seen under another's number", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}#/providers/2?epoch=11`);
+  await card(page, "Details").waitFor();
+  await settled(page);
+  const proof = new EventEmitter();
+  const [asked, released] = [once(proof, "asked"), once(proof, "released")];
+  await page.context().route("**/v1/epochs/12/proof*", async (request) => {
+    proof.emit("asked");
+    await released;
+    await request.continue();
+  });
+  await page.getByRole("link", { name: "Later" }).click();
+  await asked;
+  await page.locator(".stack .stack[aria-busy=true]").first().waitFor({ state: "attached" });
+  assert.doesNotMatch(await page.locator("main").innerText(), /passing|Score/i);
+  proof.emit("released");
+  await sees(page, /in epoch 12\. It failed/);
+});
+
+test("a browser that denies storage still shows the mesh, and keeps a pin in the address", async (t) => {
+  const page = await visitor(t);
+  await page.addInitScript(`Object.defineProperty(window, "localStorage", { get() { throw new Error("denied"); } })`);
+  await page.goto(PAGE);
+  assert.equal(await figure(page, "Signers"), "22 of 32");
+  await page.getByRole("link", { name: "pin it" }).click();
+  await page.getByRole("textbox").fill(WRONG);
+  await page.getByRole("button", { name: "Pin", exact: true }).click();
+  await page.getByRole("button", { name: "Pin it anyway" }).click();
+  await sees(page, "This is not the pinned mesh");
+});
+
+test("a portal's page is not taken for a lie, and the page recovers from it", async (t) => {
+  const page = await visitor(t);
+  const portal = { contentType: "text/html", body: "<!doctype html><p>Sign in" };
+  await page.context().route("**/v1/epochs/*/proof*", (request) => request.fulfill(portal));
+  await page.goto(PAGE);
+  await sees(page, "Not available");
+  await page.context().unrouteAll();
+  assert.equal(await figure(page, "Signers"), "22 of 32");
+});
+
+test("the overview counts the copies at failed providers", async (t) => {
+  const page = await visitor(t);
+  await page.goto(PAGE);
+  const numbers = /([\d,]+) of ([\d,]+)/.exec(await card(page, "Copies passing").locator("p").innerText()) ?? [];
+  const [, passing = 0, all = 0] = numbers.map((text) => Number(text.replaceAll(",", "")));
+  assert.ok(all - passing > 100);
+  await sees(page, `${(all - passing).toLocaleString("en-US")} copies do not pass`);
+});
+
+test("an auditor that reported every slot is not called absent", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${setting("LAGGING")}explorer/#/auditors`);
+  const conduct = (name: string) => page.getByRole("row").filter({ hasText: name }).locator(".badge").innerText();
+  assert.equal(await conduct("auditor-0"), "absent");
+  assert.equal(await conduct("auditor-1"), "few challenges");
 });

@@ -34,6 +34,12 @@ export function App() {
     );
   return (
     <Frame route={route} name={mesh.name} pin={pin}>
+      {pin.unsaved && (
+        <Notice tone="warn" title="This browser will not store the fingerprint">
+          To refuse another mesh on a later visit, <a href={link({ page: "fingerprint" })}>pin it</a> and keep the
+          address.
+        </Notice>
+      )}
       <Following mesh={mesh} pin={pin} route={route} />
     </Frame>
   );

@@ -9,10 +9,26 @@ export interface Pin {
   id: string;
   /** The user gave this fingerprint. Otherwise it is only the first that was seen. */
   confirmed: boolean;
+  /** The browser would not store it. */
+  unsaved?: boolean;
 }
 
-function savePin(pin: Pin): void {
-  localStorage.setItem(KEY, JSON.stringify(pin));
+// A browser may deny storage to the page, or have no room.
+function savePin(pin: Pin): boolean {
+  try {
+    localStorage.setItem(KEY, JSON.stringify(pin));
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+function loadPin(): Pin | null {
+  try {
+    return JSON.parse(localStorage.getItem(KEY) ?? "null") as Pin | null;
+  } catch {
+    return null;
+  }
 }
 
 /** Puts a fingerprint before the #, where it outlasts the page's links and a reload. */
@@ -27,7 +43,7 @@ function keepInAddress(fingerprint: string): void {
  * the one that holds. With nothing stored, it pins this mesh.
  */
 export function checkPin(id: string, linked: string[]): Pin {
-  const stored = JSON.parse(localStorage.getItem(KEY) ?? "null") as Pin | null;
+  const stored = loadPin();
   if (stored && stored.id !== id) return stored;
   const other = linked.find((text) => parseHash(text) !== id);
   if (other !== undefined) {
@@ -35,15 +51,14 @@ export function checkPin(id: string, linked: string[]): Pin {
     return { id: other, confirmed: true };
   }
   const pin = { id, confirmed: linked.length > 0 || (stored?.confirmed ?? false) };
-  savePin(pin);
-  return pin;
+  return { ...pin, unsaved: !savePin(pin) };
 }
 
 /** Pins a fingerprint that the user gave, in place of any other, and starts afresh. */
 export function repin(id: string): void {
-  savePin({ id, confirmed: true });
   const address = new URL(location.href);
-  address.searchParams.delete("mesh");
+  if (savePin({ id, confirmed: true })) address.searchParams.delete("mesh");
+  else address.searchParams.set("mesh", id);
   address.hash = link({});
   history.replaceState(null, "", address);
   location.reload();

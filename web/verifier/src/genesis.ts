@@ -4,6 +4,7 @@ import { type Charter, charterFromJSON } from "./charter.js";
 import { sum } from "./crypto.js";
 import { check } from "./errors.js";
 import * as json from "./json.js";
+import { checkLimits } from "./limits.js";
 import { encode, fromHex, type Hex, VERSION } from "./wire.js";
 
 export interface Schedule {
@@ -29,7 +30,7 @@ export interface Genesis {
   charter: Charter;
 }
 
-/** Reads a genesis file. If a fingerprint is pinned, it refuses any other mesh. */
+/** Reads a genesis file, and refuses one that would void a promise. If a fingerprint is pinned, it refuses any other mesh. */
 export function parseGenesis(text: string, pinned?: Hex): Genesis {
   const file = json.object(json.parse(text, "the genesis"), [
     "version",
@@ -47,6 +48,7 @@ export function parseGenesis(text: string, pinned?: Hex): Genesis {
   const ref = json.object(file.catalog, ["seq", "root"]);
   const catalog = { seq: json.number(ref.seq), root: json.hex(ref.root) };
   const charter = charterFromJSON(file.charter);
+  checkLimits({ name, test, schedule, charter });
 
   const { firstEpoch, startUnixMs, epochMs, slots, graceMs } = schedule;
   const numbers = [Number(test), firstEpoch, startUnixMs, epochMs, slots, graceMs, catalog.seq].map((n) =>
@@ -66,16 +68,13 @@ export function parseGenesis(text: string, pinned?: Hex): Genesis {
 
 function parseSchedule(value: unknown): Schedule {
   const fields = json.object(value, ["first_epoch", "start_unix_ms", "epoch_ms", "slots", "grace_ms"]);
-  const schedule = {
+  return {
     firstEpoch: json.number(fields.first_epoch),
     startUnixMs: json.number(fields.start_unix_ms),
     epochMs: json.number(fields.epoch_ms),
     slots: json.number(fields.slots),
     graceMs: json.number(fields.grace_ms),
   };
-  check(schedule.firstEpoch > 0 && schedule.epochMs > 0, "the first epoch and the length of an epoch cannot be 0");
-  check(schedule.slots > 0 && schedule.slots <= 16, "an epoch has 1 to 16 slots");
-  return schedule;
 }
 
 /** When an epoch stops taking reports, in Unix milliseconds. A verdict's age counts from here. */

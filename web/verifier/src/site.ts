@@ -12,9 +12,17 @@ const BLOCK = 8192;
 const MAX_BLOCKS = 1024;
 /** Longer than a server holds a request for the next verdict. */
 const STALL_MS = 35_000;
+/** A server that has begun its answer must send this much in each STALL_MS, so that a drip cannot hold a call. */
+const MIN_BYTES = 64 << 10;
 
 const LATEST = "v1/latest";
 const proofPath = (epoch: number, question: string) => `v1/epochs/${epoch}/proof?${question}`;
+
+/** A portal or a proxy may answer with a page of its own. Some servers give that type to any file, so both must agree. */
+const isWebPage = ({ status, headers }: Response, start: Uint8Array) =>
+  status === 200 &&
+  /^text\/html/i.test(headers.get("Content-Type") ?? "") &&
+  /^\s*</.test(new TextDecoder().decode(start.subarray(0, 1024)));
 
 export interface SiteOptions {
   fetch?: typeof fetch;
@@ -123,6 +131,7 @@ export class Site implements PathSource {
       });
       if (range && response.status === 416) return { bytes: new Uint8Array(), partial: true };
       if (!response.ok) throw new Unavailable(`the server answered ${response.status} for ${path}`, response.status);
+      progress();
       const partial = response.status === 206;
       return { bytes: await this.readBody(response, partial && range ? range.length : limit, progress), partial };
     } catch (error) {
@@ -139,8 +148,12 @@ export class Site implements PathSource {
   private async readBody(response: Response, limit: number, progress: () => void): Promise<Uint8Array> {
     const pieces = [];
     const reader = response.body?.getReader();
-    for (let size = 0, piece; (piece = (await reader?.read())?.value);) {
-      progress();
+    for (let size = 0, credit = 0, piece; (piece = (await reader?.read())?.value);) {
+      if (size === 0 && isWebPage(response, piece)) throw new Unavailable("the server sent a web page, and not a file");
+      if ((credit += piece.length) >= MIN_BYTES) {
+        credit = 0;
+        progress();
+      }
       check((size += piece.length) <= limit, `the server sent more than ${limit} bytes`);
       pieces.push(piece);
       this.options.onBytes?.(piece.length);

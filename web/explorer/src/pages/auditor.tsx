@@ -10,7 +10,7 @@ const DOUBTS: Record<AuditorRow["doubt"], string> = {
   none: "Its reports in this epoch agree with the rest.",
   "over-accuses": "It reports failures that most others do not see. A bad link can cause that too.",
   covers: "It reports passes where most others see failures.",
-  absent: "It reported too little.",
+  absent: "It reported fewer slots or challenges than most.",
   idle: "Its peers' spot checks show that it reported passes without reading the data.",
   forked: "It signed two versions of one report, so none of its reports count.",
 };
@@ -29,7 +29,7 @@ export function AuditorPage({ mesh, view, id }: Shown & { id: number }) {
           );
         return (
           <>
-            <Heading title={row.name} badges={<Conduct auditor={row} />}>
+            <Heading title={row.name} badges={<Conduct mesh={mesh} auditor={row} />}>
               ID {id}, in epoch {view.epoch}. {DOUBTS[row.doubt]}
             </Heading>
             <div class="stats">

@@ -1,6 +1,6 @@
 import { type AuditorRow, UNIT } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
-import type { Shown } from "../follow.js";
+import type { Mesh, Shown } from "../follow.js";
 import { count, percent } from "../format.js";
 import type { Result } from "../messages.js";
 import { Bars, epochAxis, Legend, type Line, Lines, Sparkline } from "../parts/charts.js";
@@ -22,11 +22,14 @@ export function trustLine(history: History, auditor: AuditorRow): Line {
 }
 
 /** A past fork stays in sight, however the auditor has behaved since. */
-export function Conduct({ auditor: { doubt, forkedAt } }: { auditor: AuditorRow }) {
+export function Conduct({ auditor, mesh }: { auditor: AuditorRow; mesh: Mesh }) {
+  const { doubt, forkedAt, slots } = auditor;
+  // The verdict has one word for missing slots and for missing challenges.
+  if (doubt === "absent" && slots >= mesh.schedule.slots) return <span class="badge plain">few challenges</span>;
   return doubt === "none" && forkedAt > 0 ? <span class="badge bad">forked before</span> : <Badge status={doubt} />;
 }
 
-export function AuditorsPage({ view }: Shown) {
+export function AuditorsPage({ mesh, view }: Shown) {
   const history = useCall("auditorsHistory", view.root);
   return (
     <>
@@ -52,7 +55,11 @@ export function AuditorsPage({ view }: Shown) {
                   </Checked>
                 </Card>
               </div>
-              <Roster auditors={rows.toSorted((a, b) => a.trust - b.trust)} history={history.done?.value ?? []} />
+              <Roster
+                mesh={mesh}
+                auditors={rows.toSorted((a, b) => a.trust - b.trust)}
+                history={history.done?.value ?? []}
+              />
             </>
           );
         }}
@@ -84,7 +91,7 @@ function Ranking({ auditors }: { auditors: AuditorRow[] }) {
   );
 }
 
-function Roster({ auditors, history }: { auditors: AuditorRow[]; history: History }) {
+function Roster({ mesh, auditors, history }: { mesh: Mesh; auditors: AuditorRow[]; history: History }) {
   return (
     <Card title="Roster" note="least trusted first">
       <Table
@@ -93,7 +100,7 @@ function Roster({ auditors, history }: { auditors: AuditorRow[]; history: Histor
           <a href={auditorLink(auditor)}>
             <bdi>{auditor.name}</bdi>
           </a>,
-          <Conduct auditor={auditor} />,
+          <Conduct mesh={mesh} auditor={auditor} />,
           percent(auditor.trust, UNIT),
           <Sparkline line={trustLine(history, auditor)} />,
           percent(auditor.weight, UNIT),

@@ -29,7 +29,11 @@ const PATTERNS: Record<Pattern, [Tone, string, string]> = {
     "Looks like data loss, covered up",
     "Trusted auditors got wrong or missing data. Distrusted ones report only passes: they lie, or it serves only them.",
   ],
-  outage: ["warn", "Looks like an outage", "It fell silent for many auditors at the same time."],
+  outage: [
+    "warn",
+    "Looks like an outage, or a lost store",
+    "It stopped serving many auditors at the same time. Reports do not tell silence from a daemon that has lost its whole store, and neither marks a copy lost.",
+  ],
   scattered: ["warn", "Looks unreliable", "Silences are spread over auditors and slots."],
 };
 
