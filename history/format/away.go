@@ -4,8 +4,8 @@ import "slices"
 
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
 // has had a pass in a slot that is none. It returns, by provider, in how many runs the auditor met
-// silence while away, and whether a break leaves it away at the end.
-func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []int, stillAway bool) {
+// silence while away, whether a break leaves it away at the end, and whether it asked at least half of the runs.
+func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []int, stillAway, askedHalf bool) {
 	runs := 0
 	for _, p := range table.Providers {
 		runs = max(runs, p.FirstRun+p.Runs)
@@ -40,7 +40,7 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 	if !broke && !beganAway {
 		clear(silent)
 	}
-	return silent, away && broke
+	return silent, away && broke, 2*never <= runs
 }
 
 // shouldAnswer returns the providers that others reached, if a whole quorum reached one,

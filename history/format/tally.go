@@ -122,11 +122,11 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		return
 	}
 	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
-	silences := make([][]int, h.N())
+	silences, askedHalf := make([][]int, h.N()), make([]bool, h.N())
 	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
 		id := h.Roster[seat].ID
-		silent, away := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
-		if silences[seat] = silent; away && h.Verifies() {
+		silent, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		if silences[seat], askedHalf[seat] = silent, half; away && h.Verifies() {
 			in.Away = append(in.Away, id)
 		}
 	})
@@ -151,7 +151,7 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 				r.Missing += 1 - thorough
 			}
 			r.Reporters, r.Accusers = r.Reporters+min(1, t.Challenges()), r.Accusers+min(1, t.Failures())
-			late := mayBeLate(h.Charter, last, id) && 2*silences[seat][id] > t.Failures()
+			late := askedHalf[seat] && mayBeLate(h.Charter, last, id) && 2*silences[seat][id] > t.Failures()
 			r.Counted += oneIf(t.Failures() > 0 && !late && !slices.Contains(in.CutOff, seat))
 			r.Thorough += thorough
 			r.Doubters += oneIf(t.Failures() > 0 || t.Passes < planned)

@@ -24,12 +24,17 @@ type absence struct {
 // every copy is not asked either, so runs that were never asked prove nothing,
 // unless they are most.
 func (s *Hearing) broke(t *testimony) bool {
-	never, runs := 0, s.layout.Total()
+	never, runs := s.neverAsked(t), s.layout.Total()
+	return t.skipped || t.next < s.slots || missedLine*(t.mostUnasked-never) > runs || 2*never > runs
+}
+
+// neverAsked counts the runs that t's auditor asked in no slot.
+func (s *Hearing) neverAsked(t *testimony) (never int) {
 	for tile := range s.tiles {
 		unpassed, _ := t.passes.compare(tile, 0)
 		never += bits.OnesCount64(unpassed & s.layout.runsIn(tile) &^ t.closed.at(tile))
 	}
-	return t.skipped || t.next < s.slots || missedLine*(t.mostUnasked-never) > runs || 2*never > runs
+	return never
 }
 
 // returned reports whether t's auditor was away in the epoch, by a break of its own.

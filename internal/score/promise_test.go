@@ -231,7 +231,7 @@ func slowCutOff(layout Layout, all []said) []bool {
 }
 
 func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
-	met := slowSilentAway(layout, s)
+	met, _ := slowSilentAway(layout, s)
 	for _, p := range among {
 		if slices.Contains(met[layout[p]:layout[p+1]], true) {
 			silent++
@@ -240,8 +240,9 @@ func slowSilentOnReturn(layout Layout, s said, among []int) (silent int) {
 	return silent
 }
 
-// slowSilentAway returns the runs that ended in silence while their auditor was away.
-func slowSilentAway(layout Layout, s said) []bool {
+// slowSilentAway returns the runs that ended in silence while their auditor was away,
+// and whether it asked at least half of all runs.
+func slowSilentAway(layout Layout, s said) (silent []bool, askedHalf bool) {
 	away, ended, met := false, make([]bool, layout.Total()), make([]bool, layout.Total())
 	asked, mostUnasked, missing := map[int]bool{}, 0, false
 	for _, results := range s {
@@ -279,7 +280,7 @@ func slowSilentAway(layout Layout, s said) []bool {
 	if runs, never := float64(len(ended)), len(ended)-len(asked); !missing && float64(mostUnasked-never) <= runs/10 && float64(never) <= runs/2 {
 		clear(met)
 	}
-	return met
+	return met, 2*len(asked) >= len(ended)
 }
 
 func FuzzStandingMatchesBruteForce(f *testing.F) {
@@ -314,8 +315,9 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				ended, challenges, failures = ended+e, challenges+tally.Challenges, failures+tally.Failures
 				if reporters += min(tally.Challenges, 1); !cutOff[seat] {
 					accusers += min(tally.Failures, 1)
-					away := slices.DeleteFunc(slowSilentAway(layout, s)[layout[p]:layout[p+1]], func(met bool) bool { return !met })
-					if 2*int64(len(away)) <= tally.Failures {
+					silent, askedHalf := slowSilentAway(layout, s)
+					away := slices.DeleteFunc(silent[layout[p]:layout[p+1]], func(met bool) bool { return !met })
+					if !askedHalf || 2*int64(len(away)) <= tally.Failures {
 						notLate += min(tally.Failures, 1)
 					}
 				}

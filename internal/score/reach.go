@@ -32,14 +32,16 @@ const (
 //
 // Providers need not all return at once. So under the revised rules an auditor is also no
 // accuser of a provider that was mostly silent to it while it was away. That spares one
-// that is really gone for an epoch, or for as long as verdicts are thin.
+// that is really gone for an epoch, or for as long as verdicts are thin. An auditor that
+// never asked most runs spares nobody so: every slot of its counts as a break, even if
+// those runs are only of providers that have lost everything.
 type reach struct {
 	hearing           *Hearing
 	reached, expected providerSet
 	witnessed         bool // a whole quorum reached some provider
 
 	mayBeLate []bool // by provider
-	returned  []bool // by seat: it was away
+	returned  []bool // by seat: it was away, and asked at least half of the runs
 
 	accused []int // by seat: of the providers that were reached
 
@@ -62,7 +64,7 @@ func newReach(r Rules, s *Hearing, rows *Rows) *reach {
 	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
 	c.mayBeLate, c.returned = make([]bool, providers), make([]bool, s.seats)
 	for seat, t := range s.testimonies {
-		c.returned[seat] = r.Revised && t.silent != nil && s.returned(t)
+		c.returned[seat] = r.Revised && t.silent != nil && s.returned(t) && 2*s.neverAsked(t) <= s.layout.Total()
 	}
 	for p := range min(len(last), providers) {
 		if s.layout[p+1] > s.layout[p] && !last[p].ProvenFailed() {
