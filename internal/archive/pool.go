@@ -37,6 +37,7 @@ type pool struct {
 	// comes, or every choice would first step over all the small, full providers.
 	open, full queue
 	seats      map[mesh.ProviderID]*seat
+	onTrial    []*seat
 	holding    []bool // by provider: whether it has copies that are known to be complete; never changed
 	uploading  map[mesh.ProviderID]chan struct{}
 	health     *Health
@@ -96,6 +97,9 @@ func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool
 		}
 		p.seats[host.ID] = &seat{Provider: host, used: held.Bytes, trial: !allowed}
 		heap.Push(&p.open, p.seats[host.ID])
+		if !allowed {
+			p.onTrial = append(p.onTrial, p.seats[host.ID])
+		}
 	}
 	return p, nil
 }
@@ -150,6 +154,20 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *ca
 		return nil
 	}
 	return best.Provider
+}
+
+// reserveTrial is reserve among the providers on trial alone, for a spare copy.
+func (p *pool) reserveTrial(size uint64) *catalog.Provider {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.onTrial {
+		if s.in != nil && s.given < trialCopies && s.room() >= size {
+			s.used, s.given = s.used+size, s.given+1
+			heap.Fix(s.in, s.index)
+			return s.Provider
+		}
+	}
+	return nil
 }
 
 // cancel gives back the bytes of a reservation that was not used.

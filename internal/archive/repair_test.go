@@ -204,3 +204,14 @@ func TestAnEmptiedProviderGetsAFewSpareCopiesToBeAuditedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestWithOneCopyOfEachItemTrialCopiesAreExtra(t *testing.T) {
+	f := newFixture(t, 2)
+	f.importFiles(trialCopies + 4)
+	h := health(0, 5)
+	h.Providers[1].Unverified = true
+	f.how.Verdict = func() *Health { return h }
+	if got := must(f.Place(t.Context(), 1, f.how)); got.Failed.Count > 0 || f.held(0) != trialCopies+4 || f.held(1) != trialCopies {
+		t.Errorf("the sound provider holds %d and the emptied one %d, after %+v", f.held(0), f.held(1), got)
+	}
+}

@@ -35,6 +35,8 @@ type task struct {
 	// rewrite lists holders whose damaged copy may be overwritten, if no other
 	// provider can take one.
 	rewrite []mesh.ProviderID
+	// offerTrial lets a provider on trial have one more copy than is needed.
+	offerTrial bool
 }
 
 func (c *copier) run(ctx context.Context, t task) {
@@ -43,6 +45,9 @@ func (c *copier) run(ctx context.Context, t task) {
 	it := t.item
 	it.Holders = slices.Clone(it.Holders)
 	added, err := c.addCopies(ctx, source, &it, t.need)
+	if t.offerTrial && len(added) == 1 && len(it.Holders) == 1 {
+		added = append(added, c.addTrialCopy(ctx, source)...)
+	}
 	released := t.replace[:min(len(added), len(t.replace))]
 	var rewritten []mesh.ProviderID
 	for _, id := range t.rewrite {
@@ -66,7 +71,7 @@ func (c *copier) run(ctx context.Context, t task) {
 			c.mended[placed] = true
 		}
 	}
-	c.left += uint64(t.need-len(made)) * it.Size
+	c.left += uint64(max(t.need-len(made), 0)) * it.Size
 	if len(made) < t.need && ctx.Err() == nil {
 		c.report.Failed.add(Problem{it.ID.String(), err.Error()})
 	}
@@ -96,6 +101,20 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 		}
 	}
 	return added, nil
+}
+
+// addTrialCopy returns the provider on trial that took a copy, if any did.
+func (c *copier) addTrialCopy(ctx context.Context, source *source) []mesh.ProviderID {
+	size := source.task.item.Size
+	target := c.pool.reserveTrial(size)
+	if target == nil {
+		return nil
+	}
+	if c.upload(ctx, source, target.ID) != nil {
+		c.pool.cancel(target.ID, size)
+		return nil
+	}
+	return []mesh.ProviderID{target.ID}
 }
 
 // errSpoiled means that an upload failed through no fault of the provider.
