@@ -89,6 +89,11 @@ func (a *Archive) Found(f Founding) (*mesh.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
+	if old != nil {
+		if err := a.checkRulesAnew(context.Background(), g.Charter.Params.Rules); err != nil {
+			return nil, fmt.Errorf("genesis refused: %w", err)
+		}
+	}
 	if err := a.checkChanges(context.Background(), nil); err != nil {
 		return nil, err
 	}

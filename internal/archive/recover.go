@@ -107,6 +107,9 @@ func (a *Archive) Recover(ctx context.Context, how Recovery) (*Recovered, error)
 	if err := errors.Join(err, a.load(), a.Close()); err != nil {
 		return nil, err
 	}
+	if err := a.recallChosen(); err != nil {
+		return nil, err
+	}
 	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
 	return got, a.recoverNames(ctx, how.Fetcher, got)
 }

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
@@ -17,6 +19,8 @@ import (
 const (
 	// chosenFile notes the rules that the operator last asked for by number.
 	chosenFile = "rules.json"
+	// raisedFile notes a raise by RaiseRules that the mesh is not yet known to have adopted.
+	raisedFile = "raised.json"
 
 	statusPath     = "v1/status"
 	maxStatusBytes = 1 << 20
@@ -30,6 +34,12 @@ type chosenRules struct {
 	Held bool `json:"held"`
 }
 
+type raisedRules struct {
+	From uint64 `json:"from"`
+	// Change was the newest once the raise was signed.
+	Change uint64 `json:"change"`
+}
+
 // seatStatus is the part of an auditor's status that concerns the rules.
 type seatStatus struct {
 	Genesis     mesh.Hash `json:"genesis"`
@@ -37,48 +47,119 @@ type seatStatus struct {
 	Adopted     uint64    `json:"adopted_change"`
 }
 
-// A Raise is an attempt to move the mesh to the newest rules. They are signed unless some auditors lag.
+// A Raise is an attempt to move the mesh to the newest rules. They are signed unless some auditors lag, or they are held.
 type Raise struct {
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
 	// Lagging names the auditors that did not say that they know them.
 	Lagging []string `json:"lagging,omitempty"`
+	// Held says that the operator has chosen to stay on From.
+	Held bool `json:"held,omitempty"`
+	// Again says that they were signed before, and still wait for the auditors.
+	Again bool `json:"again,omitempty"`
 }
 
 // RaiseRules signs the newest rules once every seat of the adopted and pending rosters
-// knows them. It returns nil if the mesh has them, or the operator has chosen or scheduled others.
+// knows them, and keeps them from holding up later changes. It returns nil if
+// there is nothing to do, or the operator has scheduled other rules.
 func (a *Archive) RaiseRules(ctx context.Context) (*Raise, error) {
-	if from, err := a.rulesToRaise(); from == 0 || err != nil {
-		return nil, err
+	if raise, err := a.DueRaise(); raise == nil || raise.Held || err != nil {
+		return raise, err
 	}
 	if err := a.begin(); err != nil {
 		return nil, err
 	}
-	from, err := a.rulesToRaise() // Another command may have had the lock.
-	if from == 0 || err != nil {
-		return nil, err
+	raise, err := a.DueRaise() // Another command may have had the lock.
+	if raise == nil || raise.Held || err != nil {
+		return raise, err
 	}
-	raise := &Raise{From: from, To: score.NewestRules}
+	if raise.Again {
+		return a.raiseAgain(ctx, raise)
+	}
 	if raise.Lagging, err = a.lagging(ctx); len(raise.Lagging) > 0 || err != nil {
 		return raise, err
 	}
-	return raise, a.SetParams(map[string]uint64{"rules": raise.To}, 0)
+	return raise, a.noteRaise(raise, func() error { return a.setRules(raise.To) })
 }
 
-// rulesToRaise returns the mesh's rules, or 0 if they are to be left alone.
-func (a *Archive) rulesToRaise() (uint64, error) {
+// DueRaise returns what RaiseRules would attempt, by the folder alone, or nil.
+func (a *Archive) DueRaise() (*Raise, error) {
 	o, err := a.Outlook()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	rules := o.Charter.Params.Rules
-	if a.Genesis == nil || rules >= score.NewestRules || o.Scheduled != nil && o.Scheduled.Params.Rules != rules {
-		return 0, nil
+	if a.Genesis == nil || o.Scheduled != nil && o.Scheduled.Params.Rules != rules {
+		return nil, nil
 	}
-	var chosen chosenRules
-	if _, err := a.readNote(chosenFile, &chosen); err != nil || chosen.Held {
-		return 0, err
+	if rules < score.NewestRules {
+		var chosen chosenRules
+		_, err := a.readNote(chosenFile, &chosen)
+		return &Raise{From: rules, To: score.NewestRules, Held: chosen.Held}, err
 	}
+	var raised raisedRules
+	if found, err := a.readNote(raisedFile, &raised); !found || raised.Change == a.Version.Ref().Seq {
+		return nil, err
+	}
+	return &Raise{From: raised.From, To: rules, Again: true}, nil
+}
+
+func (a *Archive) setRules(rules uint64) error {
+	return a.SetParams(map[string]uint64{"rules": rules}, 0)
+}
+
+// noteRaise runs sign, and notes the raise both before, in case of a crash, and after.
+func (a *Archive) noteRaise(raise *Raise, sign func() error) error {
+	if err := a.writeNote(raisedFile, raisedRules{From: raise.From}); err != nil {
+		return err
+	}
+	if err := sign(); err != nil {
+		return err
+	}
+	return a.writeNote(raisedFile, raisedRules{raise.From, a.Version.Ref().Seq})
+}
+
+// raiseAgain frees the changes that were signed after a raise, unless that is adopted. Auditors
+// adopt other rules only if they find each other ready, and every later change carries those
+// rules. So it signs the old ones, and then the new ones again. Auditors take the newest
+// change that they can, so the rules do not fall if a verdict adopts the raise meanwhile.
+func (a *Archive) raiseAgain(ctx context.Context, raise *Raise) (*Raise, error) {
+	o, err := a.Outlook()
+	if err != nil {
+		return nil, err
+	}
+	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
+	if err != nil || len(adopted) < o.Charter.Roster.Quorum() {
+		return nil, err
+	}
+	if adopted[len(adopted)-1-o.Charter.Roster.Faulty()] >= raise.To { // by an honest auditor's word
+		return nil, a.removeNote(raisedFile)
+	}
+	return raise, a.noteRaise(raise, func() error {
+		if o.Scheduled != nil { // Each of these schedules it again.
+			return errors.Join(a.setRules(raise.From), a.setRules(raise.To))
+		}
+		old := *o.Charter
+		old.Params.Rules = raise.From
+		return a.commitBefore(&Scheduled{o.notBefore, o.Charter.Params}, o, catalog.Draft{Charter: &old}, a.secret)
+	})
+}
+
+// adoptedRules returns, rising, the rules that each auditor that answers has adopted.
+func (a *Archive) adoptedRules(ctx context.Context, roster mesh.Roster) (rules []uint64, err error) {
+	byChange := map[uint64]uint64{}
+	for _, status := range a.statuses(ctx, roster) {
+		seq := min(max(status.Adopted, a.Genesis.Catalog.Seq), a.Version.Ref().Seq)
+		if byChange[seq] == 0 {
+			charter, _, err := a.Store.Charter(seq)
+			if err != nil {
+				return nil, err
+			}
+			byChange[seq] = charter.Params.Rules
+		}
+		rules = append(rules, byChange[seq])
+	}
+	slices.Sort(rules)
 	return rules, nil
 }
 
@@ -133,12 +214,13 @@ func (a *Archive) statuses(ctx context.Context, roster mesh.Roster) map[string]s
 
 // ChooseParams is SetParams at the operator's word. It refuses rules below those that the
 // mesh has adopted, and a choice of older rules than the newest keeps RaiseRules from acting.
-func (a *Archive) ChooseParams(ctx context.Context, values map[string]uint64, from mesh.Epoch) error {
+// unsent says that the change is not about to be submitted.
+func (a *Archive) ChooseParams(ctx context.Context, values map[string]uint64, from mesh.Epoch, unsent bool) error {
 	if err := a.begin(); err != nil {
 		return err
 	}
 	if rules, set := values["rules"]; set && a.Genesis != nil {
-		if err := a.checkLowering(ctx, rules); err != nil {
+		if err := a.checkLowering(ctx, rules, from != 0 || unsent); err != nil {
 			return err
 		}
 	}
@@ -157,26 +239,70 @@ func (a *Archive) noteChosen(values map[string]uint64) error {
 	if !set {
 		return nil
 	}
+	if err := a.removeNote(raisedFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return a.writeNote(chosenFile, chosenRules{rules, rules < score.NewestRules})
 }
 
+// recallChosen notes a choice again that was lost with the folder, if the chain
+// shows it: only the operator leaves the rules lower than they once were.
+func (a *Archive) recallChosen() error {
+	raise, err := a.DueRaise()
+	if raise == nil || raise.Held || raise.Again || err != nil {
+		return err
+	}
+	for seq := a.Version.Ref().Seq; seq > 0; {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return err
+		}
+		if charter.Params.Rules > raise.From {
+			return a.noteChosen(map[string]uint64{"rules": raise.From})
+		}
+		seq = since - 1
+	}
+	return nil
+}
+
 // checkLowering lets rules be lowered only to call off a raise that no verdict has adopted.
-func (a *Archive) checkLowering(ctx context.Context, rules uint64) error {
+// A change that waits calls off nothing, since a verdict may adopt the raise first.
+func (a *Archive) checkLowering(ctx context.Context, rules uint64, waits bool) error {
 	o, err := a.Outlook()
 	if err != nil || rules >= o.Charter.Params.Rules {
 		return err
 	}
-	var adopted []uint64
-	for _, status := range a.statuses(ctx, o.Charter.Roster) {
-		adopted = append(adopted, min(max(status.Adopted, a.Genesis.Catalog.Seq), a.Version.Ref().Seq))
+	if waits {
+		return fmt.Errorf("rules %d are signed, and only a change that is sent at once, without --from-epoch or --no-submit, can call them off", o.Charter.Params.Rules)
+	}
+	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
+	if err != nil {
+		return err
 	}
 	if len(adopted) < o.Charter.Roster.Quorum() {
 		return fmt.Errorf("rules %d are signed, and too few auditors answer to show that they can still be called off", o.Charter.Params.Rules)
 	}
-	// The highest counts, since verdicts are never undone and some auditors may be behind.
-	charter, _, err := a.Store.Charter(slices.Max(adopted))
-	if err == nil && rules < charter.Params.Rules {
-		err = fmt.Errorf("the mesh has adopted rules %d, and rules %d lack fixes that its promises need", charter.Params.Rules, rules)
+	return checkNotBelow(rules, adopted)
+}
+
+// checkRulesAnew refuses rules for a new genesis below those that the old mesh is known
+// to have adopted. It needs no quorum, since that mesh cannot go on.
+func (a *Archive) checkRulesAnew(ctx context.Context, rules uint64) error {
+	o, err := a.Outlook()
+	if err != nil || rules >= o.Charter.Params.Rules {
+		return err
 	}
-	return err
+	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
+	if err != nil {
+		return err
+	}
+	return checkNotBelow(rules, append(adopted, a.Genesis.Charter.Params.Rules))
+}
+
+// checkNotBelow goes by the highest, since verdicts are never undone and some auditors may be behind.
+func checkNotBelow(rules uint64, adopted []uint64) error {
+	if highest := slices.Max(adopted); rules < highest {
+		return fmt.Errorf("the mesh has adopted rules %d, and rules %d lack fixes that its promises need", highest, rules)
+	}
+	return nil
 }

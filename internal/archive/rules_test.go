@@ -52,7 +52,7 @@ func (m *agedMesh) report(lagging ...int) {
 }
 
 func (m *agedMesh) choose(rules uint64) error {
-	return m.ChooseParams(m.t.Context(), map[string]uint64{"rules": rules}, 0)
+	return m.ChooseParams(m.t.Context(), map[string]uint64{"rules": rules}, 0, false)
 }
 
 func (m *agedMesh) raisesTo(rules uint64, lagging ...int) {
@@ -84,7 +84,7 @@ func TestTheRulesRiseOnceEverySeatKnowsThem(t *testing.T) {
 
 func TestTheRulesNeverRiseAgainstAChoiceOrASchedule(t *testing.T) {
 	m := newAgedMesh(t)
-	check(t, m.ChooseParams(t.Context(), map[string]uint64{"rules": score.NewestRules}, 900))
+	check(t, m.ChooseParams(t.Context(), map[string]uint64{"rules": score.NewestRules}, 900, false))
 	m.raisesTo(1)
 	check(t, m.choose(2))
 	m.raisesTo(2)
@@ -101,4 +101,69 @@ func TestAdoptedRulesAreNeverLoweredButARaiseCanBeCalledOff(t *testing.T) {
 	if err := m.choose(3); !errors.Is(err, ErrNoChange) {
 		t.Errorf("choosing the rules in force gives %v", err)
 	}
+}
+
+// newestUnder returns the newest change with some rules.
+func (m *agedMesh) newestUnder(rules uint64) uint64 {
+	for seq := m.Version.Ref().Seq; ; seq-- {
+		charter, _, err := m.Store.Charter(seq)
+		if check(m.t, err); charter.Params.Rules == rules {
+			return seq
+		}
+	}
+}
+
+func TestARaiseThatWaitsHoldsNoLaterChangeBack(t *testing.T) {
+	for _, scheduled := range []bool{false, true} {
+		m := newAgedMesh(t)
+		if scheduled {
+			check(t, m.SetParams(map[string]uint64{"rerun_percent": 20}, 900))
+		}
+		m.raisesTo(score.NewestRules)
+		for epochs := uint64(25); epochs < 27; epochs++ {
+			check(t, m.SetParams(map[string]uint64{"cheat_epochs": epochs}, 0))
+			later := m.Version.Ref().Seq
+			m.raisesTo(score.NewestRules)
+			head := m.Version.Ref().Seq
+			if m.raisesTo(score.NewestRules); m.newestUnder(1) < later || m.Version.Ref().Seq != head || (must(m.Outlook()).Scheduled != nil) != scheduled {
+				t.Fatalf("change %d waits behind the raise, or was freed twice, or the schedule changed", later)
+			}
+		}
+		m.report()
+		check(t, m.SetParams(map[string]uint64{"cheat_epochs": 30}, 0))
+		head := m.Version.Ref().Seq
+		if m.raisesTo(score.NewestRules); m.Version.Ref().Seq != head {
+			t.Error("an adopted raise was signed again")
+		}
+	}
+}
+
+func TestOnlyAnImmediateChangeCallsOffARaise(t *testing.T) {
+	m := newAgedMesh(t)
+	m.raisesTo(score.NewestRules)
+	lower := map[string]uint64{"rules": 3}
+	wantError(t, m.ChooseParams(t.Context(), lower, 900, false), "sent at once")
+	wantError(t, m.ChooseParams(t.Context(), lower, 0, true), "sent at once")
+}
+
+func TestFoundingAnewKeepsTheAdoptedRules(t *testing.T) {
+	m := newAgedMesh(t)
+	m.raisesTo(score.NewestRules)
+	m.report()
+	_, err := m.Found(Founding{Name: m.Genesis.Name, Anew: true, Params: map[string]uint64{"rules": 3}})
+	wantError(t, err, "has adopted rules")
+}
+
+func TestAChoiceThatHoldsTheRulesBackIsReported(t *testing.T) {
+	m := newAgedMesh(t)
+	check(t, m.choose(3))
+	if raise := must(m.RaiseRules(t.Context())); raise == nil || !raise.Held || raise.From != 3 {
+		t.Errorf("the raise is %+v", raise)
+	}
+}
+
+func TestAChoiceOfLowerRulesIsFoundAgainInTheChain(t *testing.T) {
+	m := newAgedMesh(t) // Its first change has the newest rules, and its folder has no note.
+	check(t, m.recallChosen())
+	m.raisesTo(1)
 }

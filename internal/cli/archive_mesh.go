@@ -184,7 +184,7 @@ ones were chosen here. They never go below those that the mesh has adopted.`,
 			if err != nil {
 				return outcome{}, usageError(err)
 			}
-			return outcome{}, a.ChooseParams(cmd.Context(), values, mesh.Epoch(from))
+			return outcome{}, a.ChooseParams(cmd.Context(), values, mesh.Epoch(from), f.noSubmit)
 		}),
 	}
 	cmd.Flags().Uint64Var(&from, "from-epoch", 0, "first `epoch` under the new values (default: as soon as possible)")

@@ -1,0 +1,13 @@
+# A choice of older rules was kept in silence, and lost by `recover`
+
+**Found by** an independent test of rules 4 and of their automatic raise, by a model.
+
+**How it showed.** The upgrade step `params rules=3` kept a mesh on rules 3 for good, and nothing said so. After `recover`, a mesh founded with `rules=3` was raised.
+
+**Cause.** The choice was only a note in the archive's folder, which no command showed.
+
+**Fix.** Each change says that the choice holds the mesh back, and how to end that. `recover` notes the choice again if the chain shows that the rules were once higher, and otherwise warns that they will rise.
+
+**Cost.** **Not fixed:** a choice that lowered nothing leaves no trace in the chain, so it must be made again after `recover`.
+
+**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`.
