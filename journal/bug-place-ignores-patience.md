@@ -13,3 +13,5 @@
 **Tests.** `TestPlaceIsAsPatientAsTheLastRepair`.
 
 **Tried.** The first fix wrote the note only when there was something to repair, and the case stayed wrong.
+
+**A regression,** found by an independent test of the fix, by a model. One `repair --patience 1` made every later `place` as hasty. Only a longer patience now carries over.

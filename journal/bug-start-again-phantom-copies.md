@@ -6,8 +6,7 @@
 
 **Cause.** An inventory has no dates, and `export` wrote every holder.
 
-**Fix.** `export` leaves out a copy that is still being made, if its item has a finished one. `place` then makes it anew.
+**Still open.** One attempt had `export` leave out a copy that was still being made, if its item had a finished one. An independent test of it, by a model, lost 7 of 12 files that way:
+the finished holder was dead, and the assigned copy was real. That is worse, so it was undone. A fix needs inventories that can say which copies are unfinished.
 
-**Cost.** An export no longer has every row of the catalog. Copies that are marked lost are still exported, and found again by the new mesh's audits.
-
-**Tests.** `TestAnExportPassesNoUnfinishedCopyForASpareOne`.
+**Test.** `TestKnownBugStartingAgainFinishesCopiesThatWereOnlyAssigned`, expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** One more request to each auditor in a survey, once a mesh has had three rosters.
 
 **Tests.** `TestSubmitReachesTheRosterInOfficeBehindSeveralChangesOfRoster`.
+
+**A regression,** found by an independent test of the fix, by a model. Five newcomers that had not caught up outvoted four auditors in office, so `submit` wanted a quorum of founders that had left. The higher median of the two newest rosters now counts: `TestNewcomersThatAreBehindDoNotBringBackTheFounders`.

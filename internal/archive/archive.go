@@ -60,7 +60,7 @@ type Archive struct {
 	Guard func(mesh.Roster) error
 	// skew is how far the auditors' clocks were ahead of Now at the last survey.
 	skew atomic.Int64
-	// unanswered is when Vet last waited in vain for every auditor.
+	// unanswered is when Vet last waited in vain for a quorum.
 	unanswered time.Time
 	// Signed reports whether this process has signed a change.
 	Signed bool

@@ -113,10 +113,11 @@ func TestPlaceIsAsPatientAsTheLastRepair(t *testing.T) {
 	f := newFixture(t, 3)
 	f.importFiles(1)
 	must(f.Place(t.Context(), 2, f.how))
-	away := health(4, 0, 0)
-	must(f.Repair(t.Context(), away, Policy{Patience: 24}, f.how))
-	if got := must(f.Place(t.Context(), 2, f.by(away))); got.Copies.Count != 0 || f.held(0) != 1 {
-		t.Errorf("%+v", got)
+	for patience, away := range map[uint32]uint32{24: 4, 1: 1} {
+		must(f.Repair(t.Context(), health(0, 0, 0), Policy{Patience: patience}, f.how))
+		if got := must(f.Place(t.Context(), 2, f.by(health(away, 0, 0)))); got.Copies.Count != 0 || f.held(0) != 1 {
+			t.Errorf("after a patience of %d: %+v", patience, got)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -153,17 +152,11 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 	return merged, changed, merged.Check()
 }
 
-// ExportInventory writes every placement as CSV or JSON Lines, by rising item ID. An inventory
-// says that its copies exist, so one that is still being made is left out, unless its item has no other.
+// ExportInventory writes every placement as CSV or JSON Lines, by rising item ID.
 func (a *Archive) ExportInventory(w io.Writer, asJSON bool) error {
 	out, providers := inventory.NewWriter(w, asJSON), a.Version.Providers()
-	now := a.Epoch()
 	err := a.Version.Items(func(it catalog.Item) error {
-		exists := slices.ContainsFunc(it.Holders, func(h catalog.Holder) bool { return h.Due <= now })
 		for _, h := range it.Holders {
-			if exists && h.Due > now {
-				continue
-			}
 			if err := out.Write(it.ID, it.Size, providers[h.Provider].Name); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
@@ -35,7 +36,7 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 	defer items.Close()
 	dropped, err := a.findUnlisted(ctx, items, &count)
 	if err == nil && len(dropped) > 0 && !dryRun {
-		err = a.markDropped(func(f File) bool { return f.precedes(dropped[f.ID]) })
+		err = a.markDropped(func(f File) bool { return f.Revision == 0 && dropped[f.ID] > 0 })
 	}
 	if err != nil || count == 0 || dryRun {
 		return count, err
@@ -49,7 +50,7 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 
 // findUnlisted adds to items the current files that the catalog lacks, or has with another size,
 // unless it has dropped them since their import. It returns the changes that dropped those.
-// Their names were left by an earlier release, or are back from an older copy of the manifest.
+// It fails unless their names are from an earlier release, which kept no record of a drop.
 func (a *Archive) findUnlisted(ctx context.Context, items *inventory.Sorter, count *uint64) (dropped map[mesh.ItemID]uint64, err error) {
 	var ids []mesh.ItemID
 	err = a.Files(func(f File) error {
@@ -73,6 +74,8 @@ func (a *Archive) findUnlisted(ctx context.Context, items *inventory.Sorter, cou
 			delete(dropped, f.ID)
 			*count++
 			return items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0)
+		case f.Revision > 0: // the manifest lacks the drop, or an out-of-date folder made the import
+			return fmt.Errorf("change %d dropped the bytes of %q, and the manifest still has that name; import it again to keep it, or drop it", dropped[f.ID], f.Path)
 		}
 		return nil
 	})

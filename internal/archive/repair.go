@@ -163,14 +163,14 @@ const patienceFile = "patience.json"
 
 // NotePolicy tells later commands by which policy the archive is being repaired.
 func (a *Archive) NotePolicy(policy Policy) {
-	if was, err := a.lastPatience(); err != nil || was != policy.Patience {
+	if was, err := a.lastPatience(); err != nil || was != max(policy.Patience, DefaultPatience) {
 		_ = a.writeNote(patienceFile, policy.Patience) // a full disk must not stop a repair here
 	}
 }
 
 func (a *Archive) lastPatience() (epochs uint32, err error) {
 	_, err = a.readNote(patienceFile, &epochs)
-	return epochs, err
+	return max(epochs, DefaultPatience), err // one hasty repair is no standing order
 }
 
 func (h *Health) repairTask(need Need, providers []catalog.Provider) task {

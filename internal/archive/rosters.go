@@ -18,7 +18,11 @@ func (a *Archive) rosters(ctx context.Context, newest mesh.Roster) ([]mesh.Roste
 		}
 		if !slices.Equal(charter.Roster, rosters[len(rosters)-1]) {
 			if len(rosters) == 2 {
-				if adopted = a.adoptedChange(ctx, newest); adopted > seq {
+				// Newcomers may not have caught up, so the roster before theirs has a say too.
+				for i := 0; i < len(rosters) && adopted <= seq; i++ {
+					adopted = max(adopted, a.adoptedChange(ctx, rosters[i]))
+				}
+				if adopted == 0 || adopted > seq {
 					break
 				}
 			}
@@ -29,14 +33,14 @@ func (a *Archive) rosters(ctx context.Context, newest mesh.Roster) ([]mesh.Roste
 	return rosters, nil
 }
 
-// adoptedChange returns the change that the middle one of a roster's auditors calls adopted, or if none answers, the newest.
+// adoptedChange returns the change that the middle one of a roster's auditors calls adopted, or 0 if none answers.
 func (a *Archive) adoptedChange(ctx context.Context, roster mesh.Roster) uint64 {
 	var said []uint64
 	for _, status := range a.statuses(ctx, roster) {
 		said = append(said, status.Adopted)
 	}
 	if slices.Sort(said); len(said) == 0 {
-		return a.Store.Head().Seq
+		return 0
 	}
 	return said[len(said)/2]
 }

@@ -17,7 +17,7 @@ import (
 // stragglerWait is how long a survey goes on once a quorum has answered.
 const stragglerWait = 300 * time.Millisecond
 
-// silenceLasts is how long a command that every auditor has left waiting signs without asking them again.
+// silenceLasts is how long a command that has waited in vain for a quorum signs without asking them again.
 const silenceLasts = time.Minute
 
 // ErrStale means that auditors hold changes that the archive's folder lacks.
@@ -42,7 +42,7 @@ func (a *Archive) Vet(ctx context.Context, roster mesh.Roster) error {
 		return nil
 	}
 	s, err := a.survey(ctx, roster)
-	if err == nil && !slices.ContainsFunc(s.errs, func(err error) bool { return !line.TimedOut(err) }) {
+	if err == nil && !s.quorum(roster) && slices.ContainsFunc(s.errs, line.TimedOut) {
 		a.unanswered = time.Now()
 	}
 	if err != nil || s.quorum(roster) || unchanged {

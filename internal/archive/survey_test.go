@@ -129,6 +129,21 @@ func TestSubmitReachesTheRosterInOfficeBehindSeveralChangesOfRoster(t *testing.T
 	}
 }
 
+func TestNewcomersThatAreBehindDoNotBringBackTheFounders(t *testing.T) {
+	keepers, records := newKeepers(t, 13)
+	a := foundOn(t, records[:4])
+	check(t, a.Add(records[4:8]...))
+	check(t, a.Remove(RoleAuditor, "auditor-0", "auditor-1", "auditor-2", "auditor-3"))
+	for i, k := range keepers {
+		k.status.Store(&seatStatus{Genesis: a.Genesis.ID(), Adopted: map[bool]uint64{true: a.Store.Head().Seq, false: a.Genesis.Catalog.Seq}[i < 8]})
+	}
+	setDown(keepers, 0, 1, 2, 3)
+	check(t, a.Add(records[8:]...))
+	if d := must(a.Submit(t.Context())); !d.Enough {
+		t.Errorf("%+v", d)
+	}
+}
+
 func TestChangesAreDatedByTheAuditorsClocksAndNotByOneOfThem(t *testing.T) {
 	keepers, records := newKeepers(t, 4)
 	a := foundOn(t, records)

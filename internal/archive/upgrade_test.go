@@ -54,17 +54,20 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 	}
 }
 
-func TestAnExportPassesNoUnfinishedCopyForASpareOne(t *testing.T) {
-	f := newFixture(t, 2)
-	must(f.Found(Founding{Name: "m"}))
-	held, coming := mesh.ItemID{1}.String(), mesh.ItemID{2}.String()
-	must(f.ImportInventory(t.Context(), strings.NewReader(held+",5,p0\n"), Inventory{}))
-	must(f.ImportInventory(t.Context(), strings.NewReader(held+",5,p1\n"+coming+",5,p1\n"), Inventory{Copying: true}))
+// This test is expected to fail, and is skipped when it does. See journal/bug-start-again-phantom-copies.md.
+func TestKnownBugStartingAgainFinishesCopiesThatWereOnlyAssigned(t *testing.T) {
+	old, again := newFixture(t, 2), newFixture(t, 2)
+	must(old.Found(Founding{Name: "m"}))
+	id := mesh.ItemID{1}
+	must(old.ImportInventory(t.Context(), strings.NewReader(id.String()+",5,p0\n"), Inventory{}))
+	must(old.ImportInventory(t.Context(), strings.NewReader(id.String()+",5,p1\n"), Inventory{Copying: true}))
 	var out strings.Builder
-	check(t, f.ExportInventory(&out, false))
-	if want := "hash,size,provider\n" + held + ",5,p0\n" + coming + ",5,p1\n"; strings.ReplaceAll(out.String(), `"`, "") != want {
-		t.Errorf("exported %s", &out)
+	check(t, old.ExportInventory(&out, false))
+	must(again.ImportInventory(t.Context(), strings.NewReader(out.String()), Inventory{}))
+	if holder, listed := again.item(id).Holder(1); !listed || holder.Due != 0 {
+		t.Fatal("the known bug did not show")
 	}
+	t.Skip("known bug: the assigned copy counts as made")
 }
 
 // folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.

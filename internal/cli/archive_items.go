@@ -167,7 +167,7 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 func (f *archiveFlags) exportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "export",
-		Short:   "Print the catalog's copies, but for spare ones still being made, as an inventory in CSV, or JSON Lines with --json",
+		Short:   "Print every copy in the catalog as an inventory in CSV, or JSON Lines with --json",
 		Example: "  auditmesh archive export > inventory.csv",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
