@@ -206,7 +206,7 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 	}
 	if c.newest == nil || c.newest.head != mark.head {
 		if c.newest == nil || c.newest.head.Terms.Charter != mark.head.Terms.Charter || len(announced(mark.head)) > 0 {
-			c.pool.SetRoster(c.state.servers(mark))
+			c.pool.SetRoster(mark.charter.Roster, c.state.newcomers(mark)...)
 		}
 		c.newest = c.newVerdict(mark.head, mark.charter)
 	}

@@ -83,8 +83,8 @@ func (v *Verdict) runningRoster(ctx context.Context) (mesh.Roster, error) {
 	return charters.For(v.client.epochIn(0)).Roster, nil
 }
 
-// servers returns the auditors of a mark, and those of the kept charters that it announces.
-func (s *state) servers(m *mark) mesh.Roster {
+// newcomers returns the auditors of the kept charters that a mark announces, apart from its own.
+func (s *state) newcomers(m *mark) mesh.Roster {
 	roster := slices.Clone(m.charter.Roster)
 	for _, hash := range announced(m.head) {
 		if charter, err := s.charter(hash); err == nil {
@@ -95,5 +95,5 @@ func (s *state) servers(m *mark) mesh.Roster {
 			}
 		}
 	}
-	return roster
+	return roster[len(m.charter.Roster):]
 }

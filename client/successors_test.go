@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 func TestAClientThatSawARosterAnnouncedFindsIt(t *testing.T) {
@@ -25,5 +28,24 @@ func TestAClientThatSawARosterAnnouncedFindsIt(t *testing.T) {
 	}
 	if tried == 0 {
 		t.Fatal("no verdict announced the roster")
+	}
+}
+
+func TestAnAnnouncedAuditorThatIsDownDoesNotFailASearchOfHistory(t *testing.T) {
+	w := newWorld(t)
+	w.pass(2)
+	charter, unstarted := *w.Version.Charter(), newHost(t, w.Handler())
+	newcomer, _ := meshtest.Auditor(w.Version.NextAuditor())
+	newcomer.URL = unstarted.URL
+	charter.Roster = append(slices.Clone(charter.Roster[:3]), newcomer)
+	w.Change(t, catalog.Draft{Charter: &charter})
+	for w.Last.After.Charter != charter.Hash() {
+		w.pass(1)
+	}
+	w.refuseBefore(2, 404, 404, 404)
+	w.auditors[3].stop()
+	unstarted.stop()
+	if got, err := w.latest().Results(t.Context(), 0, 10); err != nil || !slices.Equal(got.Missing, []client.Epoch{1}) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -37,23 +36,6 @@ func (e *Unserved) add(s Server, err error) {
 
 // Unwrap returns every server's failure.
 func (e *Unserved) Unwrap() []error { return slices.Clone(e.Causes) }
-
-// Absent reports whether err shows that the servers do not have a file: over two thirds
-// of them said so. One server's word is not enough, since it may keep little or lie. Nor
-// is every server's needed, or one that is dead or lies could make a search of history fail.
-func Absent(err error) bool {
-	unserved, ok := errors.AsType[*Unserved](err)
-	if !ok {
-		return false
-	}
-	lacking := 0
-	for _, cause := range unserved.Causes {
-		if errors.Is(cause, fs.ErrNotExist) {
-			lacking++
-		}
-	}
-	return 3*lacking > 2*len(unserved.Causes)
-}
 
 // StatusError is a server's refusal.
 type StatusError struct {

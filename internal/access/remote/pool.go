@@ -39,11 +39,13 @@ type Pool struct {
 	options  Options
 	mirror   atomic.Pointer[mirror] // the last that gave a proof
 	checked  lastCheck
+	hung     sync.Map // by URL, the time.Time at which a server timed out
 	claims   sync.Map // by Server, the epoch that it gave a glance
 
-	mu      sync.Mutex
-	servers []Server // best first
-	faulty  int      // of the roster
+	mu        sync.Mutex
+	servers   []Server        // best first
+	faulty    int             // of the roster
+	newcomers map[string]bool // by URL, the servers that are only announced; it is replaced whole
 }
 
 // New returns a pool of the given servers and the genesis roster.
@@ -58,7 +60,13 @@ func New(g *mesh.Genesis, o Options) *Pool {
 
 // SetRoster replaces the auditors in the pool. Those that stay keep their
 // rank. New ones come in random order, which spreads clients over the mesh.
-func (p *Pool) SetRoster(roster mesh.Roster) {
+// Announced ones, which a later roster will seat, are asked too.
+func (p *Pool) SetRoster(roster mesh.Roster, announced ...mesh.Auditor) {
+	newcomers := map[string]bool{}
+	for _, a := range announced {
+		newcomers[NewServer(a.URL, nil).URL] = true
+	}
+	roster = slices.Concat(roster, announced)
 	var servers []Server
 	listed := map[string]bool{}
 	add := func(url string, client *http.Client) {
@@ -68,6 +76,7 @@ func (p *Pool) SetRoster(roster mesh.Roster) {
 	}
 	for _, url := range p.options.Servers {
 		add(url, p.options.HTTP)
+		delete(newcomers, NewServer(url, nil).URL)
 	}
 	if !p.options.Only {
 		for _, seat := range rand.Perm(len(roster)) {
@@ -81,7 +90,7 @@ func (p *Pool) SetRoster(roster mesh.Roster) {
 		rank[s.URL] = i - len(p.servers)
 	}
 	slices.SortStableFunc(servers, func(a, b Server) int { return cmp.Compare(rank[a.URL], rank[b.URL]) })
-	p.servers, p.faulty = servers, roster.Faulty()
+	p.servers, p.faulty, p.newcomers = servers, roster.Faulty(), newcomers
 }
 
 // NewServer returns the server at a base URL.

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -27,9 +28,19 @@ var (
 // Race runs attempt on the pool's servers, best first, and returns the first
 // success. So an attempt must verify what it fetches. Attempts run
 // concurrently, and losers may still be ending when Race returns. If all fail,
-// the error is an *Unserved.
+// the error is an *Unserved. It does not wait for servers that hung a moment ago,
+// if the others show that the file is Absent.
 func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.Context, Server) (T, error)) (T, error) {
-	return race(ctx, p, p.Servers(), pace, attempt)
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	c := p.newCanvass(end)
+	return race(ctx, p, slices.Concat(c.prompt, c.hung), pace, func(ctx context.Context, s Server) (T, error) {
+		value, err := attempt(ctx, s)
+		if ctx.Err() != nil { // the server is not to blame
+			return value, err
+		}
+		return value, c.hear(s, err)
+	})
 }
 
 // Seek is Race for what few servers have. It asks in random order and ranks none.

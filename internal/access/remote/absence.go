@@ -1,0 +1,99 @@
+package remote
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/line"
+)
+
+// hungTime is how long a server that timed out counts as hung, unless it answers. So a
+// search of many files that nobody has waits for it once in that time, and not for each.
+const hungTime = time.Minute
+
+// Absent reports whether err shows that the servers do not have a file: over two thirds
+// of them said so. One server's word is not enough, since it may keep little or lie. Nor
+// is every server's needed, or one that is dead or lies could make a search of history fail.
+// Auditors that are only announced have no say, since they need not even be running.
+func Absent(err error) bool {
+	unserved, ok := errors.AsType[*Unserved](err)
+	if !ok {
+		return false
+	}
+	lacking, all := 0, 0
+	for _, cause := range unserved.Causes {
+		if errors.As(cause, new(newcomerError)) {
+			continue
+		}
+		if all++; errors.Is(cause, fs.ErrNotExist) {
+			lacking++
+		}
+	}
+	return 3*lacking > 2*all
+}
+
+// A newcomerError is the failure of an auditor that has no seat yet.
+type newcomerError struct{ error }
+
+func (e newcomerError) Unwrap() error { return e.error }
+
+// A canvass collects the failures of one Race, to end it once they show that the file is Absent.
+type canvass struct {
+	pool         *Pool
+	prompt, hung []Server // best first
+	newcomers    map[string]bool
+	end          func(error)
+
+	mu       sync.Mutex
+	failures Unserved // of the prompt ones
+}
+
+func (p *Pool) newCanvass(end func(error)) *canvass {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := &canvass{pool: p, newcomers: p.newcomers, end: end}
+	for _, s := range p.servers {
+		if at, ok := p.hung.Load(s.URL); ok && time.Since(at.(time.Time)) < hungTime {
+			c.hung = append(c.hung, s)
+		} else {
+			c.prompt = append(c.prompt, s)
+		}
+	}
+	return c
+}
+
+// hear notes a server's result, and returns it as the race is to report it.
+func (c *canvass) hear(s Server, err error) error {
+	if errors.Is(err, errStalled) || line.TimedOut(err) {
+		c.pool.hung.Store(s.URL, time.Now())
+	} else {
+		c.pool.hung.Delete(s.URL)
+	}
+	if err == nil {
+		return nil
+	}
+	if err = c.mark(s, err); len(c.hung) == 0 || slices.Contains(c.hung, s) {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failures.add(s, err); len(c.failures.Causes) == len(c.prompt) {
+		for _, s := range c.hung {
+			c.failures.add(s, c.mark(s, errStalled))
+		}
+		if Absent(&c.failures) {
+			c.end(&c.failures)
+		}
+	}
+	return err
+}
+
+func (c *canvass) mark(s Server, err error) error {
+	if c.newcomers[s.URL] {
+		return newcomerError{err}
+	}
+	return err
+}

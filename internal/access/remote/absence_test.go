@@ -1,0 +1,41 @@
+package remote
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+func TestAHungServerDelaysASearchOfHistoryOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		p := poolOf(4, func(r *http.Request) (*http.Response, error) {
+			if r.URL.Host != "3" {
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+			} else if time.Since(began) < time.Minute && !wait.For(r.Context(), forever) {
+				return nil, context.Cause(r.Context())
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+		})
+		get := func() error {
+			_, err := Race(t.Context(), p, Small, func(ctx context.Context, s Server) ([]byte, error) { return s.Get(ctx, "old", 1) })
+			return err
+		}
+		for range 16 {
+			if err := get(); !Absent(err) {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took > patience+time.Second {
+			t.Errorf("16 files took %v", took)
+		}
+		time.Sleep(time.Minute)
+		if err := get(); err != nil {
+			t.Errorf("once it is back, with the only copy: %v", err)
+		}
+	})
+}
