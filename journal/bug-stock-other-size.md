@@ -6,8 +6,7 @@
 
 **Cause.** The stated total was compared with the end of the range, and not with the item's size.
 
-**Fix.** Any other total is bad data, unless the answer is an HTML page.
+**Still open.** One attempt took any other stated size for bad data, and the case passed. An independent test of it, by a model, then could not rescue an item whose only copy had grown by a line,
+since downloads were refused too. That is worse, so it was undone. Only challenges and `provider check` should be that strict.
 
-**Cost.** A file that has grown is bad data too, although its first bytes are the item.
-
-**Test.** `TestAStockCopyOfAnotherSizeIsBadDataInAnyRange`.
+**Test.** `knownbugs/providers/stock_other_size.py`, expected to fail.

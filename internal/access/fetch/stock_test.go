@@ -55,15 +55,3 @@ func TestOnlyAStockServersOwnCopyIsBadData(t *testing.T) {
 		}
 	}
 }
-
-func TestAStockCopyOfAnotherSizeIsBadDataInAnyRange(t *testing.T) {
-	it := newItem(500_000)
-	for _, data := range [][]byte{it.data[:it.size-1], append(it.data[:it.size:it.size], 0)} {
-		other := it
-		other.data = data
-		from := fetch.Source{Stock: true, URL: serve(t, http.HandlerFunc(other.ServeHTTP))}
-		if _, err := fetch.New(patient()).Read(t.Context(), io.Discard, from, it.id, it.size, 0, 1024); fetch.OutcomeOf(err) != mesh.BadData {
-			t.Errorf("the start of a copy with %d bytes of %d gave %v", len(data), it.size, err)
-		}
-	}
-}
