@@ -151,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
 - [behind-then-panics](bug-behind-then-panics.md): Auditors panicked when a verdict listed a lost copy at a provider that their plan lacked.
 - [blind-auditor-no-alert](bug-blind-auditor-no-alert.md): No alert fired for an auditor that challenged nobody.
+- [blocked-streams](bug-blocked-streams.md): Most commands ignored signals while a stream was blocked.
 - [bucket-listing](bug-bucket-listing.md): An S3 error inside a 200 cut an inventory short.
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
@@ -159,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
 - [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
+- [cheat-withholds-input](bug-cheat-withholds-input.md): A cheat that withholds a job's input is paid.
 - [check-mistyped-name](bug-check-mistyped-name.md): `provider check` with a mistyped name found no problems.
 - [claim-exhausts-memory](bug-claim-exhausts-memory.md): One claim about provider 4,294,967,295 exhausted every honest auditor's memory.
 - [clock-stale-catalog](bug-clock-stale-catalog.md): After a wrong clock was put right, an auditor audited an old catalog, or never pruned its log.
@@ -169,6 +171,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
+- [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
 - [done-never-admitted](bug-done-never-admitted.md): After `archive done`, a daemon admitted no loss among those copies.
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
@@ -176,8 +179,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
+- [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
+- [explorer-misleads](bug-explorer-misleads.md): The explorer misled, or stuck.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
@@ -199,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [hash-own-inventory](bug-hash-own-inventory.md): `provider hash .` overwrote the owner's own `inventory.csv`.
 - [hash-power-cut](bug-hash-power-cut.md): `provider hash` exited 0 before its links were on disk.
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
+- [head-changes](bug-head-changes.md): A published head changed after a restart.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
 - [hung-auditor-ready](bug-hung-auditor-ready.md): An auditor whose disk hung stayed ready.
 - [import-clock-back](bug-import-clock-back.md): After a clock was put back, `place` undid a newer import and never uploaded it.
@@ -206,7 +212,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [import-silent-auditors](bug-import-silent-auditors.md): While the auditors were silent, `import` stored no names and blamed the providers.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
+- [inventory-misread](bug-inventory-misread.md): Inventories were imported with rows missing, or with wrong hashes or sizes.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
+- [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
@@ -219,8 +227,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stops when many copies are gone, and repairs are late.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
+- [many-handovers](bug-many-handovers.md): After many changes of charter, a new provider never followed the mesh.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
+- [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
 - [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
@@ -240,6 +250,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
 - [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
+- [one-answer-believed](bug-one-answer-believed.md): Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed.
+- [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
@@ -254,8 +266,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [prune-second-archive](bug-prune-second-archive.md): `prune` deleted the only copies of a second archive that shared the folder.
 - [prune-trusts-cache](bug-prune-trusts-cache.md): `prune` deleted a last copy because a cache answered for the other holder.
 - [prune-undone-drop](bug-prune-undone-drop.md): `prune` deleted copies that a change on its way had listed.
+- [raise-holds-changes](bug-raise-holds-changes.md): The automatic raise held back every later change.
+- [reaching-providers](bug-reaching-providers.md): How an auditor reaches a provider can decide its standing.
 - [readd-new-key](bug-readd-new-key.md): A new key by `remove` and `add` took an auditor out of its seat before adoption.
 - [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
+- [record-cut-off](bug-record-cut-off.md): Job records that only cut-off auditors hold are never paid.
 - [records-after-failed-sync](bug-records-after-failed-sync.md): Job records that were accepted after a failed sync were lost.
 - [recover-after-rival](bug-recover-after-rival.md): `recover` could not mend a folder that had signed a large rival.
 - [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
@@ -285,7 +300,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
 - [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
+- [rules-go-down](bug-rules-go-down.md): The rules in force could still be lowered.
+- [rules-held-in-silence](bug-rules-held-in-silence.md): A choice of older rules was kept in silence, and lost by `recover`.
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
+- [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
+- [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
@@ -296,7 +315,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
+- [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
+- [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
+- [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
