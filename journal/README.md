@@ -172,6 +172,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
 - [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
+- [demos-share-a-port](bug-demos-share-a-port.md): Two demos that started together could pick the same port.
 - [done-never-admitted](bug-done-never-admitted.md): After `archive done`, a daemon admitted no loss among those copies.
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.

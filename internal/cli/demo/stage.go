@@ -37,6 +37,7 @@ type stage struct {
 	out          io.Writer
 	processes    sync.WaitGroup
 	port         int
+	held         []net.Listener // see freeAddress
 	step         int
 	unattended   atomic.Bool
 }
@@ -51,6 +52,9 @@ func newStage(ctx context.Context, program, dir string, out io.Writer) *stage {
 func (s *stage) close() {
 	s.cancel(nil)
 	s.processes.Wait()
+	for _, l := range s.held {
+		_ = l.Close() // nothing was ever sent on it
+	}
 }
 
 // handOver lets the user kill daemons without ending the demo.
@@ -113,14 +117,20 @@ func commandLine(args []string) string {
 	return line
 }
 
+// freeAddress returns an odd port, and holds the even one below it, so that no other
+// demo takes the same before its party listens.
 func (s *stage) freeAddress() (string, error) {
 	var err error
-	for range portCount {
+	for range portCount / 2 {
 		s.port++
-		addr := fmt.Sprint("127.0.0.1:", firstPort+s.port%portCount)
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", addr); err == nil {
-			return addr, listener.Close()
+		even := firstPort + 2*s.port%portCount
+		var held, tried net.Listener
+		if held, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", even)); err != nil {
+			continue
+		}
+		s.held = append(s.held, held)
+		if tried, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", even+1)); err == nil {
+			return tried.Addr().String(), tried.Close()
 		}
 	}
 	return "", fmt.Errorf("no free port: %w", err)
