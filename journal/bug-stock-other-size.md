@@ -6,7 +6,10 @@
 
 **Cause.** The stated total was compared with the end of the range, and not with the item's size.
 
-**Still open.** One attempt took any other stated size for bad data, and the case passed. An independent test of it, by a model, then could not rescue an item whose only copy had grown by a line,
-since downloads were refused too. That is worse, so it was undone. Only challenges and `provider check` should be that strict.
+**Failed attempt.** Taking any other stated size for bad data in every read. An independent test of that, by a model, could not rescue an item whose only copy had grown by a line, so it was undone.
 
-**Test.** `knownbugs/providers/stock_other_size.py`, expected to fail.
+**Fix.** Challenges and `provider check` take any other size for bad data. Downloads, and so `repair`, still take the bytes that verify.
+
+**Cost.** A copy that has grown is marked lost and replaced, though its bytes could be read.
+
+**Test.** `TestAStockCopyOfAnotherSizeFailsAChallengeAndCanStillBeRescued`.

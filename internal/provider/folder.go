@@ -103,7 +103,7 @@ func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (con
 		files.close()
 		return content.Item{}, nil, err
 	}
-	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), files.data}, Tree: queuedFile{ctx, treeDisk.laneFor(r), files.tree}, Top: files.top}
+	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), rotting{files.data}}, Tree: queuedFile{ctx, treeDisk.laneFor(r), rotting{files.tree}}, Top: files.top}
 	if !isDownload(r) {
 		return item, files.close, nil
 	}

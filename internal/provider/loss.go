@@ -46,6 +46,9 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 		r = content.Range{Offset: damage.Start}
 	}
 	r.Length = max(r.Length, 1)
+	// A disk takes longer over a bad sector than a reader waits.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallLimit)
+	defer cancel()
 	if _, again := s.lookAgain(ctx, id, r); again == nil {
 		return unavailable("item %v is there at a second look, after: %v", id, err)
 	} else if !isLoss(again) {

@@ -119,9 +119,9 @@ func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	}
 }
 
-// read splits a range into requests on one connection. With renew, verified
-// progress restarts the time limit.
-func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, renew bool) error {
+// read splits a range into requests on one connection. In a download, verified progress
+// restarts the time limit, and right bytes are taken even from a copy of another size.
+func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, download bool) error {
 	if size > content.MaxSize || !r.Within(size) {
 		return local(fmt.Errorf("%d bytes at %d are outside an item of %d", r.Length, r.Offset, size))
 	}
@@ -136,7 +136,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	s.deadline = deadline
 	defer s.hangUp()
 	s.resume(from.URL)
-	if renew {
+	if s.salvage = download; download {
 		w = renewingWriter{w, s}
 	}
 	readPart := s.readSlice

@@ -159,7 +159,7 @@ func (f *stockFile) endOf(header http.Header) (uint64, error) {
 		return f.end, nil
 	case fields == 3 && total != f.size && strings.HasPrefix(header.Get("Content-Type"), "text/html"):
 		return 0, errOtherPage
-	case fields == 3 && total < f.end:
+	case fields == 3 && (total < f.end || total != f.size && !f.salvage):
 		return 0, fmt.Errorf("%w: the file has %d bytes, want %d", content.ErrMismatch, total, f.size)
 	case fields < 2 || first != f.at || last >= f.end || last+1 < min(f.end, f.at+leastPart):
 		return 0, fmt.Errorf("the answer has the range %.50q, want bytes %d-%d", stated, f.at, f.end-1)

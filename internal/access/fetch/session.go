@@ -34,6 +34,7 @@ type session struct {
 	fetcher  *Fetcher
 	base     *url.URL
 	deadline time.Time
+	salvage  bool // a stock copy of another size gives what it has of the item
 
 	socket  net.Conn // beneath any TLS
 	unwatch func() bool

@@ -55,3 +55,23 @@ func TestOnlyAStockServersOwnCopyIsBadData(t *testing.T) {
 		}
 	}
 }
+
+func TestAStockCopyOfAnotherSizeFailsAChallengeAndCanStillBeRescued(t *testing.T) {
+	it := newItem(500_000)
+	for _, data := range [][]byte{it.data[:it.size-1], append(it.data[:it.size:it.size], 0)} {
+		other := it
+		other.data = data
+		from := fetch.Source{Stock: true, URL: serve(t, http.HandlerFunc(other.ServeHTTP))}
+		if _, outcome, err := fetch.New(patient()).Challenge(t.Context(), from, it.id, it.size, 0, 1024); outcome != mesh.BadData {
+			t.Errorf("a challenge of a copy with %d bytes of %d gave %v", len(data), it.size, err)
+		}
+		length := it.size
+		if uint64(len(data)) < it.size {
+			length /= 2
+		}
+		var got bytes.Buffer
+		if _, err := fetch.New(patient()).Read(t.Context(), &got, from, it.id, it.size, 0, length); err != nil || !bytes.Equal(got.Bytes(), it.data[:length]) {
+			t.Errorf("a download from a copy with %d bytes of %d gave %d, %v", len(data), it.size, got.Len(), err)
+		}
+	}
+}

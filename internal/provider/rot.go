@@ -1,0 +1,58 @@
+package provider
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+// A medium is a file on a disk that can fail.
+type medium interface {
+	io.ReaderAt
+	size() (uint64, error)
+	// forget makes the next reads go to the disk, with no readahead.
+	forget() error
+}
+
+// rotting reads a file, and gives wrong bytes from a block that a responsive disk cannot
+// read. A bad sector, or a failed checksum on btrfs or ZFS, is then damage like any other:
+// verifying finds where it is, and the wrong bytes are never sent.
+type rotting struct{ medium }
+
+func (f rotting) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.medium.ReadAt(p, offset)
+	if !errors.Is(err, syscall.EIO) || !f.responds() {
+		return n, err
+	}
+	// The system may have failed sound blocks with the bad one, so each group is asked for alone.
+	for err = nil; n < len(p) && err == nil; {
+		var more int
+		at := offset + int64(n)
+		more, err = f.medium.ReadAt(p[n:min(len(p), n+int(content.GroupSize-at%content.GroupSize))], at)
+		n += more
+	}
+	if !errors.Is(err, syscall.EIO) {
+		return n, err
+	}
+	for n < len(p) {
+		n += copy(p[n:], "unreadable ")
+	}
+	return n, nil
+}
+
+// responds reports whether the disk itself serves some part of the file. A disk that has
+// dropped off its bus fails every read, and its copies are intact.
+func (f rotting) responds() bool {
+	size, err := f.size()
+	if err != nil || size == 0 || f.forget() != nil {
+		return false
+	}
+	for _, at := range []uint64{0, size - 1, size / 2} {
+		if _, err := f.medium.ReadAt(make([]byte, 1), int64(at)); err == nil {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,73 @@
+package provider
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+// failingDisk holds one file, whose first page is in the system's cache until it is forgotten.
+type failingDisk struct {
+	data      []byte
+	fails     func(page int64) bool
+	forgotten bool
+}
+
+const diskPage = 4096
+
+func (d *failingDisk) size() (uint64, error) { return uint64(len(d.data)), nil }
+
+func (d *failingDisk) forget() error { d.forgotten = true; return nil }
+
+// ReadAt fails as a whole, as the system's does when it reads in large pieces.
+func (d *failingDisk) ReadAt(p []byte, offset int64) (int, error) {
+	for page := offset / diskPage; page*diskPage < offset+int64(len(p)); page++ {
+		if (page > 0 || d.forgotten) && d.fails(page) {
+			return 0, syscall.EIO
+		}
+	}
+	return bytes.NewReader(d.data).ReadAt(p, offset)
+}
+
+func TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage(t *testing.T) {
+	const size, badPage = 1 << 20, 101
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	tree, err := os.Create(t.TempDir() + "/tree")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tree.Close()
+	id, err := content.Hash(bytes.NewReader(data), size, tree)
+	if err != nil {
+		t.Fatal(err)
+	}
+	download := func(fails func(page int64) bool) error {
+		blocks, release := newDisks(systemMounts).readAhead(rotting{&failingDisk{data: data, fails: fails}}, size)
+		defer release()
+		return content.Item{Size: size, Data: blocks, Tree: tree}.Copy(io.Discard, id, content.Range{Length: size})
+	}
+
+	err = download(func(page int64) bool { return page == badPage })
+	if damage, ok := errors.AsType[content.Damage](err); !ok || damage.Start > badPage*diskPage || damage.End <= badPage*diskPage {
+		t.Errorf("a bad block at byte %d gave %v", badPage*diskPage, err)
+	}
+	if err := download(func(int64) bool { return true }); err == nil || isLoss(err) {
+		t.Errorf("a disk that fails every read gave %v", err)
+	}
+	failures := 0
+	if err := download(func(page int64) bool {
+		if page == badPage {
+			failures++
+		}
+		return page == badPage && failures == 1
+	}); err != nil {
+		t.Errorf("a block that failed once gave %v", err)
+	}
+}

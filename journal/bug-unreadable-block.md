@@ -1,0 +1,14 @@
+# A copy with an unreadable block kept passing
+
+**Found by** a model that tried faults reported against similar systems.
+
+**How it showed.** One flipped bit on btrfs gave a read error. `provider check --full` and `get` met it, but the daemon never admitted the copy, and nothing was repaired.
+
+**Cause.** The daemon knew only missing files and wrong bytes as losses. Any read error was the store's trouble, and said nothing of the copy.
+
+**Fix.** After an I/O error the daemon drops the file from the system's cache and reads another part of it. If the disk serves that and fails the block again, the block counts as wrong bytes, with the usual second look.
+That look now goes on after the reader has hung up, since a bad sector takes longer than a reader waits. A disk that fails every read marks nothing.
+
+**Cost.** None for sound reads. A copy with no readable part is left to the auditors, whose every challenge of it fails. So are all read errors on macOS, which cannot drop a file from its cache.
+
+**Test.** `TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage`.
