@@ -63,7 +63,7 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 	clients := job.ClientsOf(v.charter)
 	for _, b := range set.Batches {
 		for _, record := range b.Jobs.Records() {
-			if record.Provider == provider && b.MayCount(&record) && !seen[record.ID()] && record.VerifyClient(v.head.Mesh, clients) {
+			if record.Provider == provider && b.MayCount(v.charter, &record) && !seen[record.ID()] && record.VerifyClient(v.head.Mesh, clients) {
 				seen[record.ID()], records = true, append(records, record)
 			}
 		}

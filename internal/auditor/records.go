@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -89,7 +90,7 @@ func (n *node) restoreRecords() {
 	err := n.recordFiles.read(latest.table.Epoch, func(record job.Record) {
 		charter := latest.charterFor(record.Due)
 		// A forged record, which a torn write could make, would void the later ones.
-		if record.VerifyClient(n.mesh, job.ClientsOf(charter)) {
+		if batch.LastEpoch(charter, &record) > latest.table.Epoch && record.VerifyClient(n.mesh, job.ClientsOf(charter)) {
 			n.records.Restore(record, charter, n.seams.Now())
 		}
 	})
@@ -243,7 +244,7 @@ func (f *recordFiles) sweep(final mesh.Epoch) (kept []string, err error) {
 		path := filepath.Join(f.dir, entry.Name())
 		if _, notOurs := fmt.Sscanf(entry.Name(), "%d-", &due); notOurs != nil {
 			continue
-		} else if due+job.LateEpochs <= final {
+		} else if due+job.CountedWithin <= final {
 			err = errors.Join(err, os.Remove(path))
 		} else {
 			kept = append(kept, path)

@@ -31,7 +31,7 @@ func TestStoredJobRecordsOutliveARestartAndATornWrite(t *testing.T) {
 	add(start(), 2, "c")
 
 	var got []string
-	err := start().read(1+job.LateEpochs, func(r job.Record) { got = append(got, r.Args[0]) })
+	err := start().read(1+job.CountedWithin, func(r job.Record) { got = append(got, r.Args[0]) })
 	if slices.Sort(got); err != nil || !slices.Equal(got, []string{"a", "b", "c"}) {
 		t.Errorf("read %q, %v", got, err)
 	}

@@ -45,7 +45,7 @@ type Plan struct {
 // after the epoch was audited, and must not move a result to another provider.
 func NewPlan(cat Catalog, epoch mesh.Epoch) (*Plan, error) {
 	providers, charter := cat.Providers(), cat.Charter()
-	p := &Plan{Catalog: cat, Epoch: epoch, version: batch.VersionUnder(charter), held: make([]catalog.Holdings, len(providers))}
+	p := &Plan{Catalog: cat, Epoch: epoch, version: min(batch.VersionUnder(charter), batch.V2), held: make([]catalog.Holdings, len(providers))}
 	runs, total := make([]uint64, len(providers)), uint64(0)
 	for id := range providers {
 		if providers[id].Retired {

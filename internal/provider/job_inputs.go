@@ -15,8 +15,8 @@ const (
 	// jobInputsNote, in Config.Notes, holds jobInputs.until.
 	jobInputsNote = "job-inputs.json"
 	// rerunEpochs is how long after its own epoch a job may be re-run: until its
-	// record is due, a claim is made, and that is decided.
-	rerunEpochs = job.MaxAhead + 2*docket.Lifetime
+	// record has counted, a claim is made, and that is decided.
+	rerunEpochs = job.CountedWithin + 2*docket.Lifetime
 )
 
 // jobInputs are the items that auditors may need for a re-run. The monthly limit

@@ -170,7 +170,7 @@ func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings, audi
 				emptied = held.Placements == 0
 			}
 		}
-		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact}
+		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, DeferredJobs: found.DeferredJobs}
 	}
 	return rows, findings, nil
 }

@@ -13,6 +13,8 @@ type Finding struct {
 	Emptied     bool   // all that was due from it is released; under the revised rules, by an earlier verdict
 	ShutOut     bool   // more than f auditors were shut out
 	IntactBytes uint64 // due, and not confirmed lost
+	// DeferredJobs is how many of its jobs are not paid now, less the earlier ones that are.
+	DeferredJobs int64
 }
 
 // Rows is a verdict's rows. Grading reads the last epoch's state from them and
@@ -79,7 +81,7 @@ func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint
 		row.Score = uint32(now)
 	}
 
-	r.reward(rows, jobPercent)
+	r.reward(rows, findings, jobPercent)
 }
 
 // hasScore reports whether any epoch has given the provider a score.

@@ -14,7 +14,7 @@ import (
 //
 // Under rules that wait, a provider that is unverified or disputed claims as if it
 // had passed, and its share is held. So no other share depends on how that ends.
-func (r Rules) reward(rows *Rows, jobPercent uint64) {
+func (r Rules) reward(rows *Rows, findings []Finding, jobPercent uint64) {
 	providers := rows.Providers
 	storage, jobs := make([]uint64, len(providers)), make([]uint64, len(providers))
 	for i := range providers {
@@ -25,7 +25,7 @@ func (r Rules) reward(rows *Rows, jobPercent uint64) {
 		}
 		storage[i] = mulDiv(p.PassingBytes, score, unit)
 		if (p.Standing.Passes() || r.Waits && p.Disputed) && p.BarredUntil == 0 {
-			jobs[i] = uint64(p.Jobs) * score
+			jobs[i] = uint64(int64(p.Jobs)-findings[i].DeferredJobs) * score
 		}
 	}
 	forJobs := verdict.Whole / 100 * jobPercent

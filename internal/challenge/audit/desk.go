@@ -86,6 +86,7 @@ type term struct {
 	tally   *tally
 	jobs    map[uint64]bool         // short IDs seen in a batch
 	jobsBy  map[mesh.ProviderID]int // the same, counted by provider
+	retried mesh.Epoch              // the verdict whose holds were last tried
 	forgers map[mesh.AuditorID]bool // carried a forged record
 	peers   map[mesh.AuditorID]*spotChecks
 	idle    map[mesh.AuditorID]bool // those reported
@@ -150,6 +151,7 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 	}
 	d.final, d.verdict = h.Epoch, *h
 	d.Records.Learn(h.Epoch, state.Paid.Has)
+	d.Records.Forget(state.Paid.First())
 	d.learnLosses(h.Epoch, h.After.Catalog, state)
 	maps.DeleteFunc(d.signed, func(o batch.Origin, _ *batch.Batch) bool { return o.Epoch <= h.Epoch })
 	maps.DeleteFunc(d.unheard, func(o batch.Origin, _ bool) bool { return o.Epoch <= h.Epoch })
@@ -185,6 +187,10 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 		return nil, ErrSigned
 	}
 
+	if t.retried < d.final {
+		t.retried = d.final
+		d.retryHolds(t)
+	}
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
 	for i, c := range contests {
 		if d.exams.Wanted(c.provider) { // finding its losses needs the room more

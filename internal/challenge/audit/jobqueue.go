@@ -19,6 +19,9 @@ const (
 	doubtedJobs    = 8
 )
 
+// ErrUnserved is wrapped by the error of a re-run that no holder gave its input in time.
+var ErrUnserved = errors.New("no holder served the job's input")
+
 // World is how jobs are re-run.
 type World interface {
 	// Rerun runs a job again, and may block. An error accuses nobody.
@@ -34,7 +37,7 @@ type Inquiry struct {
 	claim  *agenda.Case // nil if the job was sampled
 	tries  int          // that a sampled job has left
 
-	vote agenda.Vote
+	vote agenda.Vote // on the result's being wrong
 	err  error
 }
 
@@ -120,12 +123,37 @@ func (d *Desk) Finish(q *Inquiry) {
 	if d.note(q.err); q.vote == agenda.Confirm || q.vote == agenda.Refute {
 		d.stats.Reruns++
 	}
-	switch epoch := d.now.plan.Epoch; {
-	case q.claim != nil:
-		d.agenda.Conclude(*q.claim, q.vote)
-	case q.vote == agenda.Confirm:
-		d.agenda.Suspect(batch.Claim{Kind: batch.WrongJob, Provider: q.record.Provider, Job: q.record}, epoch)
-	case q.err != nil && q.tries > 1:
+	epoch := d.now.plan.Epoch
+	unserved := errors.Is(q.err, ErrUnserved) && d.reaching && d.now.Charter.Params.Revised() // or it may be this auditor's own network
+	if q.claim != nil {
+		d.agenda.Conclude(*q.claim, q.voteOnClaim(unserved))
+	} else if q.err != nil && q.tries > 1 {
 		d.schedule(&Inquiry{at: d.Genesis.Schedule.SlotStart(epoch, d.slot+1), term: q.term, record: q.record, tries: q.tries - 1})
 	}
+	suspect := func(kind batch.ClaimKind) {
+		if q.claim == nil || q.claim.Kind != kind {
+			d.agenda.Suspect(batch.ClaimOnJob(kind, q.record), epoch)
+		}
+	}
+	switch {
+	case q.vote == agenda.Confirm:
+		suspect(batch.WrongJob)
+	case q.vote == agenda.Refute && d.agenda.State().Holding(q.record):
+		suspect(batch.RightJob)
+	case unserved:
+		suspect(batch.Unserved)
+	}
+}
+
+// voteOnClaim returns what the re-run says of the claim that called for it.
+func (q *Inquiry) voteOnClaim(unserved bool) agenda.Vote {
+	switch kind := q.claim.Kind; {
+	case kind == batch.Unserved && unserved:
+		return agenda.Confirm // as does a wrong result: a cheat that serves a few must not outvote the rest
+	case kind == batch.RightJob && q.vote == agenda.Confirm:
+		return agenda.Refute
+	case kind == batch.RightJob && q.vote == agenda.Refute:
+		return agenda.Confirm
+	}
+	return q.vote
 }

@@ -30,6 +30,18 @@ func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
 	return batch.NewJobList(records...)
 }
 
+// holdRetries is about how many of a quorum try each held job again in an epoch.
+const holdRetries = 4
+
+// retryHolds picks jobs that hold their provider's pay to re-run, as an epoch begins and after a verdict.
+func (d *Desk) retryHolds(t *term) {
+	for _, h := range d.agenda.State().Holds {
+		if d.rand.IntN(t.Charter.Roster.Quorum()) < holdRetries && d.reruns.waiting.Len() < claimedJobs {
+			d.schedule(&Inquiry{term: t, record: new(h.Record), tries: 1})
+		}
+	}
+}
+
 // sampleJobs picks records of a batch to re-run. The record is fixed by then,
 // and the choice is secret, so its provider could not know to be honest.
 //
@@ -39,7 +51,7 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 	if t.forgers[b.Author] {
 		return
 	}
-	records, ok := d.Vouchers.Check(d.mesh, t.clients, d.agenda.State().Paid, b)
+	records, ok := d.Vouchers.Check(d.mesh, docket.Counting{Charter: t.Charter, Clients: t.clients, Paid: d.agenda.State().Paid}, b)
 	t.forgers[b.Author] = !ok
 	for _, rec := range records {
 		id := docket.ShortID(rec.ID())

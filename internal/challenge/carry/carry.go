@@ -7,8 +7,9 @@
 // A batch that was seen can still miss the input set, as when its author forks. So
 // every auditor keeps a record until a verdict has counted it, and otherwise carries
 // it again in the late epochs. Each record has room reserved in one epoch: a first
-// copy in the due one, and a backup in the latest that is not full. That room is
-// nearly always given back before first copies ask for it.
+// copy in the due one, and a backup in the latest of the next two that is not full. That room is
+// nearly always given back before first copies ask for it. After those, as when the
+// auditor was cut off, a record goes in what room is spare.
 //
 // Rules 1 and 2 have no late epochs. There a record is let go once a batch has it.
 package carry
@@ -175,16 +176,19 @@ func (b *Book) Restore(rec job.Record, c *mesh.Charter, now time.Time) {
 func (b *Book) newEntry(rec job.Record, rank int, c *mesh.Charter, now time.Time) *entry {
 	e := &entry{
 		Record: rec, key: key{rec.Due, rec.ID()}, weight: max(len(rec.Encode()), leastWeight),
-		ripe: rank * slotsPerRank, last: rec.Due + batch.VersionUnder(c).LateEpochs(), roomIn: rec.Due, unpaid: rec.Due,
+		ripe: rank * slotsPerRank, last: batch.LastEpoch(c, &rec), roomIn: rec.Due, unpaid: rec.Due,
 	}
 	if epoch, slot, _ := b.schedule.At(now); rec.Due == epoch {
 		e.ripe += int(slot)
 	}
 	if e.ripe = min(e.ripe, b.schedule.Slots-1); rank > 0 {
-		e.roomIn = e.last
+		e.roomIn = e.lastWithRoom()
 	}
 	return e
 }
+
+// lastWithRoom returns the last epoch in which room may be reserved for the record.
+func (e *entry) lastWithRoom() mesh.Epoch { return min(e.last, e.due+job.LateEpochs) }
 
 func (b *Book) add(e *entry) {
 	b.held[e.key] = e
@@ -221,14 +225,14 @@ func (b *Book) noteCarried(e *entry, epoch mesh.Epoch) {
 }
 
 // Learn takes the verdict of an epoch, and lets go of the records that paid shows it
-// or an earlier one to have counted. Paid must know of the job.LateEpochs verdicts before it.
+// or an earlier one to have counted. Paid must know of as many verdicts before it as a record can be late.
 func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.final = final
 	maps.DeleteFunc(b.unaddressed, func(due mesh.Epoch, _ int) bool { return due <= final })
 	for _, e := range b.held {
-		if final <= e.unpaid+job.LateEpochs {
+		if final <= e.unpaid+max(job.LateEpochs, e.last-e.due) {
 			e.unpaid = max(e.unpaid, final+1)
 		}
 		switch {
@@ -241,6 +245,18 @@ func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 			b.counts.Untraced++
 		}
 		b.remove(e)
+	}
+}
+
+// Forget lets go of the records that were due before the first verdict whose jobs are still
+// listed. Only a restart soon after a change of the rules brings such back, and none can count.
+func (b *Book) Forget(first mesh.Epoch) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range b.held {
+		if e.due < first {
+			b.remove(e)
+		}
 	}
 }
 
@@ -288,12 +304,12 @@ func (b *Book) Take(epoch mesh.Epoch, slot mesh.Slot, c *mesh.Charter, room int,
 }
 
 // turn returns the first slot of an epoch in which to carry a record. A late one
-// waits for the verdict on the batch that had it, unless this is its last chance.
+// waits for the verdict on the batch that had it, unless this is its last chance of room.
 func (b *Book) turn(e *entry, epoch mesh.Epoch) int {
 	switch {
 	case epoch == e.due:
 		return e.ripe
-	case epoch == e.last, e.carried <= b.final:
+	case epoch == e.last, epoch == e.lastWithRoom(), e.carried <= b.final:
 		return -1
 	}
 	return b.schedule.Slots

@@ -152,16 +152,35 @@ func encode(records []job.Record) []byte {
 	return w.Buf
 }
 
+func underRules3(c *mesh.Charter) *mesh.Charter {
+	c.Params.Rules = 3
+	return c
+}
+
 func TestARecordThatNoVerdictCountsIsReported(t *testing.T) {
-	book, c := New(schedule), charter(4)
-	book.Restore(record(1, 0, 1), c, schedule.Start(1))
-	for epoch := mesh.Epoch(1); epoch <= 2+job.LateEpochs; epoch++ {
-		book.Learn(epoch-1, never)
-		got, missed := book.Take(epoch, 9, c, batch.Limit(c), never)
-		if givenUp := epoch > 1+job.LateEpochs; (len(got) == 0) != givenUp || (missed == 1) != givenUp {
-			t.Errorf("epoch %d carries %d records, and missed %d", epoch, len(got), missed)
+	for late, c := range map[mesh.Epoch]*mesh.Charter{job.LateEpochs: underRules3(charter(4)), job.CountedWithin: charter(4)} {
+		book := New(schedule)
+		book.Restore(record(1, 0, 1), c, schedule.Start(1))
+		for epoch := mesh.Epoch(1); epoch <= 2+late; epoch++ {
+			book.Learn(epoch-1, never)
+			got, missed := book.Take(epoch, 9, c, batch.Limit(c), never)
+			if givenUp := epoch > 1+late; (len(got) == 0) != givenUp || (missed == 1) != givenUp {
+				t.Errorf("under rules %d, epoch %d carries %d records, and missed %d", c.Params.Rules, epoch, len(got), missed)
+			}
 		}
 	}
+}
+
+func TestKnownBugARecordIsLostIfItsAuditorsAreCutOffForOver34Epochs(t *testing.T) {
+	book, c, back := New(schedule), charter(4), mesh.Epoch(2+job.CountedWithin)
+	if err := book.Accept(record(1, 0, 1), 0, c, schedule.Start(1)); err != nil {
+		t.Fatal(err)
+	}
+	book.Learn(back-1, never)
+	if got, _ := book.Take(back, 0, c, batch.Limit(c), never); len(got) == 0 {
+		t.Skip("known bug: the record is given up")
+	}
+	t.Error("the record is carried: make this a test, and remove the known issue")
 }
 
 // A bad day brings each of 300 auditors 210 first copies an epoch, and twice as many backups.
@@ -228,7 +247,7 @@ func TestARecordIsMissedOnlyIfEveryVerdictThatCouldCountItWasSeen(t *testing.T) 
 		missed bool
 	}{{[]mesh.Epoch{5}, true}, {[]mesh.Epoch{3, 6}, true}, {[]mesh.Epoch{2, 6}, false}, {[]mesh.Epoch{4, 8}, false}, {[]mesh.Epoch{9}, false}} {
 		book := New(schedule)
-		book.Restore(record(1, 0, 3), charter(4), schedule.Start(3))
+		book.Restore(record(1, 0, 3), underRules3(charter(4)), schedule.Start(3))
 		for _, final := range tc.learnt {
 			book.Learn(final, never)
 		}

@@ -56,7 +56,7 @@ func (a *Account) File(plan *challenge.Plan, b *batch.Batch) (Filing, bool) {
 	f := Filing{Origin: b.Origin(), Batch: b.ID(), Claims: b.Claims}
 	for i := range b.Claims {
 		c := &b.Claims[i]
-		if a.Left(plan, c) > 0 && Timely(c, b.Epoch) {
+		if a.Left(plan, c) > 0 {
 			f.Open |= 1 << i
 		}
 		a.claims[quota{c.Kind, c.Provider}]++

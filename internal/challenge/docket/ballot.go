@@ -24,6 +24,7 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 		account := NewAccount(len(authors))
 		for _, b := range batches {
 			if f, ok := account.File(in.Drawn[b.Catalog], b); ok {
+				f.Open &^= in.Prev.Untimely(&f, in.Charter)
 				ballots = append(ballots, &ballot{Filing: f})
 			}
 		}

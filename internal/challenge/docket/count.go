@@ -84,14 +84,14 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // check what they carry, so after one forgery its author's records are not read:
 // otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
 func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) Paid {
-	clients, lists, records := job.ClientsOf(in.Charter), [][]paidJob{}, 0
+	counting, lists, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid}, [][]paidJob{}, 0
 	vouchers := in.Vouchers
 	if vouchers == nil {
-		vouchers = vouchInLots(in.Mesh, clients, in.Prev.Paid, in.Batches)
+		vouchers = vouchInLots(in.Mesh, counting, in.Batches)
 	}
 	for _, batches := range authors {
 		for _, b := range batches {
-			found := vouchers.jobsIn(in.Mesh, clients, in.Prev.Paid, b)
+			found := vouchers.jobsIn(in.Mesh, counting, b)
 			if found.forged {
 				break
 			}
@@ -107,7 +107,7 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 			providers[j.provider].Jobs++
 		}
 	}
-	if batch.VersionUnder(in.Charter).LateEpochs() == 0 {
+	if batch.VersionUnder(in.Charter) == batch.V1 {
 		return nil
 	}
 	return in.Prev.Paid.then(in.Charter, in.Plan.Epoch, paid)

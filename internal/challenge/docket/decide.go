@@ -29,10 +29,15 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 	d.restored = map[*verdict.PlacementRow]bool{}
 	for _, row := range d.Prev.WrongJobs {
 		// Outliving the claims that could name it keeps one result from counting twice.
-		if d.Plan.Epoch < max(row.OutUntil, row.Record.Due+2*Lifetime) {
+		claimable := row.Record.Due
+		if d.Charter.Params.Revised() {
+			claimable = max(row.Caught, batch.LastEpoch(d.Charter, &row.Record))
+		}
+		if d.Plan.Epoch < max(row.OutUntil, claimable+2*Lifetime) {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
+	d.next.Holds = slices.Clone(d.Prev.Holds)
 	ballots, open := hold(d.Input, authors), 0
 	for _, b := range ballots {
 		open += bits.OnesCount32(b.Open)
@@ -47,6 +52,7 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 		return err
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
+	d.settleHolds()
 	earlier := len(d.rows)
 	err := d.keepLosses()
 	d.next.Placements = bestOfEach(d.rows, earlier)
@@ -108,7 +114,7 @@ func (d *decider) decideFiling(b *ballot) error {
 	for i := range Members(b.Open) {
 		c, yes, no := &b.Claims[i], b.confirmers[i], b.refuters[i]
 		stands := yes >= d.needed(c) && yes > no
-		if c.Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
+		if !c.Kind.OfJob() && batch.VersionUnder(d.Charter) >= batch.V2 {
 			stands = stands && Stands(c.Kind, yes, no, len(d.Charter.Roster))
 		}
 		if stands {
@@ -168,7 +174,7 @@ func Falls(kind batch.ClaimKind, yes, no, auditors int) bool {
 }
 
 func (d *decider) lifetime(c *batch.Claim) mesh.Epoch {
-	if c.Kind != batch.WrongJob && batch.VersionUnder(d.Charter) >= batch.V2 {
+	if !c.Kind.OfJob() && batch.VersionUnder(d.Charter) >= batch.V2 {
 		return copyLifetime
 	}
 	return Lifetime
@@ -214,9 +220,12 @@ func (d *decider) needed(c *batch.Claim) int {
 	return d.Charter.Roster.Faulty() + 1
 }
 
-// apply records a claim of a wrong job or a restoration that stands or stays
+// apply records a claim about a job or a restoration that stands or stays
 // open. It reports false for one that could change nothing.
 func (d *decider) apply(c *batch.Claim, confirmers uint32, stands bool) (relevant bool) {
+	if c.Kind.OfHold() {
+		return d.applyHold(c, stands)
+	}
 	if epoch := d.Plan.Epoch; c.Kind == batch.WrongJob {
 		if stands {
 			d.next.WrongJobs = append(d.next.WrongJobs,

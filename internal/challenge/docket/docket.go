@@ -51,12 +51,6 @@ func Members(mask uint32) iter.Seq[int] {
 	}
 }
 
-// Timely reports whether c may be made in an epoch. An old wrong result may
-// not, or anyone could bar its provider again and again.
-func Timely(c *batch.Claim, epoch mesh.Epoch) bool {
-	return c.Kind != batch.WrongJob || c.Job.Due <= epoch+1 && epoch < c.Job.Due+Lifetime
-}
-
 // ClaimOn returns a claim about the range t.
 func ClaimOn(kind batch.ClaimKind, t batch.Target) batch.Claim {
 	return batch.Claim{

@@ -42,6 +42,14 @@ func (p Paid) hasSince(id mesh.Hash, first mesh.Epoch) bool {
 	})
 }
 
+// First returns the epoch of the oldest list, or 0.
+func (p Paid) First() mesh.Epoch {
+	if len(p) == 0 {
+		return 0
+	}
+	return p[0].epoch
+}
+
 // last returns the epoch of the verdict that p is from, or 0.
 func (p Paid) last() mesh.Epoch {
 	if len(p) == 0 {

@@ -33,7 +33,7 @@ func decodeFiling(value []byte) (f Filing, err error) {
 	r.Fixed(f.Batch[:])
 	f.Claims = make([]batch.Claim, bits.Len32(f.Open))
 	for i := range Members(f.Open) {
-		f.Claims[i] = batch.ReadClaim(r)
+		f.Claims[i] = batch.ReadClaim(r, batch.V3)
 	}
 	return f, r.Close()
 }

@@ -46,7 +46,9 @@ type ProviderFindings struct {
 	Suspect   uint32 // copies
 	Jobs      uint32 // recorded in this epoch
 	LostBytes uint64
-	OutUntil  mesh.Epoch // the last epoch without jobs, or 0 if it may have them in the next
+	// DeferredJobs is how many of Jobs are not paid now, less the earlier ones that are.
+	DeferredJobs int64
+	OutUntil     mesh.Epoch // the last epoch without jobs, or 0 if it may have them in the next
 }
 
 // Settle counts an epoch's evidence. It ignores entries that are not justified,
@@ -67,6 +69,7 @@ func Settle(in Input) (*Findings, error) {
 	}
 	out.State = d.next
 	out.summarize(in)
+	out.deferJobs(in)
 	return out, nil
 }
 

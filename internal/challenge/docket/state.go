@@ -22,6 +22,8 @@ type State struct {
 	Filings    []Filing               // with open claims, oldest first
 	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
 	Paid       Paid
+	Holds      []Hold                     // by provider, then job
+	HeldJobs   map[mesh.ProviderID]uint32 // counted, and not yet paid
 	// PaidApart says that Paid has its own section. Under rules 3 it is in verdict.Cases,
 	// where clients of the first release refuse it.
 	PaidApart bool
@@ -29,10 +31,12 @@ type State struct {
 
 // The first byte of a key in verdict.Cases says what its row holds.
 const (
-	catalogRow = iota
-	filingRow  // then the origin
-	jobsRow    // then the first of jobsPerRow providers
-	paidRow    // then the epoch, and the place of the row's first job
+	catalogRow  = iota
+	filingRow   // then the origin
+	jobsRow     // then the first of jobsPerRow providers
+	paidRow     // then the epoch, and the place of the row's first job
+	holdRow     // then the provider, and the job's ID
+	heldJobsRow // then the provider
 )
 
 const jobsPerRow = 4096
@@ -72,7 +76,7 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
-	var placements, wrongJobs, cases, paid merkle.Builder
+	var placements, wrongJobs, cases, paid, holds merkle.Builder
 	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
 	for i := range s.Placements {
 		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
@@ -84,8 +88,13 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	for i := range s.Filings {
 		f := &s.Filings[i]
 		key := append(binary.BigEndian.AppendUint64([]byte{filingRow}, uint64(f.Epoch)), byte(f.Slot))
-		cases.Add(binary.BigEndian.AppendUint32(key, uint32(f.Author)), f.encode())
+		section := &cases
+		if f.concernsHolds() { // earlier releases refuse such a row
+			section = &holds
+		}
+		section.Add(binary.BigEndian.AppendUint32(key, uint32(f.Author)), f.encode())
 	}
+	s.addHoldsTo(&holds)
 	for first := 0; first < len(s.Jobs); first += jobsPerRow {
 		counts := s.Jobs[first:min(first+jobsPerRow, len(s.Jobs))]
 		cases.Add(binary.BigEndian.AppendUint32([]byte{jobsRow}, uint32(first)), slices.Concat([]byte{rowVersion}, counts))
@@ -97,6 +106,7 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	}
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
+		verdict.JobHolds: holds.Map(),
 	}
 }
 
@@ -106,13 +116,14 @@ func Load(t *verdict.Table) (*State, error) {
 	for _, section := range []struct {
 		name verdict.SectionName
 		add  func(key, value []byte) error
-	}{{verdict.Placements, s.addPlacement}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}} {
+	}{{verdict.Placements, s.addPlacement}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}} {
 		for key, value := range t.Section(section.name).All() {
 			if err := section.add(key, value); err != nil {
 				return nil, fmt.Errorf("verdict %d, section %q: %w", t.Epoch, section.name, err)
 			}
 		}
 	}
+	slices.SortStableFunc(s.Filings, func(a, b Filing) int { return a.Compare(b.Origin) })
 	return s, nil
 }
 
@@ -143,6 +154,10 @@ func (s *State) addCase(key, value []byte) error {
 		s.Jobs = append(s.Jobs, r.Take(min(r.Left(), jobsPerRow))...)
 	case len(key) == 13 && key[0] == paidRow:
 		s.Paid.read(mesh.Epoch(binary.BigEndian.Uint64(key[1:])), r)
+	case len(key) > 0 && key[0] == holdRow:
+		s.readHold(r)
+	case len(key) == 5 && key[0] == heldJobsRow:
+		s.holdJobs(mesh.ProviderID(binary.BigEndian.Uint32(key[1:])), r.Uint32())
 	default:
 		r.Failf("key %x is unknown or out of place", key)
 	}

@@ -34,9 +34,10 @@ type carried struct {
 	clients []lookup
 	jobs    []paidJob
 	forged  bool
-	// What the batch's late records come to, if it has any, depends on the verdict of this epoch.
-	late bool
-	asOf mesh.Epoch
+	// What the batch's late records come to, if it has any, depends on the verdict of this epoch, and on the rules.
+	late  bool
+	asOf  mesh.Epoch
+	rules uint64
 }
 
 // lookup is what a list of clients had for a record's tag.
@@ -57,20 +58,27 @@ type paidJob struct {
 	ran      mesh.Epoch // no earlier verdict can have counted it
 }
 
-// Check returns the records in b that count in its epoch: those that one of clients
-// countersigned, and that are due then or that paid shows to be owed. It reports false if any such is forged.
-func (v *Vouchers) Check(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) (records []*job.Record, ok bool) {
-	records, found := v.check(meshID, clients, paid, b)
+// Counting is what decides which records count in an epoch.
+type Counting struct {
+	Charter *mesh.Charter
+	Clients job.Clients // of Charter
+	Paid    Paid        // by the verdict before
+}
+
+// Check returns the records in b that count in its epoch: those that a client
+// countersigned, and that are due then or that the last verdict shows to be owed. It reports false if any such is forged.
+func (v *Vouchers) Check(meshID mesh.Hash, by Counting, b *batch.Batch) (records []*job.Record, ok bool) {
+	records, found := v.check(meshID, by, b)
 	return records, !found.forged
 }
 
 // jobsIn is Check for a caller that needs only the jobs. It costs nothing after Check.
-func (v *Vouchers) jobsIn(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) *carried {
+func (v *Vouchers) jobsIn(meshID mesh.Hash, by Counting, b *batch.Batch) *carried {
 	v.mu.Lock()
 	found := v.batches[b.Epoch][b.ID()]
 	v.mu.Unlock()
-	if found == nil || !found.checkedUnder(clients) || found.late && found.asOf != paid.last() {
-		_, found = v.check(meshID, clients, paid, b)
+	if found == nil || !found.checkedUnder(by.Clients) || found.late && (found.asOf != by.Paid.last() || found.rules != by.Charter.Params.Rules) {
+		_, found = v.check(meshID, by, b)
 	}
 	return found
 }
@@ -81,25 +89,24 @@ func (c *carried) checkedUnder(clients job.Clients) bool {
 }
 
 // gather is check without the signatures. It returns those that have yet to verify.
-func (v *Vouchers) gather(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) (records []*job.Record, found *carried, unchecked []keys.Check) {
+func (v *Vouchers) gather(meshID mesh.Hash, by Counting, b *batch.Batch) (records []*job.Record, found *carried, unchecked []keys.Check) {
 	all := b.Jobs.Records()
-	found = &carried{jobs: make([]paidJob, 0, len(all)), asOf: paid.last()}
+	found = &carried{jobs: make([]paidJob, 0, len(all)), asOf: by.Paid.last(), rules: by.Charter.Params.Rules}
 	records, unchecked = make([]*job.Record, 0, len(all)), make([]keys.Check, 0, len(all))
 	for i := range all {
 		rec := &all[i]
-		if !b.MayCount(rec) {
+		late := rec.Due < b.Epoch
+		if found.late = found.late || late; !b.MayCount(by.Charter, rec) {
 			continue
 		}
 		id := rec.ID()
-		if rec.Due < b.Epoch {
-			if found.late = true; !paid.owes(id, rec.Due) {
-				continue
-			}
+		if late && !by.Paid.owes(id, rec.Due) {
+			continue
 		}
-		if l := lookUp(clients, rec.Client); !slices.Contains(found.clients, l) {
+		if l := lookUp(by.Clients, rec.Client); !slices.Contains(found.clients, l) {
 			found.clients = append(found.clients, l)
 		}
-		if claim, known := rec.ClientClaim(meshID, clients); known {
+		if claim, known := rec.ClientClaim(meshID, by.Clients); known {
 			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider, rec.Epoch})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)
@@ -109,8 +116,8 @@ func (v *Vouchers) gather(meshID mesh.Hash, clients job.Clients, paid Paid, b *b
 	return records, found, unchecked
 }
 
-func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *batch.Batch) ([]*job.Record, *carried) {
-	records, found, unchecked := v.gather(meshID, clients, paid, b)
+func (v *Vouchers) check(meshID mesh.Hash, by Counting, b *batch.Batch) ([]*job.Record, *carried) {
+	records, found, unchecked := v.gather(meshID, by, b)
 	defer v.remember(b, found)
 	for claims := range slices.Chunk(unchecked, checkedAtOnce) {
 		if valid, _ := keys.VerifyAll(claims); !valid {
@@ -124,10 +131,10 @@ func (v *Vouchers) check(meshID mesh.Hash, clients job.Clients, paid Paid, b *ba
 
 // vouchInLots returns vouchers that have checked batches, many at a time. They stop at the
 // first lot with a forgery, and leave the rest to check. So liars can waste only one lot.
-func vouchInLots(meshID mesh.Hash, clients job.Clients, paid Paid, batches []*batch.Batch) *Vouchers {
+func vouchInLots(meshID mesh.Hash, by Counting, batches []*batch.Batch) *Vouchers {
 	v, lot, pending := new(Vouchers), map[keys.Check]struct{}{}, map[*batch.Batch]*carried{}
 	for i, b := range batches {
-		_, found, unchecked := v.gather(meshID, clients, paid, b)
+		_, found, unchecked := v.gather(meshID, by, b)
 		for _, c := range unchecked {
 			lot[c] = struct{}{}
 		}

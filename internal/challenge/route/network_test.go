@@ -3,6 +3,7 @@ package route
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -75,14 +76,14 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		t.Fatalf("the re-run gave %x, %v; want %x", got, err, want)
 	}
 	module = slices.Concat(module, []byte{0, 1, 0})
-	if _, err := n.Rerun(t.Context(), view, &rec); err == nil {
-		t.Fatal("another module was run")
+	if _, err := n.Rerun(t.Context(), view, &rec); err == nil || errors.Is(err, audit.ErrUnserved) {
+		t.Fatalf("another module gave %v", err)
 	}
 
 	// An input that breaks off must give no result, or it would accuse the provider.
 	module, item.Holders, rec.Provider = job.WordCount, item.Holders[1:], 1
 	view.Catalog = m.Change(t, catalog.Draft{Items: slices.Values([]catalog.Item{item})})
-	if _, err := n.Rerun(t.Context(), view, &rec); err == nil {
-		t.Fatal("a job without its input gave a result")
+	if _, err := n.Rerun(t.Context(), view, &rec); !errors.Is(err, audit.ErrUnserved) {
+		t.Fatalf("a job without its input gave %v", err)
 	}
 }

@@ -7,6 +7,7 @@ package batch
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -14,13 +15,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// Version is a layout of the batch. Both stay readable for good.
+// Version is a layout of the batch. All stay readable for good.
 type Version uint8
 
 // The versions. Each is written as one more than its value.
 const (
 	V1 Version = iota
 	V2
+	// V3 is V2 with the claims that hold and free job pay. Only a batch that has one
+	// is written as V3, so that older readers open the rest.
+	V3
 )
 
 // firstRulesOfV2 is the first version of the scoring rules that reads V2. The
@@ -29,23 +33,29 @@ const firstRulesOfV2 = 3
 
 // VersionUnder returns the newest version that is valid under a charter.
 func VersionUnder(c *mesh.Charter) Version {
-	if c.Params.Rules >= firstRulesOfV2 {
+	switch {
+	case c.Params.Revised():
+		return V3
+	case c.Params.Rules >= firstRulesOfV2:
 		return V2
 	}
 	return V1
 }
 
-// LateEpochs returns how long after its due epoch a job's record may count, in a batch of this version.
-func (v Version) LateEpochs() mesh.Epoch {
-	if v == V1 {
-		return 0
+// LastEpoch returns the last in which a job's record may count, under a charter's rules.
+func LastEpoch(c *mesh.Charter, rec *job.Record) mesh.Epoch {
+	switch VersionUnder(c) {
+	case V1:
+		return rec.Due
+	case V2:
+		return rec.Due + job.LateEpochs
 	}
-	return job.LateEpochs
+	return rec.Epoch + job.CountedWithin
 }
 
-// MayCount reports whether the batch is in time for a job's record.
-func (h *Header) MayCount(rec *job.Record) bool {
-	return rec.Due <= h.Epoch && h.Epoch <= rec.Due+h.Version.LateEpochs()
+// MayCount reports whether the batch, of an epoch with charter c, is in time for a job's record.
+func (h *Header) MayCount(c *mesh.Charter, rec *job.Record) bool {
+	return rec.Due == h.Epoch || h.Version > V1 && rec.Due < h.Epoch && h.Epoch <= LastEpoch(c, rec)
 }
 
 // ErrInvalid is wrapped by errors for a well-formed batch that does not verify.
@@ -94,10 +104,10 @@ func (s *Signed) Write(w *wire.Writer) {
 
 // ReadSigned is the inverse of Signed.Write.
 func ReadSigned(r *wire.Reader) (s Signed) {
-	if written := r.Uint(); written >= 1 && written <= uint64(V2)+1 {
+	if written := r.Uint(); written >= 1 && written <= uint64(V3)+1 {
 		s.Version = Version(written - 1)
 	} else {
-		r.Failf("format version is %d, and this build reads versions 1 and 2", written)
+		r.Failf("format version is %d, and this build reads versions 1 to 3", written)
 	}
 	s.Epoch = mesh.Epoch(r.Uint())
 	s.Slot = mesh.Slot(r.UintUpTo(mesh.MaxSlots - 1))
@@ -240,8 +250,11 @@ func seedInput(meshID mesh.Hash, epoch mesh.Epoch, slot mesh.Slot) mesh.Hash {
 }
 
 // Sign returns the batch for body, filling in h.SeedProof and h.BodyHash. It
-// reveals the slot's seed. The caller keeps the size under Limit.
+// reveals the slot's seed, and raises h.Version if the claims need V3. The caller keeps the size under Limit.
 func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
+	if slices.ContainsFunc(body.Claims, func(c Claim) bool { return c.Kind.OfHold() }) {
+		h.Version = V3
+	}
 	if h.Version == V1 {
 		body = Body{Results: body.Results, Evidence: body.Evidence}
 	}

@@ -25,7 +25,7 @@ func EncodeDamage(p mesh.ProviderID, item mesh.ItemID, offset uint64) []byte {
 // DecodeDamage is the inverse of EncodeDamage.
 func DecodeDamage(data []byte) (Claim, error) {
 	r := wire.NewReader("report of damage", data)
-	c := ReadClaim(r)
+	c := ReadClaim(r, V2)
 	if c.Kind != Lost {
 		r.Failf("it is not of a loss")
 	}

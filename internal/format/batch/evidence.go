@@ -23,7 +23,7 @@ const (
 
 // Evidence is what a slot reports about items, jobs and other auditors.
 type Evidence struct {
-	Claims  []Claim  // at most one is of a WrongJob
+	Claims  []Claim  // at most one is about a job
 	Votes   VoteList // on the claims of earlier batches
 	ShutOut Set      // providers that would not serve even a control item
 	Jobs    JobList  // carried for clients
@@ -39,7 +39,25 @@ const (
 	Lost     ClaimKind = iota // a placement does not serve this range
 	Restored                  // a lost placement serves this range, and others, again
 	WrongJob                  // a job's signed result is wrong
+	Unserved                  // no holder serves a job's input, so it cannot be re-run; from V3 on
+	RightJob                  // a job whose input was unserved has been re-run, and is right; from V3 on
 )
+
+// OfJob reports whether claims of this kind are about a job, and not a copy.
+func (k ClaimKind) OfJob() bool { return k >= WrongJob }
+
+// OfHold reports whether claims of this kind hold or free a provider's job pay.
+func (k ClaimKind) OfHold() bool { return k > WrongJob }
+
+// ClaimOnJob returns a claim about a job. One wrong job stands for all of its provider's,
+// but each hold is a subject of its own, which Item names.
+func ClaimOnJob(kind ClaimKind, rec *job.Record) Claim {
+	c := Claim{Kind: kind, Provider: rec.Provider, Job: rec}
+	if kind.OfHold() {
+		c.Item = mesh.ItemID(rec.ID())
+	}
+	return c
+}
 
 // Claim is one auditor's word, which counts once more than f have confirmed it.
 type Claim struct {
@@ -48,13 +66,13 @@ type Claim struct {
 	Provider mesh.ProviderID
 	Item     mesh.ItemID
 	Chunk    uint64
-	Job      *job.Record // of a WrongJob
+	Job      *job.Record // of a claim about a job
 }
 
 // Write appends the claim to w.
 func (c *Claim) Write(w *wire.Writer) {
 	w.Uint(uint64(c.Kind))
-	if c.Kind == WrongJob {
+	if c.Kind.OfJob() {
 		job.AppendRecords(w, []job.Record{*c.Job})
 		return
 	}
@@ -63,14 +81,18 @@ func (c *Claim) Write(w *wire.Writer) {
 	w.Uint(c.Chunk*MaxChunks + uint64(c.Chunks-1))
 }
 
-// ReadClaim is the inverse of Claim.Write.
-func ReadClaim(r *wire.Reader) Claim {
-	c := Claim{Kind: ClaimKind(r.UintUpTo(uint64(WrongJob)))}
-	if c.Kind == WrongJob {
+// ReadClaim is the inverse of Claim.Write, in a version.
+func ReadClaim(r *wire.Reader, v Version) Claim {
+	last := WrongJob
+	if v >= V3 {
+		last = RightJob
+	}
+	c := Claim{Kind: ClaimKind(r.UintUpTo(uint64(last)))}
+	if c.Kind.OfJob() {
 		if records := job.ReadRecords(r, 1); len(records) == 1 {
-			c.Job, c.Provider = &records[0], records[0].Provider
+			c = ClaimOnJob(c.Kind, &records[0])
 		} else {
-			r.Failf("a claim of a wrong job has no record")
+			r.Failf("a claim about a job has no record")
 		}
 		return c
 	}
@@ -94,11 +116,11 @@ func (e *Evidence) write(w *wire.Writer, v Version) {
 }
 
 func readEvidence(r *wire.Reader, v Version) (e Evidence) {
-	wrongJobs := 0
+	jobs := 0
 	for range r.Count(MaxClaims) {
-		c := ReadClaim(r)
-		if c.Kind == WrongJob {
-			wrongJobs++
+		c := ReadClaim(r, v)
+		if c.Kind.OfJob() {
+			jobs++
 		}
 		e.Claims = append(e.Claims, c)
 	}
@@ -107,8 +129,8 @@ func readEvidence(r *wire.Reader, v Version) (e Evidence) {
 	e.Jobs = readJobs(r)
 	e.Tickets = ReadSet(r, MaxRuns)
 	e.Idle = ReadSet(r, mesh.MaxAuditors)
-	if wrongJobs > 1 || e.Tickets.Len() > MaxTickets {
-		r.Failf("%d claims of wrong jobs and %d tickets; the limits are 1 and %d", wrongJobs, e.Tickets.Len(), MaxTickets)
+	if jobs > 1 || e.Tickets.Len() > MaxTickets {
+		r.Failf("%d claims about jobs and %d tickets; the limits are 1 and %d", jobs, e.Tickets.Len(), MaxTickets)
 	}
 	return e
 }

@@ -18,6 +18,9 @@ const (
 	// LateEpochs is how many epochs after it was due a record may still count, if
 	// no verdict has counted it. That needs rules 3.
 	LateEpochs = 2
+	// CountedWithin is how many epochs after its job a record can count at all. Under
+	// the revised rules it may be late for all of them.
+	CountedWithin = MaxDelay + LateEpochs
 	// MaxRecordBytes bounds one encoded record. A usual one has about 190
 	// bytes, and 47 more if it is the first in its list with its program.
 	MaxRecordBytes = 320 + 2*MaxArgBytes

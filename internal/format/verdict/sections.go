@@ -23,8 +23,9 @@ const (
 	// AwaySection has an empty row, by AuditorKey, for each auditor that had a break
 	// and has not been seen to reach providers since. Only the next verdict reads it.
 	AwaySection SectionName = "away"
-	// Verdicts have these two from rules 4 on, and only the next one reads them.
+	// Verdicts have these from rules 4 on, and only the next one reads them.
 	PaidSection    SectionName = "paid"            // the jobs that recent verdicts counted
+	JobHolds       SectionName = "job holds"       // jobs whose inputs are not served, and the pay that waits for them
 	ReleasedLosses SectionName = "released losses" // PlacementKey; lost copies that are released, and still audited
 )
 

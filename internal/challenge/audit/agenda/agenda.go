@@ -17,7 +17,7 @@ import (
 type entry struct {
 	docket.Filing
 	pinned             bool   // a verdict carries it, so it has one version
-	jobs, losses       uint32 // claims of wrong jobs, and of lost copies
+	jobs, losses       uint32 // claims about jobs, and of lost copies
 	busy, tried        uint32 // being rechecked; handed out in this slot
 	confirmed, refuted uint32
 	unsaid             uint32 // decided, and not yet in a batch
@@ -58,6 +58,9 @@ type Agenda struct {
 	// slanderers made a claim about a job that proved false. Jobs are
 	// deterministic, so no provider can trick an honest auditor into that.
 	slanderers map[mesh.AuditorID]mesh.Epoch
+	// alarmists made a claim about a hold that came to nothing. A provider can
+	// cause that, so their others are put last, and not ignored.
+	alarmists  map[mesh.AuditorID]mesh.Epoch
 	suspicions map[subject]*suspicion
 	// claimed has, for each copy, the oldest reliable claim by an accuser in good
 	// standing. Only that one is rechecked, or the votes would be split. backlog
@@ -75,7 +78,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 	return &Agenda{
 		mesh: meshID, vouchers: vouchers, state: new(docket.State), tick: 1,
 		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
-		slanderers: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
+		slanderers: map[mesh.AuditorID]mesh.Epoch{}, alarmists: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
 		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{},
 		claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
 	}
@@ -94,6 +97,7 @@ func (a *Agenda) Hear(plan *challenge.Plan, roster mesh.Roster, b *batch.Batch) 
 	a.faulty = roster.Faulty()
 	if len(b.Claims) > 0 && a.filed[b.Origin()] == nil {
 		if f, ok := a.account(b.Epoch, b.Author, len(roster)).File(plan, b); ok {
+			f.Open &^= a.state.Untimely(&f, plan.Catalog.Charter())
 			e := &entry{Filing: f}
 			a.insert(e)
 			a.countBacklog(e, plan.Epoch)
@@ -120,7 +124,7 @@ func (a *Agenda) account(epoch mesh.Epoch, id mesh.AuditorID, auditors int) *doc
 
 func (a *Agenda) insert(e *entry) {
 	for i := range docket.Members(e.Open) {
-		if kind := e.Claims[i].Kind; kind == batch.WrongJob {
+		if kind := e.Claims[i].Kind; kind.OfJob() {
 			e.jobs |= 1 << i
 		} else if kind == batch.Lost {
 			e.losses |= 1 << i
@@ -255,6 +259,10 @@ func (a *Agenda) moot(c *batch.Claim, epoch mesh.Epoch) bool {
 	switch c.Kind {
 	case batch.WrongJob:
 		return a.state.Barred(c.Provider, epoch)
+	case batch.Unserved:
+		return a.state.Barred(c.Provider, epoch) || a.state.Holding(c.Job)
+	case batch.RightJob:
+		return !a.state.Holding(c.Job)
 	case batch.Lost:
 		return a.Lost(batch.Target{Provider: c.Provider, Item: c.Item})
 	}
@@ -278,6 +286,10 @@ const mistakesForgiven = 3
 
 // noteMistake records that a filing's claim came to nothing. No provider can cause that for a job.
 func (a *Agenda) noteMistake(e *entry, c *batch.Claim) {
+	if c.Kind.OfHold() {
+		a.alarmists[e.Author] = max(a.alarmists[e.Author], e.Epoch)
+		return
+	}
 	m := a.wrong[e.Author]
 	if e.Epoch > m.since {
 		m.since, m.count = e.Epoch, 0
@@ -316,7 +328,10 @@ func (a *Agenda) doubts(accuser mesh.AuditorID, epoch mesh.Epoch) bool {
 }
 
 // Doubted reports whether c's accuser has lately made too many mistakes.
-func (a *Agenda) Doubted(c Case, epoch mesh.Epoch) bool { return a.doubts(c.Accuser, epoch) }
+func (a *Agenda) Doubted(c Case, epoch mesh.Epoch) bool {
+	caught, ok := a.alarmists[c.Accuser]
+	return a.doubts(c.Accuser, epoch) || ok && c.Kind.OfHold() && epoch < caught+slanderEpochs
+}
 
 // slanderEpochs is how long a false claim about a job discredits its accuser's others.
 const slanderEpochs = 24
@@ -325,5 +340,5 @@ const slanderEpochs = 24
 // wrong about one. A re-run is dear, so such a case is left unchecked.
 func (a *Agenda) Discredited(c Case) bool {
 	caught, ok := a.slanderers[c.Accuser]
-	return ok && c.Kind == batch.WrongJob && c.entry.Epoch < caught+slanderEpochs
+	return ok && c.Kind.OfJob() && c.entry.Epoch < caught+slanderEpochs
 }

@@ -50,8 +50,13 @@ func restores(state *docket.State, c *batch.Claim) bool {
 
 // borneOut reports whether the latest verdict is as it would be after a claim on s had stood.
 func (a *Agenda) borneOut(s subject) bool {
-	if s.kind == batch.WrongJob {
+	switch s.kind {
+	case batch.WrongJob:
 		return a.state.Barred(s.provider, a.settled)
+	case batch.Unserved:
+		return a.state.Barred(s.provider, a.settled) || a.state.Hold(s.provider, mesh.Hash(s.item)) != nil
+	case batch.RightJob:
+		return a.state.Hold(s.provider, mesh.Hash(s.item)) == nil
 	}
 	loss := a.state.Loss(s.provider, s.item)
 	if s.kind == batch.Lost {
@@ -77,7 +82,7 @@ func (a *Agenda) noteLapses(before *docket.State, follows bool, owed func(batch.
 		}
 		for i := range docket.Members(e.Open) {
 			c, bit := &e.Claims[i], uint32(1)<<i
-			if a.borneOut(subjectOf(c)) || c.Kind != batch.WrongJob && !owed(batch.Target{Provider: c.Provider, Item: c.Item}) {
+			if a.borneOut(subjectOf(c)) || !c.Kind.OfJob() && !owed(batch.Target{Provider: c.Provider, Item: c.Item}) {
 				continue
 			}
 			open, decided := carried[e.Batch]&bit != 0, e.decidedBy(i, a.settled)
@@ -97,6 +102,9 @@ func (a *Agenda) noteLapses(before *docket.State, follows bool, owed func(batch.
 func matters(state *docket.State, c *batch.Claim) bool {
 	if c.Kind == batch.Restored {
 		return restores(state, c)
+	}
+	if c.Kind.OfHold() {
+		return state.Holding(c.Job) == (c.Kind == batch.RightJob)
 	}
 	return c.Kind == batch.WrongJob || state.Loss(c.Provider, c.Item) == nil
 }

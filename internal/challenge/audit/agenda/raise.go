@@ -69,13 +69,13 @@ func (a *Agenda) Forget(t batch.Target) {
 // held back too, since hundreds may hit one loss, but only until a verdict shows
 // that it came to nothing.
 func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
-	queue, account := a.queue(at.Epoch, at.Author, rank), a.account(at.Epoch, at.Author, at.Auditors)
+	queue, account := a.queue(at.Plan.Catalog.Charter(), at.Epoch, at.Author, rank), a.account(at.Epoch, at.Author, at.Auditors)
 	used, room := map[subject]int{}, a.roomToClaim(at)
 	var ready []*suspicion
 	jobClaimed := false
 	for _, s := range queue {
 		c := &s.claim
-		quota, isJob := subject{kind: c.Kind, provider: c.Provider}, c.Kind == batch.WrongJob
+		quota, isJob := subject{kind: c.Kind, provider: c.Provider}, c.Kind.OfJob()
 		waits := s.rank < 0 || s.echoes == 1 && (!s.waited || a.queued(s)) ||
 			s.echoes == 2 && s.found+1 > a.settled || c.Kind == batch.Lost && a.Losses(c.Provider) > 0 && a.Swamped(at.Plan, c.Provider)
 		if first := a.Losses(c.Provider)+a.Backlog(c.Provider) == 0; c.Kind == batch.Lost && !first && len(ready) >= room {
@@ -104,7 +104,7 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 // Claims made after the suspicion's own epoch hold it back only until that epoch's verdict.
 func (a *Agenda) queued(s *suspicion) bool {
 	first := a.claimed[subjectOf(&s.claim)]
-	return first != nil && s.claim.Kind != batch.WrongJob && a.Losses(s.claim.Provider) > 0 && (first.Epoch <= s.found || a.settled < s.found)
+	return first != nil && !s.claim.Kind.OfJob() && a.Losses(s.claim.Provider) > 0 && (first.Epoch <= s.found || a.settled < s.found)
 }
 
 // roomToClaim returns how many more claims the auditor's share of the rechecks can
@@ -148,9 +148,9 @@ func (o Occasion) drawn(ready []*suspicion, draw int) bool {
 }
 
 // queue drops the suspicions that are moot or stale, and orders the others.
-func (a *Agenda) queue(epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.ProviderID) int) []*suspicion {
+func (a *Agenda) queue(c *mesh.Charter, epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.ProviderID) int) []*suspicion {
 	maps.DeleteFunc(a.suspicions, func(_ subject, s *suspicion) bool {
-		return a.moot(&s.claim, epoch) || epoch >= s.found+docket.Lifetime || !docket.Timely(&s.claim, epoch)
+		return a.moot(&s.claim, epoch) || epoch >= s.found+docket.Lifetime || !a.state.Timely(&s.claim, epoch, c)
 	})
 	if len(a.suspicions) == 0 {
 		return nil

@@ -35,7 +35,7 @@ func (x *Examiner) HandOut(now time.Time) {
 	})
 	for _, c := range due {
 		at := x.within(now, max(0, min(slot/3, x.slotEnd().Sub(now)/2)))
-		if c.Kind == batch.WrongJob {
+		if c.Kind.OfJob() {
 			x.RecheckJob(c, at)
 		} else {
 			x.recheckCopy(c, at)

@@ -1,0 +1,64 @@
+package docket
+
+import (
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+)
+
+func newRevisedCourt(t *testing.T) *court {
+	c := newCourt(t)
+	c.Genesis.Charter.Params.Rules = 4
+	return c
+}
+
+func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
+	c := newRevisedCourt(t)
+	held, slandered := c.record(1, "a"), c.record(2, "a")
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 4, 3)
+	c.vote(c.accuse(8, 1, batch.ClaimOnJob(batch.Unserved, &slandered)), 3, 3, 0)
+	c.carryJobs(0, held, slandered)
+	if found := c.settle().Providers; found[1].DeferredJobs != 1 || found[2].DeferredJobs != 0 || found[1].OutUntil != 0 {
+		t.Fatalf("the findings are %+v", found[1:3])
+	}
+	for key := range c.state.Sections()[verdict.Cases].All() {
+		if key[0] != catalogRow && key[0] != jobsRow {
+			t.Errorf("row %x is in the section where earlier releases refuse it", key)
+		}
+	}
+	for range c.Genesis.Charter.Params.CheatEpochs + 2*Lifetime {
+		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.RightJob, &held)), 2, 3, 0)
+		if found := c.settle().Providers[1]; found.DeferredJobs != 0 {
+			t.Fatalf("verdict %d has %+v", c.epoch-1, found)
+		}
+	}
+	if len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
+		t.Errorf("the state keeps %v and %v", c.state.Holds, c.state.HeldJobs)
+	}
+}
+
+func TestNoJobThatCountedLongAgoHoldsPayOrBarsAgain(t *testing.T) {
+	c := newRevisedCourt(t)
+	c.Genesis.Charter.Params.CheatEpochs = 1
+	old, uncounted := c.record(1, "a"), c.record(2, "a")
+	c.carryJobs(0, old)
+	for range Lifetime {
+		c.settle()
+	}
+	bars := 0
+	for range 2 * job.CountedWithin {
+		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &old)), 2, 7, 0)
+		c.vote(c.accuse(8, 1, batch.ClaimOnJob(batch.WrongJob, &uncounted)), 3, 7, 0)
+		if c.settle().Providers[2].OutUntil != 0 {
+			bars++
+		}
+		if len(c.state.Holds) > 0 {
+			t.Fatalf("verdict %d holds a job of epoch 1", c.epoch-1)
+		}
+	}
+	if bars != 1 {
+		t.Errorf("one wrong result gave %d bars", bars)
+	}
+}
