@@ -30,8 +30,8 @@ func (a *Archive) place(ctx context.Context, copies int, how Copying, prepare fu
 		need := h.assess(it, Policy{Copies: copies, Patience: patience})
 		t := h.repairTask(need, a.Version.Providers())
 		t.need -= max(len(it.Holders)-copies, 0) // more copies than were asked for are left to repair
-		// No copy that is needed would be spare, so an emptied provider could never pass again.
-		t.offerTrial = copies == 1 && how.MaxBytes == 0
+		// An emptied provider needs copies to pass again, but no item should rest on it until it has.
+		t.offerTrial = copies < catalog.MaxHolders && how.MaxBytes == 0
 		return t
 	}}, how)
 }

@@ -69,6 +69,9 @@ func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool
 	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}, uploading: map[mesh.ProviderID]chan struct{}{}}
 	p.health, p.out = new(Health), map[mesh.ProviderID]bool{}
 	p.open.less = func(a, b *seat) bool {
+		if a.trial != b.trial {
+			return b.trial
+		}
 		if a.drained != b.drained {
 			return b.drained
 		}
@@ -115,7 +118,7 @@ func (p *pool) avoidDrained(v *catalog.Version, since uint64) {
 
 // reserve picks a provider for a copy of it, other than its holders and those
 // tried, and counts the bytes against it. It returns nil if there is none.
-// Only a spare copy may go to a provider that fails.
+// Only a spare copy may go to a provider that fails, and to one on trial only if no other can take it.
 func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *catalog.Provider {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -124,7 +127,7 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *ca
 	}
 	var best *seat
 	var seen []*seat
-	for p.open.Len() > 0 && (best == nil || len(seen) < lookForOtherPayee) {
+	for p.open.Len() > 0 && (best == nil || len(seen) < lookForOtherPayee && !p.open.seats[0].trial) {
 		s := heap.Pop(&p.open).(*seat)
 		if s.trial && s.given == trialCopies {
 			continue // and stays out
@@ -156,13 +159,13 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *ca
 	return best.Provider
 }
 
-// reserveTrial is reserve among the providers on trial alone, for a spare copy.
-func (p *pool) reserveTrial(size uint64) *catalog.Provider {
+// reserveTrial is reserve among the providers on trial alone, for a copy beyond those needed.
+func (p *pool) reserveTrial(it catalog.Item) *catalog.Provider {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, s := range p.onTrial {
-		if s.in != nil && s.given < trialCopies && s.room() >= size {
-			s.used, s.given = s.used+size, s.given+1
+		if _, holds := it.Holder(s.ID); !holds && s.in != nil && s.given < trialCopies && s.room() >= it.Size {
+			s.used, s.given = s.used+it.Size, s.given+1
 			heap.Fix(s.in, s.index)
 			return s.Provider
 		}

@@ -205,6 +205,24 @@ func TestAnEmptiedProviderGetsAFewSpareCopiesToBeAuditedOn(t *testing.T) {
 	}
 }
 
+func TestNoItemRestsOnAnEmptiedProviderWhileOthersHaveRoom(t *testing.T) {
+	const files = trialCopies + 4
+	h := health(0, 5, 0)
+	h.Providers[1].Unverified = true
+	for name, extra := range map[string]uint64{"place": trialCopies, "repair": 0} {
+		f := newFixture(t, 3)
+		f.importFiles(files)
+		if f.how.Verdict = func() *Health { return h }; name == "place" {
+			must(f.Place(t.Context(), 2, f.how))
+		} else {
+			must(f.Repair(t.Context(), h, Policy{Copies: 2}, f.how))
+		}
+		if f.held(0) != files || f.held(2) != files || f.held(1) != extra {
+			t.Errorf("after %s the sound providers hold %d and %d, and the emptied one %d", name, f.held(0), f.held(2), f.held(1))
+		}
+	}
+}
+
 func TestWithOneCopyOfEachItemTrialCopiesAreExtra(t *testing.T) {
 	f := newFixture(t, 2)
 	f.importFiles(trialCopies + 4)

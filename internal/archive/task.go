@@ -45,8 +45,8 @@ func (c *copier) run(ctx context.Context, t task) {
 	it := t.item
 	it.Holders = slices.Clone(it.Holders)
 	added, err := c.addCopies(ctx, source, &it, t.need)
-	if t.offerTrial && len(added) == 1 && len(it.Holders) == 1 {
-		added = append(added, c.addTrialCopy(ctx, source)...)
+	if t.offerTrial && len(added) == t.need && len(t.item.Holders) == 0 {
+		added = append(added, c.addTrialCopy(ctx, source, it)...)
 	}
 	released := t.replace[:min(len(added), len(t.replace))]
 	var rewritten []mesh.ProviderID
@@ -104,14 +104,13 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 }
 
 // addTrialCopy returns the provider on trial that took a copy, if any did.
-func (c *copier) addTrialCopy(ctx context.Context, source *source) []mesh.ProviderID {
-	size := source.task.item.Size
-	target := c.pool.reserveTrial(size)
+func (c *copier) addTrialCopy(ctx context.Context, source *source, it catalog.Item) []mesh.ProviderID {
+	target := c.pool.reserveTrial(it)
 	if target == nil {
 		return nil
 	}
 	if c.upload(ctx, source, target.ID) != nil {
-		c.pool.cancel(target.ID, size)
+		c.pool.cancel(target.ID, it.Size)
 		return nil
 	}
 	return []mesh.ProviderID{target.ID}
