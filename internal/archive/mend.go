@@ -64,7 +64,7 @@ func (a *Archive) salvage(ctx context.Context) (left bool, err error) {
 	for ctx.Err() == nil {
 		change, err := open(ctx, a.Store.Head().Seq+1)
 		if err != nil {
-			return false, ignoreAbsent(err)
+			return catalog.NewestIn(a.Path(DamagedDir)) > a.Store.Head().Seq, ignoreAbsent(err)
 		}
 		ref, err := a.Store.Import(change)
 		if change.Close(); err == nil {

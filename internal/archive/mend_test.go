@@ -55,6 +55,18 @@ func TestRecoverMendsTheCatalogAndKeepsAChangeThatWasNotSent(t *testing.T) {
 	}
 }
 
+func TestRecoverSaysSoIfAChangeThatWasNotSentIsGone(t *testing.T) {
+	f := newFounded(t)
+	f.importFiles(3)
+	must(f.Submit(t.Context()))
+	check(t, f.SetParams(map[string]uint64{"rerun_percent": 33}, 0))
+	check(t, os.Remove(must(f.Store.ChangeFile(f.Store.Head().Seq))))
+	check(t, f.Close())
+	if got := must(must(Adopt(f.dir, "", f.Genesis)).Recover(t.Context(), Recovery{Fetcher: f.how.Fetcher})); !got.Unsalvaged {
+		t.Errorf("recover reports %+v", got)
+	}
+}
+
 func TestNoMeshIsFoundedOnADamagedChange(t *testing.T) {
 	f := newFounded(t)
 	f.importFiles(3)

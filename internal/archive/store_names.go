@@ -52,6 +52,9 @@ func (a *Archive) StoreNames(ctx context.Context, copies int, how Copying) (chan
 	if err := cmp.Or(checkCopies(copies), a.Ready()); err != nil {
 		return false, err
 	}
+	if err := errors.Join(a.dropOrphans(), a.Close()); err != nil {
+		return false, err
+	}
 	st := &storing{archive: a, how: how, dir: a.Path(sealingDir), key: sealed.KeyOf(a.secret)}
 	if st.found, st.stored, err = a.mergeNames(ctx, how.Fetcher); err != nil {
 		return false, err
@@ -254,6 +257,9 @@ func (st *storing) upload(ctx context.Context) error {
 		return err
 	}
 	tasks = slices.DeleteFunc(tasks, func(t task) bool { return t.need <= 0 })
+	if err := st.archive.noteUploading(tasks); err != nil {
+		return err
+	}
 	if err := cmp.Or(c.runAll(ctx, tasks, nil), ctx.Err()); err != nil {
 		return err
 	}
@@ -319,7 +325,10 @@ func (st *storing) list() error {
 		}
 	}
 	s.Merged = keep
-	return a.saveStored(s)
+	if err := a.saveStored(s); err != nil {
+		return err
+	}
+	return a.freeOrphans()
 }
 
 // replaced returns the manifests that stay, and the items of the others. An older

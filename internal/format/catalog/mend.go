@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -31,6 +32,14 @@ func (s *Store) refOf(seq uint64) (mesh.CatalogRef, error) {
 func Changes(dir string) Source {
 	s := &Store{dir: dir}
 	return func(_ context.Context, seq uint64) (io.ReadCloser, error) { return os.Open(s.path(changesDir, seq)) }
+}
+
+// NewestIn returns the highest number that the store at dir, which need not open, has a change or a version for.
+func NewestIn(dir string) uint64 {
+	s := &Store{dir: dir}
+	changes, _ := s.list(changesDir) // either may be gone
+	versions, _ := s.list(indexDir)
+	return slices.Max(slices.Concat([]uint64{0}, changes, versions))
 }
 
 // CheckChange reads the whole of a stored change, and fails unless it is the one in the chain.
