@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -32,6 +33,7 @@ func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header
 	if err != nil {
 		return nil, err
 	}
+	asked := c.pool.Servers()
 	found, cause := search(c.trusted(known))
 	if ctx.Err() == nil {
 		c.heard()
@@ -41,6 +43,8 @@ func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header
 	switch due := c.genesis.Schedule.Cutoff(c.genesis.Schedule.First); {
 	case err != nil:
 		return nil, err
+	case found != nil && ctx.Err() == nil && hasOthers(c.pool.Servers(), asked):
+		return c.survey(ctx, search) // the verdict names auditors that were not asked, and f may have grown
 	case found != nil || errors.Is(cause, remote.ErrNothingNewer) && v != nil:
 		return v, nil
 	case ctx.Err() != nil:
@@ -53,6 +57,10 @@ func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header
 	unconfirmed := *v
 	unconfirmed.Unconfirmed = cause
 	return &unconfirmed, nil
+}
+
+func hasOthers(servers, known []remote.Server) bool {
+	return slices.ContainsFunc(servers, func(s remote.Server) bool { return !slices.Contains(known, s) })
 }
 
 // Next returns a verdict newer than the given epoch, waiting for one until ctx

@@ -31,6 +31,17 @@ func TestAClientThatSawARosterAnnouncedFindsIt(t *testing.T) {
 	}
 }
 
+func TestANewClientAsksTheAuditorsThatAStaleVerdictNames(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.reseat()
+	stale := w.offering(must(w.Published.Head(w.Last.Epoch)))
+	w.pass(2)
+	if v := must(w.open(client.Options{}, stale).Latest(t.Context())); v.Epoch != w.Last.Epoch {
+		t.Errorf("it stays at verdict %d of %d", v.Epoch, w.Last.Epoch)
+	}
+}
+
 func TestAnAnnouncedAuditorThatIsDownDoesNotFailASearchOfHistory(t *testing.T) {
 	w := newWorld(t)
 	w.pass(2)

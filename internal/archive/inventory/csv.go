@@ -48,7 +48,11 @@ func findLayout(start string) (csvLayout, error) {
 				if err := cmp.Or(checkTitle(title+" "+cells[at[hashColumn]]), checkTitleUnit(title, cells[at[sizeColumn]])); err != nil {
 					return csvLayout{}, fmt.Errorf("the title: %w", err)
 				}
-				return csvLayout{comma, at, cells, findRemarks(cells, at), i + 2}, nil
+				s := csvLayout{comma, at, cells, findRemarks(cells, at), i + 2}
+				if row := slices.IndexFunc(lines[:i], s.looksLikeRow); row >= 0 {
+					return csvLayout{}, fmt.Errorf("line %d is a row, and the header is below it, on line %d; put the header first", row+1, i+1)
+				}
+				return s, nil
 			}
 			if err := checkTitle(line); at[sizeColumn] >= 0 && err != nil {
 				return csvLayout{}, fmt.Errorf("line %d: %w", i+1, err)
@@ -109,14 +113,20 @@ func (s csvLayout) width() int { return cmp.Or(len(s.header), columns) }
 // swallowsRow reports whether a later line of a quoted cell looks like a row.
 func (s csvLayout) swallowsRow(cell string) bool {
 	_, later, _ := strings.Cut(cell, "\n")
-	for line := range strings.Lines(later) {
-		if cells := strings.Split(line, string(s.comma)); len(cells) > max(s.at[hashColumn], s.at[sizeColumn]) {
-			if _, err := mesh.ParseItemID(strings.TrimSpace(cells[s.at[hashColumn]])); err == nil {
-				return true
-			}
-		}
+	return later != "" && slices.ContainsFunc(strings.Split(later, "\n"), s.looksLikeRow)
+}
+
+// looksLikeRow reports whether a line has an item's ID in the column of hashes.
+func (s csvLayout) looksLikeRow(line string) bool {
+	cells, err := newCSVReader(strings.NewReader(line), s.comma).Read()
+	if err != nil {
+		cells = strings.Split(line, string(s.comma))
 	}
-	return false
+	if len(cells) <= max(s.at[hashColumn], s.at[sizeColumn]) {
+		return false
+	}
+	_, err = mesh.ParseItemID(strings.TrimSpace(cells[s.at[hashColumn]]))
+	return err == nil
 }
 
 func (p *parser) csvRow(s csvLayout, line int, cells []string) error {

@@ -258,3 +258,14 @@ func TestASizeThatItsCommaSplitIsRefused(t *testing.T) {
 		"hash,size,provider\nHA,512,007\n":     "[ab 512 007]",
 	})
 }
+
+func TestARowAboveTheHeaderIsNoTitle(t *testing.T) {
+	for _, text := range []string{
+		"attic,HA,5\nprovider,hash,size\nsouth,HB,6\n",
+		"\"a, b\";\"HA\";5\npath;hash;size\nz;HB;6\n",
+	} {
+		if got, err := readAll(hashes.Replace(text)); err == nil || !strings.Contains(err.Error(), "put the header first") {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# An inventory's rows above its header were dropped
+
+**Found by** an independent test of the connectors, by a model.
+
+**How it showed.** After `sort -u` of a file with the columns `provider,hash,size`, 100 of 300 rows were imported, with exit 0.
+
+**Cause.** Every line above the header was taken for a title, unless it began with a hash.
+
+**Fix.** A line above the header that has an item's ID in the column of hashes is refused, with its number. It costs nothing.
+
+**Test.** `TestARowAboveTheHeaderIsNoTitle`.
