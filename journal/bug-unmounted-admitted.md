@@ -27,4 +27,5 @@ A folder with the stamp of one that was hashed elsewhere is now refused, and an 
 
 **A regression** of that, found by an independent test of the fix, by a model. On FUSE, an edited file that was alone in its folder was no longer admitted. Another folder on its disk now vouches for it: `TestAnEditedFileAloneInAFolderWithNoStampIsLost`.
 
-**Still open.** Swapped FUSE disks that also share a file pass. Asking most of a folder's files to verify was not taken, since a large real loss would then go unadmitted.
+**One more find.** Swapped FUSE disks that also shared a file still passed. Asking most of a folder's files to verify was not taken, since a large real loss would then go unadmitted.
+Now a file is not admitted while it lies at its own path on another hashed disk: `TestSwappedDisksWithNoStampsAreNotProvedByAFileThatBothHave`.

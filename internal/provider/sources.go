@@ -28,6 +28,7 @@ import (
 //
 // A stray file under a bare mount point proves nothing, even once it has been hashed. Nor does
 // any file in a folder with the stamp of one that was hashed elsewhere: disks share some files.
+// Where stamps cannot tell, a file that lies at its own path on another hashed disk shows the swap.
 
 // surveyFor is how long a list of the store's links, and what it has shown, is used.
 const surveyFor = time.Minute
@@ -151,6 +152,9 @@ func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 	if err != nil || now == noted.last && now != noStamp {
 		return err
 	}
+	if swapped, err := f.isOnAnotherDisk(ctx, id, target); err != nil || swapped {
+		return cmp.Or(err, error(absentDisk{dir}))
+	}
 	if err = f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now); err != nil && unstamped(noted.first) && f.provedByItsDisk(ctx, target) {
 		return nil
 	}
@@ -200,6 +204,7 @@ type survey struct {
 	made  time.Time
 	links map[neighbours][]mesh.ItemID
 	dirs  map[string]string // where hashing last found the folder with each stamp
+	disks map[string]bool   // the mount points of those folders
 	found sync.Map          // of sighting to whether any of the links verified
 }
 
@@ -264,7 +269,7 @@ func (f *Folder) recentSurvey(ctx context.Context) (*survey, error) {
 }
 
 func (f *Folder) newSurvey(ctx context.Context) (*survey, error) {
-	s := &survey{links: map[neighbours][]mesh.ItemID{}, dirs: map[string]string{}}
+	s := &survey{links: map[neighbours][]mesh.ItemID{}, dirs: map[string]string{}, disks: map[string]bool{}}
 	var fans []string
 	if err := f.disks.do(ctx, f.path(itemsDir), func() (err error) { fans, err = f.fans(itemsDir); return err }); err != nil {
 		return nil, err
@@ -278,6 +283,9 @@ func (f *Folder) newSurvey(ctx context.Context) (*survey, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	for group := range s.links {
+		s.disks[f.disks.mountOf(group.dir)] = true
 	}
 	s.made = time.Now()
 	f.survey.Store(s)

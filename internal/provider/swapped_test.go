@@ -1,0 +1,32 @@
+package provider
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func TestSwappedDisksWithNoStampsAreNotProvedByAFileThatBothHave(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	check(t, err)
+	one, two := root+"/one", root+"/two"
+	d := start(t, func(c *Config) {
+		c.Store.(*Folder).disks = newDisks(func() (mounts, error) { return mounts{"/": "0", one: "1", two: "2"}, nil })
+	})
+	notice, films := randomBytes(9, 100), [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000)}
+	writeFiles(t, one, map[string][]byte{"README": notice, "first": films[0]})
+	writeFiles(t, two, map[string][]byte{"README": notice, "second": films[1]})
+	_, err = Hash(t.Context(), d.hashConfig(root))
+	for _, hashed := range append(films, notice) {
+		check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644)))
+	}
+	swap(t, one, two)
+	d.folder.survey.Store(nil)
+	for _, film := range films {
+		d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
+	}
+}
