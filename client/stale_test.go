@@ -61,3 +61,34 @@ func TestLiarsCannotKeepAReadOnTheLastVerdict(t *testing.T) {
 		})
 	}
 }
+
+// farAway delays the honest auditors' word on the latest verdict.
+type farAway struct{ *staleFirst }
+
+func (f farAway) RoundTrip(r *http.Request) (*http.Response, error) {
+	f.mu.Lock()
+	honest := f.liars == 0 && strings.HasSuffix(r.URL.Path, layout.Latest)
+	f.mu.Unlock()
+	if honest {
+		select {
+		case <-time.After(3 * time.Second):
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+	}
+	return f.staleFirst.RoundTrip(r)
+}
+
+func TestALiarCannotKeepAFarClientWithASlowClockOnTheLastVerdict(t *testing.T) {
+	m := publishtest.New(t, catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(9, 3, 2)))
+	old, newest := m.Close(publishtest.Epoch{}), m.Close(publishtest.Epoch{})
+	var got client.Epoch
+	bubble.Test(t, func(t *testing.T) {
+		o := client.Options{StateDir: t.TempDir(), HTTPClient: &http.Client{Transport: farAway{&staleFirst{honest: m.Handler(), old: old, liars: 1}}}}
+		o.Now = func() time.Time { return m.Genesis.Schedule.Cutoff(old.Epoch).Add(time.Second) }
+		got = must(must(client.New(m.Genesis, o)).Latest(t.Context())).Epoch
+	})
+	if got != newest.Epoch {
+		t.Error("the client goes by verdict", got)
+	}
+}

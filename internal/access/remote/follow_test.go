@@ -88,9 +88,17 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 // pool returns one that asks the hosts in their order, and by whose clock the given verdict is due.
 // The last host stands for all further auditors.
 func (h *history) pool(t *testing.T, due mesh.Epoch, hosts ...*host) *remote.Pool {
+	return h.poolWith(t, nil, due, hosts...)
+}
+
+// poolWith is pool with servers that the user named, which come first.
+func (h *history) poolWith(t *testing.T, named []string, due mesh.Epoch, hosts ...*host) *remote.Pool {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the searches' timers
 	n := network{h, map[string]*host{}}
-	p := remote.New(h.genesis, remote.Options{RosterHTTP: &http.Client{Transport: n}, Now: func() time.Time { return h.genesis.Schedule.Cutoff(due).Add(time.Second) }})
+	p := remote.New(h.genesis, remote.Options{
+		Servers: named, HTTP: &http.Client{Transport: n}, RosterHTTP: &http.Client{Transport: n},
+		Now: func() time.Time { return h.genesis.Schedule.Cutoff(due).Add(time.Second) },
+	})
 	for i, s := range p.Servers() {
 		n.hosts[s.URL] = hosts[min(i, len(hosts)-1)]
 	}
@@ -102,6 +110,16 @@ const (
 	slow   = 5 * time.Second
 	silent = time.Hour
 )
+
+func TestSilentAuditorsCostTwoSecondsBesideAServerThatTheUserNamed(t *testing.T) {
+	h := newHistory(7, 40)
+	bubble.Test(t, func(t *testing.T) {
+		p, began := h.poolWith(t, []string{"http://mirror.invalid"}, 40, &host{latest: 40}, &host{delay: silent}), time.Now()
+		if found, err := p.Latest(t.Context(), &h.heads[39].Header); err != nil || found.Head.Epoch != 40 || time.Since(began) > 2*time.Second {
+			t.Errorf("%v, after %v", err, time.Since(began))
+		}
+	})
+}
 
 func TestStaleAndLyingServersCostOnlyTime(t *testing.T) {
 	h := newHistory(7, 40)
@@ -117,7 +135,8 @@ func TestStaleAndLyingServersCostOnlyTime(t *testing.T) {
 		"the holders are slow":               {38, 40, []*host{{latest: 38}, {latest: 40, delay: slow}}, 15 * time.Second},
 		"the clock is slow":                  {0, 39, []*host{{latest: 39}, {latest: 39}, {latest: 40}}, 0},
 		"the clock is slow, with a record":   {39, 39, []*host{{latest: 39}, {latest: 39}, {latest: 40}}, 0},
-		"the others are silent":              {39, 40, []*host{{latest: 40}, {delay: silent}}, 2 * time.Second},
+		"the others are silent":              {39, 40, []*host{{latest: 40}, {delay: silent}}, 11 * time.Second},
+		"the clock and the honest are slow":  {38, 39, []*host{{latest: 39}, {latest: 40, delay: slow}}, 15 * time.Second},
 		"endless walks, in a stuck mesh":     {0, 9000, []*host{{latest: 9000, forges: true, delay: far}, {latest: 9000, forges: true, delay: far}, {latest: 40}}, 3 * time.Second},
 		"an endless walk, and few answers":   {39, 41, []*host{{latest: 1 << 40, forges: true, delay: slow}, {latest: 40}, {delay: silent}}, 20 * time.Second},
 		"an endless walk outlasts an outage": {0, 40, []*host{{latest: 1 << 40, forges: true, delay: slow}, {latest: 40, upAfter: time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC)}}, 90 * time.Second},

@@ -9,7 +9,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// secondOpinion is how long a search goes on once it has enough answers, or the verdict that is due.
+// secondOpinion is how long a search goes on once it has enough answers, or the verdict that is due
+// from a server that the user chose.
 const secondOpinion = 2 * time.Second
 
 // A poll collects the answers of one search for the newest verdict, and decides when to stop.
@@ -18,20 +19,23 @@ const secondOpinion = 2 * time.Second
 // But a walk proves nothing until it ends. So that liars cannot hold the search with one,
 // it is cut short once there are enough answers, unless too many servers are on one for all to be lying.
 type poll struct {
-	wanted        int  // valid answers
-	doubted       int  // servers that may all be lying
-	believesClock bool // the verdict that is due needs no second opinion
+	wanted        int      // valid answers
+	doubted       int      // servers that may all be lying
+	faulty        int      // auditors that may all be lying
+	chosen        []string // the servers that the user named
+	believesClock bool     // the verdict that is due needs no second opinion
 	due           mesh.Epoch
 	stop          func()
 
-	mu      sync.Mutex
-	leads   []Server // those that have yet to answer
-	walks   map[Server]*walk
-	failed  []Server
-	heard   int
-	best    *Found
-	newest  mesh.Epoch // of best, or else of the trusted header
-	current []Server   // those that were heard to have it
+	mu          sync.Mutex
+	leads       []Server // those that have yet to answer
+	walks       map[Server]*walk
+	failed      []Server
+	heard       int
+	heardChosen bool
+	best        *Found
+	newest      mesh.Epoch // of best, or else of the trusted header
+	current     []Server   // those that were heard to have it
 	// since is when the search could first have ended, and is zero while it has no time limit.
 	since time.Time
 	limit *time.Timer
@@ -75,6 +79,7 @@ func (o *poll) add(s Server, found *Found, valid bool) {
 			w.steps = 0
 		}
 	}
+	o.heardChosen = o.heardChosen || valid && slices.Contains(o.chosen, s.URL)
 	if !valid {
 		o.failed = append(o.failed, s)
 	} else if o.heard++; o.best == nil || found != nil && found.Head.Epoch == o.newest {
@@ -108,7 +113,7 @@ func (o *poll) review() {
 	switch {
 	case !awaitsLead && (enough && ahead == 0 || isDue && o.believesClock):
 		o.stop()
-	case ahead > o.doubted || !enough && !isDue:
+	case ahead > o.doubted || !enough && (!isDue || !o.believesClock && !o.heardChosen && o.heard <= o.faulty):
 		o.since = time.Time{}
 	case awaitsLead:
 		o.endAfter(patience)

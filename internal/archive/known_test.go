@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+// These tests are expected to fail, and are skipped when they do.
+
+func TestKnownBugASecretKeyInACompressedFileIsImported(t *testing.T) {
+	f := newFixture(t, 0)
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, err := w.Write(must(os.ReadFile(f.Path(KeyFile))))
+	check(t, errors.Join(err, w.Close()))
+	f.write("backup.gz", packed.Bytes())
+	if f.reimport().NewItems == 0 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the key is listed, and place would publish it")
+}
+
+func TestKnownBugRecoverLacksAnEditThatReachedNoProvider(t *testing.T) {
+	f := newFounded(t)
+	f.importFiles(1)
+	f.place()
+	f.write("later", []byte("later"))
+	f.reimport()
+	f.setDown(true, 0, 1)
+	_, _ = f.UpdateNames(t.Context(), f.how) // import only warns of this
+	f.setDown(false, 0, 1)
+	files := 0
+	check(t, must(f.recoverWith(f.secret)).Files(func(file File) error {
+		if file.Path == f.path("later") {
+			files++
+		}
+		return nil
+	}))
+	if files > 0 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the recovered folder lacks the name")
+}
+
+func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
+	f := newFounded(t)
+	f.importFiles(1)
+	f.place()
+	head, _ := f.storedNames()
+	retired, next, path := sealed.KeyOf(f.secret), meshtest.Key("next"), f.copyPath(f.item(head).Holders[0].Provider, head)
+	check(t, f.RotateKey(next))
+	if _, err := retired.OpenHead(must(os.ReadFile(path))); err != nil {
+		t.Fatal("the known bug did not show:", err)
+	}
+	t.Skip("known bug: until it prunes them, a provider serves names that the retired key opens")
+}

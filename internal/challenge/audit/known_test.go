@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/reward"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// These tests are expected to fail, and are skipped when they do. See journal/bug-two-worlds.md.
+
+func expectKnownBug(t *testing.T, shows bool, what string) {
+	t.Helper()
+	if !shows {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug:", what)
+}
+
+func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
+	var failed bool
+	withRig(t, 6, 5, 5, func(r *rig) {
+		small := func(seat int) bool { return seat < 2 }
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			return outcomeIf(small(seat) != (t.Provider == 0), mesh.NoAnswer)
+		}
+		r.adjust = func(seat int, c *Config) {
+			if small(seat) { // its batches reach no input set
+				c.Peers, c.Publish = &rigPeers{cut: func() bool { return true }}, func(*batch.Batch) error { return nil }
+			}
+		}
+		r.startAll()
+		r.verdict()
+		failed = r.rows[0].ProvenFailed()
+	})
+	expectKnownBug(t, failed, "the sound provider fails, undisputed")
+}
+
+func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
+	var paid bool
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(r.cut.Load() && t.Provider == 0, mesh.NoAnswer)
+		}
+		r.startAll()
+		r.until(1, 9)
+		r.cut.Store(true)
+		r.verdict()
+		r.verdict()
+		var ledger reward.Ledger
+		if err := ledger.Add(2, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), r.table.Unallocated); err != nil {
+			r.t.Fatal(err)
+		}
+		r.cut.Store(false)
+		for range 2 {
+			r.verdict()
+			ledger.Settle(r.Genesis.Charter, r.rows)
+		}
+		payout := must(ledger.Split(must(reward.ParseAmount("100"))))
+		paid = slices.ContainsFunc(payout.Payments, func(p reward.Payment) bool { return p.Payee == r.rows[0].Name && p.Amount.String() != "0" })
+	})
+	expectKnownBug(t, paid, "the epoch in which it was dead is paid")
+}
+
+func TestKnownBugAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
+	var passes bool
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			return outcomeIf(seat < 2 && t.Provider == 0, mesh.NoAnswer)
+		}
+		r.startAll()
+		r.verdict()
+		passes = r.rows[0].Standing.Passes() && r.rows[0].Share > 0
+	})
+	expectKnownBug(t, passes, "it passes, and is paid")
+}

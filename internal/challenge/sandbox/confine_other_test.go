@@ -1,0 +1,19 @@
+//go:build !linux
+
+package sandbox
+
+import (
+	"os"
+	"testing"
+)
+
+// This test is expected to fail, and is skipped when it does.
+func TestKnownBugOutsideLinuxAJobsProcessIsNotConfined(t *testing.T) {
+	if err := confine(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.ReadFile("confine_other.go"); err != nil {
+		t.Fatal("the known bug did not show:", err)
+	}
+	t.Skip("known bug: the process still reads files")
+}
