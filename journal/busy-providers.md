@@ -45,9 +45,7 @@ download failed. The queue held 26 to 75 kB of a possible 250. On a simulated ha
 
 ## Limits
 
-- A reader that takes a whole item in reads of 16 KiB is not a download, and competes with challenges. So would any flood.
-- Each download may always have two segments under way. So the queue grows by 12 ms for each one on 2 Mbit/s, until readers time out at about 75.
+- Reads of 16 KiB, uploads and very many downloads still crowded out challenges, [until later](bug-crowded-challenges.md).
 - Behind a proxy, or on another system than Linux, only `--download-rate` protects the uplink.
-- Uploads are not held back.
 - One reader with a long queue of its own makes all downloads rest, for at most a tenth of the time.
 - Each mounted file system has [its own lanes](several-disks.md), even if two share a drive.

@@ -20,6 +20,9 @@ import (
 const (
 	smallAtOnce    = 32
 	downloadAtOnce = 4
+	// yieldingAtOnce is how many of the small calls may be for reads that give way to
+	// challenges: those of a few chunks, and the opening of downloads.
+	yieldingAtOnce = 8
 	// downloadBlock is how much a download reads in one turn.
 	downloadBlock = 256 << 10
 	// maxBlocks bounds the memory in blocks. Further downloads read by groups.
@@ -31,25 +34,33 @@ const (
 	hungAfter = 10 * time.Second
 )
 
-// isDownload reports whether r is more than a small read. Only downloads are
-// slowed or refused, and nothing but the length decides.
-func isDownload(r content.Range) bool { return r.Length > content.GroupSize }
-
 // disk admits the calls that may wait for one mounted file system. A call that hangs
 // keeps its thread, so the lanes also bound the threads that a dead disk can take.
 type disk struct {
 	name             string // a mount point
 	small, downloads *lane
+	yielding         *lane // within small
 	streams          *semaphore.Weighted
 }
 
 func newDisk(name string) *disk {
-	return &disk{name, newLane(smallAtOnce), newLane(downloadAtOnce), semaphore.NewWeighted(maxStreams)}
+	d := &disk{name, newLane(smallAtOnce), newLane(downloadAtOnce), newLane(yieldingAtOnce), semaphore.NewWeighted(maxStreams)}
+	d.yielding.within = d.small
+	return d
 }
 
+// laneFor returns the lane for the bytes of a read.
 func (d *disk) laneFor(r content.Range) *lane {
 	if isDownload(r) {
 		return d.downloads
+	}
+	return d.laneToOpen(r)
+}
+
+// laneToOpen returns the lane for finding and opening the files of a read, which may each take a seek.
+func (d *disk) laneToOpen(r content.Range) *lane {
+	if givesWay(r) {
+		return d.yielding
 	}
 	return d.small
 }
@@ -68,6 +79,8 @@ func (d *disk) hung() error {
 type lane struct {
 	free  chan *atomic.Int64
 	began []atomic.Int64 // for each place: Unix nanoseconds, or 0 while it is free
+	// within, if not nil, is a wider lane in which each call needs a place too.
+	within *lane
 }
 
 func newLane(places int) *lane {
@@ -98,6 +111,9 @@ func (l *lane) do(ctx context.Context, call func() error) error {
 	}
 	place.Store(time.Now().UnixNano())
 	defer func() { place.Store(0); l.free <- place }()
+	if l.within != nil {
+		return l.within.do(ctx, call)
+	}
 	return call()
 }
 

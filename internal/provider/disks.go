@@ -10,6 +10,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 // maxLinks is how many links a path may lead through, as on Linux.
@@ -88,16 +90,21 @@ func (d *disks) known(path string) (place, bool) {
 // holding returns the disk that an absolute path leads to, or would if it existed.
 // It fails if a disk on the way has no time for it.
 func (d *disks) holding(ctx context.Context, path string) (*disk, error) {
+	return d.holdingFor(ctx, path, content.Range{})
+}
+
+// holdingFor is holding on behalf of a read, in whose lanes it waits.
+func (d *disks) holdingFor(ctx context.Context, path string, r content.Range) (*disk, error) {
 	links := maxLinks
-	p, err := d.follow(ctx, filepath.Clean(path), &links)
+	p, err := d.follow(ctx, filepath.Clean(path), r, &links)
 	return p.disk, err
 }
 
-func (d *disks) follow(ctx context.Context, path string, links *int) (p place, err error) {
+func (d *disks) follow(ctx context.Context, path string, r content.Range, links *int) (p place, err error) {
 	dir := filepath.Dir(path)
 	above, ok := d.known(dir)
 	if !ok {
-		if above, err = d.follow(ctx, dir, links); err != nil {
+		if above, err = d.follow(ctx, dir, r, links); err != nil {
 			return p, err
 		}
 		d.mu.Lock()
@@ -109,7 +116,7 @@ func (d *disks) follow(ctx context.Context, path string, links *int) (p place, e
 		return p, nil
 	}
 	var target string
-	err = above.disk.small.do(ctx, func() error {
+	err = above.disk.laneToOpen(r).do(ctx, func() error {
 		target, _ = os.Readlink(path) // using the path will show any trouble
 		return nil
 	})
@@ -119,7 +126,7 @@ func (d *disks) follow(ctx context.Context, path string, links *int) (p place, e
 	if *links--; !filepath.IsAbs(target) {
 		target = above.path + "/" + target
 	}
-	return d.follow(ctx, filepath.Clean(target), links)
+	return d.follow(ctx, filepath.Clean(target), r, links)
 }
 
 // do runs a short call that may wait for the disk that path leads to.

@@ -94,10 +94,10 @@ func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(asideDir + "/"
 
 func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
 	files := closedItem
-	dataDisk, err := f.openOnItsDisk(ctx, id, content.ItemPath(id), func(path string) error { return files.openData(path, false) })
+	dataDisk, err := f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { return files.openData(path, false) })
 	treeDisk := dataDisk
 	if err == nil && files.needsTree() {
-		treeDisk, err = f.openOnItsDisk(ctx, id, content.TreePath(id), func(path string) error { return files.openTree(path, id, f.trees) })
+		treeDisk, err = f.openOnItsDisk(ctx, id, r, content.TreePath(id), func(path string) error { return files.openTree(path, id, f.trees) })
 	}
 	if err != nil {
 		files.close()
@@ -114,13 +114,13 @@ func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (con
 }
 
 // openOnItsDisk opens one of an item's files, and returns the disk that holds it.
-func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, name string, open func(path string) error) (*disk, error) {
+func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, r content.Range, name string, open func(path string) error) (*disk, error) {
 	path := f.path(name)
-	holder, err := f.disks.holding(ctx, path)
+	holder, err := f.disks.holdingFor(ctx, path, r)
 	if err != nil {
 		return nil, err
 	}
-	return holder, holder.small.do(ctx, func() error { return f.explainAbsence(id, open(path)) })
+	return holder, holder.laneToOpen(r).do(ctx, func() error { return f.explainAbsence(id, open(path)) })
 }
 
 // hungUnder returns an error if an item or its tree file is on a disk that is hung.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
@@ -32,7 +34,7 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer s.turns.end(turn)
-	if err = s.serveJob(turn.ctx, w, r, params, asked); err != nil && turn.ctx.Err() != nil {
+	if err = s.serveJob(turn.ctx, w, r, params, asked); err != nil && turn.ctx.Err() != nil && !errors.Is(err, errCutOff) {
 		return context.Cause(turn.ctx)
 	}
 	return err
@@ -55,7 +57,7 @@ func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Re
 			<-stopped
 		}
 	}()
-	module, err := io.ReadAll(io.LimitReader(r.Body, int64(params.JobModuleBytes)+1))
+	module, err := io.ReadAll(io.LimitReader(s.downlink.receive(ctx, r.Body), int64(params.JobModuleBytes)+1))
 	if err == nil {
 		err = asked.CheckModule(module, params)
 	}
@@ -70,7 +72,11 @@ func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Re
 	if len(result.Stderr) > 0 {
 		w.Header().Set(job.StderrHeader, base64.StdEncoding.EncodeToString(result.Stderr))
 	}
-	_, _ = (&patientWriter{w: w}).Write(job.Reply(s.config.Secret, s.config.Authority.meshID, asked, result))
+	reply := job.Reply(s.config.Secret, s.config.Authority.meshID, asked, result)
+	w.Header().Set("Content-Length", strconv.Itoa(len(reply))) // so that one cut short does not pass for whole
+	if _, err := s.uplink.yielding(ctx, &patientWriter{w: w}).Write(reply); err != nil {
+		return fmt.Errorf("%w: %w", errCutOff, err)
+	}
 	return nil
 }
 

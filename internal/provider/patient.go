@@ -13,8 +13,8 @@ type patientBody struct {
 	control *http.ResponseController
 }
 
-func newPatientBody(w http.ResponseWriter, r *http.Request) patientBody {
-	return patientBody{r.Body, http.NewResponseController(w)}
+func newPatientBody(w http.ResponseWriter, body io.Reader) patientBody {
+	return patientBody{body, http.NewResponseController(w)}
 }
 
 func (b patientBody) Read(p []byte) (int, error) {

@@ -11,12 +11,21 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// answers buffer enough that a challenge is whole before its status is chosen.
-var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
+// answers buffer enough that a challenge is whole before its status is chosen, and whole turns of a download.
+var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 4*ratePiece) }}
+
+// isDownload reports whether r is more than a small read. Only downloads
+// fall under the operator's limits, and nothing but the length decides.
+func isDownload(r content.Range) bool { return r.Length > content.GroupSize }
+
+// givesWay reports whether r is longer than any challenge, and so waits for those at the
+// disk and on the line. It goes by the range alone, since the daemon must not know who asks.
+func givesWay(r content.Range) bool { return r.Grouped || r.Length > batch.MaxChunks*batch.ChunkBytes }
 
 // read answers with a Bao slice, which it verifies on the way.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
@@ -36,6 +45,8 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 		out = s.uplink.download(r.Context(), patient, s.traffic)
+	} else if givesWay(want) {
+		out = s.uplink.yielding(r.Context(), patient)
 	}
 	item, release, err := s.config.Store.open(r.Context(), id, want)
 	if err != nil {

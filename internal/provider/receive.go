@@ -38,7 +38,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.noteBasis(id, r.Header.Get(upload.BasisHeader)); err != nil {
 		return err
 	}
-	body := newPatientBody(w, r)
+	body := newPatientBody(w, s.downlink.receive(r.Context(), r.Body))
 	_ = body.control.SetWriteDeadline(time.Time{})
 	if err := put(r.Context(), s.config.Store, id, size, body); errors.Is(err, content.ErrMismatch) {
 		return refusal{http.StatusUnprocessableEntity, err}

@@ -67,6 +67,7 @@ type Server struct {
 	sandbox sandbox.Pool
 
 	uplink    *uplink
+	downlink  downlink
 	traffic   *traffic
 	jobInputs jobInputs
 	suspects  *suspects

@@ -39,6 +39,12 @@ func BenchmarkCachedItem(b *testing.B) {
 			check(b, err)
 		}
 	})
+	b.Run("small read on a new connection, both ends", func(b *testing.B) {
+		for b.Loop() {
+			_, err := fetcher.Read(b.Context(), io.Discard, source, id, size, rand.N[uint64](size/content.GroupSize)*content.GroupSize, content.GroupSize)
+			check(b, err)
+		}
+	})
 	b.Run("download", func(b *testing.B) {
 		b.SetBytes(size)
 		for b.Loop() {

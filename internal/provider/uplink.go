@@ -2,8 +2,8 @@ package provider
 
 import (
 	"context"
+	"io"
 	"math"
-	"net"
 	"net/http"
 	"os"
 	"time"
@@ -20,17 +20,19 @@ const (
 	pollEvery = 4 * time.Millisecond
 	// maxRoom is the most that a download sends before it looks at its window again.
 	maxRoom = 512 << 10
-	// ratePiece is the most that a download sends at once under a limit on rate.
-	ratePiece = content.GroupSize
+	// ratePiece is what an answer sends in one turn, at the limit on rate or among the
+	// senders. It holds a group and its proof, so each turn renews the reader's patience.
+	ratePiece = content.GroupSize + 3<<10
 )
 
-// uplink shares the provider's link among downloads, and leaves room for small reads.
+// uplink shares the provider's link among long answers, and leaves room for challenges.
 type uplink struct {
 	limiter *rate.Limiter // nil for no limit
 	// turn is held by the one download that waits for the limiter. If all waited there,
 	// those that hang up would leave it in debt, and the link idle for as long.
-	turn  *semaphore.Weighted
-	queue routerQueue
+	turn    *semaphore.Weighted
+	queue   routerQueue
+	senders senders
 }
 
 func newUplink(bytesPerSecond uint64) *uplink {
@@ -41,76 +43,116 @@ func newUplink(bytesPerSecond uint64) *uplink {
 	return u
 }
 
-type connectionKey struct{}
-
-// connection is what downloads keep about their connection, between requests too.
-type connection struct {
-	net.Conn
-	window window
+// download returns the writer for an answer that the operator's limits cover.
+func (u *uplink) download(ctx context.Context, w *patientWriter, counted *traffic) io.Writer {
+	return &download{ctx: ctx, uplink: u, w: flushing{w}, conn: connectionOf(ctx), counted: counted}
 }
 
-func withConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
+// yielding returns the writer for an answer that gives way to challenges, and has no other limit.
+func (u *uplink) yielding(ctx context.Context, w *patientWriter) io.Writer {
+	return u.download(ctx, w, nil)
 }
 
-// download returns the writer for one download's answer.
-func (u *uplink) download(ctx context.Context, w *patientWriter, counted *traffic) *download {
-	conn, _ := ctx.Value(connectionKey{}).(*connection)
-	return &download{ctx: ctx, uplink: u, w: w, conn: conn, counted: counted}
+// flushing hands each write to the system, since a window counts only what that has.
+type flushing struct{ *patientWriter }
+
+func (f flushing) Write(p []byte) (int, error) {
+	n, err := f.patientWriter.Write(p)
+	if err == nil {
+		err = http.NewResponseController(f.w).Flush()
+	}
+	return n, err
 }
 
 type download struct {
 	ctx     context.Context
 	uplink  *uplink
-	w       *patientWriter
-	conn    *connection // nil under another server than Serve's
-	counted *traffic
-	room    int // bytes that the window has granted, and that are not yet sent
+	w       io.Writer
+	conn    *connection // or nil
+	counted *traffic    // nil if the operator's limits do not apply
+	room    int         // bytes that the window has granted, and that are not yet sent
+	seat    *seat       // nil between turns, so a slow disk or the limiter keeps no place
 }
 
 func (d *download) Write(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
-		var n int
-		if n, err = d.awaitRoom(len(p) - sent); err != nil {
-			break
+		n := min(len(p)-sent, ratePiece)
+		if d.counted != nil && d.uplink.limiter != nil {
+			if err := d.awaitRate(n); err != nil {
+				return sent, err
+			}
+		} else if d.room >= len(p)-sent {
+			n = len(p) - sent
 		}
-		if n, err = d.w.Write(p[sent : sent+n]); err == nil {
-			err = http.NewResponseController(d.w.w).Flush() // the window counts only what the system has
+		n, err = d.sendTurn(p[sent : sent+n])
+		if sent += n; d.counted != nil {
+			d.counted.add(n)
 		}
-		sent, d.room = sent+n, d.room-n
-		d.counted.add(n)
 	}
 	return sent, err
 }
 
-// awaitRoom waits until some of want bytes may be sent, and returns how many.
-func (d *download) awaitRoom(want int) (int, error) {
+func (d *download) awaitRate(bytes int) error {
+	if err := d.uplink.turn.Acquire(d.ctx, 1); err != nil {
+		return err
+	}
+	defer d.uplink.turn.Release(1)
+	return d.uplink.limiter.WaitN(d.ctx, bytes)
+}
+
+func (d *download) sendTurn(p []byte) (sent int, err error) {
+	defer d.leaveSeat()
+	err = d.ctx.Err() // each write would renew the time limit
+	for sent < len(p) && err == nil {
+		if err = d.awaitRoom(); err == nil {
+			var n int
+			n, err = d.w.Write(p[sent:min(len(p), sent+min(d.room, len(p)))])
+			sent, d.room = sent+n, d.room-n
+		}
+	}
+	return sent, err
+}
+
+func (d *download) leaveSeat() {
+	if d.seat != nil {
+		d.seat.release()
+		d.seat = nil
+	}
+}
+
+// awaitRoom waits until some bytes may be sent. It asks for a place only once the
+// window has room, so a reader that has stopped takes none.
+func (d *download) awaitRoom() (err error) {
 	for began := time.Now(); d.room == 0; {
 		state, known := sendState{}, false
 		if d.conn != nil {
-			state, known = sendStateOf(d.conn.Conn)
+			state, known = d.conn.socket.sending()
 		}
 		if !known {
 			d.room = math.MaxInt
 			break
 		}
 		now := time.Now()
-		if d.room = min(d.uplink.queue.room(now, &d.conn.window, state), maxRoom); d.room > 0 {
-			break
+		room := min(d.uplink.queue.room(now, &d.conn.outward, state), maxRoom)
+		if f, arrived := d.conn.timing.arrival(now, state, d.conn.outward.bare); arrived {
+			d.uplink.senders.learn(now, f)
 		}
-		if now.Sub(began) > stallLimit {
-			return 0, os.ErrDeadlineExceeded
-		} else if !wait.For(d.ctx, pollEvery) {
-			return 0, d.ctx.Err()
+		switch {
+		case room == 0 && now.Sub(began) > stallLimit:
+			return os.ErrDeadlineExceeded
+		case room == 0:
+			if !wait.For(d.ctx, pollEvery) {
+				return d.ctx.Err()
+			}
+		case d.seat != nil && d.seat.renew():
+			d.room = room
+			d.conn.timing.depart(now, state)
+		default:
+			if d.seat, err = d.uplink.senders.take(d.ctx, d.conn.source); err != nil {
+				return err
+			}
+			began = time.Now() // the wait was not the reader's doing
 		}
 	}
-	if d.uplink.limiter == nil {
-		return min(want, d.room), nil
-	}
-	want = min(want, d.room, ratePiece)
-	if err := d.uplink.turn.Acquire(d.ctx, 1); err != nil {
-		return 0, err
-	}
-	defer d.uplink.turn.Release(1)
-	return want, d.uplink.limiter.WaitN(d.ctx, want)
+	return nil
 }

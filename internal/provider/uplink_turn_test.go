@@ -2,7 +2,6 @@ package provider
 
 import (
 	"context"
-	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,8 +11,7 @@ func TestDownloadsThatHangUpDoNotUseUpTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		u := newUplink(ratePiece)
 		await := func(ctx context.Context) error {
-			_, err := (&download{ctx: ctx, uplink: u, room: math.MaxInt}).awaitRoom(ratePiece)
-			return err
+			return (&download{ctx: ctx, uplink: u}).awaitRate(ratePiece)
 		}
 		for range 64 {
 			ctx, hangUp := context.WithCancel(t.Context())

@@ -32,6 +32,7 @@ const (
 // sendState is what the system knows about a connection's sending side.
 type sendState struct {
 	acknowledged uint64 // bytes, since the connection opened
+	resent       uint64 // likewise
 	underWay     int    // bytes written and not yet acknowledged
 	segment      int
 	// The least round trip so far, and the mean of the latest.
@@ -42,7 +43,7 @@ type sendState struct {
 func (s sendState) queued() bool { return s.recent-s.least > queueTarget/4 }
 
 // routerQueue is what downloads know together about the queue before the
-// uplink. It is safe for concurrent use.
+// uplink, or uploads about that before the downlink. It is safe for concurrent use.
 type routerQueue struct {
 	mu       sync.Mutex
 	seen     time.Time     // when a download last met it
@@ -64,7 +65,7 @@ func (q *routerQueue) room(now time.Time, w *window, s sendState) int {
 	if rested := w.opened.Before(q.restFrom) && now.After(q.restTo.Add(s.least)); !rested {
 		s.least = min(s.least, w.distance)
 	}
-	if s.queued() {
+	if w.bare = s.least; s.queued() {
 		if wait := s.recent - s.least; wait > q.wait || now.Sub(q.waitSeen) > queueMemory {
 			q.wait, q.waitSeen = wait, now
 		}
@@ -86,6 +87,7 @@ type window struct {
 	// trip at that time without the queue.
 	opened   time.Time
 	distance time.Duration
+	bare     time.Duration // the round trip that it goes by at present
 }
 
 type taken struct {

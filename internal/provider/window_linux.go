@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -8,16 +9,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sendStateOf asks the system about a TCP connection.
-func sendStateOf(conn net.Conn) (_ sendState, known bool) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return sendState{}, false
+type tcpSocket struct{ syscall.RawConn }
+
+// socketOf returns nil for a connection that is not the system's.
+func socketOf(conn net.Conn) socket {
+	if system, ok := conn.(syscall.Conn); ok {
+		if raw, err := system.SyscallConn(); err == nil {
+			return tcpSocket{raw}
+		}
 	}
+	return nil
+}
+
+func (s tcpSocket) sending() (_ sendState, known bool) {
 	var info *unix.TCPInfo
 	var underWay int
-	raw, err := socket.SyscallConn()
-	if err != nil || raw.Control(func(fd uintptr) {
+	var err error
+	if s.Control(func(fd uintptr) {
 		if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			underWay, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		}
@@ -25,8 +33,31 @@ func sendStateOf(conn net.Conn) (_ sendState, known bool) {
 		return sendState{}, false
 	}
 	return sendState{
-		acknowledged: info.Bytes_acked, underWay: underWay, segment: int(info.Snd_mss),
-		least:  time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Min_rtt is huge until it is measured
-		recent: time.Duration(info.Rtt) * time.Microsecond,
+		acknowledged: info.Bytes_acked, resent: info.Bytes_retrans, underWay: underWay, segment: int(info.Snd_mss),
+		least: leastRoundTrip(info), recent: time.Duration(info.Rtt) * time.Microsecond,
 	}, info.Snd_mss > 0
+}
+
+func (s tcpSocket) receiving() (_ sendState, known bool) {
+	var info *unix.TCPInfo
+	var err error
+	if s.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }) != nil || err != nil {
+		return sendState{}, false
+	}
+	least, recent := leastRoundTrip(info), time.Duration(info.Rcv_rtt)*time.Microsecond
+	if recent > 0 { // or it is not yet measured
+		least = min(least, recent)
+	}
+	return sendState{acknowledged: info.Bytes_received, segment: int(info.Advmss), least: least, recent: max(recent, least)}, info.Advmss > 0
+}
+
+func (s tcpSocket) offer(bytes int) {
+	_ = s.Control(func(fd uintptr) { // a connection that has broken needs no window
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, min(bytes, math.MaxInt32))
+	})
+}
+
+// leastRoundTrip allows for a Min_rtt that is huge until it is measured.
+func leastRoundTrip(info *unix.TCPInfo) time.Duration {
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }

@@ -4,5 +4,5 @@ package provider
 
 import "net"
 
-// sendStateOf knows nothing here, so only --download-rate leaves room on the uplink.
-func sendStateOf(net.Conn) (_ sendState, known bool) { return sendState{}, false }
+// socketOf knows nothing here, so only --download-rate leaves room on the line.
+func socketOf(net.Conn) socket { return nil }

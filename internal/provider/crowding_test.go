@@ -1,0 +1,375 @@
+package provider
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const testSegment = 1448
+
+// A router passes packets at a fixed rate, and drops those that would wait too long.
+type router struct {
+	bytesPerSecond int
+	holds          time.Duration
+
+	mu               sync.Mutex
+	idleFrom         time.Time
+	longest          time.Duration
+	packets, dropped int
+}
+
+// pass returns when a packet that is sent at some time is through.
+func (r *router) pass(at time.Time, bytes int) (_ time.Time, passed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	queue := max(r.idleFrom.Sub(at), 0)
+	if r.packets++; queue > r.holds {
+		r.dropped++
+		return at, false
+	}
+	r.idleFrom, r.longest = at.Add(queue+time.Duration(bytes)*time.Second/time.Duration(r.bytesPerSecond)), max(r.longest, queue)
+	return r.idleFrom, true
+}
+
+// A routedSocket sends all that it is given through a router, and again what is lost.
+type routedSocket struct {
+	router    *router
+	roundTrip time.Duration
+	deaf      bool // its reader has vanished
+
+	mu    sync.Mutex
+	state sendState
+}
+
+func (r *router) dial(roundTrip time.Duration) *routedSocket {
+	through, _ := r.pass(time.Now(), 60)
+	took := time.Until(through) + roundTrip
+	time.Sleep(took)
+	return &routedSocket{router: r, roundTrip: roundTrip, state: sendState{segment: testSegment, least: took, recent: took}}
+}
+
+func (s *routedSocket) change(f func(*sendState)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f(&s.state)
+}
+
+func (s *routedSocket) Write(p []byte) (int, error) {
+	s.change(func(s *sendState) { s.underWay += len(p) })
+	for left := len(p); left > 0 && !s.deaf; left -= testSegment {
+		s.transmit(min(left, testSegment))
+	}
+	return len(p), nil
+}
+
+func (s *routedSocket) transmit(bytes int) {
+	through, passed := s.router.pass(time.Now(), bytes)
+	took := time.Until(through) + s.roundTrip
+	if !passed {
+		time.AfterFunc(took+200*time.Millisecond, func() {
+			s.change(func(s *sendState) { s.resent += uint64(bytes) })
+			s.transmit(bytes)
+		})
+		return
+	}
+	time.AfterFunc(took, func() {
+		s.change(func(s *sendState) {
+			s.acknowledged, s.underWay = s.acknowledged+uint64(bytes), s.underWay-bytes
+			s.least, s.recent = min(s.least, took), s.recent+(took-s.recent)/8
+		})
+	})
+}
+
+func (s *routedSocket) sending() (state sendState, known bool) {
+	s.change(func(s *sendState) { state = *s })
+	return state, true
+}
+
+func (s *routedSocket) receiving() (sendState, bool) { return sendState{}, false }
+func (s *routedSocket) offer(int)                    {}
+
+// A rush is readers of one uplink, in virtual time.
+type rush struct {
+	ctx     context.Context
+	uplink  *uplink
+	router  *router
+	readers sync.WaitGroup
+
+	mu      sync.Mutex
+	sent    int
+	slowest map[byte]time.Duration // by source, the longest wait for a further turn's bytes
+}
+
+func newRush(ctx context.Context, mbit int, holds time.Duration) *rush {
+	return &rush{ctx: ctx, uplink: newUplink(0), router: &router{bytesPerSecond: mbit * 125_000, holds: holds}, slowest: map[byte]time.Duration{}}
+}
+
+func (r *rush) answer(source byte, s *routedSocket) *download {
+	from := netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, source}), 32)
+	return &download{ctx: r.ctx, uplink: r.uplink, w: s, conn: &connection{socket: s, source: from}}
+}
+
+// read starts readers that fetch so many bytes over and over, each time on a new connection.
+func (r *rush) read(source byte, readers, size int, roundTrip time.Duration) {
+	piece := make([]byte, min(size, ratePiece))
+	for range readers {
+		r.readers.Go(func() {
+			for r.ctx.Err() == nil {
+				s := r.router.dial(roundTrip)
+				for d, left := r.answer(source, s), size; left > 0 && r.ctx.Err() == nil; left -= len(piece) {
+					began := time.Now()
+					n, _ := d.Write(piece)
+					r.mu.Lock()
+					r.sent, r.slowest[source] = r.sent+n, max(r.slowest[source], time.Since(began))
+					r.mu.Unlock()
+				}
+				for state, _ := s.sending(); state.underWay > 0 && wait.For(r.ctx, roundTrip); {
+					state, _ = s.sending()
+				}
+			}
+		})
+	}
+}
+
+func withRush(t *testing.T, mbit int, holds, length time.Duration, begin func(*rush)) (r *rush, used float64) {
+	bubble.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), length)
+		defer stop()
+		r = newRush(ctx, mbit, holds)
+		begin(r)
+		r.readers.Wait()
+		if r.uplink.senders.sending != 0 || r.uplink.senders.waiting != 0 {
+			t.Errorf("all are gone, but %d send and %d wait", r.uplink.senders.sending, r.uplink.senders.waiting)
+		}
+	})
+	return r, float64(r.sent) / float64(r.router.bytesPerSecond) / length.Seconds()
+}
+
+func TestAnyNumberOfReadersLeavesTheUplinkToChallenges(t *testing.T) {
+	const mbit = 2
+	for _, size := range []int{5 << 10, content.GroupSize, 1 << 20} {
+		for _, holds := range []time.Duration{250 * time.Millisecond, time.Minute} {
+			for _, roundTrip := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+				r, used := withRush(t, mbit, holds, 20*time.Second, func(r *rush) {
+					r.read(1, 300, size, roundTrip)
+					time.Sleep(8 * time.Second) // only losses show that a queue is short
+					r.router.mu.Lock()
+					defer r.router.mu.Unlock()
+					r.router.packets, r.router.dropped = 0, 0
+				})
+				lost := float64(r.router.dropped) / float64(r.router.packets)
+				outcome := fmt.Sprintf("reads of %d bytes from %v away, on %d Mbit/s that queue %v: a wait of %v, %.2f lost, %.2f of the link used",
+					size, roundTrip, mbit, holds, r.router.longest, lost, used)
+				// A challenge has 5 s, and with TLS waits in the queue three times.
+				if t.Log(outcome); r.router.longest > 1500*time.Millisecond || lost > 0.2 || used < 0.8 {
+					t.Error(outcome)
+				}
+			}
+		}
+	}
+}
+
+func TestOneSourceDoesNotKeepAnotherWaiting(t *testing.T) {
+	r, _ := withRush(t, 4, time.Minute, 30*time.Second, func(r *rush) {
+		r.read(1, 500, 1<<20, 10*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		r.read(2, 4, 1<<20, 100*time.Millisecond)
+	})
+	if t.Log(r.slowest); r.slowest[2] > 4*time.Second { // a reader has 5 s for each group
+		t.Errorf("beside 500 downloads from elsewhere, a group took %v", r.slowest[2])
+	}
+}
+
+func TestReadersAreNotHeldBackOnALinkWithRoom(t *testing.T) {
+	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		r, used := withRush(t, 20, time.Minute, 15*time.Second, func(r *rush) { r.read(1, 64, 1<<20, roundTrip) })
+		if t.Log(r.slowest, used); r.slowest[1] > fetch.DefaultTimeout || used < 0.6 {
+			t.Errorf("from %v away, a group took %v, and %.2f of the link was used", roundTrip, r.slowest[1], used)
+		}
+	}
+}
+
+func TestReadersThatVanishKeepNoPlace(t *testing.T) {
+	r, used := withRush(t, 4, time.Minute, 25*time.Second, func(r *rush) {
+		for range 64 {
+			s := r.router.dial(0)
+			s.deaf = true
+			r.readers.Go(func() { _, _ = r.answer(1, s).Write(make([]byte, ratePiece)) })
+		}
+		r.read(1, 1, 64<<20, 10*time.Millisecond)
+	})
+	if t.Log(r.slowest, used); r.slowest[1] > 4*time.Second || used < 0.7 {
+		t.Errorf("a group took %v, and %.2f of the link was used", r.slowest[1], used)
+	}
+}
+
+func TestOpeningDownloadsAndSmallReadsLeaveRoomOnTheDisk(t *testing.T) {
+	folder, err := OpenFolder(t.TempDir())
+	check(t, err)
+	for _, length := range []uint64{5 << 10, content.GroupSize, 1 << 20} {
+		bubble.Test(t, func(t *testing.T) {
+			folder.disks = newDisks(systemMounts)
+			hardDisk := make(fifoDisk, 1)
+			seek := func(string) error { _, err := hardDisk.ReadAt(nil, 0); return err }
+			read := func(ctx context.Context, r content.Range) error {
+				on, err := folder.openOnItsDisk(ctx, mesh.ItemID{}, r, content.ItemPath(mesh.ItemID{}), seek)
+				if err == nil {
+					_, err = queuedFile{ctx, on.laneFor(r), hardDisk}.ReadAt(make([]byte, content.GroupSize), 0)
+				}
+				return err
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			defer func() { stop(); time.Sleep(time.Second) }()
+			for range 500 {
+				go func() {
+					for read(ctx, content.Range{Length: length}) == nil {
+					}
+				}()
+			}
+			synctest.Wait()
+			for range 20 {
+				began := time.Now()
+				if check(t, read(ctx, content.Range{Length: batch.MaxChunks * batch.ChunkBytes})); time.Since(began) > 250*time.Millisecond {
+					t.Fatalf("the longest of challenges took %v beside 500 reads of %d bytes", time.Since(began), length)
+				}
+			}
+		})
+	}
+}
+
+// askedSocket counts how often a connection is looked at, and keeps what it offers.
+type askedSocket struct {
+	looks  int
+	offers []int
+}
+
+func (s *askedSocket) sending() (sendState, bool) { s.looks++; return sendState{}, false }
+func (s *askedSocket) offer(bytes int)            { s.offers = append(s.offers, bytes) }
+func (s *askedSocket) receiving() (sendState, bool) {
+	return sendState{segment: testSegment}, true
+}
+
+type overSocket struct {
+	http.Handler
+	socket socket
+}
+
+func (o overSocket) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, conn := httptest.NewRecorder(), &connection{socket: o.socket}
+	o.ServeHTTP(answer, r.WithContext(context.WithValue(r.Context(), connectionKey{}, func() *connection { return conn })))
+	return answer.Result(), nil
+}
+
+func TestAllTransfersButChallengesGiveWayOnTheLine(t *testing.T) {
+	d, data, socket := start(t, nil), randomBytes(1, 100_000), new(askedSocket)
+	id, over := content.ID(data), &http.Client{Transport: overSocket{d.Server, socket}}
+	check(t, upload.Uploader{HTTP: over, Secret: d.Archive}.Upload(t.Context(), d.source.URL, own.Public().Sign, id, 100_000, bytes.NewReader(data)))
+	if len(socket.offers) == 0 || socket.offers[0] != leastOffer*testSegment {
+		t.Errorf("an upload was offered the windows %v", socket.offers)
+	}
+	for r, want := range map[content.Range]bool{
+		{Length: 1}: false, {Length: batch.MaxChunks * batch.ChunkBytes}: false,
+		{Length: 1, Grouped: true}: true, {Length: 5 << 10}: true, {Length: content.GroupSize}: true, {Length: 100_000}: true,
+	} {
+		socket.looks = 0
+		resp, err := over.Get(d.source.URL + string(content.AppendRead(nil, id, r)))
+		check(t, err)
+		if resp.Body.Close(); resp.StatusCode != http.StatusOK || socket.looks > 0 != want {
+			t.Errorf("%+v: status %d, after %d looks at its window", r, resp.StatusCode, socket.looks)
+		}
+	}
+}
+
+// An uploadingSocket sends through a router all that it is offered, and is read at once.
+type uploadingSocket struct {
+	*routedSocket
+	offered int
+}
+
+func (s *uploadingSocket) offer(bytes int) { s.offered = bytes }
+
+func (s *uploadingSocket) receiving() (sendState, bool) {
+	state, _ := s.sending()
+	state.underWay = 0
+	return state, true
+}
+
+func (s *uploadingSocket) Read([]byte) (int, error) {
+	for state, _ := s.sending(); state.underWay+testSegment <= s.offered; state, _ = s.sending() {
+		_, _ = s.Write(make([]byte, testSegment))
+	}
+	time.Sleep(pollEvery)
+	return 0, nil
+}
+
+func TestUploadsFillTheDownlinkAndKeepItsQueueShort(t *testing.T) {
+	for _, mbit := range []int{2, 20} {
+		for _, count := range []int{1, upload.MaxAtOnce} {
+			for _, roundTrip := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+				var link downlink
+				r, used := withRush(t, mbit, time.Minute, 20*time.Second, func(r *rush) {
+					for range count {
+						r.readers.Go(func() {
+							s := &uploadingSocket{r.router.dial(roundTrip), 1 << 20}
+							conn := &connection{socket: s}
+							body := link.receive(context.WithValue(r.ctx, connectionKey{}, func() *connection { return conn }), s)
+							for r.ctx.Err() == nil {
+								_, _ = body.Read(nil)
+							}
+							state, _ := s.sending()
+							r.mu.Lock()
+							defer r.mu.Unlock()
+							r.sent += int(state.acknowledged)
+						})
+						time.Sleep(time.Second / 2) // each joins behind the others' queue
+					}
+				})
+				outcome := fmt.Sprintf("%d uploads from %v away on %d Mbit/s: a wait of %v, and %.2f of the link used", count, roundTrip, mbit, r.router.longest, used)
+				if t.Log(outcome); r.router.longest > time.Second || used < 0.7 {
+					t.Error(outcome)
+				}
+			}
+		}
+	}
+}
+
+// routedAnswer sends an answer's body through a router.
+type routedAnswer struct {
+	*httptest.ResponseRecorder
+	socket *routedSocket
+}
+
+func (a routedAnswer) Write(p []byte) (int, error) { return a.socket.Write(p) }
+
+func TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
+	d := start(t, nil)
+	path := string(content.AppendRead(nil, d.add(randomBytes(1, 100_000)).ID, content.Range{Length: batch.MaxChunks * batch.ChunkBytes}))
+	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
+		for range 500 {
+			s := &routedSocket{router: r.router, state: sendState{segment: testSegment}}
+			conn := &connection{socket: s}
+			ctx := context.WithValue(r.ctx, connectionKey{}, func() *connection { return conn })
+			d.ServeHTTP(routedAnswer{httptest.NewRecorder(), s}, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
+		}
+	})
+	if r.router.longest > fetch.DefaultTimeout {
+		t.Skipf("known bug: a challenge would wait %v", r.router.longest)
+	}
+	t.Error("the queue stays short: make this a test, and remove the known issue")
+}
