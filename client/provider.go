@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -17,6 +18,8 @@ type (
 	Charter = mesh.Charter
 	// Placement is an item that a provider is to hold, from epoch Due.
 	Placement = catalog.Placement
+	// Postponed says when assigned copies are due whose change took force late.
+	Postponed = verdict.Postponed
 )
 
 // Allowed returns the loopback and private networks that the client lets the
@@ -29,6 +32,18 @@ func (c *Client) Genesis() *Genesis { return c.genesis }
 // Charter returns the charter of the verdict's epoch. It must not be changed.
 func (v *Verdict) Charter() *Charter { return v.charter }
 
+// Postponed returns the verdict's postponements, which Item and Placements have applied.
+func (v *Verdict) Postponed(ctx context.Context) (Postponed, error) {
+	if v.head.Commitment(verdict.PostponedSection).Count == 0 {
+		return nil, nil
+	}
+	answer, err := v.Ask(ctx, Question{Kind: AskAccount})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Postponed, nil
+}
+
 // Placements calls visit with each item that the verdict's newest catalog
 // gives a provider, until it returns an error. It downloads about 1 kB for each.
 // Under rules 1 and 2, or from static mirrors alone, it downloads the whole catalog.
@@ -36,6 +51,18 @@ func (v *Verdict) Placements(ctx context.Context, id ProviderID, visit func(Plac
 	if int(id) >= v.ProviderCount {
 		return v.notFound(fmt.Sprint("provider ", id))
 	}
+	postponed, err := v.Postponed(ctx)
+	if err != nil {
+		return err
+	}
+	return v.listedPlacements(ctx, id, func(p Placement) error {
+		p.Due = postponed.Due(p.Due)
+		return visit(p)
+	})
+}
+
+// listedPlacements is Placements with the due epochs that the catalog lists.
+func (v *Verdict) listedPlacements(ctx context.Context, id ProviderID, visit func(Placement) error) error {
 	account, err := v.Account(ctx, id)
 	if err != nil {
 		return err

@@ -162,6 +162,8 @@ type Table struct {
 	Unallocated uint64     `json:"unallocated"` // of Whole: the reward that nobody has earned yet
 	// Held is, by provider ID, the part of Unallocated that waits for a later verdict.
 	Held []uint64 `json:"held"`
+	// Postponed has the due epochs that are later than the catalog lists them.
+	Postponed Postponed `json:"postponed,omitempty"`
 }
 
 // Table downloads and checks the whole verdict, about 200 bytes a provider.
@@ -175,7 +177,7 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 		return nil, err
 	}
 	t := &Table{
-		Summary: v.Summary, Unallocated: whole.Unallocated,
+		Summary: v.Summary, Unallocated: whole.Unallocated, Postponed: state.Postponed,
 		Findings: append([]Finding{}, state.Placements...), WrongJobs: append([]WrongJob{}, state.WrongJobs...),
 	}
 	if t.Providers, err = whole.ProviderRows(); err != nil {

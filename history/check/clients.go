@@ -112,7 +112,7 @@ func (h *History) holders(v *verdict, item string) (holders []holder) {
 			status = "disputed"
 		case p.Failed():
 			status = "provider-failed"
-		case due[id] > v.Epoch:
+		case max(due[id], v.table.Postponed[due[id]]) > v.Epoch:
 			status = "copying"
 		case p.Standing != "passing":
 			status = "unproven"

@@ -14,7 +14,7 @@ const owningUp = 2
 // listed reports whether an epoch's verdict still lists a copy. A release clears a loss.
 func (h *History) listed(v *verdict, held format.Copy) bool {
 	catalog := h.catalogs[v.After.Catalog]
-	return catalog != nil && catalog.Holds(held)
+	return catalog != nil && catalog.Holds(held) && v.table.Postponed[catalog.Items[held.Item].Due[held.Provider]] == 0
 }
 
 // lostCopiesFail follows a copy that its provider lacked before an epoch, and still lacked

@@ -68,6 +68,7 @@ type Table struct {
 	Lost      map[Copy]bool // false for a copy that is only suspect
 	Cheats    []int         // the provider of each wrong job
 	Held      map[int]int   // the share that waits, by provider
+	Postponed map[int]int   // the due epoch that holds, by the one that the catalog lists
 	Away      []int         // the IDs of the auditors that begin the next epoch away
 	Coverage  Coverage
 	Thin      bool // it says that it covers little
@@ -82,7 +83,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 	if len(parts) != 1+len(h.sections) || Sum("verdict", parts[0]) != h.Root {
 		return nil, errors.New("the table is of another header")
 	}
-	t := &Table{Lost: map[Copy]bool{}, Held: map[int]int{}}
+	t := &Table{Lost: map[Copy]bool{}, Held: map[int]int{}, Postponed: map[int]int{}}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -116,6 +117,9 @@ func (t *Table) add(section string, row row) error {
 	case "held":
 		r.version()
 		t.Held[key.be32()] = r.int()
+	case "postponed":
+		r.version()
+		t.Postponed[key.be32()<<32|key.be32()] = r.int()
 	case "coverage":
 		r.version()
 		t.Coverage = Coverage{r.int(), r.int(), r.int(), r.int(), r.int()}

@@ -51,10 +51,9 @@ func (a *Archive) MarkDone(provider string, ids []mesh.ItemID) error {
 	if err != nil {
 		return err
 	}
-	now := a.Epoch()
 	return a.editItems(0, items, func(it *catalog.Item) bool {
 		h := &it.Holders[slices.Index(holderIDs(*it), p)]
-		pending := h.Due > now
+		pending := h.Due > 0 // even if that has passed, since a verdict may have postponed it
 		h.Due = 0
 		return pending
 	})

@@ -20,11 +20,12 @@ type Health struct {
 	Epoch     mesh.Epoch
 	Providers []verdict.ProviderRow // by ID
 	Lost      map[Placed]bool       // confirmed losses
+	Postponed verdict.Postponed
 }
 
 // NewHealth takes a verdict's rows. A copy that is only suspect is not lost.
-func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []verdict.PlacementRow) *Health {
-	h := &Health{epoch, providers, map[Placed]bool{}}
+func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []verdict.PlacementRow, postponed verdict.Postponed) *Health {
+	h := &Health{epoch, providers, map[Placed]bool{}, postponed}
 	for _, row := range findings {
 		if row.Lost {
 			h.Lost[Placed{row.Item, row.Provider}] = true
@@ -57,6 +58,9 @@ func (h *Health) Usable(p mesh.ProviderID) bool { return !h.row(p).Standing.Fail
 // Untested reports whether a provider's failure is only remembered. One that has
 // been emptied cannot be audited, so it would never pass again unless it got copies.
 func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.row(p).Unverified }
+
+// finished reports whether a copy's time for copying is over.
+func (h *Health) finished(holder catalog.Holder) bool { return h.Postponed.Due(holder.Due) <= h.Epoch }
 
 // gone reports whether a provider has failed for so long that its copies should be
 // made anew. A standing that is disputed, or that this verdict did not verify, may
@@ -122,7 +126,7 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 		case len(h.Lost) > 0 && h.Lost[Placed{it.ID, p}]:
 			need.Lost = append(need.Lost, p)
 			need.Missing++
-		case holder.Due <= h.Epoch:
+		case h.finished(holder):
 			need.Good++
 			if h.Usable(p) {
 				need.Readable++

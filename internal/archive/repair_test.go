@@ -105,6 +105,16 @@ func TestRepairOverwritesALostCopyWhenNobodyElseHasRoom(t *testing.T) {
 	}
 }
 
+func TestAPostponedCopyIsNotYetGood(t *testing.T) {
+	h, it := health(0, 0), catalog.Item{Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1, Due: 9}}}
+	if !h.canSpare(it, 0) {
+		t.Error("a copy that is due is not good")
+	}
+	if h.Postponed = (verdict.Postponed{9: h.Epoch + 1}); h.canSpare(it, 0) {
+		t.Error("the only finished copy may be released")
+	}
+}
+
 func TestRepairKeepsListingACopyThatItCannotReplace(t *testing.T) {
 	f := newFixture(t, 2)
 	ids := f.importFiles(1)

@@ -81,7 +81,7 @@ func healthBy(cmd *cobra.Command, v *client.Verdict) (*archive.Health, error) {
 	if err != nil {
 		return nil, err
 	}
-	return archive.NewHealth(table.Epoch, table.Providers, table.Findings), nil
+	return archive.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed), nil
 }
 
 // healthIfDue is health, or nil if the mesh cannot have had a verdict yet.

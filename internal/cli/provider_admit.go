@@ -45,6 +45,11 @@ func (o *ownVerdicts) Latest(ctx context.Context) (provider.Duty, bool) {
 			}
 			duty.Copies = account.Copies
 		}
+		postponed, err := v.Postponed(ctx)
+		if err != nil {
+			return provider.Duty{}, false
+		}
+		duty.Postponed = postponed.Last()
 		o.current, o.id, o.duty = v, v.row.ID, duty
 	}
 	return o.duty, true

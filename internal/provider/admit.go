@@ -48,6 +48,8 @@ type Duty struct {
 	Catalog uint64     // the newest version that it adopts
 	Copies  uint64     // placed on the provider
 	Lost    uint32     // of those, listed as lost
+	// Postponed is the latest epoch to which the verdict puts off any provider's assigned copies.
+	Postponed mesh.Epoch
 }
 
 // admitter finds the daemon's lost copies and owns up to them.
@@ -107,18 +109,20 @@ func (a *admitter) step(ctx context.Context) error {
 	if a.placed == nil && duty.Epoch == 0 && !unknown {
 		return nil // before the first verdict a list takes the whole catalog
 	}
-	if a.placed == nil || duty.Catalog != a.listed.Catalog &&
-		(unknown || len(a.lost) > 0 || a.lastDue > epoch || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
+	// Only a verdict shows that a copy is due. The clock may be fast, and a late verdict postpones it.
+	dueBy := max(duty.Epoch+1, a.schedule.First)
+	if a.placed == nil || a.lastDue > 0 && duty.Postponed > a.listed.Postponed || duty.Catalog != a.listed.Catalog &&
+		(unknown || len(a.lost) > 0 || a.lastDue > dueBy || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
 		if err := a.list(ctx, duty); err != nil {
 			return err
 		}
 	}
-	if own := &a.server.own; own.missedAt.Load() != nil && a.holdsAll(ctx, epoch) {
+	if own := &a.server.own; own.missedAt.Load() != nil && a.holdsAll(ctx, dueBy) {
 		own.missedAt.Store(nil) // a store that was begun here has been filled, as on a new machine
 	}
-	if fresh := a.check(ctx, slices.Values(suspects), epoch); fresh || !time.Now().Before(a.nextScan) {
+	if fresh := a.check(ctx, slices.Values(suspects), dueBy); fresh || !time.Now().Before(a.nextScan) {
 		began := time.Now()
-		a.check(ctx, maps.Keys(a.placed), epoch)
+		a.check(ctx, maps.Keys(a.placed), dueBy)
 		a.nextScan = began.Add(max(a.schedule.EpochLength(), scanRest*time.Since(began)))
 	}
 	if len(a.lost) == 0 || duty.Catalog != a.listed.Catalog { // it may have been released; the next step lists anew
@@ -127,7 +131,7 @@ func (a *admitter) step(ctx context.Context) error {
 	if err := a.learnMarked(ctx, duty); err != nil {
 		return err
 	}
-	return a.admit(ctx, epoch)
+	return a.admit(ctx, epoch, dueBy)
 }
 
 func (a *admitter) list(ctx context.Context, duty Duty) error {
@@ -165,6 +169,9 @@ func (a *admitter) holdsAll(ctx context.Context, epoch mesh.Epoch) bool {
 func (a *admitter) check(ctx context.Context, items iter.Seq[mesh.ItemID], epoch mesh.Epoch) (fresh bool) {
 	for id := range items {
 		p, placed := a.placed[id]
+		if p.Due > epoch {
+			delete(a.lost, id) // it has been postponed, or assigned anew
+		}
 		if !placed || p.Due > epoch || p.Size == 0 || ctx.Err() != nil {
 			continue
 		}
@@ -203,7 +210,7 @@ func (a *admitter) unmarked() []mesh.ItemID {
 
 // admit hands over the losses that the verdict lacks. A damaged copy is admitted
 // in every epoch, or auditors would take its sound parts for a repair.
-func (a *admitter) admit(ctx context.Context, epoch mesh.Epoch) error {
+func (a *admitter) admit(ctx context.Context, epoch, dueBy mesh.Epoch) error {
 	var due []mesh.ItemID
 	for id := range a.lost {
 		_, damaged := a.server.suspects.damage(id)
@@ -212,7 +219,7 @@ func (a *admitter) admit(ctx context.Context, epoch mesh.Epoch) error {
 			due = append(due, id)
 		}
 	}
-	a.check(ctx, slices.Values(due), epoch) // some may have been put back since they were found
+	a.check(ctx, slices.Values(due), dueBy) // some may have been put back since they were found
 	if due = slices.DeleteFunc(due, func(id mesh.ItemID) bool { return !a.lost[id] }); len(due) == 0 {
 		return nil
 	}

@@ -122,6 +122,20 @@ func TestACopyWhoseDateIsBroughtForwardIsAdmittedWhenLost(t *testing.T) {
 	o.expectAdmitted("after it was done, and lost", o.id(0))
 }
 
+func TestOnlyAVerdictMakesAnAssignedCopyDue(t *testing.T) {
+	o := startOwning(t)
+	o.admitter.schedule = mesh.NewSchedule(time.Now().Add(-100*time.Hour), time.Hour)
+	o.placed[0].Due, o.Duty.Catalog, o.Duty.Copies = 4, 2, 4
+	o.remove(0)
+	o.nextEpoch()
+	o.expectAdmitted("while only a fast clock says that it is due")
+	o.nextEpoch()
+	o.placed[0].Due, o.Duty.Postponed = 5, 5
+	o.expectAdmitted("after a verdict postponed it")
+	o.nextEpoch()
+	o.expectAdmitted("once it is due", o.id(0))
+}
+
 // crash puts a new daemon, on the same store and notes, in the old one's place.
 func (o *owning) crash() {
 	next := NewServer(o.config)

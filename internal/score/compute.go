@@ -16,6 +16,7 @@ import (
 // Catalogs gives versions of the catalog by number, as a *catalog.Store does.
 type Catalogs interface {
 	At(seq uint64) (*catalog.Version, error)
+	Header(seq uint64) (*catalog.Header, error)
 }
 
 // Input is all that a verdict depends on.
@@ -51,13 +52,18 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	cases := docket.Input{Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, InForce: e.terms, Drawn: e.plans, Batches: e.batches, Vouchers: in.Vouchers}
+	cases := docket.Input{Mesh: e.header.Mesh, Charter: e.charter, Plan: e.newest, InForce: e.terms, Versions: e.catalogs, Drawn: e.plans, Batches: e.batches, Vouchers: in.Vouchers}
 	if d := e.draft; d != nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		cases.Prev, cases.Tags = d.state, d.tags
 	} else if cases.Prev, err = docket.Load(in.Prev); err != nil {
 		return nil, err
+	}
+	if e.rules.Revised {
+		if cases.Postponed, err = e.postpone(cases.Prev.Postponed); err != nil {
+			return nil, err
+		}
 	}
 	settled, err := docket.Settle(cases)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -96,7 +102,11 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	sections[verdict.ReleasedLosses] = losses.released
 	totals := verdict.Totals{StorageShare: rows.StorageShare, JobShare: rows.JobShare}
 	for i := range rows.Providers {
-		totals.Add(&rows.Providers[i], e.newest.Holdings(mesh.ProviderID(i)).Placements)
+		due, err := owed(e.newest, cases.Postponed, mesh.ProviderID(i))
+		if err != nil {
+			return nil, err
+		}
+		totals.Add(&rows.Providers[i], due.Placements)
 	}
 	sections[verdict.TotalsSection] = totals.Section()
 	if e.rules.Waits {
@@ -151,7 +161,12 @@ func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings, audi
 		row.Lost, row.Suspect, row.ShutOutBy = found.Lost, found.Suspect, found.ShutOutBy
 
 		// Bytes that the newest version adds were not audited yet, so are not paid.
-		due, audited := e.newest.Holdings(p.ID).Bytes, e.usual.Holdings(p.ID).Bytes
+		newest, errNewest := owed(e.newest, settled.State.Postponed, p.ID)
+		usual, errUsual := owed(e.usual, settled.State.Postponed, p.ID)
+		if err := cmp.Or(errNewest, errUsual); err != nil {
+			return nil, nil, err
+		}
+		due, audited := newest.Bytes, usual.Bytes
 		intact := min(due-min(found.LostBytes, due), audited)
 		if e.rules.Waits {
 			// Those that it releases are paid while they are still audited. A release

@@ -137,7 +137,7 @@ func NewDesk(setup Setup) *Desk {
 	}
 	d.exams = exam.New(exam.Setup{
 		Schedule: setup.Genesis.Schedule, Agenda: d.agenda, Tips: setup.Tips, LeastReads: setup.LeastReads,
-		Released: d.released, MayBeNewer: d.mayBeNewer, FailedPercent: d.failedPercent, RecheckJob: d.recheckJob, Note: d.note,
+		Released: d.spared, MayBeNewer: d.mayBeNewer, FailedPercent: d.failedPercent, RecheckJob: d.recheckJob, Note: d.note,
 		Down: func(p mesh.ProviderID) bool { return d.now.tally.down(p) },
 	})
 	return d

@@ -27,7 +27,7 @@ func (d *Desk) newDraws(t *term, seed challenge.Seed) draws {
 	drawing, newest := t.plan.NewDrawing(seed, d.newest), d.newest
 	return draws{desk: d, drawing: drawing, redraws: map[[2]int]int{}, gone: func(t batch.Target) bool {
 		// A verdict in the middle of the slot may release more than the drawing knows of.
-		return d.agenda.Lost(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
+		return d.agenda.Lost(t) || d.postponed(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
 	}}
 }
 
@@ -97,6 +97,31 @@ func (d *Desk) released(t batch.Target) bool {
 	return released
 }
 
+// postponed reports whether a copy in the plan has more time for copying. While verdicts are
+// late that goes for all that fall due meanwhile, since the missing ones may postpone them.
+func (d *Desk) postponed(t batch.Target) bool {
+	plan, postponed := d.now.plan, d.agenda.State().Postponed
+	dueBy := min(plan.Epoch, d.verdict.Epoch+adoptionLag)
+	if len(postponed) == 0 && dueBy == plan.Epoch || !d.now.Charter.Params.Revised() {
+		return false
+	}
+	sure := dueBy // most providers have no copy that is due later
+	for listed := range postponed {
+		sure = min(sure, listed-1)
+	}
+	if held, err := plan.Catalog.Holdings(t.Provider, sure); err != nil || held == plan.Holdings(t.Provider) {
+		d.note(err)
+		return false
+	}
+	item, _, err := plan.Catalog.Item(t.Item)
+	d.note(err)
+	holder, _ := item.Holder(t.Provider)
+	return postponed.Due(holder.Due) > dueBy
+}
+
+// spared reports whether a provider need not serve a copy that the plan has.
+func (d *Desk) spared(t batch.Target) bool { return d.released(t) || d.postponed(t) }
+
 func (d *Desk) keepsAny(p mesh.ProviderID) bool {
 	held, err := d.newest.Holdings(p, d.now.plan.Epoch)
 	d.note(err)
@@ -107,7 +132,7 @@ func (d *Desk) keepsAny(p mesh.ProviderID) bool {
 func (d *Desk) learnLosses(epoch mesh.Epoch, adopted mesh.CatalogRef, state *docket.State) {
 	d.adopted = adopted
 	d.openNewest(epoch + 1)
-	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.released(t) })
+	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.spared(t) })
 	d.exams.Learn(epoch, state)
 	if d.now != nil && d.recalled+1 == epoch {
 		d.recalled = epoch

@@ -93,7 +93,7 @@ func (c *court) vote(on *batch.Batch, slot mesh.Slot, confirmers, refuters int) 
 // input is the epoch so far. Its batches name no version, which stands for the newest.
 func (c *court) input() Input {
 	plan := c.plan()
-	return Input{Mesh: c.id, Charter: c.Genesis.Charter, Plan: plan, Drawn: map[uint64]*challenge.Plan{0: plan}, Prev: c.state, Batches: c.batches}
+	return Input{Mesh: c.id, Charter: c.Genesis.Charter, Plan: plan, InForce: c.Version, Versions: c.Store, Drawn: map[uint64]*challenge.Plan{0: plan}, Prev: c.state, Batches: c.batches}
 }
 
 // settle ends the epoch. The state goes on as it would, through a verdict.

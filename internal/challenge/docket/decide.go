@@ -55,8 +55,10 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 	d.settleHolds()
 	earlier := len(d.rows)
 	err := d.keepLosses()
-	d.next.Placements = bestOfEach(d.rows, earlier)
-	return err
+	if d.next.Placements = bestOfEach(d.rows, earlier); err != nil || !d.Charter.Params.Revised() {
+		return err
+	}
+	return d.dropUnowed()
 }
 
 // firstOfEach sorts rows, and of equal ones keeps the first.

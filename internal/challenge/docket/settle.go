@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -18,8 +19,11 @@ type Input struct {
 	// Plan is the epoch's plan under the newest adopted catalog version, so
 	// that nothing released is held against a provider.
 	Plan *challenge.Plan
-	// InForce is the version of the epoch's terms. Only the revised rules read it.
-	InForce challenge.Catalog
+	// Only the revised rules read the next three: the version of the epoch's terms,
+	// those from it on, and the postponements that outlast the epoch.
+	InForce   challenge.Catalog
+	Versions  Versions
+	Postponed verdict.Postponed
 	// Drawn has the plan of each version that a batch names. Its author knew no other.
 	Drawn map[uint64]*challenge.Plan
 	Prev  *State
@@ -63,7 +67,7 @@ func Settle(in Input) (*Findings, error) {
 	countShutOuts(authors, out.Providers)
 	paid := countJobs(in, authors, out.Providers)
 
-	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq, Paid: paid, PaidApart: in.Charter.Params.Revised()}}
+	d := decider{Input: in, providers: out.Providers, next: &State{Catalog: in.Plan.Catalog.Ref().Seq, Postponed: in.Postponed, Paid: paid, PaidApart: in.Charter.Params.Revised()}}
 	if err := d.decide(authors); err != nil {
 		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
 	}

@@ -21,6 +21,7 @@ type State struct {
 	WrongJobs  []verdict.WrongJobRow  // in key order
 	Filings    []Filing               // with open claims, oldest first
 	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
+	Postponed  verdict.Postponed
 	Paid       Paid
 	Holds      []Hold                     // by provider, then job
 	HeldJobs   map[mesh.ProviderID]uint32 // counted, and not yet paid
@@ -106,13 +107,18 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	}
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
-		verdict.JobHolds: holds.Map(),
+		verdict.PostponedSection: s.Postponed.Section(),
+		verdict.JobHolds:         holds.Map(),
 	}
 }
 
 // Load returns the state that a verdict carries.
 func Load(t *verdict.Table) (*State, error) {
 	s := &State{Placements: make([]verdict.PlacementRow, 0, t.Section(verdict.Placements).Len()), PaidApart: t.Section(verdict.PaidSection).Len() > 0}
+	var err error
+	if s.Postponed, err = verdict.FindPostponed(t, verdict.AllPostponed); err != nil {
+		return nil, err
+	}
 	for _, section := range []struct {
 		name verdict.SectionName
 		add  func(key, value []byte) error

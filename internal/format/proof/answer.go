@@ -19,6 +19,7 @@ type Answer struct {
 	Totals    *verdict.Totals       `json:"totals,omitempty"`
 	Coverage  *verdict.Coverage     `json:"coverage,omitempty"`
 	Account   *verdict.Account      `json:"account,omitempty"`
+	Postponed verdict.Postponed     `json:"-"` // comes with an account
 	Report    *Report               `json:"report,omitempty"`
 }
 

@@ -66,7 +66,7 @@ func (f Files) gather(q Question) (queries []verdict.Query, attached []byte, err
 	case Coverage:
 		queries = append(queries, verdict.CoverageQuery())
 	case Account:
-		queries = verdict.AccountQueries(q.Provider)
+		queries = append(verdict.AccountQueries(q.Provider), verdict.AllPostponed)
 	case Observation:
 		queries = append(queries, verdict.ProviderQuery(q.Provider))
 		attached, err = f.batch(q)
@@ -108,7 +108,9 @@ func (f Files) item(id mesh.ItemID) (queries []verdict.Query, listing []byte, er
 	}
 	queries = append(make([]verdict.Query, 0, 1+len(item.Holders)), placementsOf(id))
 	for _, h := range item.Holders {
-		queries = append(queries, verdict.ProviderQuery(h.Provider))
+		if queries = append(queries, verdict.ProviderQuery(h.Provider)); h.Due > 0 {
+			queries = append(queries, verdict.PostponedQuery(h.Due))
+		}
 	}
 	return queries, listing, nil
 }

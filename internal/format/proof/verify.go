@@ -50,7 +50,9 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	case Coverage:
 		a.Coverage, err = verdict.FindCoverage(table)
 	case Account:
-		a.Account, err = verdict.FindAccount(v.Header, table, q.Provider)
+		if a.Account, err = verdict.FindAccount(v.Header, table, q.Provider); err == nil {
+			a.Postponed, err = verdict.FindPostponed(table, verdict.AllPostponed)
+		}
 	case Observation:
 		if a.Provider, err = verdict.FindProvider(table, q.Provider); err == nil {
 			a.Report, err = v.report(q, a.Provider, attached)
@@ -115,6 +117,13 @@ func (v Verifier) item(table verdict.Reader, id mesh.ItemID, listing []byte) (*I
 		}
 		h := &it.Holders[i]
 		h.Provider, h.Due, h.Finding = *row, placed.Due, findings[placed.Provider]
+		if h.Due > 0 {
+			postponed, err := verdict.FindPostponed(table, verdict.PostponedQuery(h.Due))
+			if err != nil {
+				return nil, err
+			}
+			h.Due = postponed.Due(h.Due)
+		}
 		h.Status = h.status(v.Header.Epoch)
 	}
 	return it, nil

@@ -158,12 +158,22 @@ async function item(facts: Facts, { epoch }: Header, id: Hex): Promise<Item | un
   const listing = await facts.listing(id);
   if (!listing) return undefined;
   const findings = (await facts.query("placements", { key: fromHex(id), prefix: true })).map(rows.decodeFinding);
-  const holders = listing.holders.map(async ({ provider: holder, due }) => {
+  const holders = listing.holders.map(async ({ provider: holder, due: listed }) => {
+    const due = await dueEpoch(facts, listed);
     const row = await listedProvider(facts, holder);
     const finding = findings.find((candidate) => candidate.provider === holder);
     return { status: copyStatus(row, finding, due > epoch), provider: row, due, finding };
   });
   return { id, size: listing.size, holders: await Promise.all(holders) };
+}
+
+/** A verdict postpones the due epoch that the catalog lists if its change took force late. */
+async function dueEpoch(facts: Facts, listed: number): Promise<number> {
+  if (listed === 0) return 0;
+  const key = new DataView(new ArrayBuffer(8));
+  key.setBigUint64(0, BigInt(listed));
+  const [row] = await facts.query("postponed", { key: new Uint8Array(key.buffer) });
+  return Math.max(listed, rows.decodeNumber(row));
 }
 
 function copyStatus(

@@ -186,5 +186,5 @@ export function decodeCoverage(row: Row) {
   }));
 }
 
-/** A provider's row in the sections "held" and "copies", which have none for 0. */
+/** A row of the sections "held", "copies" and "postponed", which have none for 0. */
 export const decodeNumber = (row?: Row): number => (row ? versioned(row, (r) => r.uint()) : 0);

@@ -9,7 +9,16 @@ import { StoredMap } from "./stored.js";
 import { decode } from "./wire.js";
 
 export type SectionName =
-  "providers" | "names" | "auditors" | "placements" | "wrong jobs" | "totals" | "coverage" | "held" | "copies";
+  | "providers"
+  | "names"
+  | "auditors"
+  | "placements"
+  | "wrong jobs"
+  | "totals"
+  | "coverage"
+  | "held"
+  | "copies"
+  | "postponed";
 
 /** A table under a trusted header. Only what is asked for is read. */
 export class Table {
