@@ -216,13 +216,14 @@ func (p *pool) struckOut(id mesh.ProviderID) bool {
 }
 
 // judge records whether a provider stored an upload. One that only has a lost
-// copy overwritten may have no seat.
+// copy overwritten may have had no seat, and gets one that is in no queue.
 func (p *pool) judge(id mesh.ProviderID, failure error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.seats[id]
 	if s == nil {
-		return
+		s = &seat{Provider: &p.providers[id]}
+		p.seats[id] = s
 	}
 	if s.strikes++; failure == nil {
 		s.strikes = 0

@@ -55,8 +55,8 @@ func (h *Health) row(p mesh.ProviderID) *verdict.ProviderRow {
 // passes, or it is new. One that holds nothing has had no chance to pass.
 func (h *Health) Usable(p mesh.ProviderID) bool { return !h.row(p).Standing.Failed() }
 
-// Untested reports whether a provider's failure is only remembered. One that has
-// been emptied cannot be audited, so it would never pass again unless it got copies.
+// Untested reports whether a provider's failure is only remembered. One that has been emptied,
+// or has lost everything, cannot be audited, so it would never pass again unless it got copies.
 func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.row(p).Unverified }
 
 // finished reports whether a copy's time for copying is over.
@@ -189,7 +189,8 @@ func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
 		if lost || !h.Usable(p) {
 			t.doubtful = append(t.doubtful, p)
 		}
-		if lost && h.Usable(p) && providers[p].Kind == catalog.Daemon {
+		// One that has lost all its copies is asked nothing, so it cannot pass until it has some back.
+		if lost && (h.Usable(p) || h.Untested(p)) && providers[p].Kind == catalog.Daemon {
 			t.rewrite = append(t.rewrite, p)
 		}
 	}

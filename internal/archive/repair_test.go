@@ -105,6 +105,38 @@ func TestRepairOverwritesALostCopyWhenNobodyElseHasRoom(t *testing.T) {
 	}
 }
 
+func TestRepairRefillsAProviderThatHasLostEverything(t *testing.T) {
+	f := newFixture(t, 3)
+	ids := f.importFiles(20)
+	must(f.Place(t.Context(), 3, f.how))
+	h := health(1, 0, 0)
+	for _, id := range ids {
+		check(t, os.Remove(f.copyPath(0, id)))
+		h.Lost[Placed{id, 0}] = true
+	}
+	repair := func() (got *Copied, back int) {
+		got = must(f.Repair(t.Context(), h, Policy{}, f.how))
+		for _, id := range ids {
+			if _, err := os.Stat(f.copyPath(0, id)); err == nil {
+				back++
+			}
+		}
+		return got, back
+	}
+	if _, back := repair(); back != 0 {
+		t.Errorf("a provider that is seen to fail gets %d copies", back)
+	}
+	h.Providers[0].Unverified = true
+	f.hosts[0].down.Store(true)
+	if got, _ := repair(); got.StruckOut.Count != 1 {
+		t.Errorf("it takes no upload, and is not given up on: %+v", got)
+	}
+	f.hosts[0].down.Store(false)
+	if got, back := repair(); back != len(ids) || got.Failed.Count != 0 || got.Released != 0 {
+		t.Errorf("%d copies are back: %+v", back, got)
+	}
+}
+
 func TestAPostponedCopyIsNotYetGood(t *testing.T) {
 	h, it := health(0, 0), catalog.Item{Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1, Due: 9}}}
 	if !h.canSpare(it, 0) {
