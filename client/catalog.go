@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,17 @@ func (c *Client) withCatalog(ctx context.Context, want mesh.CatalogRef, use func
 		return err
 	}
 	defer unlock()
+	if err = c.useCatalog(ctx, dir, want, use); !errors.Is(err, catalog.ErrDamaged) || c.options.CatalogDir != "" {
+		return err
+	}
+	c.options.Progress("fetching the catalog anew, since " + dir + " is damaged")
+	if err := catalog.Empty(dir); err != nil {
+		return err
+	}
+	return c.useCatalog(ctx, dir, want, use)
+}
+
+func (c *Client) useCatalog(ctx context.Context, dir string, want mesh.CatalogRef, use func(*catalog.Store) error) error {
 	store, err := catalog.OpenCache(dir)
 	if err == nil {
 		err = store.Bind(c.genesis)

@@ -1,17 +1,22 @@
 package remote
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/line"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // hungTime is how long a server that timed out counts as hung, unless it answers. So a
 // search of many files that nobody has waits for it once in that time, and not for each.
+// One that answers another request meanwhile is not hung, and may be the only one with the next file.
 const hungTime = time.Minute
 
 // Absent reports whether err shows that the servers do not have a file: over two thirds
@@ -51,6 +56,14 @@ type canvass struct {
 	failures Unserved // of the prompt ones
 }
 
+// Named returns the servers that the user named.
+func (p *Pool) Named() (named []Server) {
+	for _, url := range p.options.Servers {
+		named = append(named, NewServer(url, p.options.HTTP))
+	}
+	return named
+}
+
 func (p *Pool) newCanvass(end func(error)) *canvass {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -65,9 +78,25 @@ func (p *Pool) newCanvass(end func(error)) *canvass {
 	return c
 }
 
+// probe sends a small request to a server once another has waited for long. The function
+// that it returns ends that, and reports whether the server answered.
+func probe(ctx context.Context, s Server) (end func() (answered bool)) {
+	ctx, cancel := context.WithCancel(ctx)
+	var answered atomic.Bool
+	timer := time.AfterFunc(patience/2, func() {
+		_, err := s.Get(ctx, layout.Latest, verdict.MaxHeadBytes)
+		answered.Store(err == nil || errors.Is(err, fs.ErrNotExist))
+	})
+	return func() bool {
+		timer.Stop()
+		defer cancel()
+		return answered.Load()
+	}
+}
+
 // hear notes a server's result, and returns it as the race is to report it.
-func (c *canvass) hear(s Server, err error) error {
-	if errors.Is(err, errStalled) || line.TimedOut(err) {
+func (c *canvass) hear(s Server, err error, alive bool) error {
+	if !alive && (errors.Is(err, errStalled) || line.TimedOut(err)) {
 		c.pool.hung.Store(s.URL, time.Now())
 	} else {
 		c.pool.hung.Delete(s.URL)

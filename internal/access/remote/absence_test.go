@@ -39,3 +39,22 @@ func TestAHungServerDelaysASearchOfHistoryOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOneStalledRequestHidesNoOtherFileOfItsServer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := poolOf(4, func(r *http.Request) (*http.Response, error) {
+			if r.URL.Host != "3" {
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+			} else if delay := map[bool]time.Duration{true: forever, false: time.Second}; !wait.For(r.Context(), delay[r.URL.Path == "/stalls"]) {
+				return nil, context.Cause(r.Context())
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+		})
+		for _, name := range []string{"stalls", "older"} {
+			_, err := Race(t.Context(), p, Small, func(ctx context.Context, s Server) ([]byte, error) { return s.Get(ctx, name, 1) })
+			if (err == nil) != (name == "older") {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}

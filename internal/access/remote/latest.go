@@ -45,10 +45,7 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	faulty := p.faulty
 	p.mu.Unlock()
 	o.wanted, o.doubted = min(faulty+1, o.wanted)+len(p.options.Servers), faulty+len(p.options.Servers)
-	o.faulty = faulty
-	for _, url := range p.options.Servers {
-		o.chosen = append(o.chosen, NewServer(url, nil).URL)
-	}
+	o.faulty, o.chosen = faulty, p.Named()
 	o.newest, o.due, o.walks = trusted.Epoch, p.Due(), map[Server]*walk{}
 
 	hear := func(servers []Server) error {

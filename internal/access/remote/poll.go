@@ -22,7 +22,7 @@ type poll struct {
 	wanted        int      // valid answers
 	doubted       int      // servers that may all be lying
 	faulty        int      // auditors that may all be lying
-	chosen        []string // the servers that the user named
+	chosen        []Server // the servers that the user named
 	believesClock bool     // the verdict that is due needs no second opinion
 	due           mesh.Epoch
 	stop          func()
@@ -79,7 +79,7 @@ func (o *poll) add(s Server, found *Found, valid bool) {
 			w.steps = 0
 		}
 	}
-	o.heardChosen = o.heardChosen || valid && slices.Contains(o.chosen, s.URL)
+	o.heardChosen = o.heardChosen || valid && slices.Contains(o.chosen, s)
 	if !valid {
 		o.failed = append(o.failed, s)
 	} else if o.heard++; o.best == nil || found != nil && found.Head.Epoch == o.newest {

@@ -35,11 +35,13 @@ func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.C
 	defer end(nil)
 	c := p.newCanvass(end)
 	return race(ctx, p, slices.Concat(c.prompt, c.hung), pace, func(ctx context.Context, s Server) (T, error) {
+		endProbe := probe(ctx, s)
 		value, err := attempt(ctx, s)
+		alive := endProbe()
 		if ctx.Err() != nil { // the server is not to blame
 			return value, err
 		}
-		return value, c.hear(s, err)
+		return value, c.hear(s, err, alive)
 	})
 }
 

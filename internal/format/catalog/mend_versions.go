@@ -29,6 +29,16 @@ func OpenCopy(dir string) (*Store, error) {
 	return Open(dir)
 }
 
+// Empty deletes all that a cache at dir holds, indexes first, so that a crash leaves no version without its files.
+func Empty(dir string) error {
+	for _, sub := range []string{indexDir, treesDir, changesDir} {
+		if err := os.RemoveAll(filepath.Join(dir, sub)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // MendVersions builds the kept versions again from the stored changes, replaces each
 // file that differs, and returns how many did. It costs as much as importing every
 // change. Nothing else may use the store meanwhile.
@@ -39,7 +49,11 @@ func (s *Store) MendVersions(ctx context.Context) (mended int, err error) {
 	}
 	s.recent = nil // they may have been read from damaged files
 	err = s.withRebuilt(ctx, kept[0], s.Head().Seq, func(built *Store) error {
-		for _, seq := range kept {
+		needed, err := built.list(indexDir) // with those whose own index is gone
+		if err != nil {
+			return err
+		}
+		for _, seq := range needed {
 			for _, sub := range []string{treesDir, indexDir} {
 				want, err := fileSum(built.path(sub, seq))
 				if err != nil {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -25,17 +26,19 @@ import (
 const storeDir = "catalog"
 
 // maxGap is how many epochs in a row must be unavailable before Sync takes it
-// that the servers' history ends there.
+// that the auditors' history ends there. They fill their own gaps, but a mirror may
+// have any, so a server that the user named is asked for every epoch.
 const maxGap = 16
 
 // Mirror is a folder of published files. One process may write it at a time.
 type Mirror struct {
-	root    string
-	genesis *mesh.Genesis
-	pool    *remote.Pool
-	dir     *publish.Dir
-	store   *catalog.Store
-	scrub   scrub
+	root      string
+	genesis   *mesh.Genesis
+	pool      *remote.Pool
+	dir       *publish.Dir
+	store     *catalog.Store
+	scrub     scrub
+	unoffered map[mesh.Epoch]bool // beyond a gap, by every named server
 	// Gradual spreads the checking of kept files over many calls of Sync, so that it
 	// holds up no new verdict for long. Otherwise the first call checks them all.
 	Gradual bool
@@ -48,11 +51,11 @@ type Mirror struct {
 // Open prepares a mirror at root, with the explorer page, that keeps verdicts
 // for keep (0 is the default).
 func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (m *Mirror, err error) {
-	m = &Mirror{root: root, genesis: g, pool: pool, scrub: scrub{intact: map[string]bool{}}, Copying: func(mesh.Epoch) {}}
+	m = &Mirror{root: root, genesis: g, pool: pool, unoffered: map[mesh.Epoch]bool{}, scrub: scrub{intact: map[string]bool{}}, Copying: func(mesh.Epoch) {}}
 	if err := checkVacant(root, g); err != nil {
 		return nil, err
 	}
-	if m.dir, err = publish.Open(root, g, keep); err != nil {
+	if m.dir, err = publish.OpenAt(root, g, keep, pool.Due()); err != nil {
 		return nil, err
 	}
 	if err = explorer.Write(root); err != nil {
@@ -84,7 +87,7 @@ type Result struct {
 // An older file that the servers fail to give holds up no other. Unless they say
 // that they lack it, Sync then ends with an error that wraps a *remote.Unserved.
 func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
-	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}}
+	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}, failed: map[remote.Server]bool{}}
 	m.scrub.begin(m.Gradual)
 	err := p.run(ctx, head)
 	return p.Result, cmp.Or(err, p.unserved)
@@ -94,10 +97,13 @@ func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
 type pass struct {
 	*Mirror
 	Result
-	unserved error // the first that was put off
+	unserved error                  // the first that was put off
+	failed   map[remote.Server]bool // in the search beyond a gap
 }
 
 func (p *pass) run(ctx context.Context, head *verdict.Head) error {
+	// By this machine's clock, since the auditors' may be ahead.
+	p.dir.SetPresent(max(p.pool.Due(), p.dir.Vouched()))
 	if err := p.mendCatalog(ctx); err != nil {
 		return err
 	}
@@ -140,7 +146,7 @@ func (p *pass) copyEpochs(ctx context.Context) error {
 			return ctx.Err()
 		}
 		held := p.dir.Has(layout.Table(e)) || p.dir.Has(layout.Inputs(e))
-		if held {
+		if held || gap >= maxGap && p.offered(ctx, e) {
 			p.Missing, unasked = append(p.Missing, unasked...), nil
 		} else if gap >= maxGap {
 			unasked = append(unasked, e)
@@ -167,6 +173,28 @@ func (p *pass) copyEpochs(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// offered reports whether a server that the user named has an epoch's head. One
+// that fails is asked no more in this pass. Each epoch is searched for once by a Mirror.
+func (p *pass) offered(ctx context.Context, e mesh.Epoch) bool {
+	if p.unoffered[e] {
+		return false
+	}
+	for _, s := range p.pool.Named() {
+		if p.failed[s] {
+			continue
+		}
+		if _, err := s.Get(ctx, layout.Head(e), verdict.MaxHeadBytes); err == nil {
+			return true
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			p.failed[s] = true
+		}
+	}
+	if len(p.failed) == 0 && len(p.pool.Named()) > 0 {
+		p.unoffered[e] = true
+	}
+	return false
 }
 
 // whole reports whether an epoch's files are there, and not known to be damaged.

@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+)
+
+func mirrored(dir string, e client.Epoch) bool {
+	_, err := os.Stat(filepath.Join(dir, layout.Table(e)))
+	return err == nil
+}
+
+func TestAMirrorCopiesWhatANamedServerHasBeyondAGap(t *testing.T) {
+	w := newWorld(t)
+	w.pass(24)
+	w.refuseBefore(23, 404, 404, 404, 404)
+	honest, dir := w.Handler(), t.TempDir()
+	source := newHost(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		var e client.Epoch
+		if _, err := fmt.Sscanf(r.URL.Path, "/v1/epochs/%d/", &e); err == nil && e > 2 && e < 23 {
+			out.WriteHeader(http.StatusNotFound)
+		} else {
+			honest.ServeHTTP(out, r)
+		}
+	}))
+	if got := must(w.open(client.Options{}, source).Mirror(t.Context(), dir, client.MirrorOptions{})); !mirrored(dir, 1) || len(got.Missing) != 20 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAMirrorKeepsItsHistoryWhenTheAuditorsClocksRunAhead(t *testing.T) {
+	w, dir, options := newWorld(t), t.TempDir(), client.MirrorOptions{Keep: 3 * time.Hour}
+	w.pass(2)
+	now := w.now()
+	c := must(client.New(w.Genesis, client.Options{StateDir: t.TempDir(), Now: func() time.Time { return now }}))
+	defer c.Close()
+	must(c.Mirror(t.Context(), dir, options))
+	for range 8 { // in no time, so nothing is audited
+		w.Close(publishtest.Epoch{Silent: []mesh.AuditorID{0, 1, 2, 3}})
+	}
+	if got := must(c.Mirror(t.Context(), dir, options)); got.Latest != 10 || !mirrored(dir, 1) {
+		t.Errorf("the first verdict is gone, after %+v", got)
+	}
+}
+
+func TestALostOrCutIndexOfTheCatalogIsMadeAgain(t *testing.T) {
+	w, dir, state := newWorld(t), t.TempDir(), t.TempDir()
+	for range 2 {
+		w.grow(5)
+	}
+	w.pass(3)
+	use := func() {
+		t.Helper()
+		c := w.open(client.Options{StateDir: state})
+		must(c.Mirror(t.Context(), dir, client.MirrorOptions{}))
+		must(must(c.Latest(t.Context())).Verify(t.Context()))
+	}
+	use()
+	newest := w.Version.Ref().Seq
+	must(0, os.Remove(filepath.Join(dir, "catalog/index", fmt.Sprint(newest-1))))
+	must(0, os.Truncate(must(filepath.Glob(filepath.Join(state, "catalog-*/index", fmt.Sprint(newest))))[0], 10))
+	w.grow(5)
+	w.pass(3)
+	use()
+}
