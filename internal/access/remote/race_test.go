@@ -27,6 +27,9 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) { return t
 
 // poolOf returns a pool of servers whose URLs are http://0, http://1 and so on.
 func poolOf(n int, t transport) *Pool {
+	if t == nil {
+		t = func(*http.Request) (*http.Response, error) { return nil, http.ErrServerClosed }
+	}
 	g := meshtest.New(4).Genesis
 	g.Schedule.StartMillis = time.Now().UnixMilli()
 	o := Options{Only: true, HTTP: &http.Client{Transport: t}}
