@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
@@ -43,10 +45,11 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 		}
 	}()
 	defer cancel()
+	holders := guardedReader{n.fetcher(params.AnswerTime()), &crash}
 	return sandbox.Rerun(ctx, params, rec, module, func() io.ReadCloser {
 		input, feed := io.Pipe()
 		feeding.Go(func() {
-			if c := audit.Guard(func() { feed.CloseWithError(n.stream(ctx, view, rec, feed, &unserved)) }); c != nil {
+			if c := audit.Guard(func() { feed.CloseWithError(stream(ctx, holders, view, rec, feed, &unserved)) }); c != nil {
 				crash.Store(c)
 				feed.CloseWithError(c)
 			}
@@ -55,10 +58,10 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 	})
 }
 
-// stream writes a job's verified input to w. The job's own provider is the last
-// resort: a cheat would stall, since a re-run that times out accuses nobody.
+// stream writes a job's verified input to w. The job's own provider is asked only if the others
+// fail or are slow: a cheat would stall, since a re-run that times out accuses nobody.
 // It sets unserved if the input stays short, and the holders all failed or took half of the job's time.
-func (n *Network) stream(ctx context.Context, view audit.View, rec *job.Record, w io.Writer, unserved *atomic.Bool) error {
+func stream(ctx context.Context, from download.Reader, view audit.View, rec *job.Record, w io.Writer, unserved *atomic.Bool) error {
 	item, found, err := view.Catalog.Item(rec.Input)
 	if err != nil {
 		return err
@@ -66,29 +69,37 @@ func (n *Network) stream(ctx context.Context, view audit.View, rec *job.Record, 
 	if !found || item.Size != rec.InputSize {
 		return fmt.Errorf("the catalog has no item %s of %d bytes", rec.Input, rec.InputSize)
 	}
-	var holders []mesh.ProviderID
+	input := download.Item{ID: item.ID, Size: item.Size}
 	for _, i := range rand.Perm(len(item.Holders)) {
 		if p := item.Holders[i].Provider; p != rec.Provider {
-			holders = append(holders, p)
+			input.Holders = append(input.Holders, download.Holder{Source: source(&view, p), Name: fmt.Sprint("provider ", p)})
 		}
 	}
-	fetcher, done := n.fetcher(view.Charter.Params.AnswerTime()), uint64(0)
-	var failures error
-	began, out, ownTrouble := time.Now(), &timedWriter{w: w}, false
-	for _, p := range append(holders, rec.Provider) {
-		if done < item.Size {
-			written, err := fetcher.Read(ctx, out, source(&view, p), item.ID, item.Size, done, item.Size-done)
-			done, failures = done+written, errors.Join(failures, err)
-			ownTrouble = ownTrouble || fetch.OutcomeOf(err) == mesh.NotAsked
-		}
-	}
-	if done == item.Size {
+	input.Holders = append(input.Holders, download.Holder{Source: source(&view, rec.Provider), Name: "the job's provider", Tier: download.Backup})
+	began, out := time.Now(), &timedWriter{w: w}
+	shares, err := download.Range(ctx, from, input, 0, item.Size, out)
+	if err == nil {
 		return nil
 	}
-	if waited := time.Since(began) - out.spent; !ownTrouble || waited >= rec.Patience(view.Charter.Params)/2 {
+	ownTrouble := slices.ContainsFunc(shares, func(s download.Share) bool { return fetch.OutcomeOf(s.Err) == mesh.NotAsked })
+	if errors.Is(err, download.ErrUnreadable) && !ownTrouble || time.Since(began)-out.spent >= rec.Patience(view.Charter.Params)/2 {
 		unserved.Store(true)
 	}
-	return fmt.Errorf("reading item %s: %w", item.ID, failures)
+	return fmt.Errorf("reading item %s: %w", item.ID, err)
+}
+
+// guardedReader keeps a panic in one of a download's goroutines for the re-run's own.
+type guardedReader struct {
+	download.Reader
+	crash *atomic.Pointer[audit.Crash]
+}
+
+func (g guardedReader) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (n uint64, err error) {
+	if c := audit.Guard(func() { n, err = g.Reader.Read(ctx, w, from, id, size, offset, length) }); c != nil {
+		g.crash.Store(c)
+		return 0, c
+	}
+	return n, err
 }
 
 // timedWriter adds up the time that its writes take.
