@@ -42,23 +42,41 @@ func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item It
 // Each 128 go to one auditor, which may drop them: if the verdict lacks some, call
 // it again. Latest is the newest verdict, or nil before the first.
 func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
-	charters, seq := mesh.Unchanging(c.genesis.Charter), c.genesis.Catalog.Seq
+	seq := c.genesis.Catalog.Seq
+	if latest != nil {
+		seq = latest.CatalogVersion()
+	}
+	return c.tell(ctx, latest, key, batch.Admission{Provider: provider, Catalog: seq, Items: items})
+}
+
+// Withdraw is a provider's word that it has copies again whose loss it admitted. It is
+// handed over as an admission is, and needs rules 4. The copies then pass, and are paid for
+// once they have stood a trial. A loss that auditors confirmed is cleared only by them.
+func (c *Client) Withdraw(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
+	if !latest.Charter().Params.Revised() {
+		return errors.New("this mesh's rules take no withdrawals")
+	}
+	return c.tell(ctx, latest, key, batch.Admission{Provider: provider, Catalog: batch.Withdrawal, Items: items})
+}
+
+// tell signs all for the running epoch, in parts, and gives each to an auditor.
+func (c *Client) tell(ctx context.Context, latest *Verdict, key *Key, all batch.Admission) error {
+	charters := mesh.Unchanging(c.genesis.Charter)
 	epochs := []Epoch{c.epochIn(0)}
 	if latest != nil {
 		var err error
 		if charters, err = latest.Charters(ctx); err != nil {
 			return err
 		}
-		seq = latest.head.After.Catalog.Seq
 		// By this clock the next verdict should have come. Either it is late, and auditors
 		// refuse its epoch, or the clock is fast, and they would hold the other for later.
 		if latest.overdue() > 0 {
 			epochs = slices.Compact([]Epoch{latest.Epoch + 1, epochs[0]})
 		}
 	}
-	for some := range slices.Chunk(slices.Clone(items), batch.MaxAdmitted) {
+	for some := range slices.Chunk(slices.Clone(all.Items), batch.MaxAdmitted) {
 		for ; ; epochs = epochs[1:] {
-			admission := batch.Admission{Provider: provider, Epoch: epochs[0], Catalog: seq, Items: some}
+			admission := batch.Admission{Provider: all.Provider, Epoch: epochs[0], Catalog: all.Catalog, Items: some}
 			admission.Sign(key, c.pool.Origin().Mesh)
 			asking, cancel := ctx, func() {}
 			if len(epochs) > 1 {

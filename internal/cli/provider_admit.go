@@ -68,17 +68,23 @@ func (o *ownVerdicts) Placements(ctx context.Context) (placements []client.Place
 	return placements, err
 }
 
-func (o *ownVerdicts) Marked(ctx context.Context) (items []client.ItemID, err error) {
+func (o *ownVerdicts) Marked(ctx context.Context) (items, withdrawable []client.ItemID, err error) {
 	table, err := o.current.Table(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, f := range table.Findings {
 		if f.Provider == o.id && f.Lost {
-			items = append(items, f.Item)
+			if items = append(items, f.Item); f.Confirmers == 0 && o.current.Charter().Params.Revised() {
+				withdrawable = append(withdrawable, f.Item)
+			}
 		}
 	}
-	return items, nil
+	return items, withdrawable, nil
+}
+
+func (o *ownVerdicts) Withdraw(ctx context.Context, items []client.ItemID) error {
+	return o.client.Withdraw(ctx, o.current.Verdict, o.key, o.id, items)
 }
 
 func (o *ownVerdicts) Admit(ctx context.Context, items []client.ItemID) error {

@@ -36,10 +36,12 @@ type Verdicts interface {
 	Latest(ctx context.Context) (Duty, bool)
 	// Placements returns all that the provider should hold.
 	Placements(ctx context.Context) ([]catalog.Placement, error)
-	// Marked returns the provider's copies that are listed as lost.
-	Marked(ctx context.Context) ([]mesh.ItemID, error)
+	// Marked returns the provider's copies that are listed as lost, and those of them that its word can clear.
+	Marked(ctx context.Context) (lost, withdrawable []mesh.ItemID, err error)
 	// Admit hands auditors the provider's signed word that it has lost copies.
 	Admit(ctx context.Context, items []mesh.ItemID) error
+	// Withdraw hands them its word that it has copies again.
+	Withdraw(ctx context.Context, items []mesh.ItemID) error
 }
 
 // Duty sums up what a verdict expects of a provider.
@@ -68,6 +70,10 @@ type admitter struct {
 	marked   map[mesh.ItemID]bool
 	markedIn mesh.Epoch // the verdict that marked is from
 	tries    map[mesh.ItemID]try
+
+	withdrawable []mesh.ItemID              // of marked
+	whole        map[mesh.ItemID]mesh.Epoch // of those, read and found right; the epoch of the last withdrawal, or 0
+	unsure       map[mesh.ItemID]mesh.Epoch // read in that epoch, and not found right
 }
 
 // try is the latest handing over of a copy's admission.
@@ -84,7 +90,7 @@ type try struct {
 func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) {
 	a := s.newAdmitter(verdicts, schedule, log)
 	for ctx.Err() == nil {
-		pause := min(schedule.SlotLength()/looksPerSlot, 5*time.Second)
+		pause := a.pause()
 		if err := a.step(ctx); err != nil && ctx.Err() == nil {
 			log.Warn("cannot check for lost copies, or own up to them", "error", err)
 			pause = schedule.SlotLength()
@@ -93,8 +99,15 @@ func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Sch
 	}
 }
 
+func (a *admitter) pause() time.Duration {
+	return min(a.schedule.SlotLength()/looksPerSlot, 5*time.Second)
+}
+
 func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) *admitter {
-	return &admitter{server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{}}
+	return &admitter{
+		server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{},
+		whole: map[mesh.ItemID]mesh.Epoch{}, unsure: map[mesh.ItemID]mesh.Epoch{},
+	}
 }
 
 func (a *admitter) step(ctx context.Context) error {
@@ -112,7 +125,7 @@ func (a *admitter) step(ctx context.Context) error {
 	// Only a verdict shows that a copy is due. The clock may be fast, and a late verdict postpones it.
 	dueBy := max(duty.Epoch+1, a.schedule.First)
 	if a.placed == nil || a.lastDue > 0 && duty.Postponed > a.listed.Postponed || duty.Catalog != a.listed.Catalog &&
-		(unknown || len(a.lost) > 0 || a.lastDue > dueBy || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
+		(unknown || len(a.lost) > 0 || duty.Lost > leftToVotes || a.lastDue > dueBy || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
 		if err := a.list(ctx, duty); err != nil {
 			return err
 		}
@@ -125,13 +138,16 @@ func (a *admitter) step(ctx context.Context) error {
 		a.check(ctx, maps.Keys(a.placed), dueBy)
 		a.nextScan = began.Add(max(a.schedule.EpochLength(), scanRest*time.Since(began)))
 	}
-	if len(a.lost) == 0 || duty.Catalog != a.listed.Catalog { // it may have been released; the next step lists anew
+	if len(a.lost) == 0 && duty.Lost <= leftToVotes || duty.Catalog != a.listed.Catalog { // it may have been released; the next step lists anew
 		return nil
 	}
 	if err := a.learnMarked(ctx, duty); err != nil {
 		return err
 	}
-	return a.admit(ctx, epoch, dueBy)
+	if err := a.admit(ctx, epoch, dueBy); err != nil {
+		return err
+	}
+	return a.withdraw(ctx, epoch)
 }
 
 func (a *admitter) list(ctx context.Context, duty Duty) error {
@@ -192,11 +208,11 @@ func (a *admitter) learnMarked(ctx context.Context, duty Duty) error {
 	if a.markedIn == duty.Epoch || duty.Lost == 0 || int(duty.Lost) == len(a.marked) && len(a.unmarked()) == 0 {
 		return nil
 	}
-	marked, err := a.verdicts.Marked(ctx)
+	marked, withdrawable, err := a.verdicts.Marked(ctx)
 	if err != nil {
 		return err
 	}
-	a.marked, a.markedIn = map[mesh.ItemID]bool{}, duty.Epoch
+	a.marked, a.withdrawable, a.markedIn = map[mesh.ItemID]bool{}, withdrawable, duty.Epoch
 	for _, id := range marked {
 		a.marked[id] = true
 	}

@@ -20,11 +20,19 @@ type fakeVerdicts struct {
 	Duty
 	placed           []catalog.Placement
 	marked, admitted []mesh.ItemID
+	withdrawn        []mesh.ItemID
 	listings         int
 }
 
-func (f *fakeVerdicts) Latest(context.Context) (Duty, bool)           { return f.Duty, true }
-func (f *fakeVerdicts) Marked(context.Context) ([]mesh.ItemID, error) { return f.marked, nil }
+func (f *fakeVerdicts) Latest(context.Context) (Duty, bool) { return f.Duty, true }
+func (f *fakeVerdicts) Marked(context.Context) (lost, withdrawable []mesh.ItemID, err error) {
+	return f.marked, f.marked, nil
+}
+
+func (f *fakeVerdicts) Withdraw(_ context.Context, items []mesh.ItemID) error {
+	f.withdrawn = append(f.withdrawn, items...)
+	return nil
+}
 
 func (f *fakeVerdicts) Placements(context.Context) ([]catalog.Placement, error) {
 	f.listings++
@@ -134,6 +142,35 @@ func TestOnlyAVerdictMakesAnAssignedCopyDue(t *testing.T) {
 	o.expectAdmitted("after a verdict postponed it")
 	o.nextEpoch()
 	o.expectAdmitted("once it is due", o.id(0))
+}
+
+func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
+	o := startOwning(t)
+	for i := range byte(leftToVotes) {
+		o.data = append(o.data, randomBytes(4+i, 50_000))
+		o.placed = append(o.placed, catalog.Placement{Item: o.add(o.data[4+i]).ID, Size: 50_000})
+	}
+	var all []mesh.ItemID
+	for i := range o.data {
+		all = append(all, o.id(i))
+	}
+	o.Duty.Catalog, o.Duty.Copies = 2, uint64(len(all))
+	o.nextEpoch(all[:leftToVotes]...)
+	if o.expectAdmitted("with a few back"); len(o.withdrawn) > 0 {
+		t.Errorf("%d copies are not left to the votes", len(o.withdrawn))
+	}
+
+	o.remove(0)
+	damaged := slices.Clone(o.data[1])
+	damaged[30_000]++
+	check(t, errors.Join(os.Chmod(o.folder.path(content.ItemPath(o.id(1))), 0o600), os.WriteFile(o.folder.path(content.ItemPath(o.id(1))), damaged, 0)))
+	for range 2 { // until a verdict has them
+		o.nextEpoch(all...)
+		o.withdrawn = nil
+		if o.expectAdmitted("with one back damaged", o.id(1)); !slices.Equal(o.withdrawn, all[2:]) {
+			t.Errorf("%d copies are withdrawn, want %d", len(o.withdrawn), len(all)-2)
+		}
+	}
 }
 
 // crash puts a new daemon, on the same store and notes, in the old one's place.

@@ -60,6 +60,11 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	} else if cases.Prev, err = docket.Load(in.Prev); err != nil {
 		return nil, err
 	}
+	last, err := in.Prev.ProviderRows()
+	if err != nil {
+		return nil, err
+	}
+	cases.Passed = func(p mesh.ProviderID) bool { return last[p].Standing.Passes() && last[p].Verified() }
 	if e.rules.Revised {
 		if cases.Postponed, err = e.postpone(cases.Prev.Postponed); err != nil {
 			return nil, err
@@ -82,7 +87,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	}
 	var rows Rows
 	var findings []Finding
-	if rows.Providers, findings, err = e.providerRows(in.Prev, settled, losses.bytes); err != nil {
+	if rows.Providers, findings, err = e.providerRows(in.Prev, last, settled, losses.bytes); err != nil {
 		return nil, err
 	}
 	if rows.Auditors, err = auditorRows(in, e.charter.Roster, settled); err != nil {
@@ -139,11 +144,8 @@ func (e *epoch) copies(prev *verdict.Table) (*merkle.Map, error) {
 
 // providerRows returns the last verdict's rows, brought up to date with the
 // newest catalog and the docket, and what else those say about each provider.
-func (e *epoch) providerRows(prev *verdict.Table, settled *docket.Findings, auditedLost []uint64) ([]verdict.ProviderRow, []Finding, error) {
-	rows, err := prev.ProviderRows()
-	if err != nil {
-		return nil, nil, err
-	}
+func (e *epoch) providerRows(prev *verdict.Table, rows []verdict.ProviderRow, settled *docket.Findings, auditedLost []uint64) ([]verdict.ProviderRow, []Finding, error) {
+	var err error
 	providers := e.newest.Catalog.Providers()
 	rows = append(rows, make([]verdict.ProviderRow, len(providers)-len(rows))...) // IDs are never taken back.
 	var known *catalog.Version                                                    // adopted before this verdict

@@ -24,21 +24,16 @@ type auditedLosses struct {
 func (e *epoch) auditedLosses(prev *verdict.Table, before, after *docket.State) (auditedLosses, error) {
 	out := auditedLosses{bytes: make([]uint64, e.newest.Providers())}
 	releases := func(p mesh.ProviderID) bool { return e.newest.Catalog.ReleasedSince(p, e.usual.Catalog.Ref().Seq) }
-	var unsure, cleared []verdict.PlacementRow
-	for _, row := range after.Placements {
+	var unsure []verdict.PlacementRow
+	for _, row := range after.Unpaid() {
 		switch p := row.Provider; {
-		case !row.Lost:
 		case releases(p) || e.newest.Holdings(p) != e.usual.Holdings(p):
 			unsure = append(unsure, row)
 		default:
 			out.bytes[p] += row.Size
 		}
 	}
-	for _, row := range before.Placements {
-		if row.Lost {
-			cleared = append(cleared, row)
-		}
-	}
+	cleared := before.Unpaid()
 	for key, value := range prev.Section(verdict.ReleasedLosses).All() {
 		row, err := verdict.DecodePlacementRow(key, value)
 		if err != nil {

@@ -58,7 +58,10 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 	if d.next.Placements = bestOfEach(d.rows, earlier); err != nil || !d.Charter.Params.Revised() {
 		return err
 	}
-	return d.dropUnowed()
+	if err := d.dropUnowed(); err != nil {
+		return err
+	}
+	return d.settleTrials()
 }
 
 // firstOfEach sorts rows, and of equal ones keeps the first.
@@ -191,6 +194,10 @@ func (d *decider) admit(authors [][]*batch.Batch) error {
 			for a := range account.Admitted(d.Mesh, d.Drawn[b.Catalog], b, d.Vouchers) {
 				if d.Charter.Params.Revised() && !sameKey(d.Drawn[b.Catalog].Catalog, d.InForce, a.Provider) {
 					continue // In a quiet archive, a batch can name a retired key's version for good.
+				}
+				if d.Charter.Params.Revised() && a.Catalog == batch.Withdrawal {
+					d.withdraw(&a)
+					continue
 				}
 				d.located = d.located[:0]
 				for _, item := range a.Items {

@@ -24,6 +24,8 @@ type Input struct {
 	InForce   challenge.Catalog
 	Versions  Versions
 	Postponed verdict.Postponed
+	// Passed reports whether the last verdict verified a provider's pass. It is asked of those with copies on trial.
+	Passed func(mesh.ProviderID) bool
 	// Drawn has the plan of each version that a batch names. Its author knew no other.
 	Drawn map[uint64]*challenge.Plan
 	Prev  *State
@@ -49,7 +51,7 @@ type ProviderFindings struct {
 	Lost      uint32 // copies
 	Suspect   uint32 // copies
 	Jobs      uint32 // recorded in this epoch
-	LostBytes uint64
+	LostBytes uint64 // with those on trial
 	// DeferredJobs is how many of Jobs are not paid now, less the earlier ones that are.
 	DeferredJobs int64
 	OutUntil     mesh.Epoch // the last epoch without jobs, or 0 if it may have them in the next
@@ -97,6 +99,9 @@ func (out *Findings) summarize(in Input) {
 		} else {
 			p.Suspect++
 		}
+	}
+	for _, row := range out.State.Trials {
+		out.Providers[row.Provider].LostBytes += row.Size
 	}
 	for _, row := range out.State.WrongJobs {
 		if id := int(row.Record.Provider); id < len(out.Providers) && row.OutUntil > in.Plan.Epoch {

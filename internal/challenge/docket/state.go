@@ -18,6 +18,7 @@ import (
 type State struct {
 	Catalog    uint64                 // the version that the rows were last checked against
 	Placements []verdict.PlacementRow // in key order
+	Trials     []verdict.PlacementRow // losses that were withdrawn, likewise; Since is when the trial began
 	WrongJobs  []verdict.WrongJobRow  // in key order
 	Filings    []Filing               // with open claims, oldest first
 	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
@@ -77,10 +78,13 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
-	var placements, wrongJobs, cases, paid, holds merkle.Builder
+	var placements, trials, wrongJobs, cases, paid, holds merkle.Builder
 	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
 	for i := range s.Placements {
 		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
+	}
+	for i := range s.Trials {
+		trials.Add(s.Trials[i].Key(), s.Trials[i].Encode())
 	}
 	for i := range s.WrongJobs {
 		wrongJobs.Add(s.WrongJobs[i].Key(), s.WrongJobs[i].Encode())
@@ -107,8 +111,8 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	}
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
-		verdict.PostponedSection: s.Postponed.Section(),
-		verdict.JobHolds:         holds.Map(),
+		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(),
+		verdict.JobHolds: holds.Map(),
 	}
 }
 
@@ -122,7 +126,7 @@ func Load(t *verdict.Table) (*State, error) {
 	for _, section := range []struct {
 		name verdict.SectionName
 		add  func(key, value []byte) error
-	}{{verdict.Placements, s.addPlacement}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}} {
+	}{{verdict.Placements, s.addPlacement}, {verdict.TrialsSection, s.addTrial}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}} {
 		for key, value := range t.Section(section.name).All() {
 			if err := section.add(key, value); err != nil {
 				return nil, fmt.Errorf("verdict %d, section %q: %w", t.Epoch, section.name, err)
@@ -136,6 +140,12 @@ func Load(t *verdict.Table) (*State, error) {
 func (s *State) addPlacement(key, value []byte) error {
 	row, err := verdict.DecodePlacementRow(key, value)
 	s.Placements = append(s.Placements, row)
+	return err
+}
+
+func (s *State) addTrial(key, value []byte) error {
+	row, err := verdict.DecodePlacementRow(key, value)
+	s.Trials = append(s.Trials, row)
 	return err
 }
 

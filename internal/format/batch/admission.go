@@ -28,6 +28,10 @@ type Admission struct {
 	Signature keys.Signature
 }
 
+// Withdrawal, which no catalog version has for its number, stands in an admission's Catalog
+// to turn it round: its provider has those copies again. Only rules 4 and later read it so.
+const Withdrawal = 1 << 52
+
 // Sign sorts the items, which must all differ, and fills in the signature.
 func (a *Admission) Sign(secret *keys.Secret, meshID mesh.Hash) {
 	slices.SortFunc(a.Items, func(x, y mesh.ItemID) int { return bytes.Compare(x[:], y[:]) })

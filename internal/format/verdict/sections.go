@@ -26,13 +26,14 @@ const (
 	// Verdicts have these from rules 4 on, and only the next one reads them.
 	PaidSection    SectionName = "paid"            // the jobs that recent verdicts counted
 	JobHolds       SectionName = "job holds"       // jobs whose inputs are not served, and the pay that waits for them
+	TrialsSection  SectionName = "on trial"        // PlacementKey; copies whose admission is withdrawn, and that are not yet paid for
 	ReleasedLosses SectionName = "released losses" // PlacementKey; lost copies that are released, and still audited
 )
 
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements, HeldSection, CopiesSection, AwaySection, ReleasedLosses, PostponedSection:
+	case Names, Placements, HeldSection, CopiesSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection:
 		return 256
 	case Providers, Auditors:
 		return 1536

@@ -103,6 +103,9 @@ func (a *Agenda) missed(c copyID) bool { return a.lapses.losses[c.loss()] != 0 }
 // noteAdmission takes one that a batch carries. Where a carrier has failed before, the
 // auditor relies only on its own batch, so that no fork is held against the provider.
 func (a *Agenda) noteAdmission(admission *batch.Admission) {
+	if admission.Catalog == batch.Withdrawal { // its copies are drawn once a verdict has it
+		return
+	}
 	missed := func(item mesh.ItemID) bool { return a.missed(copyID{admission.Provider, item}) }
 	carried := a.Carry != nil && slices.ContainsFunc(admission.Items, missed) && a.Carry(*admission)
 	for _, item := range admission.Items {

@@ -1,0 +1,53 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// The provider has so many copies that challenges alone would hardly meet the one that is not back.
+func TestAFalseWithdrawalIsFoundBeforeItIsPaid(t *testing.T) {
+	withRig(t, 1, 4000, 8, func(r *rig) {
+		var items []mesh.ItemID
+		for _, it := range r.items[:batch.MaxAdmitted] {
+			items = append(items, it.ID)
+		}
+		missing, tips := items[7], new(exam.Tips)
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Item == missing || r.now().Before(r.at(3, 0)) && slices.Contains(items, t.Item), mesh.BadData)
+		}
+		r.adjust = func(seat int, c *Config) {
+			if seat == 3 {
+				c.Tips = tips
+			}
+		}
+		hand := func(epoch mesh.Epoch, catalog uint64) {
+			a := batch.Admission{Epoch: epoch, Catalog: catalog, Items: slices.Clone(items)}
+			a.Sign(catalogtest.ProviderKey(0), r.Genesis.ID())
+			if err := tips.Admit(a, 7); err != nil {
+				r.t.Fatal(err)
+			}
+			r.verdict()
+		}
+		r.startAll()
+		hand(1, 1)
+		rest := r.rows[0].PassingBytes
+		if hand(2, batch.Withdrawal); len(r.lostItems()) > 8 {
+			r.t.Fatalf("%d copies are still lost", len(r.lostItems()))
+		}
+		for range docket.TrialEpochs + 1 {
+			if r.verdict(); r.rows[0].PassingBytes > rest {
+				r.t.Errorf("verdict %d pays for copies that were withdrawn with a missing one", r.table.Epoch)
+			}
+		}
+		if !slices.Contains(r.lostItems(), missing) {
+			r.t.Error("the missing copy passes")
+		}
+	})
+}

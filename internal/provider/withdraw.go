@@ -1,0 +1,78 @@
+package provider
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// leftToVotes is how many copies that are back the auditors restore in an epoch. That brings
+	// their pay back sooner than a withdrawal does.
+	leftToVotes = 16
+	// proofBytes of a copy are checked at a time, so that a disk which hangs is noticed.
+	proofBytes = 8 << 20
+)
+
+// withdraw takes back the admissions of copies that are whole again, if there are many.
+// It reads for at most about a pause at a time, and hands over each copy once in an epoch.
+func (a *admitter) withdraw(ctx context.Context, epoch mesh.Epoch) error {
+	maps.DeleteFunc(a.whole, func(id mesh.ItemID, _ mesh.Epoch) bool { return a.lost[id] || !a.marked[id] })
+	var back, ready []mesh.ItemID
+	for _, id := range a.withdrawable {
+		if _, placed := a.placed[id]; placed && a.marked[id] && !a.lost[id] {
+			back = append(back, id)
+		}
+	}
+	if len(back) <= leftToVotes {
+		return nil
+	}
+	unread, until := false, time.Now().Add(a.pause())
+	for _, id := range back {
+		handedIn, whole := a.whole[id]
+		if !whole && a.unsure[id] != epoch {
+			if unread = time.Now().After(until); unread {
+				continue
+			}
+			if whole = a.server.readsWhole(ctx, id, a.placed[id].Size); whole {
+				a.whole[id] = 0
+			} else {
+				a.unsure[id] = epoch
+			}
+		}
+		if whole && handedIn != epoch {
+			ready = append(ready, id)
+		}
+	}
+	maps.DeleteFunc(a.unsure, func(_ mesh.ItemID, in mesh.Epoch) bool { return in != epoch })
+	if len(ready) == 0 || unread && len(ready) < leftToVotes {
+		return nil
+	}
+	a.log.Info("lost copies are back; telling the auditors", "copies", len(ready), "epoch", epoch)
+	if err := a.verdicts.Withdraw(ctx, ready); err != nil {
+		return err
+	}
+	for _, id := range ready {
+		a.whole[id] = epoch
+	}
+	return nil
+}
+
+// readsWhole reports whether every byte of a copy is right. It notes any damage that it meets.
+func (s *Server) readsWhole(ctx context.Context, id mesh.ItemID, size uint64) bool {
+	for at := uint64(0); at < size; at += proofBytes {
+		r := content.Range{Offset: at, Length: min(proofBytes, size-at)}
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		found, err := orGiveUp(ctx, func() (uint64, error) {
+			found, err := look(ctx, s.config.Store.open, id, r)
+			return found, s.noteTrouble(ctx, id, r, err)
+		})
+		if cancel(); err != nil || found != size {
+			return false
+		}
+	}
+	return true
+}
