@@ -7,6 +7,23 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
+func TestRetiredAuditorsDoNotMisleadAClientThatFollowedTheHandover(t *testing.T) {
+	w := newWorld(t)
+	forged := publishtest.New(t, w.Mesh.Mesh)
+	for range 6 {
+		forged.Close(failing(0))
+	}
+	w.pass(1)
+	w.reseat()
+	w.pass(2)
+	o := client.Options{StateDir: t.TempDir()}
+	known := must(w.open(o, w.auditors[0]).Latest(t.Context()))
+	o.OnlyServers = true
+	if v, err := w.open(o, newHost(t, forged.Handler())).At(t.Context(), known.Epoch-1); err == nil {
+		t.Errorf("it takes their verdict %d", v.Epoch)
+	}
+}
+
 // This test is expected to fail, and is skipped when it does. See journal/bug-two-worlds.md.
 func TestKnownBugTheKeysOfARetiredQuorumMisleadANewClient(t *testing.T) {
 	w := newWorld(t)

@@ -110,7 +110,14 @@ func TestPromise3AStaticMirrorAloneIsEnough(t *testing.T) {
 		r.Header.Del("Range")
 		files.ServeHTTP(out, r)
 	})
-	for _, handler := range []http.Handler{files, withoutRanges} {
+	withAFrontPage := http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/proof") {
+			_, _ = out.Write([]byte("<!doctype html>Welcome"))
+		} else {
+			files.ServeHTTP(out, r)
+		}
+	})
+	for _, handler := range []http.Handler{files, withoutRanges, withAFrontPage} {
 		options := client.Options{Servers: []string{newHost(t, handler).URL + "/under/a/path/"}, OnlyServers: true}
 		checkEventful(t, w, must(w.open(options).Latest(t.Context())))
 	}

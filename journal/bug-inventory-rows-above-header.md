@@ -9,3 +9,5 @@
 **Fix.** A line above the header that has an item's ID in the column of hashes is refused, with its number. It costs nothing.
 
 **Test.** `TestARowAboveTheHeaderIsNoTitle`.
+
+**A second way,** by the same test. A stray quote in a column before the hash took in the rest of its row, which was then lost. A cell of several lines with an item's ID in its first is now refused: `TestAQuoteBeforeTheHashSwallowsNoRow`.

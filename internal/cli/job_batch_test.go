@@ -101,3 +101,21 @@ func TestOnlyFailuresThatAreNotTheItemsOwnStopABatch(t *testing.T) {
 		}
 	}
 }
+
+func TestNoResultIsWrittenBehindOneThatFailed(t *testing.T) {
+	path, r, err := resultsWith(t, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.close()
+	writable := r.file
+	if r.file, err = os.Open(path); err != nil { // so the write fails, as on a full disk
+		t.Fatal(err)
+	}
+	first := errors.Join(r.add(client.ItemID{1}, nil, errors.New("busy")), r.file.Close())
+	r.file = writable
+	second := r.add(client.ItemID{2}, nil, errors.New("busy"))
+	if written, _ := os.ReadFile(path); first == nil || second == nil || len(written) > 0 {
+		t.Errorf("the writes gave %v and %v, and the file has %q", first, second, written)
+	}
+}

@@ -85,6 +85,8 @@ type jobResults struct {
 	earlier map[client.ItemID]bool
 	// misses counts the lines that said, at the start, that an item gave no result.
 	misses map[client.ItemID]int
+	// failed is why a write did, which may have left half a line. The next run mends that only at the file's end.
+	failed error
 }
 
 // openJobResults makes or continues the results of j's module and arguments.
@@ -203,7 +205,7 @@ func (r *jobResults) add(input client.ItemID, run *client.JobRun, cause error) e
 	line := r.program
 	if line.Input = input; cause != nil {
 		line.Error = cause.Error()
-		return json.NewEncoder(r.file).Encode(line)
+		return r.write(line)
 	}
 	result := run.Result
 	line.Status, line.ExitCode, line.Stderr = result.Status.String(), &result.ExitCode, string(result.Stderr)
@@ -213,7 +215,14 @@ func (r *jobResults) add(input client.ItemID, run *client.JobRun, cause error) e
 	} else {
 		line.OutputBase64 = result.Output
 	}
-	return json.NewEncoder(r.file).Encode(line)
+	return r.write(line)
+}
+
+func (r *jobResults) write(line jobLine) error {
+	if r.failed == nil {
+		r.failed = json.NewEncoder(r.file).Encode(line)
+	}
+	return r.failed
 }
 
 // sync makes the lines added so far outlast a power cut. It may run beside add.

@@ -134,6 +134,7 @@ func TestStaleAndLyingServersCostOnlyTime(t *testing.T) {
 		"only one is up to date":             {1, 40, []*host{{latest: 1}, {latest: 40, delay: far}, {delay: silent}}, 15 * time.Second},
 		"the holders are slow":               {38, 40, []*host{{latest: 38}, {latest: 40, delay: slow}}, 15 * time.Second},
 		"the clock is slow":                  {0, 39, []*host{{latest: 39}, {latest: 39}, {latest: 40}}, 0},
+		"the clock is far behind":            {0, 3, []*host{{latest: 2}, {latest: 40}}, 0},
 		"the clock is slow, with a record":   {39, 39, []*host{{latest: 39}, {latest: 39}, {latest: 40}}, 0},
 		"the others are silent":              {39, 40, []*host{{latest: 40}, {delay: silent}}, 11 * time.Second},
 		"the clock and the honest are slow":  {38, 39, []*host{{latest: 39}, {latest: 40, delay: slow}}, 15 * time.Second},

@@ -46,7 +46,7 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	p.mu.Unlock()
 	o.wanted, o.doubted = min(faulty+1, o.wanted)+len(p.options.Servers), faulty+len(p.options.Servers)
 	o.faulty, o.chosen = faulty, p.Named()
-	o.newest, o.due, o.walks = trusted.Epoch, p.Due(), map[Server]*walk{}
+	o.newest, o.due, o.walks, o.cut = trusted.Epoch, p.Due(), map[Server]*walk{}, map[Server]mesh.Epoch{}
 
 	hear := func(servers []Server) error {
 		// Faulty auditors cannot take all the places.
@@ -88,7 +88,7 @@ func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	w := &walk{claim: offered.Head.Epoch, cancel: cancel}
+	w := &walk{server: s, claim: offered.Head.Epoch, cancel: cancel}
 	o.begin(s, w)
 	found, err := p.check(trusted, offered.Head, metered{source{ctx, s}, func() bool { return o.step(w) }})
 	if err != nil && errors.Is(err, ctx.Err()) || errors.Is(err, ErrNothingNewer) {

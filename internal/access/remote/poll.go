@@ -30,6 +30,7 @@ type poll struct {
 	mu          sync.Mutex
 	leads       []Server // those that have yet to answer
 	walks       map[Server]*walk
+	cut         map[Server]mesh.Epoch // the claims of walks that step ended
 	failed      []Server
 	heard       int
 	heardChosen bool
@@ -43,6 +44,7 @@ type poll struct {
 
 // A walk is the following of one server's head back to the trusted one.
 type walk struct {
+	server Server
 	claim  mesh.Epoch
 	steps  mesh.Epoch // since the last better answer
 	cancel context.CancelCauseFunc
@@ -52,6 +54,7 @@ func (o *poll) begin(s Server, w *walk) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.walks[s] = w
+	delete(o.cut, s)
 	o.review()
 }
 
@@ -60,11 +63,14 @@ func (o *poll) begin(s Server, w *walk) {
 func (o *poll) step(w *walk) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.heard == 0 || o.newest >= o.due || o.ahead() > o.doubted {
+	if o.heard == 0 || o.newest >= o.due || o.believed() {
 		return true
 	}
-	w.steps++
-	return w.steps <= o.due-o.newest+1
+	if w.steps++; w.steps <= o.due-o.newest+1 {
+		return true
+	}
+	o.cut[w.server] = w.claim
+	return false
 }
 
 // add notes that a server has answered or failed.
@@ -98,6 +104,18 @@ func (o *poll) ahead() (n int) {
 	return n
 }
 
+// believed reports whether too many servers have claimed a better answer for all to be lying.
+// Our clock is then slow. Those that were cut short count, since walks need not overlap.
+func (o *poll) believed() bool {
+	claims := o.ahead()
+	for s, claim := range o.cut {
+		if claim > o.newest && o.walks[s] == nil {
+			claims++
+		}
+	}
+	return claims > o.doubted
+}
+
 // review stops the search, or sets its time limit.
 func (o *poll) review() {
 	for _, w := range o.walks {
@@ -113,7 +131,7 @@ func (o *poll) review() {
 	switch {
 	case !awaitsLead && (enough && ahead == 0 || isDue && o.believesClock):
 		o.stop()
-	case ahead > o.doubted || !enough && (!isDue || !o.believesClock && !o.heardChosen && o.heard <= o.faulty):
+	case ahead > 0 && o.believed() || !enough && (!isDue || !o.believesClock && !o.heardChosen && o.heard <= o.faulty):
 		o.since = time.Time{}
 	case awaitsLead:
 		o.endAfter(patience)

@@ -58,7 +58,7 @@ func findLayout(start string) (csvLayout, error) {
 				return csvLayout{}, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			// With no header, nothing above is taken for a title: it could be a row with a typo.
-			if _, err := mesh.ParseItemID(strings.TrimSpace(cells[0])); err == nil {
+			if isItemID(cells[0]) {
 				return csvLayout{comma, [columns]int{0, 1, 2}, nil, nil, 1}, nil
 			}
 		}
@@ -110,10 +110,16 @@ func (p *parser) readCSV(r *lineGuard, start string) error {
 
 func (s csvLayout) width() int { return cmp.Or(len(s.header), columns) }
 
-// swallowsRow reports whether a later line of a quoted cell looks like a row.
+// swallowsRow reports whether a quoted cell of several lines has the rest of its own row, or a later one.
 func (s csvLayout) swallowsRow(cell string) bool {
-	_, later, _ := strings.Cut(cell, "\n")
-	return later != "" && slices.ContainsFunc(strings.Split(later, "\n"), s.looksLikeRow)
+	first, later, several := strings.Cut(cell, "\n")
+	return several && (slices.ContainsFunc(strings.Split(first, string(s.comma))[1:], isItemID) ||
+		slices.ContainsFunc(strings.Split(later, "\n"), s.looksLikeRow))
+}
+
+func isItemID(cell string) bool {
+	_, err := mesh.ParseItemID(strings.TrimSpace(cell))
+	return err == nil
 }
 
 // looksLikeRow reports whether a line has an item's ID in the column of hashes.
@@ -122,11 +128,7 @@ func (s csvLayout) looksLikeRow(line string) bool {
 	if err != nil {
 		cells = strings.Split(line, string(s.comma))
 	}
-	if len(cells) <= max(s.at[hashColumn], s.at[sizeColumn]) {
-		return false
-	}
-	_, err = mesh.ParseItemID(strings.TrimSpace(cells[s.at[hashColumn]]))
-	return err == nil
+	return len(cells) > max(s.at[hashColumn], s.at[sizeColumn]) && isItemID(cells[s.at[hashColumn]])
 }
 
 func (p *parser) csvRow(s csvLayout, line int, cells []string) error {

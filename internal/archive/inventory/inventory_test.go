@@ -269,3 +269,10 @@ func TestARowAboveTheHeaderIsNoTitle(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuoteBeforeTheHashSwallowsNoRow(t *testing.T) {
+	got, err := readAll(hashes.Replace("name,hash,size\n\"Live at the Forum,HA,5\nsingle 12\",HB,6\n"))
+	if err == nil || !strings.Contains(err.Error(), "a quote") {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

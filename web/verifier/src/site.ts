@@ -149,7 +149,8 @@ export class Site implements PathSource {
     const pieces = [];
     const reader = response.body?.getReader();
     for (let size = 0, credit = 0, piece; (piece = (await reader?.read())?.value);) {
-      if (size === 0 && isWebPage(response, piece)) throw new Unavailable("the server sent a web page, and not a file");
+      if (size === 0 && isWebPage(response, piece))
+        throw new Unavailable("the server sent a web page, and not a file", 200);
       if ((credit += piece.length) >= MIN_BYTES) {
         credit = 0;
         progress();

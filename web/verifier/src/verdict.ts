@@ -3,7 +3,7 @@
 import type { Batch } from "./batch.js";
 import { proveItem, verifyItem } from "./catalog.js";
 import type { Charter } from "./charter.js";
-import { isMissing } from "./errors.js";
+import { isMissing, Unavailable } from "./errors.js";
 import { cutoff, isLate, type Schedule } from "./genesis.js";
 import { type Cell, grid } from "./grid.js";
 import type { Header } from "./head.js";
@@ -58,7 +58,8 @@ export class Verdict implements Scope {
       const proof = await this.site.proof(this.epoch, formatQuestion(question));
       return await verifyProof(proof, this, question);
     } catch (error) {
-      if (!isMissing(error)) throw error;
+      // Some sites give their front page for any path that they lack.
+      if (!isMissing(error) && !(error instanceof Unavailable && error.status === 200)) throw error;
       return answerFrom(this.fileFacts(), this.header, question);
     }
   }

@@ -78,11 +78,17 @@ export class Verifier {
     await this.memory.raise({ epoch: head.header.epoch, head: head.encoded.slice() });
   }
 
-  /** Returns the verdict of any epoch, followed from the genesis. `latest` never returns an older one afterwards. */
+  /** Returns the verdict of any epoch, followed from the newest known before it. `latest` never returns an older one afterwards. */
   async at(epoch: number): Promise<Certified> {
     const head = decodeHead(await this.site.head(epoch));
     check(head.header.epoch === epoch, `the server offers another epoch as epoch ${epoch}`);
-    await this.accept(this.origin, head);
+    const kept = (await this.remembered())?.header;
+    const known = kept?.mesh === this.genesis.id ? kept : this.origin;
+    check(
+      epoch > known.epoch || epoch < known.terms.charterSince || head.header.terms.charter === known.terms.charter,
+      `the server's epoch ${epoch} is signed by auditors that had been replaced by then`,
+    );
+    await this.accept(epoch > known.epoch ? known : this.origin, head);
     return this.certified(head);
   }
 

@@ -44,6 +44,23 @@ test("an epoch that was asked for by number is not gone back from", async () => 
   assert.equal((await verifierOf(mirror(), memory).at(2)).epoch, 2);
 });
 
+test("an earlier epoch must have the charter that the remembered one gives it", async () => {
+  const head = siteFile("v1/epochs/8/head");
+  const { charter, charterSince } = decodeHead(head).header.terms;
+  const memory = volatileMemory();
+  await memory.raise({ epoch: 8, head: flip(head, Buffer.from(head).indexOf(Buffer.from(charter, "hex"))) });
+  await assert.rejects(verifierOf(mirror(), memory).at(charterSince), /had been replaced/);
+});
+
+test("a site that gives a page for each path that it lacks is read as a mirror", async () => {
+  const pages = new Site("http://mirror.invalid", {
+    fetch: () => Promise.resolve(new Response("<!doctype html>", { headers: { "Content-Type": "text/html" } })),
+  });
+  const site = mirror();
+  site.proof = pages.proof.bind(pages);
+  assert.equal((await (await verifierOf(site).latest()).provider(0))?.id, 0);
+});
+
 test("stray files in the memory's folder are passed over", { timeout: 60_000 }, async (t) => {
   const folder = await mkdtemp(join(tmpdir(), "verifier-"));
   t.after(() => rm(folder, { recursive: true }));
