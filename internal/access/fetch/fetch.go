@@ -44,6 +44,9 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolve replaces the system's resolver. Its answers are not reused.
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
+	// Recall is for how long a moving provider that has passed at its new address is
+	// taken to be there. It must span the time from one challenge of it to the next.
+	Recall time.Duration
 	// TLS replaces the default settings for https providers.
 	TLS *tls.Config
 }
@@ -54,24 +57,24 @@ type Source struct {
 	URL string
 	// Stock marks a plain web server or bucket, read with Range requests.
 	Stock bool
-	// Else is where a provider that is moving is read if URL takes no connection.
-	// A request is never sent to both, so one that is dropped still fails.
+	// Else is the former place of a provider that is moving. moving.go says when it is read.
 	Else *Source
 }
 
 // Fetcher makes verified reads. It is safe for concurrent use. Unless it is given
 // a Pool, it holds no connection or goroutine between calls.
 type Fetcher struct {
-	config Config
-	dialer *dialer
-	pool   *Pool // nil unless made by Keeping
-	fresh  bool  // see Fresh
+	config   Config
+	dialer   *dialer
+	arrivals *arrivals
+	pool     *Pool // nil unless made by Keeping
+	fresh    bool  // see Fresh
 }
 
 // New returns a Fetcher.
 func New(config Config) *Fetcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config)}}
+	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config)}, arrivals: new(arrivals)}
 }
 
 // Within returns a Fetcher that gives providers another time to answer, and
@@ -95,11 +98,15 @@ func (f *Fetcher) Fresh() *Fetcher {
 // answer. It returns the verified bytes on Pass, and otherwise the cause. A
 // ctx that ends first gives NotAsked, so do not use it for the time to answer.
 func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, size, offset, length uint64) ([]byte, mesh.Outcome, error) {
-	data := collector{size: length}
-	if err := f.read(ctx, &data, from, id, size, content.Range{Offset: offset, Length: length}, false); err != nil {
-		return nil, OutcomeOf(err), err
-	}
-	return data.bytes, mesh.Pass, nil
+	deadline := time.Now().Add(f.config.Timeout)
+	data, err := f.wherever(ctx, from, func(ctx context.Context, at Source) ([]byte, error) {
+		data := collector{size: length}
+		if err := f.read(ctx, &data, at, id, size, content.Range{Offset: offset, Length: length}, deadline, false); err != nil {
+			return nil, err
+		}
+		return data.bytes, nil
+	})
+	return data, OutcomeOf(err), err
 }
 
 // Read streams a range of any length to w, each byte only after it has been
@@ -112,22 +119,22 @@ func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	out := countingWriter{w: w}
 	for {
 		had := out.n
-		err := f.read(ctx, &out, from, id, size, content.Range{Offset: offset + had, Length: length - had}, true)
-		if out.n == had || OutcomeOf(err) != mesh.NoAnswer || errors.Is(err, os.ErrDeadlineExceeded) {
+		err := f.read(ctx, &out, from, id, size, content.Range{Offset: offset + had, Length: length - had}, time.Now().Add(f.config.Timeout), true)
+		if out.n > had && OutcomeOf(err) == mesh.NoAnswer && !errors.Is(err, os.ErrDeadlineExceeded) {
+			continue
+		}
+		if err == nil || from.Else == nil || out.failed || ctx.Err() != nil {
 			return out.n, err
 		}
+		from = *from.Else
 	}
 }
 
 // read splits a range into requests on one connection. In a download, verified progress
 // restarts the time limit, and right bytes are taken even from a copy of another size.
-func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, download bool) error {
+func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, deadline time.Time, download bool) error {
 	if size > content.MaxSize || !r.Within(size) {
 		return local(fmt.Errorf("%d bytes at %d are outside an item of %d", r.Length, r.Offset, size))
-	}
-	deadline := time.Now().Add(f.config.Timeout)
-	for from.Else != nil && !f.accepts(ctx, from.URL) {
-		from = *from.Else
 	}
 	s, err := f.newSession(ctx, from.URL)
 	if err != nil {
@@ -153,17 +160,6 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	}
 	s.suspend(from.URL)
 	return nil
-}
-
-// accepts reports whether an address takes a connection in a quarter of the time to answer.
-func (f *Fetcher) accepts(ctx context.Context, address string) bool {
-	s, err := f.newSession(ctx, address)
-	if err != nil {
-		return false
-	}
-	defer s.hangUp()
-	s.deadline = time.Now().Add(f.config.Timeout / 4)
-	return s.connect() == nil
 }
 
 // requests cuts r at multiples of MaxRead, so that no group is sent twice.
@@ -237,14 +233,16 @@ func (c *collector) Write(p []byte) (int, error) {
 
 // countingWriter counts bytes, and marks the writer's errors as our own.
 type countingWriter struct {
-	w io.Writer
-	n uint64
+	w      io.Writer
+	n      uint64
+	failed bool
 }
 
 func (c *countingWriter) Write(p []byte) (int, error) {
 	n, err := c.w.Write(p)
 	c.n += uint64(n)
 	if err != nil {
+		c.failed = true
 		return n, local(err)
 	}
 	return n, nil

@@ -25,6 +25,13 @@ func (e localError) Unwrap() error { return e.error }
 
 func local(err error) error { return localError{err} }
 
+// unreachedError marks a read that got no connection.
+type unreachedError struct{ error }
+
+func (e unreachedError) Unwrap() error { return e.error }
+
+func unreached(err error) bool { return errors.As(err, new(unreachedError)) }
+
 // OutcomeOf classifies an error from Read. Whatever a provider can cause is
 // held against it, so only causes known to be local are NotAsked.
 func OutcomeOf(err error) mesh.Outcome {

@@ -156,7 +156,7 @@ func (s *session) connect() error {
 	address := net.JoinHostPort(place.host, strconv.Itoa(int(place.port)))
 	socket, err := s.fetcher.dialer.dial(s.ctx, address, s.deadline)
 	if err != nil {
-		return err
+		return unreachedError{err}
 	}
 	stream := net.Conn(socket)
 	if place.Secure {

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,18 +33,24 @@ func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
 	return f.(*fetch.Fetcher)
 }
 
-// source returns where and how a provider is read.
+// source returns where and how a provider is read. One that is moving has its newest address first.
 func source(view *audit.View, p mesh.ProviderID) fetch.Source {
+	at := func(listed *catalog.Provider) fetch.Source {
+		return fetch.Source{URL: listed.URL, Stock: listed.Kind == catalog.Stock}
+	}
 	provider := &view.Catalog.Providers()[p]
-	from := fetch.Source{URL: provider.URL, Stock: provider.Kind == catalog.Stock}
-	if view.Listings != nil {
-		last := &from
-		for _, other := range view.Listings(p) {
-			if other.URL != provider.URL {
-				last.Else = &fetch.Source{URL: other.URL, Stock: other.Kind == catalog.Stock}
-				last = last.Else
-			}
-		}
+	from := at(provider)
+	if view.Listings == nil {
+		return from
+	}
+	listings := view.Listings(p)
+	if last := len(listings) - 1; slices.ContainsFunc(listings, func(listed catalog.Provider) bool { return listed.URL == provider.URL }) {
+		from, listings = at(&listings[last]), listings[:last]
+	}
+	for i := range slices.Backward(listings) {
+		older := from
+		from = at(&listings[i])
+		from.Else = &older
 	}
 	return from
 }

@@ -56,13 +56,17 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		t.Fatalf("a lost copy gave %v, %v", outcome, err)
 	}
 
-	// A provider that is moving is read wherever it takes a connection, and only there.
+	// A provider that is moving passes wherever it has the copy.
 	closed := httptest.NewServer(nil)
 	closed.Close()
 	moving := view
-	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{{URL: closed.URL}, providers[0]} }
+	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{{URL: closed.URL}, providers[1]} }
 	if _, outcome, err := challenge(moving, target); outcome != mesh.BadData {
-		t.Fatalf("a lost copy got a second chance at another address: %v, %v", outcome, err)
+		t.Fatalf("a copy that is lost at the only open address gave %v, %v", outcome, err)
+	}
+	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{{URL: closed.URL}, providers[0]} }
+	if _, outcome, err := challenge(moving, target); outcome != mesh.Pass {
+		t.Fatalf("a provider whose old address still takes connections gave %v, %v", outcome, err)
 	}
 	servers[1].Close()
 	if _, outcome, err := challenge(moving, target); outcome != mesh.Pass {
