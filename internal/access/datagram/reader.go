@@ -32,6 +32,8 @@ type Peer struct {
 	Addr netip.AddrPort
 	// Base is the path of its URL, with no final slash.
 	Base []byte
+	// Owner keeps any other provider's daemon from answering.
+	Owner Owner
 	// Surplus counts the proofs that came for a read that already had one, since
 	// the request was sent again needlessly. The caller may reset it.
 	Surplus int
@@ -183,7 +185,7 @@ func (r *Reader[T]) End(read *Read[T]) {
 }
 
 func (r *Reader[T]) send(read *Read[T]) error {
-	req := request{tag: read.tag, cookie: read.Peer.cookie, room: wide, item: read.Item, chunk: read.Chunk, base: read.Peer.Base}
+	req := request{tag: read.tag, cookie: read.Peer.cookie, room: wide, item: read.Item, chunk: read.Chunk, base: read.Peer.Base, owner: read.Peer.Owner}
 	if read.Peer.narrow > 0 {
 		req.room = Narrow
 	}

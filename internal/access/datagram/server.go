@@ -31,6 +31,8 @@ type Store interface {
 type Server struct {
 	// Store returns the store that is served under a base path, or nil to ignore the request.
 	Store func(base []byte) Store
+	// Serves, if set, reports whether requests that name a provider are for this server. Others are ignored.
+	Serves func(Owner) bool
 	// MaxWaiting caps the requests that wait for the disk. A further one ends
 	// the oldest unanswered, so those for a hung disk cannot keep out the rest.
 	MaxWaiting int
@@ -150,7 +152,7 @@ type caller struct {
 // admit takes one datagram into the backlog, unless it needs no store. Out is scratch space.
 func (s *Server) admit(ctx context.Context, now time.Time, in []byte, c caller, out []byte) {
 	req, ok := parseRequest(in)
-	if !ok {
+	if !ok || req.owner != 0 && s.Serves != nil && !s.Serves(req.owner) {
 		return
 	}
 	if c.store = s.Store(req.base); c.store == nil || s.Lose != nil && s.Lose(c.store, len(in)) {

@@ -7,10 +7,12 @@
 package datagram
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // A datagram's first byte. No answer reads as a request, so two daemons cannot
@@ -51,7 +53,18 @@ type request struct {
 	item  mesh.ItemID
 	chunk uint64
 	base  []byte // the path of the provider's URL, with no final slash
+	owner Owner
 }
+
+// Owner names the provider that a request is for, since one port can stand in front of
+// several daemons. It is the start of the provider's key. Zero names none.
+type Owner uint64
+
+// OwnerOf returns the Owner for a provider's key.
+func OwnerOf(key keys.SignKey) Owner { return Owner(binary.BigEndian.Uint64(key[:])) }
+
+// ownerMark parts the base from the owner. No path has that byte.
+const ownerMark = 0
 
 func appendHead(b []byte, kind byte, tag, cookie uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, kind), tag), cookie)
@@ -60,7 +73,10 @@ func appendHead(b []byte, kind byte, tag, cookie uint64) []byte {
 func (r *request) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(appendHead(b, kindRequest, r.tag, r.cookie), r.room)
 	b = binary.BigEndian.AppendUint64(append(b, r.item[:]...), r.chunk)
-	return append(b, r.base...)
+	if b = append(b, r.base...); r.owner != 0 {
+		b = binary.BigEndian.AppendUint64(append(b, ownerMark), uint64(r.owner))
+	}
+	return b
 }
 
 // parseRequest decodes a request, whose base is then a part of b.
@@ -68,10 +84,15 @@ func parseRequest(b []byte) (r request, ok bool) {
 	if len(b) < requestHead || b[0] != kindRequest {
 		return r, false
 	}
-	return request{
+	r = request{
 		tag: binary.BigEndian.Uint64(b[1:]), cookie: binary.BigEndian.Uint64(b[9:]), room: binary.BigEndian.Uint16(b[answerHead:]),
 		item: mesh.ItemID(b[answerHead+2:]), chunk: binary.BigEndian.Uint64(b[requestHead-8:]), base: b[requestHead:],
-	}, true
+	}
+	base, owner, named := bytes.Cut(r.base, []byte{ownerMark})
+	if len(owner) == 8 {
+		r.base, r.owner = base, Owner(binary.BigEndian.Uint64(owner))
+	}
+	return r, !named || r.owner != 0
 }
 
 // answer is one datagram from a daemon.

@@ -81,11 +81,11 @@ func (r *Router) detours(d *daemon) bool { return d.detour == r.suspicion.plan.E
 // daemon returns what is known of a read's provider, at its present address.
 func (r *Router) daemon(read *audit.Read) *daemon {
 	d, listed := &r.daemons[read.Provider], &read.View.Catalog.Providers()[read.Provider]
-	if d.url != listed.URL || d.peer != nil && listed.Kind == catalog.Stock {
+	if d.url != listed.URL || d.peer != nil && (listed.Kind == catalog.Stock || d.peer.Owner != datagram.OwnerOf(listed.Key)) {
 		place, err := fetch.ParsePlace(listed.URL)
 		*d = daemon{url: listed.URL, place: place}
 		if err == nil && listed.Kind != catalog.Stock && (r.config.Network.Fetch.Dial == nil || r.config.Redirect != nil) {
-			d.peer = &datagram.Peer{Base: []byte(place.Path)}
+			d.peer = &datagram.Peer{Base: []byte(place.Path), Owner: datagram.OwnerOf(listed.Key)}
 		}
 	}
 	return d
