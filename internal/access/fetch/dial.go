@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"syscall"
 	"time"
 
@@ -36,16 +35,28 @@ type dialer struct {
 // dial connects to one of the permitted addresses of host:port. If the provider
 // failed at any, that is the error.
 func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (*countedConn, error) {
-	targets, err := d.targets(ctx, address, deadline)
+	host, service, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	if err != nil {
+		return nil, err
+	}
+	addrs, err := d.addresses(ctx, host, uint16(port), deadline)
+	if err != nil {
+		return nil, err
+	}
+	targets := d.permitted(addrs, uint16(port))
+	if len(targets) == 0 {
+		return nil, fmt.Errorf("%s: %w", host, ErrForbidden)
 	}
 	conn, err := d.race(ctx, targets, deadline)
 	if err == nil {
 		return &countedConn{conn, &d.traffic}, nil
 	}
-	if OutcomeOf(err) == mesh.NotAsked && ctx.Err() == nil && evasive(address, targets, err) {
-		return nil, fmt.Errorf("%s has only IPv6 addresses, which this machine cannot reach: %s", address, err.Error())
+	if OutcomeOf(err) == mesh.NotAsked && d.hiding(ctx, host, targets, err, deadline) {
+		return nil, fmt.Errorf("%s is down at its last IPv4 address, and now has only IPv6, which this machine cannot reach: %s", address, err.Error())
 	}
 	return nil, err
 }
@@ -105,17 +116,6 @@ func first(ctx context.Context, n int, headStart time.Duration, final bool, try 
 	return nil, err
 }
 
-// evasive reports whether a name leads only to IPv6, which err says that this
-// machine lacks. That is held against the provider: it can point its name there
-// whenever it is down, and would then go unasked and keep its standing.
-func evasive(address string, targets []netip.AddrPort, err error) bool {
-	if _, notLiteral := netip.ParseAddrPort(address); notLiteral == nil || targets[0].Addr().Is4() {
-		return false
-	}
-	return slices.ContainsFunc([]error{errNoSource, syscall.ENETUNREACH, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT},
-		func(lack error) bool { return errors.Is(err, lack) })
-}
-
 var errNoSource = errors.New("no source address can reach it")
 
 func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, deadline time.Time) (conn net.Conn, err error) {
@@ -170,28 +170,12 @@ func (d *dialer) source(target netip.Addr) (netip.AddrPort, error) {
 	return netip.AddrPort{}, local(fmt.Errorf("%v: %w", target, errNoSource))
 }
 
-// targets returns the addresses to try, IPv4 first, or why there are none.
-func (d *dialer) targets(ctx context.Context, address string, deadline time.Time) ([]netip.AddrPort, error) {
-	host, service, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
-	if err != nil {
-		return nil, err
-	}
-	addrs, err := d.names.lookup(ctx, host, deadline)
-	if err != nil {
-		return nil, err
-	}
-	var targets []netip.AddrPort
+// permitted returns the addresses that pass the guard, in order.
+func (d *dialer) permitted(addrs []netip.Addr, port uint16) (targets []netip.AddrPort) {
 	for _, addr := range addrs {
 		if Permitted(addr, d.config.Allow) {
-			targets = append(targets, netip.AddrPortFrom(addr, uint16(port)))
+			targets = append(targets, netip.AddrPortFrom(addr, port))
 		}
 	}
-	if len(targets) == 0 {
-		return nil, fmt.Errorf("%s: %w", host, ErrForbidden)
-	}
-	return targets, nil
+	return targets
 }

@@ -44,6 +44,9 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolve replaces the system's resolver. Its answers are not reused.
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
+	// Witnesses, if set, returns URLs of the mesh's own, whose names can show that the resolver
+	// works. A lookup that fails is then the provider's fault only by evidence: see blame.go.
+	Witnesses func() []string
 	// Recall is for how long a moving provider that has passed at its new address is
 	// taken to be there. It must span the time from one challenge of it to the next.
 	Recall time.Duration

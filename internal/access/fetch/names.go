@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -35,6 +36,8 @@ type names struct {
 	resolve func(ctx context.Context, host string, patience time.Duration) (record, error)
 	gap     time.Duration // between the lookups of one name
 
+	testing singleflight.Group // of the resolver
+
 	mu    sync.Mutex
 	known map[string]record
 }
@@ -42,6 +45,8 @@ type names struct {
 type record struct {
 	addrs []netip.Addr
 	until time.Time // zero if it is not to be reused
+	local bool      // it is from the hosts file, and not from a name server
+	seen  sighting
 }
 
 func newNames(config Config) *names {
@@ -57,10 +62,7 @@ func newNames(config Config) *names {
 
 // lookup returns the addresses of a name or a literal address, IPv4 first.
 func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]netip.Addr, error) {
-	if addr, err := netip.ParseAddr(host); err == nil {
-		return []netip.Addr{addr.Unmap()}, nil
-	}
-	if addrs := n.living(host); addrs != nil {
+	if addrs := n.atHand(host); addrs != nil {
 		return addrs, nil
 	}
 	found, err := n.insist(ctx, host, deadline)
@@ -70,11 +72,20 @@ func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]
 	found.addrs = firstOfEachFamily(found.addrs)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	found.seen = n.known[host].seen.with(found.addrs, time.Now())
 	if len(n.known) >= maxNames {
 		clear(n.known)
 	}
 	n.known[host] = found
 	return found.addrs, nil
+}
+
+// atHand returns what lookup would if that takes no query, or else nil.
+func (n *names) atHand(host string) []netip.Addr {
+	if addr, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{addr.Unmap()}
+	}
+	return n.living(host)
 }
 
 // living returns the addresses of a name whose record has not expired, or nil.
@@ -151,7 +162,7 @@ func nameServers(dial func(ctx context.Context, network, address string) (net.Co
 		addrs, err := resolver.LookupNetIP(ctx, "ip", host)
 		expiry.mu.Lock()
 		defer expiry.mu.Unlock()
-		return record{addrs, cmp.Or(expiry.first, time.Now().Add(unstatedLifetime))}, err
+		return record{addrs: addrs, until: cmp.Or(expiry.first, time.Now().Add(unstatedLifetime)), local: expiry.first.IsZero()}, err
 	}
 }
 

@@ -163,9 +163,10 @@ func (r *Router) send(ctx context.Context, now time.Time, exchange *datagram.Rea
 		r.sendTo(ctx, now, exchange, r.redirect(addr))
 		return
 	}
-	place := d.place
+	place, patience := d.place, exchange.Note.Patience/datagram.Turns
 	r.work(func() {
-		addr, _ := fetcher.Locate(ctx, &place)
+		// A lookup that takes longer is left to a connection, which needs time to tell whose fault it is.
+		addr, _ := fetcher.Within(patience).Locate(ctx, &place)
 		r.leave(func(answer) { r.sendTo(ctx, time.Now(), exchange, r.redirect(addr)) })
 	})
 }
