@@ -35,7 +35,11 @@ func fewHarmNobody(h *History, r *Result) {
 			switch {
 			case !v.Verifies() || !known || p.Runs == 0 || was.Standing == "retired":
 			case read.Reporters <= v.F():
-				r.expect(spared && p.Unverified && p.Standing == was.Standing && p.Disputed == was.Disputed,
+				kept := was.Standing
+				if v.lapses(was) {
+					kept = "unproven"
+				}
+				r.expect(spared && p.Unverified && p.Standing == kept && p.Disputed == was.Disputed,
 					"epoch %d has %d reports on provider %d, and changes its row from %+v to %+v", v.Epoch, read.Reporters, p.ID, was, p)
 			case read.Accusers <= v.F() && p.Failed():
 				r.expect(spared && p.Disputed, "epoch %d has %d accusers of provider %d, and changes its row from %+v to %+v", v.Epoch, read.Accusers, p.ID, was, p)

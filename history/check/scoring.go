@@ -75,6 +75,8 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 		p.Standing, p.Unverified = was.Standing, true
 	case v.Verifies() && p.Runs == 0:
 		p.Standing, p.Unverified = "unproven", true
+	case few && v.lapses(was):
+		p.Standing, p.Unverified = "unproven", true
 	case v.Verifies() && few:
 		p.Standing, p.Unverified, p.Disputed = was.Standing, true, was.Disputed
 	case read.TenPercent:
@@ -92,6 +94,13 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 		p.Disputed = p.Failed() && read.Counted <= v.F() && (!shutOut || v.Verifies())
 	}
 	return p
+}
+
+// lapses reports whether a provider with too few reporters loses the standing of its last row. An
+// unverified pass is not kept again by a verdict that is not thin, if a quorum reported on some provider.
+func (v *verdict) lapses(was format.Provider) bool {
+	return v.Revised() && was.Standing == "passing" && was.Unverified && !v.table.Thin &&
+		slices.ContainsFunc(v.table.Providers, func(p format.Provider) bool { return p.Reporters >= v.Quorum() })
 }
 
 // payAndWeight checks what holds of shares and weights whatever the scores are.

@@ -36,7 +36,7 @@ type Rows struct {
 // one finding for each provider's row.
 func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint64) {
 	conduct, reach := newConduct(r, s), newReach(r, s, rows)
-	all := s.scan(nil)
+	all, lapses := s.scan(nil), lapses{seats: s.seats}
 	scored, surpluses := make([]bool, len(rows.Providers)), make([]surplus, len(rows.Providers))
 	for p := range rows.Providers {
 		row := &rows.Providers[p]
@@ -44,6 +44,7 @@ func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint
 		lastBand := r.band(row)
 		surpluses[p] = all.count(row, mesh.ProviderID(p)).surplus
 		if r.Waits {
+			lapses.add(row)
 			r.judge(row, findings[p], s.seats, s.attended(mesh.ProviderID(p)))
 			reach.add(p, row, all.accusers)
 		} else {
@@ -57,6 +58,9 @@ func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint
 			conclude(&rows.Providers[p], findings[p])
 		}
 		rows.Coverage = s.coverage(rows, cutOff)
+		if r.Revised {
+			lapses.apply(&rows.Coverage)
+		}
 	}
 
 	r.updateTrust(rows.Auditors, conduct, r.Waits && rows.Coverage.Thin())

@@ -58,6 +58,8 @@ func (x *Explanation) writeReason(w io.Writer) {
 		fmt.Fprintln(w, "No copy was due from it, so nobody challenged it.")
 	case p.Standing == verdict.Unproven && p.Challenges == 0 && slices.ContainsFunc(x.Slots, func(s Slot) bool { return s.BadData > 0 }):
 		fmt.Fprintln(w, "The archive has released all its copies, and it no longer serves them. Nothing is held against it, and nothing paid.")
+	case p.Standing == verdict.Unproven && int(p.Reporters) <= f:
+		fmt.Fprintf(w, "Only %d auditors reported on it, and it takes more than %d, so it has no pass. The others may be unable to reach its address.\n", p.Reporters, f)
 	case p.Unverified && int(p.Reporters) <= f:
 		fmt.Fprintf(w, "Only %d auditors reported on it, and it takes more than %d, so its standing is as before.\n", p.Reporters, f)
 	case p.Unverified:

@@ -22,7 +22,9 @@ function rule(row: Judged, faulty: number): string {
   const harsh = `${count(row.harshFailures)} of ${count(row.harshChallenges)} challenges failed`;
   if (row.standing === "retired") return "The archive has taken it out of service.";
   if (row.runs === 0 && row.challenges === 0) return "No copy was due from it, so nobody challenged it.";
-  if (row.standing === "unproven" || (row.unverified && row.reporters <= faulty))
+  if (row.standing === "unproven")
+    return `Only ${row.reporters} auditors reported on it, and it takes more than ${faulty}, so it has no pass.`;
+  if (row.unverified && row.reporters <= faulty)
     return `Only ${row.reporters} auditors reported on it, and it takes more than ${faulty}, so its standing is as before.`;
   if (row.unverified) return "The pass is unverified: too few auditors asked it through nearly all of the epoch.";
   switch (row.standing) {

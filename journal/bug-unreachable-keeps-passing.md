@@ -1,0 +1,9 @@
+# A dead provider at an IPv6 address passed for good
+
+- **Found by** an independent test that followed up leads, by a model.
+- **Showed:** with auditors that have only IPv4, a provider that was switched off stayed `passing`, unverified, in every epoch.
+- **Cause:** its reads were not asked, and with `f` reporters or fewer a standing was kept without limit.
+- **Fix:** under rules 4 an unverified pass is not kept again if the auditors were at work: the verdict is not thin, and a quorum reported on some provider. It becomes `unproven`, and no more pay is held for it.
+- **Not changed:** `repair` makes no new copies for it. A sound provider at that address gives the same reports, and the auditors' lack of a route must not cost it its copies.
+- **Cost:** a sound provider that too few auditors can reach earns nothing from its second such epoch.
+- **Tests:** `TestPromise4APassLapsesIfAuditorsAtWorkCannotAskTheProvider`, `TestPromise6NoPassLapsesWhileAuditorsAreMissing`.
