@@ -1,32 +1,34 @@
-# Marking nearly stops when many copies are gone, and repairs are late
+# Marking nearly stopped when many copies were gone, and losses and repairs were late
 
 **Found by** an independent test of the journal's admissions, and a review of eased tests, each by a model.
 
-**How it showed.** A stock server lost 600 of 1,500 copies. Eleven verdicts marked 16. Of 300 copies that were put back, over 200 were still lost after six verdicts.
+**How it showed.** A stock server lost 600 of 1,500 copies. Eleven verdicts marked 16, and copies that had answered "not found" went on passing.
+On the first release's mesh, of 31 auditors with one run each and 10 liars, 147 of 869 losses that were hit were late, and 621 of 1,740 repairs.
 
-**Cause.** A recheck's controls were drawn at random, so where 40% of copies were gone the provider looked like one that drops 40% of requests.
-Each vote then took many reads, all rechecks shared the provider's room, and claims expired before they had their votes.
+**Causes, and fixes.** We traced each late copy, and what its provider's room went to.
 
-**An attempt, not kept.** Once a control is refused, the next copy that is served becomes the *witness*, and is the control beside bad data. Chance fails it as often as any other copy,
-and loss does not. Eight passes of it in a row show that the other failures are losses. One failure of it counts as chance. Beside a silence controls stay random, since a busy disk
-would serve the witness from its cache.
+| cause | fix |
+|---|---|
+| Controls were drawn at random, so a provider that had lost 40% looked like one that drops 40%. Each vote took many reads, and claims expired. | The control is a *witness*, a copy that was lately served. Its failures count as chance, and other copies' no longer need to. |
+| A refusal was forgotten if it met a control, a spot check, or a run that had just failed. So was a claim that expired, and one whose follow-up ended in a shut-out. | Each is kept, up to 64 a provider, and tested once the provider serves again. |
+| Those finds exceeded the cap of `runs + 1` claims. | Rules 4 allow `2 × runs`, and sweeps use only half. |
+| Sweeps piled up, and took all of a provider's room before the follow-up of a challenge was due. One waited for six slots. Rechecks that were half done did the same. | A follow-up keeps three reads from all other exams. A sweep waits for open claims, and for the end of an epoch's second half. |
+| Restorations, being older, went before new losses. | Losses go first. |
+| A silence was followed up at once only in two slots. | It is in five. |
 
-| marked after | today | in the attempt |
-|---|---|---|
-| four verdicts, 7 auditors, 39% gone, in virtual time | 21 | 198 |
-| the same with 70% gone | 0 | 208 |
-| five verdicts, 4 auditors, 40% gone, on real processes | 11 | 154 |
+The bound on a provider's load and the budget of a tenth are as they were.
 
-With it, `TestRandomDropsLoseNoCopyOnASmallRoster` passed under rules 3, and under rules 4 marked 1 intact copy in 1,700 false claims, or in 3,294 in two variants.
-We did not find out whether it raised those odds or only changed the draws.
+With 39% gone and 7 auditors in virtual time, four verdicts mark about 200 copies, for 33. On real processes five mark about 220, for 11, and none that was refused is over two verdicts late.
 
-**Test.** `TestKnownBugMarkingNearlyStopsWhenManyCopiesAreGone`, which is expected to fail.
+**Cost.** Sweeps are slower where room is short. On that mesh 57% of whole losses are confirmed within 8 epochs, for 68%. The first release had 53%.
 
-**What it would leave.**
+**Tests.** `TestMarkingGoesOnWhenManyCopiesAreGone`, `TestEveryCopyThatWasRefusedIsLostTwoVerdictsLater`, `TestAClaimThatExpiresIsMadeAgain`.
 
-- Marking then runs at the cap on claims, which is one more than a provider's runs for each auditor and epoch: 32 above. So 35 of 189 copies that were hit were still late.
-  The cap is part of the rules, and it bounds restorations too.
-- Repairs are no faster. With 31 auditors and one run each, a third of them lying, a provider has room for 840 reads beside challenges in two epochs. 27 repairs need 702, and 27 new losses as many.
-  The auditor's budget is not what binds, so raising it cannot help. `TestKnownBugLossesAndRepairsAreLateUnderTheTightestCap` has the first release's mesh and targets:
-  about 630 of 1,740 repairs are late, and a sixth of the losses that were hit. A daemon's signed withdrawal of an admission would spare the votes, and needs new rules.
-- A provider that is silent on many copies, and does not refuse them, is marked as slowly as before.
+**Tried, and not kept.**
+
+- A single witness, trusted after eight passes in a row, marked 1 intact copy in 3,294 false claims. Now every failure of a witness stays in the sample that the test goes by.
+- Rechecking out of turn with whatever room is left made 12 losses late for 15, over six seeds, and had the whole roster recheck every claim.
+- Sizing the first wave for `f` liars made it 13.
+- At first, 5 of 160 providers that refuse `f + 1` of 300 auditors from the eighth slot on passed in `meshlab attacks`. Their claims swamped them, so the follow-up lost its room. It now keeps it until the provider serves again.
+
+**What is left.** `TestKnownBugLossesAndRepairsAreLateUnderTheTightestCap` is still expected to fail.

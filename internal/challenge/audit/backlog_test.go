@@ -3,7 +3,9 @@ package audit
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
@@ -15,10 +17,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-losses-and-repairs-late.md.
-// The 7 auditors may make 8 claims each in an epoch.
-func TestKnownBugMarkingNearlyStopsWhenManyCopiesAreGone(t *testing.T) {
-	slow := false
+// Under any rules, the 7 auditors may make 8 claims each in an epoch.
+func TestMarkingGoesOnWhenManyCopiesAreGone(t *testing.T) {
 	for _, share := range []byte{100, 180} { // of 256
 		withRig(t, 1, 1500, 7, func(r *rig) {
 			gone := func(item mesh.ItemID) bool { return item[9] < share }
@@ -30,13 +30,65 @@ func TestKnownBugMarkingNearlyStopsWhenManyCopiesAreGone(t *testing.T) {
 			if slices.ContainsFunc(r.lostItems(), func(item mesh.ItemID) bool { return !gone(item) }) {
 				r.t.Errorf("with %d in 256 gone, an intact copy is marked", share)
 			}
-			slow = slow || len(r.lostItems()) < 4*7*8/2
+			if len(r.lostItems()) < 4*7*8/2 {
+				r.t.Errorf("with %d in 256 gone, four verdicts mark %d", share, len(r.lostItems()))
+			}
 		})
 	}
-	if !slow {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: four verdicts mark under half of what may be claimed")
+}
+
+func TestEveryCopyThatWasRefusedIsLostTwoVerdictsLater(t *testing.T) {
+	withRig(t, 1, 1500, 7, func(r *rig) {
+		var refused sync.Map // by item, the time at which it first was
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			gone := t.Item[9] < 100 && r.now().After(r.at(1, 3.2)) // while tickets are being checked
+			if gone {
+				refused.LoadOrStore(t.Item, r.now())
+			}
+			return outcomeIf(gone, mesh.BadData)
+		}
+		r.startAll()
+		for range 6 {
+			r.verdict()
+			late := 0
+			for item, at := range refused.Range {
+				if r.table.Epoch > 2 && at.(time.Time).Before(r.at(r.table.Epoch-1, 0)) && r.state.Loss(0, item.(mesh.ItemID)) == nil {
+					late++
+				}
+			}
+			if late > 0 {
+				r.t.Fatalf("verdict %d lacks %d, and has %d", r.table.Epoch, late, len(r.lostItems()))
+			}
+		}
+	})
+}
+
+// Only one auditor ever meets the damage, and the others cannot be heard on it for three epochs.
+func TestAClaimThatExpiresIsMadeAgain(t *testing.T) {
+	withRig(t, 1, 700, 10, func(r *rig) {
+		damaged := batch.Target{Item: r.items[0].ID, Size: r.items[0].Size}.Around(r.items[0].Size/2, 1)
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			meets := t.Item == damaged.Item && t.Offset <= damaged.Offset && damaged.Offset < t.Offset+t.Length
+			if meets && seat > 0 && r.now().Before(r.at(4, 0)) {
+				return mesh.NotAsked
+			}
+			return outcomeIf(meets, mesh.BadData)
+		}
+		tips := new(exam.Tips)
+		_ = tips.Damaged(docket.ClaimOn(batch.Lost, damaged))
+		r.adjust = func(seat int, c *Config) {
+			if seat == 0 {
+				c.Tips = tips
+			}
+		}
+		r.startAll()
+		for range 5 {
+			r.verdict()
+		}
+		if r.state.Loss(0, damaged.Item) == nil {
+			r.t.Errorf("the verdict has %+v", r.state.Placements)
+		}
+	})
 }
 
 func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {

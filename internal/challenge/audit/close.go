@@ -27,10 +27,14 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		// Bad data is nobody's network fault, so it is pursued even if it does not count.
 		if !m.pursued && (result.End.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended) {
 			d.pursue(s, s.failure(run), m.end)
+			m.refused &^= 1 << m.failedAt
+		}
+		if m.refused != 0 {
+			d.refusedBeside(s, run)
 		}
 		s.runs.report(run, m.challenges, result)
 		if result.Passes > 0 {
-			d.exams.Passed(s.Epoch, s.plan.Provider(run))
+			d.passed(s, run)
 		}
 	}
 	passed := body.Results.PassedRuns()

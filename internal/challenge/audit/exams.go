@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -39,6 +40,27 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 	target, err := s.asked(a)
 	if d.note(err); err == nil {
 		d.exams.Failed(s.Origin, target, outcome, a.Moment)
+	}
+}
+
+// refusedBeside tells the examiner of the bad data that a run met after its first failure.
+func (d *Desk) refusedBeside(s *Sheet, run int) {
+	for attempt := range docket.Members(uint32(s.marks[run].refused)) {
+		target, err := s.asked(Ask{Run: run, Attempt: attempt, Provider: s.plan.Provider(run)})
+		if d.note(err); err == nil {
+			d.exams.Refused(target)
+		}
+	}
+}
+
+// passed tells the examiner of a run whose planned challenge passed.
+func (d *Desk) passed(s *Sheet, run int) {
+	p := s.plan.Provider(run)
+	if d.exams.Passed(s.Epoch, p); d.exams.WantsWitness(p) {
+		target, err := s.asked(Ask{Run: run, Provider: p})
+		if d.note(err); err == nil {
+			d.exams.Witness(target)
+		}
 	}
 }
 

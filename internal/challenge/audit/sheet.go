@@ -32,6 +32,7 @@ type mark struct {
 	made     uint8 // a bit for each attempt that has begun
 	passed   uint8 // likewise
 	voided   uint8 // likewise
+	refused  uint8 // likewise, for bad data
 	failedAt uint8 // the least attempt that failed, if end says that one did
 	end      mesh.Outcome
 	ticket   challenge.Ticket
@@ -159,7 +160,11 @@ func (s *Sheet) void(l *link) (voided int) {
 
 // Record notes what a challenge met, with the ticket of its bytes if it passed.
 func (s *Sheet) Record(a Ask, outcome mesh.Outcome, ticket challenge.Ticket) {
-	switch m := &s.marks[a.Run]; {
+	m := &s.marks[a.Run]
+	if outcome == mesh.BadData {
+		m.refused |= 1 << a.Attempt
+	}
+	switch {
 	case outcome == mesh.Pass:
 		m.passed |= 1 << a.Attempt
 		if a.Attempt == 0 {

@@ -42,8 +42,14 @@ func (a *Account) Turns() int { return a.turns }
 // Left returns how many more claims of c's kind the auditor may make about c's
 // provider. A run ends at its first failure, so an honest auditor needs one for
 // each run, and one for a failure late in the epoch before or found by a sweep.
+//
+// Where many copies are gone its controls meet more, so the revised rules allow two for each run.
 func (a *Account) Left(plan *challenge.Plan, c *batch.Claim) int {
-	return plan.RunsOf(c.Provider) + 1 - a.claims[quota{c.Kind, c.Provider}]
+	runs, more := plan.RunsOf(c.Provider), 1
+	if !c.Kind.OfJob() && plan.Catalog.Charter().Params.Revised() {
+		more = max(runs, 1)
+	}
+	return runs + more - a.claims[quota{c.Kind, c.Provider}]
 }
 
 // File returns the claims of the auditor's next batch, with those open that are

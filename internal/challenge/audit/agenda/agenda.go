@@ -69,6 +69,8 @@ type Agenda struct {
 	claimed          map[subject]*entry
 	backlog, pending map[mesh.ProviderID]int
 	handed           handed
+	own              mesh.AuditorID // as of the latest Raise
+	expired          []batch.Claim
 	lapses           lapses
 	losses
 }
@@ -173,6 +175,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 		e.Filing, e.pinned, e.unsaid = f, true, (e.confirmed|e.refuted)&f.Open
 		carried[i] = e
 	}
+	a.noteExpired(carried)
 	a.dropThrough(epoch)
 	for _, e := range carried {
 		a.insert(e)
@@ -235,6 +238,9 @@ const backlogPerRun = 12
 
 // Backlog returns how many claims that p has lost a copy await a decision.
 func (a *Agenda) Backlog(p mesh.ProviderID) int { return a.backlog[p] }
+
+// Pending returns how many claims about p await a decision.
+func (a *Agenda) Pending(p mesh.ProviderID) int { return a.pending[p] }
 
 // Swamped reports whether a provider has as many undecided claims of loss as an
 // epoch can decide. Finding more of its losses is of no use for now.

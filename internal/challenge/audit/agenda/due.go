@@ -56,10 +56,13 @@ type Occasion struct {
 // slotsLeft returns how many slots of the epoch follow this one.
 func (o Occasion) slotsLeft() int { return o.Slots - 1 - int(o.Slot) }
 
+// urgentSlots is how many a claim may need for its votes, while others share its provider's room.
+const urgentSlots = 2 * lastSlots
+
 // Urgent reports whether this is one of the last slots whose claims can be voted on
 // in the epoch, and is long enough to test a silent copy.
 func (o Occasion) Urgent() bool {
-	return o.SilentSlots == 0 && o.slotsLeft() > 0 && o.slotsLeft() < lastSlots
+	return o.SilentSlots == 0 && o.slotsLeft() > 0 && o.slotsLeft() < urgentSlots
 }
 
 // Budget is what a slot has for rechecks of copies.
@@ -90,7 +93,8 @@ func newHanded() handed {
 // Due hands out the claims to recheck now. The caller answers each with Conclude.
 //
 // Every accuser in good standing has an equal share of the budget, so liars cannot bury
-// a true claim. Otherwise the oldest go first, so that all auditors work on the same claims.
+// a true claim. Losses go before restorations. Otherwise the oldest go first, so that all
+// auditors work on the same claims.
 //
 // What is left goes to shaky claims, since liars and a few unlucky rechecks can make a
 // false one stand before most have voted. Last come the shares of accusers that were lately
@@ -117,9 +121,11 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	}
 	share := max(RecheckReads, budget.Reads/at.Auditors)
 	undecided := func(c Case) bool { return c.entry.shaky&c.bit == 0 }
-	d.deal(trusted, share, func(c Case) bool { // first losses and restorations
-		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored || a.Losses(c.Provider) == 0)
+	loss := func(c Case) bool { return undecided(c) && c.Kind == batch.Lost }
+	d.deal(trusted, share, func(c Case) bool { // first losses, and restorations where no loss waits
+		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored && a.backlog[c.Provider] == 0 || a.Losses(c.Provider) == 0)
 	})
+	d.deal(trusted, share, loss)
 	d.deal(trusted, share, undecided)
 	d.deal(trusted, budget.Reads, undecided)
 	shaky := func(c Case) bool { return !undecided(c) }

@@ -55,9 +55,11 @@ func (a *Agenda) Suspects(p mesh.ProviderID) bool {
 	return a.suspicions[subject{kind: batch.WrongJob, provider: p}] != nil
 }
 
-// Forget drops the suspicion that a copy is lost, if it has not been raised.
-func (a *Agenda) Forget(t batch.Target) {
-	delete(a.suspicions, subject{batch.Lost, t.Provider, t.Item})
+// Forget drops the suspicion that a copy is lost, if it has not been raised, and reports whether there was one.
+func (a *Agenda) Forget(t batch.Target) bool {
+	s := subject{batch.Lost, t.Provider, t.Item}
+	defer delete(a.suspicions, s)
+	return a.suspicions[s] != nil
 }
 
 // Raise returns the claims for the batch of a slot, within the caps. Draw is a
@@ -70,6 +72,7 @@ func (a *Agenda) Forget(t batch.Target) {
 // that it came to nothing.
 func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (claims []batch.Claim) {
 	queue, account := a.queue(at.Plan.Catalog.Charter(), at.Epoch, at.Author, rank), a.account(at.Epoch, at.Author, at.Auditors)
+	a.own = at.Author
 	used, room := map[subject]int{}, a.roomToClaim(at)
 	var ready []*suspicion
 	jobClaimed := false
@@ -98,6 +101,49 @@ func (a *Agenda) Raise(at Occasion, draw int, rank func(mesh.ProviderID) int) (c
 		delete(a.suspicions, subjectOf(&s.claim))
 	}
 	return claims
+}
+
+// SpareClaims returns how many more losses the auditor may claim at each provider in the epoch,
+// beside those that it suspects. Half of its cap is kept for what its challenges meet.
+func (a *Agenda) SpareClaims(at Occasion) func(mesh.ProviderID) int {
+	account, unused := a.account(at.Epoch, at.Author, at.Auditors), docket.NewAccount(at.Auditors)
+	waiting := map[mesh.ProviderID]int{}
+	for s := range a.suspicions {
+		if s.kind == batch.Lost && a.claimed[s] == nil {
+			waiting[s.provider]++
+		}
+	}
+	return func(p mesh.ProviderID) int {
+		c := &batch.Claim{Kind: batch.Lost, Provider: p}
+		return account.Left(at.Plan, c) - waiting[p] - unused.Left(at.Plan, c)/2
+	}
+}
+
+// Expired returns, once, the auditor's own suspicions and claims of loss that have run
+// out of time with nothing against them. Nobody else may know of those copies.
+func (a *Agenda) Expired() (claims []batch.Claim) {
+	claims, a.expired = a.expired, nil
+	slices.SortFunc(claims, func(c, d batch.Claim) int {
+		return cmp.Or(bytes.Compare(c.Item[:], d.Item[:]), cmp.Compare(c.Provider, d.Provider), cmp.Compare(c.Chunk, d.Chunk))
+	})
+	return claims
+}
+
+func (a *Agenda) expire(c *batch.Claim) {
+	if c.Kind == batch.Lost {
+		a.expired = append(a.expired, *c)
+	}
+}
+
+// noteExpired takes the filings that the latest verdict carries, before the others are dropped.
+func (a *Agenda) noteExpired(carried []*entry) {
+	for _, e := range a.entries {
+		if e.Author == a.own && e.Epoch <= a.settled && !slices.Contains(carried, e) {
+			for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
+				a.expire(&e.Claims[i])
+			}
+		}
+	}
 }
 
 // queued reports whether another's claim on s waits its turn among a provider's other losses.
@@ -150,7 +196,11 @@ func (o Occasion) drawn(ready []*suspicion, draw int) bool {
 // queue drops the suspicions that are moot or stale, and orders the others.
 func (a *Agenda) queue(c *mesh.Charter, epoch mesh.Epoch, self mesh.AuditorID, rank func(mesh.ProviderID) int) []*suspicion {
 	maps.DeleteFunc(a.suspicions, func(_ subject, s *suspicion) bool {
-		return a.moot(&s.claim, epoch) || epoch >= s.found+docket.Lifetime || !a.state.Timely(&s.claim, epoch, c)
+		stale := epoch >= s.found+docket.Lifetime
+		if stale {
+			a.expire(&s.claim)
+		}
+		return stale || a.moot(&s.claim, epoch) || !a.state.Timely(&s.claim, epoch, c)
 	})
 	if len(a.suspicions) == 0 {
 		return nil

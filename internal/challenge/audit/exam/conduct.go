@@ -34,7 +34,8 @@ type trouble struct {
 	failures []failure // oldest first
 	// cured counts the failures on copies that were served when asked for again, and
 	// halves with each epoch. Passes do not age it, since they may come by another path.
-	cured int
+	cured     int
+	witnesses witnesses
 	// proved says that a test has lately shown one of its copies to be lost.
 	proved bool
 	// lastAfter is how many passes came before the last failure.
@@ -136,6 +137,7 @@ func (c *conduct) refusedFor(p mesh.ProviderID, now mesh.SlotNumber) int {
 func (c *conduct) age() {
 	for p, r := range c.trouble {
 		r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return c.passes[p]-f.after >= recentPasses })
+		r.witnesses.served /= 2
 		if r.cured, r.proved = r.cured/2, false; r.cured == 0 && len(r.failures) == 0 {
 			delete(c.trouble, p)
 		}

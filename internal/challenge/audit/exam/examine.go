@@ -59,7 +59,8 @@ func (e *Exam) test(need standard, failed int, since control, done func(finding)
 		meets := func(s sample) bool { return need.metBy(failed+1, last, sample{s.served + controlsToCome, s.failed}) }
 		// A control that fails may mean that the provider's conduct has changed just now.
 		lately, losing := e.x.conduct.beside(e.target, e.x.Agenda)
-		return meets(lately) && (!need.unaided && (losing || e.controls.failed == 0) || meets(e.controls))
+		witnessed, known := e.x.conduct.witnessed(e.target.Provider)
+		return (meets(lately) || known && meets(witnessed)) && (!need.unaided && (losing || e.controls.failed == 0) || meets(e.controls))
 	}
 	patience := e.x.answerTime()
 	lastSilence := !need.patient || enough(mesh.NoAnswer, 1)
@@ -76,7 +77,7 @@ func (e *Exam) test(need standard, failed int, since control, done func(finding)
 			return
 		}
 		wanted := anyServed
-		if a.Outcome == mesh.NoAnswer {
+		if e.silent = a.Outcome == mesh.NoAnswer; e.silent {
 			wanted = comparableServed
 		}
 		proved := func() bool { return (lastSilence || a.Outcome == mesh.BadData) && enough(a.Outcome, 0) }
@@ -110,7 +111,11 @@ func (x *Examiner) onlyCopyRefused(p mesh.ProviderID) bool {
 // control asks for other copies than the exam's until one is served. It also
 // tells whether that was the first, asked straight after the exam's last read.
 func (e *Exam) control(tries int, done func(c control, atOnce bool)) {
-	other, ok := e.otherCopy()
+	other, isWitness := e.witness()
+	ok := isWitness
+	if !ok {
+		other, ok = e.otherCopy()
+	}
 	if !ok {
 		done(uncontrolled, false)
 		return
@@ -118,6 +123,9 @@ func (e *Exam) control(tries int, done func(c control, atOnce bool)) {
 	answer := e.x.answerTime()
 	prompt := max(answer/promptShare, min(leastPrompt, answer/2))
 	e.Ask(other, answer, func(a Answer) {
+		if isWitness {
+			e.x.conduct.noteWitnessed(other, a.Outcome)
+		}
 		if a.Outcome == mesh.Pass {
 			e.controls.served++
 		} else if a.Outcome.Failed() {
@@ -158,10 +166,7 @@ func (e *Exam) otherCopy() (best batch.Target, ok bool) {
 		if t.Item == e.target.Item || e.x.gone(t) {
 			continue
 		}
-		for chunks := uint64(1); chunks <= batch.MaxChunks && answerBytes(t) < want; chunks++ {
-			t = t.Around(min(t.Offset, t.Size-min(t.Size, chunks*batch.ChunkBytes)), chunks)
-		}
-		if answerBytes(t) >= want && !e.x.Agenda.Claimed(t) {
+		if t = e.asLong(t); answerBytes(t) >= want && !e.x.Agenda.Claimed(t) {
 			return t, true
 		}
 		if !ok || answerBytes(t) > answerBytes(best) {
@@ -171,35 +176,17 @@ func (e *Exam) otherCopy() (best batch.Target, ok bool) {
 	return best, ok
 }
 
+// asLong widens a range until its answer is as long as that for the exam's, if it can.
+func (e *Exam) asLong(t batch.Target) batch.Target {
+	for chunks := uint64(1); chunks <= batch.MaxChunks && answerBytes(t) < answerBytes(e.target); chunks++ {
+		t = t.Around(min(t.Offset, t.Size-min(t.Size, chunks*batch.ChunkBytes)), chunks)
+	}
+	return t
+}
+
 func (x *Examiner) randomLot() (lot challenge.Lot) {
 	for i := 0; i < len(lot); i += 8 {
 		binary.LittleEndian.PutUint64(lot[i:], x.now.Rand.Uint64())
 	}
 	return lot
-}
-
-// testRepair asks for the range that was lost, and for others that the provider
-// could not have known to fetch.
-func (e *Exam) testRepair(done func(finding)) {
-	t := e.target
-	ranges := []batch.Target{t, e.x.randomLot().Within(t)}
-	if e.x.thorough(t.Provider) {
-		ranges = append(ranges, e.x.randomLot().Within(t), t.Around(t.Size-1, 1))
-	}
-	e.askAll(ranges, done)
-}
-
-func (e *Exam) askAll(ranges []batch.Target, done func(finding)) {
-	e.Ask(ranges[0], e.x.answerTime(), func(a Answer) {
-		switch {
-		case a.Outcome.Failed():
-			done(lost)
-		case a.Outcome != mesh.Pass:
-			done(nothing)
-		case len(ranges) > 1:
-			e.askAll(ranges[1:], done)
-		default:
-			done(served)
-		}
-	})
 }

@@ -56,6 +56,7 @@ type Examiner struct {
 	lanes
 	conduct conduct
 	sweeps  map[mesh.ProviderID]*sweep
+	refused map[mesh.ProviderID][]batch.Target // for lookAgain
 	shutOuts
 }
 
@@ -63,8 +64,9 @@ type Examiner struct {
 func New(setup Setup) *Examiner {
 	return &Examiner{
 		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{}, allowance: allowance{beyond: map[mesh.ProviderID]int{}},
-		lanes:    lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
+		lanes:    lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
 		conduct:  conduct{trouble: map[mesh.ProviderID]*trouble{}},
+		refused:  map[mesh.ProviderID][]batch.Target{},
 		shutOuts: shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
 	}
 }
@@ -84,6 +86,7 @@ func (x *Examiner) Open(challenges func(run int) int) {
 	x.allowance.reset(x.now.Plan, challenges)
 	x.openLanes(start)
 	x.forgetShutOuts()
+	x.lookAgain(start)
 	x.followTips(start)
 	x.sweep(start)
 	x.lookForRepairs(start)

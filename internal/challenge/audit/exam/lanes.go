@@ -83,11 +83,16 @@ type Exam struct {
 	// expire, if not nil, is called instead if the exam has not begun in its slot.
 	expire func()
 
+	// yields says that it leaves its provider's room to all other exams.
+	yields bool
+
 	then           func(Answer) // nil once the exam is over
 	reads, retries int
 	// waited says that the latest read did not follow the one before at once.
 	waited   bool
 	controls sample
+	// silent says that the range in doubt last met silence.
+	silent bool
 	// moot, if not nil, reports whether the exam has ceased to matter.
 	moot func() bool
 }
@@ -131,6 +136,7 @@ type lanes struct {
 	// followed counts the follow-ups of each provider that wait, and deferred those
 	// that wait in the spare lane, such as reports of damage.
 	followed, deferred map[mesh.ProviderID]int
+	following          map[mesh.ProviderID]int // follow-ups that are running
 	// handOutAt is when the agenda is next asked for claims to recheck, if fresh
 	// says that it may have some. Until the first time in a slot, their share is kept.
 	handOutAt        time.Time
@@ -218,7 +224,7 @@ func (x *Examiner) Next(now time.Time) *Exam {
 			x.Finish(e, Answer{Outcome: mesh.NotAsked})
 			continue
 		}
-		if !x.Spend(e.Provider) {
+		if e.lane != followUpLane && x.room(e.Provider) <= x.keptToFollowUp(e.Provider) || !x.Spend(e.Provider) {
 			x.parked = append(x.parked, e)
 			continue
 		}
@@ -247,7 +253,7 @@ func (x *Examiner) beginExam(now time.Time) bool {
 				}
 				continue
 			}
-			if p := e.target.Provider; (id == followUpLane || id == spareLane) && x.Spare(p) <= 0 {
+			if !x.hasRoom(e) {
 				if e.at = x.within(x.slotEnd(), schedule.SlotLength()/2); e.expire == nil && e.at.After(now) {
 					x.queue(e)
 				}
@@ -255,7 +261,9 @@ func (x *Examiner) beginExam(now time.Time) bool {
 			}
 			e.controls = sample{}
 			if e.begin(); e.then != nil {
-				l.running++
+				if l.running++; id == followUpLane {
+					x.following[e.Provider]++
+				}
 				x.busy[e.Provider]++
 				x.ready = append(x.ready, e)
 				return true
@@ -273,8 +281,12 @@ func (x *Examiner) Finish(e *Exam, a Answer) (over bool) {
 	decrement(x.busy, r.Provider)
 	if a.Outcome == mesh.Pass {
 		x.conduct.notePass(r.Provider)
+		x.Witness(r.Target)
 	} else if a.Outcome.Failed() && e.Purpose != SpotCheck { // a liar can list tickets that fail
 		x.conduct.noteFailure(r.Target, a.Outcome, x.slotNow())
+	}
+	if a.Outcome == mesh.BadData && r.Item != e.target.Item && e.Catalog.Ref() == x.now.Plan.Catalog.Ref() {
+		x.Refused(r.Target) // a control, or a spot check
 	}
 	if then(a); e.then != nil {
 		e.waited = false
@@ -282,7 +294,9 @@ func (x *Examiner) Finish(e *Exam, a Answer) (over bool) {
 		x.ready = append(x.ready, e)
 		return false
 	}
-	x.lane[e.lane].running--
+	if x.lane[e.lane].running--; e.lane == followUpLane {
+		decrement(x.following, r.Provider)
+	}
 	return true
 }
 
@@ -296,6 +310,28 @@ func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) {
 // it is busy with have had theirs.
 func (x *Examiner) Spare(p mesh.ProviderID) int {
 	return x.room(p) - x.paced(agenda.RecheckReads*x.busy[p])
+}
+
+// keptToFollowUp returns how much of p's room other exams must leave, even those that have
+// begun. Many can vote, but only this auditor can follow up its own challenges.
+func (x *Examiner) keptToFollowUp(p mesh.ProviderID) int {
+	if x.followed[p]+x.following[p] > 0 {
+		return LoadFactor
+	}
+	return 0
+}
+
+// hasRoom reports whether an exam may begin, as far as its provider's load goes.
+// Rechecks and spot checks have been chosen by that already.
+func (x *Examiner) hasRoom(e *Exam) bool {
+	switch p := e.target.Provider; {
+	case e.lane == followUpLane:
+		return x.room(p) > x.paced(agenda.RecheckReads*x.following[p])
+	case e.yields && (x.Agenda.Pending(p) > 0 || x.occasion(x.now).Urgent()):
+		return x.Spare(p) > LoadFactor
+	default:
+		return e.lane != spareLane || x.Spare(p) > x.keptToFollowUp(p)
+	}
 }
 
 // Wanted reports whether finding p's losses has need of its room.

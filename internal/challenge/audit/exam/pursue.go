@@ -1,6 +1,8 @@
 package exam
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -14,6 +16,9 @@ const ruinedPercent = 60
 
 // followUpRetries is in how many later slots a follow-up that showed nothing is made again.
 const followUpRetries = 3
+
+// maxRefused bounds the copies that wait for a second look, at one provider.
+const maxRefused = 64
 
 // Urgent reports whether a silence in that slot should be followed up within it. Near an
 // epoch's end, a claim in the next slot's batch leaves too little room for the votes.
@@ -38,7 +43,8 @@ func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh
 		p := target.Provider
 		switch {
 		case x.now.Epoch > origin.Epoch+1 || x.unreachable(p):
-		case e.lane == followUpLane && (x.ruined(p) || x.Agenda.Swamped(x.now.Plan, p)):
+		// A provider that has just shut many auditors out is swamped with their claims too.
+		case e.lane == followUpLane && (x.ruined(p) || x.Agenda.Swamped(x.now.Plan, p) && x.conduct.servedLast(p)):
 			e.lane = spareLane
 			x.queue(e)
 		case outcome == mesh.NoAnswer && !x.Agenda.Claimed(target) && !x.gone(target):
@@ -76,7 +82,9 @@ func (e *Exam) report(found finding) {
 			e.x.queue(e)
 		}
 	case shutOut:
-		e.x.Agenda.Forget(e.target)
+		if e.x.Agenda.Forget(e.target) {
+			e.x.Refused(e.target)
+		}
 		e.x.found[p] = e.epoch
 	}
 }
@@ -105,13 +113,48 @@ func (x *Examiner) rank(p mesh.ProviderID) int {
 	return min(1, x.Agenda.Losses(p)+x.Agenda.Backlog(p))
 }
 
-// look queues a test of a copy on no more than a guess, with reads that nothing else needs.
-func (x *Examiner) look(purpose Purpose, t batch.Target, at time.Time) bool {
+// Refused takes a range that was refused, and that no claim is on its way for.
+func (x *Examiner) Refused(t batch.Target) {
+	kept := x.refused[t.Provider]
+	if len(kept) < maxRefused && !slices.ContainsFunc(kept, func(k batch.Target) bool { return k.Item == t.Item }) {
+		x.refused[t.Provider] = append(kept, t)
+	}
+}
+
+// lookAgain tests the copies that have refused the auditor and that no verdict has
+// judged, once their provider serves others. Nobody else may know of them.
+func (x *Examiner) lookAgain(start time.Time) {
+	for _, c := range x.Agenda.Expired() {
+		target, owed, err := docket.Locate(x.now.Plan, &c)
+		if x.Note(err); owed && !x.gone(target) {
+			x.Refused(target)
+		}
+	}
+	for _, p := range slices.Sorted(maps.Keys(x.refused)) {
+		if x.shutsOut(p) || !x.conduct.servedLast(p) {
+			continue
+		}
+		// One for each run, as challenges could bring, so that rechecks keep their room.
+		kept := slices.DeleteFunc(x.refused[p], func(t batch.Target) bool { return x.gone(t) || x.Agenda.Claimed(t) })
+		now := min(len(kept), max(0, max(1, x.now.Plan.RunsOf(p))-x.followed[p]-x.following[p]))
+		for _, t := range kept[:now] {
+			e := x.newExam(FollowUp, followUpLane, t, x.within(start, x.Schedule.SlotLength()/2))
+			e.begin = func() { e.test(toClaim, 0, uncontrolled, e.report) }
+			x.queue(e)
+		}
+		if x.refused[p] = kept[now:]; now == len(kept) {
+			delete(x.refused, p)
+		}
+	}
+}
+
+// look returns a test of a copy on no more than a guess, with reads that nothing else needs.
+func (x *Examiner) look(purpose Purpose, t batch.Target, at time.Time) *Exam {
 	e := x.newExam(purpose, spareLane, t, at)
 	e.begin = func() {
 		if x.now.Epoch <= e.epoch+1 && !x.unreachable(t.Provider) && !x.gone(t) && !x.Agenda.Claimed(t) {
 			e.test(toClaim, 0, uncontrolled, e.report)
 		}
 	}
-	return x.queue(e)
+	return e
 }

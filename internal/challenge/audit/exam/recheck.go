@@ -27,10 +27,7 @@ func (x *Examiner) HandOut(now time.Time) {
 			if x.shutsOut(p) {
 				return 0
 			}
-			if x.followed[p] > 0 { // many can vote, but only this auditor can follow up
-				return x.Spare(p) - LoadFactor
-			}
-			return x.Spare(p)
+			return x.Spare(p) - x.keptToFollowUp(p)
 		},
 	})
 	for _, c := range due {
@@ -50,7 +47,7 @@ func (x *Examiner) recheckCopy(c agenda.Case, at time.Time) {
 	conclude := func(vote agenda.Vote) {
 		x.Agenda.Conclude(c, vote)
 		x.Agenda.Charge(c, e.reads)
-		x.fresh = x.fresh || e.reads < agenda.RecheckReads
+		x.fresh = true
 	}
 	e.expire = func() {
 		free()
@@ -92,31 +89,5 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 		// Liars that make many false claims would have one waiting whenever a good provider turns bad.
 		need.unaided = e.x.Agenda.Doubted(c, e.x.now.Epoch)
 		e.test(need, 0, uncontrolled, done)
-	}
-}
-
-// lookForRepairs tries a few lost copies in a slot. The whole mesh tries each
-// about ten times an epoch, as far as the budget goes, and only one that is
-// served is put to everyone.
-func (x *Examiner) lookForRepairs(start time.Time) {
-	rows, most := x.Agenda.State().Placements, x.budget/4
-	stride := max(x.now.Charter.Roster.Quorum(), len(rows)/most)
-	for i := x.now.Rand.IntN(stride); i < len(rows); i += 1 + x.now.Rand.IntN(2*stride-1) {
-		if !rows[i].Lost {
-			continue
-		}
-		e := x.newExam(Sweep, spareLane, rows[i].Target, x.within(start, x.Schedule.SlotLength()/2))
-		e.expire = func() {}
-		e.begin = func() {
-			if x.unreachable(e.target.Provider) || x.Agenda.Restoring(e.target) || !x.Agenda.Restorable(e.target.Provider, e.target.Item) {
-				return
-			}
-			e.testRepair(func(found finding) {
-				if found == served {
-					x.Agenda.Suspect(docket.ClaimOn(batch.Restored, e.target), x.now.Epoch)
-				}
-			})
-		}
-		x.queue(e)
 	}
 }

@@ -16,6 +16,8 @@ import (
 type sweep struct {
 	began mesh.Epoch
 	done  uint64 // of this auditor's copies
+	// waiting is how many of those have yet to be read.
+	waiting int
 }
 
 // beginSweeps takes the losses that an epoch's verdict confirmed. A provider that
@@ -35,13 +37,14 @@ func (x *Examiner) sweep(start time.Time) {
 	at := x.occasion(t)
 	providers := slices.Sorted(maps.Keys(x.sweeps))
 	x.now.Rand.Shuffle(len(providers), func(i, j int) { providers[i], providers[j] = providers[j], providers[i] })
+	spareClaims := x.Agenda.SpareClaims(at)
 	for _, p := range providers {
-		if x.unreachable(p) || x.Agenda.Swamped(t.Plan, p) {
+		if x.unreachable(p) || x.Agenda.Swamped(t.Plan, p) || spareClaims(p) <= 0 {
 			continue
 		}
 		s, n := x.sweeps[p], uint64(at.Auditors)
 		first := (uint64(at.Seat) + uint64(s.began)*uint64(t.Charter.Roster.Faulty()+1)) % n
-		for range max(1, t.Plan.RunsOf(p)) {
+		for range max(1, t.Plan.RunsOf(p)) - s.waiting {
 			k := first + s.done*n
 			if k >= t.Plan.Holdings(p).Placements {
 				delete(x.sweeps, p)
@@ -54,7 +57,12 @@ func (x *Examiner) sweep(start time.Time) {
 			held, err := t.Plan.Catalog.Nth(p, t.Plan.Epoch, k)
 			if x.Note(err); err == nil { // its end, where a copy that is cut short shows too
 				whole := batch.Target{Provider: p, Item: held.Item, Size: held.Size}
-				x.look(Sweep, whole.Around(held.Size-1, 1), x.within(start, x.Schedule.SlotLength()/2))
+				e := x.look(Sweep, whole.Around(held.Size-1, 1), x.within(start, x.Schedule.SlotLength()/2))
+				look := e.begin
+				e.yields, e.begin = true, func() { s.waiting--; look() }
+				if x.queue(e) {
+					s.waiting++
+				}
 			}
 		}
 	}

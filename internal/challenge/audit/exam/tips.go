@@ -126,7 +126,7 @@ func (x *Examiner) followTips(start time.Time) {
 		}
 		r.remove()
 		target, owed, err := docket.Locate(x.now.Plan, &r.Claim)
-		if x.Note(err); owed && x.look(FollowUp, target, start) {
+		if x.Note(err); owed && x.queue(x.look(FollowUp, target, start)) {
 			left--
 		}
 	}

@@ -1,0 +1,83 @@
+package exam
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A provider that has lost 40% of its copies fails as many random reads as one that drops
+// 40% of requests. What tells them apart is asking again for a copy that it has served: chance
+// fails that as often as any other, and loss does not. Such a copy is a witness.
+
+const (
+	// maxWitnesses is how many are kept for a provider that has lately failed a read.
+	maxWitnesses = 8
+	// leastWitnessed is how often they must have been served to stand for the provider's conduct.
+	leastWitnessed = 8
+)
+
+// witnesses is the copies that a provider has lately served.
+type witnesses struct {
+	copies []batch.Target // oldest first
+	// served counts the passes when one was asked for again, up to recentPasses. It halves
+	// with each epoch, as does trouble.cured, which counts the failures.
+	served int
+}
+
+func (w *witnesses) remove(item mesh.ItemID) {
+	w.copies = slices.DeleteFunc(w.copies, func(t batch.Target) bool { return t.Item == item })
+}
+
+// WantsWitness reports whether the examiner has use for a copy that p has just served.
+func (x *Examiner) WantsWitness(p mesh.ProviderID) bool {
+	r := x.conduct.trouble[p]
+	return r != nil && len(r.witnesses.copies) < maxWitnesses
+}
+
+// Witness takes a range that has just been served.
+func (x *Examiner) Witness(t batch.Target) {
+	if r := x.conduct.trouble[t.Provider]; r != nil {
+		w := &r.witnesses
+		w.remove(t.Item)
+		w.copies = append(w.copies[max(0, len(w.copies)+1-maxWitnesses):], t)
+	}
+}
+
+// noteWitnessed takes what asking for a witness met.
+func (c *conduct) noteWitnessed(t batch.Target, outcome mesh.Outcome) {
+	switch r := c.troubleOf(t.Provider); {
+	case outcome == mesh.Pass:
+		r.witnesses.served = min(r.witnesses.served+1, recentPasses)
+	case outcome.Failed():
+		r.witnesses.remove(t.Item)
+		r.cured = min(r.cured+1, maxCured)
+	}
+}
+
+// witnessed returns how the reads of p have fared that were sure to be of intact copies,
+// and whether they are enough to go by.
+func (c *conduct) witnessed(p mesh.ProviderID) (sample, bool) {
+	r := c.trouble[p]
+	if r == nil {
+		return sample{}, false
+	}
+	return sample{float64(r.witnesses.served), float64(r.cured)}, r.witnesses.served >= leastWitnessed
+}
+
+// witness returns a fresh range of a witness, if the exam's provider has failed on other
+// copies and has one that suits as a control.
+func (e *Exam) witness() (batch.Target, bool) {
+	r := e.x.conduct.trouble[e.target.Provider]
+	if r == nil || !slices.ContainsFunc(r.failures, func(f failure) bool { return f.item != e.target.Item }) {
+		return batch.Target{}, false
+	}
+	for _, i := range e.x.now.Rand.Perm(len(r.witnesses.copies)) {
+		t := e.asLong(e.x.randomLot().Within(r.witnesses.copies[i]))
+		if t.Item != e.target.Item && !e.x.gone(t) && !e.x.Agenda.Claimed(t) && (!e.silent || answerBytes(t) >= answerBytes(e.target)) {
+			return t, true
+		}
+	}
+	return batch.Target{}, false
+}
