@@ -2,16 +2,13 @@ package archive
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"maps"
 	"net/http"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/line"
 )
-
-// probesAtOnce is how many idle providers are called at once.
-const probesAtOnce = 512
 
 // probeIdle gives up on the providers that hold nothing and stay silent when called. No
 // verdict can tell that such a one is dead, and being emptiest they are chosen first, so
@@ -21,21 +18,22 @@ func (c *copier) probeIdle(ctx context.Context) {
 		return
 	}
 	c.probed = true
-	var probes errgroup.Group
-	probes.SetLimit(probesAtOnce)
+	idle, holders := map[string][]*seat{}, []string(nil)
 	for _, s := range c.pool.seats {
 		if s.used == 0 {
-			probes.Go(func() error { c.probe(ctx, s); return nil })
+			idle[s.URL] = append(idle[s.URL], s)
+		} else {
+			holders = append(holders, s.URL)
 		}
 	}
-	_ = probes.Wait() // none returns an error
-}
-
-func (c *copier) probe(ctx context.Context, s *seat) {
-	if err := silence(ctx, c.uploader.HTTP, s.URL); err != nil {
-		c.pool.mu.Lock()
-		defer c.pool.mu.Unlock()
-		c.pool.strikeOut(s, fmt.Errorf("it holds nothing, and does not answer: %w", err))
+	mute := func(ctx context.Context, url string) bool { return silence(ctx, c.uploader.HTTP, url) != nil }
+	absent := line.Absent(ctx, slices.Collect(maps.Keys(idle)), holders, mute)
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	for _, url := range absent {
+		for _, s := range idle[url] {
+			c.pool.strikeOut(s, errors.New("it holds nothing, and does not answer"))
+		}
 	}
 }
 

@@ -4,6 +4,7 @@
 // line or under a peer's limit on rate, can all miss it although the peer is sound.
 // So a transfer that starved in company is tried again alone. If it then gets
 // through, fewer run at once from then on. If not, the fault is the peer's.
+// Beside transfers that take long, another peer's prompt answers stand in for an empty line.
 package line
 
 import (
@@ -29,11 +30,12 @@ const (
 
 // Line admits transfers in the order that they ask. It is safe for concurrent use.
 type Line struct {
-	// Mute, if set, reports whether a peer stays silent even when it is asked for next to nothing.
-	// Once one peer is found at fault, those that await their trials are all asked together.
-	Mute func(ctx context.Context, name string) bool
+	// Mute, if set, spares transfers the wait for each other's trials, and for long transfers.
+	Mute Mute
 
-	room    *semaphore.Weighted
+	room *semaphore.Weighted
+	// trials is held whole by a trial that runs alone, and in part by one beside other transfers.
+	trials  *semaphore.Weighted
 	starved atomic.Int64 // transfers that are at a trial or await one
 
 	mu      sync.Mutex
@@ -51,13 +53,15 @@ type peer struct {
 	// trial is held by the one transfer that finds out for all whether the peer is at fault.
 	trial   *semaphore.Weighted
 	awaited int  // by transfers that have starved
+	running int  // transfers
+	answers bool // its last transfer succeeded
 	cleared int  // how often one has found that it is not
 	silent  bool // it starved a transfer that ran alone, and has answered none since
 }
 
 // New returns a line that holds nothing back until transfers starve.
 func New() *Line {
-	return &Line{room: semaphore.NewWeighted(capacity), allowed: capacity, running: map[*attempt]struct{}{}, peers: map[string]*peer{}}
+	return &Line{room: semaphore.NewWeighted(capacity), trials: semaphore.NewWeighted(capacity), allowed: capacity, running: map[*attempt]struct{}{}, peers: map[string]*peer{}}
 }
 
 // TimedOut reports whether err is a missed time limit, which is how most transfers starve.
@@ -77,7 +81,7 @@ func (l *Line) Carry(ctx context.Context, name string, starved func(error) bool,
 		p := l.peer(name)
 		cleared, allowed := p.cleared, int64(l.allowed)
 		l.mu.Unlock()
-		crowd, err := l.run(ctx, allowed, try)
+		crowd, err := l.run(ctx, p, allowed, try)
 		if ctx.Err() != nil {
 			return err
 		}
@@ -85,50 +89,10 @@ func (l *Line) Carry(ctx context.Context, name string, starved func(error) bool,
 			l.note(p, hungry, err == nil)
 			return err
 		}
-		if again, err := l.judge(ctx, p, cleared, crowd, err, starved, try); !again {
+		if again, err := l.judge(ctx, trial{p, crowd, err, starved, try}, cleared); !again {
 			return err
 		}
 	}
-}
-
-// judge decides about a transfer that starved in a crowd with the given failure, when
-// its peer had been cleared so often. It returns the transfer's result, or that it goes again.
-func (l *Line) judge(ctx context.Context, p *peer, cleared, crowd int, failure error, starved func(error) bool, try func() error) (again bool, err error) {
-	l.await(p, 1)
-	defer l.await(p, -1)
-	if err := p.trial.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	defer p.trial.Release(1)
-	l.mu.Lock()
-	silent, again := p.silent, p.cleared > cleared
-	l.mu.Unlock()
-	if silent || again {
-		return !silent, failure
-	}
-	// The line stays held until the finding is noted, so that nothing starts without it.
-	_, err = l.run(ctx, 1, func() error {
-		l.mu.Lock()
-		silent := p.silent // another's trial may have shown it
-		l.mu.Unlock()
-		if silent {
-			return failure
-		}
-		err := try()
-		l.mu.Lock()
-		if err == nil {
-			p.cleared, l.allowed = p.cleared+1, min(l.allowed, max(float64(crowd/backOff), 1))
-		} else if ctx.Err() == nil {
-			p.silent = starved(err)
-		}
-		silent = p.silent
-		l.mu.Unlock()
-		if silent && err != nil {
-			l.callAwaited(ctx)
-		}
-		return err
-	})
-	return false, err
 }
 
 func (l *Line) await(p *peer, change int) {
@@ -145,25 +109,8 @@ func (l *Line) Wanted(ran time.Duration) bool {
 	return l.starved.Load() > 0 || ran >= turn && !l.room.TryAcquire(0) // which fails only if some wait
 }
 
-// callAwaited spares the mute among the peers their trials, each of which would hold the line for a time limit.
-func (l *Line) callAwaited(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for name, p := range l.peers {
-		if l.Mute != nil && p.awaited > 0 && !p.silent {
-			calls.Go(func() {
-				if l.Mute(ctx, name) && ctx.Err() == nil {
-					l.note(p, true, false)
-				}
-			})
-		}
-	}
-}
-
 // run calls try among at most so many transfers, and returns the most that there were.
-func (l *Line) run(ctx context.Context, among int64, try func() error) (crowd int, err error) {
+func (l *Line) run(ctx context.Context, p *peer, among int64, try func() error) (crowd int, err error) {
 	if err := l.room.Acquire(ctx, capacity/among); err != nil {
 		return 0, err
 	}
@@ -171,6 +118,7 @@ func (l *Line) run(ctx context.Context, among int64, try func() error) (crowd in
 	a := new(attempt)
 	l.mu.Lock()
 	l.running[a] = struct{}{}
+	p.running++
 	for other := range l.running {
 		other.crowd = max(other.crowd, len(l.running))
 	}
@@ -179,6 +127,7 @@ func (l *Line) run(ctx context.Context, among int64, try func() error) (crowd in
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.running, a)
+	p.running, p.answers = p.running-1, err == nil
 	return a.crowd, err
 }
 
