@@ -18,6 +18,7 @@ import (
 const surveyLife = 10 * time.Second
 
 // Basis is the newest change that the archive had signed when it uploaded a copy.
+// If the upload did not say, it is the newest that the daemon knew, under the mesh's ID.
 // The zero value is for a copy that came by other means.
 type Basis = upload.Basis
 
@@ -144,7 +145,7 @@ func (r *Release) survey(ctx context.Context, v *Verdict) error {
 // the archive has sent a change that concerns it since, or uploaded it after
 // releasing it and has yet to send the change that lists it. latest is a recent verdict.
 func (r *Release) Check(ctx context.Context, latest *Verdict, id ItemID, basis Basis) error {
-	if basis.Chain == r.chain && basis.Seq >= r.since[id] {
+	if ours := basis.Chain == r.chain || basis.Chain == r.client.pool.Origin().Mesh; ours && basis.Seq >= r.since[id] {
 		return errors.New("the archive has uploaded it, and may not have sent its change yet")
 	}
 	r.mu.Lock()

@@ -73,6 +73,7 @@ func TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent(t *testing.T) {
 	r := must(v.Release(t.Context(), 0, stored))
 	for basis, kept := range map[client.Basis]bool{
 		{}: false, {Chain: chain, Seq: release - 1}: false, {Chain: chain, Seq: release}: true, {Chain: chain, Seq: release + 9}: true,
+		{Chain: w.Genesis.ID(), Seq: release - 1}: false, {Chain: w.Genesis.ID(), Seq: release}: true,
 		{Chain: client.Hash{1}, Seq: release + 9}: false, // of the catalog from before the archive started again
 	} {
 		for _, id := range stored {
@@ -81,4 +82,14 @@ func TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent(t *testing.T) {
 			}
 		}
 	}
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-known2-dropped-again.md.
+func TestKnownBugAnUploadThatNamesNoChangeIsFreedByADropThatTheDaemonHadNotSeen(t *testing.T) {
+	w, stored, _ := released(t)
+	v, known := w.latest(), client.Basis{Chain: w.Genesis.ID(), Seq: w.Version.Ref().Seq - 1}
+	if must(v.Release(t.Context(), 0, stored)).Check(t.Context(), v, stored[len(stored)-1], known) != nil {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the copy may be deleted, though it may have been uploaded after the drop was signed")
 }

@@ -113,14 +113,13 @@ func (m *modules) trim() error {
 	return err
 }
 
-// module returns a module from this auditor's disk or from any other's.
-func (n *node) module(ctx context.Context, hash mesh.Hash) ([]byte, error) {
+// module returns a module from this auditor's disk or from any other's. The limit is its job's, which may have been lowered since.
+func (n *node) module(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error) {
 	if data, err := n.modules.get(hash); err == nil {
 		return data, nil
 	}
-	limit := n.latest.Load().largestModule()
 	data, err := remote.Seek(ctx, n.pool, modulePace, func(ctx context.Context, s remote.Server) ([]byte, error) {
-		data, err := s.Get(ctx, modulePath(hash), limit)
+		data, err := s.Get(ctx, modulePath(hash), int64(limit))
 		if err == nil && job.ModuleHash(data) != hash {
 			return nil, errWrongModule
 		}

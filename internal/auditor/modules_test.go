@@ -51,7 +51,7 @@ func TestAuditorsThatDripModulesDelayARerunOnlyBriefly(t *testing.T) {
 		for range 30 {
 			n.modules.dir = t.TempDir()
 			began := time.Now()
-			if got, err := n.module(t.Context(), job.ModuleHash(job.WordCount)); err != nil || !bytes.Equal(got, job.WordCount) || time.Since(began) > 5*time.Second {
+			if got, err := n.module(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes); err != nil || !bytes.Equal(got, job.WordCount) || time.Since(began) > 5*time.Second {
 				t.Fatalf("got %d bytes and %v after %v", len(got), err, time.Since(began))
 			}
 		}
@@ -59,4 +59,15 @@ func TestAuditorsThatDripModulesDelayARerunOnlyBriefly(t *testing.T) {
 			t.Errorf("lacking a module cost a server its place, to %s", first)
 		}
 	})
+}
+
+func TestAModuleIsFetchedUnderItsJobsLimitAndNotTodays(t *testing.T) {
+	g, module := meshtest.New(4).Genesis, make([]byte, 2000)
+	g.Charter.Params.JobModuleBytes = 1 << 10
+	o := remote.Options{Only: true, Servers: []string{"http://24"}, HTTP: &http.Client{Transport: &drippingMesh{module}}}
+	n := &node{pool: remote.New(g, o), modules: modules{dir: t.TempDir()}}
+	n.latest.Store(&held{next: g.Charter, after: g.Charter})
+	if _, err := n.module(t.Context(), job.ModuleHash(module), 8<<20); err != nil {
+		t.Error(err)
+	}
 }

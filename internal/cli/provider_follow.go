@@ -90,7 +90,7 @@ func (o *ownRow) update(ctx context.Context, epoch client.Epoch, v providerRows)
 		row, err = o.search(ctx, v)
 	}
 	if err == nil {
-		o.Standing = provider.Standing{Epoch: epoch, Row: row}
+		o.Standing = provider.Standing{Epoch: epoch, Row: row, Catalog: v.CatalogVersion()}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -28,6 +29,8 @@ type Authority struct {
 type Standing struct {
 	Epoch mesh.Epoch
 	Row   *verdict.ProviderRow // nil if no provider has this one's key
+	// Catalog is the newest change that the verdict adopts.
+	Catalog uint64
 }
 
 // NewAuthority starts from the founding charter. Update keeps it current.
@@ -78,6 +81,15 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 
 // Update replaces the charter with a later one that has been verified.
 func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(mesh.Unchanging(charter)) }
+
+// basis is for an upload that names none: the archive has signed at least what the
+// last verdict adopts. The mesh's ID stands for the chain. It is zero if no verdict is known.
+func (a *Authority) basis() upload.Basis {
+	if standing := a.standing.Load(); standing != nil {
+		return upload.Basis{Chain: a.meshID, Seq: standing.Catalog}
+	}
+	return upload.Basis{}
+}
 
 var errAudited = unavailable("the store is empty, and the mesh audits copies here")
 

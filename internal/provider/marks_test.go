@@ -57,3 +57,14 @@ func TestAnUploadsBasisIsKeptForAsLongAsItsCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadThatNamesNoBasisGetsTheOneThatTheDaemonKnows(t *testing.T) {
+	var authority *Authority
+	d, data := start(t, func(c *Config) { authority = c.Authority }), randomBytes(1, 100)
+	authority.standing.Store(&Standing{Epoch: 3, Catalog: 12})
+	uploader := upload.Uploader{HTTP: fetcher.HTTPClient(), Secret: client}
+	check(t, uploader.Upload(t.Context(), d.source.URL, own.Public().Sign, content.ID(data), uint64(len(data)), bytes.NewReader(data)))
+	if got, err := d.folder.Basis(content.ID(data)); got != (upload.Basis{Chain: authority.meshID, Seq: 12}) || err != nil {
+		t.Errorf("the basis is %v: %v", got, err)
+	}
+}

@@ -56,10 +56,16 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// noteBasis keeps an upload's basis, if it has one, for prune. That works only on a folder.
+// noteBasis keeps an upload's basis for prune. That works only on a folder.
 func (s *Server) noteBasis(id mesh.ItemID, header string) error {
 	folder, prunable := s.config.Store.(*Folder)
-	if header == "" || !prunable {
+	if !prunable {
+		return nil
+	}
+	if header == "" {
+		if known := s.config.Authority.basis(); known.Seq > 0 {
+			return folder.noteBasis(id, known)
+		}
 		return nil
 	}
 	basis, err := upload.ParseBasis(header)

@@ -16,8 +16,8 @@ import (
 type Network struct {
 	// Fetch sets up reads. Its Timeout is replaced by the charter's time to answer.
 	Fetch fetch.Config
-	// Module returns the module with the given hash, from anywhere: it is checked.
-	Module func(ctx context.Context, hash mesh.Hash) ([]byte, error)
+	// Module returns the module with the given hash, of at most limit bytes, from anywhere: it is checked.
+	Module func(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error)
 
 	fetchers sync.Map // by time to answer, which the archive may change
 }

@@ -40,7 +40,7 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	view, module := audit.View{Catalog: m.Version, Charter: m.Genesis.Charter}, job.WordCount
 	n := &Network{
 		Fetch:  fetch.Config{Allow: fetch.Loopback},
-		Module: func(context.Context, mesh.Hash) ([]byte, error) { return module, nil },
+		Module: func(context.Context, mesh.Hash, uint64) ([]byte, error) { return module, nil },
 	}
 
 	challenge := func(view audit.View, c batch.Target) ([]byte, mesh.Outcome, error) {

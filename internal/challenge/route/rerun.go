@@ -25,7 +25,7 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 	if err := rec.Check(params); err != nil {
 		return job.Digest{}, err
 	}
-	module, err := n.Module(ctx, rec.Module)
+	module, err := n.Module(ctx, rec.Module, params.JobModuleBytes)
 	if err != nil {
 		return job.Digest{}, fmt.Errorf("getting module %s: %w", rec.Module.Short(), err)
 	}

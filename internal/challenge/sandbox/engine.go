@@ -56,7 +56,7 @@ func judge(signed job.Digest, params mesh.Params, run func(Engine, mesh.Params) 
 		return first.Digest(), err
 	}
 	second, err := run(Interpreter, params)
-	if errors.Is(err, ErrTimeout) || errors.Is(err, ErrStack) {
+	if errors.Is(err, ErrTimeout) || errors.Is(err, ErrStack) || errors.Is(err, ErrMemory) {
 		return first.Digest(), nil // so the provider cannot have interpreted it either
 	}
 	return second.Digest(), err

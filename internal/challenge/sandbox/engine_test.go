@@ -133,6 +133,7 @@ func TestAResultThatEitherEngineGivesIsRight(t *testing.T) {
 		"the interpreter's":          {signed: interpreted},
 		"neither's":                  {signed: forged, wrong: true},
 		"too slow to interpret":      {signed: forged, interpreter: ErrTimeout, wrong: true},
+		"too large to interpret":     {signed: forged, interpreter: ErrMemory, wrong: true},
 		"the second run lacks input": {signed: interpreted, interpreter: broken, err: broken},
 	} {
 		got, err := judge(c.signed.Digest(), patient(), func(engine Engine, _ mesh.Params) (job.Result, error) {

@@ -35,3 +35,14 @@ func TestEachStandingHasTheReasonThatTheExplorerGives(t *testing.T) {
 		}
 	}
 }
+
+func TestADisputeIsPutDownToFewAccusersOnlyIfTheyAreFew(t *testing.T) {
+	for _, accusers := range []uint32{2, 7} {
+		var text strings.Builder
+		row := verdict.ProviderRow{Standing: verdict.FailedRate, Runs: 1, Challenges: 7, Disputed: true, Accusers: accusers}
+		(&Explanation{Provider: row, Auditors: make([]Witness, 7)}).writeReason(&text)
+		if strings.Contains(text.String(), "no more than that accuse it") != (accusers == 2) {
+			t.Errorf("with %d accusers: %s", accusers, &text)
+		}
+	}
+}

@@ -71,8 +71,10 @@ func (x *Explanation) writeReason(w io.Writer) {
 	case p.Standing == verdict.FailedShutOut:
 		fmt.Fprintf(w, "It shut out %d auditors, and the limit is %d: it served them nothing, not even a control item.\n", p.ShutOutBy, f)
 	}
-	if p.Disputed {
-		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and no more than that accuse it, apart from any that reached hardly any provider.\n", f)
+	if p.Disputed && int(p.Accusers) > f {
+		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and its other accusers were cut off, or just back from a break.\n", f)
+	} else if p.Disputed {
+		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and no more than that accuse it.\n", f)
 	}
 	if p.Lost > 0 || p.Suspect > 0 {
 		fmt.Fprintf(w, "Copies known to be lost: %d. Copies being rechecked: %d.\n", p.Lost, p.Suspect)

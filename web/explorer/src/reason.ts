@@ -11,6 +11,7 @@ export type Judged = Pick<
   | "runs"
   | "challenges"
   | "reporters"
+  | "accusers"
   | "harshFailures"
   | "harshChallenges"
   | "endedRuns"
@@ -42,6 +43,10 @@ function rule(row: Judged, faulty: number): string {
 /** `auditors` is the size of the epoch's roster. */
 export function reason(row: Judged, auditors: number): string {
   const faulty = Math.floor((auditors - 1) / 3);
-  const disputed = ` The failure is disputed: ${faulty} auditors may lie, and no more than that accuse it.`;
+  const accusers =
+    row.accusers > faulty
+      ? "its other accusers were cut off, or just back from a break"
+      : "no more than that accuse it";
+  const disputed = ` The failure is disputed: ${faulty} auditors may lie, and ${accusers}.`;
   return rule(row, faulty) + (row.disputed ? disputed : "");
 }

@@ -20,6 +20,7 @@ const NOTHING: Judged = {
   endedRuns: 0,
   plannedRuns: 0,
   shutOutBy: 0,
+  accusers: 0,
 };
 
 test("each standing has the reason that the explain command gives, and no other", () => {
@@ -27,5 +28,12 @@ test("each standing has the reason that the explain command gives, and no other"
     const text = reason({ ...NOTHING, ...row }, 7);
     for (const other of cases) if (other.says) assert.equal(text.includes(other.says), other.says === says, text);
     assert.equal(text.includes("The failure is disputed"), row.disputed ?? false, text);
+  }
+});
+
+test("a dispute is put down to few accusers only if they are few", () => {
+  for (const accusers of [2, 7]) {
+    const text = reason({ ...NOTHING, standing: "failed-rate", runs: 1, challenges: 7, disputed: true, accusers }, 7);
+    assert.equal(text.includes("no more than that accuse it"), accusers === 2, text);
   }
 });
