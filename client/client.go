@@ -161,12 +161,9 @@ func (c *Client) At(ctx context.Context, epoch Epoch) (*Verdict, error) {
 		return known, nil
 	}
 	if known != nil && known.Epoch > epoch {
-		found, err := c.pool.Head(ctx, c.pool.Origin(), epoch)
+		found, err := c.pool.HeadBefore(ctx, &known.head.Header, epoch)
 		if err != nil {
 			return nil, err
-		}
-		if terms := known.head.Terms; epoch >= terms.CharterSince && found.Head.Terms.Charter != terms.Charter {
-			return nil, fmt.Errorf("a server's verdict %d is signed by auditors that verdict %d shows to have been replaced by then", epoch, known.Epoch)
 		}
 		return c.newVerdict(found.Head, found.Charter()), nil
 	}

@@ -18,8 +18,7 @@ func TestRetiredAuditorsDoNotMisleadAClientThatFollowedTheHandover(t *testing.T)
 	w.pass(2)
 	o := client.Options{StateDir: t.TempDir()}
 	known := must(w.open(o, w.auditors[0]).Latest(t.Context()))
-	o.OnlyServers = true
-	if v, err := w.open(o, newHost(t, forged.Handler())).At(t.Context(), known.Epoch-1); err == nil {
+	if v := must(w.open(o, newHost(t, forged.Handler())).At(t.Context(), known.Epoch-1)); must(v.Provider(t.Context(), 0)).Standing.Failed() {
 		t.Errorf("it takes their verdict %d", v.Epoch)
 	}
 }
