@@ -6,14 +6,16 @@
 
 **Cause.** A seal names only its newest change. Seals that name N, N+1 and N+1 reach N by number, but only one vouches for N's hash, and it could be a liar's.
 
-**Still open.** One attempt was made, and undone. An auditor that saw this amended its seal: it signed the same listing again, with its own change N. No format or rule for a valid value changed,
-the case passed, and so did the model check, the simulation's seeds and its planted bugs.
+**Fix.** An auditor that sees this amends its seal: it signs the same listing again, with its own change N. No format or rule for a valid value changes, so it works under any rules and beside earlier releases, which do not amend.
 
-An independent test of that fix, by a model, then stopped agreement for good. The same three seals now gave two values, one with the amendments and one without. After two of the three auditors restarted,
-they had forgotten one value that the third insisted on, and every round split. That is a fault in how `agree` spreads values, which amendments made easy to reach. A stall is worse than a change adopted late.
-The simulation missed it because it has only one change, so nobody ever amended. That fault is [fixed](bug-forgotten-common-value.md). A second attempt needs differing changes in the simulation.
+**The first attempt was undone.** The same seals give two values, one with the amendments and one without. An independent test, by a model, used that and two restarts to stop agreement for good.
+That was an [older fault](bug-forgotten-common-value.md) in `agree`, since fixed. The simulation had missed it because it had only one change, so nobody ever amended.
 
-**Test.** `knownbugs/record/adoption_slips.py`, expected to fail.
+**In the second,** the simulation has changes that race every cutoff, rival chains, and liars that name any of them. One seed in 20,000 found a fault: an amendment was judged late by its own time, and so was never made, though its seal was timely. It now goes by its seal.
 
-**Other options.** Seals that list their ancestors need a new format, which old and new programs could not share. Naming only changes of a certain age moves the boundary and keeps the fault.
-Naming the oldest change after a verdict that adopts nothing still loses an epoch.
+**Cost.** When seals differ like this, offers wait up to 0.4 s for more seals and 0.6 s for amendments. An amendment is sent once, so one that is lost delays the change by a verdict.
+
+**Tests.** `TestAVerdictAdoptsTheNewestChangeThatAQuorumReaches` and its neighbours in `internal/agree/replica`; the planted bug `seals-never-amended`.
+
+**Other options.** Seals that list their ancestors need a new format, which old and new programs could not share. Adopting any ancestor of the named changes is unsafe: a seal passes over a roster that cannot work, if a later change undoes it.
+Adopting what more than `f` name, without a quorum, lets one honest disk hold the only copy. Naming only changes of a certain age moves the boundary and keeps the fault.

@@ -4,8 +4,13 @@
 
 **How it showed.** One auditor had change k of one chain, and two had k and k+1 of the other. The fourth was down. No change was adopted in 8 verdicts, so the archive could not replace it.
 
-**Cause.** A quorum reached k by number, but nobody named the k that two of them shared. The first auditor gives up its rival only when the other is adopted.
+**Cause.** An auditor gave up its rival only when the other chain was adopted, which needed its seal.
 
-**Still open.** Having the two [amend their seals](bug-adoption-slips.md) to name their k passed the case, but could stop agreement, and was undone. It also did not help where the lone rival was a change that had to wait.
+**Fix.** After a verdict that adopts nothing, each auditor moves to the chain of the newest change that more than `f` seals named. [Amended seals](bug-adoption-slips.md) alone passed the first case, but not one where the lone rival had to wait, so that its holder named nothing.
 
-**Test.** `knownbugs/core/rival_freeze.py`, expected to fail.
+The move takes its turn among the computations, which read changes by number, and never goes below the adopted change. A seal may already name the change that is given up, so a fetch now looks in `catalog/rivals` first.
+
+**Cost.** Rivals can cost one verdict's adoption. **Not fixed:** with three chains, it may be that none has more than `f` of the auditors that run. Following fewer would let a liar choose the chain in every epoch.
+
+**Tests.** `TestAnAuditorGivesUpARivalThatKeepsTheOtherChainFromAQuorum`, `TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured`, `TestADisplacedChainIsTakenBackThoughNoSourceHasIt`, and the planted bug `rival-never-given-up`.
+`TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption` shows what is left.

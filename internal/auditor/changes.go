@@ -77,8 +77,8 @@ func (n *node) syncCatalog(ctx context.Context) error {
 	return nil
 }
 
-// requireCatalog imports up to a version that the genesis, a verdict or a
-// quorum of seals vouches for.
+// requireCatalog imports up to a version that the genesis, a verdict or more than
+// f seals vouch for.
 func (n *node) requireCatalog(ctx context.Context, goal catalog.Goal) error {
 	err := n.catalog.Expect(goal.Ref)
 	if !errors.Is(err, catalog.ErrUnknown) && (!goal.Displace || !errors.Is(err, catalog.ErrConflict)) {
@@ -97,7 +97,7 @@ func (n *node) requireCatalog(ctx context.Context, goal catalog.Goal) error {
 		err = n.pool.CatalogTo(ctx, n.catalog, goal, nil)
 	}
 	if before.Seq > 0 && n.catalog.Expect(before) != nil {
-		n.log.Error("the archive's key signed two chains of changes, and the mesh adopted the other; tell the archive",
+		n.log.Error("the archive's key signed two chains of changes, and the mesh follows the other; tell the archive",
 			"displaced", before.Seq, "root", before.Root.Short())
 		wait.Signal(n.catalogDue)
 	}

@@ -16,10 +16,8 @@ import (
 // computeRetry is the pause after a computation that lacked a change or disk space.
 const computeRetry = 500 * time.Millisecond
 
-// startCompute works out the verdict after base, off the loop, and keeps
-// trying until it succeeds, or another request or a fetched verdict makes it
-// needless. Computations take turns, so the last result is that of the last request.
-func (s *session) startCompute(base *held, set *inputs.Set) {
+// takeTurn stops the computation in progress, and runs work off the loop once that has ended.
+func (s *session) takeTurn(work func(context.Context)) {
 	s.stopComputing()
 	ctx, stop := context.WithCancel(s.ctx)
 	previous, ended := s.computingEnded, make(chan struct{})
@@ -29,6 +27,15 @@ func (s *session) startCompute(base *held, set *inputs.Set) {
 		if previous != nil {
 			<-previous
 		}
+		work(ctx)
+	})
+}
+
+// startCompute works out the verdict after base, off the loop, and keeps
+// trying until it succeeds, or another request or a fetched verdict makes it
+// needless. Computations take turns, so the last result is that of the last request.
+func (s *session) startCompute(base *held, set *inputs.Set) {
+	s.takeTurn(func(ctx context.Context) {
 		if ctx.Err() == nil {
 			s.tasks.Go(func() { _ = s.shelf.Prepare(set.Root(), set.Pieces()...) }) // Staging writes the set if this fails.
 		}

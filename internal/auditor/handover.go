@@ -40,9 +40,9 @@ const (
 // probedAuditors has what the last round of probes saw of each record.
 type probedAuditors = atomic.Pointer[sightings]
 
-func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef {
+func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef {
 	seen := sync.OnceValue(n.sightings)
-	return n.pending.adoptable(adopted, effective, late, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
+	return n.pending.adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
 }
 
 // dueHandovers is pendingChanges.handovers, for every epoch that a seal may soon govern.
@@ -57,6 +57,9 @@ func (n *node) heldUpRoster() string {
 		return ""
 	}
 	c, seen := others[len(others)-1], n.sightings()
+	if !c.charter.Params.MayFollow(old.Params.Rules) {
+		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'archive params rules=%[2]d'", c.ref.Seq, old.Params.Rules)
+	}
 	unasked := slices.ContainsFunc(c.charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked })
 	if unasked && n.schedule.Upcoming(n.now().Wall) <= c.knownFrom {
 		return "" // the first probes are under way

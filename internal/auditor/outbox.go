@@ -51,7 +51,7 @@ type step struct {
 func (st *step) writes() bool { return st.final != nil || len(st.Save) > 0 }
 
 func (st *step) idle() bool {
-	return !st.writes() && st.Compute == nil && len(st.Send)+len(st.Receipts)+len(st.Accepted)+len(st.Events)+len(st.CatchUp) == 0
+	return !st.writes() && st.Compute == nil && st.Favoured.Seq == 0 && len(st.Send)+len(st.Receipts)+len(st.Accepted)+len(st.Events)+len(st.CatchUp) == 0
 }
 
 func (st *step) size() int {
@@ -195,6 +195,9 @@ func (s *session) release(st *step) {
 	}
 	if len(st.Accepted) > 0 {
 		s.drafter.hear(s.final.table, st.Accepted)
+	}
+	if st.Favoured.Seq > 0 && st.base == s.final {
+		s.startJoining(st.base, st.Favoured)
 	}
 	if st.Compute != nil && st.base == s.final {
 		s.startCompute(st.base, st.Compute)

@@ -65,7 +65,7 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 	return nil
 }
 
-// adoptable returns the newest change that may take effect in an epoch, or zero.
+// adoptable returns the newest change up to limit that may take effect in an epoch, or zero.
 // It passes over those that are not due, which no verdict can adopt. It stops at
 // a due one with unknown rules: a seal that names a later one also covers that
 // one, and a liar could then have it adopted.
@@ -74,26 +74,30 @@ func (p *pendingChanges) refresh(store *catalog.Store, h *held, upcoming mesh.Ep
 // change that was unheard of when it began, and newcomers have audited it.
 //
 // It also passes over a change with another roster or other rules, unless the mesh could carry on under it.
+// It passes over one that lowers the rules, as a call-off does that came too late.
 // It names none if the mesh has adopted a rival since the last refresh.
-func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, carriesOn func(old, next *mesh.Charter) bool) (newest mesh.CatalogRef) {
+func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64, carriesOn func(old, next *mesh.Charter) bool) (newest mesh.CatalogRef) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if adopted != p.adopted && !slices.ContainsFunc(p.changes, func(c pendingChange) bool { return c.ref == adopted }) {
+	base := p.base
+	if i := slices.IndexFunc(p.changes, func(c pendingChange) bool { return c.ref == adopted }); i >= 0 {
+		base = p.changes[i].charter
+	} else if adopted != p.adopted {
 		return newest
 	}
 	var judged *mesh.Charter // consecutive changes mostly share one
 	viable := true
 	for _, c := range p.changes {
-		if c.notBefore > effective {
+		if c.notBefore > effective || c.ref.Seq > limit {
 			continue
 		}
 		if c.unsupported {
 			break
 		}
 		if c.charter != judged {
-			judged, viable = c.charter, sameSigning(p.base, c.charter) || carriesOn(p.base, c.charter)
+			judged, viable = c.charter, sameSigning(base, c.charter) || c.charter.Params.MayFollow(base.Params.Rules) && carriesOn(base, c.charter)
 		}
-		if viable && (!late || c.knownFrom <= effective && !voidsTooMany(p.base.Roster, c.charter.Roster)) {
+		if viable && (!late || c.knownFrom <= effective && !voidsTooMany(base.Roster, c.charter.Roster)) {
 			newest = c.ref
 		}
 	}

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -11,14 +12,23 @@ import (
 
 // named returns the change that a seal names when every roster could carry on.
 func (p *pendingChanges) named(effective mesh.Epoch, late bool) uint64 {
-	return p.adoptable(p.adopted, effective, late, func(_, _ *mesh.Charter) bool { return true }).Seq
+	return p.adoptable(p.adopted, effective, late, math.MaxUint64, func(_, _ *mesh.Charter) bool { return true }).Seq
 }
 
 func TestNoSealNamesAChangeThatFollowsADisplacedOne(t *testing.T) {
 	ours, rival := mesh.CatalogRef{Seq: 4, Root: mesh.Hash{1}}, mesh.CatalogRef{Seq: 4, Root: mesh.Hash{2}}
 	p := pendingChanges{changes: []pendingChange{{ref: ours}, {ref: mesh.CatalogRef{Seq: 5}}}}
-	if kept, displaced := p.adoptable(ours, 9, false, nil).Seq, p.adoptable(rival, 9, false, nil).Seq; kept != 5 || displaced != 0 {
+	if kept, displaced := p.adoptable(ours, 9, false, 9, nil).Seq, p.adoptable(rival, 9, false, 9, nil).Seq; kept != 5 || displaced != 0 {
 		t.Errorf("it names change %d after its own, and %d after the rival", kept, displaced)
+	}
+}
+
+func TestAnAmendmentNamesNothingAfterItsLimit(t *testing.T) {
+	p := pendingChanges{changes: []pendingChange{{ref: mesh.CatalogRef{Seq: 4}}, {ref: mesh.CatalogRef{Seq: 5}, notBefore: 20}, {ref: mesh.CatalogRef{Seq: 6}}}}
+	for limit, want := range map[uint64]uint64{3: 0, 4: 4, 5: 4, 6: 6} {
+		if got := p.adoptable(p.adopted, 9, false, limit, nil).Seq; got != want {
+			t.Errorf("up to %d it names change %d, want %d", limit, got, want)
+		}
 	}
 }
 
@@ -37,7 +47,7 @@ func TestUnknownRulesHoldNothingBackUntilTheyAreDue(t *testing.T) {
 func TestALateSealNamesOnlyWhatTheBacklogCanBear(t *testing.T) {
 	old := meshtest.New(4).Genesis.Charter
 	rekeyed := func(count int) *mesh.Charter {
-		c := mesh.Charter{Roster: slices.Clone(old.Roster)}
+		c := mesh.Charter{Roster: slices.Clone(old.Roster), Params: old.Params}
 		for seat := range count {
 			c.Roster[seat].Keys = meshtest.Key(fmt.Sprint("new key ", seat)).Public()
 		}
@@ -51,6 +61,22 @@ func TestALateSealNamesOnlyWhatTheBacklogCanBear(t *testing.T) {
 	for e, want := range map[mesh.Epoch]uint64{9: 0, 10: 4, 11: 4, 12: 5} {
 		if late, timely := p.named(e, true), p.named(e, false); late != want || timely != 6 {
 			t.Errorf("for epoch %d a late seal names change %d and a timely one %d; want %d and 6", e, late, timely, want)
+		}
+	}
+}
+
+// The list was made before the verdict that adopted the raise.
+func TestACallOffThatComesAfterTheRaiseIsAdoptedLowersNoRules(t *testing.T) {
+	old, raised := &mesh.Charter{Params: mesh.Params{Rules: 3}}, &mesh.Charter{Params: mesh.Params{Rules: 4}}
+	p := pendingChanges{base: old, changes: []pendingChange{
+		{ref: mesh.CatalogRef{Seq: 4}, charter: raised},
+		{ref: mesh.CatalogRef{Seq: 5}, charter: old},
+		{ref: mesh.CatalogRef{Seq: 6}, charter: raised},
+	}}
+	for _, tc := range []struct{ adopted, limit, want uint64 }{{0, 5, 5}, {4, 5, 4}, {4, 6, 6}} {
+		got := p.adoptable(mesh.CatalogRef{Seq: tc.adopted}, 9, false, tc.limit, func(_, _ *mesh.Charter) bool { return true })
+		if got.Seq != tc.want {
+			t.Errorf("%+v: it names change %d", tc, got.Seq)
 		}
 	}
 }

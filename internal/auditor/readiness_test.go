@@ -98,7 +98,21 @@ func TestNewRulesWaitForTheRosterThatWillApplyThem(t *testing.T) {
 	old, next := charterOf(recordsOf(0, 4)...), charterOf(recordsOf(0, 4)...)
 	next.Params.Rules++
 	p := pendingChanges{base: old, changes: []pendingChange{{ref: mesh.CatalogRef{Seq: 4}, charter: next}}}
-	if named := p.adoptable(p.adopted, 9, false, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
+	if named := p.adoptable(p.adopted, 9, false, 9, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
 		t.Errorf("change %d is named", named.Seq)
 	}
+}
+
+// The second release lets no second machine of a seat in, so nothing shows that the new one can reach it.
+func TestKnownBugAMoveWithANewKeyWaitsWhileOverFRunTheSecondRelease(t *testing.T) {
+	h := handover{charterOf(recordsOf(0, 4)...), charterOf(newMachines(recordsOf(0, 4), 1)...), sightings{}}
+	for _, a := range slices.Concat(h.old.Roster, h.next.Roster) {
+		h.seen[a] = sighting{keys: []keys.SignKey{a.Keys.Sign}, connectedAs: a.Keys.Sign, rules: 3, followsMoves: true, hasHistory: true}
+	}
+	h.edit(recordsOf(1, 3), func(s *sighting) { s.followsMoves = false })
+	h.edit(h.next.Roster[:1], func(s *sighting) { s.unreached = []keys.SignKey{testAuditor(1).Keys.Sign, testAuditor(2).Keys.Sign} })
+	if err := h.seen.holdUp(h.old, h.next); !strings.Contains(fmt.Sprint(err), "is not connected to a quorum") {
+		t.Fatalf("the known bug did not show: %v", err)
+	}
+	t.Skip("known bug: the move waits, though a quorum stays in place")
 }

@@ -32,6 +32,9 @@ type Config struct {
 	Secret *keys.Secret
 	// Keep, if not nil, lets the host choose where the batches of peers are held.
 	Keep Keeper
+	// Adoptable, if not nil, returns the change that our seal would name if there
+	// were none after limit, or zero.
+	Adoptable func(limit uint64) mesh.CatalogRef
 }
 
 // A Keeper calls use with a copy of raw, which lasts if use reports true.
@@ -121,7 +124,7 @@ func New(cfg Config) *Pool {
 		peers:     peers,
 		debts:     &Debts{cfg.Scope, make([]debt, cfg.Seats())},
 		fetcher:   fetcher{missing: bitset.New(size), requests: make([]request, size), cursor: fan.Cursor(cfg.Seat)},
-		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never},
+		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never, amendedAt: Never},
 		proposals: proposals{valid: map[mesh.Hash]*Proposal{}, spares: map[mesh.Hash]*spare{}, askedAt: map[mesh.Hash]time.Duration{}},
 		echoes:    echoes{echoers: map[uint64]int{}},
 		workedAt:  -workGap,

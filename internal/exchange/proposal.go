@@ -149,15 +149,25 @@ func (p *Pool) propose(seals []Seal) {
 		}
 	}
 	p.readyAt = min(p.readyAt, p.now)
-	adopt := p.adoption(seals)
-	if p.vouched(seals, math.MaxUint64) != adopt && len(seals) < p.reachable() && !p.due(p.readyAt+adoptWait) {
+	if p.mayAdoptMore(seals) && len(seals) < p.reachable() && !p.due(p.readyAt+adoptWait) {
 		return
 	}
+	seals, settled := p.withAmendments(seals)
+	if !settled {
+		return
+	}
+	adopt := p.adoption(seals)
 	pr := &Proposal{Seals: seals, Forks: p.knownForks()}
 	set, _, _ := p.unite(p.listingsOf(pr), pr.Forks, adopt)
 	pr.Value = set.Root()
 	p.ours, p.proposedAt = pr, p.now
 	p.keep(pr, set)
+}
+
+// mayAdoptMore reports whether further seals could adopt a later change than these.
+func (p *Pool) mayAdoptMore(seals []Seal) bool {
+	adopt := p.adoption(seals)
+	return p.vouched(seals, math.MaxUint64) != adopt || adopt.Seq < p.covered(seals)
 }
 
 // reachable counts the seats that are connected or have sealed, ours included.
@@ -173,13 +183,16 @@ func (p *Pool) reachable() (count int) {
 // adoption returns the change that seals adopt: the newest that a quorum
 // covers, among those that an honest auditor names. The second condition keeps
 // out a liar's invented hash.
-func (p *Pool) adoption(seals []Seal) mesh.CatalogRef {
+func (p *Pool) adoption(seals []Seal) mesh.CatalogRef { return p.vouched(seals, p.covered(seals)) }
+
+// covered returns the highest number of a change that a quorum of seals reach.
+func (p *Pool) covered(seals []Seal) uint64 {
 	covered := make([]uint64, len(seals))
 	for i, s := range seals {
 		covered[i] = s.Adopt.Seq
 	}
 	slices.Sort(covered)
-	return p.vouched(seals, covered[len(seals)-p.quorum])
+	return covered[len(seals)-p.quorum]
 }
 
 // vouched returns the newest change up to limit that more than f seals name.

@@ -59,13 +59,14 @@ func ReadSeal(r *wire.Reader) Seal {
 
 // sealing is a pool's knowledge of seals.
 type sealing struct {
-	seals    []*heardSeal // by seat, ours too
-	listings map[mesh.Hash]*listing
-	queries  map[mesh.Hash]*ration // by the digest of a seal
-	spelt    spelling              // spell's
-	usable   int
-	quorumAt time.Duration // when a quorum was first usable
-	readyAt  time.Duration // and when first fit to propose
+	seals     []*heardSeal // by seat, ours too
+	listings  map[mesh.Hash]*listing
+	queries   map[mesh.Hash]*ration // by the digest of a seal
+	spelt     spelling              // spell's
+	usable    int
+	quorumAt  time.Duration // when a quorum was first usable
+	readyAt   time.Duration // and when first fit to propose
+	amendedAt time.Duration // and when first found to need amending
 
 	sealed   *Sealed // our own
 	sealedAt time.Duration
@@ -74,6 +75,7 @@ type sealing struct {
 // heardSeal is a verified seal that came from its signer.
 type heardSeal struct {
 	Seal
+	amended   *Seal          // the same with an older change, if the signer has sent one
 	positions *bitset.BitSet // as claimed, until the listing is known
 	// usable says that we hold each batch it names, or proof that the batch's
 	// author forked. That never becomes false again.
@@ -143,6 +145,9 @@ func (p *Pool) hearSealed(from int, m *Sealed) error {
 	s := &heardSeal{Seal: m.Seal}
 	old := p.seals[from]
 	if old != nil {
+		if m.Seal.amends(&old.Seal) {
+			return p.hearAmendment(old, &m.Seal)
+		}
 		if old.usable || old.Seal == m.Seal || old.reissues == maxReissues {
 			return nil
 		}

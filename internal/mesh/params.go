@@ -36,6 +36,12 @@ type Params struct {
 // in scoring, in the docket and in the settling of pay. docs/scoring.md lists how.
 func (p *Params) Revised() bool { return p.Rules >= 4 }
 
+// MayFollow reports whether a mesh that has adopted some rules may go on to p's.
+// From version 4 on they never fall. Programs that know only older ones allow it.
+func (p *Params) MayFollow(adopted uint64) bool {
+	return p.Rules >= adopted || !(&Params{Rules: adopted}).Revised()
+}
+
 // param describes one parameter: the one place that gives its default and range.
 type param struct {
 	name                string

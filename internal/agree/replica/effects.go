@@ -68,6 +68,10 @@ type Effects struct {
 	Accepted []*batch.Batch
 	Events   []Event
 
+	// Favoured is zero, unless the epoch that has just become final adopted nothing,
+	// though more than f seals named this change. A host that has rivals of it should
+	// give them up for it, but not lose them: its next seal may already name one.
+	Favoured mesh.CatalogRef
 	// Compute asks for the verdict that follows the last final one on this
 	// input set, which may be a guess at the one that will be agreed. The host
 	// keeps trying until it can call Computed, or has called CaughtUp, or gets

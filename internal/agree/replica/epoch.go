@@ -105,7 +105,10 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 		return e
 	}
 	e.others = slices.Concat(e.ids[:e.seat], e.ids[e.seat+1:])
-	e.pool = exchange.New(exchange.Config{Scope: e.Scope, Seat: e.seat, Secret: e.secret, Keep: m.cfg.Keep})
+	e.pool = exchange.New(exchange.Config{
+		Scope: e.Scope, Seat: e.seat, Secret: e.secret, Keep: m.cfg.Keep,
+		Adoptable: func(limit uint64) mesh.CatalogRef { return m.adoptableUpTo(e, limit) },
+	})
 	e.agreement = agree.New(agree.Config{
 		Mesh: m.mesh, Epoch: number, Roster: charter.Roster, Seat: e.seat, Secret: e.secret,
 		Timing: m.cfg.Timing, Holds: e.pool.Holds,

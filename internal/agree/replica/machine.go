@@ -37,8 +37,9 @@ type Config struct {
 	Nonce [16]byte
 	// Adoptable returns the newest change that follows adopted, is fully imported,
 	// has rules that this build supports, and may take effect in the given epoch.
-	// late says that the epoch has begun, or is about to. Nil means none.
-	Adoptable func(adopted mesh.CatalogRef, effective mesh.Epoch, late bool) mesh.CatalogRef
+	// late says that the epoch has begun, or is about to. Changes numbered above limit
+	// do not count. Nil means none.
+	Adoptable func(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef
 	Timing    agree.Timing
 	// Keep is exchange.Config.Keep.
 	Keep exchange.Keeper
@@ -292,8 +293,10 @@ func (m *Machine) proceed() Effects {
 
 // advanceTo makes v the last final verdict.
 func (m *Machine) advanceTo(v Verdict) {
-	if v.Adopted != m.final.Adopted {
-		m.lateFloor = 0
+	if e := m.open[0]; v.Adopted != m.final.Adopted {
+		m.lateFloor, m.out.Favoured = 0, mesh.CatalogRef{}
+	} else if e.seated() {
+		m.out.Favoured = e.pool.Favoured()
 	}
 	m.final = v
 	m.keepDebts()

@@ -166,7 +166,8 @@ func (m *Machine) recallBatch(e *epoch, shown *Shown) error {
 
 func (m *Machine) recallSeal(e *epoch, shown *Shown) error {
 	s, ours := shown.Seal, e.pool.SealOf(e.seat)
-	if s == nil || e.sealShown || ours != nil && *ours == *s {
+	// A peer may show an amendment, which is not saved. It has the same listing.
+	if s == nil || e.sealShown || ours != nil && ours.Digest == s.Digest {
 		return nil
 	}
 	if s.Seat != e.seat || !e.VerifySeal(s) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type sealTiming struct {
 	ripeAt time.Duration
 	late   bool // it was long past cutoff by then, or we have lost state
 	lookAt time.Duration
+	timely bool // this start chose the seal's change before the epoch that it governs was planned
 }
 
 func (t *sealTiming) syncUntil() time.Duration {
@@ -132,16 +134,24 @@ func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 // late adopts a change only for epochs that were audited under the one before.
 func (m *Machine) adoptable(e *epoch) mesh.CatalogRef {
 	effective, upcoming := e.Epoch+2, m.schedule.Upcoming(m.now.Wall)
-	late := upcoming > effective
-	if !late {
+	if e.timely = upcoming <= effective; e.timely {
 		m.lateFloor = 0
 	} else if m.lateFloor == 0 || m.lateFloor > upcoming {
 		m.lateFloor = upcoming
 	}
-	if m.cfg.Adoptable == nil || effective < m.lateFloor {
+	if effective < m.lateFloor {
 		return mesh.CatalogRef{}
 	}
-	if change := m.cfg.Adoptable(m.final.Adopted, effective, late); change.Seq > m.final.Adopted.Seq {
+	return m.adoptableUpTo(e, math.MaxUint64)
+}
+
+// adoptableUpTo leaves out the changes after limit. An amendment counts as no later
+// than its seal, since it names only a change that the seal has reached.
+func (m *Machine) adoptableUpTo(e *epoch, limit uint64) mesh.CatalogRef {
+	if m.cfg.Adoptable == nil {
+		return mesh.CatalogRef{}
+	}
+	if change := m.cfg.Adoptable(m.final.Adopted, e.Epoch+2, !e.timely, limit); change.Seq > m.final.Adopted.Seq {
 		return change
 	}
 	return mesh.CatalogRef{}

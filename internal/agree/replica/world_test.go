@@ -57,15 +57,17 @@ type world struct {
 }
 
 type node struct {
-	id      mesh.AuditorID
-	secrets []*keys.Secret
-	m       *Machine // nil while down
-	side    int
-	skew    time.Duration
-	backlog time.Duration // extra delay of what it receives
-	mute    bool          // makes no batches
-	faulty  bool          // its messages may be refused
-	change  mesh.CatalogRef
+	id       mesh.AuditorID
+	secrets  []*keys.Secret
+	m        *Machine // nil while down
+	side     int
+	skew     time.Duration
+	backlog  time.Duration // extra delay of what it receives
+	mute     bool          // makes no batches
+	faulty   bool          // its messages may be refused
+	change   mesh.CatalogRef
+	earlier  map[uint64]mesh.CatalogRef // the changes before that one
+	favoured mesh.CatalogRef            // as the machine last said
 
 	extraRuns int                      // results in a batch, beyond the world's
 	results   map[[2]int]batch.Results // by slot and number of runs
@@ -137,7 +139,12 @@ func (w *world) startAll() *world {
 func (w *world) start(n *node) {
 	w.serial++
 	cfg := Config{Genesis: w.genesis, Secrets: n.secrets, Nonce: [16]byte{byte(w.serial), byte(w.serial >> 8), byte(w.serial >> 16)}}
-	cfg.Adoptable = func(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef { return n.change }
+	cfg.Adoptable = func(_ mesh.CatalogRef, _ mesh.Epoch, _ bool, limit uint64) mesh.CatalogRef {
+		if n.change.Seq > limit {
+			return n.earlier[limit]
+		}
+		return n.change
+	}
 	n.m, n.wake = New(cfg, n.base, n.log, false), -1
 	w.call(n, (*Machine).Tick)
 	for _, other := range w.nodes {
@@ -250,6 +257,7 @@ func (w *world) call(n *node, event func(*Machine, Now) Effects) {
 	}
 	if effects.Final != nil {
 		w.finalize(n, *effects.Final)
+		n.favoured = effects.Favoured
 	}
 	n.events, w.receipts = append(n.events, effects.Events...), append(w.receipts, effects.Receipts...)
 	for _, envelope := range effects.Send {

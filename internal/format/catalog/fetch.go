@@ -13,20 +13,23 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// rivalsDir holds the changes that another chain has displaced, for the operator.
+// rivalsDir holds the changes that another chain has displaced, for the operator,
+// and in case the mesh adopts them after all.
 const rivalsDir = "rivals"
 
 // Goal says where Fetch is to take a store.
 type Goal struct {
-	// Ref is trusted by the caller: it comes from the genesis, a verdict or a quorum of seals.
+	// Ref is trusted by the caller: it comes from the genesis, a verdict or more than f seals.
 	Ref mesh.CatalogRef
 	// Keep, unless zero, is the oldest version that the caller needs. Those before
 	// it are pruned along the way, so a long chain takes no more room than a short one.
 	Keep uint64
 	// Displace lets Ref's chain replace changes of another chain, which are moved
 	// to the folder "rivals". Without it they give ErrConflict. Set it only if the
-	// mesh has adopted Ref, and no version of the other chain is in use.
+	// mesh has adopted or favours Ref, and no version of the other chain is in use.
 	Displace bool
+	// Fixed is the newest change that may not be displaced even so.
+	Fixed uint64
 }
 
 // Source opens a change. It need not be trusted.
@@ -36,6 +39,12 @@ type Source func(ctx context.Context, seq uint64) (io.ReadCloser, error)
 // goal to the store's own chain, so the source cannot plant another. What was
 // imported before an error is kept.
 func (s *Store) Fetch(ctx context.Context, goal Goal, open Source) error {
+	read := func(ref mesh.CatalogRef, use func(*Header, io.Reader) error) error {
+		if s.rival(ref).read(ctx, ref, use) == nil {
+			return nil
+		}
+		return open.read(ctx, ref, use)
+	}
 	var missing []mesh.CatalogRef
 	shared := goal.Ref
 	for ; shared.Seq > 0; shared.Seq-- {
@@ -43,11 +52,11 @@ func (s *Store) Fetch(ctx context.Context, goal Goal, open Source) error {
 		if err == nil {
 			break
 		}
-		if !errors.Is(err, ErrUnknown) && (!goal.Displace || !errors.Is(err, ErrConflict)) {
+		if !errors.Is(err, ErrUnknown) && (!goal.Displace || shared.Seq <= goal.Fixed || !errors.Is(err, ErrConflict)) {
 			return err
 		}
 		missing = append(missing, shared)
-		if err := open.read(ctx, shared, func(h *Header, _ io.Reader) error { shared.Root = h.Prev; return nil }); err != nil {
+		if err := read(shared, func(h *Header, _ io.Reader) error { shared.Root = h.Prev; return nil }); err != nil {
 			return err
 		}
 	}
@@ -57,7 +66,7 @@ func (s *Store) Fetch(ctx context.Context, goal Goal, open Source) error {
 				return err
 			}
 		}
-		if err := open.read(ctx, ref, s.importBody); err != nil {
+		if err := read(ref, s.importBody); err != nil {
 			return err
 		}
 		if err := s.pruneBehind(ref.Seq, goal.Keep); err != nil {
@@ -65,6 +74,15 @@ func (s *Store) Fetch(ctx context.Context, goal Goal, open Source) error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) rivalPath(ref mesh.CatalogRef) string {
+	return filepath.Join(s.dir, rivalsDir, fmt.Sprintf("%d-%s", ref.Seq, ref.Root.Short()))
+}
+
+// rival returns a source of one change, if that was displaced here. There may be no other copy.
+func (s *Store) rival(ref mesh.CatalogRef) Source {
+	return func(context.Context, uint64) (io.ReadCloser, error) { return os.Open(s.rivalPath(ref)) }
 }
 
 // read passes the change that ref names to use, positioned at its body.
@@ -138,7 +156,7 @@ func (s *Store) setHeadAside() error {
 	if err != nil {
 		return err
 	}
-	aside := filepath.Join(s.dir, rivalsDir, fmt.Sprintf("%d-%s", head.Seq, head.Root.Short()))
+	aside := s.rivalPath(head)
 	if err := durable.MkdirAll(filepath.Dir(aside)); err != nil {
 		return err
 	}

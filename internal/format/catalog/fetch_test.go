@@ -48,6 +48,26 @@ func TestAnAdoptedChainDisplacesARivalOnlyWhenTold(t *testing.T) {
 	}
 }
 
+func TestADisplacedChainIsTakenBackThoughNoSourceHasIt(t *testing.T) {
+	m, items := small(t)
+	rival, _ := small(t)
+	for i := range 2 {
+		m.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[i].ID}})
+		rival.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[10+i].ID}})
+	}
+	s, _ := follower(t, rival, 3)
+	goal := catalog.Goal{Ref: m.Store.Head(), Displace: true, Fixed: 2}
+	if err := s.Fetch(t.Context(), goal, sourceOf(m.Store)); !errors.Is(err, catalog.ErrConflict) || s.Head() != rival.Store.Head() {
+		t.Fatalf("with the rival fixed: %v, at %v", err, s.Head())
+	}
+	goal.Fixed = 1
+	check(t, s.Fetch(t.Context(), goal, sourceOf(m.Store)))
+	goal.Ref = rival.Store.Head()
+	if check(t, s.Fetch(t.Context(), goal, sourceOf(m.Store))); s.Head() != goal.Ref {
+		t.Errorf("it is at %v", s.Head())
+	}
+}
+
 // generations returns a chain in which changes 1, 2, 4, 6 ... 12 begin generations.
 func generations(t *testing.T) *catalogtest.Mesh {
 	m, items := small(t)

@@ -45,8 +45,11 @@ func (p *process) hand(b *batch.Batch) {
 	p.handle(fx)
 }
 
-func (p *process) adoptable(mesh.CatalogRef, mesh.Epoch, bool) mesh.CatalogRef {
-	if !p.w.RosterChange || p.w.now < p.importsAt {
+func (p *process) adoptable(adopted mesh.CatalogRef, _ mesh.Epoch, _ bool, limit uint64) mesh.CatalogRef {
+	if p.w.Chains != NoChain {
+		return p.nameChange(adopted, limit)
+	}
+	if !p.w.RosterChange || p.w.now < p.importsAt || p.w.change.Seq > limit {
 		return mesh.CatalogRef{}
 	}
 	return p.w.change
@@ -58,6 +61,8 @@ func (w *world) successor(prev replica.Verdict, set *inputs.Set) replica.Verdict
 	v.Root = mesh.Sum("simulated verdict", prev.Root[:], v.Inputs[:])
 	if set.Adopt == w.change {
 		v.Adopted, v.After = w.change, w.changed
+	} else if set.Adopt.Seq > v.Adopted.Seq {
+		v.Adopted = set.Adopt
 	}
 	return v
 }

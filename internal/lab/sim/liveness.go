@@ -51,9 +51,15 @@ func (m *monitor) review() {
 		// Its last slot ends after every auditor has had time to start.
 		m.probe = mesh.Epoch((w.now+2*time.Second)/epochLength) + 1
 	}
-	if m.probe != 0 && lowest >= m.probe {
+	last := m.probe
+	if w.Chains > OneChain {
+		last++ // rivals may cost one verdict
+	}
+	if m.probe != 0 && lowest >= last {
 		m.done = true
-		m.checkWhole(m.probe)
+		if m.checkWhole(m.probe); w.Chains != NoChain {
+			m.checkAdopted(last)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type monitor struct {
 	promised map[mesh.Epoch][]*version
 	// said has the seal and root signature that each intact auditor has sent.
 	said map[utterance]string
+	// named has the changes that an honest auditor has been ready to adopt.
+	named map[mesh.CatalogRef]bool
 	liveness
 }
 
@@ -58,6 +60,7 @@ func newMonitor(w *world) *monitor {
 		versions: map[place][]*version{},
 		promised: map[mesh.Epoch][]*version{},
 		said:     map[utterance]string{},
+		named:    map[mesh.CatalogRef]bool{},
 	}
 }
 
@@ -106,6 +109,9 @@ func (m *monitor) finalized(p *process, prev, v replica.Verdict) {
 	if early := cutoff(v.Epoch) - w.Skew - w.now; early > 0 {
 		w.failf("promise 5: epoch %d is final %v before its cutoff", v.Epoch, early)
 	}
+	if w.Chains != NoChain {
+		m.checkAdoption(prev.Adopted, v.Adopted)
+	}
 	if v.After != prev.After {
 		w.note(p, "roster changed", v.Epoch+2)
 	}
@@ -136,10 +142,15 @@ func (m *monitor) sent(p *process, e replica.Envelope) replica.Packet {
 	case *exchange.Ack:
 		m.acknowledged(p, place{packet.Epoch, e.To[0], msg.Slot}, msg)
 	case *exchange.Sealed, *replica.Share:
-		key := utterance{p.id, packet.Epoch, msg.Kind()}
+		key, data := utterance{p.id, packet.Epoch, msg.Kind()}, e.Data
+		if sealed, ok := msg.(*exchange.Sealed); ok && m.w.Chains != NoChain { // an amendment may alter only the change
+			bare := *sealed
+			bare.Seal = exchange.Seal{Seat: sealed.Seal.Seat, Digest: sealed.Seal.Digest}
+			data = replica.Packet{Epoch: packet.Epoch, Message: &bare}.Encode()
+		}
 		if earlier, ok := m.said[key]; !ok {
-			m.said[key] = string(e.Data)
-		} else if p.intact() && earlier != string(e.Data) {
+			m.said[key] = string(data)
+		} else if p.intact() && earlier != string(data) {
 			m.w.failf("%v signed two of %T in epoch %d", p, msg, packet.Epoch)
 		}
 	}

@@ -24,7 +24,8 @@ type process struct {
 	skew, jump  time.Duration
 	pausedUntil time.Duration
 	importsAt   time.Duration // when it has the archive's change
-	signed      uint64        // batches so far
+	holds       holding
+	signed      uint64 // batches so far
 
 	forgetful bool // it may lose its disk
 	forgot    bool
@@ -146,6 +147,9 @@ func (p *process) handle(fx replica.Effects) {
 	if fx.Final != nil {
 		p.w.monitor.finalized(p, life.final, *fx.Final)
 		life.final = *fx.Final
+	}
+	if fx.Favoured.Seq > 0 && p.w.Chains != NoChain {
+		p.join(fx.Favoured)
 	}
 	if fx.Compute != nil {
 		p.compute(fx.Compute)

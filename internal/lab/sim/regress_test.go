@@ -18,6 +18,10 @@ var onceFailed = map[string]Scenario{
 		Seed: 1206, Auditors: 7, Liars: []string{"censor", "censor"},
 		Storm: 9482720217, Blackouts: 2, CrashOnWrite: 0.01, Loss: 0.3,
 	},
+	"an amendment taken for late": {
+		Seed: 7893, Auditors: 4, Liars: []string{"mute"}, Chains: OneChain,
+		Storm: 5266588858, Blackouts: 2, CrashOnWrite: 0.05, Loss: 0.02, Delay: 2 * time.Second, Skew: 400 * time.Millisecond,
+	},
 }
 
 // A change to the protocol moves every random draw, and one seed can then stop

@@ -21,6 +21,8 @@ type Scenario struct {
 	Forgetters int
 	// RosterChange has the archive replace auditor 0 while the storm lasts.
 	RosterChange bool
+	// Chains, without RosterChange, gives the auditors differing changes.
+	Chains Chains
 
 	Storm  time.Duration // how long the faults last
 	Faults int           // crashes, power cuts, partitions, pauses and clock jumps
@@ -78,10 +80,13 @@ func Draw(seed uint64, auditors int) Scenario {
 		}
 	}
 	s.Blackouts = pick(rng, 0, 0, 2, 12)
+	if !s.RosterChange {
+		s.Chains = pick(rng, NoChain, NoChain, NoChain, OneChain, TwoChains, WaitingRival)
+	}
 	return s
 }
 
 func (s Scenario) String() string {
-	return fmt.Sprintf("seed %d (%d auditors, liars %v, %d forgetters, roster change %v, storm %.1fs)",
-		s.Seed, s.Auditors, s.Liars, s.Forgetters, s.RosterChange, s.Storm.Seconds())
+	return fmt.Sprintf("seed %d (%d auditors, liars %v, %d forgetters, roster change %v, chains %d, storm %.1fs)",
+		s.Seed, s.Auditors, s.Liars, s.Forgetters, s.RosterChange, s.Chains, s.Storm.Seconds())
 }

@@ -108,6 +108,9 @@ func (w *world) begin() {
 		w.after(w.upTo(300*time.Millisecond), p.boot)
 	}
 	w.planStorm()
+	if w.Chains != NoChain {
+		w.planChanges()
+	}
 	w.at(w.Storm+livenessLimit, w.monitor.giveUp)
 }
 

@@ -78,6 +78,21 @@ var bugs = []bug{
 		symptom: "promise 2",
 	},
 	{
+		name:    "seals-never-amended",
+		edits:   []edit{{"internal/exchange/amend.go", "p.amend(covered)", ""}},
+		symptom: "ran in the calm, and adopts",
+	},
+	{
+		name:    "rival-never-given-up",
+		edits:   []edit{{"internal/agree/replica/machine.go", "m.out.Favoured = e.pool.Favoured()", ""}},
+		symptom: "ran in the calm, and adopts",
+	},
+	{
+		name:    "change-adopted-on-the-liars-word",
+		edits:   []edit{{"internal/exchange/proposal.go", "named[s.Adopt] > p.Charter", "named[s.Adopt] >= p.Charter"}},
+		symptom: "only liars named",
+	},
+	{
 		name:    "lock-ignored",
 		edits:   []edit{{"internal/agree/rules.go", "return in.lock == nil ||", "return true ||"}},
 		tests:   []string{"./internal/agree"},
