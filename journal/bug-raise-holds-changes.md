@@ -8,6 +8,8 @@
 
 **Fix.** Until more than `f` auditors have adopted the raise, each command follows its changes with one on the old rules, and then the raise again. Auditors adopt the newest that they can. Simply withdrawing it was rejected: that lowers the rules if a verdict adopts the raise meanwhile.
 
-**Cost.** Two more changes for each command while the raise waits. Changes signed with `--no-submit`, or after `recover` into a new folder, still wait behind it.
+At first that needed a quorum's status, so changes signed with `--no-submit` still waited. Now that auditors [never lower the rules](bug-rules-go-down.md), the pair is harmless and is signed without asking. `recover` finds a waiting raise in the chain.
 
-**Tests.** `TestARaiseThatWaitsHoldsNoLaterChangeBack`.
+**Cost.** Two more changes for each command, until a command or `submit` hears that the raise is adopted.
+
+**Tests.** `TestARaiseThatWaitsHoldsNoLaterChangeBack`, `TestAChangeThatIsSignedWithoutAuditorsDoesNotWaitBehindARaise`, `TestARaiseThatWaitsIsFoundAgainInTheChain`.

@@ -8,6 +8,8 @@
 
 **Fix.** A call-off must be sent at once, for at once. Founding anew refuses rules below those of the old genesis, or that any auditor reports as adopted.
 
-**Cost.** **Not fixed:** a call-off that arrives after the seals that adopt the raise still lowers the rules.
+That left a call-off that is held up until a verdict has adopted the raise, which the archive cannot foresee. So auditors that have adopted rules 4 or later now name no change with lower ones. The archive's next change signs the adopted rules again.
 
-**Tests.** `TestOnlyAnImmediateChangeCallsOffARaise`, `TestFoundingAnewKeepsTheAdoptedRules`.
+**Cost.** After such a call-off, changes wait for the archive's next change that reaches the auditors, or for `repair --follow`, and each auditor's status says so. Under rules below 4, each command asks for the statuses once more.
+
+**Tests.** `TestOnlyAnImmediateChangeCallsOffARaise`, `TestFoundingAnewKeepsTheAdoptedRules`, `TestACallOffThatComesAfterTheRaiseIsAdoptedLowersNoRules`, `TestRulesThatWereCalledOffTooLateAreSignedAgain`.

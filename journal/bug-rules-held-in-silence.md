@@ -6,8 +6,8 @@
 
 **Cause.** The choice was only a note in the archive's folder, which no command showed.
 
-**Fix.** Each change says that the choice holds the mesh back, and how to end that. `recover` notes the choice again if the chain shows that the rules were once higher, and otherwise warns that they will rise.
+**Fix.** Each change says that the choice holds the mesh back, and how to end that. `recover` notes the choice again if the chain shows that the rules were once higher. A choice that lowers nothing left no trace at first. It now signs a change that only repeats the charter, which no other command does, and which needs no new format.
 
-**Cost.** **Not fixed:** a choice that lowered nothing leaves no trace in the chain, so it must be made again after `recover`.
+**Cost.** One more change for such a choice.
 
-**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`.
+**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`, `TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain`.

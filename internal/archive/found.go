@@ -111,14 +111,20 @@ func (a *Archive) Found(f Founding) (*mesh.Genesis, error) {
 			return nil, err
 		}
 	}
-	if err := a.noteChosen(f.Params); err != nil {
-		return nil, err
+	if rules, set := f.Params["rules"]; set {
+		if err := a.noteChosen(rules); err != nil {
+			return nil, err
+		}
 	}
 	g.Catalog = a.Version.Ref()
 	if err := a.setGenesis(g); err != nil {
 		return nil, err
 	}
-	return g, a.settle()
+	if err := a.settle(); err != nil {
+		return g, err
+	}
+	_, err = a.keepChosen(f.Params) // only now, since what is owed must be the next change
+	return g, err
 }
 
 // setGenesis makes the folder that of a mesh, and keeps any earlier genesis beside it.

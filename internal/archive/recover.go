@@ -97,7 +97,10 @@ func (a *Archive) Recover(ctx context.Context, how Recovery) (*Recovered, error)
 	}
 	unmended := a.checkChanges(ctx, pool.Servers()) // it may be a rival, which is about to go
 	pool.SetRoster(a.Genesis.Charter.Roster)
-	got.Confirmed, err = a.fetchChain(ctx, pool)
+	adopted, err := a.fetchAdopted(ctx, pool)
+	if err == nil {
+		got.Confirmed, err = a.fetchPending(ctx, adopted)
+	}
 	if err == nil {
 		got.Unsalvaged, err = a.salvage(ctx)
 	}
@@ -107,28 +110,29 @@ func (a *Archive) Recover(ctx context.Context, how Recovery) (*Recovered, error)
 	if err := errors.Join(err, a.load(), a.Close()); err != nil {
 		return nil, err
 	}
-	if err := a.recallChosen(); err != nil {
+	if err := errors.Join(a.recallChosen(), a.recallRaise(adopted.Seq)); err != nil {
 		return nil, err
 	}
 	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
 	return got, a.recoverNames(ctx, how.Fetcher, got)
 }
 
-// fetchChain fetches the changes that the latest verdict adopted, and then any
-// later ones. It reports whether a quorum of auditors said that those are all.
-func (a *Archive) fetchChain(ctx context.Context, pool *remote.Pool) (confirmed bool, err error) {
+// fetchAdopted fetches the changes that the latest verdict adopted, and returns the last.
+func (a *Archive) fetchAdopted(ctx context.Context, pool *remote.Pool) (mesh.CatalogRef, error) {
 	adopted := a.Genesis.Catalog
 	if found, err := pool.Latest(ctx, pool.Origin()); err == nil { // there may be no verdict yet
 		adopted = found.Head.After.Catalog
 		pool.SetRoster(found.Charter().Roster)
 	} else if err := a.checkNotReplaced(ctx, pool.Servers()); err != nil {
-		return false, err
+		return adopted, err
 	}
 	var received uint64
 	progress := onWrite(func(n int) { received += uint64(n); a.Progress(a.Store.Head().Seq, received) })
-	if err := pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress); err != nil {
-		return false, err
-	}
+	return adopted, pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress)
+}
+
+// fetchPending fetches the changes after the adopted one. It reports whether a quorum of auditors said that those are all.
+func (a *Archive) fetchPending(ctx context.Context, adopted mesh.CatalogRef) (confirmed bool, err error) {
 	for last := adopted; ; {
 		charter, _, err := a.Store.Charter(last.Seq)
 		if err != nil {

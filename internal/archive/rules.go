@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
@@ -42,9 +42,10 @@ type raisedRules struct {
 
 // seatStatus is the part of an auditor's status that concerns the rules.
 type seatStatus struct {
-	Genesis     mesh.Hash `json:"genesis"`
-	NewestRules uint64    `json:"newest_rules"`
-	Adopted     uint64    `json:"adopted_change"`
+	Genesis     mesh.Hash      `json:"genesis"`
+	NewestRules uint64         `json:"newest_rules"`
+	Adopted     uint64         `json:"adopted_change"`
+	Keys        []keys.SignKey `json:"keys"` // the first release shows none
 }
 
 // A Raise is an attempt to move the mesh to the newest rules. They are signed unless some auditors lag, or they are held.
@@ -57,12 +58,20 @@ type Raise struct {
 	Held bool `json:"held,omitempty"`
 	// Again says that they were signed before, and still wait for the auditors.
 	Again bool `json:"again,omitempty"`
+	// Restored says that the mesh adopted To before they were called off.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // RaiseRules signs the newest rules once every seat of the adopted and pending rosters
 // knows them, and keeps them from holding up later changes. It returns nil if
 // there is nothing to do, or the operator has scheduled other rules.
 func (a *Archive) RaiseRules(ctx context.Context) (*Raise, error) {
+	if raise, err := a.restoreRules(ctx); raise != nil || err != nil {
+		return raise, err
+	}
+	if err := a.forgetAdoptedRaise(ctx); err != nil {
+		return nil, err
+	}
 	if raise, err := a.DueRaise(); raise == nil || raise.Held || err != nil {
 		return raise, err
 	}
@@ -74,7 +83,7 @@ func (a *Archive) RaiseRules(ctx context.Context) (*Raise, error) {
 		return raise, err
 	}
 	if raise.Again {
-		return a.raiseAgain(ctx, raise)
+		return a.RaiseAgain()
 	}
 	if raise.Lagging, err = a.lagging(ctx); len(raise.Lagging) > 0 || err != nil {
 		return raise, err
@@ -119,21 +128,24 @@ func (a *Archive) noteRaise(raise *Raise, sign func() error) error {
 	return a.writeNote(raisedFile, raisedRules{raise.From, a.Version.Ref().Seq})
 }
 
-// raiseAgain frees the changes that were signed after a raise, unless that is adopted. Auditors
-// adopt other rules only if they find each other ready, and every later change carries those
-// rules. So it signs the old ones, and then the new ones again. Auditors take the newest
-// change that they can, so the rules do not fall if a verdict adopts the raise meanwhile.
-func (a *Archive) raiseAgain(ctx context.Context, raise *Raise) (*Raise, error) {
+// RaiseAgain frees the changes that were signed after a raise, if that is not known to be adopted.
+// It asks no auditor. Auditors adopt other rules only if they find each other ready, and every later
+// change carries those rules. So it signs the old ones, and then the new ones again. Auditors that
+// have adopted the raise pass over the first of these.
+func (a *Archive) RaiseAgain() (*Raise, error) {
+	if raise, err := a.DueRaise(); raise == nil || !raise.Again || err != nil {
+		return nil, err
+	}
+	if err := a.begin(); err != nil {
+		return nil, err
+	}
+	raise, err := a.DueRaise() // Another command may have had the lock.
+	if raise == nil || !raise.Again || err != nil {
+		return nil, err
+	}
 	o, err := a.Outlook()
 	if err != nil {
 		return nil, err
-	}
-	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
-	if err != nil || len(adopted) < o.Charter.Roster.Quorum() {
-		return nil, err
-	}
-	if adopted[len(adopted)-1-o.Charter.Roster.Faulty()] >= raise.To { // by an honest auditor's word
-		return nil, a.removeNote(raisedFile)
 	}
 	return raise, a.noteRaise(raise, func() error {
 		if o.Scheduled != nil { // Each of these schedules it again.
@@ -143,6 +155,74 @@ func (a *Archive) raiseAgain(ctx context.Context, raise *Raise) (*Raise, error) 
 		old.Params.Rules = raise.From
 		return a.commitBefore(&Scheduled{o.notBefore, o.Charter.Params}, o, catalog.Draft{Charter: &old}, a.secret)
 	})
+}
+
+// forgetAdoptedRaise removes the note of a raise once the mesh has adopted it.
+func (a *Archive) forgetAdoptedRaise(ctx context.Context) error {
+	var raised raisedRules
+	if found, err := a.readNote(raisedFile, &raised); !found || err != nil {
+		return err
+	}
+	if adopted, err := a.surelyAdopted(ctx); adopted < score.NewestRules || err != nil {
+		return err
+	}
+	return a.forgetRaise()
+}
+
+func (a *Archive) forgetRaise() error {
+	if err := a.removeNote(raisedFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// recallRaise notes a raise again that was lost with the folder, if it follows the adopted change.
+func (a *Archive) recallRaise(adopted uint64) error {
+	o, err := a.Outlook()
+	if err != nil || o.Charter.Params.Rules < score.NewestRules {
+		return err
+	}
+	if found, err := a.readNote(raisedFile, new(raisedRules)); found || err != nil {
+		return err
+	}
+	for seq := a.Version.Ref().Seq; seq >= adopted; {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return err
+		}
+		if rules := charter.Params.Rules; rules < score.NewestRules {
+			return a.writeNote(raisedFile, raisedRules{rules, a.Version.Ref().Seq})
+		}
+		seq = since - 1
+	}
+	return nil
+}
+
+// restoreRules signs the adopted rules again, if a call-off came too late for the verdict
+// that adopted them. Auditors adopt no change with lower ones. Otherwise it returns nil.
+func (a *Archive) restoreRules(ctx context.Context) (*Raise, error) {
+	o, err := a.Outlook()
+	if err != nil || a.Genesis == nil || o.Charter.Params.Rules >= score.NewestRules {
+		return nil, err
+	}
+	adopted, err := a.surelyAdopted(ctx)
+	if err != nil || o.Charter.Params.MayFollow(adopted) {
+		return nil, err
+	}
+	if err := a.setRules(adopted); err != nil && !errors.Is(err, ErrNoChange) {
+		return nil, err
+	}
+	return &Raise{From: o.Charter.Params.Rules, To: adopted, Restored: true}, a.noteChosen(adopted)
+}
+
+// surelyAdopted returns the highest rules that are adopted by an honest auditor's word, or 0.
+func (a *Archive) surelyAdopted(ctx context.Context) (uint64, error) {
+	roster := a.Version.Charter().Roster
+	adopted, err := a.adoptedRules(ctx, roster)
+	if err != nil || len(adopted) <= roster.Faulty() {
+		return 0, err
+	}
+	return adopted[len(adopted)-1-roster.Faulty()], nil
 }
 
 // adoptedRules returns, rising, the rules that each auditor that answers has adopted.
@@ -210,99 +290,4 @@ func (a *Archive) statuses(ctx context.Context, roster mesh.Roster) map[string]s
 		return nil
 	})
 	return statuses
-}
-
-// ChooseParams is SetParams at the operator's word. It refuses rules below those that the
-// mesh has adopted, and a choice of older rules than the newest keeps RaiseRules from acting.
-// unsent says that the change is not about to be submitted.
-func (a *Archive) ChooseParams(ctx context.Context, values map[string]uint64, from mesh.Epoch, unsent bool) error {
-	if err := a.begin(); err != nil {
-		return err
-	}
-	if rules, set := values["rules"]; set && a.Genesis != nil {
-		if err := a.checkLowering(ctx, rules, from != 0 || unsent); err != nil {
-			return err
-		}
-	}
-	err := a.SetParams(values, from)
-	if err != nil && !errors.Is(err, ErrNoChange) {
-		return err
-	}
-	if failed := a.noteChosen(values); failed != nil {
-		return failed
-	}
-	return err
-}
-
-func (a *Archive) noteChosen(values map[string]uint64) error {
-	rules, set := values["rules"]
-	if !set {
-		return nil
-	}
-	if err := a.removeNote(raisedFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return a.writeNote(chosenFile, chosenRules{rules, rules < score.NewestRules})
-}
-
-// recallChosen notes a choice again that was lost with the folder, if the chain
-// shows it: only the operator leaves the rules lower than they once were.
-func (a *Archive) recallChosen() error {
-	raise, err := a.DueRaise()
-	if raise == nil || raise.Held || raise.Again || err != nil {
-		return err
-	}
-	for seq := a.Version.Ref().Seq; seq > 0; {
-		charter, since, err := a.Store.Charter(seq)
-		if err != nil {
-			return err
-		}
-		if charter.Params.Rules > raise.From {
-			return a.noteChosen(map[string]uint64{"rules": raise.From})
-		}
-		seq = since - 1
-	}
-	return nil
-}
-
-// checkLowering lets rules be lowered only to call off a raise that no verdict has adopted.
-// A change that waits calls off nothing, since a verdict may adopt the raise first.
-func (a *Archive) checkLowering(ctx context.Context, rules uint64, waits bool) error {
-	o, err := a.Outlook()
-	if err != nil || rules >= o.Charter.Params.Rules {
-		return err
-	}
-	if waits {
-		return fmt.Errorf("rules %d are signed, and only a change that is sent at once, without --from-epoch or --no-submit, can call them off", o.Charter.Params.Rules)
-	}
-	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
-	if err != nil {
-		return err
-	}
-	if len(adopted) < o.Charter.Roster.Quorum() {
-		return fmt.Errorf("rules %d are signed, and too few auditors answer to show that they can still be called off", o.Charter.Params.Rules)
-	}
-	return checkNotBelow(rules, adopted)
-}
-
-// checkRulesAnew refuses rules for a new genesis below those that the old mesh is known
-// to have adopted. It needs no quorum, since that mesh cannot go on.
-func (a *Archive) checkRulesAnew(ctx context.Context, rules uint64) error {
-	o, err := a.Outlook()
-	if err != nil || rules >= o.Charter.Params.Rules {
-		return err
-	}
-	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
-	if err != nil {
-		return err
-	}
-	return checkNotBelow(rules, append(adopted, a.Genesis.Charter.Params.Rules))
-}
-
-// checkNotBelow goes by the highest, since verdicts are never undone and some auditors may be behind.
-func checkNotBelow(rules uint64, adopted []uint64) error {
-	if highest := slices.Max(adopted); rules < highest {
-		return fmt.Errorf("the mesh has adopted rules %d, and rules %d lack fixes that its promises need", highest, rules)
-	}
-	return nil
 }

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
@@ -45,7 +49,7 @@ func (m *agedMesh) report(lagging ...int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := range m.statuses {
-		if m.statuses[i] = (seatStatus{m.Genesis.ID(), score.NewestRules, m.Version.Ref().Seq}); slices.Contains(lagging, i) {
+		if m.statuses[i] = (seatStatus{m.Genesis.ID(), score.NewestRules, m.Version.Ref().Seq, []keys.SignKey{{1}}}); slices.Contains(lagging, i) {
 			m.statuses[i].NewestRules = 0
 		}
 	}
@@ -166,4 +170,113 @@ func TestAChoiceOfLowerRulesIsFoundAgainInTheChain(t *testing.T) {
 	m := newAgedMesh(t) // Its first change has the newest rules, and its folder has no note.
 	check(t, m.recallChosen())
 	m.raisesTo(1)
+}
+
+func TestRulesThatWereCalledOffTooLateAreSignedAgain(t *testing.T) {
+	m := newAgedMesh(t)
+	m.raisesTo(score.NewestRules)
+	raise := m.Version.Ref().Seq
+	check(t, m.choose(1))
+	for seat, want := range []uint64{1, score.NewestRules} { // one auditor's word is not enough
+		m.edit(seat, func(s *seatStatus) { s.Adopted = raise })
+		m.raisesTo(want)
+	}
+}
+
+func (m *agedMesh) edit(seat int, edit func(*seatStatus)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	edit(&m.statuses[seat])
+}
+
+func TestAChangeThatIsSignedWithoutAuditorsDoesNotWaitBehindARaise(t *testing.T) {
+	m := newAgedMesh(t)
+	m.raisesTo(score.NewestRules)
+	for seat := range m.statuses {
+		m.edit(seat, func(s *seatStatus) { *s = seatStatus{} })
+	}
+	for i, attempt := range []func() (*Raise, error){m.RaiseAgain, func() (*Raise, error) { return m.RaiseRules(t.Context()) }} {
+		check(t, m.SetParams(map[string]uint64{"cheat_epochs": 25 + uint64(i)}, 0))
+		later := m.Version.Ref().Seq
+		if must(attempt()); m.newestUnder(1) < later || m.Version.Charter().Params.Rules != score.NewestRules {
+			t.Errorf("change %d waits behind the raise, or the raise is gone", later)
+		}
+	}
+}
+
+func TestARaiseThatWaitsIsFoundAgainInTheChain(t *testing.T) {
+	m := newAgedMesh(t)
+	before := m.Version.Ref().Seq
+	m.raisesTo(score.NewestRules)
+	check(t, m.forgetRaise())
+	for i, adopted := range []uint64{before + 1, before} {
+		check(t, m.recallRaise(adopted))
+		check(t, m.SetParams(map[string]uint64{"cheat_epochs": 25 + uint64(i)}, 0))
+		if raise := must(m.RaiseAgain()); (raise != nil) != (adopted == before) || raise != nil && raise.From != 1 {
+			t.Errorf("with change %d adopted, the raise is %+v", adopted, raise)
+		}
+	}
+}
+
+// beginOlder replaces the chain by one that has never had rules above 1, as an earlier release begins it.
+func (m *agedMesh) beginOlder(founding map[string]uint64) {
+	charter, secret := m.Version.Charter(), m.secret
+	dir := m.t.TempDir()
+	check(m.t, m.Close())
+	m.Archive = must(open(dir, m.keyPath))
+	must(m.Store.Commit(secret, catalog.Draft{Charter: charter}))
+	must(m.Found(Founding{Name: "older", Params: founding}))
+	m.report()
+}
+
+func TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain(t *testing.T) {
+	for name, tc := range map[string]struct {
+		founding, params map[string]uint64
+		from             mesh.Epoch
+		held             bool
+	}{
+		"no choice":      {params: map[string]uint64{"cheat_epochs": 25}},
+		"the same rules": {params: map[string]uint64{"rules": 1}, held: true},
+		"higher rules":   {params: map[string]uint64{"rules": 3}, held: true},
+		"scheduled":      {params: map[string]uint64{"rules": 3}, from: 900, held: true},
+		"at founding":    {founding: map[string]uint64{"rules": 3}, params: map[string]uint64{"cheat_epochs": 25}, held: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAgedMesh(t)
+			m.beginOlder(tc.founding)
+			check(t, m.ChooseParams(t.Context(), tc.params, tc.from, false))
+			if err := m.ChooseParams(t.Context(), tc.params, tc.from, false); !errors.Is(err, ErrNoChange) {
+				t.Errorf("choosing again gives %v", err)
+			}
+			check(t, m.SetParams(map[string]uint64{"rerun_percent": 20}, 0))
+			check(t, os.RemoveAll(m.Path(chosenFile)))
+			check(t, m.recallChosen())
+			var chosen chosenRules
+			if must(m.readNote(chosenFile, &chosen)); chosen.Held != tc.held || (must(m.Outlook()).Scheduled != nil) != (tc.from != 0) {
+				t.Errorf("the choice is %+v, or the schedule has changed", chosen)
+			}
+		})
+	}
+}
+
+func asFirstRelease(s *seatStatus) { s.NewestRules, s.Keys = 0, nil }
+
+func TestRulesThatASeatCannotFollowAreRefused(t *testing.T) {
+	m := newAgedMesh(t)
+	m.report(1, 2)
+	m.edit(2, asFirstRelease)
+	wantError(t, m.choose(3), "rules 3: "+m.records[2].Name+";")
+	check(t, m.choose(2))
+	m.report(1, 2) // The second release follows verdicts under any rules.
+	check(t, m.choose(4))
+}
+
+// Only that program could mend this, and the archive cannot tell that its operator will not upgrade in time.
+func TestKnownBugScheduledRulesLeaveAnAuditorOfTheFirstReleaseBehind(t *testing.T) {
+	m := newAgedMesh(t)
+	m.edit(2, asFirstRelease)
+	if err := m.ChooseParams(t.Context(), map[string]uint64{"rules": 3}, 900, false); err != nil || m.Version.Charter().Params.Rules != 3 {
+		t.Fatalf("the known bug did not show: %v", err)
+	}
+	t.Skip("known bug: rules are signed under which a seat will stop following verdicts")
 }

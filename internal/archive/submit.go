@@ -46,6 +46,7 @@ func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 	if s.deliver(ctx, a, upTo); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	_ = a.forgetAdoptedRaise(ctx) // a note that stays costs only two more changes for each command
 	return s.tally(a.Store.Head().Seq), nil
 }
 

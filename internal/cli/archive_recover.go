@@ -55,9 +55,6 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 	if got == nil {
 		return err
 	}
-	if raise, _ := a.DueRaise(); raise != nil && !raise.Held && !raise.Again { // the next change reports any error
-		cmd.PrintErrf("warning: later changes will raise the mesh's rules; if rules %d were your choice, run 'archive params rules=%[1]d' first\n", raise.From)
-	}
 	if !got.Confirmed {
 		cmd.PrintErrln("warning: too few auditors answered to be sure that there is no later change")
 	}

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score"
+)
+
+// firstReleaseRules are the newest under which an auditor of the first release follows verdicts.
+const firstReleaseRules = 2
+
+// ChooseParams is SetParams at the operator's word. It refuses rules below those that the mesh
+// has adopted, or that a seat cannot follow. A choice of older rules than the newest keeps RaiseRules from acting.
+// unsent says that the change is not about to be submitted.
+func (a *Archive) ChooseParams(ctx context.Context, values map[string]uint64, from mesh.Epoch, unsent bool) error {
+	if err := a.begin(); err != nil {
+		return err
+	}
+	if rules, set := values["rules"]; set && a.Genesis != nil {
+		waits := from != 0 || unsent
+		err := a.checkLowering(ctx, rules, waits)
+		if err == nil && !waits {
+			err = a.checkFollowed(ctx, rules)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := a.SetParams(values, from)
+	if err != nil && !errors.Is(err, ErrNoChange) {
+		return err
+	}
+	if signed, failed := a.keepChosen(values); signed || failed != nil {
+		return failed
+	}
+	return err
+}
+
+// keepChosen notes a choice of rules in the folder. It leaves a trace of older ones
+// in the chain too, for Recover: a change that repeats the charter and does nothing else.
+func (a *Archive) keepChosen(values map[string]uint64) (signed bool, err error) {
+	rules, set := values["rules"]
+	if !set {
+		return false, nil
+	}
+	if err := a.noteChosen(rules); err != nil || rules >= score.NewestRules {
+		return false, err
+	}
+	if shown, err := a.showsChoice(rules); shown || err != nil {
+		return false, err
+	}
+	return true, a.sign(catalog.Draft{NotBefore: a.Version.NotBefore(), Charter: a.Version.Charter()})
+}
+
+func (a *Archive) noteChosen(rules uint64) error {
+	if err := a.forgetRaise(); err != nil {
+		return err
+	}
+	return a.writeNote(chosenFile, chosenRules{rules, rules < score.NewestRules})
+}
+
+// showsChoice reports whether the chain shows that some rules were chosen. Only the
+// operator leaves the rules lower than they once were, or has a charter repeated.
+func (a *Archive) showsChoice(rules uint64) (bool, error) {
+	var later *mesh.Charter
+	for seq := a.Version.Ref().Seq; seq > 0; {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return false, err
+		}
+		if charter.Params.Rules > rules || charter.Params.Rules == rules && later != nil && later.Hash() == charter.Hash() {
+			return true, nil
+		}
+		seq, later = since-1, charter
+	}
+	return false, nil
+}
+
+// recallChosen notes a choice again that was lost with the folder.
+func (a *Archive) recallChosen() error {
+	o, err := a.Outlook()
+	if err != nil {
+		return err
+	}
+	rules := o.Charter.Params.Rules
+	if o.Scheduled != nil {
+		rules = o.Scheduled.Params.Rules
+	}
+	if rules >= score.NewestRules {
+		return nil
+	}
+	if shown, err := a.showsChoice(rules); !shown || err != nil {
+		return err
+	}
+	return a.noteChosen(rules)
+}
+
+// checkFollowed refuses to raise the rules to a version under which a seat would stop following verdicts.
+func (a *Archive) checkFollowed(ctx context.Context, rules uint64) error {
+	o, err := a.Outlook()
+	if err != nil || rules <= max(o.Charter.Params.Rules, firstReleaseRules) {
+		return err
+	}
+	var names []string
+	statuses := a.statuses(ctx, o.Charter.Roster)
+	for _, auditor := range o.Charter.Roster {
+		if status, answered := statuses[auditor.URL]; answered && status.NewestRules == 0 && len(status.Keys) == 0 {
+			names = append(names, auditor.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("auditors of the first release would stop following verdicts under rules %d: %.300s; "+
+			"have them upgraded, remove them, or give them time with --from-epoch", rules, strings.Join(names, ", "))
+	}
+	return ctx.Err()
+}
+
+// checkLowering lets rules be lowered only to call off a raise that no verdict has adopted.
+// A change that waits calls off nothing, since a verdict may adopt the raise first.
+func (a *Archive) checkLowering(ctx context.Context, rules uint64, waits bool) error {
+	o, err := a.Outlook()
+	if err != nil || rules >= o.Charter.Params.Rules {
+		return err
+	}
+	if waits {
+		return fmt.Errorf("rules %d are signed, and only a change that is sent at once, without --from-epoch or --no-submit, can call them off", o.Charter.Params.Rules)
+	}
+	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
+	if err != nil {
+		return err
+	}
+	if len(adopted) < o.Charter.Roster.Quorum() {
+		return fmt.Errorf("rules %d are signed, and too few auditors answer to show that they can still be called off", o.Charter.Params.Rules)
+	}
+	return checkNotBelow(rules, adopted)
+}
+
+// checkRulesAnew refuses rules for a new genesis below those that the old mesh is known
+// to have adopted. It needs no quorum, since that mesh cannot go on.
+func (a *Archive) checkRulesAnew(ctx context.Context, rules uint64) error {
+	o, err := a.Outlook()
+	if err != nil || rules >= o.Charter.Params.Rules {
+		return err
+	}
+	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)
+	if err != nil {
+		return err
+	}
+	return checkNotBelow(rules, append(adopted, a.Genesis.Charter.Params.Rules))
+}
+
+// checkNotBelow goes by the highest, since verdicts are never undone and some auditors may be behind.
+func checkNotBelow(rules uint64, adopted []uint64) error {
+	if highest := slices.Max(adopted); rules < highest {
+		return fmt.Errorf("the mesh has adopted rules %d, and rules %d lack fixes that its promises need", highest, rules)
+	}
+	return nil
+}
