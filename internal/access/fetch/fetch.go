@@ -100,11 +100,18 @@ func (f *Fetcher) Fresh() *Fetcher {
 // Challenge reads a short range once, on a new connection, within the time to
 // answer. It returns the verified bytes on Pass, and otherwise the cause. A
 // ctx that ends first gives NotAsked, so do not use it for the time to answer.
+//
+// A range of over a group is only verified, and none of it is returned. Each further
+// group then has the time to answer.
 func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, size, offset, length uint64) ([]byte, mesh.Outcome, error) {
 	deadline := time.Now().Add(f.config.Timeout)
 	data, err := f.wherever(ctx, from, func(ctx context.Context, at Source) ([]byte, error) {
 		data := collector{size: length}
-		if err := f.read(ctx, &data, at, id, size, content.Range{Offset: offset, Length: length}, deadline, false); err != nil {
+		var w io.Writer = &data
+		if length > content.GroupSize {
+			w = io.Discard
+		}
+		if err := f.read(ctx, w, at, id, size, content.Range{Offset: offset, Length: length}, deadline, false); err != nil {
 			return nil, err
 		}
 		return data.bytes, nil
@@ -133,8 +140,8 @@ func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	}
 }
 
-// read splits a range into requests on one connection. In a download, verified progress
-// restarts the time limit, and right bytes are taken even from a copy of another size.
+// read splits a range into requests on one connection. In a download or a long range, verified
+// progress restarts the time limit. A download takes right bytes even from a copy of another size.
 func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, deadline time.Time, download bool) error {
 	if size > content.MaxSize || !r.Within(size) {
 		return local(fmt.Errorf("%d bytes at %d are outside an item of %d", r.Length, r.Offset, size))
@@ -146,7 +153,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	s.deadline = deadline
 	defer s.hangUp()
 	s.resume(from.URL)
-	if s.salvage = download; download {
+	if s.salvage = download; download || r.Length > content.GroupSize {
 		w = renewingWriter{w, s}
 	}
 	readPart := s.readSlice

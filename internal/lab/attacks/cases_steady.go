@@ -31,6 +31,7 @@ const (
 	steadyHit
 	steadyFewHit
 	steadyManyHit
+	steadyLongHit
 	steadyStays
 	steadyRepaired
 	steadyManyRepaired
@@ -47,6 +48,7 @@ var steadyNames = [steadyCounts]string{
 	steadyHit:          "providers whose first loss was hit, yet not found in that verdict (the next, from the last two slots)",
 	steadyFewHit:       "lost copies hit, yet not failed by then, where a provider had a few",
 	steadyManyHit:      "the same where it had many",
+	steadyLongHit:      "lost copies hit, yet still not failed a verdict later",
 	steadyStays:        "confirmed losses that passed again without repair",
 	steadyRepaired:     "repaired copies still failed after two epochs, where a provider had a few",
 	steadyManyRepaired: "the same where it had more than the cap on its load lets auditors recheck",
@@ -173,6 +175,8 @@ func (c *steadyCase) gradeLoss(loss *caseLoss) {
 			what = steadyManyHit
 		}
 		c.count(what, !c.failed(loss))
+	} else if int(c.epoch)-1 == c.dueIn(loss) {
+		c.count(steadyLongHit, !c.failed(loss))
 	}
 }
 

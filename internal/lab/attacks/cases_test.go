@@ -3,8 +3,10 @@ package attacks
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -18,32 +20,52 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	for _, row := range rows {
 		t.Logf("%s: %s", row.Name, row.Measured)
 		// The cap on a provider's load delays some of these at full scale, and none in this mesh.
-		capped := row.Name == steadyNames[steadyFewHit] || row.Name == steadyNames[steadyManyRepaired]
+		capped := row.Name == steadyNames[steadyFewHit] || row.Name == steadyNames[steadyManyHit] || row.Name == steadyNames[steadyManyRepaired]
 		if !row.Met || capped && !strings.HasPrefix(row.Measured, "0 of ") {
 			t.Errorf("missed: %s", row.Name)
 		}
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. It has the mesh and the targets of
-// the first release, which the cap on a provider's load rules out. See journal/bug-losses-and-repairs-late.md.
-func TestKnownBugLossesAndRepairsAreLateUnderTheTightestCap(t *testing.T) {
-	rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 12, Seed: 1}, t.TempDir())
+// tightestCap plays the first release's mesh once, where one run leaves an auditor two reads a slot.
+var tightestCap = sync.OnceValues(func() ([]CaseRow, error) {
+	dir, err := os.MkdirTemp("", "auditmesh-cases-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	return caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 12, Seed: 1}, dir)
+})
+
+func TestRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *testing.T) {
+	rows, err := tightestCap()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range rows {
+		t.Logf("%s: %s", row.Name, row.Measured)
+		switch slices.Index(steadyNames[:], row.Name) {
+		case -1: // the shares that are confirmed in 8 epochs, which are for 300 auditors
+		case steadyFewHit, steadyManyHit: // the next test's
+		default:
+			if !strings.HasPrefix(row.Measured, "0 of ") {
+				t.Errorf("missed: %s", row.Name)
+			}
+		}
+	}
+}
+
+// This test is expected to fail, and is skipped when it does. It has the first release's target, which the cap on
+// a provider's load rules out where several losses are hit late in an epoch. See journal/bug-losses-and-repairs-late.md.
+func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
+	rows, err := tightestCap()
 	if err != nil {
 		t.Fatal(err)
 	}
 	var late []string
 	for _, row := range rows {
-		switch slices.Index(steadyNames[:], row.Name) {
-		case -1: // the shares that are confirmed in 8 epochs, which are for 300 auditors
-		case steadyFewHit, steadyManyHit, steadyRepaired, steadyManyRepaired:
-			if !strings.HasPrefix(row.Measured, "0 of ") {
-				late = append(late, row.Name+": "+row.Measured)
-			}
-		default:
-			if !row.Met {
-				t.Errorf("missed: %s: %s", row.Name, row.Measured)
-			}
+		if (row.Name == steadyNames[steadyFewHit] || row.Name == steadyNames[steadyManyHit]) && !strings.HasPrefix(row.Measured, "0 of ") {
+			late = append(late, row.Name+": "+row.Measured)
 		}
 	}
 	if len(late) > 0 {

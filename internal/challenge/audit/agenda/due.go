@@ -131,7 +131,10 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	shaky := func(c Case) bool { return !undecided(c) }
 	d.deal(doubted, budget.Reads, shaky)
 	d.deal(trusted, budget.Reads, shaky)
-	d.deal(doubted, share, undecided)
+	// Where one copy is back others are likely to be, and looking for them needs the last of the room.
+	d.deal(doubted, share, func(c Case) bool {
+		return undecided(c) && (a.Losses(c.Provider) == 0 || a.pending[c.Provider] == a.backlog[c.Provider] || d.room[c.Provider] > RecheckReads)
+	})
 	return d.due
 }
 
@@ -165,8 +168,8 @@ func (d *dealer) deal(entries []*entry, share int, only func(Case) bool) {
 				room = d.Room(c.Provider)
 				d.room[c.Provider] = room
 			}
-			// A recheck that has to wait for room halfway takes more reads, so only the first may.
-			if room <= 0 || room < RecheckReads && d.handed.copies[c.Provider] > 0 || !only(c) {
+			// The recheck of a loss that has to wait for room halfway takes more reads, so only the first may.
+			if room <= 0 || room < RecheckReads && c.Kind == batch.Lost && d.handed.copies[c.Provider] > 0 || !only(c) {
 				continue
 			}
 			e.tried |= c.bit
