@@ -37,6 +37,9 @@ type Peer struct {
 	// Surplus counts the proofs that came for a read that already had one, since
 	// the request was sent again needlessly. The caller may reset it.
 	Surplus int
+	// Quiet is how many turns of a read end with no resend, unless that is its last chance
+	// before it is Unheard. The caller may change it while reads are open.
+	Quiet int
 
 	cookie uint64
 	narrow int // reads that are still to ask for pieces
@@ -232,7 +235,7 @@ func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event
 		}
 	case read.turn == read.UnheardAfter:
 		tell(read, Unheard, nil)
-	case read.Resent < read.Resends:
+	case read.Resent < read.Resends && (read.turn > read.Peer.Quiet || read.turn+1 == read.UnheardAfter):
 		read.Resent++
 		_ = r.send(read)
 	}

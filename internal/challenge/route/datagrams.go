@@ -22,15 +22,18 @@ const silentSlots = 2*mesh.StandardSlots + 2
 const (
 	// usualTurns lets a daemon that has stalled for half its time to answer catch up first.
 	usualTurns = 6
-	// earlyTurns is for a daemon that is slow, or is not expected.
+	// earlyTurns is for a daemon that is not expected.
 	earlyTurns = 2
 	// detourTurns is for one whose last read passed only over a connection.
 	detourTurns = 1
 )
 
-// leastTurns is how long a connection that comes after usualTurns has, if the slot can wait.
-// A daemon that needs the extra is then known to be slow, and gets none again.
-const leastTurns = 5
+const (
+	// leastTurns is how long a connection that stands in has, if the slot can wait.
+	leastTurns = 5
+	// mostQuietTurns leaves a read one resend before usualTurns.
+	mostQuietTurns = usualTurns - 2
+)
 
 // daemon is what is known of a provider's cheap paths.
 type daemon struct {
@@ -38,15 +41,13 @@ type daemon struct {
 	place fetch.Place
 	peer  *datagram.Peer // nil if datagrams are never sent to it
 	debt  debt
+	pace  pace
 
 	expectedUntil mesh.SlotNumber
 	proved        bool // it has given a proof since a read last passed without one
 	// answering is set if its last read passed in its first turn. One lost packet must
 	// not then fail the next, whatever its debt.
 	answering bool
-	// slow is set if its last sample took over a turn, or since then it has said that it
-	// was working, or taken over two turns to answer a connection that stood in.
-	slow bool
 	// detour is the epoch in which its last read passed only over a connection, or 0.
 	// It ends with the epoch, when all auditors begin again with datagrams together.
 	detour mesh.Epoch
@@ -144,11 +145,10 @@ func (r *Router) support(exchange *datagram.Read[flight], d *daemon) {
 	if d.answering {
 		aid.resends = max(aid.resends, 1)
 	}
-	exchange.Resends, exchange.UnheardAfter, f.expected, f.mayConnect = aid.resends, usualTurns, true, aid.connection
+	began := f.deadline.Add(-f.Patience)
+	exchange.Resends, exchange.UnheardAfter, f.expected, f.mayConnect = aid.resends, d.pace.turns(f.Patience, f.slotEnd.Sub(began)), true, aid.connection
 	if aid.connection && r.detours(d) {
 		exchange.Resends, exchange.UnheardAfter = 0, detourTurns
-	} else if d.slow {
-		exchange.UnheardAfter = earlyTurns
 	}
 }
 
@@ -201,7 +201,9 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 		}
 		return
 	case event == datagram.Proved:
-		outcome, d.proved, d.detour, d.slow = mesh.Pass, true, 0, d.slow || exchange.Working
+		outcome, d.proved, d.detour = mesh.Pass, true, 0
+		d.pace.note(r.suspicion.plan.Epoch, f.Patience-f.deadline.Sub(now), false)
+		exchange.Peer.Quiet = d.pace.quiet(f.Patience)
 	case f.hangUp != nil:
 		if event == datagram.Expired && !exchange.Working {
 			r.strain(now, f.Provider)
@@ -245,11 +247,8 @@ func (r *Router) standIn(ctx context.Context, now time.Time, exchange *datagram.
 	read := f.Read
 	if f.expected {
 		r.daemons[f.Provider].debt.work += connectionWork // until it is answered
-		read.Patience = f.deadline.Sub(now)
-		if exchange.UnheardAfter == usualTurns {
-			// What is still unanswered when the slot closes would count as not asked.
-			read.Patience = max(read.Patience, min(f.Patience*leastTurns/datagram.Turns, f.slotEnd.Add(f.Patience).Sub(now)))
-		}
+		// What is still unanswered when the slot closes would count as not asked.
+		read.Patience = max(f.deadline.Sub(now), min(r.daemons[f.Provider].pace.allowance(f.Patience), f.slotEnd.Add(f.Patience).Sub(now)))
 	}
 	ctx, f.hangUp = context.WithCancel(ctx)
 	r.connect(ctx, read, r.daemons[f.Provider].place.Secure, func(outcome mesh.Outcome) bool {
@@ -259,7 +258,7 @@ func (r *Router) standIn(ctx context.Context, now time.Time, exchange *datagram.
 		r.datagrams.End(exchange)
 		r.settle(time.Now(), exchange, outcome, true)
 		if d := &r.daemons[f.Provider]; outcome == mesh.Pass {
-			d.proved, d.detour, d.slow = false, r.suspicion.plan.Epoch, d.slow || time.Since(now) > 2*f.Patience/datagram.Turns
+			d.proved, d.detour = false, r.suspicion.plan.Epoch
 		} else if outcome == mesh.NoAnswer && f.expected {
 			d.detour = 0
 		}
@@ -288,7 +287,8 @@ func (r *Router) settle(now time.Time, exchange *datagram.Read[flight], outcome 
 	if f.expected {
 		d.debt.work += wasted
 	}
-	if silent || exchange.Resent > 0 && !exchange.Working && !byConnection {
+	late := exchange.Resent > 0 || f.Patience-f.deadline.Sub(now) > d.pace.usual()+f.Patience/datagram.Turns
+	if silent || late && !exchange.Working && !byConnection {
 		r.strain(now, f.Provider)
 	}
 }

@@ -146,6 +146,8 @@ func (r *Router) Begin(ctx context.Context, reads []audit.Read) {
 			r.leave(func(tell answer) { tell(id, mesh.NotAsked, nil) })
 		} else if way == sample && read.Kind.Challenge() {
 			r.sample(polled, *read, d)
+		} else if r.expects(d) && d.pace.turns(read.Patience, r.slotEnd.Sub(now)) == 0 {
+			r.connect(polled, *read, false, nil)
 		} else if r.takes(d, read) {
 			r.stats.datagram.Add(1)
 			r.send(ctx, now, r.prepare(now, read, d), d)
@@ -162,12 +164,9 @@ func (r *Router) sample(ctx context.Context, read audit.Read, d *daemon) {
 		r.connect(ctx, read, false, nil)
 		return
 	}
-	began := time.Now()
 	r.connect(ctx, read, false, func(outcome mesh.Outcome) bool {
 		if outcome.Failed() {
 			r.suspicion.sampleFailed(read.Provider)
-		} else if outcome == mesh.Pass {
-			r.daemons[read.Provider].slow = time.Since(began) > read.Patience/datagram.Turns
 		}
 		return true
 	})
@@ -183,12 +182,17 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 	}
 	count.Add(1)
 	r.connected++
+	began := time.Now()
 	r.work(func() {
 		data, outcome, err := fetcher.Challenge(ctx, source(read.View, read.Provider), read.Item, read.Size, read.Offset, read.Length)
 		if err != nil {
 			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
 		}
+		took := time.Since(began)
 		r.leave(func(tell answer) {
+			if outcome == mesh.Pass && read.Kind != audit.Recheck && int(read.Provider) < len(r.daemons) {
+				r.daemons[read.Provider].pace.note(r.suspicion.plan.Epoch, took, true)
+			}
 			if r.connected--; settle == nil || settle(outcome) {
 				tell(read.ID, outcome, data)
 			}

@@ -61,11 +61,14 @@ type site struct {
 	extras    func(at time.Duration) bool // whether each provider is due a make-up too
 	lag       time.Duration               // of an answer over a connection
 	answerLag time.Duration               // of one by datagram
+	// sending is how long an answer takes on the uplink, which drops one that would wait for over uplinkRoom.
+	sending, uplinkRoom time.Duration
 
 	mu      sync.Mutex
 	dialled []chore // since the last tick
 	queues  [2][]chore
 	free    time.Time // when the machine is done with its last chore
+	sent    time.Time // when the uplink is done with its last answer
 	answers []answerDue
 	// offered is the work that was sent to the machine in each slot, in datagrams.
 	offered  map[int]int
@@ -121,6 +124,13 @@ func (s *site) now() time.Duration { return time.Since(s.began) }
 
 func (s *site) lost() bool { return s.loses != nil && s.loses(s.now()) }
 
+// send queues an answer on the uplink, and returns how long it takes to get through.
+func (s *site) send() time.Duration {
+	wait := max(time.Until(s.sent), 0) + s.sending
+	s.sent = time.Now().Add(wait)
+	return wait
+}
+
 // siteNetwork speaks the format of docs/provider-protocol.md, but asks for no cookie.
 type siteNetwork struct{ *site }
 
@@ -134,8 +144,8 @@ func (s siteNetwork) Send(_ netip.AddrPort, request []byte) error {
 		s.enqueue(0, chore{time.Now(), "", s.service / repeatsPerRequest, func() {}})
 	default:
 		s.enqueue(0, chore{arrived: time.Now(), name: name, takes: s.service, do: func() {
-			if (s.ignores == nil || !s.ignores(chunk)) && !s.lost() {
-				s.answers = append(s.answers, answerDue{time.Now().Add(s.answerLag), must(s.item.AppendChunkProof(head, chunk))})
+			if (s.ignores == nil || !s.ignores(chunk)) && !s.lost() && time.Until(s.sent) <= s.uplinkRoom {
+				s.answers = append(s.answers, answerDue{time.Now().Add(s.answerLag + s.send()), must(s.item.AppendChunkProof(head, chunk))})
 			}
 		}})
 	}
@@ -165,7 +175,7 @@ func (s *site) dial(context.Context, string, string) (net.Conn, error) {
 			if s.ignores == nil || !s.ignores(want.Offset/content.ChunkSize) {
 				var body bytes.Buffer
 				_ = s.item.WriteSlice(&body, want)
-				time.AfterFunc(s.lag, func() { _, _ = fmt.Fprintf(far, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", body.Len(), &body) })
+				time.AfterFunc(s.lag+s.send(), func() { _, _ = fmt.Fprintf(far, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", body.Len(), &body) })
 			}
 		}})
 	}()
@@ -208,7 +218,7 @@ func (s *site) run(t *testing.T, epochs int) {
 	for tick := range ticks + 2*siteProviders {
 		var reads []audit.Read
 		ask := func(kind audit.Kind, p int) {
-			target := batch.Target{Provider: mesh.ProviderID(p % siteProviders), Item: s.id, Size: s.item.Size}
+			target := batch.Target{Provider: mesh.ProviderID(p % len(s.view.Catalog.Providers())), Item: s.id, Size: s.item.Size}
 			chunk := uint64(tick+tick/siteProviders) % siteChunks
 			read := audit.Read{ID: audit.ReadID(len(s.outcomes)), Kind: kind, View: &s.view, Target: target.Around(chunk*content.ChunkSize, 1), Patience: sitePatience}
 			reads, s.outcomes = append(reads, read), append(s.outcomes, result{at: s.now(), read: read})
