@@ -8,6 +8,9 @@
 
 **Fix.** Under rules 4 the account stays open until a retired row has more than `f` reporters, or a verdict that has that many gives it no runs. Verdicts under older rules settle as they did.
 
-**Cost.** If no auditor asks it again after the split, there is no evidence and no pay.
+A review by a model then saw that one which returns a moment after the auditors still lost all. Any other provider's silence on their return is disputed, and its next pass pays it,
+but a retired row is never disputed. The ledger now passes over one retired row that is mostly silence and has no bad data.
+
+**Cost.** If it is not asked and seen alive after the split, there is no evidence and no pay.
 
 **Tests.** `TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit`.

@@ -80,10 +80,10 @@ func payIsHeld(h *History, r *Result) {
 
 // earned adds up a provider's shares, with those that were held if its next settled row passes.
 // If it is retired or emptied before that, its last row with more than f reporters decides those up to its own.
-// Under the revised rules the others wait until auditors are known to have stopped asking it.
+// Under the revised rules the others wait until auditors are known to have stopped asking it, and one retired row of mere silence is passed over.
 func earned(verdicts []*verdict, provider int) (shares int) {
 	var judged, unjudged int // what is held up to that row, and since
-	spokenFor := false
+	spokenFor, spared := false, false
 	for _, v := range verdicts {
 		if provider >= len(v.table.Providers) {
 			continue
@@ -92,7 +92,12 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		shares, unjudged = shares+p.Share, unjudged+v.table.Held[provider]
 		if p.Reporters > v.F() {
 			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
-			judged, unjudged, spokenFor = judged+unjudged, 0, p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
+			forIt := p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
+			if !forIt && !spared && v.Revised() && p.Standing == "retired" && p.BadData == 0 && 2*p.Silences > p.Challenges {
+				spokenFor, spared = false, true
+				continue
+			}
+			judged, unjudged, spokenFor = judged+unjudged, 0, forIt
 		}
 		retired := p.Standing == "retired"
 		if leaves := retired || p.Runs == 0; leaves || p.Settled() {

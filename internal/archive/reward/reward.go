@@ -37,6 +37,7 @@ type account struct {
 	// reported on it, and from those since.
 	heard, unheard map[string]uint64
 	good           bool // those last reports spoke for it
+	spared         bool // a row of silence has been passed over
 }
 
 // Add counts the next verdict, which the caller has verified. A provider's
@@ -95,6 +96,7 @@ func (l *Ledger) Waiting() bool { return len(l.held) > 0 }
 // decide. They say nothing of the epochs after them, in which it may have been dead.
 // Those wait for an emptied one's return, and are not paid to one that is retired. But under
 // the revised rules they wait for as long as auditors that missed the retirement may report on it.
+// It may return later than they do, so one row of mere silence is passed over, as a dispute does for others.
 func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow) {
 	auditors := len(charter.Roster)
 	// With too few reports, the plan is not known to be the one that auditors follow.
@@ -107,7 +109,12 @@ func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow) {
 		row := &rows[id]
 		retired := row.Standing == verdict.Retired
 		verified := row.Verified() && !retired
-		if heard, forIt := score.Speaks(row, auditors); heard || verified {
+		heard, forIt := score.Speaks(row, auditors)
+		if heard && !forIt && retired && charter.Params.Revised() && !a.spared && row.BadData == 0 && 2*row.Silences > row.Challenges {
+			a.good, a.spared = false, true
+			continue
+		}
+		if heard || verified {
 			for payee, share := range a.unheard {
 				a.heard[payee] += share
 			}

@@ -204,6 +204,8 @@ func TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit(t *testing.T) 
 			HarshChallenges: uint64(reporters), HarshFailures: uint64(accusers),
 		}
 	}
+	silent := retired(1, 7, 7)
+	silent.Challenges, silent.Silences = 7, 7
 	unseen := verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Passing, Unverified: true}
 	seen := verdict.ProviderRow{Name: "peer", Runs: 1, Standing: verdict.Passing, Reporters: 7}
 	for name, c := range map[string]struct {
@@ -211,10 +213,13 @@ func TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit(t *testing.T) 
 		after []rows // the split, in which it was retired
 		paid  uint64
 	}{
-		"it is alive":           {4, []rows{{retired(1, 7, 0), seen}}, 1},
-		"it is dead":            {4, []rows{{retired(1, 7, 7), seen}, {retired(1, 7, 0), seen}}, 0},
-		"nobody asks it again":  {4, []rows{{retired(0, 0, 0), seen}}, 0},
-		"past payouts stay put": {3, []rows{{retired(1, 7, 0), seen}}, 0},
+		"it is alive":            {4, []rows{{retired(1, 7, 0), seen}}, 1},
+		"it is dead":             {4, []rows{{retired(1, 7, 7), seen}, {retired(1, 7, 0), seen}}, 0},
+		"it returns late":        {4, []rows{{silent, seen}, {retired(1, 7, 0), seen}}, 1},
+		"it stays silent":        {4, []rows{{silent, seen}, {silent, seen}, {retired(1, 7, 0), seen}}, 0},
+		"it is never seen alive": {4, []rows{{silent, seen}, {retired(0, 0, 0), seen}}, 0},
+		"nobody asks it again":   {4, []rows{{retired(0, 0, 0), seen}}, 0},
+		"past payouts stay put":  {3, []rows{{retired(1, 7, 0), seen}}, 0},
 	} {
 		var ledger Ledger
 		if err := ledger.Add(1, charterOf(c.rules), rows{unseen, unseen}, []uint64{verdict.Whole}, verdict.Whole); err != nil {
