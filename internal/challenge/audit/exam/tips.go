@@ -32,7 +32,18 @@ type Tips struct {
 type share struct {
 	used   int
 	usedBy map[mesh.ProviderID]int
-	copies map[batch.Target]int // how many of them name each
+	copies map[word]int // how many of them say each
+}
+
+// word is what an admission says of one copy.
+type word struct {
+	provider  mesh.ProviderID
+	item      mesh.ItemID
+	withdrawn bool
+}
+
+func wordOn(a *batch.Admission, item mesh.ItemID) word {
+	return word{a.Provider, item, a.Catalog == batch.Withdrawal}
 }
 
 // count adds an admission, or with a sign of -1 takes it away.
@@ -40,7 +51,7 @@ func (s *share) count(a *batch.Admission, sign int) {
 	s.used += sign * docket.Weight(a)
 	s.usedBy[a.Provider] += sign * docket.Weight(a)
 	for _, item := range a.Items {
-		t := batch.Target{Provider: a.Provider, Item: item}
+		t := wordOn(a, item)
 		if s.copies[t] += sign; s.copies[t] == 0 {
 			delete(s.copies, t)
 		}
@@ -57,10 +68,10 @@ func (t *Tips) Admit(a batch.Admission, auditors int) error {
 		t.shares = map[mesh.Epoch]*share{}
 	}
 	if t.shares[a.Epoch] == nil {
-		t.shares[a.Epoch] = &share{usedBy: map[mesh.ProviderID]int{}, copies: map[batch.Target]int{}}
+		t.shares[a.Epoch] = &share{usedBy: map[mesh.ProviderID]int{}, copies: map[word]int{}}
 	}
 	s := t.shares[a.Epoch]
-	if !slices.ContainsFunc(a.Items, func(item mesh.ItemID) bool { return s.copies[batch.Target{Provider: a.Provider, Item: item}] == 0 }) {
+	if !slices.ContainsFunc(a.Items, func(item mesh.ItemID) bool { return s.copies[wordOn(&a, item)] == 0 }) {
 		return nil
 	}
 	if s.usedBy[a.Provider] > docket.AdmissionShare(auditors)-s.used-docket.Weight(&a) {

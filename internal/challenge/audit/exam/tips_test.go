@@ -28,3 +28,15 @@ func TestOneProviderCannotUseUpTheRoomForAdmissions(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalHidesNoLaterAdmission(t *testing.T) {
+	var tips Tips
+	for _, catalog := range []uint64{batch.Withdrawal, 1, 2} {
+		if err := tips.Admit(batch.Admission{Epoch: 1, Catalog: catalog, Items: []mesh.ItemID{{1}}}, 7); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(tips.admissions) != 2 {
+		t.Errorf("it keeps %+v, want the withdrawal and one admission", tips.admissions)
+	}
+}
