@@ -130,16 +130,32 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 	})
 }
 
+// underBothRules runs a test on a mesh that can raise its rules, and on one under the default rules.
+// Those can go neither up nor down, so its change is to another parameter.
+func underBothRules(t *testing.T, test func(t *testing.T, s *site, change string)) {
+	t.Run("rules 3", func(t *testing.T) {
+		t.Parallel()
+		test(t, newSite(t, "--param", "rules=3"), "rules=4")
+	})
+	t.Run("default rules", func(t *testing.T) {
+		t.Parallel()
+		test(t, newSite(t), "cheat_epochs=7")
+	})
+}
+
 func TestARepairGoesAheadOfScheduledRules(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, "--param", "rules=3")
+	underBothRules(t, repairGoesAhead)
+}
+
+func repairGoesAhead(t *testing.T, s *site, change string) {
 	s.untilEveryItemHasTwoPassingCopies()
-	s.run("archive", "params", "rules=4", "--from-epoch", "5000")
+	s.run("archive", "params", change, "--from-epoch", "5000")
 	s.kill("p3")
 	s.until("p3 has failed", func(_ *client.Verdict, table *client.Table) bool { return table.Providers[3].FailedEpochs >= 1 })
 	s.run("repair", "--patience", "1")
 	s.untilEveryItemHasTwoPassingCopies()
-	if shown := s.run("archive", "show"); !strings.Contains(shown, "rules=4 from epoch 5000") {
+	if shown := s.run("archive", "show"); !strings.Contains(shown, change+" from epoch 5000") {
 		t.Errorf("the repair lost the schedule:\n%s", shown)
 	}
 
@@ -162,7 +178,10 @@ func TestARepairGoesAheadOfScheduledRules(t *testing.T) {
 
 func TestRosterKeysAndRulesChangeWhileTheMeshRuns(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, "--param", "rules=3")
+	underBothRules(t, rosterKeysAndRulesChange)
+}
+
+func rosterKeysAndRulesChange(t *testing.T, s *site, change string) {
 	s.untilEveryItemHasTwoPassingCopies()
 	s.refused("roster has 3", "archive", "remove", "auditor", "a0")
 	s.refused("does not fit in a slot", "archive", "params", "answer_ms=5000")
@@ -171,7 +190,7 @@ func TestRosterKeysAndRulesChangeWhileTheMeshRuns(t *testing.T) {
 	s.run("archive", "rotate-key", "next.key")
 	s.refused("not the archive's current key", "archive", "params", "rules=2")
 	s.check(os.Rename(s.path("next.key"), s.path("archive", "archive.key")))
-	s.run("archive", "params", "rules=4", "--from-epoch", fmt.Sprint(must(s.client.Latest(t.Context())).Epoch+6))
+	s.run("archive", "params", change, "--from-epoch", fmt.Sprint(must(s.client.Latest(t.Context())).Epoch+6))
 
 	s.run("archive", "add", s.auditorKeys("a4"))
 	s.startAuditor("a4")

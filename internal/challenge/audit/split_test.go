@@ -57,28 +57,34 @@ func TestAProviderThatLosesEverythingInASplitIsUnverifiedAndThenFails(t *testing
 	})
 }
 
+// Verdict 2 rests on the few challenges before the cut. So drops go by what the seeds fix: a challenge's planned
+// moment, or the bytes that a read asks for. When a read really begins depends on the order of goroutines.
 func TestWithoutALinkAFlakyProviderStaysFailedAndARepairedOnePasses(t *testing.T) {
-	withRig(t, 4, 5, 5, func(r *rig) {
-		// Verdict 2 rests on the few challenges before the cut. Their drops go by their moments,
-		// which the seeds fix. When they really begin depends on the order of goroutines.
-		r.adjust = func(seat int, c *Config) {
-			c.Generate = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
-				drops := mesh.Sum("drop", fmt.Append(nil, seat, at.UnixMilli()))[0] < 38 // 15%
-				return outcomeIf(drops, mesh.NoAnswer), p == 0
-			}
-		}
-		r.answer = func(_ int, t batch.Target) mesh.Outcome {
-			return outcomeIf(t.Provider == 1 && r.now().Before(r.at(2, 0)), mesh.NoAnswer)
-		}
-		r.startAll()
-		r.verdict()
-		r.expectFailed(0, 1)
-		r.cut.Store(true)
-		for range 4 {
-			r.verdict()
-			r.expectFailed(0)
-		}
-	})
+	drops := func(read ...any) bool { return mesh.Sum("drop", fmt.Append(nil, read...))[0] < 38 } // 15%
+	for name, generated := range map[string]bool{"in the transport": false, "generated": true} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 4, 5, 5, func(r *rig) {
+				r.adjust = func(seat int, c *Config) {
+					if generated {
+						c.Generate = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
+							return outcomeIf(drops(seat, at.UnixMilli()), mesh.NoAnswer), p == 0
+						}
+					}
+				}
+				r.answer = func(seat int, t batch.Target) mesh.Outcome {
+					return outcomeIf(t.Provider == 0 && drops(seat, t.Item, t.Offset) || t.Provider == 1 && r.now().Before(r.at(2, 0)), mesh.NoAnswer)
+				}
+				r.startAll()
+				r.verdict()
+				r.expectFailed(0, 1)
+				r.cut.Store(true)
+				for range 4 {
+					r.verdict()
+					r.expectFailed(0)
+				}
+			})
+		})
+	}
 }
 
 func TestWhenEveryProviderIsSilentAllFail(t *testing.T) {

@@ -43,7 +43,7 @@ type story struct {
 
 func newStory(t testing.TB) *story {
 	founders := meshtest.New(4)
-	founders.Genesis.Charter.Params.MinRuns, founders.Genesis.Charter.Params.Rules = 8, 3
+	founders.Genesis.Charter.Params.MinRuns = 8
 	providers, items := catalogtest.WithJobs(catalogtest.Providers(40)), catalogtest.Items(60, 40, 3)
 	providers[9].Name = oddName
 	s := &story{Mesh: publishtest.New(t, catalogtest.Found(t, founders, providers, items)), items: items, cheat: 11}

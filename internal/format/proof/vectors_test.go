@@ -25,17 +25,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
-// The shapes of the vectors are described in their README.md. Those of the first
-// release, under rules 1, are never written again.
+// The shapes of the vectors are described in their README.md. Those of released
+// rules, 1 and 3, are never written again.
 const (
 	firstVectors  = "../../../testdata/vectors"
-	newestVectors = firstVectors + "/rules3"
+	secondVectors = firstVectors + "/rules3"
+	newestVectors = firstVectors + "/rules4"
 )
 
 // vectorDir is the set that is being read.
 var vectorDir = newestVectors
 
-var update = flag.Bool("update", false, "write testdata/vectors/rules3 anew")
+var update = flag.Bool("update", false, "write testdata/vectors/rules4 anew")
 
 type hexBytes []byte
 
@@ -179,7 +180,7 @@ func TestVectors(t *testing.T) {
 	if *update {
 		writeVectors(t)
 	}
-	for _, vectorDir = range []string{firstVectors, newestVectors} {
+	for _, vectorDir = range []string{firstVectors, secondVectors, newestVectors} {
 		t.Run(filepath.Base(vectorDir), func(t *testing.T) {
 			t.Run("primitives", checkPrimitives)
 			t.Run("heads", checkHeads)
