@@ -145,8 +145,7 @@ func (u *user) showEntries() {
 
 func (u *user) explain() {
 	m := u.mesh
-	// A store that is suddenly empty may be an unmounted disk, so its daemon does not say "missing".
-	u.run(0, `(?s)FAILED in epoch.* [1-9]\d* got no answer.*The line is 10%.*auditor-\d +[.X]*s`, "explain %s --epoch %d", m.Emptied, m.Epoch)
+	u.run(0, `(?s)FAILED in epoch.* 0 got no answer, [1-9]\d* got bad data.*The line is 10%.*X`, "explain %s --epoch %d", m.Emptied, m.Epoch)
 	u.run(0, `(?s)is LOST here.*last checked at .*bad data`, "explain %s %s --epoch %d --evidence why.json", m.Corrupted, m.Item, m.Epoch)
 	u.run(0, `(?s)The evidence holds.*By slot.*is LOST here`, "check why.json")
 	u.run(3, "not in the verdict", "explain nobody")

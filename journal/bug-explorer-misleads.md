@@ -10,8 +10,7 @@
 | If `localStorage` threw, the page stayed at "Checking…". | The exception ended the drawing. | It warns, and keeps a pin in the address. |
 | One HTML answer with status 200 left "Verification failed". | It was taken for a false file, and those are not asked for again. | A web page counts as no answer. |
 
-**Not fixed.** A wiped provider and a dead one still look the same. A daemon without its store answers 503, and a batch records that as
-it does silence. Telling them apart takes a new outcome in the batch format. The page now names both readings, where it claimed an outage.
+A wiped provider also looked like a dead one: see [wiped-called-outage](bug-wiped-called-outage.md).
 
 **Cost.** Figures blink at each new verdict.
 

@@ -91,7 +91,7 @@ func (a *Authority) basis() upload.Basis {
 	return upload.Basis{}
 }
 
-var errAudited = unavailable("the store is empty, and the mesh audits copies here")
+var errAudited error = noStore{unavailable("the store is empty, and the mesh audits copies here")}
 
 // expectsNothing returns an error unless an empty store may be all that the
 // mesh expects of this provider.

@@ -32,7 +32,7 @@ func (f *Folder) identity(ctx context.Context) (found identity, err error) {
 	}
 	switch {
 	case isMissing(err) && (ofTrees.ID != "" || leadsNowhere(f.path(itemsDir))):
-		return identity{}, f.notOurs(itemsDir)
+		return identity{}, noStore{f.notOurs(itemsDir)}
 	case isMissing(err) && errors.Is(treesErr, errUnavailable): // an empty v1/trees is right if no item needs a tree
 		if f.disks.do(ctx, f.path(itemsDir), f.needsNoTrees) != nil {
 			err = treesErr

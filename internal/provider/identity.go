@@ -121,7 +121,7 @@ func (s *Server) identify(ctx context.Context) error {
 	found, err := s.config.Store.identity(ctx)
 	switch {
 	case isMissing(err) && known != nil:
-		return unavailable("the store has no identity, and had one before: %s", acceptHint)
+		return noStore{unavailable("the store has no identity, and had one before: %s", acceptHint)}
 	case isMissing(err):
 		return s.identifyByItems(ctx)
 	case err != nil:
@@ -174,7 +174,7 @@ func (s *Server) identifyByItems(ctx context.Context) error {
 		})
 		return nil
 	case s.own.wasUsed.Load():
-		return unavailable("the store is empty, and held items before: %s", acceptHint)
+		return noStore{unavailable("the store is empty, and held items before: %s", acceptHint)}
 	case s.config.Authority == nil:
 		return unavailable("the store is empty, and takes no uploads: mount its disk, or fill it with `auditmesh provider hash`")
 	}

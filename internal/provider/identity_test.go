@@ -55,6 +55,25 @@ func (d *daemon) asEarlierRelease() {
 	}
 }
 
+func TestADaemonSaysWhenItsWholeStoreIsGone(t *testing.T) {
+	for name, wipe := range map[string]func(*daemon){
+		"all of it": func(d *daemon) { unmount(t, filepath.Clean(d.folder.path(""))) },
+		"its items": func(d *daemon) { unmount(t, d.folder.path(itemsDir)) },
+	} {
+		d, data := start(t, nil), randomBytes(1, 50_000)
+		id := d.add(data).ID
+		wipe(d)
+		_, outcome, overConnection := fetcher.Challenge(t.Context(), d.source, id, 50_000, 0, 1024)
+		_, byDatagram := d.AwaitChunkProof(t.Context(), nil, id, 0)
+		if !errors.Is(overConnection, content.ErrNoStore) || !errors.Is(byDatagram, content.ErrNoStore) {
+			t.Errorf("%s: it says %q and %q", name, overConnection, byDatagram)
+		}
+		if outcome != mesh.NoAnswer || d.lost(data) == "lost" {
+			t.Errorf("%s: that is taken for the loss of a copy", name)
+		}
+	}
+}
+
 // atEnd calls a function when its reader has given all.
 type atEnd struct {
 	*bytes.Reader

@@ -31,7 +31,11 @@ func look(ctx context.Context, open opener, id mesh.ItemID, r content.Range) (si
 // lookAgain is the second look.
 func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
 	if err := s.identify(ctx); err != nil {
-		return 0, unavailable("cannot tell whether item %v is lost: %v", id, err)
+		doubt := unavailable("cannot tell whether item %v is lost: %v", id, err)
+		if errors.Is(err, content.ErrNoStore) {
+			doubt = noStore{doubt}
+		}
+		return 0, doubt
 	}
 	return look(ctx, s.config.Store.openProven, id, r)
 }

@@ -28,6 +28,11 @@ func unavailable(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", errUnavailable, fmt.Sprintf(format, args...))
 }
 
+// noStore is trouble with the store that is also content.ErrNoStore.
+type noStore struct{ error }
+
+func (e noStore) Unwrap() []error { return []error{e.error, content.ErrNoStore} }
+
 // errCutOff marks an answer that failed after its status had gone out.
 var errCutOff = errors.New("answer cut off")
 

@@ -166,6 +166,9 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 			panic(http.ErrAbortHandler)
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit))
+		if errors.Is(err, content.ErrNoStore) {
+			w.Header().Set(content.NoStoreHeader, "1")
+		}
 		http.Error(w, message, status)
 	})
 }

@@ -56,6 +56,8 @@ const (
 	Wrong
 	// Unavailable means that the daemon's store failed.
 	Unavailable
+	// NoStore means that all of it is wiped or not mounted.
+	NoStore
 	// Unheard means that datagrams do not seem to get through. The read goes on,
 	// and it comes again only if UnheardAfter is raised.
 	Unheard
@@ -271,6 +273,8 @@ func (r *Reader[T]) take(b []byte, tell func(*Read[T], Event, []byte)) {
 		return
 	case kindUnavailable:
 		event = Unavailable
+	case kindNoStore:
+		event = NoStore
 	case kindPiece:
 		proof, whole := r.join(read, a)
 		if !whole {

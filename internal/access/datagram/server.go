@@ -221,6 +221,8 @@ func (s *Server) reply(ctx context.Context, c caller, req request, whole []byte,
 		kind := byte(kindUnavailable)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, content.ErrMismatch) {
 			kind = kindMissing
+		} else if errors.Is(err, content.ErrNoStore) {
+			kind = kindNoStore
 		}
 		_ = s.send(ctx, c, appendHead(whole[:0], kind, req.tag, req.cookie))
 		return

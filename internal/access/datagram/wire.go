@@ -24,6 +24,7 @@ const (
 	kindWorking     = 0x82 // the request has arrived before, and waits for the disk
 	kindMissing     = 0x83 // the item is absent or damaged
 	kindUnavailable = 0x84 // the store failed, which says nothing of the item
+	kindNoStore     = 0x85 // the whole store is wiped or not mounted
 )
 
 const (
@@ -120,5 +121,5 @@ func parseAnswer(b []byte) (a answer, ok bool) {
 		a.offset, a.piece = int(binary.BigEndian.Uint16(b[answerHead:])), b[pieceHead:]
 		return a, true
 	}
-	return a, a.kind > kindPiece && a.kind <= kindUnavailable && len(b) == answerHead
+	return a, a.kind > kindPiece && a.kind <= kindNoStore && len(b) == answerHead
 }

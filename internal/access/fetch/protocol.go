@@ -53,7 +53,7 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 		return err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return refusal(resp.StatusCode, http.StatusOK)
+		return refusal(resp, http.StatusOK)
 	}
 	body := s.body(resp, content.SliceSize(size, r))
 	var stated [8]byte
@@ -140,7 +140,7 @@ func (f *stockFile) ask() error {
 	case resp.StatusCode == http.StatusOK && f.end-f.at == f.size: // servers differ on a range that is the whole
 		f.unsized = resp.ContentLength < 0
 	default:
-		return refusal(resp.StatusCode, http.StatusPartialContent)
+		return refusal(resp, http.StatusPartialContent)
 	}
 	if resp.ContentLength >= 0 && uint64(resp.ContentLength) != f.partEnd-f.at {
 		return fmt.Errorf("%w: it has %d bytes, want %d", errOtherPage, resp.ContentLength, f.partEnd-f.at)
@@ -168,7 +168,11 @@ func (f *stockFile) endOf(header http.Header) (uint64, error) {
 }
 
 // refusal returns the error for a status other than the one wanted.
-func refusal(status, want int) error {
+func refusal(resp *http.Response, want int) error {
+	status := resp.StatusCode
+	if status == http.StatusServiceUnavailable && resp.Header.Get(content.NoStoreHeader) != "" {
+		return fmt.Errorf("%w (status %d)", content.ErrNoStore, status)
+	}
 	switch status {
 	case http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable:
 		return fmt.Errorf("%w (status %d)", ErrMissing, status)

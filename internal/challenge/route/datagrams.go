@@ -214,6 +214,9 @@ func (r *Router) hearDatagram(ctx context.Context, now time.Time, exchange *data
 		if event == datagram.Wrong {
 			outcome = mesh.BadData
 		}
+		if event == datagram.NoStore {
+			outcome = noStore(f.Kind)
+		}
 	case event == datagram.Unheard && exchange.Heard && !f.expected: // its cookie shows that datagrams get through
 		d.expectedUntil = r.suspicion.now + silentSlots
 		r.support(exchange, d)

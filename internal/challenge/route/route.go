@@ -10,6 +10,7 @@ package route
 import (
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -23,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -185,6 +187,9 @@ func (r *Router) connect(ctx context.Context, read audit.Read, keep bool, settle
 	began := time.Now()
 	r.work(func() {
 		data, outcome, err := fetcher.Challenge(ctx, source(read.View, read.Provider), read.Item, read.Size, read.Offset, read.Length)
+		if errors.Is(err, content.ErrNoStore) {
+			outcome = noStore(read.Kind)
+		}
 		if err != nil {
 			r.config.Log.Debug("a read did not pass", "provider", read.Provider, "item", read.Item, "outcome", outcome, "error", err)
 		}

@@ -34,6 +34,7 @@ type host struct {
 	data []byte
 
 	blocked, refusing, missing, stuck atomic.Bool // datagrams are lost; connections are refused; the store's answers to datagrams
+	wiped                             atomic.Bool
 	delay                             atomic.Int64
 	packets, requests, connections    atomic.Int32
 }
@@ -42,6 +43,8 @@ func (h *host) AppendChunkProof(dst []byte, _ mesh.ItemID, chunk uint64) ([]byte
 	switch {
 	case h.stuck.Load():
 		return dst, content.ErrWouldBlock
+	case h.wiped.Load():
+		return dst, content.ErrNoStore
 	case h.missing.Load():
 		return dst, fs.ErrNotExist
 	}
@@ -56,6 +59,11 @@ func (h *host) AwaitChunkProof(ctx context.Context, dst []byte, _ mesh.ItemID, _
 func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.requests.Add(1); h.refusing.Load() {
 		panic(http.ErrAbortHandler)
+	}
+	if h.wiped.Load() {
+		w.Header().Set(content.NoStoreHeader, "1")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
 	}
 	time.Sleep(time.Duration(h.delay.Load()))
 	_, want, _ := content.ParseRead(r.URL.Path, r.URL.RawQuery)
@@ -258,4 +266,16 @@ func TestDaemonsAreGreetedBeforeTheFirstEpoch(t *testing.T) {
 	if r.challenge(mesh.Pass); r.packets.Load() != before+2 {
 		t.Errorf("the first challenge took %d packets", r.packets.Load()-before)
 	}
+}
+
+func TestNoStoreIsBadDataOnlyForAChallenge(t *testing.T) {
+	r := newRig(t, false, nil)
+	r.challenge(mesh.Pass)
+	r.wiped.Store(true)
+	r.challenge(mesh.BadData)
+	r.expect(audit.FollowUp, thrifty, mesh.NoAnswer)
+	r.made(0)
+	r.expect(audit.Planned, sampling, mesh.BadData)
+	r.expect(audit.Recheck, thrifty, mesh.NoAnswer)
+	r.made(2)
 }

@@ -23,8 +23,7 @@ test("it finds the emptied provider, the corrupted copy and the killed auditor",
   const page = await visitor(t);
   await page.goto(`${setting("PAGE")}#/providers`);
   await providerRows(page).filter({ hasText: "failed" }).getByRole("link").first().click();
-  // A daemon takes an empty store for a missing disk and answers 503, which counts as no answer.
-  await sees(page, "Looks like an outage");
+  await sees(page, "Looks like data loss");
   await settled(page);
   await shoot(page, "demo-provider");
 

@@ -23,17 +23,17 @@ const PATTERNS: Record<Pattern, [Tone, string, string]> = {
   ],
   slander: ["warn", "Looks like slander", "Under a third of the auditors accuse it, and most of those are distrusted."],
   few: ["plain", "A few failures", "Under a third of the auditors saw any."],
-  "data loss": ["bad", "Looks like data loss", "It answers, but with wrong or missing data."],
+  "data loss": [
+    "bad",
+    "Looks like data loss",
+    "It answers, but with wrong or missing data. If its whole store is gone, copies are marked lost once its operator accepts the loss.",
+  ],
   "covered loss": [
     "bad",
     "Looks like data loss, covered up",
     "Trusted auditors got wrong or missing data. Distrusted ones report only passes: they lie, or it serves only them.",
   ],
-  outage: [
-    "warn",
-    "Looks like an outage, or a lost store",
-    "It stopped serving many auditors at the same time. Reports do not tell silence from a daemon that has lost its whole store, and neither marks a copy lost.",
-  ],
+  outage: ["warn", "Looks like an outage", "It stopped serving many auditors at the same time."],
   scattered: ["warn", "Looks unreliable", "Silences are spread over auditors and slots."],
 };
 
