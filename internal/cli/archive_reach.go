@@ -73,15 +73,19 @@ func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*archive.Hea
 	if err != nil {
 		return nil, err
 	}
-	return healthBy(cmd, v)
+	return healthBy(cmd, a, v)
 }
 
-func healthBy(cmd *cobra.Command, v *client.Verdict) (*archive.Health, error) {
+func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*archive.Health, error) {
 	table, err := v.Table(cmd.Context())
 	if err != nil {
 		return nil, err
 	}
-	return archive.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed), nil
+	postponed, err := a.WithUnadopted(table.Postponed, table.Epoch, v.CatalogVersion())
+	if err != nil {
+		return nil, err
+	}
+	return archive.NewHealth(table.Epoch, table.Providers, table.Findings, postponed), nil
 }
 
 // healthIfDue is health, or nil if the mesh cannot have had a verdict yet.

@@ -96,15 +96,15 @@ func (r *repairFollower) run(ctx context.Context, c *client.Client) {
 // repair makes one pass. It opens the folder anew, since other commands change it.
 func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err error) {
 	defer func() { r.metrics.incomplete.Store(err != nil) }()
-	health, err := healthBy(r.cmd, v)
-	if err != nil {
-		return err
-	}
 	a, err := r.archive.open(r.cmd)
 	if err != nil {
 		return err
 	}
 	defer a.Close()
+	health, err := healthBy(r.cmd, a, v)
+	if err != nil {
+		return err
+	}
 	census, err := r.count(a, health)
 	if err != nil || r.copies.DryRun {
 		return err
