@@ -303,8 +303,8 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 		faulty := mesh.Faulty(len(all))
 		rows, released := grade(freshRows(len(all), 8), layout, all), gradeUnder(versions[3], freshRows(len(all), 8), layout, all)
 		cutOff := slowCutOff(layout, all)
-		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want {
-			t.Fatalf("%d auditors are cut off, want %d", len(rows.Coverage.CutOff), want)
+		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want || len(released.Coverage.CutOff) != want {
+			t.Fatalf("%d auditors are cut off, and %d under rules 3, want %d", len(rows.Coverage.CutOff), len(released.Coverage.CutOff), want)
 		}
 		for p, row := range rows.Providers {
 			var tallies []Tally
@@ -334,6 +334,8 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 			}
 			if row.Standing != want || row.Challenges != uint64(challenges) || row.Silences+row.BadData != uint64(failures) ||
 				row.EndedRuns != uint64(ended) || row.Disputed != (want.Failed() && int(notLate) <= faulty) ||
+				released.Providers[p].Challenges != row.Challenges || released.Providers[p].EndedRuns != row.EndedRuns ||
+				released.Providers[p].Silences+released.Providers[p].BadData != uint64(failures) ||
 				released.Providers[p].Standing != want || released.Providers[p].Disputed != (want.Failed() && int(accusers) <= faulty) {
 				t.Fatalf("provider %d: want %v from %v with %d runs ended, got %+v", p, want, tallies, ended, row)
 			}

@@ -287,8 +287,12 @@ func voidsTogether(t *testing.T, c *chain, after int) {
 	}
 }
 
-func TestUnderRules3AnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
-	c := newChainWith(t, rules3)
+func TestAnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *testing.T) {
+	startsAfresh(t, newChainWith(t, rules3), false)
+	startsAfresh(t, newChain(t), true)
+}
+
+func startsAfresh(t *testing.T, c *chain, failureStays bool) {
 	secondIsDown := func() (batches []*batch.Batch) {
 		said := steady(evenly(4, 43), 1)
 		for _, seat := range everyone {
@@ -306,7 +310,11 @@ func TestUnderRules3AnEmptiedProviderIsPaidWhileAuditedAndThenStartsAfresh(t *te
 		}
 	}
 	for _, row := range c.finish(c.audit(2, always, everyone...))[:2] {
-		if row.Standing != verdict.Unproven || row.FailedEpochs != 0 || row.Share != 0 || row.Runs != 0 {
+		right := row.Standing == verdict.Unproven && row.FailedEpochs == 0
+		if failureStays && row.ID == 1 {
+			right = row.ProvenFailed() && row.Unverified
+		}
+		if !right || row.Share != 0 || row.Runs != 0 {
 			t.Errorf("an empty provider has the row %+v", row)
 		}
 	}

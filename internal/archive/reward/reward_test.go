@@ -66,7 +66,9 @@ func TestAProviderWithoutPayeeIsPaidByName(t *testing.T) {
 	}
 }
 
-func TestHeldPayIsSettledByTheNextVerifiedVerdict(t *testing.T) {
+func TestHeldPayIsSettledByTheNextVerifiedVerdict(t *testing.T) { underBothRules(t, heldPayIsSettled) }
+
+func heldPayIsSettled(t *testing.T, auditors *mesh.Charter) {
 	const tenth = verdict.Whole / 10
 	var (
 		unverified = verdict.ProviderRow{Runs: 1, Standing: verdict.Passing, Unverified: true}
@@ -106,13 +108,23 @@ func TestHeldPayIsSettledByTheNextVerifiedVerdict(t *testing.T) {
 	}
 }
 
-var auditors = charterOf(3)
+// auditors has the default rules.
+var auditors = charterOf(mesh.DefaultParams().Rules)
+
+func underBothRules(t *testing.T, test func(*testing.T, *mesh.Charter)) {
+	t.Run("rules 3", func(t *testing.T) { test(t, charterOf(3)) })
+	t.Run("default rules", func(t *testing.T) { test(t, auditors) })
+}
 
 func charterOf(rules uint64) *mesh.Charter {
 	return &mesh.Charter{Roster: make(mesh.Roster, 7), Params: mesh.Params{Rules: rules}}
 }
 
 func TestPromise6TheLastReportsSettleForAProviderThatLeaves(t *testing.T) {
+	underBothRules(t, lastReportsSettle)
+}
+
+func lastReportsSettle(t *testing.T, auditors *mesh.Charter) {
 	reported := func(standing verdict.Standing, reporters, accusers uint32) verdict.ProviderRow {
 		return verdict.ProviderRow{
 			Name: "p", Runs: 1, Standing: standing, Reporters: reporters, Accusers: accusers,
@@ -130,6 +142,11 @@ func TestPromise6TheLastReportsSettleForAProviderThatLeaves(t *testing.T) {
 		emptied         = verdict.ProviderRow{Name: "p", Standing: verdict.Unproven, Unverified: true}
 		passes, failure = verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Passing}, verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.FailedRuns}
 	)
+	// From rules 4 on, a report on a retired provider counts for as long as auditors ask it.
+	unasked, stillAsked := verdict.ProviderRow{Name: "p", Standing: verdict.Retired}, uint64(0)
+	if auditors.Params.Revised() {
+		stillAsked = 1
+	}
 	type rows = []verdict.ProviderRow
 	for name, c := range map[string]struct {
 		held, later rows
@@ -141,7 +158,8 @@ func TestPromise6TheLastReportsSettleForAProviderThatLeaves(t *testing.T) {
 		"unseen, then alive as it is retired":    {rows{unseen, unseen}, rows{retiredAlive, retiredDead}, 2, 0},
 		"dead as it is retired":                  {rows{seen, unseen}, rows{retiredDead, retiredAlive}, 0, 0},
 		"silent to all, then emptied":            {rows{seen, silentToAll}, rows{emptied, passes}, 0, 0},
-		"never seen again, and retired":          {rows{seen, unseen}, rows{retiredUnseen, passes}, 1, 0},
+		"never seen again, and retired":          {rows{seen, unseen}, rows{retiredUnseen, passes}, 1 + stillAsked, 0},
+		"never seen again, nor asked":            {rows{seen, unseen}, rows{retiredUnseen, unasked, passes}, 1, 0},
 		"never seen again, and emptied":          {rows{seen, unseen}, rows{emptied, emptied}, 1, 1},
 		"emptied unseen, and passes with others": {rows{seen, unseen}, rows{emptied, passes}, 2, 0},
 		"emptied unseen, and fails with others":  {rows{seen, unseen}, rows{emptied, failure}, 1, 0},

@@ -241,18 +241,23 @@ func TestReplaysTakeLittleOfTheRoom(t *testing.T) {
 }
 
 func TestARecordIsMissedOnlyIfEveryVerdictThatCouldCountItWasSeen(t *testing.T) {
-	// A record that is due in epoch 3 can count until 5. No list that is seen has it.
-	for _, tc := range []struct {
-		learnt []mesh.Epoch
-		missed bool
-	}{{[]mesh.Epoch{5}, true}, {[]mesh.Epoch{3, 6}, true}, {[]mesh.Epoch{2, 6}, false}, {[]mesh.Epoch{4, 8}, false}, {[]mesh.Epoch{9}, false}} {
-		book := New(schedule)
-		book.Restore(record(1, 0, 3), underRules3(charter(4)), schedule.Start(3))
-		for _, final := range tc.learnt {
-			book.Learn(final, never)
-		}
-		if counts := book.Counts(); (counts.Missed == 1) != tc.missed || int(counts.Missed)+book.Untraced() != 1 || book.Untraced() != 0 {
-			t.Errorf("after verdicts %v: %+v", tc.learnt, counts)
+	// A record of epoch 1 that is due in epoch 3 can count until last. No list that is seen has it.
+	for last, c := range map[mesh.Epoch]*mesh.Charter{5: underRules3(charter(4)), 35: charter(4)} {
+		for _, tc := range []struct {
+			learnt []mesh.Epoch
+			missed bool
+		}{
+			{[]mesh.Epoch{last}, true}, {[]mesh.Epoch{3, last + 1}, true},
+			{[]mesh.Epoch{2, last + 1}, false}, {[]mesh.Epoch{4, last + 3}, false}, {[]mesh.Epoch{last + 4}, false},
+		} {
+			book := New(schedule)
+			book.Restore(record(1, 0, 3), c, schedule.Start(3))
+			for _, final := range tc.learnt {
+				book.Learn(final, never)
+			}
+			if counts := book.Counts(); (counts.Missed == 1) != tc.missed || int(counts.Missed)+book.Untraced() != 1 || book.Untraced() != 0 {
+				t.Errorf("under rules %d, after verdicts %v: %+v", c.Params.Rules, tc.learnt, counts)
+			}
 		}
 	}
 }
