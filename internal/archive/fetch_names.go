@@ -208,7 +208,7 @@ func (a *Archive) mergeHead(ctx context.Context, r *reader, id mesh.ItemID, ours
 			}
 		}
 		if i == 0 && lines == nil { // every part is whole lines, and the first begins with the head line
-			err = writeManifest(text, 0, func(func(File) error) error { return nil })
+			err = a.writeManifest(text, 0, func(func(File) error) error { return nil })
 		} else {
 			_, err = text.Write(lines)
 		}
@@ -217,7 +217,7 @@ func (a *Archive) mergeHead(ctx context.Context, r *reader, id mesh.ItemID, ours
 		}
 	}
 	err = a.mergeManifest(func(visit func(File) error) error {
-		return readManifest("the stored manifest", fromStart(text), nil, visit)
+		return a.readManifest("the stored manifest", fromStart(text), nil, visit)
 	})
 	return ids, cmp.Or(err, missing)
 }

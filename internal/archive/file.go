@@ -48,6 +48,8 @@ type File struct {
 	// Dropped marks the record of a drop, which keeps any older copy of the manifest
 	// from bringing the version back.
 	Dropped bool `json:"dropped,omitempty"`
+	// Last marks the record of a drop that took the path's current version.
+	Last bool `json:"last,omitempty"`
 }
 
 // IsFolder reports whether f is a folder.
@@ -107,13 +109,15 @@ func newestFirst(a, b File) int {
 
 // mergeVersions returns the versions of one path with each content once, as its
 // newest line has it, or the first of those that tie. At most one is current, and
-// that comes first.
+// that comes first. Version 1 kept no line for content that was replaced, so the drop
+// of a path's last version also ends whichever one such a manifest has as current.
 func mergeVersions(versions []File) (merged []File) {
 	versions = slices.Clone(versions)
 	slices.SortStableFunc(versions, func(a, b File) int { return cmp.Or(newestFirst(a, b), b.stage()-a.stage()) })
+	ended := slices.ContainsFunc(versions, func(v File) bool { return v.Last })
 	for _, v := range versions {
 		if !slices.ContainsFunc(merged, v.sameContent) {
-			v.Earlier = v.Earlier || v.isCurrent() && slices.ContainsFunc(merged, File.isCurrent)
+			v.Earlier = v.Earlier || v.isCurrent() && (ended && v.undated() || slices.ContainsFunc(merged, File.isCurrent))
 			merged = append(merged, v)
 		}
 	}

@@ -183,7 +183,7 @@ func (im *importer) completeDrops() error {
 	if len(dropped) == 0 {
 		return err
 	}
-	return im.archive.markDropped(func(f File) bool { return f.ofVersion1() && dropped[f.ID] > 0 })
+	return im.archive.markDropped(func(f File) bool { return f.ofVersion1() && dropped[f.ID] > 0 }, false)
 }
 
 // withNewest returns the versions of a path at which f was found.

@@ -44,6 +44,37 @@ type manifestHead struct {
 	// Revision is no less than that of any line. The stored form leaves it out, so
 	// that its first part does not change with every edit.
 	Revision uint64 `json:"revision,omitempty"`
+	// Chain is the root of the first change of the chain that the revisions go by.
+	Chain mesh.Hash `json:"chain,omitzero"`
+}
+
+// headOf returns the head for a manifest of this archive. Its Chain is zero if the
+// first change cannot be read, which must not keep the names from being read.
+func (a *Archive) headOf(revision uint64) manifestHead {
+	head := manifestHead{Version: manifestVersion, Revision: revision}
+	if a.Store == nil {
+		return head
+	}
+	if first, err := a.Store.Header(1); err == nil {
+		head.Chain = first.Ref().Root
+	}
+	return head
+}
+
+// inherited reports whether a manifest was written under another chain, as the one
+// is that an archive takes over when it starts again.
+func (a *Archive) inherited(head manifestHead) bool {
+	ours, unknown := a.headOf(0).Chain, mesh.Hash{}
+	return head.Chain != ours && head.Chain != unknown && ours != unknown
+}
+
+// inheritRevision renumbers another chain's revision to come before this chain's first
+// change. It keeps the order of the changes, and gives the same for every copy of a line.
+func inheritRevision(revision uint64) uint64 {
+	if revision == 0 {
+		return 0
+	}
+	return min(1+revision/revisionsPerChange, revisionsPerChange-1)
 }
 
 // Entries calls visit for each version of each path, until it returns an error.
@@ -81,7 +112,7 @@ func (a *Archive) linesOf(wanted func(mesh.ItemID) bool, visit func(File) error)
 		return err
 	}
 	defer f.Close()
-	return readManifest(f.Name(), f, wanted, visit)
+	return a.readManifest(f.Name(), f, wanted, visit)
 }
 
 // scanManifest reads a manifest's head, and returns a scanner of the lines after it.
@@ -99,11 +130,12 @@ func scanManifest(name string, r io.Reader) (lines *bufio.Scanner, head manifest
 	return lines, head, nil
 }
 
-func readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit func(File) error) error {
-	lines, _, err := scanManifest(name, r)
+func (a *Archive) readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit func(File) error) error {
+	lines, head, err := scanManifest(name, r)
 	if err != nil {
 		return err
 	}
+	inherited := a.inherited(head)
 	for number := 2; lines.Scan(); number++ {
 		text := bytes.TrimSpace(lines.Bytes())
 		if id, found := glimpseID(text); len(text) == 0 || found && wanted != nil && !wanted(id) {
@@ -114,6 +146,9 @@ func readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit
 			return fmt.Errorf("%s: line %d: %w", name, number, err)
 		}
 		line.Path, line.Link = cmp.Or(string(line.ExactPath), line.Path), cmp.Or(string(line.ExactLink), line.Link)
+		if inherited {
+			line.Revision = inheritRevision(line.Revision)
+		}
 		if wanted == nil || wanted(line.ID) {
 			if err := visit(line.File); err != nil {
 				return err
@@ -199,6 +234,9 @@ func (a *Archive) nextRevision() (uint64, error) {
 	}
 	defer f.Close()
 	_, head, err := scanManifest(f.Name(), f)
+	if a.inherited(head) {
+		return least, err
+	}
 	return max(least, head.Revision+1), err
 }
 
@@ -219,11 +257,11 @@ func (a *Archive) replaceManifest(revision uint64, fill func(write func(File) er
 	})
 }
 
-func writeManifest(out io.Writer, revision uint64, fill func(write func(File) error) error) error {
+func (a *Archive) writeManifest(out io.Writer, revision uint64, fill func(write func(File) error) error) error {
 	w := bufio.NewWriterSize(out, 256<<10)
 	enc := json.NewEncoder(w)
 	enc.SetEscapeHTML(false)
-	if err := enc.Encode(manifestHead{manifestVersion, revision}); err != nil {
+	if err := enc.Encode(a.headOf(revision)); err != nil {
 		return err
 	}
 	err := fill(func(file File) error {

@@ -129,7 +129,7 @@ func (a *Archive) Drop(names ...string) (*Dropped, error) {
 	if report.Names.Count == 0 {
 		return report, nil
 	}
-	return report, a.markDropped(goes)
+	return report, a.markDropped(goes, true)
 }
 
 // knowsAllNames fails if a drop of files could take an item from a name that only
@@ -143,8 +143,9 @@ func (a *Archive) knowsAllNames(files []File) error {
 	return err
 }
 
-// markDropped leaves a record of the drop in place of each entry that goes.
-func (a *Archive) markDropped(goes func(File) bool) error {
+// markDropped leaves a record of the drop in place of each entry that goes. fresh is false
+// for a drop by an earlier release, since the path may have been imported again after that.
+func (a *Archive) markDropped(goes func(File) bool, fresh bool) error {
 	revision, err := a.nextRevision()
 	if err != nil {
 		return err
@@ -152,7 +153,7 @@ func (a *Archive) markDropped(goes func(File) bool) error {
 	return a.replaceManifest(revision, func(write func(File) error) error {
 		return a.lines(func(f File) error {
 			if !f.Dropped && goes(f) {
-				f = File{Path: f.Path, ID: f.ID, Link: f.Link, Revision: revision, Dropped: true}
+				f = File{Path: f.Path, ID: f.ID, Link: f.Link, Revision: revision, Dropped: true, Last: fresh && f.isCurrent()}
 			}
 			return write(f)
 		})

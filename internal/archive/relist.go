@@ -36,7 +36,7 @@ func (a *Archive) listFiles(ctx context.Context, dryRun bool) (count uint64, err
 	defer items.Close()
 	dropped, err := a.findUnlisted(ctx, items, &count)
 	if err == nil && len(dropped) > 0 && !dryRun {
-		err = a.markDropped(func(f File) bool { return f.Revision == 0 && dropped[f.ID] > 0 })
+		err = a.markDropped(func(f File) bool { return f.Revision == 0 && dropped[f.ID] > 0 }, false)
 	}
 	if err != nil || count == 0 || dryRun {
 		return count, err

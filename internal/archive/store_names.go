@@ -214,7 +214,7 @@ func (a *Archive) sealParts(ctx context.Context, key sealed.Key, dir string) (pa
 	// Going through the entries keeps a damaged manifest from replacing a sound one.
 	text, plain := io.Pipe()
 	defer text.Close()
-	go func() { plain.CloseWithError(writeManifest(plain, 0, a.lines)) }()
+	go func() { plain.CloseWithError(a.writeManifest(plain, 0, a.lines)) }()
 	var part bytes.Buffer
 	for lines := bufio.NewReader(text); err == nil; {
 		var line []byte

@@ -50,7 +50,7 @@ func (l *leaves) clashes(f File) []File {
 func (a *Archive) writeWithoutClashes(out *os.File, revision uint64, fill func(write func(File) error) error) error {
 	var seen leaves
 	outdone := map[string]bool{} // for each file or link that clashes, whether something under it is newer
-	err := writeManifest(out, revision, func(write func(File) error) error {
+	err := a.writeManifest(out, revision, func(write func(File) error) error {
 		return fill(func(f File) error {
 			for _, leaf := range seen.clashes(f) {
 				outdone[leaf.Path] = outdone[leaf.Path] || newestFirst(f, leaf) <= 0
@@ -72,8 +72,8 @@ func (a *Archive) writeWithoutClashes(out *os.File, revision uint64, fill func(w
 		return err
 	}
 	seen = nil
-	return writeManifest(out, revision, func(write func(File) error) error {
-		return readManifest(ManifestFile, fromStart(first), nil, func(f File) error {
+	return a.writeManifest(out, revision, func(write func(File) error) error {
+		return a.readManifest(ManifestFile, fromStart(first), nil, func(f File) error {
 			replaced := slices.ContainsFunc(seen.clashes(f), func(leaf File) bool { return newestFirst(leaf, f) < 0 })
 			if f.isCurrent() && (replaced || outdone[f.Path]) {
 				if f.Earlier = true; a.displaced != nil {
