@@ -23,7 +23,7 @@ func (f *fixture) flip(kind string, seq uint64) {
 
 func (f *fixture) recoverInPlace(g *mesh.Genesis, servers ...string) (*Archive, error) {
 	check(f.t, f.Close())
-	a, err := Adopt(f.dir, "", g)
+	a, err := Adopt(f.t.Context(), f.dir, "", g)
 	if err == nil {
 		_, err = a.Recover(f.t.Context(), Recovery{Servers: servers, Fetcher: f.how.Fetcher})
 	}
@@ -62,7 +62,7 @@ func TestRecoverSaysSoIfAChangeThatWasNotSentIsGone(t *testing.T) {
 	check(t, f.SetParams(map[string]uint64{"rerun_percent": 33}, 0))
 	check(t, os.Remove(must(f.Store.ChangeFile(f.Store.Head().Seq))))
 	check(t, f.Close())
-	if got := must(must(Adopt(f.dir, "", f.Genesis)).Recover(t.Context(), Recovery{Fetcher: f.how.Fetcher})); !got.Unsalvaged {
+	if got := must(must(Adopt(f.t.Context(), f.dir, "", f.Genesis)).Recover(t.Context(), Recovery{Fetcher: f.how.Fetcher})); !got.Unsalvaged {
 		t.Errorf("recover reports %+v", got)
 	}
 }

@@ -44,7 +44,8 @@ type Recovered struct {
 
 // Adopt opens a folder, which may be new or damaged, as the archive of a mesh, or of
 // the one that was founded anew in its place. It may have no Version until Recover has run.
-func Adopt(dir, keyPath string, g *mesh.Genesis) (*Archive, error) {
+// servers are as in Recovery.
+func Adopt(ctx context.Context, dir, keyPath string, g *mesh.Genesis, servers ...string) (*Archive, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -58,10 +59,45 @@ func Adopt(dir, keyPath string, g *mesh.Genesis) (*Archive, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case a.Genesis != nil && a.Genesis.ID() != g.ID() && (!succeeds(g, a.Genesis) || !a.hadKey(g.Charter.Archive)):
-		return nil, fmt.Errorf("%s belongs to another mesh, %q (%s)", dir, a.Genesis.Name, a.Genesis.ID().Short())
+	case a.Genesis != nil && a.Genesis.ID() != g.ID():
+		if err := a.checkSuccessor(ctx, g, servers); err != nil {
+			return nil, err
+		}
 	}
 	return a, a.setGenesis(g)
+}
+
+// checkSuccessor fails unless g was founded anew in place of the folder's mesh. If its key
+// is newer than the folder, the headers of its chain must lead back to the folder's genesis.
+func (a *Archive) checkSuccessor(ctx context.Context, g *mesh.Genesis, servers []string) error {
+	other := fmt.Errorf("%s belongs to another mesh, %q (%s)", a.dir, a.Genesis.Name, a.Genesis.ID().Short())
+	if !succeeds(g, a.Genesis) {
+		return other
+	}
+	if a.hadKey(g.Charter.Archive) {
+		return nil
+	}
+	urls := slices.Clone(servers)
+	for _, auditor := range g.Charter.Roster {
+		urls = append(urls, auditor.URL)
+	}
+	ref := g.Catalog
+	for _, url := range urls { // each goes on from where the one before failed
+		for c := a.courier(url); ref.Seq > a.Genesis.Catalog.Seq; {
+			h, _ := c.header(ctx, ref.Seq)
+			if h == nil || h.Ref() != ref {
+				break
+			}
+			ref = mesh.CatalogRef{Seq: ref.Seq - 1, Root: h.Prev}
+		}
+	}
+	if ref.Seq > a.Genesis.Catalog.Seq {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w, and no auditor serves change %d to show that the new one continues it", other, ref.Seq))
+	}
+	if ref != a.Genesis.Catalog {
+		return other
+	}
+	return nil
 }
 
 // hadKey reports whether the folder's mesh was founded under a key, or has it now. Names are not unique.

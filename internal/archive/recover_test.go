@@ -29,7 +29,7 @@ func (f *fixture) recoverWith(secret *keys.Secret) (*Archive, error) {
 	must(f.Submit(f.t.Context()))
 	dir := f.t.TempDir()
 	check(f.t, secret.Save(filepath.Join(dir, KeyFile)))
-	a := must(Adopt(dir, "", f.Genesis))
+	a := must(Adopt(f.t.Context(), dir, "", f.Genesis))
 	_, err := a.Recover(f.t.Context(), Recovery{Fetcher: f.how.Fetcher})
 	return a, err
 }
@@ -170,4 +170,29 @@ func TestRecoverCatchesABackupUpAndSetsItsRivalsAside(t *testing.T) {
 		}
 	}
 	check(t, rival.touch(9))
+}
+
+func TestABackupFollowsAMeshThatWasFoundedAnewUnderALaterKey(t *testing.T) {
+	f, stranger := newFounded(t), newFounded(t)
+	backup := backUp(t, f.Archive)
+	check(t, backup.Close())
+	for _, founder := range []*fixture{stranger, f} {
+		check(t, founder.RotateKey(meshtest.Key("second")))
+		g := must(founder.Found(Founding{Name: "m", Anew: true}))
+		geneses.Store(t, g)
+		_, err := Adopt(t.Context(), backup.dir, "", g)
+		wantError(t, err, "no auditor serves change")
+		must(founder.Submit(t.Context()))
+		a, err := Adopt(t.Context(), backup.dir, "", g)
+		if founder == stranger {
+			if wantError(t, err, "another mesh"); strings.Contains(err.Error(), "no auditor") {
+				t.Fatal(err)
+			}
+			continue
+		}
+		check(t, err)
+		if got := must(a.Recover(t.Context(), Recovery{Fetcher: f.how.Fetcher})); got.Catalog != f.Store.Head() || got.SetAside {
+			t.Errorf("%+v", got)
+		}
+	}
 }

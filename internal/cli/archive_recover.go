@@ -42,7 +42,7 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 	if err != nil {
 		return fmt.Errorf("%w; --genesis names the mesh", err)
 	}
-	a, err := archive.Adopt(f.dir, f.key, genesis)
+	a, err := archive.Adopt(cmd.Context(), f.dir, f.key, genesis, reach.options.Servers...)
 	if err != nil {
 		return err
 	}
