@@ -99,7 +99,7 @@ func (a *Archive) Found(f Founding) (*mesh.Genesis, error) {
 	}
 	if g.Charter.Hash() != a.Version.CharterHash() {
 		if later != nil { // this change undoes them
-			if err := a.note(owed{a.Version.Ref().Seq + 1, *later}); err != nil {
+			if err := a.note(owed{After: a.Version.Ref().Seq + 1, Scheduled: *later}); err != nil {
 				return nil, err
 			}
 		}

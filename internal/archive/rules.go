@@ -148,12 +148,9 @@ func (a *Archive) RaiseAgain() (*Raise, error) {
 		return nil, err
 	}
 	return raise, a.noteRaise(raise, func() error {
-		if o.Scheduled != nil { // Each of these schedules it again.
-			return errors.Join(a.setRules(raise.From), a.setRules(raise.To))
-		}
 		old := *o.Charter
 		old.Params.Rules = raise.From
-		return a.commitBefore(&Scheduled{o.notBefore, o.Charter.Params}, o, catalog.Draft{Charter: &old}, a.secret)
+		return a.commitOwing(&Scheduled{o.notBefore, o.Charter.Params}, o.Scheduled, o, catalog.Draft{Charter: &old}, a.secret)
 	})
 }
 

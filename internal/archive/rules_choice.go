@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
-// firstReleaseRules are the newest under which an auditor of the first release follows verdicts.
-const firstReleaseRules = 2
+const (
+	// firstReleaseRules are the newest under which an auditor of the first release follows verdicts.
+	firstReleaseRules = 2
+	// secondReleaseRules are the newest that an auditor knows that shows its keys and not its rules.
+	secondReleaseRules = 3
+)
 
 // ChooseParams is SetParams at the operator's word. It refuses rules below those that the mesh
 // has adopted, or that a seat cannot follow. A choice of older rules than the newest keeps RaiseRules from acting.
@@ -101,22 +106,31 @@ func (a *Archive) recallChosen() error {
 	return a.noteChosen(rules)
 }
 
-// checkFollowed refuses to raise the rules to a version under which a seat would stop following verdicts.
+// checkFollowed refuses to raise the rules to a version under which a seat would stop following verdicts,
+// or that no quorum knows. Auditors name no change past one whose rules they lack, so that could not be called off.
 func (a *Archive) checkFollowed(ctx context.Context, rules uint64) error {
 	o, err := a.Outlook()
 	if err != nil || rules <= max(o.Charter.Params.Rules, firstReleaseRules) {
 		return err
 	}
-	var names []string
+	var names, lacking []string
 	statuses := a.statuses(ctx, o.Charter.Roster)
 	for _, auditor := range o.Charter.Roster {
-		if status, answered := statuses[auditor.URL]; answered && status.NewestRules == 0 && len(status.Keys) == 0 {
+		switch status, answered := statuses[auditor.URL]; {
+		case !answered:
+		case status.NewestRules == 0 && len(status.Keys) == 0:
 			names = append(names, auditor.Name)
+		case cmp.Or(status.NewestRules, secondReleaseRules) < rules:
+			lacking = append(lacking, auditor.Name)
 		}
 	}
 	if len(names) > 0 {
 		return fmt.Errorf("auditors of the first release would stop following verdicts under rules %d: %.300s; "+
 			"have them upgraded, remove them, or give them time with --from-epoch", rules, strings.Join(names, ", "))
+	}
+	if len(o.Charter.Roster)-len(lacking) < o.Charter.Roster.Quorum() {
+		return fmt.Errorf("too many auditors lack rules %d, and no later change could be adopted, not even one that calls them off: %.300s; "+
+			"have them upgraded first", rules, strings.Join(lacking, ", "))
 	}
 	return ctx.Err()
 }

@@ -267,8 +267,18 @@ func TestRulesThatASeatCannotFollowAreRefused(t *testing.T) {
 	m.edit(2, asFirstRelease)
 	wantError(t, m.choose(3), "rules 3: "+m.records[2].Name+";")
 	check(t, m.choose(2))
-	m.report(1, 2) // The second release follows verdicts under any rules.
+	m.report(2) // The second release follows verdicts under any rules.
 	check(t, m.choose(4))
+}
+
+func TestRulesThatNoQuorumKnowsAreRefused(t *testing.T) {
+	m := newAgedMesh(t)
+	m.report(1, 2)
+	head := m.Store.Head()
+	if wantError(t, m.choose(4), "too many auditors lack rules 4"); m.Store.Head() != head {
+		t.Fatal("they were signed")
+	}
+	check(t, m.choose(3))
 }
 
 // Only that program could mend this, and the archive cannot tell that its operator will not upgrade in time.
@@ -279,4 +289,29 @@ func TestKnownBugScheduledRulesLeaveAnAuditorOfTheFirstReleaseBehind(t *testing.
 		t.Fatalf("the known bug did not show: %v", err)
 	}
 	t.Skip("known bug: rules are signed under which a seat will stop following verdicts")
+}
+
+func TestACrashWhileARaiseIsSignedAgainLeavesItOwed(t *testing.T) {
+	for failing := range uint64(4) { // each change that is signed, or none
+		m := newAgedMesh(t)
+		check(t, m.SetParams(map[string]uint64{"rerun_percent": 20}, 900))
+		m.raisesTo(score.NewestRules)
+		check(t, m.SetParams(map[string]uint64{"cheat_epochs": 25}, 0))
+		unblock := (&fixture{Archive: m.Archive, t: t}).obstruct(m.Store.Head().Seq + 1 + failing)
+		_, err := m.RaiseAgain()
+		unblock()
+		if failing < 3 && err == nil {
+			t.Fatalf("change %d of the raise was signed", failing)
+		}
+		for _, when := range []string{"before", "after"} {
+			o := must(must(Open(m.dir, "")).Outlook())
+			if s := o.Scheduled; o.Charter.Params.Rules != score.NewestRules || s == nil || s.From != 900 || s.Params.Rules != score.NewestRules || s.Params.RerunPercent != 20 {
+				t.Errorf("with change %d failing, %s the next command the rules are %d and the schedule is %+v", failing, when, o.Charter.Params.Rules, s)
+			}
+			check(t, m.Ready())
+		}
+		if o := must(m.signedOutlook()); o.Charter.Params.Rules != score.NewestRules || o.Scheduled == nil {
+			t.Errorf("with change %d failing, the chain ends in rules %d", failing, o.Charter.Params.Rules)
+		}
+	}
 }

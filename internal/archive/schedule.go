@@ -39,7 +39,13 @@ func (a *Archive) Outlook() (Outlook, error) {
 	}
 	var note owed
 	found, err := a.readNote(owedFile, &note)
-	if found && note.After == a.Version.Ref().Seq && note.Params != o.Charter.Params {
+	if !found || !note.follows(a.Version) {
+		return o, err
+	}
+	if note.First != nil {
+		o.Charter.Params = note.First.Params
+	}
+	if note.Params != o.Charter.Params {
 		o.Scheduled = &note.Scheduled
 	}
 	return o, err
@@ -99,11 +105,19 @@ func (a *Archive) commitStream(d catalog.Draft, list func(add func(catalog.Item)
 // commitBefore signs d, after which next is the archive's key, and then the
 // parameters in later, if any.
 func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
+	return a.commitOwing(nil, later, o, d, next)
+}
+
+// commitOwing is commitBefore with a further change, to the parameters in first, between d and later.
+func (a *Archive) commitOwing(first, later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
 	if d.NotBefore = max(d.NotBefore, o.notBefore); o.Scheduled != nil {
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
+	if later == nil {
+		first, later = nil, first
+	}
 	if later != nil {
-		if err := a.note(owed{a.Version.Ref().Seq + 1, *later}); err != nil {
+		if err := a.note(owed{a.Version.Ref().Seq + 1, first, *later}); err != nil {
 			return err
 		}
 	}
@@ -120,7 +134,17 @@ func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, nex
 // disk before that change is, so a crash between the two cannot call them off.
 type owed struct {
 	After uint64 `json:"after_change"`
+	// First, unless nil, takes a change of its own before them.
+	First *Scheduled `json:"first,omitempty"`
 	Scheduled
+}
+
+// follows reports whether something is still owed after v.
+func (o owed) follows(v *catalog.Version) bool {
+	if v == nil {
+		return false
+	}
+	return v.Ref().Seq == o.After || o.First != nil && v.Ref().Seq == o.After+1 && v.Charter().Params == o.First.Params
 }
 
 func (a *Archive) note(o owed) error { return a.writeNote(owedFile, o) }
@@ -132,7 +156,12 @@ func (a *Archive) settle() error {
 	if found, err := a.readNote(owedFile, &o); !found || err != nil {
 		return err
 	}
-	if a.Version != nil && o.After == a.Version.Ref().Seq {
+	if o.follows(a.Version) {
+		if o.First != nil {
+			if err := a.schedule(*o.First); err != nil {
+				return err
+			}
+		}
 		if err := a.schedule(o.Scheduled); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,10 +54,13 @@ func (n *node) dueHandovers() (adopted *mesh.Charter, others []pendingChange, ne
 // heldUpRoster says why the newest pending roster or rules cannot take over, or returns "".
 func (n *node) heldUpRoster() string {
 	old, others, newest := n.dueHandovers()
-	if !newest {
+	if len(others) == 0 {
 		return ""
 	}
 	c, seen := others[len(others)-1], n.sightings()
+	if why := seen.barrier(old, others); why != "" || !newest {
+		return why
+	}
 	if !c.charter.Params.MayFollow(old.Params.Rules) {
 		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'archive params rules=%[2]d'", c.ref.Seq, old.Params.Rules)
 	}
@@ -66,6 +70,26 @@ func (n *node) heldUpRoster() string {
 	}
 	if err := seen.holdUp(old, c.charter); err != nil {
 		return fmt.Sprintf("change %d waits, since %v; put that right, or have the archive undo the change", c.ref.Seq, err)
+	}
+	return ""
+}
+
+// barrier names the first of some due changes with newer rules than a quorum of the adopted roster knows, or returns "".
+// An auditor names no change past such a one, so it holds up all the rest, even one that undoes it.
+func (seen sightings) barrier(adopted *mesh.Charter, due []pendingChange) string {
+	roster := adopted.Roster
+	for _, c := range due {
+		rules := c.charter.Params.Rules
+		var lacking []string
+		for _, a := range roster {
+			if known := seen[a].rules; known != 0 && known < rules {
+				lacking = append(lacking, a.Name)
+			}
+		}
+		if rules > adopted.Params.Rules && len(roster)-len(lacking) < roster.Quorum() {
+			return fmt.Sprintf("change %d waits, and so do all after it, since too many auditors lack rules %d (%s); have them upgraded, for undoing the change does not help",
+				c.ref.Seq, rules, strings.Join(lacking[:min(len(lacking), shownUnready)], ", "))
+		}
 	}
 	return ""
 }

@@ -208,3 +208,17 @@ func TestAnAddressThatLeadsToAnotherAuditorIsNotReady(t *testing.T) {
 	c.reseat(func(r mesh.Roster) mesh.Roster { r[2].Peer, r[3].Peer = r[3].Peer, r[2].Peer; return r }, 0)
 	c.waitsFor(0, "another auditor does")
 }
+
+func TestTheStatusStillTellsOfRulesThatHoldUpTheirOwnCallOff(t *testing.T) {
+	c := running(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {
+		if id > 0 {
+			seams.NewestRules = 2
+		}
+	}, func(g *mesh.Genesis) { g.Charter.Params.Rules = 1 })
+	for _, rules := range []uint64{3, 1} {
+		charter := *c.Genesis.Charter
+		charter.Params.Rules = rules
+		c.submit(0, c.Change(t, catalog.Draft{Charter: &charter}).Ref().Seq)
+	}
+	c.waitsFor(0, "too many auditors lack rules 3")
+}

@@ -80,3 +80,16 @@ func TestACallOffThatComesAfterTheRaiseIsAdoptedLowersNoRules(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-called-off-raise-freezes.md.
+func TestKnownBugUnknownRulesThatFellDueCannotBeCalledOff(t *testing.T) {
+	old, raised := &mesh.Charter{Params: mesh.Params{Rules: 3}}, &mesh.Charter{Params: mesh.Params{Rules: 4}}
+	p := pendingChanges{base: old, changes: []pendingChange{
+		{ref: mesh.CatalogRef{Seq: 4}, charter: raised, notBefore: 20, unsupported: true},
+		{ref: mesh.CatalogRef{Seq: 5}, charter: old},
+	}}
+	if early, due := p.named(19, false), p.named(20, false); early != 5 || due != 0 {
+		t.Fatalf("the known bug did not show: it names changes %d and %d", early, due)
+	}
+	t.Skip("known bug: the call-off waits behind the rules that it undoes")
+}
