@@ -104,7 +104,7 @@ func (c *Client) searchChecks(ctx context.Context, held *explain.Copy, epoch exp
 		if limit--; limit == 0 || len(held.Checks) > 0 || e == c.genesis.Schedule.First {
 			return nil
 		}
-		if f := held.Holder.Finding; f != nil && f.Lost && batch.VersionUnder(epoch.Charter) >= batch.V2 {
+		if f := held.Holder.Finding; f != nil && f.Fails() && batch.VersionUnder(epoch.Charter) >= batch.V2 {
 			e = min(e, f.Since+2) // it has not been drawn since auditors learnt of that verdict
 		}
 		c.options.Progress(fmt.Sprint("searching epoch ", e-1))

@@ -44,7 +44,7 @@ func (f failures) tier(h Holder) download.Tier {
 }
 
 // likeliest has the statuses in the order that their copies are likely to be served.
-var likeliest = []CopyStatus{CopyPassing, CopySuspect, CopyDisputed, CopyUnproven, CopyProviderFailed, CopyNotDue, CopyLost}
+var likeliest = []CopyStatus{CopyPassing, CopySuspect, CopyDisputed, CopyUnproven, CopyProviderFailed, CopyNotDue, CopyUnavailable, CopyLost}
 
 // doubt orders by status, and within one puts verified standings first.
 func doubt(h Holder) int {

@@ -102,6 +102,7 @@ const (
 	CopyNotDue         = proof.Copying
 	CopyProviderFailed = proof.ProviderFailed
 	CopyLost           = proof.Lost
+	CopyUnavailable    = proof.Unavailable
 )
 
 // Outcomes of a challenge.

@@ -106,6 +106,8 @@ func (h *History) holders(v *verdict, item string) (holders []holder) {
 	for _, id := range slices.Sorted(maps.Keys(due)) {
 		p, status := v.table.Providers[id], "passing"
 		switch lost, found := v.table.Lost[format.Copy{Item: item, Provider: id}]; {
+		case lost && v.table.Unavailable[format.Copy{Item: item, Provider: id}]:
+			status = "unavailable"
 		case lost:
 			status = "lost"
 		case p.Disputed && v.Verifies():

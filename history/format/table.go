@@ -63,15 +63,16 @@ type Copy struct {
 
 // Table is a verdict's rows.
 type Table struct {
-	Providers []Provider
-	Auditors  []Trust
-	Lost      map[Copy]bool // false for a copy that is only suspect
-	Cheats    []int         // the provider of each wrong job
-	Held      map[int]int   // the share that waits, by provider
-	Postponed map[int]int   // the due epoch that holds, by the one that the catalog lists
-	Away      []int         // the IDs of the auditors that begin the next epoch away
-	Coverage  Coverage
-	Thin      bool // it says that it covers little
+	Providers   []Provider
+	Auditors    []Trust
+	Lost        map[Copy]bool // false for a copy that is only suspect
+	Unavailable map[Copy]bool // those of Lost that met only silence
+	Cheats      []int         // the provider of each wrong job
+	Held        map[int]int   // the share that waits, by provider
+	Postponed   map[int]int   // the due epoch that holds, by the one that the catalog lists
+	Away        []int         // the IDs of the auditors that begin the next epoch away
+	Coverage    Coverage
+	Thin        bool // it says that it covers little
 }
 
 // OpenTable returns the table of a head, if the file is exactly that.
@@ -83,7 +84,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 	if len(parts) != 1+len(h.sections) || Sum("verdict", parts[0]) != h.Root {
 		return nil, errors.New("the table is of another header")
 	}
-	t := &Table{Lost: map[Copy]bool{}, Held: map[int]int{}, Postponed: map[int]int{}}
+	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, Held: map[int]int{}, Postponed: map[int]int{}}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -114,6 +115,8 @@ func (t *Table) add(section string, row row) error {
 	case "placements":
 		r.version()
 		t.Lost[Copy{hex.EncodeToString(key.take(32)), key.be32()}] = r.upTo(1) == 1
+	case "unavailable":
+		t.Unavailable[Copy{hex.EncodeToString(key.take(32)), key.be32()}] = true
 	case "held":
 		r.version()
 		t.Held[key.be32()] = r.int()

@@ -81,5 +81,5 @@ func (c *copier) latestHealth() *Health {
 	}
 	lost := maps.Clone(h.Lost)
 	maps.DeleteFunc(lost, func(p Placed, _ bool) bool { return c.mended[p] })
-	return &Health{h.Epoch, h.Providers, lost, h.Postponed}
+	return &Health{h.Epoch, h.Providers, lost, h.Postponed, h.Unavailable}
 }

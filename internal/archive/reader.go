@@ -46,7 +46,7 @@ func (r *reader) read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(downl
 	from := download.Item{ID: id, Size: it.Size}
 	for _, i := range rand.Perm(len(it.Holders)) {
 		p, tier := &r.version.Providers()[it.Holders[i].Provider], download.Preferred
-		if h := r.health; slices.Contains(doubtful, p.ID) || h != nil && (!h.Usable(p.ID) || h.Lost[Placed{id, p.ID}] || !h.finished(it.Holders[i])) {
+		if h := r.health; slices.Contains(doubtful, p.ID) || h != nil && (!h.serves(Placed{id, p.ID}) || h.Lost[Placed{id, p.ID}] || !h.finished(it.Holders[i])) {
 			tier = download.LastResort
 		} else if _, poor := r.poor.Load(p.Name); poor {
 			tier = download.Backup

@@ -21,14 +21,18 @@ type Health struct {
 	Providers []verdict.ProviderRow // by ID
 	Lost      map[Placed]bool       // confirmed losses
 	Postponed verdict.Postponed
+	// Unavailable has the copies that are not served and may be intact, with the first verdict that said so.
+	Unavailable map[Placed]mesh.Epoch
 }
 
 // NewHealth takes a verdict's rows. A copy that is only suspect is not lost.
 func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []verdict.PlacementRow, postponed verdict.Postponed) *Health {
-	h := &Health{epoch, providers, map[Placed]bool{}, postponed}
+	h := &Health{epoch, providers, map[Placed]bool{}, postponed, map[Placed]mesh.Epoch{}}
 	for _, row := range findings {
 		if row.Lost {
 			h.Lost[Placed{row.Item, row.Provider}] = true
+		} else if row.Unavailable {
+			h.Unavailable[Placed{row.Item, row.Provider}] = row.Since
 		}
 	}
 	return h
@@ -70,6 +74,15 @@ func (h *Health) gone(p mesh.ProviderID, policy Policy) bool {
 	return row.ProvenFailed() && !row.Unverified && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience)
 }
 
+// serves reports whether a copy that is not lost may be read.
+func (h *Health) serves(c Placed) bool { return h.Usable(c.Provider) && h.Unavailable[c] == 0 }
+
+// away reports whether a copy has been unavailable for so long that it should be made anew.
+func (h *Health) away(c Placed, policy Policy) bool {
+	since := h.Unavailable[c]
+	return since != 0 && h.Epoch+1 >= since+mesh.Epoch(cmp.Or(policy.Patience, DefaultPatience))
+}
+
 // Policy says which items need repair. Zero values take the defaults.
 type Policy struct {
 	// Copies is the least number of copies of any item. Whatever it is, an item
@@ -83,13 +96,13 @@ type Policy struct {
 type Need struct {
 	Item catalog.Item `json:"item"`
 	// Good counts finished copies that are not gone, and Readable those of them
-	// whose providers do not fail just now.
+	// that do not fail just now.
 	Good     int `json:"good"`
 	Readable int `json:"readable"`
 	// Missing is how many copies to make. Those still being copied are not.
 	Missing int `json:"missing"`
-	// The copies that are gone: by a confirmed loss, or with a provider that has
-	// failed for too long.
+	// The copies that are gone: by a confirmed loss, or by having failed for too long,
+	// alone or with their provider.
 	Lost   []mesh.ProviderID `json:"lost"`
 	Failed []mesh.ProviderID `json:"failed"`
 }
@@ -120,7 +133,7 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 	}
 	for _, holder := range it.Holders {
 		switch p := holder.Provider; {
-		case h.gone(p, policy):
+		case h.gone(p, policy) || h.away(Placed{it.ID, p}, policy):
 			need.Failed = append(need.Failed, p)
 			need.Missing++
 		case len(h.Lost) > 0 && h.Lost[Placed{it.ID, p}]:
@@ -128,7 +141,7 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 			need.Missing++
 		case h.finished(holder):
 			need.Good++
-			if h.Usable(p) {
+			if h.serves(Placed{it.ID, p}) {
 				need.Readable++
 			}
 		}
@@ -186,7 +199,7 @@ func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
 		// Every byte read is verified, so a failing holder is worth a try when it is
 		// the last hope. So is a lost copy, which may lack only what another has.
 		lost := slices.Contains(need.Lost, p)
-		if lost || !h.Usable(p) {
+		if lost || !h.serves(Placed{need.Item.ID, p}) {
 			t.doubtful = append(t.doubtful, p)
 		}
 		// One that has lost all its copies is asked nothing, so it cannot pass until it has some back.

@@ -56,7 +56,7 @@ func printTotals(w io.Writer, epoch client.Epoch, t *client.Totals) {
 			fmt.Fprintf(w, "providers %s\t%d\n", client.Standing(standing), count)
 		}
 	}
-	fmt.Fprintf(w, "copies\t%d of %d pass, with %d bytes; %d lost, %d suspect\n", t.PassingCopies, t.Copies, t.PassingBytes, t.Lost, t.Suspect)
+	fmt.Fprintf(w, "copies\t%d of %d pass, with %d bytes; %d lost, %d suspect or unavailable\n", t.PassingCopies, t.Copies, t.PassingBytes, t.Lost, t.Suspect)
 	fmt.Fprintf(w, "challenges\t%d, of which %d failed\njobs\t%d\n", t.Challenges, t.Failures, t.Jobs)
 	fmt.Fprintf(w, "reward\t%s for storage, %s for jobs\n", percentOf(t.StorageShare, client.Whole), percentOf(t.JobShare, client.Whole))
 }
@@ -88,7 +88,7 @@ func printProvider(w io.Writer, epoch client.Epoch, p *client.Provider) {
 	fmt.Fprintf(w, "provider\t%s (%d)\nepoch\t%d\nstanding\t%s\nurl\t%s\n", p.Name, p.ID, epoch, standingText(p), printable(p.URL))
 	fmt.Fprintf(w, "score\t%s\nreward share\t%s\n", percentOf(uint64(p.Score), client.Unit), percentOf(p.Share, client.Whole))
 	fmt.Fprintf(w, "challenges\t%d by %d auditors: %d no answer, %d bad data, %d accusers\n", p.Challenges, p.Reporters, p.Silences, p.BadData, p.Accusers)
-	fmt.Fprintf(w, "copies\t%d bytes passing, %d lost, %d suspect\n", p.PassingBytes, p.Lost, p.Suspect)
+	fmt.Fprintf(w, "copies\t%d bytes passing, %d lost, %d suspect or unavailable\n", p.PassingBytes, p.Lost, p.Suspect)
 	if p.RunsJobs {
 		fmt.Fprintf(w, "jobs\t%d in this epoch\n", p.Jobs)
 	}
@@ -134,6 +134,8 @@ func printFindings(w io.Writer, t *client.Table, rows []client.Finding) {
 		status := client.CopySuspect
 		if f.Lost {
 			status = client.CopyLost
+		} else if f.Unavailable {
+			status = client.CopyUnavailable
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\n", f.Item, t.Providers[f.Provider].Name, status, f.Since, f.Confirmers)
 	}

@@ -111,7 +111,9 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 		if err != nil {
 			return nil, err
 		}
-		totals.Add(&rows.Providers[i], due.Placements)
+		if totals.Add(&rows.Providers[i], due.Placements); rows.Providers[i].Standing.Passes() {
+			totals.PassingCopies -= min(uint64(settled.Providers[i].Unavailable), totals.PassingCopies)
+		}
 	}
 	sections[verdict.TotalsSection] = totals.Section()
 	if e.rules.Waits {

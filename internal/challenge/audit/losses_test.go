@@ -22,7 +22,7 @@ import (
 // lostItems returns the items that the latest verdict lists as lost.
 func (r *rig) lostItems() (items []mesh.ItemID) {
 	for _, row := range r.state.Placements {
-		if row.Lost {
+		if row.Fails() {
 			items = append(items, row.Item)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 type ballot struct {
 	Filing
 	confirmers, refuters [batch.MaxClaims]int // by open claim; those that did both only confirm
+	silent               [batch.MaxClaims]int // of the confirmers
 }
 
 // hold returns the filings that are open in the epoch, oldest first, with their votes.
@@ -53,7 +54,7 @@ type ballotBox struct {
 type tally struct {
 	open uint32
 	// The votes of the auditor being read, which may be spread over its batches.
-	confirmed, refuted uint32
+	confirmed, refuted, silent uint32
 	// Most auditors vote alike on every open claim, and are counted here, not by claim.
 	confirmers, refuters int32
 	tagsKnown            bool
@@ -87,6 +88,7 @@ func (box *ballotBox) cast(by *batch.Batch) {
 		} else if check == unchecked && v.Confirmed&t.open&^t.confirmed != 0 {
 			t.confirmed |= box.ballots[next].Confirmed(by, v)
 		}
+		t.silent |= v.Silent
 		next++
 	}
 }
@@ -96,7 +98,10 @@ func (box *ballotBox) count() {
 	for i := range box.tallies {
 		t := &box.tallies[i]
 		confirmed, refuted := t.confirmed&t.open, t.refuted&t.open&^t.confirmed
-		switch t.confirmed, t.refuted = 0, 0; {
+		for claim := range Members(t.silent & confirmed) {
+			box.ballots[i].silent[claim]++
+		}
+		switch t.confirmed, t.refuted, t.silent = 0, 0, 0; {
 		case confirmed|refuted == 0:
 		case confirmed == t.open:
 			t.confirmers++

@@ -55,6 +55,7 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 	d.settleHolds()
 	earlier := len(d.rows)
 	err := d.keepLosses()
+	provedLost(d.rows, earlier)
 	if d.next.Placements = bestOfEach(d.rows, earlier); err != nil || !d.Charter.Params.Revised() {
 		return err
 	}
@@ -82,7 +83,7 @@ func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow
 		keys[i] = key{binary.BigEndian.Uint64(rows[i].Item[:]), 2, int32(i)}
 		if i >= earlier {
 			keys[i].rank = 0
-		} else if rows[i].Lost {
+		} else if rows[i].Fails() {
 			keys[i].rank = 1
 		}
 	}
@@ -136,8 +137,11 @@ func (d *decider) decideFiling(b *ballot) error {
 	err := locateAll(d.Plan, d.located, func(n int, t batch.Target) {
 		i := d.numbers[n]
 		row := verdict.PlacementRow{Target: t, Lost: standing>>i&1 != 0, Since: b.Epoch, Confirmers: uint32(b.confirmers[i])}
-		if row.Lost {
+		if row.Fails() {
 			row.Since = d.Plan.Epoch
+			if d.Charter.Params.Revised() && Unavailable(b.confirmers[i], b.silent[i], len(d.Charter.Roster)) {
+				row.Lost, row.Unavailable = false, true
+			}
 		}
 		d.rows = append(d.rows, row)
 		carried.Open |= 1 << i
@@ -255,7 +259,7 @@ func (d *decider) keepLosses() error {
 	d.located = d.located[:0]
 	for i := range d.Prev.Placements {
 		switch row := &d.Prev.Placements[i]; {
-		case !row.Lost || d.restored[row] || d.Plan.RunsOf(row.Provider) == 0:
+		case !row.Fails() || d.restored[row] || d.Plan.RunsOf(row.Provider) == 0:
 		case d.Plan.Catalog.ReleasedSince(row.Provider, d.Prev.Catalog):
 			d.located, doubtful = append(d.located, ClaimOn(batch.Lost, row.Target)), append(doubtful, row)
 		default:

@@ -46,12 +46,13 @@ type Findings struct {
 
 // ProviderFindings sums up the evidence on one provider.
 type ProviderFindings struct {
-	ShutOut   bool   // by more than f auditors
-	ShutOutBy uint32 // auditors that report it
-	Lost      uint32 // copies
-	Suspect   uint32 // copies
-	Jobs      uint32 // recorded in this epoch
-	LostBytes uint64 // with those on trial
+	ShutOut     bool   // by more than f auditors
+	ShutOutBy   uint32 // auditors that report it
+	Lost        uint32 // copies
+	Suspect     uint32 // copies, with the unavailable
+	Unavailable uint32 // copies
+	Jobs        uint32 // recorded in this epoch
+	LostBytes   uint64 // with those unavailable, or on trial
 	// DeferredJobs is how many of Jobs are not paid now, less the earlier ones that are.
 	DeferredJobs int64
 	OutUntil     mesh.Epoch // the last epoch without jobs, or 0 if it may have them in the next
@@ -96,6 +97,8 @@ func (out *Findings) summarize(in Input) {
 		if p := &out.Providers[row.Provider]; row.Lost {
 			p.Lost++
 			p.LostBytes += row.Size
+		} else if row.Unavailable {
+			p.Suspect, p.Unavailable, p.LostBytes = p.Suspect+1, p.Unavailable+1, p.LostBytes+row.Size
 		} else {
 			p.Suspect++
 		}

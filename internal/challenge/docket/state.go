@@ -46,11 +46,11 @@ const jobsPerRow = 4096
 // usualPlacementBytes covers a row of verdict.Placements, with its key.
 const usualPlacementBytes = 56
 
-// Loss returns the row of a copy that is confirmed lost, or nil.
+// Loss returns the row of a copy that is confirmed lost or unavailable, or nil.
 func (s *State) Loss(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
 	want := batch.Target{Provider: p, Item: item}
 	i, found := sort.Find(len(s.Placements), func(i int) int { return comparePlacements(&want, &s.Placements[i].Target) })
-	if !found || !s.Placements[i].Lost {
+	if !found || !s.Placements[i].Fails() {
 		return nil
 	}
 	return &s.Placements[i]
@@ -78,10 +78,13 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
-	var placements, trials, wrongJobs, cases, paid, holds merkle.Builder
+	var placements, unavailable, trials, wrongJobs, cases, paid, holds merkle.Builder
 	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
 	for i := range s.Placements {
 		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
+		if s.Placements[i].Unavailable {
+			unavailable.Add(s.Placements[i].Key(), nil)
+		}
 	}
 	for i := range s.Trials {
 		trials.Add(s.Trials[i].Key(), s.Trials[i].Encode())
@@ -112,21 +115,24 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
 		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(),
-		verdict.JobHolds: holds.Map(),
+		verdict.JobHolds: holds.Map(), verdict.UnavailableSection: unavailable.Map(),
 	}
 }
 
 // Load returns the state that a verdict carries.
 func Load(t *verdict.Table) (*State, error) {
-	s := &State{Placements: make([]verdict.PlacementRow, 0, t.Section(verdict.Placements).Len()), PaidApart: t.Section(verdict.PaidSection).Len() > 0}
+	s := &State{PaidApart: t.Section(verdict.PaidSection).Len() > 0}
 	var err error
+	if s.Placements, err = verdict.FindFindings(t, nil); err != nil {
+		return nil, fmt.Errorf("verdict %d, its findings: %w", t.Epoch, err)
+	}
 	if s.Postponed, err = verdict.FindPostponed(t, verdict.AllPostponed); err != nil {
 		return nil, err
 	}
 	for _, section := range []struct {
 		name verdict.SectionName
 		add  func(key, value []byte) error
-	}{{verdict.Placements, s.addPlacement}, {verdict.TrialsSection, s.addTrial}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}} {
+	}{{verdict.TrialsSection, s.addTrial}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}} {
 		for key, value := range t.Section(section.name).All() {
 			if err := section.add(key, value); err != nil {
 				return nil, fmt.Errorf("verdict %d, section %q: %w", t.Epoch, section.name, err)
@@ -135,12 +141,6 @@ func Load(t *verdict.Table) (*State, error) {
 	}
 	slices.SortStableFunc(s.Filings, func(a, b Filing) int { return a.Compare(b.Origin) })
 	return s, nil
-}
-
-func (s *State) addPlacement(key, value []byte) error {
-	row, err := verdict.DecodePlacementRow(key, value)
-	s.Placements = append(s.Placements, row)
-	return err
 }
 
 func (s *State) addTrial(key, value []byte) error {

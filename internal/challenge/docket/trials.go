@@ -52,7 +52,7 @@ func (d *decider) settleTrials() error {
 	return err
 }
 
-// Unpaid returns the rows of the copies that earn nothing: those lost, and those on trial.
+// Unpaid returns the rows of the copies that earn nothing: those lost or unavailable, and those on trial.
 func (s *State) Unpaid() []verdict.PlacementRow {
-	return slices.DeleteFunc(slices.Concat(s.Placements, s.Trials), func(row verdict.PlacementRow) bool { return !row.Lost })
+	return slices.DeleteFunc(slices.Concat(s.Placements, s.Trials), func(row verdict.PlacementRow) bool { return !row.Fails() })
 }

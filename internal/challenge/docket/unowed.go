@@ -48,7 +48,7 @@ func (d *decider) dropUnowed() error {
 func (d *decider) findReplaced(void []bool) error {
 	rows, since := d.next.Placements, max(d.Prev.Catalog, d.InForce.Ref().Seq)
 	if !slices.ContainsFunc(rows, func(row verdict.PlacementRow) bool {
-		return row.Lost && d.Plan.Catalog.ReleasedSince(row.Provider, since)
+		return row.Fails() && d.Plan.Catalog.ReleasedSince(row.Provider, since)
 	}) {
 		return nil
 	}
@@ -60,7 +60,7 @@ func (d *decider) findReplaced(void []bool) error {
 		next := since
 		for i := range rows {
 			row := &rows[i]
-			if last := v.LastRelease(row.Provider); !row.Lost || void[i] {
+			if last := v.LastRelease(row.Provider); !row.Fails() || void[i] {
 				continue
 			} else if next = max(next, last); last == seq {
 				held, err := v.Holds(row.Provider, row.Item, catalog.Eventually)

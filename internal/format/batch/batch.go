@@ -22,8 +22,8 @@ type Version uint8
 const (
 	V1 Version = iota
 	V2
-	// V3 is V2 with the claims that hold and free job pay. Only a batch that has one
-	// is written as V3, so that older readers open the rest.
+	// V3 is V2 with the claims that hold and free job pay, and with silent votes. Only a batch
+	// that has one is written as V3, so that older readers open the rest.
 	V3
 )
 
@@ -250,9 +250,9 @@ func seedInput(meshID mesh.Hash, epoch mesh.Epoch, slot mesh.Slot) mesh.Hash {
 }
 
 // Sign returns the batch for body, filling in h.SeedProof and h.BodyHash. It
-// reveals the slot's seed, and raises h.Version if the claims need V3. The caller keeps the size under Limit.
+// reveals the slot's seed, and raises h.Version if the claims or votes need V3. The caller keeps the size under Limit.
 func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
-	if slices.ContainsFunc(body.Claims, func(c Claim) bool { return c.Kind.OfHold() }) {
+	if body.Votes.silent || slices.ContainsFunc(body.Claims, func(c Claim) bool { return c.Kind.OfHold() }) {
 		h.Version = V3
 	}
 	if h.Version == V1 {

@@ -12,9 +12,9 @@ import (
 )
 
 var someVotes = []Votes{
-	{Origin{4, 9, 0}, 1, 2, Tag{1}},
-	{Origin{4, 9, 299}, 0, 1 << 31, Tag{}},
-	{Origin{5, 0, 1<<32 - 1}, 1<<32 - 1, 0, Tag{2}},
+	{Origin{4, 9, 0}, 1, 2, 0, Tag{1}},
+	{Origin{4, 9, 299}, 0, 1 << 31, 0, Tag{}},
+	{Origin{5, 0, 1<<32 - 1}, 1<<32 - 1, 0, 0, Tag{2}},
 }
 
 func someEvidence() Evidence {
@@ -118,4 +118,18 @@ func FuzzEvidence(f *testing.F) {
 			t.Fatalf("%x encodes again as %x", data, again)
 		}
 	})
+}
+
+func TestSilentVotesNeedVersion3AndAConfirmation(t *testing.T) {
+	for _, c := range []struct {
+		silent  uint32
+		version Version
+		valid   bool
+	}{{1, V3, true}, {1, V2, false}, {4, V3, false}} {
+		votes := []Votes{{Origin: Origin{4, 9, 0}, Confirmed: 3, Refuted: 4, Silent: c.silent, Tag: Tag{1}}}
+		got, err := decodeEvidence(encodeEvidence(Evidence{Votes: NewVoteList(votes)}, c.version), c.version)
+		if (err == nil) != c.valid || c.valid && !slices.Equal(slices.Collect(got.Votes.All()), votes) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
 }

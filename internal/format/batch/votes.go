@@ -47,6 +47,8 @@ const AllClaims = 1<<32 - 1
 type Votes struct {
 	Origin
 	Confirmed, Refuted uint32
+	// Silent is the part of Confirmed whose copies were not served, and not refused either. It needs V3.
+	Silent uint32
 	// Tag goes with confirmations. In V2 it is zero if they are of claims that
 	// a verdict carries, since those have only one version.
 	Tag Tag
@@ -57,7 +59,8 @@ const (
 	refutesAll = iota
 	confirmsAll
 	mixed          // the two masks follow
-	tagged     = 4 // added to the last two if a tag follows
+	withSilent     // all three masks follow
+	tagged     = 4 // added to the last three if a tag follows
 	voteShapes = 8
 )
 
@@ -65,7 +68,8 @@ const (
 // under attack has a million of them.
 type VoteList struct {
 	data    []byte
-	version Version
+	version Version // V2 also stands for V3
+	silent  bool    // some votes have Silent set
 }
 
 // NewVoteList packs up to MaxVotes votes, whose origins must rise strictly.
@@ -77,6 +81,7 @@ func packVotes(votes []Votes, version Version) VoteList {
 		return VoteList{}
 	}
 	var w wire.Writer
+	silent := version > V1 && slices.ContainsFunc(votes, func(v Votes) bool { return v.Silent != 0 })
 	for len(votes) > 0 {
 		n := 1
 		for n < len(votes) && votes[n].Epoch == votes[0].Epoch && votes[n].Slot == votes[0].Slot {
@@ -91,7 +96,7 @@ func packVotes(votes []Votes, version Version) VoteList {
 		}
 		votes = votes[n:]
 	}
-	return VoteList{w.Buf, version}
+	return VoteList{w.Buf, version, silent}
 }
 
 func (v *Votes) write(w *wire.Writer, gap uint64, version Version) {
@@ -99,7 +104,9 @@ func (v *Votes) write(w *wire.Writer, gap uint64, version Version) {
 	if version == V1 {
 		w.Uint(gap)
 	} else {
-		if v.Confirmed == AllClaims && v.Refuted == 0 {
+		if v.Silent != 0 {
+			shape = withSilent
+		} else if v.Confirmed == AllClaims && v.Refuted == 0 {
 			shape = confirmsAll
 		} else if v.Refuted == AllClaims && v.Confirmed == 0 {
 			shape = refutesAll
@@ -110,9 +117,12 @@ func (v *Votes) write(w *wire.Writer, gap uint64, version Version) {
 		}
 		w.Uint(head)
 	}
-	if shape == mixed {
+	if shape >= mixed {
 		w.Uint(uint64(v.Confirmed))
 		w.Uint(uint64(v.Refuted))
+	}
+	if shape == withSilent {
+		w.Uint(uint64(v.Silent))
 	}
 	if hasTag {
 		w.Fixed(v.Tag[:])
@@ -135,6 +145,10 @@ func (v *Votes) read(r *wire.Reader, version Version) (gap uint64) {
 		v.Confirmed = AllClaims
 	case mixed:
 		v.Confirmed, v.Refuted = r.Uint32(), r.Uint32()
+	case withSilent:
+		if v.Confirmed, v.Refuted, v.Silent = r.Uint32(), r.Uint32(), r.Uint32(); v.Silent == 0 || v.Silent&^v.Confirmed != 0 {
+			r.Failf("the silent votes are none, or not among the confirmations")
+		}
 	}
 	if shape&tagged != 0 || version == V1 && v.Confirmed != 0 {
 		r.Fixed(v.Tag[:])
@@ -147,7 +161,7 @@ func (v *Votes) read(r *wire.Reader, version Version) (gap uint64) {
 
 // in returns the same votes as a version codes them.
 func (l VoteList) in(version Version) VoteList {
-	if l.version == version {
+	if version = min(version, V2); l.version == version {
 		return l
 	}
 	return packVotes(slices.Collect(l.All()), version)
@@ -187,9 +201,16 @@ func walkVotes(r *wire.Reader, version Version, yield func(Votes) bool) {
 }
 
 func readVotes(r *wire.Reader, version Version) VoteList {
+	silent := false
 	data := readNested(r, "votes", func(r *wire.Reader) {
 		count := 0
-		walkVotes(r, version, func(Votes) bool { count++; return count <= MaxVotes })
+		walkVotes(r, version, func(v Votes) bool {
+			count, silent = count+1, silent || v.Silent != 0
+			return count <= MaxVotes
+		})
+		if silent && version < V3 {
+			r.Failf("silent votes need version 3")
+		}
 		if count > MaxVotes {
 			r.Failf("votes on more than %d batches", MaxVotes)
 		}
@@ -197,5 +218,5 @@ func readVotes(r *wire.Reader, version Version) VoteList {
 	if data == nil {
 		return VoteList{}
 	}
-	return VoteList{data, version}
+	return VoteList{data, min(version, V2), silent}
 }

@@ -44,7 +44,7 @@ type Holder struct {
 	Status   CopyStatus          `json:"status"`
 	Provider verdict.ProviderRow `json:"provider"`
 	Due      mesh.Epoch          `json:"due"` // the first epoch in which the copy is audited
-	// Finding is the range in question, if the copy is lost or suspect.
+	// Finding is the range in question, if the copy is lost, unavailable or suspect.
 	Finding *verdict.PlacementRow `json:"finding,omitempty"`
 }
 
@@ -54,6 +54,7 @@ type CopyStatus string
 // The statuses. A copy has the first that applies.
 const (
 	Lost           CopyStatus = "lost"            // more than f auditors confirmed it, or its provider owned up
+	Unavailable    CopyStatus = "unavailable"     // confirmed likewise, but it met only silence
 	Disputed       CopyStatus = "disputed"        // its provider failed on the word of f auditors or fewer
 	ProviderFailed CopyStatus = "provider-failed" // its provider failed the audit
 	Copying        CopyStatus = "copying"         // it is not due yet
@@ -69,6 +70,8 @@ func (h *Holder) status(epoch mesh.Epoch) CopyStatus {
 	switch {
 	case h.Finding != nil && h.Finding.Lost:
 		return Lost
+	case h.Finding != nil && h.Finding.Unavailable:
+		return Unavailable
 	case h.Provider.Disputed:
 		return Disputed
 	case h.Provider.Standing.Failed():

@@ -80,8 +80,6 @@ func wrongJobsOf(p mesh.ProviderID) verdict.Query {
 	return verdict.Prefix(verdict.WrongJobs, verdict.ProviderKey(p))
 }
 
-func placementsOf(item mesh.ItemID) verdict.Query { return verdict.Prefix(verdict.Placements, item[:]) }
-
 func (f Files) named(name string) ([]verdict.Query, error) {
 	queries := []verdict.Query{verdict.Exact(verdict.Names, []byte(name))}
 	id, err := verdict.FindName(f.Table, name)
@@ -106,7 +104,7 @@ func (f Files) item(id mesh.ItemID) (queries []verdict.Query, listing []byte, er
 	if !found {
 		return nil, listing, err
 	}
-	queries = append(make([]verdict.Query, 0, 1+len(item.Holders)), placementsOf(id))
+	queries = verdict.FindingQueries(id[:])
 	for _, h := range item.Holders {
 		if queries = append(queries, verdict.ProviderQuery(h.Provider)); h.Due > 0 {
 			queries = append(queries, verdict.PostponedQuery(h.Due))

@@ -130,17 +130,13 @@ func (v Verifier) item(table verdict.Reader, id mesh.ItemID, listing []byte) (*I
 }
 
 func findPlacements(table verdict.Reader, id mesh.ItemID) (map[mesh.ProviderID]*verdict.PlacementRow, error) {
-	rows, err := table.Find(placementsOf(id))
+	rows, err := verdict.FindFindings(table, id[:])
 	if err != nil {
 		return nil, err
 	}
 	findings := map[mesh.ProviderID]*verdict.PlacementRow{}
-	for _, row := range rows {
-		p, err := verdict.DecodePlacementRow(row.Key, row.Value)
-		if err != nil {
-			return nil, err
-		}
-		findings[p.Provider] = &p
+	for i := range rows {
+		findings[rows[i].Provider] = &rows[i]
 	}
 	return findings, nil
 }

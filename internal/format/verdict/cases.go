@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -12,23 +13,30 @@ import (
 
 const caseVersion = 1
 
-// PlacementRow is a copy that is lost or suspect. Any other copy has no row,
+// PlacementRow is a copy that is lost, unavailable or suspect. Any other copy has no row,
 // and passes if its provider does.
 type PlacementRow struct {
-	batch.Target            // the range that was not served
-	Lost         bool       `json:"lost"`  // else suspect: claimed lost, and not yet decided
-	Since        mesh.Epoch `json:"since"` // when it was confirmed lost, or first claimed
-	Confirmers   uint32     `json:"confirmers"`
+	batch.Target      // the range that was not served
+	Lost         bool `json:"lost"`
+	// Unavailable is confirmed as Lost is, but the copy met only silence. If neither
+	// is set the copy is suspect: claimed lost, and not yet decided.
+	Unavailable bool       `json:"unavailable,omitzero"`
+	Since       mesh.Epoch `json:"since"` // when it was confirmed, or first claimed
+	Confirmers  uint32     `json:"confirmers"`
 }
+
+// Fails reports whether the copy is neither to be read nor paid for.
+func (p *PlacementRow) Fails() bool { return p.Lost || p.Unavailable }
 
 // Key returns the row's key in Placements.
 func (p *PlacementRow) Key() []byte { return PlacementKey(p.Item, p.Provider) }
 
-// Encode returns the row's value, which leaves out what the key says.
+// Encode returns the row's value, which leaves out what the key says. It has an unavailable
+// copy as lost, which is what a reader must go by that does not know UnavailableSection.
 func (p *PlacementRow) Encode() []byte {
 	w := wire.Writer{Buf: make([]byte, 0, 32)}
 	w.Uint(caseVersion)
-	w.Bool(p.Lost)
+	w.Bool(p.Fails())
 	for _, v := range [...]uint64{uint64(p.Since), uint64(p.Confirmers), p.Size, p.Offset, p.Length} {
 		w.Uint(v)
 	}
@@ -49,6 +57,38 @@ func DecodePlacementRow(key, value []byte) (p PlacementRow, err error) {
 		r.Failf("the range is empty")
 	}
 	return p, r.Close()
+}
+
+// UnavailableSection has an empty row, by PlacementKey, for each copy in Placements that is unavailable.
+const UnavailableSection SectionName = "unavailable"
+
+// FindingQueries returns the queries for FindFindings.
+func FindingQueries(prefix []byte) []Query {
+	return []Query{Prefix(Placements, prefix), Prefix(UnavailableSection, prefix)}
+}
+
+// FindFindings returns the rows of Placements whose keys have a prefix, in their order.
+func FindFindings(r Reader, prefix []byte) ([]PlacementRow, error) {
+	queries := FindingQueries(prefix)
+	rows, err := r.Find(queries[0])
+	if err != nil {
+		return nil, err
+	}
+	unavailable, err := r.Find(queries[1])
+	if err != nil {
+		return nil, err
+	}
+	findings := make([]PlacementRow, len(rows))
+	for i, row := range rows {
+		p := &findings[i]
+		if *p, err = DecodePlacementRow(row.Key, row.Value); err != nil {
+			return nil, err
+		}
+		if len(unavailable) > 0 && bytes.Equal(unavailable[0].Key, row.Key) {
+			p.Lost, p.Unavailable, unavailable = false, p.Lost, unavailable[1:]
+		}
+	}
+	return findings, nil
 }
 
 // WrongJobRow is a result that more than f auditors found wrong. It stays in

@@ -114,7 +114,7 @@ func (m *caseMesh) failed(loss *caseLoss) bool {
 // intactFailed counts the copies that the latest verdict lists as lost, and that never were.
 func (m *caseMesh) intactFailed() (count int) {
 	for _, row := range m.state.Placements {
-		if row.Lost && m.providers[row.Provider].losses[row.Item] == nil {
+		if row.Fails() && m.providers[row.Provider].losses[row.Item] == nil {
 			count++
 		}
 	}

@@ -40,7 +40,7 @@ func caseDrops(o CaseOptions, dir string) ([]CaseRow, error) {
 			return nil, err
 		}
 		for _, row := range m.state.Placements {
-			if row.Lost && m.providers[row.Provider].losses[row.Item] == nil {
+			if row.Fails() && m.providers[row.Provider].losses[row.Item] == nil {
 				marked[row.Item] = true
 			}
 		}

@@ -196,7 +196,8 @@ func (c *steadyCase) gradeFirstLoss(p *caseProvider) {
 		due = min(due, c.dueIn(loss))
 	}
 	if int(c.epoch) == due {
-		c.count(steadyHit, c.rows[p.id].Lost == 0 && !c.rows[p.id].Standing.Failed())
+		found := slices.ContainsFunc(c.state.Placements, func(row verdict.PlacementRow) bool { return row.Provider == p.id && row.Fails() })
+		c.count(steadyHit, !found && !c.rows[p.id].Standing.Failed())
 	}
 }
 

@@ -110,7 +110,7 @@ func (w *world) check(f *final, roster mesh.Roster, batches []*batch.Batch) {
 		w.tell(f.Epoch, row)
 	}
 	for _, row := range f.state.Placements {
-		if row.Lost && w.blemished&one(row.Provider) == 0 {
+		if row.Fails() && w.blemished&one(row.Provider) == 0 {
 			w.fail("promise 6: verdict %d marks an intact copy of provider %d lost", f.Epoch, row.Provider)
 		}
 	}

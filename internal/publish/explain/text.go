@@ -77,7 +77,7 @@ func (x *Explanation) writeReason(w io.Writer) {
 		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and no more than that accuse it.\n", f)
 	}
 	if p.Lost > 0 || p.Suspect > 0 {
-		fmt.Fprintf(w, "Copies known to be lost: %d. Copies being rechecked: %d.\n", p.Lost, p.Suspect)
+		fmt.Fprintf(w, "Copies known to be lost: %d. Copies unavailable or being rechecked: %d.\n", p.Lost, p.Suspect)
 	}
 	if p.FailedEpochs > 1 {
 		fmt.Fprintf(w, "It has failed %d epochs in a row. One good epoch makes it pass again.\n", p.FailedEpochs)
@@ -177,6 +177,9 @@ func describe(h *proof.Holder) string {
 			return fmt.Sprintf("is LOST here: in epoch %d, the provider itself said so. It passes again once auditors read it back.", f.Since)
 		}
 		return fmt.Sprintf("is LOST here: in epoch %d, %d auditors confirmed that bytes %d to %d are not served. It passes again once they read it back.",
+			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
+	case proof.Unavailable:
+		return fmt.Sprintf("is UNAVAILABLE here: in epoch %d, %d auditors got no answer for bytes %d to %d. It may be intact, and passes again once they read it back.",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
 	case proof.Suspect:
 		return fmt.Sprintf("passes here, but is suspect: since epoch %d auditors have been rechecking bytes %d to %d.", f.Since, f.Offset, f.Offset+f.Length-1)

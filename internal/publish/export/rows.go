@@ -85,24 +85,25 @@ func Auditors(epoch mesh.Epoch, rows []verdict.AuditorRow) []Auditor {
 	return flat
 }
 
-// Finding is a lost or suspect copy, flattened.
+// Finding is a lost, unavailable or suspect copy, flattened.
 type Finding struct {
-	Epoch      uint64 `json:"epoch" parquet:"epoch"`
-	Item       string `json:"item" parquet:"item"`
-	Provider   uint32 `json:"provider" parquet:"provider"`
-	Size       uint64 `json:"size" parquet:"size"`
-	Lost       bool   `json:"lost" parquet:"lost"`
-	Since      uint64 `json:"since" parquet:"since"`
-	Confirmers uint32 `json:"confirmers" parquet:"confirmers"`
-	Offset     uint64 `json:"offset" parquet:"offset"`
-	Length     uint64 `json:"length" parquet:"length"`
+	Epoch       uint64 `json:"epoch" parquet:"epoch"`
+	Item        string `json:"item" parquet:"item"`
+	Provider    uint32 `json:"provider" parquet:"provider"`
+	Size        uint64 `json:"size" parquet:"size"`
+	Lost        bool   `json:"lost" parquet:"lost"`
+	Since       uint64 `json:"since" parquet:"since"`
+	Confirmers  uint32 `json:"confirmers" parquet:"confirmers"`
+	Offset      uint64 `json:"offset" parquet:"offset"`
+	Length      uint64 `json:"length" parquet:"length"`
+	Unavailable bool   `json:"unavailable" parquet:"unavailable"`
 }
 
-// Findings flattens an epoch's lost and suspect copies.
+// Findings flattens an epoch's lost, unavailable and suspect copies.
 func Findings(epoch mesh.Epoch, rows []verdict.PlacementRow) []Finding {
 	flat := make([]Finding, len(rows))
 	for i, p := range rows {
-		flat[i] = Finding{uint64(epoch), p.Item.String(), uint32(p.Provider), p.Size, p.Lost, uint64(p.Since), p.Confirmers, p.Offset, p.Length}
+		flat[i] = Finding{uint64(epoch), p.Item.String(), uint32(p.Provider), p.Size, p.Lost, uint64(p.Since), p.Confirmers, p.Offset, p.Length, p.Unavailable}
 	}
 	return flat
 }

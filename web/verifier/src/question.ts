@@ -23,7 +23,8 @@ export interface Report {
   runs: RunResult[];
 }
 
-export type CopyStatus = "lost" | "disputed" | "provider-failed" | "copying" | "unproven" | "suspect" | "passing";
+export type CopyStatus =
+  "lost" | "unavailable" | "disputed" | "provider-failed" | "copying" | "unproven" | "suspect" | "passing";
 
 export interface Item {
   id: Hex;
@@ -157,7 +158,11 @@ async function listedProvider(facts: Facts, id: number): Promise<rows.ProviderRo
 async function item(facts: Facts, { epoch }: Header, id: Hex): Promise<Item | undefined> {
   const listing = await facts.listing(id);
   if (!listing) return undefined;
-  const findings = (await facts.query("placements", { key: fromHex(id), prefix: true })).map(rows.decodeFinding);
+  const copies = { key: fromHex(id), prefix: true };
+  const findings = rows.decodeFindings(
+    await facts.query("placements", copies),
+    await facts.query("unavailable", copies),
+  );
   const holders = listing.holders.map(async ({ provider: holder, due: listed }) => {
     const due = await dueEpoch(facts, listed);
     const row = await listedProvider(facts, holder);
@@ -182,6 +187,7 @@ function copyStatus(
   copying: boolean,
 ): CopyStatus {
   if (finding?.lost) return "lost";
+  if (finding?.unavailable) return "unavailable";
   if (disputed) return "disputed";
   if (rows.hasFailed(standing)) return "provider-failed";
   if (copying) return "copying";

@@ -16,7 +16,7 @@ const DOUBTS = ["none", "over-accuses", "covers", "absent", "idle", "forked"] as
 export type Standing = (typeof STANDINGS)[number];
 export type ProviderRow = ReturnType<typeof decodeProvider>;
 export type AuditorRow = ReturnType<typeof decodeAuditor>;
-export type Finding = ReturnType<typeof decodeFinding>;
+export type Finding = ReturnType<typeof decodeFinding> & { unavailable?: true };
 export type WrongJob = ReturnType<typeof decodeWrongJob>;
 export type Coverage = ReturnType<typeof decodeCoverage>;
 export type Totals = ReturnType<typeof decodeTotals>;
@@ -97,8 +97,17 @@ export function decodeAuditor(row: Row) {
   }));
 }
 
-/** A copy that is confirmed lost, or else suspect. */
-export function decodeFinding(row: Row) {
+/** Rows of "placements". One that "unavailable" has too fails as a lost copy does, but met only silence. */
+export function decodeFindings(placements: Row[], unavailable: Row[]): Finding[] {
+  const silent = new Set(unavailable.map((row) => row.key.join()));
+  return placements.map((row) => {
+    const finding = decodeFinding(row);
+    return finding.lost && silent.has(row.key.join()) ? { ...finding, lost: false, unavailable: true } : finding;
+  });
+}
+
+/** A copy that is confirmed to fail, or else suspect. */
+function decodeFinding(row: Row) {
   const copy = decode(row.key, (r) => ({ item: r.hex(), provider: r.bigEndian(4) }));
   const finding = versioned(row, (r) => ({
     lost: r.bool(),

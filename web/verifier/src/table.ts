@@ -13,6 +13,7 @@ export type SectionName =
   | "names"
   | "auditors"
   | "placements"
+  | "unavailable"
   | "wrong jobs"
   | "totals"
   | "coverage"

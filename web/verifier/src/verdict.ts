@@ -88,9 +88,9 @@ export class Verdict implements Scope {
     return (await this.section("auditors")).map(rows.decodeAuditor);
   }
 
-  /** Every copy that is lost or suspect. */
+  /** Every copy that is lost, unavailable or suspect. */
   async findings(): Promise<rows.Finding[]> {
-    return (await this.section("placements")).map(rows.decodeFinding);
+    return rows.decodeFindings(await this.section("placements"), await this.section("unavailable"));
   }
 
   /** How many bytes `reports` would download, by the server's account. */

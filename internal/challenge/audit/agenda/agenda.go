@@ -20,6 +20,7 @@ type entry struct {
 	jobs, losses       uint32 // claims about jobs, and of lost copies
 	busy, tried        uint32 // being rechecked; handed out in this slot
 	confirmed, refuted uint32
+	silentOn           uint32 // of those confirmed, where the copy met only silence
 	unsaid             uint32 // decided, and not yet in a batch
 	// reached is the slot, on Agenda.tick, in which each claim first had its turn, or 0.
 	reached [batch.MaxClaims]int32

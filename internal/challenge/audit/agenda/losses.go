@@ -132,7 +132,7 @@ func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
 // Recall takes the state of a verdict before the latest, for its losses that have been released since.
 func (a *Agenda) Recall(epoch mesh.Epoch, state *docket.State, owed func(batch.Target) bool) {
 	for i := range state.Placements {
-		if row := &state.Placements[i]; row.Lost && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
+		if row := &state.Placements[i]; row.Fails() && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
 			if !a.Lost(row.Target) {
 				a.losses.count[row.Provider]++
 			}
@@ -155,7 +155,7 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 		}
 	}
 	for i := range a.state.Placements {
-		if row := &a.state.Placements[i]; row.Lost {
+		if row := &a.state.Placements[i]; row.Fails() {
 			a.losses.count[row.Provider]++
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	// Overtaken refutes a claim that may have been true when it was made: the
 	// copy has been released since. Its accuser is not doubted.
 	Overtaken
+	// Silent is Confirm for a copy that was not served, and not refused either.
+	Silent
 )
 
 // Conclude records the vote on a case from Due.
@@ -38,6 +40,8 @@ func (a *Agenda) Conclude(c Case, vote Vote) {
 	switch vote {
 	case Undecided, NoResult:
 		return
+	case Silent:
+		e.confirmed, e.silentOn = e.confirmed|c.bit, e.silentOn|c.bit
 	case Confirm:
 		e.confirmed |= c.bit
 	case Refute, Dismiss, Overtaken:
@@ -75,7 +79,10 @@ func (e *entry) votes(plan *challenge.Plan, seed challenge.Seed) batch.Votes {
 	if e.pinned {
 		all = e.Open
 	}
-	if short && e.confirmed&all == all {
+	if plan.Catalog.Charter().Params.Revised() {
+		v.Silent = v.Confirmed & e.silentOn
+	}
+	if short && e.confirmed&all == all && v.Silent == 0 {
 		v.Confirmed, v.Refuted = batch.AllClaims, 0
 	} else if short && e.refuted&all == all {
 		v.Confirmed, v.Refuted = 0, batch.AllClaims
@@ -91,7 +98,8 @@ type tally struct {
 	epoch         mesh.Epoch
 	stands, falls uint32 // claims that the votes so far decide
 	// shaky has the claims of loss that stand although some refute them. Those who have
-	// not voted could still bring such a claim down.
+	// not voted could still bring such a claim down. It also has those that only liars may have
+	// made a matter of unavailability, which would put off the copy's repair.
 	shaky uint32
 	// decidedAfter is how many epochs after its own the votes that decided each claim were cast.
 	decidedAfter [batch.MaxClaims]uint8
@@ -100,7 +108,8 @@ type tally struct {
 
 type counts struct {
 	confirmers, refuters [batch.MaxClaims]uint16
-	voted                []uint32 // by seat
+	silent               [batch.MaxClaims]uint16 // of the confirmers
+	voted                []uint32                // by seat
 }
 
 // votesOn returns the confirmations and refutations of claim i that the epoch can
@@ -160,6 +169,7 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 		votes := &e.refuters[i]
 		if confirmed>>i&1 != 0 {
 			votes = &e.confirmers[i]
+			e.silent[i] += uint16(v.Silent >> i & 1)
 		}
 		if *votes++; *votes >= least || e.stands>>i&1 != 0 {
 			a.decide(e, i, by.Epoch, auditors)
@@ -187,7 +197,9 @@ func (a *Agenda) decide(e *entry, i int, epoch mesh.Epoch, auditors int) {
 		e.stands |= bit
 		a.noteStanding(c, epoch)
 	}
-	if e.shaky &^= bit; e.stands&e.losses&bit != 0 && no > 0 && docket.Falls(c.Kind, yes, auditors-yes, auditors) {
+	silent := int(e.silent[i])
+	hushed := docket.Unavailable(yes, silent, auditors) && silent <= mesh.Faulty(auditors)
+	if e.shaky &^= bit; e.stands&e.losses&bit != 0 && (hushed || no > 0 && docket.Falls(c.Kind, yes, auditors-yes, auditors)) {
 		e.shaky |= bit
 	}
 }

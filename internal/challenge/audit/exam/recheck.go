@@ -70,6 +70,9 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 	e.target = target
 	votes := [shutOut + 1]agenda.Vote{served: agenda.Refute, lost: agenda.Confirm}
 	done := func(found finding) {
+		if e.silent && votes[lost] == agenda.Confirm {
+			votes[lost] = agenda.Silent
+		}
 		if conclude(votes[found]); found == shutOut {
 			e.report(found)
 		}

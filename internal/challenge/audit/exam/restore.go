@@ -56,7 +56,7 @@ func (x *Examiner) lookForRepairs(start time.Time) {
 	each := func(lookers int, suits func(batch.Target) bool) {
 		stride := max(lookers, len(rows)*lookers/quorum/(x.budget/4))
 		for i := x.now.Rand.IntN(stride); i < len(rows); i += 1 + x.now.Rand.IntN(2*stride-1) {
-			if rows[i].Lost && suits(rows[i].Target) {
+			if rows[i].Fails() && suits(rows[i].Target) {
 				x.lookForRepair(rows[i].Target, start)
 			}
 		}
@@ -176,7 +176,7 @@ func (e *Exam) readWhole(done func(found finding, failed batch.Target)) {
 func (x *Examiner) learnRestorations(epoch mesh.Epoch, state *docket.State) {
 	for i := range x.listed {
 		row := &x.listed[i]
-		if !row.Lost || row.Confirmers == 0 || x.now.Plan == nil || x.small(row.Target) || state.Loss(row.Provider, row.Item) != nil {
+		if !row.Fails() || row.Confirmers == 0 || x.now.Plan == nil || x.small(row.Target) || state.Loss(row.Provider, row.Item) != nil {
 			continue
 		}
 		if failed, read := x.read[copyOf(row.Target)]; failed.Length > 0 {

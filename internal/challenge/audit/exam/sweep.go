@@ -24,7 +24,7 @@ type sweep struct {
 // has owned up to its own has checked the rest already.
 func (x *Examiner) beginSweeps(epoch mesh.Epoch, state *docket.State) {
 	for i := range state.Placements {
-		if row := &state.Placements[i]; row.Lost && row.Since == epoch && row.Confirmers > 0 && x.sweeps[row.Provider] == nil {
+		if row := &state.Placements[i]; row.Fails() && row.Since == epoch && row.Confirmers > 0 && x.sweeps[row.Provider] == nil {
 			x.sweeps[row.Provider] = &sweep{began: epoch}
 		}
 	}

@@ -89,7 +89,7 @@ function Breakdown({ totals, unallocated }: { totals: Totals; unallocated: numbe
         />
         <p>
           {count(totals.failures)} of {plural(totals.challenges, "challenge")} failed.{" "}
-          {plural(totals.lost, "copy is", "copies are")} lost and {count(totals.suspect)} suspect.
+          {plural(totals.lost, "copy is", "copies are")} lost and {count(totals.suspect)} suspect or unavailable.
           {totals.passingCopies < totals.copies &&
             ` Counting those at providers that do not pass, ${plural(totals.copies - totals.passingCopies, "copy does", "copies do")} not pass.`}
           {totals.disputed > 0 && ` ${plural(totals.disputed, "failure is", "failures are")} disputed.`}

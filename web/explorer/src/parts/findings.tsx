@@ -30,7 +30,7 @@ export function Findings({ root, provider }: { root: string; provider?: number }
                 <a href={link({ page: "items", subject: finding.item })}>
                   <code>{short(finding.item)}</code>
                 </a>,
-                <Badge status={finding.lost ? "lost" : "suspect"} />,
+                <Badge status={finding.lost ? "lost" : finding.unavailable ? "unavailable" : "suspect"} />,
                 <ProviderLink key={finding.provider} root={root} id={finding.provider} />,
                 bytes(finding.size),
                 finding.since,

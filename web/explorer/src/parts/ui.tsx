@@ -138,6 +138,7 @@ const STATUSES: Record<Status, [Tone, string]> = {
   "failed-runs": ["bad", "failed: runs"],
   "failed-shut-out": ["bad", "failed: shut out"],
   lost: ["bad", "lost"],
+  unavailable: ["bad", "unavailable"],
   "provider-failed": ["bad", "provider failed"],
   disputed: ["warn", "disputed"],
   copying: ["plain", "being copied"],
