@@ -14,7 +14,7 @@ On the first release's mesh, of 31 auditors with one run each and 10 liars, 147 
 | Those finds exceeded the cap of `runs + 1` claims. | Rules 4 allow `2 × runs`, and sweeps use only half. |
 | Sweeps piled up, and took all of a provider's room before the follow-up of a challenge was due. One waited for six slots. Rechecks that were half done did the same. | A follow-up keeps three reads from all other exams. A sweep waits for open claims, and for the end of an epoch's second half. |
 | Restorations, being older, went before new losses. | Losses go first. |
-| A vote on a restoration took two reads, and liars' claims took the room of the search for more. | A [small copy](bug-damaged-copy-restored.md) takes one. Doubted claims leave the search its room while restorations are open. |
+| A vote on a restoration took two reads, and liars' claims took the room of the search for more. | A [small copy](bug-damaged-copy-restored.md) takes one. Doubted claims leave the search its room while restorations are open, and it tries four times as often once a copy is back. |
 | A silence was followed up at once only in two slots. | It is in five. |
 
 The bound on a provider's load and the budget of a tenth are as they were.
@@ -33,7 +33,7 @@ With 39% gone and 7 auditors in virtual time, four verdicts mark about 200 copie
 - Sizing the first wave for `f` liars made it 13.
 - At first, 5 of 160 providers that refuse `f + 1` of 300 auditors from the eighth slot on passed in `meshlab attacks`. Their claims swamped them, so the follow-up lost its room. It now keeps it until the provider serves again.
 
-**What is left.** On the first release's mesh no repair is late now, and other seeds have up to 2 of 1,740. That mesh's copies are all small. Large ones still take two reads a vote.
+**What is left.** On the first release's mesh no repair is late now, on any of six seeds. That mesh's copies are all small. Large ones still take two reads a vote.
 
 Between 1% and 3% of the losses that are hit are one verdict late, and none is two. `TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap` shows that.
 A copy that is hit in the eighth slot has two slots for its votes, in which the cap on load leaves each of 21 honest auditors four reads. A vote takes two reads, or three on a silent copy,

@@ -65,11 +65,14 @@ type Examiner struct {
 func New(setup Setup) *Examiner {
 	return &Examiner{
 		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{}, allowance: allowance{beyond: map[mesh.ProviderID]int{}},
-		lanes:        lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
-		conduct:      conduct{trouble: map[mesh.ProviderID]*trouble{}},
-		refused:      map[mesh.ProviderID][]batch.Target{},
-		restorations: restorations{long: map[mesh.ProviderID]int{}, reading: map[mesh.ProviderID]bool{}, read: map[batch.Target]batch.Target{}},
-		shutOuts:     shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
+		lanes:   lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
+		conduct: conduct{trouble: map[mesh.ProviderID]*trouble{}},
+		refused: map[mesh.ProviderID][]batch.Target{},
+		restorations: restorations{
+			long: map[mesh.ProviderID]int{}, reading: map[mesh.ProviderID]bool{},
+			returning: map[mesh.ProviderID]mesh.Epoch{}, read: map[batch.Target]batch.Target{},
+		},
+		shutOuts: shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
 	}
 }
 

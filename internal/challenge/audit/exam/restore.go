@@ -24,15 +24,18 @@ const (
 	maxReaders = 8
 	// checkers is about how many of those read a copy that has been restored.
 	checkers = 4
+	// eagerness is how many times as often copies are tried at a provider that has lately put one back.
+	eagerness = 4
 	// maxLong bounds the long reads that an auditor has under way at one provider.
 	maxLong = 4
 )
 
 // restorations is the state of reading large copies.
 type restorations struct {
-	listed  []verdict.PlacementRow   // by the latest verdict
-	reading map[mesh.ProviderID]bool // one of whose copies is being read
-	long    map[mesh.ProviderID]int  // reads under way
+	listed    []verdict.PlacementRow         // by the latest verdict
+	reading   map[mesh.ProviderID]bool       // one of whose copies is being read
+	long      map[mesh.ProviderID]int        // reads under way
+	returning map[mesh.ProviderID]mesh.Epoch // in which a lost copy was last served
 	// read has the listed copies that have been read: a range that failed, or else an empty one.
 	read map[batch.Target]batch.Target
 }
@@ -62,6 +65,10 @@ func (x *Examiner) lookForRepairs(start time.Time) {
 		}
 	}
 	each(quorum, x.small)
+	// Where one copy is back others are likely to be. The votes on those leave little room, so most tries come to nothing.
+	if len(x.returning) > 0 {
+		each(max(1, quorum/eagerness), func(t batch.Target) bool { return x.returning[t.Provider] != 0 && x.small(t) && !x.Agenda.Restoring(t) })
+	}
 	each(min(quorum, maxReaders), func(t batch.Target) bool { return !x.small(t) && x.isReader(t.Provider, x.now.Epoch) })
 }
 
@@ -126,6 +133,7 @@ func (e *Exam) askAll(ranges []batch.Target, done func(finding)) {
 		case len(ranges) > 1:
 			e.askAll(ranges[1:], done)
 		default:
+			e.x.returning[e.target.Provider] = e.x.now.Epoch
 			done(served)
 		}
 	})
@@ -186,6 +194,7 @@ func (x *Examiner) learnRestorations(epoch mesh.Epoch, state *docket.State) {
 		}
 	}
 	x.listed = state.Placements
+	maps.DeleteFunc(x.returning, func(_ mesh.ProviderID, in mesh.Epoch) bool { return in < epoch })
 	maps.DeleteFunc(x.read, func(c, _ batch.Target) bool { return state.Loss(c.Provider, c.Item) == nil })
 }
 
