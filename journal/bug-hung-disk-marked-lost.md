@@ -16,4 +16,4 @@ Liars could vote "silent" on a deleted copy, to put off its repair. So auditors 
 A copy that is truly gone, and on which its provider is silent, is replaced two epochs later. One that is unavailable and then refused stays unavailable, unless its provider owns up.
 
 **Tests.** `TestAHungDisksCopiesAreUnavailableUnpaidAndNotLost`, `TestLiarsCannotMakeARefusedCopyMerelyUnavailable`, `TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndCannotBeWithdrawn`,
-`TestAnUnavailableCopyIsReplacedOnlyAfterThePatience`, and `unavailable.test.ts`.
+`TestRechecksGoOnWhileOnlyLiarsMayHaveMetSilence`, `TestAnUnavailableCopyIsReplacedOnlyAfterThePatience`, and `unavailable.test.ts`.
