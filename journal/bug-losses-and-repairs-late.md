@@ -35,6 +35,7 @@ With 39% gone and 7 auditors in virtual time, four verdicts mark about 200 copie
 
 **What is left.** On the first release's mesh no repair is late now, on any of six seeds. That mesh's copies are all small. Large ones still take two reads a vote.
 
-Between 1% and 3% of the losses that are hit are one verdict late, and none is two. `TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap` shows that.
+There, between 1% and 3% of the losses that are hit are one verdict late, and none is two. With 300 auditors and 60 liars it is 225 of 1,367, all at providers with many losses. We did not trace those.
+`TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap` shows that.
 A copy that is hit in the eighth slot has two slots for its votes, in which the cap on load leaves each of 21 honest auditors four reads. A vote takes two reads, or three on a silent copy,
 and a claim takes 13 votes. So a silent copy and any other that are both hit then cannot both be decided, in whatever order. Only a higher cap or less evidence for a vote would end that.
