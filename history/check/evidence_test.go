@@ -65,6 +65,16 @@ func TestMeasuredFaultsExcuseWhatTheyMust(t *testing.T) {
 var ofNewRules = []doctoring{
 	{"rows-follow-inputs", "a pass verified in a split", func(h *History) { h.row(2, 0).Unverified = false }},
 	{"rows-follow-inputs", "a failure by all marked disputed", func(h *History) { h.row(4, 2).Disputed = true }},
+	{"dead-are-not-spared", "disputed, with no break to return from", func(h *History) {
+		h.eachAnswers(func(a *record.Answers) {
+			if a.Provider == 1 {
+				a.Served, a.Refused = 0, 1
+			}
+		})
+		for epoch := 1; epoch <= 8; epoch++ {
+			h.fail(epoch, 1, epoch == 8)
+		}
+	}},
 	{"rows-follow-inputs", "away with no break", func(h *History) { h.verdicts[8].table.Away = []int{0} }},
 	{"few-harm-nobody", "failed by one reporter", func(h *History) {
 		h.reading(2, 0).Reporters, h.row(2, 0).Standing = 1, "failed-rate"

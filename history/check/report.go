@@ -29,6 +29,7 @@ var rules = []struct {
 	{"coverage-is-true", 3, coverageIsTrue},
 	{"passes-were-served", 4, passesWereServed},
 	{"bad-providers-fail", 4, badProvidersFail},
+	{"dead-are-not-spared", 4, deadAreNotSpared},
 	{"droppers-fail", 4, droppersFail},
 	{"datagrams-hide-nothing", 4, datagramsHideNothing},
 	{"splits-flatter-nobody", 4, splitsFlatterNobody},
