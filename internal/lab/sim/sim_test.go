@@ -31,6 +31,18 @@ func scenarioOf(seed uint64) Scenario {
 	return Draw(seed, Size(seed, *small))
 }
 
+// runBothWays runs a scenario that has differing changes without them too. They move every
+// random draw and let an auditor amend its seal, so a run with them cannot stand for one without.
+func runBothWays(s Scenario, trace io.Writer) (Result, error) {
+	if plain := s; s.Chains != NoChain {
+		plain.Chains = NoChain
+		if result, err := Run(plain, trace); err != nil {
+			return result, err
+		}
+	}
+	return Run(s, trace)
+}
+
 // TestPromisesHoldOnEverySeed checks promises 1, 2 and 5, and liveness. Command
 // simcheck runs it on many more seeds.
 func TestPromisesHoldOnEverySeed(t *testing.T) {
@@ -47,7 +59,7 @@ func TestPromisesHoldOnEverySeed(t *testing.T) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seeds && failed.Load() < uint64(*failures); i = next.Add(1) - 1 {
 				s := scenarioOf(*first + i)
-				result, err := Run(s, trace)
+				result, err := runBothWays(s, trace)
 				if err != nil {
 					failed.Add(1)
 					t.Errorf("%v\nreplay with -first %d -seeds 1 -auditors %d -steps", err, s.Seed, s.Auditors)
