@@ -122,8 +122,6 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 		return table.Epoch >= listed.Epoch+3
 	})
 	s.untilEveryItemHasTwoPassingCopies()
-	// One intact copy shows auditors that p0's refusal is no gateway's error page.
-	s.run("archive", "move", s.passing(must(s.client.Latest(t.Context())), s.items[0])[0], s.items[0].String(), "--to", "p0")
 	s.run("archive", "done", "p0", "--all")
 	s.until("the copy that was never made is lost", func(_ *client.Verdict, table *client.Table) bool {
 		return len(table.Findings) == 1 && table.Findings[0].Lost && table.Findings[0].Item == added
