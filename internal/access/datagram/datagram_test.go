@@ -64,7 +64,12 @@ func (s *shelf) prove(dst []byte, chunk uint64) ([]byte, error) {
 func serve(t testing.TB, s *shelf, listen string, lose func(length int) bool) netip.AddrPort {
 	socket, err := Listen(t.Context(), listen)
 	if err != nil {
-		t.Skip(err)
+		plain, lacking := net.ListenPacket("udp", listen)
+		if lacking != nil {
+			t.Skip("this machine lacks the address:", lacking)
+		}
+		_ = plain.Close()
+		t.Fatal(err)
 	}
 	server := &Server{Store: func([]byte) Store { return s }, MaxWaiting: 8, Patience: time.Hour}
 	if lose != nil {
