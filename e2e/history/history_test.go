@@ -71,6 +71,10 @@ func TestOneWaySplitsFailNoGoodProvider(t *testing.T) {
 	needs(t, play(t, "one-way.yaml", 4), "good-providers-pass")
 }
 
+func TestStarvedAuditorsFailNoGoodProvider(t *testing.T) {
+	needs(t, play(t, "starved.yaml", 4), "good-providers-pass")
+}
+
 // needs fails a run that had no case for some rules, and so shows nothing.
 func needs(t *testing.T, report string, rules ...string) {
 	t.Helper()
