@@ -74,7 +74,12 @@ type rigged struct {
 }
 
 func rigMesh(t *testing.T, providers, itemsEach int, runs uint64) rigged {
+	return rigMeshUnder(t, mesh.DefaultParams().Rules, providers, itemsEach, runs)
+}
+
+func rigMeshUnder(t *testing.T, rules uint64, providers, itemsEach int, runs uint64) rigged {
 	m := meshtest.New(7)
+	m.Genesis.Charter.Params.Rules = rules
 	m.Genesis.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), 5*time.Second)
 	params := &m.Genesis.Charter.Params
 	params.AnswerMillis, params.MinRuns, params.RerunPercent = uint64(rigAnswer.Milliseconds()), 7*runs, 100
