@@ -4,26 +4,30 @@ import "slices"
 
 // deadAreNotSpared bounds the doubt that a break leaves, since a disputed failure starts no repair. It goes by what
 // providers did, and not by the rule on late returns, which rowsFollowInputs shares with the mesh. A provider
-// that served nobody must fail undisputed if there was no break to return from, or if it has had its epoch to return.
+// that served nobody must fail undisputed if there was no break to return from, or if it has had its time to return.
+// That is one epoch in which it was accused, or two if the second was thin.
 func deadAreNotSpared(h *History, r *Result) {
-	counted := h.counted()
+	counted, doubted := h.counted(), map[int]int{} // by provider, the epochs in a row in which it was dead and accused
 	for _, v := range counted {
-		last := h.verdicts[v.Epoch-1]
-		if !v.Verifies() || !slices.Contains(counted, last) {
-			continue
+		last, dead := h.verdicts[v.Epoch-1], h.deadIn(v)
+		follows := slices.Contains(counted, last)
+		if !follows {
+			clear(doubted)
 		}
-		dead, wasDead := h.deadIn(v), h.deadIn(last)
-		unbroken := h.unbroken(last) && h.unbroken(v)
+		unbroken := follows && h.unbroken(last) && h.unbroken(v)
 		for _, p := range v.table.Providers {
-			if !dead(p.ID) || h.excused(v, p.ID) {
+			before := doubted[p.ID]
+			if delete(doubted, p.ID); !v.Verifies() || !dead(p.ID) || h.excused(v, p.ID) {
 				continue
 			}
-			proved := p.Failed() && !p.Disputed
-			accused := v.inputs.Readings[p.ID].Accusers-len(v.inputs.CutOff) > v.F()
-			if unbroken {
+			accused := p.Failed() && v.inputs.Readings[p.ID].Accusers-len(v.inputs.CutOff) > v.F()
+			if accused {
+				doubted[p.ID] = before + 1
+			}
+			if proved := p.Failed() && !p.Disputed; unbroken {
 				r.expect(proved, "epoch %d spares provider %d, which served nobody, though no break came before: %+v", v.Epoch, p.ID, p)
-			} else if was, _ := h.before(v, p.ID); accused && wasDead(p.ID) && was.Failed() && !last.table.Thin {
-				r.expect(proved, "epoch %d spares provider %d, which has served nobody for two epochs: %+v", v.Epoch, p.ID, p)
+			} else if accused && (before > 1 || before == 1 && !last.table.Thin) {
+				r.expect(proved, "epoch %d spares provider %d, which has served nobody for %d epochs: %+v", v.Epoch, p.ID, before+1, p)
 			}
 		}
 	}
