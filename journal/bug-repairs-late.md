@@ -12,6 +12,9 @@ It clears only losses that no auditor confirmed. Up to 16 copies are left to the
 Clearing alone would have paid a cheat: admit when a challenge hits, withdraw, and be paid until the next. So the copies are *on trial*. They pass, are drawn, and are each read about three more times an epoch,
 at places that nobody can foresee. They earn nothing until the provider has passed two epochs, and if one is lost again the trial begins anew for all.
 
+The first version left one or two of the 300 lost for a fourth verdict, in three of six runs. Auditors went on spending their claims on copies that were being withdrawn, and those that only votes can restore waited behind them.
+An auditor that hears a withdrawal now leaves its copies to it, for one verdict. The daemon also samples its lost copies, and so notices their return before its next check of the store.
+
 **Rejected.** More room for votes: 300 copies need about ten times the provider's plan, and 100,000 would still wait. Keeping the copies unpaid until votes restore them: a cheat could then gain nothing at all, but honest pay would be as late as before.
 
 **What is left.** A false withdrawal pays if no read meets any of its missing copies in two epochs. By estimate, that is under 2% for one such copy if a third of the auditors lie and the reads have room, and it falls with each further one.
@@ -19,5 +22,5 @@ The cheat is then where it would be had it never owned up. A stock server's copi
 
 **Cost.** Withdrawn copies are unpaid in the first three verdicts in which they pass. The daemon reads each once. A verdict has a row for each copy on trial.
 
-**Tests.** `TestAWithdrawnLossIsClearedAtOnceAndPaidOnlyAfterItsTrial`, `TestAWithdrawalClearsOnlyWhatRestsOnTheProvidersOwnWord`, `TestAFalseWithdrawalIsFoundBeforeItIsPaid`
-and `TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole`.
+**Tests.** `TestAWithdrawnLossIsClearedAtOnceAndPaidOnlyAfterItsTrial`, `TestAWithdrawalClearsOnlyWhatRestsOnTheProvidersOwnWord`, `TestAFalseWithdrawalIsFoundBeforeItIsPaid`,
+`TestWithdrawnCopiesLeaveTheVotesToConfirmedOnes`, `TestCopiesThatAreBackAreNoticedBeforeTheNextScan` and `TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole`.

@@ -71,6 +71,7 @@ type admitter struct {
 	markedIn mesh.Epoch // the verdict that marked is from
 	tries    map[mesh.ItemID]try
 
+	nextLook     time.Time                  // for lost copies that are back
 	withdrawable []mesh.ItemID              // of marked
 	whole        map[mesh.ItemID]mesh.Epoch // of those, read and found right; the epoch of the last withdrawal, or 0
 	unsure       map[mesh.ItemID]mesh.Epoch // read in that epoch, and not found right
@@ -138,6 +139,7 @@ func (a *admitter) step(ctx context.Context) error {
 		a.check(ctx, maps.Keys(a.placed), dueBy)
 		a.nextScan = began.Add(max(a.schedule.EpochLength(), scanRest*time.Since(began)))
 	}
+	a.lookForReturns(ctx, dueBy)
 	if len(a.lost) == 0 && duty.Lost <= leftToVotes || duty.Catalog != a.listed.Catalog { // it may have been released; the next step lists anew
 		return nil
 	}

@@ -144,17 +144,38 @@ func TestOnlyAVerdictMakesAnAssignedCopyDue(t *testing.T) {
 	o.expectAdmitted("once it is due", o.id(0))
 }
 
-func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
-	o := startOwning(t)
+// startOwningMany is startOwning with too many copies to leave to the votes.
+func startOwningMany(t *testing.T) (o *owning, all []mesh.ItemID) {
+	o = startOwning(t)
 	for i := range byte(leftToVotes) {
 		o.data = append(o.data, randomBytes(4+i, 50_000))
 		o.placed = append(o.placed, catalog.Placement{Item: o.add(o.data[4+i]).ID, Size: 50_000})
 	}
-	var all []mesh.ItemID
 	for i := range o.data {
 		all = append(all, o.id(i))
 	}
 	o.Duty.Catalog, o.Duty.Copies = 2, uint64(len(all))
+	return o, all
+}
+
+func TestCopiesThatAreBackAreNoticedBeforeTheNextScan(t *testing.T) {
+	o, all := startOwningMany(t)
+	for i := range all {
+		o.remove(i)
+	}
+	o.nextEpoch(all...)
+	o.expectAdmitted("with all of them marked")
+	for _, data := range o.data {
+		o.add(data)
+	}
+	o.admitter.nextLook = time.Time{}
+	if o.expectAdmitted("with all of them back"); !slices.Equal(o.withdrawn, all) {
+		t.Errorf("%d of %d copies are withdrawn", len(o.withdrawn), len(all))
+	}
+}
+
+func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
+	o, all := startOwningMany(t)
 	o.nextEpoch(all[:leftToVotes]...)
 	if o.expectAdmitted("with a few back"); len(o.withdrawn) > 0 {
 		t.Errorf("%d copies are not left to the votes", len(o.withdrawn))

@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -16,6 +17,22 @@ const (
 	// proofBytes of a copy are checked at a time, so that a disk which hangs is noticed.
 	proofBytes = 8 << 20
 )
+
+// lookForReturns checks one lost copy, and all of them if that is back, so that a withdrawal
+// need not wait for the next check of the whole store.
+func (a *admitter) lookForReturns(ctx context.Context, dueBy mesh.Epoch) {
+	began := time.Now()
+	if len(a.lost) <= leftToVotes || began.Before(a.nextLook) {
+		return
+	}
+	for id := range a.lost { // any one
+		if a.check(ctx, slices.Values([]mesh.ItemID{id}), dueBy); !a.lost[id] {
+			a.check(ctx, maps.Keys(a.lost), dueBy)
+		}
+		break
+	}
+	a.nextLook = began.Add(scanRest * time.Since(began))
+}
 
 // withdraw takes back the admissions of copies that are whole again, if there are many.
 // It reads for at most about a pause at a time, and hands over each copy once in an epoch.

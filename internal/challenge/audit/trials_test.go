@@ -51,3 +51,44 @@ func TestAFalseWithdrawalIsFoundBeforeItIsPaid(t *testing.T) {
 		}
 	})
 }
+
+func TestWithdrawnCopiesLeaveTheVotesToConfirmedOnes(t *testing.T) {
+	withRig(t, 1, 4000, 8, func(r *rig) {
+		var admitted []mesh.ItemID
+		for _, it := range r.items[1:][:4*batch.MaxAdmitted] {
+			admitted = append(admitted, it.ID)
+		}
+		confirmed, tips := r.items[0].ID, new(exam.Tips)
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			missing := t.Item == confirmed || r.now().After(r.at(2, 5)) && slices.Contains(admitted, t.Item)
+			return outcomeIf(missing && r.now().Before(r.at(3, 2)), mesh.BadData)
+		}
+		r.adjust = func(seat int, c *Config) {
+			if seat == 3 {
+				c.Tips = tips
+			}
+		}
+		hand := func(epoch mesh.Epoch, catalog uint64) {
+			for some := range slices.Chunk(slices.Clone(admitted), batch.MaxAdmitted) {
+				a := batch.Admission{Epoch: epoch, Catalog: catalog, Items: some}
+				a.Sign(catalogtest.ProviderKey(0), r.Genesis.ID())
+				if err := tips.Admit(a, 7); err != nil {
+					r.t.Fatal(err)
+				}
+			}
+		}
+		if err := tips.Damaged(batch.Claim{Item: confirmed, Chunks: 1}); err != nil {
+			r.t.Fatal(err)
+		}
+		hand(2, 1)
+		hand(3, batch.Withdrawal)
+		r.startAll()
+		r.verdict()
+		if r.verdict(); len(r.lostItems()) != 1+len(admitted) {
+			r.t.Fatalf("%d copies are lost", len(r.lostItems()))
+		}
+		if r.verdict(); len(r.lostItems()) != 0 || len(r.state.Trials) != len(admitted) {
+			r.t.Errorf("%d copies are still lost, and %d went by votes", len(r.lostItems()), len(admitted)-len(r.state.Trials))
+		}
+	})
+}

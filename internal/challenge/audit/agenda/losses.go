@@ -2,11 +2,13 @@ package agenda
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -28,13 +30,14 @@ type losses struct {
 	remaining map[mesh.ProviderID]remainder
 	expected  map[copyID]expectation
 	released  map[copyID]mesh.Epoch // by the verdict of that epoch
+	withdrawn map[copyID]mesh.Epoch // the last in which that was heard, until its verdict
 }
 
 // expectation is the first and the last epoch in which a copy was heard to be admitted or confirmed lost.
 type expectation struct{ first, last mesh.Epoch }
 
 func newLosses() losses {
-	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]remainder{}, map[copyID]expectation{}, map[copyID]mesh.Epoch{}}
+	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]remainder{}, map[copyID]expectation{}, map[copyID]mesh.Epoch{}, map[copyID]mesh.Epoch{}}
 }
 
 // Lost reports whether a copy is known to be lost.
@@ -81,9 +84,15 @@ func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
 }
 
 // Restorable reports whether the latest verdict lists a copy as lost, and the
-// next need not.
+// next need not. One that a withdrawal is about to clear is left to that.
 func (a *Agenda) Restorable(p mesh.ProviderID, item mesh.ItemID) bool {
-	return a.expected[copyID{p, item}].first == 0 && a.state.Loss(p, item) != nil
+	loss := a.state.Loss(p, item)
+	return loss != nil && a.expected[copyID{p, item}].first == 0 && !a.Withdrawn(loss)
+}
+
+// Withdrawn reports whether a withdrawal has been heard that can clear a listed loss.
+func (a *Agenda) Withdrawn(loss *verdict.PlacementRow) bool {
+	return loss.Confirmers == 0 && a.withdrawn[copyID{loss.Provider, loss.Item}] != 0
 }
 
 // Admitted reports whether the batches heard already say all that an admission does.
@@ -104,6 +113,10 @@ func (a *Agenda) missed(c copyID) bool { return a.lapses.losses[c.loss()] != 0 }
 // auditor relies only on its own batch, so that no fork is held against the provider.
 func (a *Agenda) noteAdmission(admission *batch.Admission) {
 	if admission.Catalog == batch.Withdrawal { // its copies are drawn once a verdict has it
+		for _, item := range admission.Items {
+			c := copyID{admission.Provider, item}
+			a.withdrawn[c] = max(a.withdrawn[c], admission.Epoch)
+		}
 		return
 	}
 	missed := func(item mesh.ItemID) bool { return a.missed(copyID{admission.Provider, item}) }
@@ -147,6 +160,7 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 	a.Recall(a.settled-1, before, owed)
 	clear(a.losses.count)
 	clear(a.remaining)
+	maps.DeleteFunc(a.withdrawn, func(_ copyID, in mesh.Epoch) bool { return in <= a.settled })
 	for c, epoch := range a.released {
 		if epoch+ReleaseEpochs <= a.settled || a.state.Loss(c.provider, c.item) != nil || owed(batch.Target{Provider: c.provider, Item: c.item}) {
 			delete(a.released, c)

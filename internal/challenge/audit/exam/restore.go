@@ -3,6 +3,7 @@ package exam
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -56,6 +57,7 @@ func (x *Examiner) isReader(p mesh.ProviderID, epoch mesh.Epoch) bool {
 // served is put to everyone.
 func (x *Examiner) lookForRepairs(start time.Time) {
 	rows, quorum := x.Agenda.State().Placements, x.now.Charter.Roster.Quorum()
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row verdict.PlacementRow) bool { return x.Agenda.Withdrawn(&row) })
 	each := func(lookers int, suits func(batch.Target) bool) {
 		stride := max(lookers, len(rows)*lookers/quorum/(x.budget/4))
 		for i := x.now.Rand.IntN(stride); i < len(rows); i += 1 + x.now.Rand.IntN(2*stride-1) {
