@@ -20,3 +20,6 @@ while verdicts are late are paid, and not drawn until the verdicts catch up.
 
 **Tests.** `TestPromise6TheTimeForCopyingCountsFromWhenAChangeTakesForce`, `TestALateChangePostponesOnlyWhatItAssigns`, `TestACopyIsNotDrawnWhileItIsOrMayBePostponed`,
 `TestAPostponedCopyIsStillBeingCopiedAndReplacesNone`, `TestAPostponedCopyIsNotYetGood`, `TestOnlyAVerdictMakesAnAssignedCopyDue`, and `postponed.test.ts`.
+
+**Left over,** and found by an independent test of the fix, by a model. If all auditors went down before the adopting verdict was published, the empty epochs counted as time for copying, and a good provider failed on its return.
+An epoch with `f` reporters or fewer now moves every postponement on: `TestAnOutageOfTheAuditorsTakesNoTimeFromCopying`.

@@ -14,3 +14,6 @@ A fifth outcome in the batch was the first plan. It needs a new version of the b
 **Cost.** An unmounted store reads as data loss too, and a few of its copies may be suspect for two epochs. Auditors of earlier releases still report silence.
 
 **Tests.** `TestADaemonSaysWhenItsWholeStoreIsGone` and `TestNoStoreIsBadDataOnlyForAChallenge`. The tests of `explain` and of the demo in the browser have their first assertions back.
+
+**A regression,** found by an independent test of the fix, by a model. The only copy on an unmounted disk was marked lost, since an epoch of such challenges proved it whatever the recheck met.
+The recheck must now meet bad data too: `TestTheOnlyCopyOfADaemonWithNoStoreIsNotLost`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -62,15 +63,16 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 	return err
 }
 
-// confirmSize returns an error unless a copy is known to have that size, or to be lost.
+// confirmSize takes a read past a copy's end. It returns an error unless a copy is known to have that size, or to be lost.
 func (s *Server) confirmSize(ctx context.Context, id mesh.ItemID, size uint64) error {
 	again, err := s.lookAgain(ctx, id, content.Range{})
 	if err == nil && again != size {
 		return unavailable("item %v had %d bytes, and has %d at a second look", id, size, again)
-	} else if isLoss(err) {
-		return nil
+	} else if err != nil && !isLoss(err) {
+		return err
 	}
-	return err
+	s.suspects.note(id, content.Range{}, fs.ErrNotExist) // only the catalog knows whether it is cut short
+	return nil
 }
 
 // Lost reports whether the copy of an item is gone, has the wrong length, or

@@ -77,3 +77,18 @@ func TestALateChangePostponesOnlyWhatItAssigns(t *testing.T) {
 		t.Errorf("the verdict postpones %v", got)
 	}
 }
+
+func TestAnOutageOfTheAuditorsTakesNoTimeFromCopying(t *testing.T) {
+	const copyEpochs, notBefore, back = 3, 3, 10
+	c := newDaemonChain(t)
+	charter := *c.Genesis.Charter
+	charter.Params.CopyEpochs = copyEpochs
+	assigned := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Due: notBefore + copyEpochs}}}
+	c.Change(t, catalog.Draft{NotBefore: notBefore, Charter: &charter, Items: catalog.Sorted(assigned)})
+	for c.calm(); c.last.Epoch+1 < back; {
+		c.finish(nil)
+	}
+	if due := must(verdict.FindPostponed(c.last, verdict.AllPostponed)).Due(notBefore + copyEpochs); due != back+copyEpochs {
+		t.Errorf("with the auditors back in epoch %d, the copy is due in %d", back, due)
+	}
+}

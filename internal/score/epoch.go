@@ -20,13 +20,14 @@ type epoch struct {
 	away    []bool         // by seat, as the last verdict left them
 	prev    *verdict.Header
 
-	draft    *Draft // nil unless it is of this epoch
-	catalogs Catalogs
-	plans    map[uint64]*challenge.Plan // by version
-	terms    *catalog.Version           // in force
-	usual    *challenge.Plan            // the one that most auditors followed
-	newest   *challenge.Plan            // under the newest version adopted, by this verdict too
-	damage   error                      // met while looking for released placements
+	draft     *Draft // nil unless it is of this epoch
+	catalogs  Catalogs
+	plans     map[uint64]*challenge.Plan // by version
+	terms     *catalog.Version           // in force
+	usual     *challenge.Plan            // the one that most auditors followed
+	newest    *challenge.Plan            // under the newest version adopted, by this verdict too
+	unplanned bool                       // too few reported to show that auditors followed any plan
+	damage    error                      // met while looking for released placements
 }
 
 // adopted returns the version that this verdict puts in force two epochs on.
@@ -93,7 +94,7 @@ func openEpoch(in Input) (*epoch, error) {
 			winner = i
 		}
 	}
-	if e.rules.Revised && votes[winner] <= e.charter.Roster.Faulty() {
+	if e.unplanned = votes[winner] <= e.charter.Roster.Faulty(); e.rules.Revised && e.unplanned {
 		winner = len(votes) - 1 // They may all be liars, so the version in force stands.
 	}
 	e.usual, err = e.plan(e.header.Readable[winner])

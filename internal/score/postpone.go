@@ -17,7 +17,16 @@ import (
 func (e *epoch) postpone(before verdict.Postponed) (verdict.Postponed, error) {
 	postponed := verdict.Postponed{}
 	maps.Copy(postponed, before)
-	for seq := e.usual.Catalog.Ref().Seq + 1; seq <= e.header.After.Catalog.Seq; seq++ {
+	planned := e.usual.Catalog.Ref().Seq
+	if e.unplanned { // as when all auditors are down, so no provider has heard anything new
+		if e.prev.Plan > 0 {
+			planned = min(planned, e.prev.Plan)
+		}
+		for listed := range postponed {
+			postponed[listed]++
+		}
+	}
+	for seq := planned + 1; seq <= e.header.After.Catalog.Seq; seq++ {
 		inForce := e.header.Epoch + 1
 		if seq > e.header.Next.Catalog.Seq {
 			inForce++

@@ -69,8 +69,15 @@ func (p *Pool) CatalogTo(ctx context.Context, store *catalog.Store, goal catalog
 }
 
 // MendChange replaces one of store's changes by a server's copy, once that is checked.
+// Attempts write in the store, so it returns only once those that lost have ended.
 func (p *Pool) MendChange(ctx context.Context, store *catalog.Store, seq uint64) error {
+	var writing sync.RWMutex
+	defer writing.Lock() // and those that have yet to begin never do
 	_, err := Race(ctx, p, Large, func(ctx context.Context, s Server) (struct{}, error) {
+		if !writing.TryRLock() {
+			return struct{}{}, context.Canceled
+		}
+		defer writing.RUnlock()
 		return struct{}{}, store.MendChange(ctx, seq, func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
 			return s.Stream(ctx, layout.Change(seq))
 		})

@@ -86,7 +86,6 @@ type term struct {
 	tally   *tally
 	jobs    map[uint64]bool         // short IDs seen in a batch
 	jobsBy  map[mesh.ProviderID]int // the same, counted by provider
-	retried mesh.Epoch              // the verdict whose holds were last tried
 	forgers map[mesh.AuditorID]bool // carried a forged record
 	peers   map[mesh.AuditorID]*spotChecks
 	idle    map[mesh.AuditorID]bool // those reported
@@ -117,6 +116,7 @@ type Desk struct {
 	agenda   *agenda.Agenda
 	exams    *exam.Examiner
 	reruns   jobQueue
+	holds    holds
 	reaching bool                    // most runs passed in the slot that was last closed
 	idle     map[mesh.AuditorID]bool // found, and not yet reported
 }
@@ -187,10 +187,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 		return nil, ErrSigned
 	}
 
-	if t.retried < d.final {
-		t.retried = d.final
-		d.retryHolds(t)
-	}
+	d.retryHolds()
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
 	for i, c := range contests {
 		if d.exams.Wanted(c.provider) { // finding its losses needs the room more

@@ -4,12 +4,16 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // jobPay reports whether the last verdict pays a provider more than one that ran no job.
@@ -17,11 +21,126 @@ func (r *rig) jobPay(p mesh.ProviderID) bool {
 	return r.rows[p].Share > r.rows[3].Share+r.rows[3].Share/50
 }
 
+// jobOnItem returns a record that is due in the running epoch, of a job on one of the provider's items.
+func (r *rig) jobOnItem(p mesh.ProviderID, n int, result job.Digest) job.Record {
+	j := r.record(p, n, result, 1).Job
+	j.Input, j.Epoch = r.items[p].ID, r.table.Epoch+1
+	rec := job.Sign(catalogtest.ProviderKey(p), r.Genesis.ID(), j, result)
+	must(0, rec.Countersign(r.Archive, r.Genesis.ID(), j.Epoch))
+	return rec
+}
+
+// withLongRig is withRig where a re-run's patience is short beside an epoch.
+func withLongRig(t *testing.T, test func(*rig)) {
+	m := meshtest.New(7)
+	m.Genesis.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), 5*time.Minute)
+	params := &m.Genesis.Charter.Params
+	params.AnswerMillis, params.MinRuns, params.RerunPercent = 2000, 14, 100
+	items := catalogtest.Items(20, 4, 1)
+	onRig(t, rigged{catalogtest.Found(t, m, catalogtest.WithJobs(catalogtest.Providers(4)), items), items}, test)
+}
+
+// narrowLine is a holder's, which can feed one re-run at a time.
+type narrowLine struct{ reading, began atomic.Int32 }
+
+func (l *narrowLine) rerun(ctx context.Context) (job.Digest, error) {
+	crowded, began := l.reading.Add(1) > 1, l.began.Add(1)
+	defer l.reading.Add(-1)
+	if wait.For(ctx, 20*time.Second); crowded || l.began.Load() != began {
+		return job.Digest{}, ErrSlowInput
+	}
+	return job.Digest{1}, nil
+}
+
+func TestACrowdOfRerunsCostsASlowHolderNoPay(t *testing.T) {
+	withLongRig(t, func(r *rig) {
+		var line narrowLine
+		right := r.jobOnItem(0, 0, job.Digest{1})
+		r.adjust = func(seat int, c *Config) {
+			c.Rerun = func(ctx context.Context, _ View, _ *job.Record) (job.Digest, error) { return line.rerun(ctx) }
+			if seat > 4 {
+				c.Edit = func(_ batch.Origin, _ *challenge.Plan, body *batch.Body) {
+					body.Claims = []batch.Claim{batch.ClaimOnJob(batch.Unserved, &right)}
+				}
+			}
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		r.carry(right, 0)
+		paid := 0
+		for range 4 * docket.Lifetime {
+			if r.verdict(); r.jobPay(0) {
+				paid++
+			}
+		}
+		if paid != 1 {
+			r.t.Errorf("its job was paid %d times, and there are %d holds", paid, len(r.state.Holds))
+		}
+	})
+}
+
+func TestAnInputThatAlwaysDripsHoldsItsProvidersPay(t *testing.T) {
+	withLongRig(t, func(r *rig) {
+		r.adjust = func(_ int, c *Config) {
+			c.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) { return job.Digest{}, ErrSlowInput }
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		for n := range 5 {
+			r.carry(r.jobOnItem(0, n, job.Digest{2}), 1)
+		}
+		for range docket.Lifetime {
+			r.verdict()
+		}
+		if len(r.state.Holds) == 0 {
+			r.t.Error("nothing is held")
+		}
+	})
+}
+
+func TestAHeldJobThatIsSlowToFetchDelaysNoOtherRerun(t *testing.T) {
+	withRig(t, 4, 5, 2, func(r *rig) {
+		var back atomic.Bool
+		r.adjust = func(_ int, c *Config) {
+			c.Rerun = func(ctx context.Context, _ View, rec *job.Record) (job.Digest, error) {
+				if rec.Provider == 1 {
+					return job.Digest{1}, nil
+				} else if !back.Load() {
+					return job.Digest{}, ErrUnserved
+				}
+				wait.For(ctx, 2*time.Minute)
+				return job.Digest{}, ErrSlowInput
+			}
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		for n := range 5 {
+			r.carry(r.jobOnItem(0, n, job.Digest{1}), 1)
+		}
+		for range 2 {
+			r.verdict()
+		}
+		back.Store(true)
+		for range 2 {
+			r.verdict()
+		}
+		for n := range 5 {
+			r.carry(r.jobOnItem(1, n, job.Digest{2}), 1)
+		}
+		for range 2 {
+			r.verdict()
+		}
+		if len(r.state.Holds) == 0 || r.rows[1].BarredUntil == 0 {
+			r.t.Errorf("with %d holds, the cheat is barred until %d", len(r.state.Holds), r.rows[1].BarredUntil)
+		}
+	})
+}
+
 func TestJobPayWaitsWhileNoHolderServesAnInput(t *testing.T) {
 	const cheat, away, slandered = 0, 1, 2
 	withRig(t, 4, 5, 2, func(r *rig) {
 		var serving atomic.Bool
-		right := r.record(slandered, 0, job.Digest{1}, 1)
+		right := r.jobOnItem(slandered, 0, job.Digest{1})
 		r.adjust = func(seat int, c *Config) {
 			c.Rerun = func(_ context.Context, _ View, rec *job.Record) (job.Digest, error) {
 				if rec.Provider != slandered && (!serving.Load() || seat == 0) {
@@ -39,8 +158,8 @@ func TestJobPayWaitsWhileNoHolderServesAnInput(t *testing.T) {
 		r.until(1, 0.5)
 		r.carry(right, 0)
 		for n := range 5 {
-			r.carry(r.record(cheat, n, job.Digest{2}, 1), 1)
-			r.carry(r.record(away, n, job.Digest{1}, 1), 2)
+			r.carry(r.jobOnItem(cheat, n, job.Digest{2}), 1)
+			r.carry(r.jobOnItem(away, n, job.Digest{1}), 2)
 		}
 		if r.verdict(); r.jobPay(cheat) || r.jobPay(away) || !r.jobPay(slandered) {
 			r.t.Fatalf("the first verdict has %+v", r.rows)

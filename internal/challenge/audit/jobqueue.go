@@ -19,16 +19,13 @@ const (
 	doubtedJobs    = 8
 )
 
-// ErrUnserved is wrapped by the error of a re-run that no holder gave its input in time.
-var ErrUnserved = errors.New("no holder served the job's input")
-
 // World is how jobs are re-run.
 type World interface {
 	// Rerun runs a job again, and may block. An error accuses nobody.
 	Rerun(view View, rec *job.Record) (job.Digest, error)
 }
 
-// Inquiry is the re-run of a job. One runs at a time, and it may outlast its slot.
+// Inquiry is the re-run of a job. One runs at a time, beside one for a hold, and it may outlast its slot.
 type Inquiry struct {
 	at     time.Time
 	term   *term
@@ -36,6 +33,7 @@ type Inquiry struct {
 	record *job.Record
 	claim  *agenda.Case // nil if the job was sampled
 	tries  int          // that a sampled job has left
+	doubt  *doubt       // nil unless it is only about a hold
 
 	vote agenda.Vote // on the result's being wrong
 	err  error
@@ -67,27 +65,48 @@ func (q *Inquiry) Run(w World) {
 	}
 }
 
-// jobQueue is the re-runs.
+// jobQueue is re-runs that take turns.
 type jobQueue struct {
 	waiting exam.Line[*Inquiry]
 	running bool
 }
 
+// queueOf keeps the re-runs for holds apart. They wait long for their inputs, and must not delay the catching of cheats.
+func (d *Desk) queueOf(q *Inquiry) *jobQueue {
+	if q.doubt != nil {
+		return &d.holds.reruns
+	}
+	return &d.reruns
+}
+
 func (d *Desk) recheckJob(c agenda.Case, at time.Time) {
-	d.schedule(&Inquiry{at: at, term: d.now, record: c.Job, claim: &c})
+	if q := (&Inquiry{at: at, term: d.now, record: c.Job, claim: &c}); c.Kind.OfHold() {
+		d.recheckHold(q)
+	} else {
+		d.schedule(q)
+	}
 }
 
 // schedule queues a re-run if there is room.
 func (d *Desk) schedule(q *Inquiry) {
 	if d.hasRoomFor(q) {
-		d.reruns.waiting.Add(q)
-	} else if q.claim != nil {
+		d.queueOf(q).waiting.Add(q)
+	} else {
+		d.abandon(q)
+	}
+}
+
+func (d *Desk) abandon(q *Inquiry) {
+	if q.claim != nil {
 		d.agenda.Conclude(*q.claim, agenda.Undecided)
+	}
+	if q.doubt != nil {
+		q.doubt.queued = false
 	}
 }
 
 func (d *Desk) hasRoomFor(q *Inquiry) bool {
-	switch waiting := d.reruns.waiting.Len(); {
+	switch waiting := d.queueOf(q).waiting.Len(); {
 	case q.claim == nil:
 		return waiting < maxWaitingJobs
 	case d.agenda.Doubted(*q.claim, d.now.plan.Epoch):
@@ -100,14 +119,14 @@ func (d *Desk) hasRoomFor(q *Inquiry) bool {
 // NextInquiry returns a re-run to start now, or nil. It drops those that have become pointless.
 func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	d.exams.HandOut(now)
-	for !d.reruns.running && d.reruns.waiting.Ripe(now, d.Genesis.Schedule) {
-		q := d.reruns.waiting.Take()
-		switch p := q.record.Provider; {
-		case q.claim == nil && (d.agenda.Suspects(p) || d.agenda.State().Barred(p, d.now.plan.Epoch)):
-		case q.claim != nil && (q.claim.Decided() || d.agenda.Discredited(*q.claim) || !d.hasRoomFor(q)):
-			d.agenda.Conclude(*q.claim, agenda.Undecided)
-		default:
-			d.reruns.running = true
+	for _, queue := range [...]*jobQueue{&d.reruns, &d.holds.reruns} {
+		for !queue.running && queue.waiting.Ripe(now, d.Genesis.Schedule) {
+			q := queue.waiting.Take()
+			if d.pointless(q) {
+				d.abandon(q)
+				continue
+			}
+			queue.running = true
 			q.terms = jobTerms{mesh: d.mesh, term: q.term, latest: d.verdict, view: d.View, first: d.Genesis.Schedule.First}
 			return q
 		}
@@ -115,19 +134,27 @@ func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	return nil
 }
 
+func (d *Desk) pointless(q *Inquiry) bool {
+	if q.claim != nil {
+		return q.claim.Decided() || d.agenda.Discredited(*q.claim) || !d.hasRoomFor(q)
+	}
+	p := q.record.Provider
+	return d.agenda.Suspects(p) || d.agenda.State().Barred(p, d.now.plan.Epoch) || q.doubt != nil && !d.worthRetrying(q.doubt)
+}
+
 // Finish acts on an inquiry that has run. What it found goes into the next
 // batch to be closed.
 func (d *Desk) Finish(q *Inquiry) {
-	d.reruns.running = false
+	d.queueOf(q).running = false
 	d.stats.Inquiries++
 	if d.note(q.err); q.vote == agenda.Confirm || q.vote == agenda.Refute {
 		d.stats.Reruns++
 	}
 	epoch := d.now.plan.Epoch
-	unserved := errors.Is(q.err, ErrUnserved) && d.reaching && d.now.Charter.Params.Revised() // or it may be this auditor's own network
+	unserved, putOff := d.weighInput(q)
 	if q.claim != nil {
-		d.agenda.Conclude(*q.claim, q.voteOnClaim(unserved))
-	} else if q.err != nil && q.tries > 1 {
+		d.agenda.Conclude(*q.claim, q.voteOnClaim(unserved, putOff))
+	} else if q.err != nil && q.tries > 1 && !putOff {
 		d.schedule(&Inquiry{at: d.Genesis.Schedule.SlotStart(epoch, d.slot+1), term: q.term, record: q.record, tries: q.tries - 1})
 	}
 	suspect := func(kind batch.ClaimKind) {
@@ -146,10 +173,12 @@ func (d *Desk) Finish(q *Inquiry) {
 }
 
 // voteOnClaim returns what the re-run says of the claim that called for it.
-func (q *Inquiry) voteOnClaim(unserved bool) agenda.Vote {
+func (q *Inquiry) voteOnClaim(unserved, putOff bool) agenda.Vote {
 	switch kind := q.claim.Kind; {
 	case kind == batch.Unserved && unserved:
 		return agenda.Confirm // as does a wrong result: a cheat that serves a few must not outvote the rest
+	case kind.OfHold() && putOff:
+		return agenda.Undecided
 	case kind == batch.RightJob && q.vote == agenda.Confirm:
 		return agenda.Refute
 	case kind == batch.RightJob && q.vote == agenda.Refute:

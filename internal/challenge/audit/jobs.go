@@ -30,18 +30,6 @@ func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
 	return batch.NewJobList(records...)
 }
 
-// holdRetries is about how many of a quorum try each held job again in an epoch.
-const holdRetries = 4
-
-// retryHolds picks jobs that hold their provider's pay to re-run, as an epoch begins and after a verdict.
-func (d *Desk) retryHolds(t *term) {
-	for _, h := range d.agenda.State().Holds {
-		if d.rand.IntN(t.Charter.Roster.Quorum()) < holdRetries && d.reruns.waiting.Len() < claimedJobs {
-			d.schedule(&Inquiry{term: t, record: new(h.Record), tries: 1})
-		}
-	}
-}
-
 // sampleJobs picks records of a batch to re-run. The record is fixed by then,
 // and the choice is secret, so its provider could not know to be honest.
 //

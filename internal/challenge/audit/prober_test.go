@@ -17,6 +17,8 @@ type prober struct {
 	probe   probe
 	workers sync.WaitGroup
 	done    chan probed
+	// noStore makes bad data that of a daemon with no store, which only a challenge takes for such.
+	noStore bool
 }
 
 func probing(p probe) *prober { return &prober{probe: p, done: make(chan probed, DefaultMaxInFlight)} }
@@ -57,6 +59,9 @@ func (p *prober) read(ctx context.Context, r Read) {
 		view.Charter.Params.AnswerMillis = uint64(r.Patience.Milliseconds())
 	}
 	data, outcome, _ := p.probe(ctx, view, r.Target)
+	if p.noStore && outcome == mesh.BadData && !r.Kind.Challenge() {
+		outcome = mesh.NoAnswer
+	}
 	select {
 	case p.done <- probed{r.ID, outcome, data}:
 	case <-ctx.Done():

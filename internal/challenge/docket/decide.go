@@ -52,7 +52,9 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 		return err
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
-	d.settleHolds()
+	if err := d.settleHolds(); err != nil {
+		return err
+	}
 	earlier := len(d.rows)
 	err := d.keepLosses()
 	provedLost(d.rows, earlier)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -93,7 +94,16 @@ func (d *decider) applyHold(c *batch.Claim, stands bool) (relevant bool) {
 
 // settleHolds ends the holds of cheats, and those that have lasted as long as a cheat's
 // bar. What they held is never paid, so withholding costs what a conviction would.
-func (d *decider) settleHolds() {
+// A hold also ends, at no cost, once the archive has dropped its input: nobody need keep that.
+func (d *decider) settleHolds() error {
+	inputs, listed := make([]mesh.ItemID, len(d.next.Holds)), map[mesh.ItemID]bool{}
+	for i, h := range d.next.Holds {
+		inputs[i] = h.Record.Input
+	}
+	if err := d.Plan.Catalog.Find(inputs, func(_ int, item catalog.Item) { listed[item.ID] = true }); err != nil {
+		return err
+	}
+	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h Hold) bool { return !listed[h.Record.Input] })
 	epoch, lasts := d.Plan.Epoch, max(mesh.Epoch(d.Charter.Params.CheatEpochs), 2*Lifetime)
 	d.next.HeldJobs = maps.Clone(d.Prev.HeldJobs)
 	maps.DeleteFunc(d.next.HeldJobs, func(p mesh.ProviderID, _ uint32) bool { return d.next.Barred(p, epoch) })
@@ -104,6 +114,7 @@ func (d *decider) settleHolds() {
 		}
 		return over
 	})
+	return nil
 }
 
 // deferJobs holds back the epoch's jobs of providers with a hold, and frees those of the others.

@@ -4,8 +4,11 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func newRevisedCourt(t *testing.T) *court {
@@ -14,9 +17,32 @@ func newRevisedCourt(t *testing.T) *court {
 	return c
 }
 
+// jobOn returns the record of a job on item i, by its holder.
+func (c *court) jobOn(i int) job.Record {
+	j := c.record(c.items[i].Holders[0].Provider, "a").Job
+	j.Input = c.items[i].ID
+	rec := job.Sign(catalogtest.ProviderKey(j.Provider), c.id, j, job.Digest{})
+	if err := rec.Countersign(c.Archive, c.id, c.epoch); err != nil {
+		c.t.Fatal(err)
+	}
+	return rec
+}
+
+func TestAHoldEndsInPayOnceTheArchiveDropsItsInput(t *testing.T) {
+	c := newRevisedCourt(t)
+	held := c.jobOn(1)
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
+	c.carryJobs(0, held)
+	deferred := c.settle().Providers[1].DeferredJobs
+	c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{held.Input}})
+	if c.settle(); deferred != 1 || c.settle().Providers[1].DeferredJobs != -1 {
+		t.Errorf("%d jobs were held, and the state keeps %v", deferred, c.state.HeldJobs)
+	}
+}
+
 func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
 	c := newRevisedCourt(t)
-	held, slandered := c.record(1, "a"), c.record(2, "a")
+	held, slandered := c.jobOn(1), c.jobOn(2)
 	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 4, 3)
 	c.vote(c.accuse(8, 1, batch.ClaimOnJob(batch.Unserved, &slandered)), 3, 3, 0)
 	c.carryJobs(0, held, slandered)
@@ -42,7 +68,7 @@ func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
 func TestNoJobThatCountedLongAgoHoldsPayOrBarsAgain(t *testing.T) {
 	c := newRevisedCourt(t)
 	c.Genesis.Charter.Params.CheatEpochs = 1
-	old, uncounted := c.record(1, "a"), c.record(2, "a")
+	old, uncounted := c.jobOn(1), c.jobOn(2)
 	c.carryJobs(0, old)
 	for range Lifetime {
 		c.settle()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -34,14 +35,14 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var feeding sync.WaitGroup
-	var unserved atomic.Bool
+	var lack atomic.Pointer[error]
 	var crash atomic.Pointer[audit.Crash]
 	defer func() {
 		if feeding.Wait(); crash.Load() != nil {
 			panic(crash.Load()) // on the caller's goroutine
 		}
-		if err != nil && unserved.Load() {
-			err = fmt.Errorf("%w: %w", audit.ErrUnserved, err)
+		if why := lack.Load(); err != nil && why != nil {
+			err = fmt.Errorf("%w: %w", *why, err)
 		}
 	}()
 	defer cancel()
@@ -49,7 +50,7 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 	return sandbox.Rerun(ctx, params, rec, module, func() io.ReadCloser {
 		input, feed := io.Pipe()
 		feeding.Go(func() {
-			if c := audit.Guard(func() { feed.CloseWithError(stream(ctx, holders, view, rec, feed, &unserved)) }); c != nil {
+			if c := audit.Guard(func() { feed.CloseWithError(stream(ctx, holders, view, rec, feed, &lack)) }); c != nil {
 				crash.Store(c)
 				feed.CloseWithError(c)
 			}
@@ -60,8 +61,8 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 
 // stream writes a job's verified input to w. The job's own provider is asked only if the others
 // fail or are slow: a cheat would stall, since a re-run that times out accuses nobody.
-// It sets unserved if the input stays short, and the holders all failed or took half of the job's time.
-func stream(ctx context.Context, from download.Reader, view audit.View, rec *job.Record, w io.Writer, unserved *atomic.Bool) error {
+// If the holders all fail, or take half of the job's time, it stores which in lack.
+func stream(ctx context.Context, from download.Reader, view audit.View, rec *job.Record, w io.Writer, lack *atomic.Pointer[error]) error {
 	item, found, err := view.Catalog.Item(rec.Input)
 	if err != nil {
 		return err
@@ -82,8 +83,12 @@ func stream(ctx context.Context, from download.Reader, view audit.View, rec *job
 		return nil
 	}
 	ownTrouble := slices.ContainsFunc(shares, func(s download.Share) bool { return fetch.OutcomeOf(s.Err) == mesh.NotAsked })
-	if errors.Is(err, download.ErrUnreadable) && !ownTrouble || time.Since(began)-out.spent >= rec.Patience(view.Charter.Params)/2 {
-		unserved.Store(true)
+	timedOut := slices.ContainsFunc(shares, func(s download.Share) bool { return line.TimedOut(s.Err) })
+	switch allFailed := errors.Is(err, download.ErrUnreadable) && !ownTrouble; {
+	case allFailed && timedOut, time.Since(began)-out.spent >= rec.Patience(view.Charter.Params)/2:
+		lack.Store(&audit.ErrSlowInput)
+	case allFailed:
+		lack.Store(&audit.ErrUnserved)
 	}
 	return fmt.Errorf("reading item %s: %w", item.ID, err)
 }

@@ -42,10 +42,10 @@ func TestASlowHolderKeepsAnInputFromARerunOnlyIfAllAreSlow(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), rec.Patience(view.Charter.Params))
 			defer cancel()
-			var unserved atomic.Bool
-			err := stream(ctx, rates{providers[0].URL: c.own, providers[1].URL: c.other}, view, rec, io.Discard, &unserved)
-			if allSlow := c.own == c.other; (err != nil) != allSlow || unserved.Load() != allSlow {
-				t.Errorf("%+v: %v, and unserved is %v", c, err, unserved.Load())
+			var lack atomic.Pointer[error]
+			err := stream(ctx, rates{providers[0].URL: c.own, providers[1].URL: c.other}, view, rec, io.Discard, &lack)
+			if allSlow := c.own == c.other; (err != nil) != allSlow || (lack.Load() == &audit.ErrSlowInput) != allSlow {
+				t.Errorf("%+v: %v", c, err)
 			}
 		})
 	}

@@ -127,7 +127,7 @@ test("a browser that denies storage still shows the mesh, and keeps a pin in the
 test("a portal's page is not taken for a lie, and the page recovers from it", async (t) => {
   const page = await visitor(t);
   const portal = { contentType: "text/html", body: "<!doctype html><p>Sign in" };
-  await page.context().route("**/v1/epochs/*/proof*", (request) => request.fulfill(portal));
+  await page.context().route("**/v1/epochs/*/{proof*,table}", (request) => request.fulfill(portal));
   await page.goto(PAGE);
   await sees(page, "Not available");
   await page.context().unrouteAll();

@@ -81,7 +81,7 @@ func (e *Exam) test(need standard, failed int, since control, done func(finding)
 			wanted = comparableServed
 		}
 		proved := func() bool { return (lastSilence || a.Outcome == mesh.BadData) && enough(a.Outcome, 0) }
-		if since >= wanted && proved() || e.x.onlyCopyRefused(e.target.Provider) {
+		if since >= wanted && proved() || a.Outcome == mesh.BadData && e.x.onlyCopyRefused(e.target.Provider) {
 			e.x.conduct.noteLoss(e.target)
 			done(lost)
 			return
