@@ -3,7 +3,6 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH)
 LINTER := $(TOOLS)/bin/golangci-lint
-RUFF := $(TOOLS)/ruff/bin/ruff
 NODE_MODULES := web/node_modules/.package-lock.json
 # Each module comes after those that it requires.
 MODULES := . experiments experiments/cometbft
@@ -64,19 +63,16 @@ bench:
 soak:
 	go test -tags e2e -count 1 -v -timeout 30m -run FiveHundredEpochs ./e2e/daemon
 
-# The cases of the README's known issues, which are expected to fail. They need root.
-known-bugs: build tools $(NODE_MODULES)
-	cd web && npm pack -w verifier --dry-run
-	knownbugs/run.py
+# The tests of the README's known issues. Each is skipped while its bug shows.
+known-bugs: tools
+	$(GO_TEST) -tags e2e -v -run '^TestKnownBug' ./...
 
 tools:
 	scripts/install-test-tools.sh $(TOOLS)
 
-lint: $(LINTER) $(RUFF) $(NODE_MODULES)
+lint: $(LINTER) $(NODE_MODULES)
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet -tags e2e ./... && $(LINTER) run) || exit; done
 	cd web && npm run lint
-	$(RUFF) check knownbugs
-	$(TOOLS)/ruff/bin/mypy --strict --cache-dir $(TOOLS)/mypy-cache knownbugs/run.py
 
 tidy:
 	for m in $(MODULES); do go -C $$m mod tidy || exit; done
@@ -86,6 +82,3 @@ $(NODE_MODULES): web/package-lock.json
 
 $(LINTER):
 	GOBIN=$(TOOLS)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-
-$(RUFF):
-	micromamba create -y -q -p $(TOOLS)/ruff -c conda-forge ruff=0.16 mypy=2.3

@@ -8,6 +8,6 @@
 
 **Fix.** It reads as `get` does: from the other holders side by side, with the job's own provider racing any that keeps it waiting. If all are too slow, the job is [held](bug-cheat-withholds-input.md).
 
-**Cost.** A re-run buffers as much as a download does. **What remains:** holders that cannot feed more than `f` re-runs at once get a cheat held and not barred, and an honest provider's hold may then never end in pay.
+**Cost.** A re-run buffers as much as a download does. **What remains:** holders that cannot feed more than `f` re-runs at once get a cheat held and not barred.
 
 **Test.** `TestASlowHolderKeepsAnInputFromARerunOnlyIfAllAreSlow`.

@@ -17,3 +17,6 @@ A fifth outcome in the batch was the first plan. It needs a new version of the b
 
 **A regression,** found by an independent test of the fix, by a model. The only copy on an unmounted disk was marked lost, since an epoch of such challenges proved it whatever the recheck met.
 The recheck must now meet bad data too: `TestTheOnlyCopyOfADaemonWithNoStoreIsNotLost`.
+
+**Another,** found in the same way. After a power cut, a daemon that started before its disk was mounted failed undisputed, since only a silent late return is spared.
+One whose store has been absent since it started now says so only after two epochs: `TestADaemonThatStartsBeforeItsDiskIsOnlyUnavailableAtFirst`.

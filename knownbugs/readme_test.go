@@ -1,17 +1,15 @@
-// Package knownbugs holds a case for each of the README's known issues. The cases keep
-// real time, so only `make known-bugs` runs them. This test keeps the two lists alike.
+// Package knownbugs keeps the README's known issues and their tests alike. Such a test is
+// expected to fail: it skips for as long as its bug shows, and fails once that is fixed.
 package knownbugs
 
 import (
 	"os"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
 
-func TestEachKnownIssueNamesACaseAndEachCaseIsAKnownIssue(t *testing.T) {
+func knownIssues(t *testing.T) string {
 	readme, err := os.ReadFile("../README.md")
 	if err != nil {
 		t.Fatal(err)
@@ -21,32 +19,23 @@ func TestEachKnownIssueNamesACaseAndEachCaseIsAKnownIssue(t *testing.T) {
 		t.Fatal("the README has no known issues")
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	link := regexp.MustCompile(`\]\(knownbugs/(\w+/\w+\.py)\)`)
-	goTest := regexp.MustCompile(`\[(TestKnownBug\w+)\]\((\S+_test\.go)\)`) // these skip for as long as their bug shows
-	var named []string
-	for line := range strings.Lines(section) {
+	return section
+}
+
+func TestEachKnownIssueNamesATest(t *testing.T) {
+	link := regexp.MustCompile(`\[(TestKnownBug\w+)\]\((\S+_test\.go)\)`)
+	for line := range strings.Lines(knownIssues(t)) {
 		if !strings.HasPrefix(line, "| ") || strings.HasPrefix(line, "| what happens") {
 			continue
 		}
-		links := link.FindAllStringSubmatch(line, -1)
-		if test := goTest.FindStringSubmatch(line); test != nil {
+		tests := link.FindAllStringSubmatch(line, -1)
+		if len(tests) == 0 {
+			t.Errorf("no test shows %s", line)
+		}
+		for _, test := range tests {
 			if source, _ := os.ReadFile("../" + test[2]); !strings.Contains(string(source), "func "+test[1]+"(") {
 				t.Errorf("%s has no %s", test[2], test[1])
 			}
-		} else if len(links) == 0 {
-			t.Errorf("no case shows %s", line)
 		}
-		for _, match := range links {
-			named = append(named, match[1])
-		}
-	}
-	cases, _ := filepath.Glob("*/*.py") // the pattern is valid
-	cases = slices.DeleteFunc(cases, func(path string) bool {
-		return strings.HasSuffix(path, "_lib.py") || filepath.Base(path) == "rig.py"
-	})
-	slices.Sort(named)
-	slices.Sort(cases)
-	if named = slices.Compact(named); !slices.Equal(named, cases) {
-		t.Errorf("the README names\n%q\nand the cases are\n%q", named, cases)
 	}
 }

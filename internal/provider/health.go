@@ -50,6 +50,7 @@ func (s *Server) watch(ctx context.Context) {
 	if _, remote := s.config.Store.(*Bucket); remote {
 		every = bucketHealthEvery
 	}
+	s.own.awaitedSince.Store(new(time.Now()))
 	for ready, more := true, true; more; more = wait.For(ctx, every) {
 		err := s.health(ctx)
 		switch {
@@ -60,7 +61,9 @@ func (s *Server) watch(ctx context.Context) {
 		case err == nil && !ready:
 			s.config.Log.Info("ready")
 		}
-		ready = err == nil
+		if ready = err == nil; ready {
+			s.own.awaitedSince.Store(nil)
+		}
 		s.metrics.ready.Set(oneIf(ready))
 		s.saveNotes()
 	}

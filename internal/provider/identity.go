@@ -89,14 +89,26 @@ type ownStore struct {
 	id       atomic.Pointer[string]    // nil until it has seen an identity
 	wasUsed  atomic.Bool               // whether it has seen items in a store with none
 	missedAt atomic.Pointer[time.Time] // when it first found no store, though the mesh audits one
-	marking  rate.Sometimes
-	changing sync.Mutex // held while the identity or its note is written
+	// awaitedSince is when the daemon started, for as long as its store has not been there since.
+	awaitedSince atomic.Pointer[time.Time]
+	marking      rate.Sometimes
+	changing     sync.Mutex // held while the identity or its note is written
 }
 
 // predates reports whether the daemon's store had items before another was begun.
 func (o *ownStore) predates(other identity) bool {
 	missed := o.missedAt.Load()
 	return other.BeganEmpty && (o.wasUsed.Load() || missed != nil && other.Made.After(*missed))
+}
+
+// mayBeMounting reports whether the store has been absent since the daemon started, for under two
+// epochs. After a power cut that is a late return, which scoring spares only if it is silent.
+func (s *Server) mayBeMounting() bool {
+	since, epoch := s.own.awaitedSince.Load(), time.Hour
+	if a := s.config.Authority; a != nil && a.genesis != nil {
+		epoch = a.genesis.Schedule.EpochLength()
+	}
+	return since != nil && time.Since(*since) < 2*epoch
 }
 
 func (s *Server) recallStore() {

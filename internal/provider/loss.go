@@ -33,7 +33,7 @@ func look(ctx context.Context, open opener, id mesh.ItemID, r content.Range) (si
 func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
 	if err := s.identify(ctx); err != nil {
 		doubt := unavailable("cannot tell whether item %v is lost: %v", id, err)
-		if errors.Is(err, content.ErrNoStore) {
+		if errors.Is(err, content.ErrNoStore) && !s.mayBeMounting() {
 			doubt = noStore{doubt}
 		}
 		return 0, doubt
