@@ -1,9 +1,12 @@
 # Auditors with a broken resolver or no IPv6 failed a perfect provider
 
-- **Found by** an independent test of the project's own notes, by a model.
+- **Found by** an independent test of the project's own notes, by a model. An independent test of the first fix, by a model, found what that let through.
 - **Showed:** with two of four auditors impaired, a provider that has a name was failed, undisputed, in every epoch.
 - **Cause:** every failed lookup, and every name with only IPv6, was held against the provider, lest it hide its outages behind its name.
-- **Fix:** that now takes evidence: another name of the mesh resolves meanwhile, or the provider takes no connection at its last known address. Otherwise the read is not asked. A name from the hosts file is no evidence.
-- **Rejected:** an earlier draft tested the resolver on public names, but the product must not look up third parties' hosts. Reading at the last known address would pass a provider that no client can find. Other auditors' passes are no evidence, since liars can supply them.
-- **Cost:** up to six lookups and a connection for a lookup that has taken a quarter of the time to answer. In a mesh with no other working name, a provider whose name server fails while it stays up is unverified, and not failed.
-- **Tests:** `TestABrokenResolverAccusesNobody`, `TestAProviderCannotHideBehindItsNameServer`, `TestALackOfIPv6AccusesOnlyAProviderThatHidesThere`.
+- **First fix, too wide:** it excused both unless something spoke against the provider, and took any connection at its last address for life. A provider hid outages behind a proxy that said 502, and was paid for them. A dead one was no longer asked once its address was forgotten, so repair never began, and under rules 3 it could pass for good.
+- **Fix:** a failed lookup is excused only by evidence that a provider cannot give while it is down. No other name of the mesh resolves, and the same read gets the right bytes at the last known address. With no such address, the auditors' own names must fail, and more than `f` of them have one.
+- **Undone:** the excuse for IPv6. To an auditor that lacks it, a sound provider there and a dead one look alike.
+- **Rejected:** testing the resolver on public names, since the product must not look up third parties' hosts. Counting the read at the last known address as a pass, since no client can find that provider. Other auditors' passes are no evidence, since liars can supply them.
+- **Cost:** up to six lookups and a second read for a lookup that has taken a quarter of the time to answer. In a mesh with no other working name, a provider whose name server fails while it serves goes unasked for two hours.
+- **Still open:** a sound provider is accused if its name has only IPv6 and the auditor has none, if the resolver answers for other names from its cache, or if it is broken, no address is known and the auditors have no names. Each has a `TestKnownBug…` in `internal/access/fetch/blame_test.go`.
+- **Tests:** `TestABrokenResolverAccusesNobody`, `TestAProviderCannotHideBehindItsNameServer`, `TestPromise4AProviderThatDiesWithItsNameServerKeepsFailing`, `TestPromise4AProviderCannotHideAtIPv6`.

@@ -14,126 +14,136 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A name can be of no use through its owner's fault or this machine's: the resolver
-// fails, or the name leads only to IPv6, which this machine lacks. To excuse that would
-// let a provider hide each outage behind its name, so it takes evidence either way.
+// A name can be of no use through its owner's fault or this machine's. Its owner can make
+// it so whenever the provider is down, so it is excused only by evidence that no provider
+// can give while it is down: the right bytes, or a failure of the auditors' own names.
 
 const (
-	// witnesses is how many other names are looked up to test the resolver.
+	// witnesses is how many other names of each kind are looked up to test the resolver.
 	witnesses = 3
 	// formerLifetime is for how long after a lookup its addresses count as a name's last known.
 	formerLifetime = 2 * maxNameLifetime
 )
 
-// addresses is names.lookup. For an auditor, a lookup that fails without saying that there is
-// no such name is this machine's trouble, unless the resolver answers for another name of
-// the mesh meanwhile, or the provider is down where it was last known to be.
-func (d *dialer) addresses(ctx context.Context, host string, port uint16, deadline time.Time) ([]netip.Addr, error) {
-	if addrs := d.names.atHand(host); addrs != nil {
+// A detour is how one read may do without a lookup. Either part may be nil.
+type detour struct {
+	addrs []netip.Addr // are used instead
+	// try makes the same read at the given addresses, and throws the bytes away.
+	try func(context.Context, []netip.Addr) error
+}
+
+// addresses is names.lookup. In an auditor's read, a lookup that fails without saying that
+// there is no such name may be excused, as this machine's trouble.
+func (d *dialer) addresses(ctx context.Context, host string, way detour, deadline time.Time) ([]netip.Addr, error) {
+	if way.addrs != nil {
+		return way.addrs, nil
+	} else if addrs := d.names.atHand(host); addrs != nil {
 		return addrs, nil
-	} else if d.config.Witnesses == nil {
+	} else if way.try == nil {
 		return d.names.lookup(ctx, host, deadline)
 	}
-	quarter, blamed := time.Until(deadline)/4, make(chan bool, 1)
+	quarter, excused := time.Until(deadline)/4, make(chan bool, 1)
 	inquiry, cancel := context.WithCancel(ctx)
 	defer cancel()
-	begin := time.AfterFunc(quarter, func() {
-		// The last quarter is left for a resolver that has only just recovered to answer the lookup itself.
-		works := make(chan bool, 1)
-		go func() { works <- d.names.works(inquiry, host, d.config.Witnesses, 2*quarter) }()
-		blamed <- d.down(inquiry, d.names.lastKnown(host).addrs, port, deadline) || <-works
-	})
+	// The last quarter is left for a resolver that has only just recovered to answer the lookup itself.
+	begin := time.AfterFunc(quarter, func() { excused <- d.excuses(inquiry, host, way, 2*quarter) })
 	defer begin.Stop()
 	addrs, err := d.names.lookup(ctx, host, deadline)
-	if dns, ok := errors.AsType[*net.DNSError](err); !ok || dns.IsNotFound || exhausted(err) || !begin.Stop() && <-blamed {
+	if !unanswered(err) || !begin.Stop() && !<-excused {
 		return addrs, err
 	}
-	return nil, local(fmt.Errorf("nothing shows that this machine's resolver works: %w", err))
+	return nil, local(fmt.Errorf("this machine's resolver seems to be at fault: %w", err))
 }
 
-// hiding reports whether a name has lately dropped its IPv4 addresses, and the provider is
-// down at those. Err must say that this machine cannot reach the IPv6 ones.
-func (d *dialer) hiding(ctx context.Context, host string, targets []netip.AddrPort, err error, deadline time.Time) bool {
-	lacks := slices.ContainsFunc([]error{errNoSource, syscall.ENETUNREACH, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT},
-		func(lack error) bool { return errors.Is(err, lack) })
-	return lacks && !targets[0].Addr().Is4() && d.down(ctx, d.names.lastKnown(host).v4, targets[0].Port(), deadline)
+// unanswered reports whether a lookup failed for want of a name server's answer.
+func unanswered(err error) bool {
+	dns, ok := errors.AsType[*net.DNSError](err)
+	return ok && !dns.IsNotFound && !exhausted(err)
 }
 
-// down reports whether this machine can try some of the addresses, and none takes a connection.
-func (d *dialer) down(ctx context.Context, addrs []netip.Addr, port uint16, deadline time.Time) bool {
-	targets := d.permitted(addrs, port)
-	if len(targets) == 0 {
+// excuses reports whether no other name of the mesh resolves, and the provider serves at
+// its last known address. If it has none, the auditors' names must fail instead.
+func (d *dialer) excuses(ctx context.Context, host string, way detour, within time.Duration) bool {
+	former := d.names.lastKnown(host)
+	if former == nil {
+		return d.names.test(ctx, d.config.Witnesses, host, within).broken
+	}
+	tested := make(chan resolverTest, 1)
+	go func() { tested <- d.names.test(ctx, d.config.Witnesses, host, within) }()
+	if OutcomeOf(way.try(ctx, former)).Failed() {
 		return false
 	}
-	conn, err := d.race(ctx, targets, deadline)
-	if err == nil {
-		reset(conn)
+	answered := (<-tested).answered
+	return answered == "" || answered == host
+}
+
+// evasive reports whether a name leads only to IPv6, which err says that this
+// machine lacks. That is held against the provider: it can point its name there
+// whenever it is down, and would then go unasked and keep its standing.
+func evasive(host string, targets []netip.AddrPort, err error) bool {
+	if _, notLiteral := netip.ParseAddr(host); notLiteral == nil || targets[0].Addr().Is4() {
+		return false
 	}
-	return OutcomeOf(err) == mesh.NoAnswer && ctx.Err() == nil
+	return slices.ContainsFunc([]error{errNoSource, syscall.ENETUNREACH, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT},
+		func(lack error) bool { return errors.Is(err, lack) })
 }
 
-// sighting is what a name has lately led to: its last addresses, and its last of IPv4.
-type sighting struct {
-	addrs, v4 []netip.Addr
-	at, v4At  time.Time
-}
-
-func (s sighting) with(addrs []netip.Addr, now time.Time) sighting {
-	s.addrs, s.at = addrs, now
-	if v4 := slices.DeleteFunc(slices.Clone(addrs), netip.Addr.Is6); len(v4) > 0 {
-		s.v4, s.v4At = v4, now
-	}
-	return s
-}
-
-// lastKnown returns what is recent enough of a name's sighting.
-func (n *names) lastKnown(host string) sighting {
+// lastKnown returns the addresses that a name has lately led to, or nil.
+func (n *names) lastKnown(host string) []netip.Addr {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	s := n.known[host].seen
-	if time.Since(s.at) > formerLifetime {
-		s.addrs = nil
+	if known := n.known[host]; time.Since(known.at) <= formerLifetime {
+		return known.addrs
 	}
-	if time.Since(s.v4At) > formerLifetime {
-		s.v4 = nil
-	}
-	return s
+	return nil
 }
 
-// works reports whether a name server answers for another name than host, within a time. It
-// asks only for names that one has given before, and for those of the given URLs.
-func (n *names) works(ctx context.Context, host string, urls func() []string, within time.Duration) bool {
+// resolverTest is what lookups of the mesh's other names have shown.
+type resolverTest struct {
+	answered string // a name that a name server gave, if any
+	broken   bool   // it gave none, and each of the auditors' names that was tried went unanswered
+}
+
+// test looks up other names than host, within a time. It asks only for names that a
+// name server has given before, and for those in the auditors' URLs.
+func (n *names) test(ctx context.Context, auditors func() []string, host string, within time.Duration) resolverTest {
 	// Lookups that fail together share one test.
 	result := n.testing.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		asked, answers := n.others(host, urls()), make(chan string, 2*witnesses)
+		theirs, enough := namesIn(auditors())
+		asked, answers := append(n.others(host), theirs...), make(chan resolverTest, 2*witnesses)
 		for _, name := range asked {
 			go func() {
-				if found, err := n.insist(ctx, name, time.Now().Add(within)); err != nil || found.local {
-					name = ""
+				if found, err := n.insist(ctx, name, time.Now().Add(within)); err == nil && !found.local {
+					answers <- resolverTest{answered: name}
+				} else {
+					answers <- resolverTest{broken: unanswered(err) || !slices.Contains(theirs, name)}
 				}
-				answers <- name
 			}()
 		}
+		all := resolverTest{broken: enough}
 		for range asked {
-			if name := <-answers; name != "" {
-				return name, nil
+			one := <-answers
+			if one.answered != "" {
+				return one, nil
 			}
+			all.broken = all.broken && one.broken
 		}
-		return "", nil
+		return all, nil
 	})
 	select {
 	case r := <-result:
-		return r.Val != "" && r.Val != host
+		return r.Val.(resolverTest)
 	case <-ctx.Done():
-		return false
+		return resolverTest{broken: true} // the read is called off
 	}
 }
 
-// others returns a few names that a name server has given, and a few of those in the URLs, at random.
-func (n *names) others(host string, urls []string) (others []string) {
+// others returns a few names that a name server has given.
+func (n *names) others(host string) (others []string) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	for name, known := range n.known {
 		if name != host && !known.local {
 			if others = append(others, name); len(others) == witnesses {
@@ -141,12 +151,16 @@ func (n *names) others(host string, urls []string) (others []string) {
 			}
 		}
 	}
-	n.mu.Unlock()
-	most := len(others) + witnesses
+	return others
+}
+
+// namesIn returns a few of the names in the auditors' URLs, at random, and whether
+// more auditors have one than may be liars.
+func namesIn(urls []string) (some []string, enough bool) {
 	for _, i := range rand.Perm(len(urls)) {
-		if place, err := ParsePlace(urls[i]); err == nil && place.Named() && place.host != host && len(others) < most {
-			others = append(others, place.host)
+		if place, err := ParsePlace(urls[i]); err == nil && place.Named() {
+			some = append(some, place.host)
 		}
 	}
-	return others
+	return some[:min(len(some), witnesses)], len(some) > 0 && len(some) > mesh.Faulty(len(urls))
 }

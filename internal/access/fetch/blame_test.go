@@ -21,13 +21,13 @@ type machine struct {
 
 	mu       sync.Mutex
 	records  map[string]string // the resolver fails for any other name
-	dead     bool              // every provider is
+	conduct  string            // of every provider
 	lookedUp []string
 }
 
 func newMachine(t *testing.T, auditors ...string) *machine {
-	m := &machine{t: t, records: map[string]string{}}
-	serving := mover(0, func(bool) string { return serves }).config.Dial
+	m := &machine{t: t, records: map[string]string{}, conduct: serves}
+	serving := mover(0, func(bool) string { return m.conduct }).config.Dial
 	m.Fetcher = New(Config{
 		Witnesses: func() []string { return auditors },
 		Resolve: func(_ context.Context, host string) ([]netip.Addr, error) {
@@ -42,11 +42,8 @@ func newMachine(t *testing.T, auditors ...string) *machine {
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			switch {
-			case address[0] == '[':
+			if address[0] == '[' {
 				return nil, local(syscall.ENETUNREACH)
-			case m.dead:
-				return nil, syscall.ECONNREFUSED
 			}
 			return serving(ctx, network, address)
 		},
@@ -54,10 +51,16 @@ func newMachine(t *testing.T, auditors ...string) *machine {
 	return m
 }
 
-func (m *machine) set(dead bool, records map[string]string) {
+func (m *machine) set(conduct string, records map[string]string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.dead, m.records = dead, records
+	m.conduct, m.records = conduct, records
+}
+
+// passesAtFirst lets the machine learn the address of p.invalid.
+func (m *machine) passesAtFirst() {
+	m.set(serves, map[string]string{"p.invalid": someV4})
+	m.expect("at first", "p.invalid", mesh.Pass)
 }
 
 func (m *machine) expect(when, host string, want mesh.Outcome) {
@@ -69,16 +72,19 @@ func (m *machine) expect(when, host string, want mesh.Outcome) {
 	}
 }
 
-const someV4, someV6 = "203.0.113.1", "2001:db8::1"
+const (
+	someV4, someV6 = "203.0.113.1", "2001:db8::1"
+	onlyAProxy     = "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"
+)
 
 func TestABrokenResolverAccusesNobody(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t, "https://auditor.invalid", "http://203.0.113.9")
 		m.expect("with a resolver that never worked", "p.invalid", mesh.NotAsked)
-		m.set(false, map[string]string{"p.invalid": someV4, "q.invalid": someV4})
+		m.set(serves, map[string]string{"p.invalid": someV4, "q.invalid": someV4})
 		m.expect("while it works", "p.invalid", mesh.Pass)
 		m.expect("while it works", "q.invalid", mesh.Pass)
-		m.set(false, nil)
+		m.set(serves, nil)
 		m.expect("once it has broken", "p.invalid", mesh.NotAsked)
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -90,16 +96,19 @@ func TestABrokenResolverAccusesNobody(t *testing.T) {
 
 func TestAProviderCannotHideBehindItsNameServer(t *testing.T) {
 	for name, prepare := range map[string]func(*machine){
-		"an auditor's name resolves": func(m *machine) { m.set(false, map[string]string{"auditor.invalid": someV4}) },
+		"an auditor's name resolves": func(m *machine) { m.set(serves, map[string]string{"auditor.invalid": someV4}) },
 		"another provider's name resolves": func(m *machine) {
-			m.set(false, map[string]string{"q.invalid": someV4})
+			m.set(serves, map[string]string{"q.invalid": someV4})
 			m.expect("before", "q.invalid", mesh.Pass)
 		},
-		"there is no such name": func(m *machine) { m.set(false, map[string]string{"p.invalid": "none"}) },
+		"there is no such name": func(m *machine) { m.set(serves, map[string]string{"p.invalid": "none"}) },
 		"it is down at its last address": func(m *machine) {
-			m.set(false, map[string]string{"p.invalid": someV4})
-			m.expect("before", "p.invalid", mesh.Pass)
-			m.set(true, nil)
+			m.passesAtFirst()
+			m.set(refuses, nil)
+		},
+		"only a proxy is up at its last address": func(m *machine) {
+			m.passesAtFirst()
+			m.set(onlyAProxy, nil)
 		},
 	} {
 		bubble.Test(t, func(t *testing.T) {
@@ -110,34 +119,79 @@ func TestAProviderCannotHideBehindItsNameServer(t *testing.T) {
 	}
 }
 
-func TestANameFromTheHostsFileDoesNotClearTheResolver(t *testing.T) {
+// No auditor but a liar need have a name, and a provider's other names may die with it.
+func TestPromise4AProviderThatDiesWithItsNameServerKeepsFailing(t *testing.T) {
+	for _, auditors := range [][]string{nil, {"http://203.0.113.7", "http://203.0.113.8", "http://203.0.113.9", "https://liar.invalid"}} {
+		bubble.Test(t, func(t *testing.T) {
+			m := newMachine(t, auditors...)
+			m.expect("after a restart", "p.invalid", mesh.NoAnswer)
+			m.set(serves, map[string]string{"q.invalid": someV4})
+			m.expect("at first", "q.invalid", mesh.Pass)
+			m.passesAtFirst()
+			m.set(refuses, nil)
+			time.Sleep(formerLifetime + time.Second)
+			m.expect("once its address is forgotten", "p.invalid", mesh.NoAnswer)
+		})
+	}
+}
+
+func TestANameFromTheHostsFileSaysNothingOfTheResolver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t, "https://auditor.invalid")
-		m.set(false, map[string]string{"auditor.invalid": someV4})
+		m.set(serves, map[string]string{"auditor.invalid": someV4})
 		resolve := m.dialer.names.resolve
 		m.dialer.names.resolve = func(ctx context.Context, host string, patience time.Duration) (record, error) {
 			found, err := resolve(ctx, host, patience)
-			found.local = true
+			found.local = host == "auditor.invalid"
 			return found, err
 		}
-		m.expect("with only that", "p.invalid", mesh.NotAsked)
+		m.expect("with no known address", "p.invalid", mesh.NoAnswer)
+		m.passesAtFirst()
+		m.set(serves, map[string]string{"auditor.invalid": someV4})
+		m.expect("while it serves at its last address", "p.invalid", mesh.NotAsked)
 	})
 }
 
-func TestALackOfIPv6AccusesOnlyAProviderThatHidesThere(t *testing.T) {
+func TestPromise4AProviderCannotHideAtIPv6(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, six := newMachine(t), map[string]string{"p.invalid": someV6}
+		m.set(refuses, six)
+		m.expect("after a restart", "p.invalid", mesh.NoAnswer)
+		m.passesAtFirst()
+		m.set(onlyAProxy, six)
+		m.expect("with a proxy left at its IPv4 address", "p.invalid", mesh.NoAnswer)
+		m.set(refuses, six)
+		time.Sleep(formerLifetime + time.Second)
+		m.expect("long after it died", "p.invalid", mesh.NoAnswer)
+	})
+}
+
+func TestKnownBugAnAuditorWithNoIPv6AccusesAProviderWhoseNameHasOnlyThat(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t)
-		four, six := map[string]string{"p.invalid": someV4}, map[string]string{"p.invalid": someV6}
-		m.set(false, six)
-		m.expect("with a name that never had IPv4", "p.invalid", mesh.NotAsked)
-		m.expect("with a literal address", "["+someV6+"]", mesh.NotAsked)
-		m.set(false, four)
-		m.expect("with IPv4", "p.invalid", mesh.Pass)
-		m.set(false, six)
-		m.expect("while it is still up there", "p.invalid", mesh.NotAsked)
-		m.set(true, six)
-		m.expect("once it is down there", "p.invalid", mesh.NoAnswer)
-		time.Sleep(formerLifetime + time.Second)
-		m.expect("long after it left", "p.invalid", mesh.NotAsked)
+		m.set(serves, map[string]string{"p.invalid": someV6})
+		m.expect("the known bug did not show", "p.invalid", mesh.NoAnswer)
 	})
+	t.Skip("known bug: the provider may be sound, which this auditor cannot tell")
+}
+
+func TestKnownBugAResolverThatAnswersOnlyFromItsCacheAccusesASoundProvider(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newMachine(t, "https://auditor.invalid")
+		m.passesAtFirst()
+		m.set(serves, map[string]string{"auditor.invalid": someV4})
+		m.expect("the known bug did not show", "p.invalid", mesh.NoAnswer)
+	})
+	t.Skip("known bug: a cached answer is taken to show that the resolver works")
+}
+
+func TestKnownBugABrokenResolverAccusesOnceNoAddressIsKnownIfAuditorsHaveNoNames(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newMachine(t, "http://203.0.113.9")
+		m.passesAtFirst()
+		m.set(serves, nil)
+		time.Sleep(formerLifetime + time.Second)
+		m.expect("the known bug did not show", "p.invalid", mesh.NoAnswer)
+	})
+	t.Skip("known bug: the provider may be sound, which this auditor cannot tell")
 }

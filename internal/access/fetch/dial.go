@@ -34,7 +34,7 @@ type dialer struct {
 
 // dial connects to one of the permitted addresses of host:port. If the provider
 // failed at any, that is the error.
-func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (*countedConn, error) {
+func (d *dialer) dial(ctx context.Context, address string, way detour, deadline time.Time) (*countedConn, error) {
 	host, service, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (
 	if err != nil {
 		return nil, err
 	}
-	addrs, err := d.addresses(ctx, host, uint16(port), deadline)
+	addrs, err := d.addresses(ctx, host, way, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +55,8 @@ func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (
 	if err == nil {
 		return &countedConn{conn, &d.traffic}, nil
 	}
-	if OutcomeOf(err) == mesh.NotAsked && d.hiding(ctx, host, targets, err, deadline) {
-		return nil, fmt.Errorf("%s is down at its last IPv4 address, and now has only IPv6, which this machine cannot reach: %s", address, err.Error())
+	if OutcomeOf(err) == mesh.NotAsked && ctx.Err() == nil && evasive(host, targets, err) {
+		return nil, fmt.Errorf("%s has only IPv6 addresses, which this machine cannot reach: %s", address, err.Error())
 	}
 	return nil, err
 }

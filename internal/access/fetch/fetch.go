@@ -44,8 +44,8 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolve replaces the system's resolver. Its answers are not reused.
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
-	// Witnesses, if set, returns URLs of the mesh's own, whose names can show that the resolver
-	// works. A lookup that fails is then the provider's fault only by evidence: see blame.go.
+	// Witnesses, if set, returns the auditors' URLs, whose names can show whether the resolver
+	// works. A read whose lookup fails may then be excused: see blame.go.
 	Witnesses func() []string
 	// Recall is for how long a moving provider that has passed at its new address is
 	// taken to be there. It must span the time from one challenge of it to the next.
@@ -70,8 +70,9 @@ type Fetcher struct {
 	config   Config
 	dialer   *dialer
 	arrivals *arrivals
-	pool     *Pool // nil unless made by Keeping
-	fresh    bool  // see Fresh
+	pool     *Pool        // nil unless made by Keeping
+	pinned   []netip.Addr // if set, every name leads there
+	fresh    bool         // see Fresh
 }
 
 // New returns a Fetcher.
@@ -150,7 +151,14 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	if err != nil {
 		return err
 	}
-	s.deadline = deadline
+	s.deadline, s.detour.addrs = deadline, f.pinned
+	if f.config.Witnesses != nil {
+		s.detour.try = func(ctx context.Context, addrs []netip.Addr) error {
+			other := *f
+			other.pool, other.pinned = nil, addrs
+			return other.read(ctx, io.Discard, from, id, size, content.Range{Offset: r.Offset, Length: min(r.Length, content.GroupSize)}, deadline, download)
+		}
+	}
 	defer s.hangUp()
 	s.resume(from.URL)
 	if s.salvage = download; download || r.Length > content.GroupSize {
@@ -200,7 +208,7 @@ func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: introducing{&http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
+				conn, err := f.dialer.dial(ctx, address, detour{}, time.Now().Add(f.config.Timeout))
 				if err != nil {
 					return nil, err
 				}

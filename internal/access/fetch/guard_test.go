@@ -84,20 +84,12 @@ func TestANameCannotDodgeChallengesByLeadingToIPv6(t *testing.T) {
 		{"http://name.invalid", "203.0.113.1", local(syscall.ENETUNREACH), mesh.NotAsked},
 		{"http://[2001:db8::1]", "", local(syscall.ENETUNREACH), mesh.NotAsked}, // the archive signed that address
 	} {
-		resolved := "203.0.113.2" // where it was before it went down
 		f := New(Config{
-			Dial: func(_ context.Context, _, address string) (net.Conn, error) {
-				if address == "203.0.113.2:80" {
-					return nil, syscall.ECONNREFUSED
-				}
-				return nil, c.cause
-			},
+			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, c.cause },
 			Resolve: func(context.Context, string) ([]netip.Addr, error) {
-				return []netip.Addr{netip.MustParseAddr(resolved)}, nil
+				return []netip.Addr{netip.MustParseAddr(c.resolved)}, nil
 			},
 		})
-		_, _, _ = f.Challenge(t.Context(), Source{URL: c.url}, mesh.ItemID{}, 9, 0, 9)
-		resolved = c.resolved
 		if _, got, err := f.Challenge(t.Context(), Source{URL: c.url}, mesh.ItemID{}, 9, 0, 9); got != c.want {
 			t.Errorf("%+v gave %v: %v", c, got, err)
 		}

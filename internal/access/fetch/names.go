@@ -46,7 +46,7 @@ type record struct {
 	addrs []netip.Addr
 	until time.Time // zero if it is not to be reused
 	local bool      // it is from the hosts file, and not from a name server
-	seen  sighting
+	at    time.Time // of the lookup
 }
 
 func newNames(config Config) *names {
@@ -72,7 +72,7 @@ func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]
 	found.addrs = firstOfEachFamily(found.addrs)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	found.seen = n.known[host].seen.with(found.addrs, time.Now())
+	found.at = time.Now()
 	if len(n.known) >= maxNames {
 		clear(n.known)
 	}

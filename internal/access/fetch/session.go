@@ -34,6 +34,7 @@ type session struct {
 	fetcher  *Fetcher
 	base     *url.URL
 	deadline time.Time
+	detour   detour
 	salvage  bool // a stock copy of another size gives what it has of the item
 
 	socket  net.Conn // beneath any TLS
@@ -154,7 +155,7 @@ func (s *session) connect() error {
 		return err
 	}
 	address := net.JoinHostPort(place.host, strconv.Itoa(int(place.port)))
-	socket, err := s.fetcher.dialer.dial(s.ctx, address, s.deadline)
+	socket, err := s.fetcher.dialer.dial(s.ctx, address, s.detour, s.deadline)
 	if err != nil {
 		return unreachedError{err}
 	}
