@@ -7,3 +7,12 @@
 - **Not changed:** `repair` makes no new copies for it. A sound provider at that address gives the same reports, and the auditors' lack of a route must not cost it its copies.
 - **Cost:** a sound provider that too few auditors can reach earns nothing from its second such epoch.
 - **Tests:** `TestPromise4APassLapsesIfAuditorsAtWorkCannotAskTheProvider`, `TestPromise6NoPassLapsesWhileAuditorsAreMissing`.
+
+## The archive still counted on it
+
+- **Found by** an independent test of the fix, by a model.
+- **Showed:** `release` gave up the last real copy of an item without `--force`, since the other was at a provider whose pass had lapsed. `move` gave such a provider an only copy.
+- **Cause:** the archive took every `unproven` provider for a new one.
+- **Fix:** nothing is given up for a copy at an `unproven` provider that had runs. One that once had a score gets only spare copies, from `place`, `move` and `repair`.
+- **Cost:** a provider that was emptied and deleted its copies early gets only spare ones until the release is in force. `repair list` still counts a lapsed provider's copies as good.
+- **Tests:** `TestNoCopyIsGivenUpForOneThatAuditorsCannotAskFor`, `TestAProviderWhosePassHasLapsedGetsOnlySpareCopies`.

@@ -118,7 +118,7 @@ func (p *pool) avoidDrained(v *catalog.Version, since uint64) {
 
 // reserve picks a provider for a copy of it, other than its holders and those
 // tried, and counts the bytes against it. It returns nil if there is none.
-// Only a spare copy may go to a provider that fails, and to one on trial only if no other can take it.
+// Only a spare copy may go to a provider that fails or has lapsed, and to one on trial only if no other can take it.
 func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *catalog.Provider {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -137,7 +137,7 @@ func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *ca
 			continue
 		}
 		seen = append(seen, s)
-		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) || !spare && !p.health.Usable(s.ID) {
+		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) || !spare && !p.health.trusted(s.ID) {
 			continue
 		}
 		samePayee := func(h catalog.Holder) bool { return payee(&p.providers[h.Provider]) == payee(s.Provider) }

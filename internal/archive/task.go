@@ -82,9 +82,9 @@ func (c *copier) run(ctx context.Context, t task) {
 // them to its holders. The error says why there are fewer than need.
 func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item, need int) (added []mesh.ProviderID, err error) {
 	var tried []mesh.ProviderID
-	why := errors.New("no other provider has room and takes uploads, of those that pass or are new; one that fails never gets an item's only good copy")
+	why := errors.New("no other provider has room and takes uploads, of those that pass or are new; one that fails, or whose pass has lapsed, never gets an item's only good copy")
 	for len(added) < need {
-		target := c.pool.reserve(*it, tried, c.health.canSpare(*it, source.task.replace...))
+		target := c.pool.reserve(*it, tried, c.health.canSpare(c.health.withoutUnheard(*it), source.task.replace...))
 		if target == nil {
 			return added, why
 		}

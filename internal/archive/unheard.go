@@ -1,0 +1,29 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// unheard reports whether a provider had copies to answer for, and has neither passed nor
+// failed. It may be dead where the auditors cannot ask, or sound: so its copies are not
+// made anew, and nothing is given up for them either.
+func (h *Health) unheard(p mesh.ProviderID) bool {
+	row := h.row(p)
+	return row.Standing == verdict.Unproven && row.Runs > 0
+}
+
+// withoutUnheard returns an item with only the holders that may be counted on.
+func (h *Health) withoutUnheard(it catalog.Item) catalog.Item {
+	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool { return h.unheard(holder.Provider) })
+	return it
+}
+
+// trusted reports whether a provider may be given an item's only good copy. One that is unheard
+// may if it has never had a score, or a thin first verdict would leave nowhere to place items.
+func (h *Health) trusted(p mesh.ProviderID) bool {
+	return h.Usable(p) && (!h.unheard(p) || h.row(p).Score == 0)
+}
