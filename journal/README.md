@@ -146,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [auditor-holds-up-repair](bug-auditor-holds-up-repair.md): One slow auditor stopped `repair --follow`, and hung `submit`.
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
+- [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
 - [batch-pipe](bug-batch-pipe.md): `job batch` hung when its output was a pipe.
 - [batch-power-cut](bug-batch-power-cut.md): After a power cut, `job batch` could not resume.
 - [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
@@ -156,6 +157,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
 - [bucket-stall](bug-bucket-stall.md): A stalled body from a bucket hung `provider hash`.
+- [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
@@ -167,17 +169,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
 - [clocks-erase-history](bug-clocks-erase-history.md): Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due.
 - [crash-hides-schedule](bug-crash-hides-schedule.md): After a crash, `archive show` hid parameters that the next command would schedule.
+- [crash-leaves-uploads](bug-crash-leaves-uploads.md): A crash while the names were being stored left uploads that were never pruned.
+- [crowded-challenges](bug-crowded-challenges.md): Uploads, small reads and many downloads crowded out challenges.
 - [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
+- [damaged-copy-restored](bug-damaged-copy-restored.md): A copy that is damaged in the middle was marked restored.
 - [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
 - [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
 - [demos-share-a-port](bug-demos-share-a-port.md): Two demos that started together could pick the same port.
+- [disputed-false-reason](bug-disputed-false-reason.md): `explain` and the explorer gave a false reason for a dispute.
 - [done-never-admitted](bug-done-never-admitted.md): After `archive done`, a daemon admitted no loss among those copies.
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
+- [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
@@ -188,6 +195,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
 - [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
+- [first-backup-undoes-drop](bug-first-backup-undoes-drop.md): A backup of the first release brought back a dropped path.
+- [first-release-left-behind](bug-first-release-left-behind.md): Newer rules froze an auditor of the first release.
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
 - [folder-becomes-link](bug-folder-becomes-link.md): .
 - [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
@@ -207,13 +216,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
+- [holds-harm-the-honest](bug-holds-harm-the-honest.md): Holding job pay hurt honest providers, and starved other re-runs.
 - [hung-auditor-ready](bug-hung-auditor-ready.md): An auditor whose disk hung stayed ready.
+- [hung-disk-marked-lost](bug-hung-disk-marked-lost.md): A hung disk's copies were marked lost.
 - [import-clock-back](bug-import-clock-back.md): After a clock was put back, `place` undid a newer import and never uploaded it.
+- [import-loses-after-starting-again](bug-import-loses-after-starting-again.md): After starting again, a new import lost to older names.
 - [import-other-size](bug-import-other-size.md): `import` and `place` accepted a file that an inventory had given a wrong size.
 - [import-silent-auditors](bug-import-silent-auditors.md): While the auditors were silent, `import` stored no names and blamed the providers.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
+- [interpreter-too-large](bug-interpreter-too-large.md): A cheat was never convicted on a module that was too large to interpret.
 - [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
 - [inventory-misread](bug-inventory-misread.md): Inventories were imported with rows missing, or with wrong hashes or sizes.
+- [inventory-rows-above-header](bug-inventory-rows-above-header.md): An inventory's rows above its header were dropped.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
@@ -224,18 +238,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
 - [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
+- [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan can arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
-- [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stops when many copies are gone, and repairs are late.
+- [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
+- [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
 - [many-handovers](bug-many-handovers.md): After many changes of charter, a new provider never followed the mesh.
-- [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
+- [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
+- [mirror-in-app-site](bug-mirror-in-app-site.md): A mirror gave no proofs in a site that answers every path with its front page.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
 - [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
+- [mirror-repeats-auditors-faults](bug-mirror-repeats-auditors-faults.md): Mirrors kept three faults that auditors had been cured of.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
 - [modules-dripped](bug-modules-dripped.md): Auditors that dripped modules stopped all re-runs.
+- [move-fails](bug-move-fails.md): A provider that moved as the manual says could fail.
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
 - [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
 - [multipart-after-kill](bug-multipart-after-kill.md): A killed daemon left the parts of an upload in its bucket.
@@ -245,14 +264,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
 - [newcomer-reaches-nobody](bug-newcomer-reaches-nobody.md): A newcomer counted as ready even if it could reach nobody.
 - [offline-looks-fresh](bug-offline-looks-fresh.md): With no server or a late verdict, `mirror` and `verdict` could report success.
+- [old-address-passes](bug-old-address-passes.md): A provider whose listed address was dead passed at its old one.
 - [old-changes-rot](bug-old-changes-rot.md): Damage to old changes was never mended.
 - [old-counts-as-ready](bug-old-counts-as-ready.md): An old build that could not sign counted as ready, and a change of roster stopped the mesh.
 - [old-drop-breaks-restore](bug-old-drop-breaks-restore.md): Files dropped under the first release were listed again after the upgrade.
-- [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
+- [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
 - [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
 - [one-answer-believed](bug-one-answer-believed.md): Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed.
 - [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
+- [one-stall-hides-history](bug-one-stall-hides-history.md): After one stalled request, a mirror skipped all older history.
+- [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
@@ -260,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [place-eio-loses-schedule](bug-place-eio-loses-schedule.md): One failed sync during `place` called off scheduled parameters.
 - [place-ignores-patience](bug-place-ignores-patience.md): `place` moved the copies of a provider that `repair` was waiting for.
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
+- [probe-on-thin-line](bug-probe-on-thin-line.md): The archive gave up on sound idle providers over a thin line.
 - [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
 - [provider-few-descriptors](bug-provider-few-descriptors.md): Downloads used up a daemon's descriptors, and it failed.
 - [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
@@ -268,13 +291,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [prune-trusts-cache](bug-prune-trusts-cache.md): `prune` deleted a last copy because a cache answered for the other holder.
 - [prune-undone-drop](bug-prune-undone-drop.md): `prune` deleted copies that a change on its way had listed.
 - [raise-holds-changes](bug-raise-holds-changes.md): The automatic raise held back every later change.
-- [reaching-providers](bug-reaching-providers.md): How an auditor reaches a provider can decide its standing.
+- [raise-lost-in-a-kill](bug-raise-lost-in-a-kill.md): A kill while a raise was signed again left the old rules.
+- [reaching-providers](bug-reaching-providers.md): Datagrams failed providers that connections would pass.
 - [readd-new-key](bug-readd-new-key.md): A new key by `remove` and `add` took an auditor out of its seat before adoption.
 - [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
 - [record-cut-off](bug-record-cut-off.md): Job records that only cut-off auditors hold are never paid.
+- [records-accepted-ahead](bug-records-accepted-ahead.md): Records that were accepted for a later epoch go unpaid after a change of charter.
 - [records-after-failed-sync](bug-records-after-failed-sync.md): Job records that were accepted after a failed sync were lost.
 - [recover-after-rival](bug-recover-after-rival.md): `recover` could not mend a folder that had signed a large rival.
+- [recover-after-rotation](bug-recover-after-rotation.md): `recover` refused a backup after a new key and a new genesis.
 - [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
+- [recover-misses-unsent](bug-recover-misses-unsent.md): `recover` lost an unsent change in silence if its file was missing.
 - [recover-other-mesh](bug-recover-other-mesh.md): `recover` took over another archive's folder of the same name.
 - [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
 - [recover-stale-names](bug-recover-stale-names.md): `recover` lacked names imported since the last `place`, and had those dropped since.
@@ -283,8 +310,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
 - [release-hides-reports](bug-release-hides-reports.md): One release hid the reports of auditors that heard of it late.
 - [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
+- [release-unadopted-assign](bug-release-unadopted-assign.md): `release` counted on an assignment that no verdict had adopted.
 - [released-losses-forgotten](bug-released-losses-forgotten.md): Restarted auditors failed a provider on copies that were lost and released.
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
+- [repairs-late](bug-repairs-late.md): Copies that were put back stayed lost for many epochs.
+- [replaced-stays-lost](bug-replaced-stays-lost.md): Lost copies that were released and placed again stayed lost.
 - [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
 - [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
@@ -298,15 +328,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [restore-through-link](bug-restore-through-link.md): `restore --overwrite` put old files over the newest, through a link.
 - [retire-during-place](bug-retire-during-place.md): `place` beside `retire` reported copies that were never listed.
 - [retired-key-admits](bug-retired-key-admits.md): A provider's retired key and one liar marked all its copies lost.
+- [retired-roster-by-epoch](bug-retired-roster-by-epoch.md): Retired auditors misled a client that had followed the handover.
+- [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
 - [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
 - [rules-go-down](bug-rules-go-down.md): The rules in force could still be lowered.
 - [rules-held-in-silence](bug-rules-held-in-silence.md): A choice of older rules was kept in silence, and lost by `recover`.
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
+- [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
+- [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
+- [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
+- [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
@@ -317,16 +353,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
 - [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
+- [truncated-not-admitted](bug-truncated-not-admitted.md): A daemon did not own up when reads found its copies cut short.
 - [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
 - [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
+- [two-worlds](bug-two-worlds.md): Wrong answers that no rule can put right.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
+- [unreachable-keeps-passing](bug-unreachable-keeps-passing.md): A dead provider at an IPv6 address passed for good.
 - [unread-heads-prune-catalog](bug-unread-heads-prune-catalog.md): Heads that could not be read for a moment cost kept verdicts their catalog.
+- [unreadable-block](bug-unreadable-block.md): A copy with an unreadable block kept passing.
 - [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
 - [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
+- [wiped-called-outage](bug-wiped-called-outage.md): A wiped provider looked like an outage.
+- [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.

@@ -11,3 +11,6 @@
 **Cost.** In such an epoch a late return is judged as under rules 3.
 
 **Tests.** `TestPromise4RunsThatNobodyAsksSpareNoDeadProvider`, `TestAnAuditorThatNeverAsksMostRunsIsToldFromOneThatReturns`.
+
+**Still open,** and found by an independent check of the tests, by a model. A break in every epoch makes every verdict thin, with the same effect. A fix needs verdicts to count how long a provider has been spared, and was not tried.
+`TestKnownBugRepeatedBreaksKeepADeadProviderDisputed` shows it.
