@@ -75,7 +75,7 @@ func (a *Archive) Release(provider string, ids []mesh.ItemID, h *Health, force b
 		now = max(now, a.Genesis.Schedule.First-1)
 	}
 	for _, it := range items {
-		if own, _ := it.Holder(p); !force && own.Due <= now && !h.canSpare(h.withoutUnheard(it), p) {
+		if own, _ := it.Holder(p); !force && own.Due <= now && !h.canSpare(it, p) {
 			return fmt.Errorf("%q has the only finished copy of item %s that may be good; move it, or release it with --force", provider, it.ID)
 		}
 	}

@@ -141,7 +141,7 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 			need.Missing++
 		case h.finished(holder):
 			need.Good++
-			if h.serves(Placed{it.ID, p}) {
+			if h.serves(Placed{it.ID, p}) && !h.unheard(p) {
 				need.Readable++
 			}
 		}
@@ -150,10 +150,12 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 }
 
 // canSpare reports whether an item keeps a good copy without those at some providers,
-// and a readable one if it has one now.
+// and a readable one if it has one now. Those at unheard providers are neither.
 func (h *Health) canSpare(it catalog.Item, providers ...mesh.ProviderID) bool {
 	before := h.assess(it, Policy{})
-	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool { return slices.Contains(providers, holder.Provider) })
+	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool {
+		return slices.Contains(providers, holder.Provider) || h.unheard(holder.Provider)
+	})
 	after := h.assess(it, Policy{})
 	return after.Readable > 0 || after.Good > 0 && before.Readable == 0
 }

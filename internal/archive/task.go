@@ -84,7 +84,7 @@ func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item
 	var tried []mesh.ProviderID
 	why := errors.New("no other provider has room and takes uploads, of those that pass or are new; one that fails, or whose pass has lapsed, never gets an item's only good copy")
 	for len(added) < need {
-		target := c.pool.reserve(*it, tried, c.health.canSpare(c.health.withoutUnheard(*it), source.task.replace...))
+		target := c.pool.reserve(*it, tried, c.health.canSpare(*it, source.task.replace...))
 		if target == nil {
 			return added, why
 		}

@@ -1,9 +1,6 @@
 package archive
 
 import (
-	"slices"
-
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -14,12 +11,6 @@ import (
 func (h *Health) unheard(p mesh.ProviderID) bool {
 	row := h.row(p)
 	return row.Standing == verdict.Unproven && row.Runs > 0
-}
-
-// withoutUnheard returns an item with only the holders that may be counted on.
-func (h *Health) withoutUnheard(it catalog.Item) catalog.Item {
-	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool { return h.unheard(holder.Provider) })
-	return it
 }
 
 // trusted reports whether a provider may be given an item's only good copy. One that is unheard

@@ -22,9 +22,9 @@ func TestNoCopyIsGivenUpForOneThatAuditorsCannotAskFor(t *testing.T) {
 	neverPassed.Providers[1].Score = 0
 	for _, h := range []*Health{health(0, 0).lapse(1), health(1, 0).lapse(1), neverPassed} {
 		wantError(t, f.Release("p0", nil, h, false), "only finished copy")
-		if need := h.assess(f.item(id), Policy{}); need.Missing != 0 {
-			t.Errorf("the item has the need %+v", need)
-		}
+	}
+	if need := neverPassed.assess(f.item(id), Policy{}); need.Missing != 0 || need.Readable != 1 {
+		t.Errorf("the item has the need %+v", need)
 	}
 	check(t, f.Release("p1", nil, health(0, 0).lapse(1), false))
 }
