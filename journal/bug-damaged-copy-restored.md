@@ -6,17 +6,18 @@
 
 **Cause.** A restoration was tested by two to four chunks.
 
-**Fix.** The copy is read whole. Over `f` voters that each read 160 MB would take 20 GB from the provider, so that depends on its size.
+**Still open** for copies of over 16 KiB. Smaller ones are read whole by every voter.
 
-- Up to `32 MiB / n`, the accuser and every voter read it in one read. No liar can restore it.
-- A larger one is read whole by its accuser. Since that may be a liar, about four auditors read it again after the verdict. One that meets damage halves the range down to a chunk, and claims that.
+**Tried, and undone.** Every voter read a copy of up to `32 MiB / n` whole. A larger one was read by its accuser, and by about four auditors after the verdict.
+An independent test of that fix, by a model, found three regressions:
 
-At most eight auditors begin such reads at a provider in an epoch, and each reads one copy at a time, so a disk that comes back is not downloaded by the whole roster at once.
-A long read keeps none of the provider's room while it lasts. Otherwise a cheat could drip one, and so hold off the rechecks of its other losses.
+- A stock server on 5 Mbit/s got four copies of 8 MB back, and then failed in every epoch. The downloads starved its challenges.
+- Ten damaged copies of 7 MB cost their server 1 GB an epoch.
+- A daemon past `--monthly-downloads` refused the reads, so its intact copies stayed lost.
 
-**Cost.** A restoration takes up to 32 MiB from its provider, or for a large copy about five times its size. Eight readers can claim 16 large copies an epoch for each run.
+We then let only two of four auditors read, one copy at a time, with an epoch's rest after a silence. That server still failed in four of four epochs.
+A good provider that fails is worse than this bug, so auditors no longer download a copy to restore it. A fix would have to pace its reads by the provider's line.
 
-**Left.** A liar restores a large damaged copy for one verdict. With `f` liars on a large roster, no honest auditor reads it afterwards about one time in 25, by calculation.
-Its damage is then as well hidden as in a copy that was never lost.
+**Cost.** A vote on a copy of over 16 KiB takes two reads again, which brought back some [late repairs](bug-losses-and-repairs-late.md).
 
-**Tests.** `TestACopyThatIsDamagedInTheMiddleIsNotRestored`, `TestALiarRestoresADamagedCopyForOneVerdictAtMost`, `TestFewAuditorsReadAProvidersLargeCopiesAtOnce`, `TestALongChallengeVerifiesEveryByteAndKeepsNone`.
+**Tests.** `TestKnownBugACopyThatIsDamagedInTheMiddleIsRestored`, `TestACopyIsRestoredWithoutADownload`, `TestASmallCopyThatIsDamagedInTheMiddleIsNotRestored`, `TestALiarCannotRestoreASmallDamagedCopy`.

@@ -24,7 +24,7 @@ With 39% gone and 7 auditors in virtual time, four verdicts mark about 200 copie
 **Cost.** Sweeps are slower where room is short. On that mesh 57% of whole losses are confirmed within 8 epochs, for 68%. The first release had 53%.
 
 **Tests.** `TestMarkingGoesOnWhenManyCopiesAreGone`, `TestEveryCopyThatWasRefusedIsLostTwoVerdictsLater`, `TestAClaimThatExpiresIsMadeAgain`,
-`TestRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap`.
+`TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap`.
 
 **Tried, and not kept.**
 
@@ -33,7 +33,8 @@ With 39% gone and 7 auditors in virtual time, four verdicts mark about 200 copie
 - Sizing the first wave for `f` liars made it 13.
 - At first, 5 of 160 providers that refuse `f + 1` of 300 auditors from the eighth slot on passed in `meshlab attacks`. Their claims swamped them, so the follow-up lost its room. It now keeps it until the provider serves again.
 
-**What is left.** On the first release's mesh no repair is late now, on any of six seeds. That mesh's copies are all small. Large ones still take two reads a vote.
+**What is left.** On the first release's mesh 165 of 1,620 repairs are late at providers with many, and none at those with a few. A copy of over 16 KiB takes two reads a vote.
+None was late while voters read those whole, but that [filled slow lines](bug-damaged-copy-restored.md). `TestKnownBugManyRepairsAreLateUnderTheTightestCap` shows it.
 
 There, between 1% and 3% of the losses that are hit are one verdict late, and none is two. With 300 auditors and 60 liars it is 225 of 1,367, all at providers with many losses. We did not trace those.
 `TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap` shows that.

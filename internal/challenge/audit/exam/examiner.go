@@ -58,21 +58,18 @@ type Examiner struct {
 	sweeps  map[mesh.ProviderID]*sweep
 	refused map[mesh.ProviderID][]batch.Target // for lookAgain
 	shutOuts
-	restorations
+	returning map[mesh.ProviderID]mesh.Epoch // in which a lost copy was last served
 }
 
 // New returns an examiner that makes no read until a slot is opened.
 func New(setup Setup) *Examiner {
 	return &Examiner{
 		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{}, allowance: allowance{beyond: map[mesh.ProviderID]int{}},
-		lanes:   lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
-		conduct: conduct{trouble: map[mesh.ProviderID]*trouble{}},
-		refused: map[mesh.ProviderID][]batch.Target{},
-		restorations: restorations{
-			long: map[mesh.ProviderID]int{}, reading: map[mesh.ProviderID]bool{},
-			returning: map[mesh.ProviderID]mesh.Epoch{}, read: map[batch.Target]batch.Target{},
-		},
-		shutOuts: shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
+		lanes:     lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
+		conduct:   conduct{trouble: map[mesh.ProviderID]*trouble{}},
+		refused:   map[mesh.ProviderID][]batch.Target{},
+		returning: map[mesh.ProviderID]mesh.Epoch{},
+		shutOuts:  shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
 	}
 }
 
@@ -103,7 +100,7 @@ func (x *Examiner) Heard() { x.fresh = true }
 // Learn takes the state of an epoch's verdict, after the agenda has.
 func (x *Examiner) Learn(epoch mesh.Epoch, state *docket.State) {
 	x.beginSweeps(epoch, state)
-	x.learnRestorations(epoch, state)
+	x.forgetReturns(epoch)
 	x.fresh = true
 	clear(x.servedIn)
 	x.conduct.age()

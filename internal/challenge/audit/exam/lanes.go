@@ -7,7 +7,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -222,7 +221,6 @@ func (x *Examiner) Next(now time.Time) *Exam {
 		e := x.ready[0]
 		x.ready[0], x.ready = nil, x.ready[1:]
 		if e.Catalog = cmp.Or(e.Under, x.now.Plan.Catalog); int(e.Provider) >= len(e.Catalog.Providers()) {
-			x.countLong(e, 1)
 			x.Finish(e, Answer{Outcome: mesh.NotAsked})
 			continue
 		}
@@ -233,7 +231,6 @@ func (x *Examiner) Next(now time.Time) *Exam {
 		x.spent++
 		x.lane[e.lane].spent++
 		e.reads++
-		x.countLong(e, 1)
 		return e
 	}
 	return nil
@@ -281,7 +278,6 @@ func (x *Examiner) beginExam(now time.Time) bool {
 func (x *Examiner) Finish(e *Exam, a Answer) (over bool) {
 	r, then := e.Read, e.then
 	e.then = nil
-	x.countLong(e, -1)
 	decrement(x.busy, r.Provider)
 	if a.Outcome == mesh.Pass {
 		x.conduct.notePass(r.Provider)
@@ -304,20 +300,8 @@ func (x *Examiner) Finish(e *Exam, a Answer) (over bool) {
 	return true
 }
 
-// countLong takes the beginning (1) or the end (-1) of an exam's read. A long one may last
-// for many slots, or be dripped on purpose, so meanwhile its exam keeps no room and no budget.
-func (x *Examiner) countLong(e *Exam, step int) {
-	if e.Length > content.GroupSize {
-		x.lane[e.lane].running -= step
-		add(x.long, e.Provider, step)
-		add(x.busy, e.Provider, -step)
-	}
-}
-
-func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) { add(counts, p, -1) }
-
-func add(counts map[mesh.ProviderID]int, p mesh.ProviderID, n int) {
-	if counts[p] += n; counts[p] == 0 {
+func decrement(counts map[mesh.ProviderID]int, p mesh.ProviderID) {
+	if counts[p]--; counts[p] == 0 {
 		delete(counts, p)
 	}
 }
