@@ -6,8 +6,10 @@
 
 **Cause.** The choice was only a note in the archive's folder, which no command showed.
 
-**Fix.** Each change says that the choice holds the mesh back, and how to end that. `recover` notes the choice again if the chain shows that the rules were once higher. A choice that lowers nothing left no trace at first. It now signs a change that only repeats the charter, which no other command does, and which needs no new format.
+**Fix.** Each change says that the choice holds the mesh back, and how to end that. `recover` notes the choice again if the chain shows that the rules were once higher. A choice that lowers nothing left no trace at first. It now signs a change that only repeats the charter, which needs no new format.
+
+We thought that no other command repeats a charter. An independent test of the fix, by a model, showed that bringing a scheduled parameter forward does, so `recover` invented a choice and the mesh was never raised. That repeat is due earlier than the change before it, so only a repeat for the same epoch now counts.
 
 **Cost.** One more change for such a choice.
 
-**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`, `TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain`.
+**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`, `TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain`, `TestBringingAParameterForwardIsNoChoiceOfRules`.

@@ -71,7 +71,8 @@ func (a *Archive) noteChosen(rules uint64) error {
 }
 
 // showsChoice reports whether the chain shows that some rules were chosen. Only the
-// operator leaves the rules lower than they once were, or has a charter repeated.
+// operator leaves the rules lower than they once were, or has a charter repeated for the same epoch.
+// A repeat for an earlier epoch only brings scheduled parameters forward.
 func (a *Archive) showsChoice(rules uint64) (bool, error) {
 	var later *mesh.Charter
 	for seq := a.Version.Ref().Seq; seq > 0; {
@@ -79,12 +80,27 @@ func (a *Archive) showsChoice(rules uint64) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if charter.Params.Rules > rules || charter.Params.Rules == rules && later != nil && later.Hash() == charter.Hash() {
+		if charter.Params.Rules > rules {
 			return true, nil
+		}
+		if charter.Params.Rules == rules && later != nil && later.Hash() == charter.Hash() {
+			if same, err := a.dueWithNext(seq); same || err != nil {
+				return same, err
+			}
 		}
 		seq, later = since-1, charter
 	}
 	return false, nil
+}
+
+// dueWithNext reports whether a change and the next are due from the same epoch.
+func (a *Archive) dueWithNext(seq uint64) (bool, error) {
+	h, err := a.Store.Header(seq)
+	if err != nil {
+		return false, err
+	}
+	next, err := a.Store.Header(seq + 1)
+	return err == nil && next.NotBefore == h.NotBefore, err
 }
 
 // recallChosen notes a choice again that was lost with the folder.
@@ -157,9 +173,10 @@ func (a *Archive) checkLowering(ctx context.Context, rules uint64, waits bool) e
 
 // checkRulesAnew refuses rules for a new genesis below those that the old mesh is known
 // to have adopted. It needs no quorum, since that mesh cannot go on.
+// The folder's own rules are no bound, since a call-off may have come too late.
 func (a *Archive) checkRulesAnew(ctx context.Context, rules uint64) error {
 	o, err := a.Outlook()
-	if err != nil || rules >= o.Charter.Params.Rules {
+	if err != nil || rules >= score.NewestRules {
 		return err
 	}
 	adopted, err := a.adoptedRules(ctx, o.Charter.Roster)

@@ -315,3 +315,36 @@ func TestACrashWhileARaiseIsSignedAgainLeavesItOwed(t *testing.T) {
 		}
 	}
 }
+
+func TestFoundingAnewKeepsRulesThatWereCalledOffTooLate(t *testing.T) {
+	for _, late := range []bool{true, false} {
+		m := newAgedMesh(t)
+		m.raisesTo(score.NewestRules)
+		raise := m.Version.Ref().Seq
+		check(t, m.choose(1))
+		if late {
+			m.edit(0, func(s *seatStatus) { s.Adopted = raise })
+		}
+		if _, err := m.Found(Founding{Name: m.Genesis.Name, Anew: true}); late {
+			wantError(t, err, "has adopted rules")
+		} else {
+			check(t, err)
+		}
+	}
+}
+
+func TestBringingAParameterForwardIsNoChoiceOfRules(t *testing.T) {
+	for _, chosen := range []bool{false, true} {
+		m := newAgedMesh(t)
+		m.beginOlder(nil)
+		values := map[string]uint64{"rerun_percent": 12}
+		check(t, errors.Join(m.SetParams(values, 900), m.SetParams(values, 0)))
+		want := uint64(score.NewestRules)
+		if chosen {
+			want = 1
+			check(t, errors.Join(m.choose(want), os.Remove(m.Path(chosenFile))))
+		}
+		check(t, m.recallChosen())
+		m.raisesTo(want)
+	}
+}
