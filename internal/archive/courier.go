@@ -110,16 +110,19 @@ func follows(h *catalog.Header, last mesh.CatalogRef, charter *mesh.Charter) boo
 	return h.Seq == last.Seq+1 && h.Prev == last.Root && h.Signer == charter.Archive
 }
 
-// newestHeld searches for the last change that the auditor has. It usually
+// newestHeld returns the last change that the auditor has.
+func (c courier) newestHeld(ctx context.Context) (uint64, error) { return c.newest(ctx, c.has) }
+
+// newest searches for the last change that holds is true of. An auditor usually
 // lacks only the newest, so the search starts there.
-func (c courier) newestHeld(ctx context.Context) (uint64, error) {
+func (c courier) newest(ctx context.Context, holds func(context.Context, uint64) (bool, error)) (uint64, error) {
 	low, high := uint64(0), c.store.Head().Seq
 	for try := 0; low < high; try++ {
 		seq := (low + high + 1) / 2
 		if try < 2 {
 			seq = high
 		}
-		switch has, err := c.has(ctx, seq); {
+		switch has, err := holds(ctx, seq); {
 		case err != nil:
 			return 0, err
 		case has:

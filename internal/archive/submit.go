@@ -26,8 +26,8 @@ type Delivery struct {
 // Submit sends each auditor the changes that it lacks. It is safe to repeat.
 //
 // Changes after the founding go out only if a quorum answers, and is on this
-// folder's chain. Otherwise a folder restored from a backup could hand a rival
-// change to some auditors while those that have the real one are down.
+// folder's chain or will come over to it. Otherwise a folder restored from a backup
+// could hand a rival change to some auditors while those that have the real one are down.
 func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 	if a.Genesis == nil {
 		return nil, errors.New("the mesh is not founded yet")
@@ -40,7 +40,7 @@ func (a *Archive) Submit(ctx context.Context) (*Delivery, error) {
 		return nil, err
 	}
 	upTo := a.Store.Head().Seq
-	if !s.quorum(s.rosters[0]) {
+	if !s.canAdopt(ctx, a, s.rosters[0]) {
 		upTo = a.Genesis.Catalog.Seq
 	}
 	if s.deliver(ctx, a, upTo); ctx.Err() != nil {

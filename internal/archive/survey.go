@@ -45,7 +45,7 @@ func (a *Archive) Vet(ctx context.Context, roster mesh.Roster) error {
 	if err == nil && !s.quorum(roster) && slices.ContainsFunc(s.errs, line.TimedOut) {
 		a.unanswered = time.Now()
 	}
-	if err != nil || s.quorum(roster) || unchanged {
+	if err != nil || unchanged || s.canAdopt(ctx, a, roster) {
 		return err
 	}
 	up, down := s.auditors(func(err error) bool { return err == nil }), []string{}

@@ -1,0 +1,36 @@
+package archive
+
+import (
+	"os"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+)
+
+// Auditor 0 holds a rival, and auditor 3 is down.
+func TestAChainThatMoreThanFHoldGoesOnBesideARival(t *testing.T) {
+	for _, holders := range []int{0, 1, 2} {
+		keepers, records := newKeepers(t, 4)
+		a := foundOn(t, records)
+		check(t, a.SetParams(map[string]uint64{"rerun_percent": 12}, 900))
+		for range 2 {
+			must(keepers[0].Commit(a.secret, catalog.Draft{}))
+		}
+		for _, k := range keepers[1 : 1+holders] {
+			change := must(os.Open(must(a.Store.ChangeFile(a.Store.Head().Seq))))
+			must(k.Import(change))
+			check(t, change.Close())
+		}
+		setDown(keepers, 3)
+		check(t, a.touch(5))
+		d := must(a.Submit(t.Context()))
+		if sent := keepers[1].Head() == a.Store.Head(); sent != (holders == 2) || d.Enough {
+			t.Errorf("with %d holders, sent is %t: %+v", holders, sent, d)
+		}
+		moved := records[1]
+		moved.Keys = auditorRecord(9).Keys
+		if err := a.Update(moved); (err == nil) != (holders == 2) {
+			t.Errorf("with %d holders, a change of roster gives %v", holders, err)
+		}
+	}
+}
