@@ -12,7 +12,9 @@ The move takes its turn among the computations, which read changes by number, an
 
 An independent test of the fix, by a model, found that it still froze if the majority's rival had to wait, for its epoch or for new auditors. No seal named it, and the archive withheld the successor, since the lone rival's holder did not count towards a quorum. It now counts, for sending and for a change of roster, if more than `f` seats hold the folder's change at the number where the chains part. A chain that fewer hold is still withheld, so a folder from a backup splits nobody. This takes one more round of questions, only in that state.
 
+The same test split four running auditors two and two between changes that wait. Both folders were then called out of date, and could sign nothing. A folder whose rivals' holders count in this way is no longer outvoted.
+
 **Cost.** Rivals can cost one verdict's adoption. **Not fixed:** with three chains, it may be that none has more than `f` of the auditors that run. Following fewer would let a liar choose the chain in every epoch.
 
-**Tests.** `TestAChainThatMoreThanFHoldGoesOnBesideARival`, `TestAnAuditorGivesUpARivalThatKeepsTheOtherChainFromAQuorum`, `TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured`, `TestADisplacedChainIsTakenBackThoughNoSourceHasIt`, and the planted bug `rival-never-given-up`.
+**Tests.** `TestAFolderIsOutvotedOnlyIfNoMoreThanFHoldItsChain`, `TestAChainThatMoreThanFHoldGoesOnBesideARival`, `TestAnAuditorGivesUpARivalThatKeepsTheOtherChainFromAQuorum`, `TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured`, `TestADisplacedChainIsTakenBackThoughNoSourceHasIt`, and the planted bug `rival-never-given-up`.
 `TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption` shows what is left.

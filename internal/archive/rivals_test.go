@@ -16,11 +16,7 @@ func TestAChainThatMoreThanFHoldGoesOnBesideARival(t *testing.T) {
 		for range 2 {
 			must(keepers[0].Commit(a.secret, catalog.Draft{}))
 		}
-		for _, k := range keepers[1 : 1+holders] {
-			change := must(os.Open(must(a.Store.ChangeFile(a.Store.Head().Seq))))
-			must(k.Import(change))
-			check(t, change.Close())
-		}
+		handNewest(t, a, keepers[1:1+holders])
 		setDown(keepers, 3)
 		check(t, a.touch(5))
 		d := must(a.Submit(t.Context()))
@@ -32,5 +28,31 @@ func TestAChainThatMoreThanFHoldGoesOnBesideARival(t *testing.T) {
 		if err := a.Update(moved); (err == nil) != (holders == 2) {
 			t.Errorf("with %d holders, a change of roster gives %v", holders, err)
 		}
+	}
+}
+
+func TestAFolderIsOutvotedOnlyIfNoMoreThanFHoldItsChain(t *testing.T) {
+	for _, holders := range []int{0, 1, 2} {
+		keepers, records := newKeepers(t, 4)
+		a := foundOn(t, records)
+		check(t, a.SetParams(map[string]uint64{"rerun_percent": 12}, 900))
+		for _, k := range keepers[:2] {
+			must(k.Commit(a.secret, catalog.Draft{}))
+		}
+		handNewest(t, a, keepers[2:2+holders])
+		check(t, a.touch(5))
+		if d, err := a.Submit(t.Context()); holders < 2 {
+			wantError(t, err, ErrStale.Error())
+		} else if err != nil || d.Enough || keepers[3].Head() != a.Store.Head() {
+			t.Errorf("with an even split: %+v, %v", d, err)
+		}
+	}
+}
+
+func handNewest(t *testing.T, a *Archive, keepers []*keeper) {
+	for _, k := range keepers {
+		change := must(os.Open(must(a.Store.ChangeFile(a.Store.Head().Seq))))
+		must(k.Import(change))
+		check(t, change.Close())
 	}
 }

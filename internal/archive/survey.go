@@ -90,7 +90,7 @@ func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, erro
 	if skew, known := clocks.skew(roster); known {
 		a.skew.Store(int64(skew))
 	}
-	stale := s.stale()
+	stale := s.stale(ctx, a)
 	if stale == nil {
 		return s, nil
 	}
@@ -130,9 +130,11 @@ func (s *survey) ask(ctx context.Context, grace func() time.Duration, call func(
 
 // stale returns a change that shows the folder to be behind: one that follows its
 // newest, or a rival that so many hold that the folder's cannot reach a quorum.
-func (s *survey) stale() error {
+func (s *survey) stale(ctx context.Context, a *Archive) error {
 	rivals := s.auditors(func(err error) bool { return errors.Is(err, catalog.ErrConflict) })
-	outvoted := slices.ContainsFunc(s.rosters, func(r mesh.Roster) bool { return len(r)-seated(r, rivals) < r.Quorum() })
+	outvoted := slices.ContainsFunc(s.rosters, func(r mesh.Roster) bool {
+		return len(r)-seated(r, rivals) < r.Quorum() && !s.canAdopt(ctx, a, r)
+	})
 	for i, err := range s.errs {
 		if errors.Is(err, errAhead) || outvoted && errors.Is(err, catalog.ErrConflict) {
 			return fmt.Errorf("auditor %q: %w", s.targets[i].Name, err)
