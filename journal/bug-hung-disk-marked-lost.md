@@ -17,3 +17,6 @@ A copy that is truly gone, and on which its provider is silent, is replaced two 
 
 **Tests.** `TestAHungDisksCopiesAreUnavailableUnpaidAndNotLost`, `TestLiarsCannotMakeARefusedCopyMerelyUnavailable`, `TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndCannotBeWithdrawn`,
 `TestRechecksGoOnWhileOnlyLiarsMayHaveMetSilence`, `TestAnUnavailableCopyIsReplacedOnlyAfterThePatience`, and `unavailable.test.ts`.
+
+**Behind a cache,** an independent test of the fixes, by a model, had 145 intact copies of a stock server marked while its origin was down. A witness is just what a cache holds, so the controls passed. At first those copies were lost.
+They are now unavailable, which is true, but they come back only by votes.

@@ -6,7 +6,7 @@
 
 **Cause.** Once a quorum had reached any provider, only silence from those reached could cut an auditor off.
 
-**Fix.** Under rules 4 an auditor is no accuser of a provider whose failures were mostly silence while it was away. That spares only one that the last verdict did not fail, or that a thin one disputed, so repeated breaks cannot block repair.
+**Fix.** Under rules 4 an auditor is no accuser of a provider whose failures were mostly silence while it was away. That spares only one that the last verdict did not fail, or that a thin one disputed. [Repeated breaks can still block repair](bug-dead-spared.md).
 
 **Cost.** A provider that dies during a break is repaired an epoch later, and keeps that epoch's held pay if it is back by the next verified verdict.
 
