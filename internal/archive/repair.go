@@ -78,9 +78,10 @@ func (h *Health) gone(p mesh.ProviderID, policy Policy) bool {
 func (h *Health) serves(c Placed) bool { return h.Usable(c.Provider) && h.Unavailable[c] == 0 }
 
 // away reports whether a copy has been unavailable for so long that it should be made anew.
+// As with gone, a verdict that did not verify its provider does not know.
 func (h *Health) away(c Placed, policy Policy) bool {
 	since := h.Unavailable[c]
-	return since != 0 && h.Epoch+1 >= since+mesh.Epoch(cmp.Or(policy.Patience, DefaultPatience))
+	return since != 0 && !h.row(c.Provider).Unverified && h.Epoch+1 >= since+mesh.Epoch(cmp.Or(policy.Patience, DefaultPatience))
 }
 
 // Policy says which items need repair. Zero values take the defaults.

@@ -26,3 +26,13 @@ func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnavailableCopyIsNotReplacedByAVerdictThatDidNotVerifyItsProvider(t *testing.T) {
+	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
+	rows := health(0, 0).Providers
+	rows[1].Unverified = true
+	if need := NewHealth(12, rows, findings, nil).assess(it, Policy{}); need.Missing != 0 {
+		t.Errorf("%+v", need)
+	}
+}
