@@ -357,7 +357,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
 - [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
-- [two-worlds](bug-two-worlds.md): Wrong answers that no rule can put right.
+- [two-worlds](bug-two-worlds.md): Wrong answers that no rule can wholly put right.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.

@@ -20,3 +20,4 @@ A copy that is truly gone, and on which its provider is silent, is replaced two 
 
 **Behind a cache,** an independent test of the fixes, by a model, had 145 intact copies of a stock server marked while its origin was down. A witness is just what a cache holds, so the controls passed. At first those copies were lost.
 They are now unavailable, which is true, but they come back only by votes.
+- **A later find,** by the fix's tester: epochs that nobody audited counted towards an unavailable copy's patience, so `repair list` wanted intact copies replaced after an outage of the auditors. A verdict that did not verify the provider now starts no such repair (`TestAnUnavailableCopyIsNotReplacedByAVerdictThatDidNotVerifyItsProvider`).

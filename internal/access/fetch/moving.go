@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -39,12 +40,22 @@ func (a *arrivals) note(url string, passed bool, recall time.Duration) {
 	a.until[url] = now.Add(recall)
 }
 
+// connectedKey is the context's key to an *atomic.Bool that says whether a read has a connection.
+type connectedKey struct{}
+
+func noteConnected(ctx context.Context) {
+	if connected, ok := ctx.Value(connectedKey{}).(*atomic.Bool); ok {
+		connected.Store(true)
+	}
+}
+
 // wherever makes a challenge of a provider that may be moving.
 //
 // An address that is not open yet can fail in any way, so the former one is read too.
 // But both may lead to one server, and a request that it drops must not get a second
 // chance. So once the new address passes, its next failure is final, unless it takes no
-// connection or lacks the item, which may not have been copied yet.
+// connection or lacks the item, which may not have been copied yet. Nor is a slow answer
+// there asked for twice, which would double the load of a provider that is busy.
 func (f *Fetcher) wherever(ctx context.Context, from Source, ask func(context.Context, Source) ([]byte, error)) ([]byte, error) {
 	if from.Else == nil {
 		return ask(ctx, from)
@@ -53,26 +64,32 @@ func (f *Fetcher) wherever(ctx context.Context, from Source, ask func(context.Co
 		data []byte
 		err  error
 	}
+	var connected atomic.Bool
+	arrived := f.arrivals.has(from.URL)
 	ctx, cancel := context.WithCancel(ctx)
 	needed, ended := make(chan struct{}), make(chan struct{})
 	defer func() { cancel(); <-ended }()
 	go func() {
 		defer close(ended)
-		select {
-		case <-ctx.Done():
-			former.err = local(context.Cause(ctx))
-			return
-		case <-needed:
-		case <-time.After(f.config.Timeout / headStarts): // silence must leave it most of its time
+		late := time.After(f.config.Timeout / headStarts) // silence must leave it most of its time
+		for wait := true; wait; {
+			select {
+			case <-ctx.Done():
+				former.err = local(context.Cause(ctx))
+				return
+			case <-needed:
+				wait = false
+			case <-late:
+				wait = arrived && connected.Load()
+			}
 		}
 		former.data, former.err = f.wherever(ctx, *from.Else, ask)
 	}()
-	arrived := f.arrivals.has(from.URL)
-	data, err := ask(ctx, from)
+	data, err := ask(context.WithValue(ctx, connectedKey{}, &connected), from)
 	if OutcomeOf(err) != mesh.NotAsked {
 		f.arrivals.note(from.URL, err == nil, f.config.Recall)
 	}
-	if err == nil || arrived && !unreached(err) && !errors.Is(err, ErrMissing) {
+	if err == nil || arrived && !unreached(err) && !errors.Is(err, ErrMissing) && !errors.Is(err, errDenied) {
 		return data, err
 	}
 	close(needed)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 const (
 	serves    = "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nnine byte"
 	lacks     = "HTTP/1.1 404 Not Found\r\n\r\n"
+	denies    = "HTTP/1.1 403 Forbidden\r\n\r\n" // a bucket that cannot be listed says so of what it lacks
 	proxyOnly = "HTTP/1.1 502 Bad Gateway\r\n\r\n"
 	otherPage = "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\nwelcome"
 	hangsUp   = ""
@@ -95,12 +97,29 @@ func TestAProviderThatMovesPassesWhateverItsOtherAddressDoes(t *testing.T) {
 }
 
 func TestACopyMayReachTheNewAddressAfterOthers(t *testing.T) {
+	for _, notYet := range []string{lacks, denies, refuses, swallows} {
+		bubble.Test(t, func(t *testing.T) {
+			atNew, atOld := serves, serves
+			f := mover(0, either(&atNew, &atOld))
+			challengeMover(t, f)
+			if atNew = notYet; challengeMover(t, f) != mesh.Pass {
+				t.Errorf("with %q it failed while the old address had the copy", notYet)
+			}
+		})
+	}
+}
+
+func TestAMoveDoesNotDoubleTheLoadOfASlowProvider(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		atNew, atOld := serves, serves
-		f := mover(0, either(&atNew, &atOld))
+		var connections atomic.Int32
+		f := mover(time.Second, func(bool) string { connections.Add(1); return serves })
 		challengeMover(t, f)
-		if atNew = lacks; challengeMover(t, f) != mesh.Pass {
-			t.Error("it failed while the old address had the copy")
+		connections.Store(0)
+		for range 10 {
+			challengeMover(t, f)
+		}
+		if n := connections.Load(); n != 10 {
+			t.Errorf("10 challenges made %d connections", n)
 		}
 	})
 }

@@ -13,6 +13,8 @@ import (
 var (
 	// ErrMissing means that the provider says it lacks the item or the range.
 	ErrMissing = errors.New("provider does not have the item")
+	// errDenied is a 403, which a bucket that cannot be listed also gives for what it lacks. It proves no loss.
+	errDenied = errors.New("status 403 Forbidden")
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")

@@ -176,6 +176,8 @@ func refusal(resp *http.Response, want int) error {
 	switch status {
 	case http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable:
 		return fmt.Errorf("%w (status %d)", ErrMissing, status)
+	case http.StatusForbidden:
+		return fmt.Errorf("%w, want %d", errDenied, want)
 	}
 	return fmt.Errorf("status %d %s, want %d", status, http.StatusText(status), want)
 }

@@ -169,6 +169,7 @@ func (s *session) connect() error {
 }
 
 func (s *session) use(socket, stream net.Conn) error {
+	noteConnected(s.ctx)
 	s.socket, s.in = socket, meteredReader{conn: stream}
 	s.unwatch = context.AfterFunc(s.ctx, func() { _ = socket.Close() })
 	return socket.SetDeadline(s.deadline)

@@ -2,6 +2,7 @@ package route
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,6 +39,21 @@ func TestKnownBugLosingUDPFailsReadsBeforeASlowConnectionHasBeenTimed(t *testing
 		s := newSite(t, version, 0.02)
 		s.loses, s.lag = between(stallAt, forever), 4*time.Second
 		s.run(t, 1)
+		return s
+	})
+}
+
+func TestKnownBugLosingAQuarterOfDatagramsFailsReadsOfASlowDaemon(t *testing.T) {
+	knownBug(t, siteEpoch, "that connections would pass", func(t *testing.T, version *catalog.Version) *site {
+		s, random := newSite(t, version, 0.02), rand.New(rand.NewPCG(1, 2))
+		var mu sync.Mutex
+		s.lag = 2 * time.Second
+		s.loses = func(time.Duration) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			return random.IntN(4) == 0
+		}
+		s.run(t, 2)
 		return s
 	})
 }
