@@ -1,8 +1,10 @@
 package grade
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,7 +62,13 @@ func TestBreachesAreCountedByPromise(t *testing.T) {
 			{Kind: record.Refused, Epoch: 2, Provider: 4, Refusals: &record.Refusals{Asked: 4, Refused: 4, Slots: 2}},
 		}
 	})
-	if r.PromisesBroken != 2 || len(r.Violations) != 3 || r.BadProvidersPassed != 1 || r.Violations[0].Promise != 4 || r.Violations[1].Promise != 3 {
+	var got []string
+	for _, v := range r.Violations {
+		got = append(got, fmt.Sprint(v.Promise, " ", v.Rule))
+	}
+	// The one provider breaks two rules of one promise, and the two clients break one rule of another.
+	want := []string{"4 bad-providers-fail", "4 dead-are-not-spared", "3 clients-right", "3 clients-right"}
+	if r.PromisesBroken != 2 || r.BadProvidersPassed != 1 || !slices.Equal(got, want) {
 		t.Fatalf("%+v", r)
 	}
 }
