@@ -24,7 +24,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/e2e/stage"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/route"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -44,9 +43,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// TestEveryKindOfProviderPassesOnItsCheapestPath also logs what a challenge costs
-// each side, with the ordinary sample and with only ordinary reads.
-func TestEveryKindOfProviderPassesOnItsCheapestPath(t *testing.T) {
+// TestEveryKindOfProviderPasses also logs what a challenge costs each side.
+func TestEveryKindOfProviderPasses(t *testing.T) {
 	l, files, store := newStorageLab(t), t.TempDir(), t.TempDir()
 	data, challenges := l.files["deep/large"][:5<<20], 200
 	if *costs {
@@ -69,41 +67,29 @@ func TestEveryKindOfProviderPassesOnItsCheapestPath(t *testing.T) {
 		must(s3.PutObject(t.Context(), "public", path, bytes.NewReader(file), int64(len(file)), minio.PutObjectOptions{}))
 	}
 
-	datagrams, kept := func(s route.Stats) uint64 { return s.Datagram - s.Unheard }, func(s route.Stats) uint64 { return s.Kept }
 	for _, c := range []struct {
 		name, url string
 		kind      catalog.Kind
-		cheap     func(route.Stats) uint64
 	}{
-		{"daemon", "http://" + daemon, catalog.Daemon, datagrams},
-		{"daemon without UDP", fmt.Sprint("http://127.0.0.1:", ports[1]), catalog.Daemon, nil},
-		{"daemon behind https", secure + "/daemon", catalog.Daemon, kept},
-		{"nginx", startNginx(t, store), catalog.Stock, nil},
-		{"nginx with https", secure, catalog.Stock, kept},
-		{"S3", bucket + "/public", catalog.Stock, nil},
+		{"daemon", "http://" + daemon, catalog.Daemon},
+		{"daemon without UDP", fmt.Sprint("http://127.0.0.1:", ports[1]), catalog.Daemon},
+		{"daemon behind https", secure + "/daemon", catalog.Daemon},
+		{"nginx", startNginx(t, store), catalog.Stock},
+		{"nginx with https", secure, catalog.Stock},
+		{"S3", bucket + "/public", catalog.Stock},
 	} {
 		providers := catalogtest.Providers(1)
 		providers[0].URL, providers[0].Kind = c.url, c.kind
 		m := meshtest.New(4)
 		m.Genesis.Charter.Params.Rules = 3
 		version := catalogtest.Found(t, m, providers, []catalog.Item{{ID: id, Size: uint64(len(data)), Holders: []catalog.Holder{{}}}}).Version
-		for name, epoch := range map[string]time.Duration{"ordinary": time.Hour, "cheapest": 4 * time.Second} {
-			router := route.New(route.Config{Network: &route.Network{Fetch: config}, Schedule: mesh.NewSchedule(time.Now(), epoch), Log: slog.Default()})
-			router.Open(0, must(challenge.NewPlan(version, 1)), func(mesh.ProviderID) int { return 0 })
-			ask := func(n int) { askSteadily(t, router, version, id, data, n) }
-			if ask(10); c.cheap != nil && c.kind == catalog.Daemon { // long enough for missing datagrams to rest
-				ask(10)
-				ask(10)
-			}
-			before, theirs, ours := router.Stats(), serversTime(), ownTime()
-			ask(challenges)
-			each := 1e6 / float64(challenges)
-			t.Logf("%-20s %s: auditor %4.0f µs, provider %4.0f µs", c.name, name, (ownTime()-ours)*each, (serversTime()-theirs)*each)
-			if after := router.Stats(); c.cheap != nil && (c.cheap(after) > c.cheap(before)) != (name == "cheapest") {
-				t.Errorf("%s, %s: the reads went from %+v to %+v", c.name, name, before, after)
-			}
-			router.Close()
-		}
+		router := route.New(&route.Network{Fetch: config}, slog.Default())
+		askSteadily(t, router, version, id, data, 10)
+		theirs, ours := serversTime(), ownTime()
+		askSteadily(t, router, version, id, data, challenges)
+		each := 1e6 / float64(challenges)
+		t.Logf("%-20s auditor %4.0f µs, provider %4.0f µs", c.name, (ownTime()-ours)*each, (serversTime()-theirs)*each)
+		router.Close()
 	}
 }
 

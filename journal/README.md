@@ -6,7 +6,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 ## Challenge
 
 - [challenge-connections](challenge-connections.md): Challenges use a bare socket, not `net/http`, and reset it. *Now the ordinary read, one of the paths in [challenge-path](challenge-path.md).*
-- [challenge-path](challenge-path.md): With short epochs challenges go by datagram, and a secret sample does not.
+- [challenge-path](challenge-path.md): With short epochs challenges went by datagram, and a secret sample did not. [That has ended](bug-reaching-providers.md).
 - [challenge-cost](challenge-cost.md): From 27 to 23 µs a challenge, by waking the runtime less and touching less memory.
 - [overload](overload.md): An overload on the datagram path never ended. One debt for each provider bounds all repeated work.
 - [draw](draw.md): Draws are made in groups, so that their cache misses overlap.

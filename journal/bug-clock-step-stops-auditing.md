@@ -10,4 +10,4 @@ Separately, listing a daemon as stock cleared its datagram peer while a read sti
 
 **Cost.** None.
 
-**Tests.** `TestAClockThatStepsBackReadsNoProviderThatItsEpochLacks`, `TestAReadOutlivesItsDaemonBeingListedAsStock` and `TestAuditingBeginsAgainAfterAPanic`.
+**Tests.** `TestAClockThatStepsBackReadsNoProviderThatItsEpochLacks` and `TestAuditingBeginsAgainAfterAPanic`. The second panic went with [the datagram path](bug-reaching-providers.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A daemon cannot tell a wiped store from one that is not mounted, so it answers 503 and calls no copy missing. A batch recorded that as silence.
 
-**Fix.** The daemon says that it has no store at all, by a header or a kind of datagram. A challenge records that as bad data, which it is: the provider answered, and lacked the item.
+**Fix.** The daemon says that it has no store at all, by a header. A challenge records that as bad data, which it is: the provider answered, and lacked the item.
 Every other read still takes it for no answer. So no recheck confirms a loss by it, no client reports damage, and copies are marked only once the operator accepts the loss.
 
 A fifth outcome in the batch was the first plan. It needs a new version of the batch in three implementations, and scoring would not use it. A plain 404 would have had auditors mark the only copy of an unmounted disk.

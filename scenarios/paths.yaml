@@ -1,6 +1,6 @@
 # Providers whose networks are hard on datagrams, and providers that hide behind
 # them. The first must all pass. Those that drop 12% fail in every epoch, and
-# those that refuse ordinary reads fail from the second at the latest.
+# so do those that refuse connections.
 auditors: 4
 providers: 60
 items: 3000

@@ -1,4 +1,4 @@
-# Each auditor makes over 150 challenges a second, so most go by datagram. Provider 0 has UDP blocked, and 1
+# Each auditor makes over 150 challenges a second, at which earlier releases sent datagrams. Provider 0 has UDP blocked, and 1
 # loses a tenth of its datagrams: neither may fail. 2 and 3 answer every datagram, and drop ordinary reads.
 real: true
 auditors: 4

@@ -80,12 +80,6 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	for kind, total := range s.Audit.Reads.All {
 		count("reads_total", "Reads from providers, by why they were made.", total, prometheus.Labels{"kind": kind})
 	}
-	paths := n.router.Stats()
-	for path, total := range map[string]uint64{"datagram": paths.Datagram, "kept": paths.Kept, "ordinary": paths.Ordinary} {
-		count("path_reads_total", "Reads from providers, by the path that they took.", total, prometheus.Labels{"path": path})
-	}
-	count("unheard_datagrams_total", "Reads by datagram that had to turn to a connection.", paths.Unheard, nil)
-	gauge("suspect_providers", "Providers that are suspected of refusing ordinary reads, and so get no others.", float64(paths.Suspects))
 	records := n.records.Counts()
 	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed, "untraced": records.Untraced} {
 		count("job_records_total", "Job records accepted, refused for lack of room, accepted but counted by no verdict, and due in verdicts that this auditor was away for.", total, prometheus.Labels{"fate": fate})

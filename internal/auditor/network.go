@@ -126,8 +126,5 @@ func (n *node) Traffic() Traffic {
 		t.Peers.Sent += sent
 	}
 	t.Providers.Received, t.Providers.Sent = n.providers.Traffic()
-	datagrams := n.router.Stats()
-	t.Providers.Received += datagrams.Received
-	t.Providers.Sent += datagrams.Sent
 	return t
 }

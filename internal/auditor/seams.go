@@ -3,7 +3,6 @@ package auditor
 import (
 	"context"
 	"net"
-	"net/netip"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
@@ -30,8 +29,6 @@ type Seams struct {
 	DialAuditor func(ctx context.Context, network, addr string) (net.Conn, error)
 	// DialProvider replaces the dialer for challenges and job inputs.
 	DialProvider func(ctx context.Context, network, addr string) (net.Conn, error)
-	// RedirectDatagrams is route.Config.Redirect.
-	RedirectDatagrams func(netip.AddrPort) netip.AddrPort
 
 	// Outgoing sees each message to a peer, and returns the bytes to send in
 	// its place, or nil for none. It must not change msg.

@@ -15,11 +15,5 @@ const maxWaitingDatagrams = 5000
 // the daemon loses nothing but time: auditors then make connections.
 func (s *Server) ServeDatagrams(ctx context.Context, socket *net.UDPConn) error {
 	server := &datagram.Server{MaxWaiting: maxWaitingDatagrams, Patience: stallLimit, Store: func([]byte) datagram.Store { return s }}
-	// With no key it cannot tell its own requests from a neighbour's.
-	var own datagram.Owner
-	if s.config.Secret != nil {
-		own = datagram.OwnerOf(s.config.Secret.Public().Sign)
-	}
-	server.Serves = func(owner datagram.Owner) bool { return owner == own }
 	return server.Serve(ctx, socket)
 }

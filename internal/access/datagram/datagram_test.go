@@ -140,8 +140,7 @@ func TestEachAnswerGivesItsEvent(t *testing.T) {
 			err   error
 			spoil bool
 			want  Event
-		}{{want: Proved}, {spoil: true, want: Wrong}, {err: fs.ErrNotExist, want: Wrong}, {err: content.ErrMismatch, want: Wrong}, {err: fs.ErrPermission, want: Unavailable},
-			{err: content.ErrNoStore, want: NoStore}} {
+		}{{want: Proved}, {spoil: true, want: Wrong}, {err: fs.ErrNotExist, want: Wrong}, {err: content.ErrMismatch, want: Wrong}, {err: fs.ErrPermission, want: Unavailable}, {err: content.ErrNoStore, want: Unavailable}} {
 			for _, disk := range []chan struct{}{nil, ready} {
 				for _, narrow := range []int{0, narrowReads} {
 					s := newShelf()

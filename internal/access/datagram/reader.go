@@ -32,14 +32,9 @@ type Peer struct {
 	Addr netip.AddrPort
 	// Base is the path of its URL, with no final slash.
 	Base []byte
-	// Owner keeps any other provider's daemon from answering.
-	Owner Owner
 	// Surplus counts the proofs that came for a read that already had one, since
 	// the request was sent again needlessly. The caller may reset it.
 	Surplus int
-	// Quiet is how many turns of a read end with no resend, unless that is its last chance
-	// before it is Unheard. The caller may change it while reads are open.
-	Quiet int
 
 	cookie uint64
 	narrow int // reads that are still to ask for pieces
@@ -56,8 +51,6 @@ const (
 	Wrong
 	// Unavailable means that the daemon's store failed.
 	Unavailable
-	// NoStore means that all of it is wiped or not mounted.
-	NoStore
 	// Unheard means that datagrams do not seem to get through. The read goes on,
 	// and it comes again only if UnheardAfter is raised.
 	Unheard
@@ -190,7 +183,7 @@ func (r *Reader[T]) End(read *Read[T]) {
 }
 
 func (r *Reader[T]) send(read *Read[T]) error {
-	req := request{tag: read.tag, cookie: read.Peer.cookie, room: wide, item: read.Item, chunk: read.Chunk, base: read.Peer.Base, owner: read.Peer.Owner}
+	req := request{tag: read.tag, cookie: read.Peer.cookie, room: wide, item: read.Item, chunk: read.Chunk, base: read.Peer.Base}
 	if read.Peer.narrow > 0 {
 		req.room = Narrow
 	}
@@ -237,7 +230,7 @@ func (r *Reader[T]) ring(now time.Time, read *Read[T], tell func(*Read[T], Event
 		}
 	case read.turn == read.UnheardAfter:
 		tell(read, Unheard, nil)
-	case read.Resent < read.Resends && (read.turn > read.Peer.Quiet || read.turn+1 == read.UnheardAfter):
+	case read.Resent < read.Resends:
 		read.Resent++
 		_ = r.send(read)
 	}
@@ -273,8 +266,6 @@ func (r *Reader[T]) take(b []byte, tell func(*Read[T], Event, []byte)) {
 		return
 	case kindUnavailable:
 		event = Unavailable
-	case kindNoStore:
-		event = NoStore
 	case kindPiece:
 		proof, whole := r.join(read, a)
 		if !whole {

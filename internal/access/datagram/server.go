@@ -31,8 +31,6 @@ type Store interface {
 type Server struct {
 	// Store returns the store that is served under a base path, or nil to ignore the request.
 	Store func(base []byte) Store
-	// Serves, if set, reports whether requests that name a provider are for this server. Others are ignored.
-	Serves func(Owner) bool
 	// MaxWaiting caps the requests that wait for the disk. A further one ends
 	// the oldest unanswered, so those for a hung disk cannot keep out the rest.
 	MaxWaiting int
@@ -152,7 +150,7 @@ type caller struct {
 // admit takes one datagram into the backlog, unless it needs no store. Out is scratch space.
 func (s *Server) admit(ctx context.Context, now time.Time, in []byte, c caller, out []byte) {
 	req, ok := parseRequest(in)
-	if !ok || req.owner != 0 && s.Serves != nil && !s.Serves(req.owner) {
+	if !ok {
 		return
 	}
 	if c.store = s.Store(req.base); c.store == nil || s.Lose != nil && s.Lose(c.store, len(in)) {
@@ -221,8 +219,6 @@ func (s *Server) reply(ctx context.Context, c caller, req request, whole []byte,
 		kind := byte(kindUnavailable)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, content.ErrMismatch) {
 			kind = kindMissing
-		} else if errors.Is(err, content.ErrNoStore) {
-			kind = kindNoStore
 		}
 		_ = s.send(ctx, c, appendHead(whole[:0], kind, req.tag, req.cookie))
 		return

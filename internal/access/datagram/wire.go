@@ -7,12 +7,10 @@
 package datagram
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // A datagram's first byte. No answer reads as a request, so two daemons cannot
@@ -24,7 +22,6 @@ const (
 	kindWorking     = 0x82 // the request has arrived before, and waits for the disk
 	kindMissing     = 0x83 // the item is absent or damaged
 	kindUnavailable = 0x84 // the store failed, which says nothing of the item
-	kindNoStore     = 0x85 // the whole store is wiped or not mounted
 )
 
 const (
@@ -54,18 +51,7 @@ type request struct {
 	item  mesh.ItemID
 	chunk uint64
 	base  []byte // the path of the provider's URL, with no final slash
-	owner Owner
 }
-
-// Owner names the provider that a request is for, since one port can stand in front of
-// several daemons. It is the start of the provider's key. Zero names none.
-type Owner uint64
-
-// OwnerOf returns the Owner for a provider's key.
-func OwnerOf(key keys.SignKey) Owner { return Owner(binary.BigEndian.Uint64(key[:])) }
-
-// ownerMark parts the base from the owner. No path has that byte.
-const ownerMark = 0
 
 func appendHead(b []byte, kind byte, tag, cookie uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, kind), tag), cookie)
@@ -74,10 +60,7 @@ func appendHead(b []byte, kind byte, tag, cookie uint64) []byte {
 func (r *request) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(appendHead(b, kindRequest, r.tag, r.cookie), r.room)
 	b = binary.BigEndian.AppendUint64(append(b, r.item[:]...), r.chunk)
-	if b = append(b, r.base...); r.owner != 0 {
-		b = binary.BigEndian.AppendUint64(append(b, ownerMark), uint64(r.owner))
-	}
-	return b
+	return append(b, r.base...)
 }
 
 // parseRequest decodes a request, whose base is then a part of b.
@@ -85,15 +68,10 @@ func parseRequest(b []byte) (r request, ok bool) {
 	if len(b) < requestHead || b[0] != kindRequest {
 		return r, false
 	}
-	r = request{
+	return request{
 		tag: binary.BigEndian.Uint64(b[1:]), cookie: binary.BigEndian.Uint64(b[9:]), room: binary.BigEndian.Uint16(b[answerHead:]),
 		item: mesh.ItemID(b[answerHead+2:]), chunk: binary.BigEndian.Uint64(b[requestHead-8:]), base: b[requestHead:],
-	}
-	base, owner, named := bytes.Cut(r.base, []byte{ownerMark})
-	if len(owner) == 8 {
-		r.base, r.owner = base, Owner(binary.BigEndian.Uint64(owner))
-	}
-	return r, !named || r.owner != 0
+	}, true
 }
 
 // answer is one datagram from a daemon.
@@ -121,5 +99,5 @@ func parseAnswer(b []byte) (a answer, ok bool) {
 		a.offset, a.piece = int(binary.BigEndian.Uint16(b[answerHead:])), b[pieceHead:]
 		return a, true
 	}
-	return a, a.kind > kindPiece && a.kind <= kindNoStore && len(b) == answerHead
+	return a, a.kind > kindPiece && a.kind <= kindUnavailable && len(b) == answerHead
 }

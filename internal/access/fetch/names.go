@@ -85,11 +85,6 @@ func (n *names) atHand(host string) []netip.Addr {
 	if addr, err := netip.ParseAddr(host); err == nil {
 		return []netip.Addr{addr.Unmap()}
 	}
-	return n.living(host)
-}
-
-// living returns the addresses of a name whose record has not expired, or nil.
-func (n *names) living(host string) []netip.Addr {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if known := n.known[host]; time.Now().Before(known.until) {

@@ -17,7 +17,7 @@ import (
 // socket is a TCP connection made without net.Dialer, whose contexts, lookups
 // and deep stack were an eighth of an auditor's work.
 type socket struct {
-	file
+	*os.File
 	raw    syscall.RawConn
 	target netip.AddrPort
 }
@@ -30,7 +30,7 @@ func connect(ctx context.Context, source, target netip.AddrPort, deadline time.T
 	if err != nil {
 		return nil, s.failed("dial", err)
 	}
-	s.file = newFile(ctx, fd)
+	s.File = os.NewFile(uintptr(fd), "socket")
 	s.raw, err = s.SyscallConn()
 	if err = errors.Join(err, tune(fd, source), s.SetWriteDeadline(deadline), ctx.Err()); err != nil {
 		err = local(err)
@@ -108,12 +108,12 @@ func sockaddr(at netip.AddrPort) (family int, address unix.Sockaddr) {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	n, err := s.file.Read(p)
+	n, err := s.File.Read(p)
 	return n, s.failed("read", err)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	n, err := s.file.Write(p)
+	n, err := s.File.Write(p)
 	return n, s.failed("write", err)
 }
 

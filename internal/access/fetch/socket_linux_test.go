@@ -25,9 +25,8 @@ func listen(t *testing.T, address string) (*net.TCPListener, netip.AddrPort) {
 	return l, l.Addr().(*net.TCPAddr).AddrPort()
 }
 
-func TestSocketsCarryBytesAndEndWithAReset(t *testing.T) { eachPoller(t, carryBytes) }
-
-func carryBytes(ctx context.Context, t *testing.T) {
+func TestSocketsCarryBytesAndEndWithAReset(t *testing.T) {
+	ctx := t.Context()
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			l, target := listen(t, address)
@@ -59,9 +58,8 @@ func carryBytes(ctx context.Context, t *testing.T) {
 	}
 }
 
-func TestAHandshakeEndsByDeadlineCancellationOrRefusal(t *testing.T) { eachPoller(t, endHandshakes) }
-
-func endHandshakes(ctx context.Context, t *testing.T) {
+func TestAHandshakeEndsByDeadlineCancellationOrRefusal(t *testing.T) {
+	ctx := t.Context()
 	l, target := listen(t, "127.0.0.1:0")
 	raw, _ := l.SyscallConn()
 	_ = raw.Control(func(fd uintptr) { _ = unix.Listen(int(fd), 0) })
@@ -86,45 +84,25 @@ func endHandshakes(ctx context.Context, t *testing.T) {
 	}
 }
 
-// look keeps a Poller looking until the test ends, and returns a context that is attached to it.
-func look(t *testing.T) context.Context {
-	p, done := new(Poller), make(chan struct{})
-	go func() {
-		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
-			p.Look(time.Now())
-		}
-		close(done)
-	}()
-	t.Cleanup(func() { <-done })
-	return p.Attach(t.Context())
-}
-
-// eachPoller runs a test on Go's poller and on a Poller.
-func eachPoller(t *testing.T, test func(context.Context, *testing.T)) {
-	t.Run("Go's", func(t *testing.T) { test(t.Context(), t) })
-	t.Run("Poller", func(t *testing.T) { test(look(t), t) })
-}
-
 func TestMoreThanASocketHoldsCrossesEachWayAndThenTheEnd(t *testing.T) {
-	eachPoller(t, func(ctx context.Context, t *testing.T) {
-		l, target := listen(t, "127.0.0.1:0")
-		ours, err := Connect(ctx, target)
-		if err != nil {
-			t.Fatal(err)
+	ctx := t.Context()
+	l, target := listen(t, "127.0.0.1:0")
+	ours, err := Connect(ctx, target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ours.Close()
+	sent := make([]byte, 16<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+	go func() {
+		if theirs, err := l.Accept(); err == nil {
+			all, _ := io.ReadAll(io.LimitReader(theirs, int64(len(sent))))
+			_, _ = theirs.Write(all)
+			_ = theirs.Close()
 		}
-		defer ours.Close()
-		sent := make([]byte, 16<<20)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
-		go func() {
-			if theirs, err := l.Accept(); err == nil {
-				all, _ := io.ReadAll(io.LimitReader(theirs, int64(len(sent))))
-				_, _ = theirs.Write(all)
-				_ = theirs.Close()
-			}
-		}()
-		_, wrote := ours.Write(sent)
-		if got, err := io.ReadAll(ours); wrote != nil || err != nil || !bytes.Equal(got, sent) {
-			t.Errorf("%d bytes came back: %v, %v", len(got), wrote, err)
-		}
-	})
+	}()
+	_, wrote := ours.Write(sent)
+	if got, err := io.ReadAll(ours); wrote != nil || err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("%d bytes came back: %v, %v", len(got), wrote, err)
+	}
 }

@@ -32,12 +32,3 @@ func routed(ctx context.Context, source, target netip.AddrPort) bool {
 	conn, err := new(net.Dialer).DialUDP(ctx, "udp", source, target)
 	return err == nil && conn.Close() == nil
 }
-
-// A Poller does nothing here: reads wait in Go's own.
-type Poller struct{}
-
-// Attach returns ctx.
-func (*Poller) Attach(ctx context.Context) context.Context { return ctx }
-
-// Look does nothing.
-func (*Poller) Look(time.Time) {}

@@ -42,9 +42,6 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	body.Idle = d.idleSeats(s.term)
 	body.Claims = d.exams.Raise(d.slotOf(s.term, s.Origin))
 	d.stats.Claims += uint64(len(body.Claims))
-	if d.Watch != nil {
-		body.Suspects = d.Watch.Suspects()
-	}
 
 	left := func() int { return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.Encode())-countBytes) }
 	body.Jobs = d.recordsFor(s, left()-batch.VoteBytes(s.Charter))

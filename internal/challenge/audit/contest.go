@@ -88,7 +88,6 @@ type tally struct {
 	plan      *challenge.Plan
 	slots     int
 	providers []counts
-	watched   []int32 // each one's failed runs when the Watch was last told
 	authors   []author
 	unasked   int // credited batches in which most runs were not asked; none of theirs is taken for a pass
 	unpacker  batch.Series
@@ -108,7 +107,7 @@ type author struct {
 }
 
 func newTally(plan *challenge.Plan, auditors, slots int) *tally {
-	return &tally{plan: plan, slots: slots, authors: make([]author, auditors), providers: make([]counts, plan.Providers()), watched: make([]int32, plan.Providers())}
+	return &tally{plan: plan, slots: slots, authors: make([]author, auditors), providers: make([]counts, plan.Providers())}
 }
 
 // hear adds a batch. One drawn from another plan counts as not reported.

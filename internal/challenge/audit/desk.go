@@ -57,8 +57,6 @@ type Setup struct {
 	View func(epoch mesh.Epoch, seq uint64) (View, error)
 	// Verdict returns an epoch's final verdict, if the auditor has it. It may be nil.
 	Verdict func(mesh.Epoch) (*verdict.Table, error)
-	// Watch may be nil.
-	Watch Watch
 	// Vouchers, if shared with scoring, spares that checking job records again.
 	Vouchers *docket.Vouchers
 	// Records holds the job records to carry. If it is nil, there are none.

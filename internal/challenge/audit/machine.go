@@ -214,9 +214,6 @@ func (m *Machine) begin(now time.Time) {
 		return
 	}
 	m.tried = at
-	if m.Watch != nil {
-		m.openWatch(sheet)
-	}
 	s := &openSlot{Sheet: sheet, end: schedule.SlotStart(epoch, slot+1)}
 	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / lateStartShare)
 	s.latest = s.lastStart.Add(s.patience)

@@ -96,11 +96,7 @@ func (r *Runner) Hear(b *batch.Batch) {
 }
 
 func hearing(b *batch.Batch) func(*Desk) {
-	return func(d *Desk) {
-		if d.Hear(b); d.Watch != nil {
-			d.Watch.Hear(b)
-		}
-	}
+	return func(d *Desk) { d.Hear(b) }
 }
 
 func (r *Runner) post(event func(*Desk)) {
@@ -152,11 +148,6 @@ func (r *Runner) exchange(m *Machine) {
 		state, err := docket.Load(table)
 		if d.note(err); err == nil {
 			d.Learn(table, state)
-		}
-		if d.Watch != nil {
-			rows, err := table.FailedRows()
-			d.note(err)
-			d.Watch.Learn(rows)
 		}
 	}
 	// A backlog must not break the link, but all stored batches come before the first.

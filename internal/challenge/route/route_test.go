@@ -1,281 +1,174 @@
 package route
 
 import (
+	"bufio"
 	"bytes"
 	"context"
-	"io/fs"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
-	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// host is one provider of one item, on both paths. Each switch may be thrown at any time.
-type host struct {
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+const (
+	siteChunks   = 10
+	sitePatience = 5 * time.Second
+	siteTick     = 4 * time.Millisecond // between reads
+	siteReads    = 2500
+)
+
+// site is one provider in virtual time, which only connections can reach, and a Router that asks it.
+type site struct {
+	*Router
+	view audit.View
 	id   mesh.ItemID
 	item content.Item
 	data []byte
-
-	blocked, refusing, missing, stuck atomic.Bool // datagrams are lost; connections are refused; the store's answers to datagrams
-	wiped                             atomic.Bool
-	delay                             atomic.Int64
-	packets, requests, connections    atomic.Int32
+	// conduct returns how long the answer for a chunk takes, and any to give in place of the proof.
+	conduct func(chunk uint64) (lag time.Duration, instead string)
+	mu      sync.Mutex // of conduct
 }
 
-func (h *host) AppendChunkProof(dst []byte, _ mesh.ItemID, chunk uint64) ([]byte, error) {
-	switch {
-	case h.stuck.Load():
-		return dst, content.ErrWouldBlock
-	case h.wiped.Load():
-		return dst, content.ErrNoStore
-	case h.missing.Load():
-		return dst, fs.ErrNotExist
-	}
-	return h.item.AppendChunkProof(dst, chunk)
+func withSite(t *testing.T, test func(*testing.T, *site)) {
+	s := &site{data: make([]byte, siteChunks*content.ChunkSize)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(s.data)
+	s.id, s.item = content.InMemory(s.data)
+	providers := catalogtest.Providers(1)
+	providers[0].URL = "http://192.0.2.1"
+	version := catalogtest.Found(t, meshtest.New(4), providers, []catalog.Item{{ID: s.id, Size: s.item.Size, Holders: []catalog.Holder{{}}}}).Version
+	s.view = audit.View{Catalog: version, Charter: version.Charter()}
+	bubble.Test(t, func(t *testing.T) {
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go s.serve(t.Context(), far)
+			return near, nil
+		}
+		s.Router = New(&Network{Fetch: fetch.Config{Dial: dial, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}}, slog.New(slog.DiscardHandler))
+		t.Cleanup(func() { s.Close() })
+		test(t, s)
+	})
 }
 
-func (h *host) AwaitChunkProof(ctx context.Context, dst []byte, _ mesh.ItemID, _ uint64) ([]byte, error) {
-	<-ctx.Done()
-	return dst, ctx.Err()
-}
-
-func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if h.requests.Add(1); h.refusing.Load() {
-		panic(http.ErrAbortHandler)
-	}
-	if h.wiped.Load() {
-		w.Header().Set(content.NoStoreHeader, "1")
-		w.WriteHeader(http.StatusServiceUnavailable)
+func (s *site) serve(ctx context.Context, conn net.Conn) {
+	request, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil {
 		return
 	}
-	time.Sleep(time.Duration(h.delay.Load()))
-	_, want, _ := content.ParseRead(r.URL.Path, r.URL.RawQuery)
-	_ = h.item.WriteSlice(w, want)
-}
-
-// rig is a Router and its one provider.
-type rig struct {
-	*Router
-	*host
-	t        *testing.T
-	view     audit.View
-	patience time.Duration
-}
-
-func newRig(t *testing.T, secure bool, edit func(config *fetch.Config, url *string)) *rig {
-	h := &host{data: make([]byte, 1<<20)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(h.data)
-	h.id, h.item = content.InMemory(h.data)
-	var server *httptest.Server
-	var socket *net.UDPConn
-	for socket == nil { // until a port is free for both
-		server = httptest.NewUnstartedServer(h)
-		t.Cleanup(server.Close)
-		socket, _ = datagram.Listen(t.Context(), server.Listener.Addr().String())
+	_, want, _ := content.ParseRead(request.URL.Path, request.URL.RawQuery)
+	s.mu.Lock()
+	lag, reply := s.conduct(want.Offset / content.ChunkSize)
+	s.mu.Unlock()
+	if reply == "" {
+		var body bytes.Buffer
+		_ = s.item.WriteSlice(&body, want)
+		reply = fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", body.Len(), &body)
 	}
-	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			h.connections.Add(1)
+	if wait.For(ctx, lag) {
+		_, _ = conn.Write([]byte(reply))
+	}
+}
+
+// expect makes n reads, 250 a second and of each chunk in turn, and checks the outcome of each.
+func (s *site) expect(t *testing.T, kind audit.Kind, n int, want func(chunk int) mesh.Outcome) {
+	t.Helper()
+	for begun, ended := 0, 0; ended < n; begun++ {
+		if begun < n {
+			target := batch.Target{Item: s.id, Size: s.item.Size}.Around(uint64(begun%siteChunks)*content.ChunkSize, 1)
+			s.Begin(t.Context(), []audit.Read{{ID: audit.ReadID(begun), Kind: kind, View: &s.view, Target: target, Patience: sitePatience}})
 		}
-	}
-	config := fetch.Config{Allow: fetch.Loopback}
-	if secure {
-		server.StartTLS()
-		config.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
-	} else {
-		server.Start()
-	}
-	datagrams := &datagram.Server{
-		Store: func([]byte) datagram.Store { return h }, MaxWaiting: 8, Patience: time.Hour,
-		Lose: func(datagram.Store, int) bool { h.packets.Add(1); return h.blocked.Load() },
-	}
-	go func() { _ = datagrams.Serve(t.Context(), socket) }()
-
-	providers := catalogtest.Providers(1)
-	if providers[0].URL = server.URL; edit != nil {
-		edit(&config, &providers[0].URL)
-	}
-	version := found(t, 4, 3, providers, []catalog.Item{{ID: h.id, Size: h.item.Size, Holders: []catalog.Holder{{}}}})
-	router := New(Config{Network: &Network{Fetch: config}, Schedule: every(time.Hour), Log: slog.New(slog.DiscardHandler)})
-	t.Cleanup(router.Close)
-	router.suspicion.schedule = every(time.Second) // a rate that calls for cheap paths
-	router.Open(0, must(challenge.NewPlan(version, 1)), noneFailed)
-	return &rig{router, h, t, audit.View{Catalog: version, Charter: version.Charter()}, time.Minute}
-}
-
-// fixed is a source of randomness that makes every challenge a sample, or none.
-type fixed uint64
-
-func (f fixed) Uint64() uint64 { return uint64(f) }
-
-const (
-	sampling fixed = 1 << 32
-	thrifty  fixed = 1<<63 + 1<<32
-)
-
-func (r *rig) expect(kind audit.Kind, luck fixed, want mesh.Outcome) {
-	r.t.Helper()
-	r.suspicion.random = rand.New(luck)
-	target := batch.Target{Item: r.id, Size: r.item.Size}.Around(700<<10, 1)
-	r.Begin(r.t.Context(), []audit.Read{{ID: 7, Kind: kind, View: &r.view, Target: target, Patience: r.patience}})
-	for answers := 0; answers == 0; {
-		r.Wait(r.t.Context(), time.Millisecond, func(id audit.ReadID, got mesh.Outcome, data []byte) {
-			if answers++; answers > 1 || id != 7 || got != want || got == mesh.Pass && !bytes.Equal(data, r.data[700<<10:][:1<<10]) {
-				r.t.Errorf("answer %d was %v with %d bytes, want %v", answers, got, len(data), want)
+		s.Wait(t.Context(), siteTick, func(id audit.ReadID, got mesh.Outcome, data []byte) {
+			chunk := int(id) % siteChunks
+			if ended++; got != want(chunk) || got == mesh.Pass && !bytes.Equal(data, s.data[chunk*content.ChunkSize:][:content.ChunkSize]) {
+				t.Fatalf("read %d ended as %v with %d bytes, want %v", id, got, len(data), want(chunk))
 			}
 		})
 	}
 }
 
-func (r *rig) challenge(want mesh.Outcome) {
-	r.t.Helper()
-	r.expect(audit.Planned, thrifty, want)
+func all(outcome mesh.Outcome) func(int) mesh.Outcome {
+	return func(int) mesh.Outcome { return outcome }
 }
 
-func (r *rig) made(requests int32) {
-	r.t.Helper()
-	if got := r.requests.Load(); got != requests {
-		r.t.Errorf("%d requests came over connections, want %d", got, requests)
+func TestAProviderWithoutUDPPassesEveryReadThatItAnswersInTime(t *testing.T) {
+	for _, lag := range []time.Duration{0, 1300 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4 * time.Second, 4800 * time.Millisecond} {
+		withSite(t, func(t *testing.T, s *site) {
+			s.conduct = func(uint64) (time.Duration, string) { return lag, "" }
+			s.expect(t, audit.Planned, siteReads, all(mesh.Pass))
+		})
 	}
 }
 
-func TestSamplesRechecksAndSuspectsThatFailTakeTheOrdinaryPath(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.refusing.Store(true)
-	r.challenge(mesh.Pass)
-	r.expect(audit.Recheck, thrifty, mesh.NoAnswer)
-	if r.Suspects().Len() != 0 {
-		t.Error("a provider was reported without a sample")
-	}
-	if r.expect(audit.Planned, sampling, mesh.NoAnswer); r.Suspects().Len() != 1 {
-		t.Error("a failed sample was not reported")
-	}
-	failed := []verdict.ProviderRow{{Standing: verdict.FailedRate}}
-	r.Learn(failed)
-	r.expect(audit.FollowUp, sampling, mesh.Pass) // failing alone is no ground for suspicion
-	for range enoughReports {
-		report := new(batch.Batch)
-		report.Epoch, report.Suspects = 1, batch.NewSet([]int{0})
-		r.Hear(report)
-	}
-	r.Open(1, r.suspicion.plan, noneFailed)
-	r.Learn(failed)
-	r.Open(0, must(challenge.NewPlan(r.view.Catalog, 9)), noneFailed)
-	r.Learn(failed)
-	r.challenge(mesh.NoAnswer)
-	r.Learn([]verdict.ProviderRow{{Standing: verdict.Passing}})
-	r.challenge(mesh.Pass)
-	r.made(3)
-}
-
-func TestADaemonsOwnRefusalOrSilenceGetsNoSecondChance(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.challenge(mesh.Pass)
-	r.missing.Store(true)
-	r.challenge(mesh.BadData)
-	r.stuck.Store(true)
-	r.patience = 3 * time.Second
-	r.challenge(mesh.NoAnswer)
-	r.made(0)
-}
-
-func TestBlockedDatagramsCostNoStanding(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.blocked.Store(true)
-	r.patience = 3 * time.Second
-	r.challenge(mesh.Pass)
-	sent := r.Stats().Datagram
-	if r.challenge(mesh.Pass); r.Stats().Datagram != sent {
-		t.Error("datagrams were tried again at once")
-	}
-	r.made(2)
-}
-
-func TestAFirstTryOfDatagramsTakesNoneOfASlowProvidersTime(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.blocked.Store(true)
-	r.patience = 4 * time.Second
-	r.delay.Store(int64(r.patience*3/4 + time.Millisecond))
-	r.challenge(mesh.Pass)
-}
-
-func TestARefusalByDatagramIsNotBelievedOfAStrangerOrOverHTTPS(t *testing.T) {
-	for _, secure := range []bool{false, true} {
-		r := newRig(t, secure, nil)
-		if secure {
-			r.challenge(mesh.Pass)
-		}
-		r.missing.Store(true)
-		r.challenge(mesh.Pass)
-		r.made(1)
-		sent := r.Stats().Datagram
-		if r.challenge(mesh.Pass); r.Stats().Datagram != sent {
-			t.Error("the next read was made on both paths too")
-		}
-	}
-}
-
-func TestDatagramsFollowNamesAndObeyTheGuard(t *testing.T) {
-	for _, named := range []bool{false, true} {
-		for _, allowed := range []bool{false, true} {
-			r := newRig(t, false, func(config *fetch.Config, url *string) {
-				if !allowed {
-					config.Allow = nil
-				}
-				if named {
-					*url = strings.Replace(*url, "127.0.0.1", "provider.invalid", 1)
-					config.Resolve = func(context.Context, string) ([]netip.Addr, error) {
-						return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
-					}
-				}
-			})
-			r.challenge(map[bool]mesh.Outcome{false: mesh.NoAnswer, true: mesh.Pass}[allowed])
-			if r.made(0); (r.packets.Load() > 0) != allowed {
-				t.Errorf("named %v, allowed %v: %d datagrams", named, allowed, r.packets.Load())
+func TestAStallOfThreeSecondsBehindABusyUplinkFailsNoRead(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		stall, free := time.Now().Add(2*time.Second), time.Now()
+		s.conduct = func(uint64) (time.Duration, string) {
+			if now := time.Now(); free.Before(now) {
+				free = now
 			}
+			if end := stall.Add(3 * time.Second); free.After(stall) && free.Before(end) {
+				free = end
+			}
+			free = free.Add(siteTick * 78 / 100)
+			return time.Until(free), ""
 		}
-	}
+		s.expect(t, audit.Planned, siteReads, all(mesh.Pass))
+	})
 }
 
-func TestDaemonsAreGreetedBeforeTheFirstEpoch(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.config.Schedule = mesh.NewSchedule(time.Now().Add(4*time.Minute), 10*time.Minute)
-	r.config.View = func(mesh.Epoch, uint64) (audit.View, error) { return r.view, nil }
-	r.greet(t.Context(), time.Now().Add(-time.Minute+time.Second))
-	for !r.expects(&r.daemons[0]) {
-		r.Wait(t.Context(), time.Millisecond, nil)
-	}
-	before := r.packets.Load()
-	if r.challenge(mesh.Pass); r.packets.Load() != before+2 {
-		t.Errorf("the first challenge took %d packets", r.packets.Load()-before)
-	}
+func TestEveryReadThatAProviderIgnoresOverAConnectionFails(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		s.conduct = func(chunk uint64) (time.Duration, string) { return map[uint64]time.Duration{0: time.Hour}[chunk], "" }
+		s.expect(t, audit.Planned, siteReads, func(chunk int) mesh.Outcome {
+			return map[bool]mesh.Outcome{true: mesh.NoAnswer, false: mesh.Pass}[chunk == 0]
+		})
+	})
 }
 
 func TestNoStoreIsBadDataOnlyForAChallenge(t *testing.T) {
-	r := newRig(t, false, nil)
-	r.challenge(mesh.Pass)
-	r.wiped.Store(true)
-	r.challenge(mesh.BadData)
-	r.expect(audit.FollowUp, thrifty, mesh.NoAnswer)
-	r.made(0)
-	r.expect(audit.Planned, sampling, mesh.BadData)
-	r.expect(audit.Recheck, thrifty, mesh.NoAnswer)
-	r.made(2)
+	withSite(t, func(t *testing.T, s *site) {
+		s.conduct = func(uint64) (time.Duration, string) {
+			return 0, "HTTP/1.1 503 Service Unavailable\r\n" + content.NoStoreHeader + ": 1\r\nContent-Length: 0\r\n\r\n"
+		}
+		s.expect(t, audit.Planned, 1, all(mesh.BadData))
+		s.expect(t, audit.FollowUp, 1, all(mesh.NoAnswer))
+		s.expect(t, audit.Recheck, 1, all(mesh.NoAnswer))
+	})
+}
+
+func TestAWorkersPanicReachesTheRunnerAndResetMendsTheRouter(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		s.conduct = func(uint64) (time.Duration, string) { return 0, "" }
+		ctx, stop := context.WithCancel(t.Context())
+		s.Begin(ctx, []audit.Read{{Kind: audit.Recheck, View: &s.view, Target: batch.Target{Provider: 5}, Patience: sitePatience}})
+		for audit.Guard(func() {
+			s.Wait(ctx, time.Millisecond, func(audit.ReadID, mesh.Outcome, []byte) { t.Fatal("it was answered") })
+		}) == nil {
+		}
+		stop()
+		s.Reset()
+		s.expect(t, audit.Planned, 1, all(mesh.Pass))
+	})
 }

@@ -169,7 +169,7 @@ type Body struct {
 	Newest     uint64
 	Redraws    RedrawList    // challenges whose first draw was known to be lost
 	Admissions AdmissionList // carried for providers
-	Suspects   Set           // providers that seem to refuse ordinary connections
+	Suspects   Set           // providers that seemed to refuse connections, in batches of the second release; no verdict depends on it
 }
 
 // MaxSuspects bounds Body.Suspects.

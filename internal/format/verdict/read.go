@@ -59,18 +59,6 @@ func (t *Table) ProviderRows() ([]ProviderRow, error) {
 	return decodeAll(t.Section(Providers), DecodeProviderRow)
 }
 
-// FailedRows is ProviderRows for only the providers that failed.
-func (t *Table) FailedRows() (rows []ProviderRow, err error) {
-	for _, value := range t.Section(Providers).All() {
-		if row, err := DecodeProviderRow(value); err != nil {
-			return nil, err
-		} else if row.Standing.Failed() {
-			rows = append(rows, row)
-		}
-	}
-	return rows, nil
-}
-
 // AuditorRows decodes every auditor's row, in the order of their IDs.
 func (t *Table) AuditorRows() ([]AuditorRow, error) {
 	return decodeAll(t.Section(Auditors), DecodeAuditorRow)

@@ -29,9 +29,6 @@ func (n *node) addTroubles(seams *auditor.Seams, reports *audit.Seams) {
 	if n.has(scenario.Lossy) || n.has(scenario.BadMemory) || n.DoorOf(n.id) != 0 {
 		seams.DialProvider = n.dialProvider
 	}
-	if !n.has(scenario.Lossy) && !n.has(scenario.BadMemory) { // those act on connections, so their auditors send no datagrams
-		seams.RedirectDatagrams = n.ownDoor
-	}
 	if n.Generated {
 		reports.Generate = n.generate
 	}
