@@ -30,6 +30,8 @@ var (
 	ErrNotFound = errors.New("not in the verdict")
 	// ErrNoVerdict means that the client has no verdict, and no server gave it one.
 	ErrNoVerdict = errors.New("no verdict is available")
+	// ErrTwoHistories means that servers prove different changes of roster. Retired keys have signed one.
+	ErrTwoHistories = remote.ErrTwoHistories
 	// ErrNoHolder means that the verdict passes no provider that could do the work.
 	ErrNoHolder = errors.New("no passing holder")
 )
@@ -157,11 +159,16 @@ func (c *Client) At(ctx context.Context, epoch Epoch) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
+	if (known == nil || known.Epoch != epoch) && c.pool.Outdated(c.trusted(known)) {
+		if known, err = c.catchUp(ctx, c.recent); err != nil {
+			return nil, err
+		}
+	}
 	if known != nil && known.Epoch == epoch {
 		return known, nil
 	}
 	if known != nil && known.Epoch > epoch {
-		found, err := c.pool.HeadBefore(ctx, &known.head.Header, epoch)
+		found, err := c.pool.HeadBefore(ctx, &known.head.Header, known.charter.Roster, epoch)
 		if err != nil {
 			return nil, err
 		}

@@ -43,6 +43,8 @@ func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header
 	switch due := c.genesis.Schedule.Cutoff(c.genesis.Schedule.First); {
 	case err != nil:
 		return nil, err
+	case errors.Is(cause, ErrTwoHistories):
+		return nil, cause
 	case found != nil && ctx.Err() == nil && hasOthers(c.pool.Servers(), asked):
 		return c.survey(ctx, search) // the verdict names auditors that were not asked, and f may have grown
 	case found != nil || errors.Is(cause, remote.ErrNothingNewer) && v != nil:
@@ -57,6 +59,15 @@ func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header
 	unconfirmed := *v
 	unconfirmed.Unconfirmed = cause
 	return &unconfirmed, nil
+}
+
+// catchUp searches before one server's verdict is believed, since others may show that its signers
+// have retired. It returns the record, which is nil or as it was if no server has a latest verdict.
+func (c *Client) catchUp(ctx context.Context, search func(context.Context) (*Verdict, error)) (*Verdict, error) {
+	if _, err := search(ctx); err != nil && !errors.Is(err, ErrNoVerdict) {
+		return nil, err
+	}
+	return c.record(nil)
 }
 
 func hasOthers(servers, known []remote.Server) bool {
@@ -96,6 +107,12 @@ func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *
 			return nil, nil, err
 		}
 		attached = found.Attached
+		if c.unheard() && c.pool.Outdated(c.trusted(v)) {
+			before := c.trusted(v).Epoch
+			if v, err = c.catchUp(ctx, c.Latest); err != nil || c.trusted(v).Epoch > before {
+				continue
+			}
+		}
 		// A liar could feed a client that is behind one old verdict at a time.
 		if v, err = c.accept(ctx, found); err == nil && v.Epoch < c.pool.Due() {
 			v, err = c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) {
@@ -120,6 +137,13 @@ func (c *Client) heard() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.checked = time.Now()
+}
+
+// unheard reports whether the client has yet to hear from the servers.
+func (c *Client) unheard() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.checked.IsZero()
 }
 
 // recent is Latest for callers that may come many times a second. They share

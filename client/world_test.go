@@ -179,7 +179,16 @@ func (w *world) offering(head *verdict.Head) *host {
 // reseat replaces the whole roster with new auditors on new servers, and closes
 // epochs until they are in charge. The old servers stop.
 func (w *world) reseat() {
-	charter, old := *w.Version.Charter(), w.auditors
+	old := w.auditors
+	w.reseatBeside()
+	for _, s := range old {
+		s.stop()
+	}
+}
+
+// reseatBeside is reseat, and leaves the old servers running.
+func (w *world) reseatBeside() {
+	charter := *w.Version.Charter()
 	charter.Roster, w.auditors = nil, nil
 	for i := range mesh.AuditorID(4) {
 		a, _ := meshtest.Auditor(w.Version.NextAuditor() + i)
@@ -189,9 +198,6 @@ func (w *world) reseat() {
 	}
 	w.Change(w.t, catalog.Draft{Charter: &charter})
 	w.pass(3)
-	for _, s := range old {
-		s.stop()
-	}
 }
 
 func wantError(t *testing.T, err, want error) {

@@ -8,6 +8,6 @@
 
 **Fix.** A later epoch is followed from the record. An earlier one must have the record's charter, if that was in force by then. It costs nothing.
 
-**What remains.** An epoch from before the record's charter rests on the keys of [an old quorum](bug-two-worlds.md).
+**What remains.** Earlier epochs were [fixed later](bug-retired-keys.md).
 
 **Tests.** `TestRetiredAuditorsDoNotMisleadAClientThatFollowedTheHandover`, and one in `web/verifier/test/verifier.test.ts`.

@@ -2,7 +2,7 @@
 
 **Found by** the project's own notes. Independent tests, by models, reproduced the first two on real processes.
 
-Each has two worlds in which every honest party sees the same, and which want different answers. An independent check of these arguments, by a model, found parts that could be fixed. They are marked, and none has been tried. Each has a test that is expected to fail. Of `n` auditors, `f` may lie.
+Each has two worlds in which every honest party sees the same, and which want different answers. An independent check of these arguments, by a model, found parts that could be fixed. They are marked. Each has a test that is expected to fail. Of `n` auditors, `f` may lie.
 
 **A split fails the providers on its small side.** In one world a sound provider is cut off together with `f` auditors. In the other it is dead, and those auditors lie: they are silent, and later vouch for it.
 The rest see the same in both. In the second, a dispute would let `f` liars block repair for good.
@@ -25,4 +25,4 @@ So any set of reports in which some `n - f` auditors saw a tenth fail must fail 
 *Fixable:* an auditor that knows its disk to be damaged could sign nothing in the open epochs, which stalls them while `f` others stay out.
 
 **The keys of a retired quorum mislead a client that has not followed the mesh.** In one world the roster was never replaced, and that quorum signed those verdicts. The client gets the same bytes in both.
-*Fixable:* a client that is also shown the handover, and one that holds a later verdict, whose chain of roots fixes the earlier ones.
+[Fixed](bug-retired-keys.md) for a client that is also shown the handover, and for one that holds a later verdict.

@@ -213,7 +213,7 @@ func (n *node) refreshPastPool() error {
 
 // fetchHead also stores the handovers and charters that lead to the head.
 func (n *node) fetchHead(ctx context.Context, e mesh.Epoch) (*verdict.Head, error) {
-	found, err := n.pastPool.Head(ctx, n.pool.Origin(), e)
+	found, err := n.pastPool.HeadBelow(ctx, n.shelf.CertifiedHead, e)
 	if err != nil {
 		return nil, err
 	}

@@ -34,23 +34,15 @@ func (p *Pool) Head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch) 
 	return p.head(ctx, trusted, e, nil)
 }
 
-// HeadBefore returns the verdict of an epoch before a known one. If the known one's charter
-// was in force by then, it takes no other: retired auditors can still sign from the genesis on.
-func (p *Pool) HeadBefore(ctx context.Context, known *verdict.Header, e mesh.Epoch) (*Found, error) {
-	if e < known.Terms.CharterSince {
-		return p.Head(ctx, p.Origin(), e)
-	}
-	return p.head(ctx, p.Origin(), e, &known.Terms.Charter)
-}
-
-func (p *Pool) head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch, charter *mesh.Hash) (*Found, error) {
+// head takes only a verdict that fits, unless that is nil.
+func (p *Pool) head(ctx context.Context, trusted *verdict.Header, e mesh.Epoch, fits func(*verdict.Head) error) (*Found, error) {
 	found, err := Race(ctx, p, Small, func(ctx context.Context, s Server) (*Found, error) {
 		found, err := p.ask(ctx, s, layout.Head(e), trusted, patience)
 		if err == nil && found.Head.Epoch != e {
 			return nil, fmt.Errorf("it sent verdict %d instead", found.Head.Epoch)
 		}
-		if err == nil && charter != nil && found.Head.Terms.Charter != *charter {
-			return nil, errors.New("its verdict is signed under a charter that had been replaced by then")
+		if err == nil && fits != nil {
+			err = fits(found.Head)
 		}
 		return found, err
 	})

@@ -23,7 +23,8 @@ func (p *Pool) Due() mesh.Epoch {
 // Latest returns the newest verdict after trusted, which may be Origin().
 //
 // Any server may be holding a newer one back, and our clock may be too slow to
-// tell. So Latest hears more than f servers, and takes the newest.
+// tell. So Latest hears more than f servers, and takes the newest. If trusted
+// is Outdated it asks them all, since any but one may be retired auditors.
 //
 // A verdict may be on one server alone. So leads, which are thought to have a
 // newer one, are asked first, and no number of other answers makes up for theirs.
@@ -45,6 +46,7 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	faulty := p.faulty
 	p.mu.Unlock()
 	o.wanted, o.doubted = min(faulty+1, o.wanted)+len(p.options.Servers), faulty+len(p.options.Servers)
+	o.announced = trusted.Epoch + notice
 	o.faulty, o.chosen = faulty, p.Named()
 	o.newest, o.due, o.walks, o.cut = trusted.Epoch, p.Due(), map[Server]*walk{}, map[Server]mesh.Epoch{}
 
@@ -67,7 +69,10 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	}()
 	err := hear(slices.Concat(o.leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(o.leads, s) })))
 
-	best, current := o.result()
+	best, current, conflict := o.result()
+	if conflict != nil {
+		return nil, conflict
+	}
 	for _, s := range slices.Backward(current) {
 		p.rank(s, true)
 	}
@@ -88,7 +93,7 @@ func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	w := &walk{server: s, claim: offered.Head.Epoch, cancel: cancel}
+	w := &walk{server: s, head: &offered.Head.Header, claim: offered.Head.Epoch, cancel: cancel}
 	o.begin(s, w)
 	found, err := p.check(trusted, offered.Head, metered{source{ctx, s}, func() bool { return o.step(w) }})
 	if err != nil && errors.Is(err, ctx.Err()) || errors.Is(err, ErrNothingNewer) {

@@ -2,10 +2,12 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -25,6 +27,7 @@ type poll struct {
 	chosen        []Server // the servers that the user named
 	believesClock bool     // the verdict that is due needs no second opinion
 	due           mesh.Epoch
+	announced     mesh.Epoch // the last epoch whose charter the trusted header names
 	stop          func()
 
 	mu          sync.Mutex
@@ -34,6 +37,8 @@ type poll struct {
 	failed      []Server
 	heard       int
 	heardChosen bool
+	answers     []*Found // one for each root
+	conflict    error    // among those
 	best        *Found
 	newest      mesh.Epoch // of best, or else of the trusted header
 	current     []Server   // those that were heard to have it
@@ -45,10 +50,14 @@ type poll struct {
 // A walk is the following of one server's head back to the trusted one.
 type walk struct {
 	server Server
+	head   *verdict.Header // not verified
 	claim  mesh.Epoch
 	steps  mesh.Epoch // since the last better answer
 	cancel context.CancelCauseFunc
+	limit  sync.Once // of a rival's time
 }
+
+var errRivalUnproved = errors.New("it names another history, and was too slow to prove it")
 
 func (o *poll) begin(s Server, w *walk) {
 	o.mu.Lock()
@@ -63,7 +72,7 @@ func (o *poll) begin(s Server, w *walk) {
 func (o *poll) step(w *walk) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.heard == 0 || o.newest >= o.due || o.believed() {
+	if o.heard == 0 || o.newest >= o.due || o.believed() || o.rivals(w) {
 		return true
 	}
 	if w.steps++; w.steps <= o.due-o.newest+1 {
@@ -79,20 +88,39 @@ func (o *poll) add(s Server, found *Found, valid bool) {
 	defer o.mu.Unlock()
 	o.leads = slices.DeleteFunc(o.leads, func(lead Server) bool { return lead == s })
 	delete(o.walks, s)
-	if found != nil && found.Head.Epoch > o.newest {
-		o.best, o.newest, o.current = found, found.Head.Epoch, nil
-		for _, w := range o.walks {
-			w.steps = 0
-		}
+	if found != nil {
+		o.weigh(found)
 	}
 	o.heardChosen = o.heardChosen || valid && slices.Contains(o.chosen, s)
 	if !valid {
 		o.failed = append(o.failed, s)
-	} else if o.heard++; o.best == nil || found != nil && found.Head.Epoch == o.newest {
+	} else if o.heard++; o.best == nil || found != nil && found.Head.Certificate.Root == o.best.Head.Certificate.Root {
 		o.current = append(o.current, s)
 	}
 	o.review()
 }
+
+// weigh makes best the choice among all answers so far.
+func (o *poll) weigh(found *Found) {
+	if slices.ContainsFunc(o.answers, func(f *Found) bool { return f.Head.Certificate.Root == found.Head.Certificate.Root }) {
+		return
+	}
+	o.answers = append(o.answers, found)
+	best, err := choose(o.answers)
+	if o.conflict = err; err != nil || best == o.best {
+		return
+	}
+	o.best, o.newest, o.current = best, best.Head.Epoch, nil
+	for _, w := range o.walks {
+		w.steps = 0
+	}
+}
+
+// outdated reports whether the trusted header's roster may have been replaced without notice.
+func (o *poll) outdated() bool { return max(o.due, o.newest) > o.announced }
+
+// rivals reports whether a walk may show that retired auditors signed the best answer.
+func (o *poll) rivals(w *walk) bool { return o.best != nil && o.outdated() && o.best.disputes(w.head) }
 
 // ahead counts the walks that may end in a better answer.
 func (o *poll) ahead() (n int) {
@@ -118,8 +146,12 @@ func (o *poll) believed() bool {
 
 // review stops the search, or sets its time limit.
 func (o *poll) review() {
+	rivalled := false
 	for _, w := range o.walks {
-		if o.best != nil && w.claim <= o.newest {
+		if o.rivals(w) {
+			rivalled = true
+			w.limit.Do(func() { time.AfterFunc(patience, func() { w.cancel(errRivalUnproved) }) })
+		} else if o.best != nil && w.claim <= o.newest {
 			w.cancel(ErrNothingNewer) // true or not, that is its opinion
 		}
 	}
@@ -129,8 +161,9 @@ func (o *poll) review() {
 	ahead, awaitsLead := o.ahead(), o.best == nil && len(o.leads) > 0
 	enough, isDue := o.heard >= o.wanted, o.heard > 0 && o.newest >= o.due
 	switch {
-	case !awaitsLead && (enough && ahead == 0 || isDue && o.believesClock):
+	case !awaitsLead && (enough && ahead == 0 && !rivalled && (o.believesClock || !o.outdated()) || isDue && o.believesClock):
 		o.stop()
+	case rivalled: // that walk has its own limit
 	case ahead > 0 && o.believed() || !enough && (!isDue || !o.believesClock && !o.heardChosen && o.heard <= o.faulty):
 		o.since = time.Time{}
 	case awaitsLead:
@@ -156,8 +189,8 @@ func (o *poll) takeFailed() (failed []Server) {
 }
 
 // result returns the best answer, if any is newer than the trusted header, and the servers that gave the newest.
-func (o *poll) result() (best *Found, current []Server) {
+func (o *poll) result() (best *Found, current []Server, conflict error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.best, slices.Clone(o.current)
+	return o.best, slices.Clone(o.current), o.conflict
 }

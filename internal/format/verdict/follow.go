@@ -147,7 +147,7 @@ func (f *Follower) trace(trusted *Header, head *Head, src Source) ([]*Head, erro
 			return nil, fmt.Errorf("verdict %d is %w: its charters do not lead back to the genesis", head.Epoch, ErrUncertified)
 		}
 		var err error
-		if h, err = f.handoverAt(last, src); err != nil {
+		if h, err = f.handoverTo(h, src); err != nil {
 			return nil, fmt.Errorf("verdict %d, which changed the charter: %w", last, err)
 		}
 		chain = append(chain, h)
@@ -156,8 +156,11 @@ func (f *Follower) trace(trusted *Header, head *Head, src Source) ([]*Head, erro
 	return chain, nil
 }
 
-func (f *Follower) handoverAt(e mesh.Epoch, src Source) (*Head, error) {
-	if known := f.kept(e); known.head != nil {
+// handoverTo returns the verdict before later's charter took force. The one that is kept
+// may be of another history, which retired auditors signed.
+func (f *Follower) handoverTo(later *Head, src Source) (*Head, error) {
+	e := later.Terms.CharterSince - 1
+	if known := f.kept(e); known.head != nil && known.head.leadsTo(&later.Header) == nil {
 		return known.head, nil
 	}
 	data, err := src.Head(e)

@@ -38,6 +38,7 @@ type Mirror struct {
 	dir       *publish.Dir
 	store     *catalog.Store
 	scrub     scrub
+	trusted   *verdict.Head       // that of the last Sync
 	unoffered map[mesh.Epoch]bool // beyond a gap, by every named server
 	// Gradual spreads the checking of kept files over many calls of Sync, so that it
 	// holds up no new verdict for long. Otherwise the first call checks them all.
@@ -88,6 +89,7 @@ type Result struct {
 // that they lack it, Sync then ends with an error that wraps a *remote.Unserved.
 func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
 	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}, failed: map[remote.Server]bool{}}
+	m.trusted = head
 	m.scrub.begin(m.Gradual)
 	err := p.run(ctx, head)
 	return p.Result, cmp.Or(err, p.unserved)
@@ -267,10 +269,18 @@ func (m *Mirror) publish(head *verdict.Head, table *verdict.Table, set *inputs.S
 	return m.dir.Publish(head)
 }
 
+// findHead takes no head that a later one rules out, such as retired auditors could sign.
+func (m *Mirror) findHead(ctx context.Context, e mesh.Epoch) (*remote.Found, error) {
+	if e == m.trusted.Epoch {
+		return m.pool.HeadWithRoot(ctx, e, m.trusted.Certificate.Root)
+	}
+	return m.pool.HeadBelow(ctx, m.dir.CertifiedHead, e)
+}
+
 // fetchHead also publishes the path to the head, and the charters that it announces,
 // which an auditor that catches up from the mirror needs.
 func (m *Mirror) fetchHead(ctx context.Context, e mesh.Epoch) (*remote.Found, error) {
-	found, err := m.pool.Head(ctx, m.pool.Origin(), e)
+	found, err := m.findHead(ctx, e)
 	if err != nil {
 		return nil, err
 	}

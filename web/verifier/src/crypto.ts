@@ -7,6 +7,7 @@ import { check } from "./errors.js";
 import { fromHex, type Hex, toHex, utf8 } from "./wire.js";
 
 const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const G2 = bls12_381.G2.Point;
 const { Fp, Fp2 } = bls12_381.fields;
 
@@ -21,6 +22,20 @@ export function sum(domain: string, ...parts: Uint8Array[]): Hex {
 
 export function verifyEd25519(key: Hex, digest: Hex, signature: Hex): boolean {
   return ed25519.verify(fromHex(signature, 64), fromHex(digest), fromHex(key), { zip215: true });
+}
+
+/** Whether a BLS key is valid, and its owner holds the secret. */
+export function verifyPossession(key: Hex, proof: Hex): boolean {
+  const bls = bls12_381.shortSignatures;
+  try {
+    const point = G2.fromHex(key);
+    return (
+      !point.is0() &&
+      bls.verify(bls.Signature.fromBytes(fromHex(proof, 48)), bls.hash(fromHex(key, 96), POSSESSION_SUITE), point)
+    );
+  } catch {
+    return false; // the library throws on bytes that are not a point of the subgroup
+  }
 }
 
 /**

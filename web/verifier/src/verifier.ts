@@ -1,5 +1,7 @@
 // Follows one mesh through one server, and never goes back.
 
+import type { Charter } from "./charter.js";
+import { verifyPossession } from "./crypto.js";
 import { check, isMissing } from "./errors.js";
 import { Follower } from "./follow.js";
 import type { Genesis } from "./genesis.js";
@@ -7,11 +9,31 @@ import { decodeHead, type Head, type Header, origin, signingSeats } from "./head
 import type { Memory } from "./memory.js";
 import type { Site } from "./site.js";
 import { Verdict } from "./verdict.js";
+import type { Hex } from "./wire.js";
 
 /** A verdict whose own certificate was checked. `signers` are seats. */
 export type Certified = Verdict & { signers: number[] };
 
+const notBuiltOn = (epoch: number) => `the server's epoch ${epoch} is not the one that epoch ${epoch + 1} builds on`;
+
+/**
+ * Whether a head, which is signed under `charter`, lists more signers from a trusted roster than may lie. The others
+ * must prove their keys, or a forged charter could have one that cancels the roster's.
+ */
+function vouches({ roster }: Charter, head: Head, charter: Charter): boolean {
+  const unsigned = new Set(roster.map(({ keys }) => keys.bls));
+  const others = signingSeats(head)
+    .flatMap((seat) => charter.roster[seat]?.keys ?? [])
+    .filter(({ bls }) => !unsigned.delete(bls));
+  return (
+    roster.length - unsigned.size > Math.floor((roster.length - 1) / 3) &&
+    others.every(({ bls, possession }) => verifyPossession(bls, possession))
+  );
+}
+
 export class Verifier {
+  /** By epoch, the roots that a remembered verdict fixes. */
+  private readonly roots = new Map<number, Hex>();
   private readonly follower: Follower;
   private readonly origin: Header;
 
@@ -89,7 +111,35 @@ export class Verifier {
       `the server's epoch ${epoch} is signed by auditors that had been replaced by then`,
     );
     await this.accept(epoch > known.epoch ? known : this.origin, head);
+    if (epoch <= known.epoch) await this.tie(head, known);
     return this.certified(head);
+  }
+
+  /**
+   * Refuses a certified head that a later one rules out. Retired auditors can still sign from the genesis on, so unless
+   * the later roster vouches for it, it must be on the chain of roots that ends in one for which that roster does.
+   */
+  private async tie(head: Head, known: Header): Promise<void> {
+    const { epoch, root } = head.header;
+    const roster = await this.follower.charter(known.terms.charter);
+    const isVouched = async (h: Head) => vouches(roster, h, await this.follower.charter(h.header.terms.charter));
+    if (epoch < known.epoch && (await isVouched(head))) return;
+    // Going back a charter at a time shortens the chain.
+    while (known.epoch > epoch + 1 && !this.roots.has(epoch)) {
+      const at = Math.min(Math.max(known.terms.charterSince, epoch + 1), known.epoch - 1);
+      const earlier = await this.site.head(at).then(decodeHead, () => undefined);
+      if (earlier?.header.epoch !== at || !(await isVouched(earlier))) break;
+      await this.follower.follow(this.origin, earlier);
+      known = earlier.header;
+    }
+    this.roots.set(known.epoch, known.root).set(known.epoch - 1, known.prev);
+    for (let at = known.epoch - 1; !this.roots.has(epoch); at--) {
+      if (this.roots.has(at - 1)) continue;
+      const { header } = decodeHead(await this.site.head(at));
+      check(header.root === this.roots.get(at), notBuiltOn(at));
+      this.roots.set(at - 1, header.prev);
+    }
+    check(root === this.roots.get(epoch), notBuiltOn(epoch));
   }
 
   /**
@@ -108,10 +158,7 @@ export class Verifier {
         throw fetched.reason;
       }
       const earlier = decodeHead(fetched.value).header;
-      check(
-        earlier.root === header.prev,
-        `the server's epoch ${header.epoch - 1} is not the one that epoch ${header.epoch} builds on`,
-      );
+      check(earlier.root === header.prev, notBuiltOn(header.epoch - 1));
       verdicts.push(await this.open((header = earlier)));
     }
     return verdicts;

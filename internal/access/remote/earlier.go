@@ -1,0 +1,117 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// HeadBefore returns the verdict of an epoch before a known one, whose roster is given.
+//
+// Retired auditors can still sign from the genesis on. So a certificate is enough only if more
+// than f of that roster are among its signers. Any other verdict must be on the chain of roots
+// that ends in such a one, which costs a head for each epoch in between, once for a Pool.
+func (p *Pool) HeadBefore(ctx context.Context, known *verdict.Header, roster mesh.Roster, e mesh.Epoch) (*Found, error) {
+	found, err := p.head(ctx, p.Origin(), e, func(h *verdict.Head) error {
+		if e >= known.Terms.CharterSince && h.Terms.Charter != known.Terms.Charter {
+			return errors.New("its verdict is signed under a charter that had been replaced by then")
+		}
+		return nil
+	})
+	if err != nil || found.vouchedBy(roster) {
+		return found, err
+	}
+	root, tied := p.roots.Load(e)
+	if !tied {
+		if root, err = p.rootBefore(ctx, p.anchor(ctx, known, roster, e), e); err != nil {
+			// The cause is left out of the chain: it is another verdict that may be Absent.
+			return nil, errors.Join(ctx.Err(), fmt.Errorf("verdict %d is signed by auditors that have been replaced, and cannot be tied to a later one: %s", e, err.Error()))
+		}
+	}
+	if found.Head.Certificate.Root == root {
+		return found, nil
+	}
+	return p.HeadWithRoot(ctx, e, root.(mesh.Hash))
+}
+
+// HeadWithRoot returns the verdict of an epoch whose root a later verdict has fixed.
+func (p *Pool) HeadWithRoot(ctx context.Context, e mesh.Epoch, root mesh.Hash) (*Found, error) {
+	return p.head(ctx, p.Origin(), e, func(h *verdict.Head) error { return checkRoot(&h.Header, root) })
+}
+
+// HeadBelow returns the verdict of an epoch for a folder of verdicts. If that has the next one, it must build on it.
+func (p *Pool) HeadBelow(ctx context.Context, kept func(mesh.Epoch) (*verdict.Head, error), e mesh.Epoch) (*Found, error) {
+	if next, err := kept(e + 1); err == nil {
+		return p.HeadWithRoot(ctx, e, next.Prev)
+	}
+	return p.Head(ctx, p.Origin(), e)
+}
+
+func checkRoot(h *verdict.Header, root mesh.Hash) error {
+	if h.Root() != root {
+		return errors.New("its verdict is not the one that later verdicts build on")
+	}
+	return nil
+}
+
+// vouchedBy reports whether the head's signers include more of a trusted roster than may lie.
+// The others must prove their keys, or a forged charter could have one that cancels the roster's.
+func (f *Found) vouchedBy(roster mesh.Roster) bool {
+	trusted := map[keys.BLSKey]bool{}
+	for _, a := range roster {
+		trusted[a.Keys.BLS] = true
+	}
+	var others []keys.Public
+	for _, seat := range f.Head.Certificate.Seats() {
+		if signer := f.Charter().Roster[seat].Keys; trusted[signer.BLS] {
+			delete(trusted, signer.BLS)
+		} else {
+			others = append(others, signer)
+		}
+	}
+	return len(roster)-len(trusted) > roster.Faulty() && !slices.ContainsFunc(others, func(k keys.Public) bool { return k.Check() != nil })
+}
+
+// anchor goes back from a known verdict, a charter at a time, to the earliest after e that the roster vouches for.
+func (p *Pool) anchor(ctx context.Context, known *verdict.Header, roster mesh.Roster, e mesh.Epoch) *verdict.Header {
+	for known.Epoch > e+1 {
+		found, err := p.Head(ctx, p.Origin(), min(max(known.Terms.CharterSince, e+1), known.Epoch-1))
+		if err != nil || !found.vouchedBy(roster) {
+			break
+		}
+		known = &found.Head.Header
+	}
+	return known
+}
+
+// rootBefore follows the chain of roots from a trusted verdict back to epoch e, and remembers them.
+func (p *Pool) rootBefore(ctx context.Context, trusted *verdict.Header, e mesh.Epoch) (mesh.Hash, error) {
+	root := trusted.Prev
+	for at := trusted.Epoch - 1; ; at-- {
+		if p.roots.Store(at, root); at == e {
+			return root, nil
+		}
+		if prev, ok := p.roots.Load(at - 1); ok {
+			root = prev.(mesh.Hash)
+			continue
+		}
+		want := root
+		head, err := Race(ctx, p, Small, func(ctx context.Context, s Server) (*verdict.Head, error) {
+			offered, err := s.offer(ctx, layout.Head(at), p.Origin(), patience)
+			if err != nil {
+				return nil, err
+			}
+			return offered.Head, checkRoot(&offered.Head.Header, want)
+		})
+		if err != nil {
+			return mesh.Hash{}, fmt.Errorf("verdict %d: %w", at, err)
+		}
+		root = head.Prev
+	}
+}
