@@ -100,14 +100,14 @@ func (f *Fetcher) wherever(ctx context.Context, from Source, ask func(context.Co
 }
 
 // doubt ranks the failures at a provider's addresses by how much they leave open.
-// A copy is bad only if no address that took a connection might have it.
+// A copy is bad only if no address might have it: while it is being moved, only one may.
 func doubt(err error) int {
 	switch outcome := OutcomeOf(err); {
 	case outcome == mesh.NotAsked:
 		return 3
-	case unreached(err):
-		return 0
 	case outcome == mesh.BadData:
+		return 0
+	case unreached(err):
 		return 1
 	}
 	return 2

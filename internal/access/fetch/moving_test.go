@@ -126,7 +126,8 @@ func TestAMoveDoesNotDoubleTheLoadOfASlowProvider(t *testing.T) {
 
 func TestAMovingProvidersCopyIsBadOnlyIfNoAddressMayHaveIt(t *testing.T) {
 	for pair, want := range map[[2]string]mesh.Outcome{
-		{lacks, lacks}: mesh.BadData, {lacks, refuses}: mesh.BadData, {lacks, hangs}: mesh.NoAnswer, {refuses, swallows}: mesh.NoAnswer,
+		{lacks, lacks}: mesh.BadData, {lacks, hangs}: mesh.NoAnswer, {refuses, swallows}: mesh.NoAnswer,
+		{lacks, refuses}: mesh.NoAnswer, {lacks, swallows}: mesh.NoAnswer,
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			for i := range pair {
