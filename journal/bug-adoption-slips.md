@@ -13,6 +13,8 @@ That was an [older fault](bug-forgotten-common-value.md) in `agree`, since fixed
 
 **In the second,** the simulation has changes that race every cutoff, rival chains, and liars that name any of them. One seed in 20,000 found a fault: an amendment was judged late by its own time, and so was never made, though its seal was timely. It now goes by its seal.
 
+**A lead** of an independent test of the fix, by a model, proved true: an auditor that restarted with a seal in its log signed the amendment before it had recovered. It now waits (`TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered`).
+
 **Cost.** When seals differ like this, offers wait up to 0.4 s for more seals and 0.6 s for amendments. An amendment is sent once, so one that is lost delays the change by a verdict.
 
 **Tests.** `TestAVerdictAdoptsTheNewestChangeThatAQuorumReaches` and its neighbours in `internal/agree/replica`; the planted bug `seals-never-amended`.

@@ -36,6 +36,9 @@ func (p *Pool) withAmendments(seals []Seal) (best []Seal, settled bool) {
 	if p.adoption(seals).Seq == covered || !slices.ContainsFunc(seals, func(s Seal) bool { return s.Adopt.Seq > covered }) {
 		return seals, true
 	}
+	if !p.started && p.sealed != nil { // it came from the log, and nothing may be signed yet
+		return seals, false
+	}
 	if p.amendedAt == Never {
 		p.amendedAt = p.now
 		p.amend(covered)

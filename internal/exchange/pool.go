@@ -153,9 +153,10 @@ func (p *Pool) Restore(saved Message) error {
 	return invalidf("record of kind %d", saved.Kind())
 }
 
-// Start ends recovery: from now on the pool acknowledges what it stores.
+// Start ends recovery: from now on the pool acknowledges what it stores, and may amend its seal.
 func (p *Pool) Start(now time.Duration) {
 	p.now, p.started = now, true
+	p.stir()
 	for pos := range p.owed.EachSet() {
 		p.acknowledge(pos)
 	}

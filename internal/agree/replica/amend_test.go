@@ -141,3 +141,32 @@ func TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption(t *testing.T) {
 	}
 	t.Skip("known bug: no change is adopted while no chain has more than f auditors")
 }
+
+func TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered(t *testing.T) {
+	w := holding(t, 4, 5, 6, 6)
+	restarted := w.nodes[1]
+	amendments, stage := 0, "sealing"
+	w.tamper = func(from, to *node, p Packet) exchange.Message {
+		m, sealed := p.Message.(*exchange.Sealed)
+		if sealed && from == restarted && m.Seal.Adopt != from.change {
+			amendments++
+		}
+		if _, answer := p.Message.(*Answer); to == restarted && (stage == "sealing" && sealed || stage == "recovering" && answer) ||
+			stage != "recovered" && p.Message.Kind() == KindVote {
+			return nil
+		}
+		return p.Message
+	}
+	w.runUntil(w.cutoff(1) + time.Second)
+	w.crash(restarted)
+	stage = "recovering"
+	w.start(restarted)
+	w.runUntil(w.cutoff(1) + 5*time.Second)
+	if counts := restarted.m.epoch(1).pool.Counts(); restarted.m.recovered || counts.UsableSeals != 3 || amendments > 0 {
+		t.Fatalf("it sent %d amendments; recovered: %t; %+v", amendments, restarted.m.recovered, counts)
+	}
+	stage = "recovered"
+	if w.expectFinal(1, w.cutoff(1)+30*time.Second); amendments == 0 {
+		t.Error("it never amended its seal")
+	}
+}
