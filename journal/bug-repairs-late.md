@@ -15,10 +15,12 @@ at places that nobody can foresee. They earn nothing until the provider has pass
 The first version left one or two of the 300 lost for a fourth verdict, in three of six runs. Auditors went on spending their claims on copies that were being withdrawn, and those that only votes can restore waited behind them.
 An auditor that hears a withdrawal now leaves its copies to it, for one verdict. The daemon also samples its lost copies, and so notices their return before its next check of the store.
 
+The daemon also read each copy to its end before it looked for new losses again, so a very large one held up admissions. It now stops after 8 MiB once its time is up, and goes on from there (`TestReadingALargeCopyThatIsBackHoldsNoAdmissionUp`).
+
 **Rejected.** More room for votes: 300 copies need about ten times the provider's plan, and 100,000 would still wait. Keeping the copies unpaid until votes restore them: a cheat could then gain nothing at all, but honest pay would be as late as before.
 
 **What is left.** A false withdrawal pays if no read meets any of its missing copies in two epochs. By estimate, that is under 2% for one such copy if a third of the auditors lie and the reads have room, and it falls with each further one.
-The cheat is then where it would be had it never owned up. A stock server's copies, and losses that auditors confirmed, still come back by votes.
+The cheat is then where it would be had it never owned up (`TestKnownBugAFalseWithdrawalIsPaidIfNoReadMeetsItsCopies`). A stock server's copies, and losses that auditors confirmed, still come back by votes.
 
 **Cost.** Withdrawn copies are unpaid in the first three verdicts in which they pass. The daemon reads each once. A verdict has a row for each copy on trial.
 

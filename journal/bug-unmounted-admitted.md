@@ -29,3 +29,6 @@ A folder with the stamp of one that was hashed elsewhere is now refused, and an 
 
 **One more find.** Swapped FUSE disks that also shared a file still passed. Asking most of a folder's files to verify was not taken, since a large real loss would then go unadmitted.
 Now a file is not admitted while it lies at its own path on another hashed disk: `TestSwappedDisksWithNoStampsAreNotProvedByAFileThatBothHave`.
+
+That hid a real loss if the other disk had a backup at the same path. A disk that lacks a neighbour which is in its place now counts as a backup: `TestABackupAtTheSamePathOnAnotherDiskHidesNoLoss`.
+A backup of the whole folder cannot be told from a swap where stamps fail. The copy is then unavailable, and hashing the backup links it again.

@@ -31,6 +31,8 @@ a link for each item. Everything that is hashed becomes readable by anyone who
 knows its ID. Files that hold an auditmesh secret key are left out. Send the
 inventory (hash, size, provider) to the archive.
 
+A PREFIX names one folder or object, unless it ends in one of / - _ and the dot.
+
 Progress is kept in INVENTORY.progress. Run the command again after an
 interruption or a change, and it reads only new and changed files. If it cannot
 read some, it leaves an earlier inventory as it is and writes INVENTORY.partial.`,

@@ -74,6 +74,7 @@ type admitter struct {
 	nextLook     time.Time                  // for lost copies that are back
 	withdrawable []mesh.ItemID              // of marked
 	whole        map[mesh.ItemID]mesh.Epoch // of those, read and found right; the epoch of the last withdrawal, or 0
+	proved       map[mesh.ItemID]uint64     // of the others, how much has been found right so far
 	unsure       map[mesh.ItemID]mesh.Epoch // read in that epoch, and not found right
 }
 
@@ -107,7 +108,7 @@ func (a *admitter) pause() time.Duration {
 func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) *admitter {
 	return &admitter{
 		server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{},
-		whole: map[mesh.ItemID]mesh.Epoch{}, unsure: map[mesh.ItemID]mesh.Epoch{},
+		whole: map[mesh.ItemID]mesh.Epoch{}, proved: map[mesh.ItemID]uint64{}, unsure: map[mesh.ItemID]mesh.Epoch{},
 	}
 }
 

@@ -242,3 +242,22 @@ func TestAStoreThatIsBegunLateIsTakenOnceItHasEveryCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingALargeCopyThatIsBackHoldsNoAdmissionUp(t *testing.T) {
+	o, all := startOwningMany(t)
+	large := o.add(randomBytes(99, 2*proofBytes+1))
+	o.placed = append(o.placed, catalog.Placement{Item: large.ID, Size: 2*proofBytes + 1})
+	o.Duty.Copies++
+	o.nextEpoch(append([]mesh.ItemID{large.ID}, all...)...)
+	a := o.admitter
+	check(t, errors.Join(a.list(t.Context(), o.Duty), a.learnMarked(t.Context(), o.Duty)))
+	for piece := range 3 { // each call is out of time from its start
+		if _, whole := a.whole[large.ID]; whole {
+			t.Fatalf("it was read whole in %d calls", piece)
+		}
+		a.readOn(t.Context(), large.ID, 1, time.Time{})
+	}
+	if _, whole := a.whole[large.ID]; !whole {
+		t.Error("the reading does not go on where it stopped")
+	}
+}

@@ -267,7 +267,7 @@ func (b *Bucket) unlink(ctx context.Context, id mesh.ItemID) error {
 func (b *Bucket) existing(ctx context.Context, under string) iter.Seq2[original, error] {
 	return func(yield func(original, error) bool) {
 		for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: under, Recursive: true}) {
-			if isFolder := strings.HasSuffix(object.Key, "/") && object.Size == 0; isFolder || b.owns(object.Key) {
+			if isFolder := strings.HasSuffix(object.Key, "/") && object.Size == 0; isFolder || b.owns(object.Key) || object.Err == nil && !isUnder(object.Key, under) {
 				continue
 			}
 			if !yield(original{object.Key, uint64(object.Size), object.ETag}, object.Err) {
@@ -275,6 +275,13 @@ func (b *Bucket) existing(ctx context.Context, under string) iter.Seq2[original,
 			}
 		}
 	}
+}
+
+// isUnder reports whether a key that begins with a prefix is meant by it. One that does not end
+// in a separator is a whole name, so that "films" does not publish "films-private/".
+func isUnder(key, prefix string) bool {
+	rest := strings.TrimPrefix(key, prefix)
+	return prefix == "" || rest == "" || rest[0] == '/' || strings.ContainsAny(prefix[len(prefix)-1:], "/-_.")
 }
 
 func (b *Bucket) read(ctx context.Context, o original) (io.ReadCloser, error) {

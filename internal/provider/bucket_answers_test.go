@@ -225,3 +225,15 @@ func TestAStalledBodyEndsButASlowReaderIsWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestHashingABucketsFolderLeavesOutThoseThatBeginAlike(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(9, 100))
+	for i, key := range []string{"films-private/0", "films.tar", "scan_1", "scan_2"} {
+		s3.set(key, randomBytes(byte(20+i), 100))
+	}
+	for under, want := range map[string]uint64{"films": 7, "films/": 7, "films.tar": 1, "film": 0, "scan_": 2, "": 11} {
+		if totals, err := d.hashBucket(under); err != nil || totals.Files != want {
+			t.Errorf("%q gives %+v, %v; want %d files", under, totals, err, want)
+		}
+	}
+}

@@ -152,7 +152,7 @@ func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 	if err != nil || now == noted.last && now != noStamp {
 		return err
 	}
-	if swapped, err := f.isOnAnotherDisk(ctx, id, target); err != nil || swapped {
+	if swapped, err := f.isOnAnotherDisk(ctx, id, target, neighbours{dir, noted.first}); err != nil || swapped {
 		return cmp.Or(err, error(absentDisk{dir}))
 	}
 	if err = f.proveByNeighbours(ctx, neighbours{dir, noted.first}, now); err != nil && unstamped(noted.first) && f.provedByItsDisk(ctx, target) {

@@ -3,7 +3,9 @@ package provider
 import (
 	"context"
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -21,7 +23,8 @@ func (d *disks) mountOf(path string) string {
 
 // isOnAnotherDisk reports whether an item's file is where it would be if its disk
 // had come up in the place of another hashed one, and is not where it belongs.
-func (f *Folder) isOnAnotherDisk(ctx context.Context, id mesh.ItemID, target string) (bool, error) {
+// A disk that lacks one of the neighbours that are in their place only has a backup.
+func (f *Folder) isOnAnotherDisk(ctx context.Context, id mesh.ItemID, target string, group neighbours) (bool, error) {
 	s, err := f.recentSurvey(ctx)
 	if err != nil {
 		return false, err
@@ -29,11 +32,33 @@ func (f *Folder) isOnAnotherDisk(ctx context.Context, id mesh.ItemID, target str
 	own := f.disks.mountOf(target)
 	within, err := filepath.Rel(own, target)
 	for mount := range s.disks {
-		if mount != own && err == nil && f.beginsAs(ctx, id, filepath.Join(mount, within)) {
+		there := filepath.Join(mount, within)
+		if mount != own && err == nil && f.beginsAs(ctx, id, there) && !f.lacksNeighbour(ctx, s, group, filepath.Dir(there)) {
 			return !f.beginsAs(ctx, id, target), nil
 		}
 	}
 	return false, err
+}
+
+// lacksNeighbour reports whether a file of the group is in its place, and absent from another folder.
+func (f *Folder) lacksNeighbour(ctx context.Context, s *survey, group neighbours, other string) bool {
+	key := sighting{group, "and not in " + other}
+	if lacks, known := s.found.Load(key); known {
+		return lacks.(bool)
+	}
+	lacks := slices.ContainsFunc(s.links[group], func(id mesh.ItemID) bool {
+		var target string
+		path := f.path(content.ItemPath(id))
+		if id == content.ID(nil) || f.disks.do(ctx, filepath.Dir(path), func() error { target = linkTarget(path); return nil }) != nil || target == "" {
+			return false
+		}
+		absent := f.disks.do(ctx, other, func() error { _, err := os.Lstat(filepath.Join(other, filepath.Base(target))); return err })
+		return isMissing(absent) && f.beginsAs(ctx, id, target)
+	})
+	if ctx.Err() == nil {
+		s.found.Store(key, lacks)
+	}
+	return lacks
 }
 
 // beginsAs reports whether a file has the size and the first bytes of an item.

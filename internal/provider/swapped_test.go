@@ -30,3 +30,24 @@ func TestSwappedDisksWithNoStampsAreNotProvedByAFileThatBothHave(t *testing.T) {
 		d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
 	}
 }
+
+func TestABackupAtTheSamePathOnAnotherDiskHidesNoLoss(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	check(t, err)
+	one, two := root+"/one", root+"/two"
+	d := start(t, func(c *Config) {
+		c.Store.(*Folder).disks = newDisks(func() (mounts, error) { return mounts{"/": "0", one: "1", two: "2"}, nil })
+	})
+	films := [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000)}
+	writeFiles(t, one, map[string][]byte{"deleted": films[0], "first": films[1]})
+	writeFiles(t, two, map[string][]byte{"second": films[2]})
+	_, err = Hash(t.Context(), d.hashConfig(root))
+	for _, hashed := range films {
+		check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644)))
+	}
+	check(t, os.Rename(one+"/deleted", two+"/deleted"))
+	d.folder.survey.Store(nil)
+	if lost, err := d.Lost(t.Context(), content.ID(films[0]), 50_000); !lost {
+		t.Errorf("the copy does not count as lost: %v", err)
+	}
+}

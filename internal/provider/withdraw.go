@@ -38,6 +38,7 @@ func (a *admitter) lookForReturns(ctx context.Context, dueBy mesh.Epoch) {
 // It reads for at most about a pause at a time, and hands over each copy once in an epoch.
 func (a *admitter) withdraw(ctx context.Context, epoch mesh.Epoch) error {
 	maps.DeleteFunc(a.whole, func(id mesh.ItemID, _ mesh.Epoch) bool { return a.lost[id] || !a.marked[id] })
+	maps.DeleteFunc(a.proved, func(id mesh.ItemID, _ uint64) bool { return a.lost[id] || !a.marked[id] })
 	var back, ready []mesh.ItemID
 	for _, id := range a.withdrawable {
 		if _, placed := a.placed[id]; placed && a.marked[id] && !a.lost[id] {
@@ -54,11 +55,9 @@ func (a *admitter) withdraw(ctx context.Context, epoch mesh.Epoch) error {
 			if unread = time.Now().After(until); unread {
 				continue
 			}
-			if whole = a.server.readsWhole(ctx, id, a.placed[id].Size); whole {
-				a.whole[id] = 0
-			} else {
-				a.unsure[id] = epoch
-			}
+			a.readOn(ctx, id, epoch, until)
+			_, whole = a.whole[id]
+			unread = a.proved[id] > 0
 		}
 		if whole && handedIn != epoch {
 			ready = append(ready, id)
@@ -78,18 +77,30 @@ func (a *admitter) withdraw(ctx context.Context, epoch mesh.Epoch) error {
 	return nil
 }
 
-// readsWhole reports whether every byte of a copy is right. It notes any damage that it meets.
-func (s *Server) readsWhole(ctx context.Context, id mesh.ItemID, size uint64) bool {
-	for at := uint64(0); at < size; at += proofBytes {
-		r := content.Range{Offset: at, Length: min(proofBytes, size-at)}
-		ctx, cancel := context.WithTimeout(ctx, time.Minute)
-		found, err := orGiveUp(ctx, func() (uint64, error) {
-			found, err := look(ctx, s.config.Store.open, id, r)
-			return found, s.noteTrouble(ctx, id, r, err)
-		})
-		if cancel(); err != nil || found != size {
-			return false
+// readOn checks more of a copy that is back, up to its end or for as long as there is time.
+func (a *admitter) readOn(ctx context.Context, id mesh.ItemID, epoch mesh.Epoch, until time.Time) {
+	for size := a.placed[id].Size; a.proved[id] < size; {
+		r := content.Range{Offset: a.proved[id], Length: min(proofBytes, size-a.proved[id])}
+		if !a.server.readsRight(ctx, id, size, r) {
+			a.unsure[id] = epoch
+			delete(a.proved, id)
+			return
+		}
+		if a.proved[id] += r.Length; a.proved[id] < size && time.Now().After(until) {
+			return
 		}
 	}
-	return true
+	a.whole[id] = 0
+	delete(a.proved, id)
+}
+
+// readsRight reports whether a range of a copy is right. It notes any damage that it meets.
+func (s *Server) readsRight(ctx context.Context, id mesh.ItemID, size uint64, r content.Range) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	found, err := orGiveUp(ctx, func() (uint64, error) {
+		found, err := look(ctx, s.config.Store.open, id, r)
+		return found, s.noteTrouble(ctx, id, r, err)
+	})
+	return err == nil && found == size
 }
