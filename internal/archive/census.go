@@ -31,7 +31,7 @@ func (h *Health) Census(v *catalog.Version, policy Policy) (*Census, error) {
 	}
 	return c, v.Items(func(it catalog.Item) error {
 		need := h.assess(it, policy)
-		if need.Good+len(need.Lost)+len(need.Failed) > 0 && it.Size > 0 {
+		if need.Good+len(need.Lost)+len(need.Failed)+len(need.Lapsed) > 0 && it.Size > 0 {
 			c.ByGood[min(need.Good, len(c.ByGood)-1)]++
 		}
 		if c.Lost += uint64(len(need.Lost)); need.Missing > 0 {

@@ -79,7 +79,8 @@ func (c *copier) latestHealth() *Health {
 	if h == nil {
 		return c.archive.unaudited()
 	}
-	lost := maps.Clone(h.Lost)
+	lost, unavailable := maps.Clone(h.Lost), maps.Clone(h.Unavailable)
+	maps.DeleteFunc(unavailable, func(p Placed, _ mesh.Epoch) bool { return c.mended[p] })
 	maps.DeleteFunc(lost, func(p Placed, _ bool) bool { return c.mended[p] })
-	return &Health{h.Epoch, h.Providers, lost, h.Postponed, h.Unavailable}
+	return &Health{h.Epoch, h.Providers, lost, h.Postponed, unavailable}
 }

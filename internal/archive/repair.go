@@ -106,6 +106,8 @@ type Need struct {
 	// alone or with their provider.
 	Lost   []mesh.ProviderID `json:"lost"`
 	Failed []mesh.ProviderID `json:"failed"`
+	// Lapsed are the holders whose pass has lapsed. Their copies are neither good nor gone.
+	Lapsed []mesh.ProviderID `json:"lapsed,omitempty"`
 }
 
 // RepairList returns the items of v with too few good copies, worst first: by
@@ -140,12 +142,17 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 		case len(h.Lost) > 0 && h.Lost[Placed{it.ID, p}]:
 			need.Lost = append(need.Lost, p)
 			need.Missing++
+		case h.finished(holder) && h.lapsed(p):
+			need.Lapsed = append(need.Lapsed, p)
 		case h.finished(holder):
 			need.Good++
 			if h.serves(Placed{it.ID, p}) && !h.unheard(p) {
 				need.Readable++
 			}
 		}
+	}
+	if n := len(need.Lapsed); n > 0 && n == len(it.Holders) && n < catalog.MaxHolders {
+		need.Missing = max(need.Missing, 1) // no item may rest only on copies that nobody audits
 	}
 	return need
 }
@@ -163,7 +170,7 @@ func (h *Health) canSpare(it catalog.Item, providers ...mesh.ProviderID) bool {
 
 // Repair makes the copies that the repair list asks for, worst first, and
 // releases a copy that is gone for each one made. If no other provider has room
-// it overwrites a lost copy where it is, and auditors then clear the loss.
+// it overwrites a lost or unavailable copy where it is, and auditors then clear the loss.
 func (a *Archive) Repair(ctx context.Context, h *Health, policy Policy, how Copying) (*Copied, error) {
 	if err := a.beginCopying(how); err != nil {
 		return nil, err
@@ -206,7 +213,7 @@ func (h *Health) repairTask(need Need, providers []catalog.Provider) task {
 			t.doubtful = append(t.doubtful, p)
 		}
 		// One that has lost all its copies is asked nothing, so it cannot pass until it has some back.
-		if lost && (h.Usable(p) || h.Untested(p)) && providers[p].Kind == catalog.Daemon {
+		if (lost || slices.Contains(need.Failed, p)) && (h.Usable(p) || h.Untested(p)) && providers[p].Kind == catalog.Daemon {
 			t.rewrite = append(t.rewrite, p)
 		}
 	}

@@ -67,7 +67,7 @@ func (c *copier) run(ctx context.Context, t task) {
 		if c.uploads, c.uploaded = c.uploads+1, c.uploaded+it.Size; c.Made != nil {
 			c.Made(Copy{it.ID, it.Size, c.known[id].Name})
 		}
-		if placed := (Placed{it.ID, id}); c.health.Lost[placed] {
+		if placed := (Placed{it.ID, id}); c.health.Lost[placed] || c.health.Unavailable[placed] != 0 {
 			c.mended[placed] = true
 		}
 	}

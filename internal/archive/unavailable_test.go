@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"os"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -35,4 +36,16 @@ func TestAnUnavailableCopyIsNotReplacedByAVerdictThatDidNotVerifyItsProvider(t *
 	if need := NewHealth(12, rows, findings, nil).assess(it, Policy{}); need.Missing != 0 {
 		t.Errorf("%+v", need)
 	}
+}
+
+func TestRepairOverwritesAnUnavailableCopyWhenNobodyElseHasRoom(t *testing.T) {
+	f := newFixture(t, 2)
+	id := f.importFiles(1)[0]
+	must(f.Place(t.Context(), 2, f.how))
+	check(t, os.Remove(f.copyPath(1, id)))
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: id, Provider: 1}, Unavailable: true, Since: 10}}
+	if got := must(f.Repair(t.Context(), NewHealth(12, health(0, 0).Providers, findings, nil), Policy{}, f.how)); got.Failed.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+	f.wantCopies(2, id)
 }

@@ -42,3 +42,23 @@ func TestAProviderWhosePassHasLapsedGetsOnlySpareCopies(t *testing.T) {
 	must(f.Place(t.Context(), 2, how))
 	f.wantCopies(2, id)
 }
+
+func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
+	f := newFixture(t, 3)
+	id := f.importFiles(1)[0]
+	f.how.Targets = func(p mesh.ProviderID) bool { return p == 0 }
+	must(f.Place(t.Context(), 1, f.how))
+	h := health(0, 0, 0).lapse(0).lapse(1)
+	if needs := must(RepairList(f.Version, h, Policy{})); len(needs) != 1 || needs[0].Good != 0 || needs[0].Missing != 1 {
+		t.Errorf("the list is %+v", needs)
+	}
+	if census := must(h.Census(f.Version, Policy{})); census.ByGood != [3]uint64{1, 0, 0} {
+		t.Errorf("the census is %+v", census)
+	}
+	if got := must(f.Repair(t.Context(), h, Policy{}, f.how)); got.Failed.Count != 0 || !slices.Equal(holderIDs(f.item(id)), []mesh.ProviderID{0, 2}) {
+		t.Errorf("the copies are at %v, after %+v", holderIDs(f.item(id)), got)
+	}
+	if needs := must(RepairList(f.Version, h, Policy{})); len(needs) != 0 {
+		t.Errorf("after the repair, the list is %+v", needs)
+	}
+}

@@ -112,6 +112,7 @@ func whyShort(need archive.Need, providers []catalog.Provider) string {
 	}
 	say(need.Lost, " lost it")
 	say(need.Failed, " keeps failing")
+	say(need.Lapsed, " is not being audited")
 	if len(why) < need.Missing {
 		why = append(why, "too few were placed")
 	}
