@@ -10,6 +10,8 @@
 
 We thought that no other command repeats a charter. An independent test of the fix, by a model, showed that bringing a scheduled parameter forward does, so `recover` invented a choice and the mesh was never raised. That repeat is due earlier than the change before it, so only a repeat for the same epoch now counts.
 
+The same tester suspected another false choice, rightly: a scheduled raise that a later schedule replaced. Higher rules that were only scheduled no longer count, and calling them off by number signs the repeat.
+
 **Cost.** One more change for such a choice.
 
-**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`, `TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain`, `TestBringingAParameterForwardIsNoChoiceOfRules`.
+**Tests.** `TestAChoiceThatHoldsTheRulesBackIsReported`, `TestAChoiceOfLowerRulesIsFoundAgainInTheChain`, `TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain`, `TestBringingAParameterForwardIsNoChoiceOfRules`, `TestReplacingAScheduledRaiseIsNoChoiceOfRules`.

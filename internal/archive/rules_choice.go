@@ -72,7 +72,8 @@ func (a *Archive) noteChosen(rules uint64) error {
 
 // showsChoice reports whether the chain shows that some rules were chosen. Only the
 // operator leaves the rules lower than they once were, or has a charter repeated for the same epoch.
-// A repeat for an earlier epoch only brings scheduled parameters forward.
+// A repeat for an earlier epoch only brings scheduled parameters forward, and higher rules
+// that were only scheduled go with any schedule that replaces them.
 func (a *Archive) showsChoice(rules uint64) (bool, error) {
 	var later *mesh.Charter
 	for seq := a.Version.Ref().Seq; seq > 0; {
@@ -80,12 +81,13 @@ func (a *Archive) showsChoice(rules uint64) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if charter.Params.Rules > rules {
+		if later == nil && charter.Params.Rules > rules {
 			return true, nil
 		}
-		if charter.Params.Rules == rules && later != nil && later.Hash() == charter.Hash() {
-			if same, err := a.dueWithNext(seq); same || err != nil {
-				return same, err
+		if later != nil && (charter.Params.Rules > rules || charter.Params.Rules == rules && later.Hash() == charter.Hash()) {
+			order, err := a.compareDue(seq)
+			if shown := order == 0 || order < 0 && charter.Params.Rules > rules; shown || err != nil {
+				return err == nil, err
 			}
 		}
 		seq, later = since-1, charter
@@ -93,14 +95,17 @@ func (a *Archive) showsChoice(rules uint64) (bool, error) {
 	return false, nil
 }
 
-// dueWithNext reports whether a change and the next are due from the same epoch.
-func (a *Archive) dueWithNext(seq uint64) (bool, error) {
+// compareDue compares the epoch from which a change is due with that of the next.
+func (a *Archive) compareDue(seq uint64) (int, error) {
 	h, err := a.Store.Header(seq)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	next, err := a.Store.Header(seq + 1)
-	return err == nil && next.NotBefore == h.NotBefore, err
+	if err != nil {
+		return 0, err
+	}
+	return cmp.Compare(h.NotBefore, next.NotBefore), nil
 }
 
 // recallChosen notes a choice again that was lost with the folder.

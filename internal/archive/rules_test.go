@@ -348,3 +348,19 @@ func TestBringingAParameterForwardIsNoChoiceOfRules(t *testing.T) {
 		m.raisesTo(want)
 	}
 }
+
+func TestReplacingAScheduledRaiseIsNoChoiceOfRules(t *testing.T) {
+	for _, chosen := range []bool{false, true} {
+		m := newAgedMesh(t)
+		m.beginOlder(nil)
+		check(t, m.ChooseParams(t.Context(), map[string]uint64{"rules": score.NewestRules}, 900, false))
+		want := uint64(score.NewestRules)
+		if chosen {
+			want = 1
+			check(t, m.choose(want))
+		}
+		check(t, m.ChooseParams(t.Context(), map[string]uint64{"rerun_percent": 12}, 800, false))
+		check(t, errors.Join(os.Remove(m.Path(chosenFile)), m.recallChosen()))
+		m.raisesTo(want)
+	}
+}
