@@ -31,7 +31,7 @@ type File struct {
 	Modified        int64 `json:"modified"`
 	ModifiedSeconds int64 `json:"modified_seconds,omitempty"`
 	Imported        int64 `json:"imported,omitempty"`
-	// Stamp spares hashing the file again, unless that was done within settleTime,
+	// Stamp spares hashing the file again, unless that was done within settleTime or inMemory,
 	// which Unsettled marks. Hard links have the same, with Linked and Device set.
 	Stamp     string `json:"stamp,omitempty"`
 	Unsettled bool   `json:"unsettled,omitempty"`
@@ -43,6 +43,9 @@ type File struct {
 	// Revision is that of the last import or drop that changed the line, or 0 if that
 	// was before version 3; see nextRevision.
 	Revision uint64 `json:"revision,omitempty"`
+	// Inherited is the revision that the line had before the archive started again.
+	// It orders the lines to which that has given the same Revision.
+	Inherited uint64 `json:"inherited,omitempty"`
 	// Earlier marks a version that a later import found replaced.
 	Earlier bool `json:"earlier,omitempty"`
 	// Dropped marks the record of a drop, which keeps any older copy of the manifest
@@ -76,7 +79,7 @@ func (f File) presumedUnsettled() bool {
 
 // vouchesFor reports whether the file that was found must still have f's bytes.
 func (f File) vouchesFor(found File) bool {
-	return f.Stamp == found.Stamp && f.Size == found.Size && !f.Unsettled && !f.presumedUnsettled()
+	return f.Stamp == found.Stamp && f.Size == found.Size && !f.Unsettled && !found.Unsettled && !f.presumedUnsettled()
 }
 
 func (f File) sameContent(other File) bool { return f.ID == other.ID && f.Link == other.Link }
@@ -104,7 +107,7 @@ func (f File) undated() bool { return f.Revision == 0 && f.Imported == 0 }
 
 // newestFirst orders lines by revision. The clock decides only among those that have none.
 func newestFirst(a, b File) int {
-	return cmp.Or(cmp.Compare(b.Revision, a.Revision), cmp.Compare(b.Imported, a.Imported))
+	return cmp.Or(cmp.Compare(b.Revision, a.Revision), cmp.Compare(b.Inherited, a.Inherited), cmp.Compare(b.Imported, a.Imported))
 }
 
 // mergeVersions returns the versions of one path with each content once, as its

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -108,6 +109,7 @@ func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]File], er
 		return nil, err
 	}
 	w := walk{
+		inMemory:   map[uint64]bool{},
 		through:    len(lastLink(root)),
 		skipped:    func(path, why string) { im.leaveOut(&im.report.Skipped, path, why) },
 		unreadable: func(path, why string) { im.leaveOut(&im.report.Unreadable, path, why) },
@@ -191,11 +193,11 @@ func (im *importer) withNewest(f File, old []File) []File {
 	if f.Imported = im.began; len(old) > 0 && old[0].isCurrent() {
 		if !old[0].sameContent(f) {
 			im.report.Replaced.add(f.Path)
-		} else if f.Imported, f.Revision = old[0].Imported, old[0].Revision; f == old[0] && !im.behind && f.Revision > 0 {
+		} else if f.Imported, f.Revision, f.Inherited = old[0].Imported, old[0].Revision, old[0].Inherited; f == old[0] && !im.behind && f.Revision > 0 {
 			return old
 		}
 	}
-	f.Revision = im.revision
+	f.Revision, f.Inherited = im.revision, 0
 	return mergeVersions(append(old, f))
 }
 
@@ -227,7 +229,7 @@ func (im *importer) pair(ctx context.Context, files iter.Seq[[]File], entries ch
 // hash returns f with its ID, or nil if it cannot be read.
 func (im *importer) hash(ctx context.Context, f File) *File {
 	var err error
-	f.Unsettled = f.modifiedNear(im.archive.Now())
+	f.Unsettled = f.Unsettled || f.modifiedNear(im.archive.Now())
 	if f.ID, err = hashFile(ctx, f.Path, f.Size); errors.Is(err, errSecret) {
 		im.leaveOut(&im.report.Skipped, f.Path, err.Error())
 		return nil
@@ -255,6 +257,9 @@ func (im *importer) leaveOut(list *Listing[Problem], path, why string) {
 
 // hashFile returns the ID of a file, which must keep the given size throughout.
 func hashFile(ctx context.Context, path string, size uint64) (mesh.ItemID, error) {
+	if err := catalog.CheckSize(size); err != nil {
+		return mesh.ItemID{}, err
+	}
 	f, err := openPublic(path, size)
 	if err != nil {
 		return mesh.ItemID{}, err

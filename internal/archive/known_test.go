@@ -60,3 +60,16 @@ func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	}
 	t.Skip("known bug: until it prunes them, a provider serves names that the retired key opens")
 }
+
+// Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it.
+func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
+	f := newFixture(t, 2)
+	kept := fileLine("/kept", 1, `"mode":33188`)
+	f.storeAsItIs(f.version2(kept))
+	check(t, os.WriteFile(f.Path(ManifestFile), f.version2(fileLine("/dropped", 1, `"mode":33188`), kept), 0o600))
+	check(t, f.CatchUp(t.Context(), f.how.Fetcher))
+	if _, err := f.Resolve(f.path("dropped")); err != nil {
+		t.Fatal("the known bug did not show:", err)
+	}
+	t.Skip("known bug: the name is back")
+}

@@ -68,13 +68,13 @@ func (a *Archive) inherited(head manifestHead) bool {
 	return head.Chain != ours && head.Chain != unknown && ours != unknown
 }
 
-// inheritRevision renumbers another chain's revision to come before this chain's first
-// change. It keeps the order of the changes, and gives the same for every copy of a line.
-func inheritRevision(revision uint64) uint64 {
-	if revision == 0 {
-		return 0
+// inherit renumbers a line of another chain to come before this chain's first change.
+// It keeps the order of the edits, and gives the same for every copy of a line.
+func (f *File) inherit() {
+	if f.Revision > 0 {
+		f.Inherited = cmp.Or(f.Inherited, f.Revision)
+		f.Revision = min(1+f.Revision/revisionsPerChange, revisionsPerChange-1)
 	}
-	return min(1+revision/revisionsPerChange, revisionsPerChange-1)
 }
 
 // Entries calls visit for each version of each path, until it returns an error.
@@ -120,14 +120,29 @@ func scanManifest(name string, r io.Reader) (lines *bufio.Scanner, head manifest
 	lines = bufio.NewScanner(userfile.Text(r))
 	lines.Buffer(make([]byte, maxManifestLine), maxManifestLine)
 	lines.Scan()
-	err = cmp.Or(lines.Err(), json.Unmarshal(lines.Bytes(), &head))
-	if err == nil && (head.Version < 1 || head.Version > manifestVersion) {
+	if err = cmp.Or(scanError(lines), decodeLine(lines.Bytes(), &head)); err == nil && head.Version < 1 {
+		err = fmt.Errorf("it has no format version: %w", errDamagedLine)
+	} else if err == nil && head.Version > manifestVersion {
 		err = fmt.Errorf("format version is %d, and this build reads versions 1 to %d", head.Version, manifestVersion)
 	}
 	if err != nil {
 		return nil, head, fmt.Errorf("%s: line 1: %w", name, err)
 	}
 	return lines, head, nil
+}
+
+func decodeLine(text []byte, into any) error {
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%w: %w", err, errDamagedLine)
+	}
+	return nil
+}
+
+func scanError(lines *bufio.Scanner) error {
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("a line is too long: %w", errDamagedLine)
+	}
+	return lines.Err()
 }
 
 func (a *Archive) readManifest(name string, r io.Reader, wanted func(mesh.ItemID) bool, visit func(File) error) error {
@@ -142,12 +157,12 @@ func (a *Archive) readManifest(name string, r io.Reader, wanted func(mesh.ItemID
 			continue
 		}
 		var line manifestLine
-		if err := json.Unmarshal(text, &line); err != nil {
-			return fmt.Errorf("%s: line %d: %w", name, number, err)
+		if err := decodeLine(text, &line); err != nil {
+			return fmt.Errorf("%s: line %d: %w", name, number, cmp.Or(scanError(lines), err)) // a failed read cuts a line too
 		}
 		line.Path, line.Link = cmp.Or(string(line.ExactPath), line.Path), cmp.Or(string(line.ExactLink), line.Link)
 		if inherited {
-			line.Revision = inheritRevision(line.Revision)
+			line.inherit()
 		}
 		if wanted == nil || wanted(line.ID) {
 			if err := visit(line.File); err != nil {
@@ -155,7 +170,7 @@ func (a *Archive) readManifest(name string, r io.Reader, wanted func(mesh.ItemID
 			}
 		}
 	}
-	if err := lines.Err(); err != nil {
+	if err := scanError(lines); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil

@@ -210,8 +210,8 @@ func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
 	if !hashedAgain(30 * time.Second) {
 		t.Error("a stamp was trusted that was taken while pages could be dirty")
 	}
-	if hashedAgain(time.Hour) {
-		t.Error("a settled file was read again")
+	if hashedAgain(time.Hour) != inMemory(f.data) {
+		t.Error("a settled file was read again, or one in memory was not")
 	}
 }
 

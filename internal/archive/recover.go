@@ -35,6 +35,8 @@ type Recovered struct {
 	SetAside bool `json:"set_aside"`
 	// Unsalvaged reports that DamagedDir has changes that could not be used, and that the mesh lacks.
 	Unsalvaged bool `json:"unsalvaged"`
+	// DamagedManifest is where a manifest with damaged lines has been kept. Their names are lost, unless the mesh has them.
+	DamagedManifest string `json:"damaged_manifest,omitempty"`
 	// Confirmed reports that a quorum of auditors has no further change.
 	Confirmed bool `json:"confirmed"`
 	// Manifests counts those in the mesh whose names the folder now has.
@@ -150,6 +152,9 @@ func (a *Archive) Recover(ctx context.Context, how Recovery) (*Recovered, error)
 		return nil, err
 	}
 	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
+	if got.DamagedManifest, err = a.mendManifest(); err != nil {
+		return got, err
+	}
 	return got, a.recoverNames(ctx, how.Fetcher, got)
 }
 

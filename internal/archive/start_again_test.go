@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 )
 
@@ -44,4 +46,56 @@ func TestPlaceUndoesNoDropThatAnInheritedManifestLacks(t *testing.T) {
 	stale()
 	_, err := f.PlaceWithNames(t.Context(), 2, f.how)
 	wantError(t, err, "import it again to keep it, or drop it")
+}
+
+// No change is signed between the edits, so their revisions differ only in what starting again cannot keep.
+func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
+	for _, want := range []string{"a", "a b"} {
+		for _, newerFirst := range []bool{false, true} {
+			old, f := newFixture(t, 0), newFixture(t, 2)
+			old.data = f.data
+			old.write("a", []byte("shared"))
+			old.reimport()
+			edit := func() []byte {
+				if _, err := old.Resolve(old.path("b")); err == nil {
+					must(old.Drop(old.path("b")))
+				} else {
+					old.write("b", []byte("shared"))
+					old.reimport()
+				}
+				return must(os.ReadFile(old.Path(ManifestFile)))
+			}
+			if want == "a b" {
+				edit()
+			}
+			manifests := [][]byte{edit(), edit()}
+			if newerFirst {
+				slices.Reverse(manifests)
+			}
+			for _, manifest := range manifests {
+				check(t, os.WriteFile(f.Path(ManifestFile), manifest, 0o600))
+				must(f.PlaceWithNames(t.Context(), 2, f.how))
+			}
+			f.wantNames(want)
+		}
+	}
+}
+
+func TestKnownBugAnImportLosesAfterStartingAgainWithTheSameKeyAndRecords(t *testing.T) {
+	old, f := newFixture(t, 0), newFixture(t, 0)
+	check(t, f.Close())
+	f.Archive, old.data = must(Init(t.TempDir(), old.Path(KeyFile), auditorRecords(4)...)), f.data
+	for i := range 3 {
+		old.write("a", fmt.Append(nil, "version ", i))
+		old.reimport()
+	}
+	edit := f.write("a", []byte("the edit"))
+	f.reimport()
+	check(t, f.mergeManifest(func(visit func(File) error) error {
+		return f.readManifest("the old one", bytes.NewReader(must(os.ReadFile(old.Path(ManifestFile)))), nil, visit)
+	}))
+	if must(f.Resolve(f.path("a")))[0] == edit {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: both chains have the same first change, so the old one's revisions outrank the edit")
 }

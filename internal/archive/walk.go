@@ -22,7 +22,8 @@ import (
 type walk struct {
 	private             []fs.FileInfo // the archive's folder and key, which must not be published
 	skipped, unreadable func(path, why string)
-	through             int // see File.Through
+	through             int             // see File.Through
+	inMemory            map[uint64]bool // by device
 }
 
 // files yields path, and all under it. It reports whether to go on.
@@ -34,8 +35,12 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(File) bool) bool 
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skipped(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		if f.Size, f.Stamp = uint64(info.Size()), stamp.Of(info); stat.Nlink > 1 {
-			f.Linked, f.Device = true, uint64(stat.Dev) //nolint:unconvert // it is shorter on macOS
+		device := uint64(stat.Dev) //nolint:unconvert // it is shorter on macOS
+		if _, known := w.inMemory[device]; !known {
+			w.inMemory[device] = inMemory(path)
+		}
+		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(info), w.inMemory[device]; stat.Nlink > 1 {
+			f.Linked, f.Device = true, device
 		}
 		return !w.readACLs(&f) || yield(f)
 	case info.IsDir():

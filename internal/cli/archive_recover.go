@@ -66,6 +66,9 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 		if got.Unsalvaged {
 			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)
 		}
+		if got.DamagedManifest != "" {
+			fmt.Fprintf(w, "Its manifest was damaged, and is kept as %s. Repeat any import or drop whose names were not stored in the mesh.\n", got.DamagedManifest)
+		}
 		if got.Manifests == 0 && err == nil {
 			fmt.Fprintln(w, "The mesh holds no names; 'archive place' stores them.")
 		}

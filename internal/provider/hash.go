@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -141,6 +142,9 @@ func (h *hasher) treeIsRight(ctx context.Context, id mesh.ItemID, size uint64) b
 }
 
 func (h *hasher) hash(ctx context.Context, o original) (mesh.ItemID, scratchFile, error) {
+	if err := catalog.CheckSize(o.size); err != nil {
+		return mesh.ItemID{}, scratchFile{}, err
+	}
 	data, err := h.Store.read(ctx, o)
 	if err != nil {
 		return mesh.ItemID{}, scratchFile{}, err

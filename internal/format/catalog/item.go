@@ -82,11 +82,19 @@ func (it *Item) decode(id mesh.ItemID, value []byte) error {
 func (it Item) Check() error {
 	switch {
 	case it.Size > MaxItemSize:
-		return fmt.Errorf("size %d is over the limit of %d bytes", it.Size, uint64(MaxItemSize))
+		return CheckSize(it.Size)
 	case (it.Size == 0) != (it.ID == EmptyItem):
 		return errors.New("the size must be 0 for the hash of no bytes, and for no other")
 	case len(it.Holders) > MaxHolders:
 		return fmt.Errorf("%d holders are over the limit of %d", len(it.Holders), MaxHolders)
+	}
+	return nil
+}
+
+// CheckSize returns an error if no item can have a size.
+func CheckSize(size uint64) error {
+	if size > MaxItemSize {
+		return fmt.Errorf("size %d is over the limit of %d bytes", size, uint64(MaxItemSize))
 	}
 	return nil
 }

@@ -1,0 +1,3 @@
+package archive
+
+func inMemory(string) bool { return false }
