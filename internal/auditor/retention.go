@@ -46,6 +46,7 @@ func (r reckoning) present(schedule mesh.Schedule, wall time.Time) mesh.Epoch {
 
 // openShelf opens the published folder, and drops nothing that is young by the stored reckoning.
 func (n *node) openShelf() (*shelf, error) {
+	durable.RemoveStale(n.cfg.DataDir, "."+reckoningFile+"*", 0)
 	var r reckoning
 	if text, err := os.ReadFile(filepath.Join(n.cfg.DataDir, reckoningFile)); err == nil && r.UnmarshalText(text) != nil {
 		r = reckoning{}

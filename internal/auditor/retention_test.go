@@ -71,3 +71,13 @@ func TestTheScrubFindsADamagedHandoverBehindAnother(t *testing.T) {
 		t.Errorf("of the damaged handovers %v, %v are still served", handovers, left)
 	}
 }
+
+func TestAReckoningThatACrashLeftUnfinishedIsRemoved(t *testing.T) {
+	_, n := shelved(t)
+	left := n.cfg.DataDir + "/." + reckoningFile + "123"
+	must(0, os.WriteFile(left, nil, 0o600))
+	must(n.openShelf())
+	if _, err := os.Stat(left); err == nil {
+		t.Error("it is still there")
+	}
+}

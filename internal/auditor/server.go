@@ -143,8 +143,8 @@ func (n *node) serveReceipt(w http.ResponseWriter, r *http.Request) {
 // serveFile answers with a file that never changes, but may not be there yet.
 func serveFile(w http.ResponseWriter, r *http.Request, path string) {
 	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable") // ServeFile drops it on an error
-	http.ServeFile(w, r, path)
+	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	http.ServeFile(serve.UncachedErrors{ResponseWriter: w}, r, path)
 }
 
 func answer(w http.ResponseWriter, status int, text string) {

@@ -58,6 +58,9 @@ func (f *getFlags) get(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	if _, err := f.mesh.choose(cmd, c); err != nil { // the read goes by that verdict, so it must warn of a late one
+		return err
+	}
 	if !cmd.Flags().Changed("length") {
 		f.length = client.ToEnd
 	}

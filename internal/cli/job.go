@@ -77,6 +77,9 @@ The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
 			if err != nil {
 				return err
 			}
+			if _, err := f.choose(cmd, c); err != nil { // the job goes by that verdict, so it must warn of a late one
+				return err
+			}
 			j.Input = input
 			run, err := c.Run(cmd.Context(), key, j)
 			if run == nil {

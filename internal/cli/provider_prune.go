@@ -65,7 +65,8 @@ It works on a folder, and not on a bucket.`,
 	f.mesh.addCatalogFlag(cmd)
 	cmd.Flags().StringVar(&f.dir, "dir", "", "`folder` that holds the store")
 	cmd.Flags().StringVar(&f.key, "key", "provider.key", "the provider's secret key `file`, to guard against a wrong NAME")
-	addKeepFlag(cmd, &f.keep, provider.DefaultKeep, "keep copies written within this time")
+	addKeepFlag(cmd, &f.keep, provider.DefaultKeep, "keep copies written within this time; the environment and --config can only lengthen it")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("keep", leastSetting, nil))
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "list the items, and delete nothing")
 	cmd.Flags().StringVar(&f.bucket, "bucket", "", "")
 	cobra.CheckErr(cmd.Flags().MarkHidden("bucket")) // only to be refused with a reason

@@ -41,7 +41,12 @@ func applySettings(cmd *cobra.Command) error {
 			errs = append(errs, fmt.Errorf("config file %s: %s takes one value, not a list", path, f.Name))
 		}
 		for _, value := range values {
-			errs = append(errs, cmd.Flags().Set(f.Name, value))
+			if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(value, "~/") { // as a shell would for a flag
+				value = home + value[1:]
+			}
+			if !shortens(f, value) {
+				errs = append(errs, cmd.Flags().Set(f.Name, value))
+			}
 		}
 	})
 	return errors.Join(errs...)

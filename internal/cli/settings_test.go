@@ -34,6 +34,7 @@ func TestASettingMeansWhatItWouldAsAFlag(t *testing.T) {
 		{"", "provider serve", "listen", ":7500"},
 		{"keep: 30d", "auditor", "keep", "30d"},
 		{"keep: 720h", "mirror", "keep", "30d"},
+		{"keep: 30d", "provider prune", "keep", "30d"},
 		{"capacity: 1.5 TB", "keys provider", "capacity", "1500000000000"},
 	} {
 		if got, err := settled(t, c.config, c.line, c.flag); got != c.want || err != nil {
@@ -64,5 +65,23 @@ func TestDoubtfulSettingsAreRefusedWithTheCause(t *testing.T) {
 		if _, err := settled(t, config, "keys provider", "payee"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", config, err, want)
 		}
+	}
+}
+
+func TestASettingForHistoryDoesNotShortenWhatPruneKeeps(t *testing.T) {
+	for _, environment := range []string{"", "1h"} {
+		t.Setenv("AUDITMESH_KEEP", environment)
+		for line, want := range map[string]string{"provider prune": "1w", "provider prune --keep 2h": "2h", "mirror": "1h"} {
+			if got, err := settled(t, "keep: 1h", line, "keep"); got != want || err != nil {
+				t.Errorf("%q gives %q, %v; want %q", line, got, err, want)
+			}
+		}
+	}
+}
+
+func TestASettingMayNameAPathInTheHomeFolder(t *testing.T) {
+	t.Setenv("HOME", "/home/auditor")
+	if got, err := settled(t, "data-dir: ~/x", "auditor", "data-dir"); got != "/home/auditor/x" || err != nil {
+		t.Errorf("it gives %q, %v", got, err)
 	}
 }

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -66,5 +68,18 @@ func TestFollowingDoesNotConfirmTheClientsOwnRecord(t *testing.T) {
 	execute(ctx, root)
 	if got := strings.ReplaceAll(out.String(), " ", ""); !strings.Contains(got, `"confirmed":false`) || !strings.Contains(got, "warning") {
 		t.Error(out.String())
+	}
+}
+
+func TestAReadOrAJobByALateVerdictSaysSo(t *testing.T) {
+	flags := stalledMesh(t, func(m *publishtest.Mesh, w http.ResponseWriter, r *http.Request) { m.Handler().ServeHTTP(w, r) })
+	dir, id := t.TempDir(), catalog.EmptyItem.String()
+	if err := errors.Join(meshtest.Key("client").Save(dir+"/key"), os.WriteFile(dir+"/module", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range [][]string{{"get", id}, {"job", "run", dir + "/module", id, "--key", dir + "/key"}} {
+		if _, out := try(t, slices.Concat(command, flags)...); !strings.Contains(out, "the next is late") {
+			t.Errorf("%v says:\n%s", command, out)
+		}
 	}
 }

@@ -39,7 +39,10 @@ func (s *Secret) Save(path string) error {
 		return fmt.Errorf("writing key: %w", err)
 	}
 	_, err = f.Write(append(data, '\n'))
-	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(filepath.Dir(path)))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(fmt.Errorf("writing key: %w", err), os.Remove(path)) // or the next try would find it in the way
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // Load reads a file that Save wrote.

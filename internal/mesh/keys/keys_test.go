@@ -2,10 +2,12 @@ package keys
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	edwards "github.com/oasisprotocol/curve25519-voi/curve"
@@ -144,5 +146,17 @@ func TestKeysOfSmallOrderAreRefused(t *testing.T) {
 		if sign.CheckCurve() == nil || vrf.CheckCurve() == nil {
 			t.Errorf("key %x is admitted", weak[:])
 		}
+	}
+}
+
+func TestAKeyThatCouldNotBeWrittenLeavesNoFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	var was syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &was), syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: was.Max})); err != nil {
+		t.Fatal(err)
+	}
+	full := alice.Save(path)
+	if err := errors.Join(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &was), alice.Save(path)); full == nil || err != nil {
+		t.Errorf("with no room: %v; and then: %v", full, err)
 	}
 }

@@ -3,6 +3,7 @@ package serve
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -176,8 +177,22 @@ func serveFile(w http.ResponseWriter, r *http.Request, path, caching string) {
 		w.Header().Set("Content-Type", binary)
 	}
 	w.Header().Set("Cache-Control", caching)
-	http.ServeContent(w, r, "", time.Time{}, file)
+	http.ServeContent(UncachedErrors{w}, r, "", time.Time{}, file)
 }
+
+// UncachedErrors marks errors as refuse does. Package http drops Cache-Control from those that it sends for a file.
+type UncachedErrors struct{ http.ResponseWriter }
+
+// WriteHeader implements http.ResponseWriter.
+func (w UncachedErrors) WriteHeader(status int) {
+	if status >= http.StatusBadRequest {
+		w.Header().Set("Cache-Control", "no-store")
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// ReadFrom lets a file be sent without copying.
+func (w UncachedErrors) ReadFrom(r io.Reader) (int64, error) { return io.Copy(w.ResponseWriter, r) }
 
 func send(w http.ResponseWriter, caching string, body []byte) {
 	h := w.Header()

@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"math"
 	"net"
 	"net/netip"
 	"testing"
@@ -63,5 +64,11 @@ func TestASourceIsJudgedByItsPlaces(t *testing.T) {
 	}
 	if guest.Grow(1); first.closed || second.closed || !heavy.closed || room.size != 2 {
 		t.Errorf("closed: %v, %v, heavy %v; %d places taken", first.closed, second.closed, heavy.closed, room.size)
+	}
+}
+
+func TestAnyNumberOfPlacesWorks(t *testing.T) {
+	if l := ListenHTTP(nil, math.MaxInt).(*httpListener); !l.served.TryAcquire(1) {
+		t.Error("no connection can be served")
 	}
 }

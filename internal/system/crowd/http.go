@@ -3,6 +3,7 @@ package crowd
 import (
 	"bytes"
 	"context"
+	"math"
 	"net"
 	"sync"
 
@@ -29,6 +30,7 @@ const (
 // theirs are bounded until the server is done with them. The server's
 // ConnContext must be this package's, so that no handler waits for such a one.
 func ListenHTTP(l net.Listener, places int) net.Listener {
+	places = min(places, math.MaxInt/2)
 	ctx, cancel := context.WithCancel(context.Background())
 	return &httpListener{l, NewRoom(places), semaphore.NewWeighted(int64(places + places/4 + 1)), ctx, cancel}
 }
