@@ -22,5 +22,5 @@ func TestKnownBugAnAuditorThatRestartsInEveryEpochKeepsItsLostState(t *testing.T
 	if w.start(n); !n.m.Status(w.clock(n)).LostState {
 		t.Fatal("the known bug did not show")
 	}
-	t.Skip("known bug: six epochs after it lost its disk, it still abstains")
+	t.Skip("known bug: six epochs after it lost its disk, it still has lost state")
 }
