@@ -119,14 +119,18 @@ paths:
       operationId: getChange
       summary: One of the archive's signed changes.
       parameters: [{$ref: "#/components/parameters/Seq"}, {$ref: "#/components/parameters/Range"}]
-      responses: *file
+      responses: &ofChange
+        "200": {$ref: "#/components/responses/OfChange"}
+        "206": {$ref: "#/components/responses/Part"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/Missing"}
   /v1/catalog/{seq}:
     get:
       tags: [files]
       operationId: getCatalogTree
       summary: The tree file of a change, from which clients of a mirror build the proofs of items.
       parameters: [{$ref: "#/components/parameters/Seq"}, {$ref: "#/components/parameters/Range"}]
-      responses: *file
+      responses: *ofChange
   /v1/holdings/{seq}/{provider}:
     get:
       tags: [live]
@@ -136,7 +140,7 @@ paths:
         - {$ref: "#/components/parameters/Seq"}
         - {name: provider, in: path, required: true, schema: {type: integer, minimum: 0}}
         - {name: from, in: query, description: How many placements to skip., schema: {type: integer, minimum: 0, default: 0}}
-      responses: *file
+      responses: *ofChange
   /v1/receipts/{epoch}/{slot}:
     get:
       tags: [live]
@@ -293,6 +297,10 @@ components:
     Immutable:
       description: Bytes that may be cached for good.
       headers: {Cache-Control: {$ref: "#/components/headers/ForGood"}}
+      content: {application/octet-stream: {}}
+    OfChange:
+      description: Bytes that may be cached for good once a verdict has adopted their change. Until then a rival may take its number.
+      headers: {Cache-Control: {schema: {type: string, enum: [no-cache, "public, max-age=31536000, immutable"]}}}
       content: {application/octet-stream: {}}
     Part:
       description: The range that was asked for.

@@ -282,3 +282,18 @@ func TestAPreparedInputSetIsPublishedOnlyWithItsOwnVerdict(t *testing.T) {
 		}
 	}
 }
+
+// A rival can take the number of a change that no verdict has adopted.
+func TestAChangeIsCachedForGoodOnlyOnceItIsAdopted(t *testing.T) {
+	m := newMesh(t, 1)
+	m.SetParams(t, func(p *mesh.Params) { p.CopyEpochs++ })
+	for _, want := range []string{"200 no-cache", "200 public, max-age=31536000, immutable"} {
+		for _, path := range []string{layout.Change(2), layout.Tree(2), layout.Holdings + "/2/0"} {
+			w := request(m.Handler(), http.MethodGet, path)
+			if got := fmt.Sprint(w.Code, " ", w.Header().Get("Cache-Control")); got != want {
+				t.Errorf("%s: got %s, want %s", path, got, want)
+			}
+		}
+		m.Close(publishtest.Epoch{})
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Paths that take no argument. Latest is the only file that ever changes.
+// Paths that take no argument. Of them only Latest changes within a mesh.
 const (
 	Genesis  = "v1/genesis.json"
 	Latest   = "v1/latest"

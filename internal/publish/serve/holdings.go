@@ -11,7 +11,7 @@ import (
 )
 
 // serveHoldings answers with one page of a provider's listing.
-func serveHoldings(store *catalog.Store) http.HandlerFunc {
+func (d folder) serveHoldings(store *catalog.Store) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		seq, seqErr := strconv.ParseUint(r.PathValue("seq"), 10, 64)
 		provider, providerErr := strconv.ParseUint(r.PathValue("provider"), 10, 32)
@@ -20,6 +20,7 @@ func serveHoldings(store *catalog.Store) http.HandlerFunc {
 			refuse(w, http.StatusBadRequest, "the change, the provider and from are numbers")
 			return
 		}
+		caching := d.cachingOf(seq)
 		version, err := store.At(seq)
 		if err == nil && provider >= uint64(len(version.Providers())) {
 			refuse(w, http.StatusNotFound, "this version of the catalog has no such provider")
@@ -34,6 +35,6 @@ func serveHoldings(store *catalog.Store) http.HandlerFunc {
 			refuseFor(w, err)
 			return
 		}
-		send(w, immutable, page)
+		send(w, caching, page)
 	}
 }

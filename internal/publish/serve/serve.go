@@ -36,9 +36,9 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 		layout.Latest:                         func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
 		layout.Charters + "/{hash}":           d.serveCharter,
 		layout.Epochs + "/{epoch}/{file}":     func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
-		layout.Changes + "/{seq}":             serveCatalog(store.ChangeFile),
-		layout.Trees + "/{seq}":               serveCatalog(store.TreeFile),
-		layout.Holdings + "/{seq}/{provider}": serveHoldings(store),
+		layout.Changes + "/{seq}":             d.serveCatalog(store.ChangeFile),
+		layout.Trees + "/{seq}":               d.serveCatalog(store.TreeFile),
+		layout.Holdings + "/{seq}/{provider}": d.serveHoldings(store),
 	} {
 		mux.Handle("GET /"+pattern, public(handler))
 		mux.Handle("OPTIONS /"+pattern, public(servePreflight))
@@ -149,19 +149,29 @@ func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalo
 	}
 }
 
-func serveCatalog(locate func(seq uint64) (string, error)) http.HandlerFunc {
+// cachingOf says how long to keep what belongs to a change. Until a verdict adopts that, a rival may take its number.
+// Ask before reading it.
+func (d folder) cachingOf(seq uint64) string {
+	if latest := d.Latest(); latest != nil && seq <= latest.After.Catalog.Seq {
+		return immutable
+	}
+	return "no-cache"
+}
+
+func (d folder) serveCatalog(locate func(seq uint64) (string, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		seq, err := strconv.ParseUint(r.PathValue("seq"), 10, 64)
 		if err != nil {
 			refuse(w, http.StatusBadRequest, "a change is a number")
 			return
 		}
+		caching := d.cachingOf(seq)
 		path, err := locate(seq)
 		if err != nil {
 			refuseFor(w, err)
 			return
 		}
-		serveFile(w, r, path, immutable)
+		serveFile(w, r, path, caching)
 	}
 }
 
