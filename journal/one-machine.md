@@ -121,7 +121,7 @@ backlog of batches before it looked at the clock, and now stops every 250 ms to 
 - Epoch 3 receives three times the bytes of epoch 2. The guess is that batches held back during a close are fetched as well as pushed.
 - **Under about 16 threads the mesh does not keep up,** and nothing sheds the work of checking batches. Beside other work that left
   it 12 to 22 threads, one run finalized no epoch. That led to holding batches back while round trips are slow. A second such run
-  finalized epoch 1 after 14 s and not epoch 2. The two are not comparable, so the rule's worth is not shown.
+  finalized epoch 1 after 14 s and not epoch 2. The two are not comparable, so the rule's worth is not shown. [That has changed](bug-short-of-processor.md).
 - **A mesh that is always late adopts no change.** That explains a failure of `TestTheRosterChangesWhileTheMeshRuns` under load.
   With eight copies on two busy cores it fails every time: its 1 s epochs take 1.3 to 3 s to close, and a seal made after the middle of
   the next epoch named no change, by design. [That has changed](terms.md#a-mesh-that-is-always-late).

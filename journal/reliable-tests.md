@@ -70,4 +70,4 @@ the next 24 seeds too, and both fail on the old timeouts, with real signatures a
 
 Four of the auditor's tests failed in one run, with verdicts over a minute late. Go ran 32 of them at once, and under the race detector a mesh that changes its roster takes up to three cores.
 The product had not become dearer: two of those tests took 23.5 s of processor time, against 23.7 s before that day's changes. Once a mesh is behind, newcomers never catch up with it, so the overload lasts.
-`make unit` now runs one such test for every four cores. No test's limits or timing changed. That a mesh which is short of processor time falls ever further behind is still a known issue.
+`make unit` now runs one such test for every four cores. No test's limits or timing changed. That a mesh which is short of processor time falls ever further behind was [fixed later](bug-short-of-processor.md).

@@ -141,7 +141,9 @@ type node struct {
 	served   meter
 	brake    *brake
 	snapshot atomic.Pointer[snapshot] // nil between sessions
-	troubles troubles
+	// overloaded says that a verdict is late, and the processor too short to audit as well.
+	overloaded atomic.Bool
+	troubles   troubles
 	// writeBegan is the start of the session's write, or nil if none is in progress.
 	writeBegan atomic.Pointer[time.Time]
 	metrics    *metrics

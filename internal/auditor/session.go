@@ -77,6 +77,7 @@ type session struct {
 	renamed  renaming
 
 	watcher
+	lag        lagMeter
 	complaints rate.Sometimes
 }
 
@@ -109,6 +110,7 @@ func (n *node) runSession(ctx context.Context) error {
 		n.network.SetMembers(nil)
 		n.snapshot.Store(nil)
 		n.brake.set(false)
+		n.overloaded.Store(false)
 		cancel()
 		s.tasks.Wait()
 	}()
@@ -198,6 +200,7 @@ func (s *session) loop() error {
 		if s.outbox.full() {
 			peers = nil
 		}
+		s.lag.drained = s.lag.drained || len(peers) == 0 // waiting for the disk is no lag
 		own := s.own
 		if s.deferred != nil {
 			own = nil
@@ -223,7 +226,8 @@ func (s *session) loop() error {
 		case <-s.wake.C:
 			s.wakeAt = -1
 			s.apply(s.machine.Tick(s.now()))
-		case <-watch.C:
+		case due := <-watch.C:
+			s.yieldToLag(due)
 			s.watch()
 			s.submitDeferred()
 			s.forgetOlderIDs()

@@ -57,8 +57,8 @@ func (m *Machine) pursue() {
 	case e.computing != nil:
 		grace = computeGrace
 	}
-	if m.due(max(m.behindSince+grace, m.pursueAt)) {
-		m.pursueAt = m.now.Mono + catchUpRetry
+	if m.due(max(m.behindSince+m.stretched(grace), m.pursueAt)) {
+		m.pursueAt = m.now.Mono + m.stretched(catchUpRetry)
 		m.due(m.pursueAt)
 		m.out.CatchUp = m.pickServers(claimed)
 	}

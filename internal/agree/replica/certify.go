@@ -115,7 +115,7 @@ func (m *Machine) signRoot(e *epoch) {
 	}
 	root := e.computed.Root
 	if e.signed == nil {
-		e.adoptShare(&Share{root, verdict.Sign(e.secret, m.mesh, e.Epoch, root)}, m.now.Mono)
+		e.adoptShare(&Share{root, verdict.Sign(e.secret, m.mesh, e.Epoch, root)}, m.paced())
 		m.save(e.Epoch, e.signed)
 		m.send(e.others, e.Epoch, e.signed)
 		m.note(Signed, e.Epoch, root)

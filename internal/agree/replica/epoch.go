@@ -144,7 +144,7 @@ func (m *Machine) resume(e *epoch) {
 		m.lose()
 	}
 	if m.recovered {
-		e.pool.Start(m.now.Mono)
+		e.pool.Start(m.paced())
 	}
 	for _, id := range m.up {
 		if seat, ok := e.peerSeat(id); ok {
@@ -176,7 +176,7 @@ func (e *epoch) restore(records []exchange.Message) (whole bool) {
 // tickPool runs an epoch's pool and passes on its output.
 func (m *Machine) tickPool(e *epoch) {
 	if e.seated() {
-		e.pool.Tick(m.now.Mono)
+		e.pool.Tick(m.paced())
 		m.drainPool(e)
 	}
 }
@@ -208,7 +208,7 @@ func (m *Machine) runAgreement(e *epoch) {
 	if !e.seated() || !m.recovered {
 		return
 	}
-	now := m.now.Mono
+	now := m.paced()
 	if !e.voting {
 		e.voting = true
 		m.applyAgreement(e, e.agreement.Start(now))
@@ -223,7 +223,7 @@ func (m *Machine) runAgreement(e *epoch) {
 		m.applyAgreement(e, e.agreement.Tick(now))
 	}
 	if at, ok := e.agreement.Wake(); ok {
-		m.due(at)
+		m.wakeAtPaced(at)
 	}
 	if value, ok := e.agreement.Decision(); ok && !e.decided {
 		e.decided = true
@@ -241,7 +241,7 @@ func (m *Machine) applyAgreement(e *epoch, effects agree.Effects) {
 		m.send(e.to(s.To), e.Epoch, &Vote{s.Data, s.Holding})
 	}
 	for _, w := range effects.Want {
-		e.pool.Seek(m.now.Mono, w.Value, w.From)
+		e.pool.Seek(m.paced(), w.Value, w.From)
 	}
 	m.drainPool(e)
 }

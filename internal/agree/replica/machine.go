@@ -73,8 +73,9 @@ type Machine struct {
 	pursuit
 	settling
 
-	now Now
-	out Effects
+	now  Now
+	pace pace
+	out  Effects
 }
 
 // peer is what is known of an auditor since it last connected.
@@ -98,6 +99,7 @@ func New(cfg Config, base Verdict, log []Record, damaged bool) *Machine {
 		mesh:     cfg.Genesis.ID(),
 		schedule: cfg.Genesis.Schedule,
 		final:    base,
+		pace:     pace{stretch: 1},
 		shelved:  map[mesh.Epoch][]exchange.Message{},
 		parked:   map[mesh.Epoch][]*batch.Batch{},
 		peers:    map[mesh.AuditorID]*peer{},
@@ -225,14 +227,14 @@ func (m *Machine) dispatch(from mesh.AuditorID, p Packet) error {
 	}
 	switch msg := p.Message.(type) {
 	case *Vote:
-		effects, err := e.agreement.Receive(m.now.Mono, seat, msg.Data)
+		effects, err := e.agreement.Receive(m.paced(), seat, msg.Data)
 		m.applyAgreement(e, effects)
 		return err
 	case *Share:
 		e.hearShare(seat, msg)
 		return nil
 	default:
-		return e.pool.Receive(m.now.Mono, seat, msg)
+		return e.pool.Receive(m.paced(), seat, msg)
 	}
 }
 
@@ -283,7 +285,7 @@ func (m *Machine) proceed() Effects {
 	m.recount = false
 	for _, e := range m.open {
 		if e.seated() {
-			m.out.Wake = min(m.out.Wake, max(e.pool.Wake(), m.now.Mono))
+			m.wakeAtPaced(e.pool.Wake())
 		}
 	}
 	out := m.out

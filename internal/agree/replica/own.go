@@ -68,6 +68,6 @@ func (m *Machine) publish(e *epoch, b *batch.Batch, push bool) error {
 	if _, err := e.Open(b.Bytes()); err != nil {
 		return err
 	}
-	e.pool.Publish(m.now.Mono, b, push)
+	e.pool.Publish(m.paced(), b, push)
 	return nil
 }

@@ -97,7 +97,7 @@ func (m *Machine) finishRecovery() {
 				e.pool.Close()
 			}
 		}
-		e.pool.Start(m.now.Mono)
+		e.pool.Start(m.paced())
 		// What we held back while recovering, peers have already shown to be missing.
 		for _, id := range m.up {
 			if seat, ok := e.peerSeat(id); ok {

@@ -32,7 +32,7 @@ type heartbeat struct {
 
 // hurried is the pace of reports and questions when something is awaited.
 func (m *Machine) hurried() time.Duration {
-	return max(exchange.Patience, time.Duration(m.open[0].Seats())*hurriedGap)
+	return m.stretched(max(exchange.Patience, time.Duration(m.open[0].Seats())*hurriedGap))
 }
 
 // overdue is the pace of reports after cutoff. It is hurried only by batches that
@@ -41,7 +41,7 @@ func (m *Machine) overdue() time.Duration {
 	if m.unsealed() != m.reported {
 		return m.hurried()
 	}
-	return max(exchange.Patience, time.Duration(m.open[0].Seats())*overdueGap)
+	return m.stretched(max(exchange.Patience, time.Duration(m.open[0].Seats())*overdueGap))
 }
 
 // unsealed counts the batches of the first open epoch that came after our seal.
@@ -137,8 +137,8 @@ func (m *Machine) compareProgress(e *epoch, seat int, p *peer) {
 	if progress == nil {
 		return
 	}
-	e.pool.HearProgress(m.now.Mono, seat, &progress.Progress)
-	if m.recovered && e.signed != nil && m.now.Mono >= e.signedAt+exchange.Patience &&
+	e.pool.HearProgress(m.paced(), seat, &progress.Progress)
+	if m.recovered && e.signed != nil && m.paced() >= e.signedAt+exchange.Patience &&
 		!progress.Shares.Expand(e.Seats(), 1).Test(uint(e.seat)) {
 		m.send(e.to(seat), e.Epoch, e.signed)
 	}

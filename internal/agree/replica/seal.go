@@ -39,11 +39,11 @@ type sealTiming struct {
 	timely bool // this start chose the seal's change before the epoch that it governs was planned
 }
 
-func (t *sealTiming) syncUntil() time.Duration {
+func (t *sealTiming) syncTime() time.Duration {
 	if t.late {
-		return t.ripeAt + lateSync
+		return lateSync
 	}
-	return t.ripeAt + promptSync
+	return promptSync
 }
 
 func (e *epoch) sealed() bool { return e.seated() && e.pool.SealOf(e.seat) != nil }
@@ -83,10 +83,10 @@ func (m *Machine) trySeal(e *epoch) {
 		return
 	}
 	m.tickPool(e)
-	if e.pool.Syncing() && !m.due(e.syncUntil()) {
+	if e.pool.Syncing() && !m.due(e.ripeAt+m.stretched(e.syncTime())) {
 		return
 	}
-	e.pool.Seal(m.now.Mono, m.adoptable(e))
+	e.pool.Seal(m.paced(), m.adoptable(e))
 	m.note(Sealed, e.Epoch, e.pool.SealOf(e.seat).Digest)
 }
 
@@ -110,7 +110,8 @@ func (m *Machine) peersLag(e *epoch) bool {
 }
 
 // clocksPass returns, in order, when each auditor that we have lately heard
-// from passes t by its own clock. Its seal shows that it has.
+// from passes t by its own clock. Its seal shows that it has. So does a latest
+// report from after t, however old: slow auditors may never be recent all at once.
 func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 	passes := make([]time.Duration, 0, e.Seats())
 	for seat, id := range e.ids {
@@ -120,6 +121,8 @@ func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 		} else if m.recent(p) {
 			const year = 365 * 24 * time.Hour
 			passes = append(passes, min(t.Sub(p.clock.soonest), m.now.Mono+year))
+		} else if p != nil && p.report != nil && p.report.Clock >= t.UnixMilli() {
+			passes = append(passes, 0)
 		}
 	}
 	slices.Sort(passes)

@@ -63,6 +63,7 @@ type node struct {
 	side     int
 	skew     time.Duration
 	backlog  time.Duration // extra delay of what it receives
+	perRead  time.Duration // how long it takes over each message, one after another
 	mute     bool          // makes no batches
 	faulty   bool          // its messages may be refused
 	change   mesh.CatalogRef
@@ -76,6 +77,7 @@ type node struct {
 	log  []Record
 
 	wake, busyUntil, cpu time.Duration
+	readUntil            time.Duration // when it will have read all that has been sent to it
 	set                  *inputs.Set
 	events               []Event
 	finalAt              map[mesh.Epoch]time.Duration
@@ -322,7 +324,11 @@ func (w *world) post(from, to *node, data []byte, at time.Duration) {
 		}
 	}
 	receiver := to.m
-	w.at(at+oneWay+to.backlog, func() {
+	if at += oneWay + to.backlog; to.perRead > 0 {
+		at = max(at, to.readUntil) + to.perRead
+		to.readUntil = at
+	}
+	w.at(at, func() {
 		if to.m == receiver && w.linked(from, to) {
 			w.deliver(from, to, data)
 		}

@@ -33,8 +33,9 @@ const DefaultExtraPerSecond = 2000
 
 // Reasons not to run a slot.
 var (
-	ErrSigned = errors.New("the slot is already signed, or its epoch final")
-	ErrNoSeat = errors.New("none of this auditor's keys is on the epoch's roster")
+	ErrSigned     = errors.New("the slot is already signed, or its epoch final")
+	ErrNoSeat     = errors.New("none of this auditor's keys is on the epoch's roster")
+	ErrOverloaded = errors.New("a verdict is late, and this auditor is too short of processor time to audit as well")
 )
 
 // View is what an epoch is audited under.
@@ -55,6 +56,8 @@ type Setup struct {
 	// with the version that the epoch should be planned under. It is called
 	// for every slot, and an error stops that slot from being run.
 	View func(epoch mesh.Epoch, seq uint64) (View, error)
+	// Overloaded, if not nil, reports whether slots should stay unopened for now.
+	Overloaded func() bool
 	// Verdict returns an epoch's final verdict, if the auditor has it. It may be nil.
 	Verdict func(mesh.Epoch) (*verdict.Table, error)
 	// Vouchers, if shared with scoring, spares that checking job records again.
@@ -162,6 +165,9 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	// A clock that steps back into a signed slot must not end the later epoch's term.
 	if epoch <= d.final || d.now != nil && d.signed[batch.Origin{Epoch: epoch, Slot: slot, Author: d.now.self}] != nil {
 		return nil, ErrSigned
+	}
+	if d.Overloaded != nil && d.Overloaded() {
+		return nil, ErrOverloaded
 	}
 	view, err := d.View(epoch, 0)
 	if err != nil {
