@@ -67,7 +67,9 @@ func peerBatches(m *catalogtest.Mesh, bad bool) (slots [mesh.StandardSlots][]*ba
 // everyoneAnswers is peers that answer at once.
 type everyoneAnswers struct{}
 
-func (everyoneAnswers) Answers(_ uint64, roster mesh.Roster) int { return len(roster) - 1 }
+func (everyoneAnswers) Answers(_ uint64, _ time.Duration, roster mesh.Roster) int {
+	return len(roster) - 1
+}
 
 // BenchmarkEpoch is all of a machine's work in an epoch of 60 s, among 300 auditors and
 // 40,000 providers, in virtual time. Each read is answered by the next step.

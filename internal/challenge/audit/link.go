@@ -28,8 +28,8 @@ const pollsPerTolerance = 8
 // Peers is what the link knows of the other auditors.
 type Peers interface {
 	// Answers returns how many others on the roster have answered the given
-	// round of pings, or a later one.
-	Answers(round uint64, roster mesh.Roster) int
+	// round of pings, or a later one, within a time of its being sent.
+	Answers(round uint64, within time.Duration, roster mesh.Roster) int
 }
 
 // link decides which reads count. It is the only rule for an auditor's own
@@ -70,15 +70,16 @@ func Tolerance(c *mesh.Charter) time.Duration {
 	return max(answer/roundTrips, min(answer/fewestRounds, leastTolerance))
 }
 
-// judge settles the rounds that have held or run out of time.
+// judge settles the rounds that have held or run out of time. Answers that came in time
+// count although this step did not: the process's own lateness has a tolerance of its own.
 func (l *link) judge(now time.Time, peers Peers) {
 	for ; len(l.waiting) > 0; l.waiting = slices.Delete(l.waiting, 0, 1) {
 		sent, round := l.waiting[0], l.round+1-uint64(len(l.waiting))
-		switch {
-		case now.Sub(sent) > l.tolerance:
-			l.fail("too few peers answered this auditor's pings in time")
-		case 1+peers.Answers(round, l.roster) < mesh.LinkSize(len(l.roster)):
+		switch held := 1+peers.Answers(round, l.tolerance, l.roster) >= mesh.LinkSize(len(l.roster)); {
+		case !held && now.Sub(sent) <= l.tolerance:
 			return
+		case !held:
+			l.fail("too few peers answered this auditor's pings in time")
 		case l.up:
 			l.proven[len(l.proven)-1].to = sent
 		default: // the path may have been cut until just before the answers came

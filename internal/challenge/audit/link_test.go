@@ -289,8 +289,8 @@ type crowd struct {
 	sent      []time.Time
 }
 
-func (c *crowd) Answers(round uint64, _ mesh.Roster) int {
-	if c.now.Sub(c.sent[round-1]) < c.delay {
+func (c *crowd) Answers(round uint64, within time.Duration, _ mesh.Roster) int {
+	if min(c.now.Sub(c.sent[round-1]), within) < c.delay {
 		return 0
 	}
 	return c.answering
@@ -328,6 +328,27 @@ func TestTheLinkHoldsWhileEnoughPeersAnswerInTime(t *testing.T) {
 		}
 		if most := max(60*pingsPerSecond/c.auditors, int(fewestRounds*time.Minute/c.answer)) + 1; len(peers.sent) > most {
 			t.Errorf("%+v: %d rounds in a minute", c, len(peers.sent))
+		}
+	}
+}
+
+// Neither the round trip nor any step is late by the tolerance, though the two together are.
+func TestAnswersThatCameInTimeCountAtAStepThatIsALittleLate(t *testing.T) {
+	const ms = time.Millisecond
+	for delay, holds := range map[time.Duration]bool{60 * ms: true, 160 * ms: true, 161 * ms: false} {
+		start := time.Unix(1_800_000_000, 0)
+		l, peers := new(link), &crowd{answering: 8, delay: delay, now: start}
+		l.follow(&mesh.Charter{Roster: make(mesh.Roster, 9), Params: mesh.Params{AnswerMillis: 800}})
+		for step := 1; peers.now.Sub(start) < time.Minute; step++ {
+			if l.judge(peers.now, peers); l.ping(peers.now) != 0 {
+				peers.sent = append(peers.sent, peers.now)
+			}
+			if peers.now = peers.now.Add(l.pause(peers.now)); step%17 == 0 {
+				peers.now = peers.now.Add(120 * ms)
+			}
+		}
+		if l.covers(start.Add(time.Second), peers.now.Add(-time.Second)) != holds || !holds && len(l.proven) > 0 {
+			t.Errorf("with a round trip of %v, the link is proven in %d pieces", delay, len(l.proven))
 		}
 	}
 }

@@ -77,12 +77,15 @@ func rigMesh(t *testing.T, providers, itemsEach int, runs uint64) rigged {
 	return rigMeshUnder(t, mesh.DefaultParams().Rules, providers, itemsEach, runs)
 }
 
-func rigMeshUnder(t *testing.T, rules uint64, providers, itemsEach int, runs uint64) rigged {
+func rigMeshUnder(t *testing.T, rules uint64, providers, itemsEach int, runs uint64, edits ...func(*mesh.Genesis)) rigged {
 	m := meshtest.New(7)
 	m.Genesis.Charter.Params.Rules = rules
 	m.Genesis.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), 5*time.Second)
 	params := &m.Genesis.Charter.Params
 	params.AnswerMillis, params.MinRuns, params.RerunPercent = uint64(rigAnswer.Milliseconds()), 7*runs, 100
+	for _, edit := range edits {
+		edit(m.Genesis)
+	}
 	items := catalogtest.Items(providers*itemsEach, providers, 1)
 	return rigged{catalogtest.Found(t, m, catalogtest.WithJobs(catalogtest.Providers(providers)), items), items}
 }
@@ -146,17 +149,17 @@ type rigPeers struct {
 	cut       func() bool
 	roundTrip time.Duration
 
-	sent     []time.Time // of the rounds that have not been answered
-	answered uint64
+	sent []time.Time     // of the rounds that have not been answered
+	took []time.Duration // by each that has
 }
 
 func (p *rigPeers) Ping(uint64) { p.sent = append(p.sent, time.Now()) }
 
-func (p *rigPeers) Answers(round uint64, roster mesh.Roster) int {
+func (p *rigPeers) Answers(round uint64, within time.Duration, roster mesh.Roster) int {
 	for len(p.sent) > 0 && !p.cut() && time.Since(p.sent[0]) >= p.roundTrip {
-		p.sent, p.answered = p.sent[1:], p.answered+1
+		p.sent, p.took = p.sent[1:], append(p.took, time.Since(p.sent[0]))
 	}
-	if p.answered < round {
+	if uint64(len(p.took)) < round || p.took[round-1] > within {
 		return mesh.LinkSize(len(roster)) - 2 // one too few
 	}
 	return len(roster) - 1

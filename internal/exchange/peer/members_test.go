@@ -2,6 +2,7 @@ package peer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -25,7 +26,7 @@ func TestAStandbyIsConnectedButHeardOnlyOnceItTakesOver(t *testing.T) {
 		fresh.Send(0, Urgent, []byte("too early"))
 		for round := range uint64(2) {
 			fresh.Ping(round + 1)
-			eventually(t, "the standby is answered", func() bool { return fresh.Answers(round+1, mesh.Roster{{ID: 0}}) == 1 })
+			eventually(t, "the standby is answered", func() bool { return fresh.Answers(round+1, time.Hour, mesh.Roster{{ID: 0}}) == 1 })
 		}
 		old.Send(0, Urgent, []byte("old"))
 		if got := a.expect(t, Message); string(got.Data) != "old" {

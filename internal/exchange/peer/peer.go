@@ -59,6 +59,7 @@ type Network struct {
 	turnstile  *crowd.Turnstile
 	maxMessage atomic.Int64
 	round      atomic.Uint64 // of the latest ping
+	pinged     roundTimes
 
 	mu       sync.RWMutex
 	self     Member

@@ -373,7 +373,7 @@ func TestABrokenOffMessageIsChargedAtTheNextConnection(t *testing.T) {
 	}
 	// A ping after the frames shows when they have been read.
 	a.Ping(1)
-	eventually(t, "the frames are read", func() bool { return a.Answers(1, everyone) == 1 })
+	eventually(t, "the frames are read", func() bool { return a.Answers(1, time.Hour, everyone) == 1 })
 	l.close(errSilent)
 	eventually(t, "the loss is noted", func() bool {
 		b.inbox.mu.Lock()

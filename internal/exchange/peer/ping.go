@@ -1,6 +1,9 @@
 package peer
 
 import (
+	"sync"
+	"time"
+
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -13,9 +16,41 @@ type pings struct {
 	asked              uint16 // the round of the peer's latest ping
 }
 
+// keptRounds is more than are sent before the first of them is judged.
+const keptRounds = 32
+
+// roundTimes has when the latest rounds of pings were sent, or when one peer answered them.
+type roundTimes struct {
+	mu    sync.Mutex
+	times [keptRounds]roundTime
+}
+
+type roundTime struct {
+	round uint64
+	at    time.Time
+}
+
+// stamp gives the present time to so many rounds, of which last is the last.
+func (t *roundTimes) stamp(last, count uint64) {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for back := range min(count, last, keptRounds) {
+		t.times[(last-back)%keptRounds] = roundTime{last - back, now}
+	}
+}
+
+func (t *roundTimes) of(round uint64) (at time.Time, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	kept := t.times[round%keptRounds]
+	return kept.at, kept.round == round
+}
+
 // Ping asks every peer to answer at once, or as soon as it connects. Rounds
 // count up from 1.
 func (n *Network) Ping(round uint64) {
+	n.pinged.stamp(round, 1)
 	n.round.Store(round)
 	for _, l := range n.links() {
 		l.sendPing()
@@ -23,11 +58,22 @@ func (n *Network) Ping(round uint64) {
 }
 
 // Answers returns how many peers on a roster have answered the given round or a
-// later one. Each was in reach, both ways, at some time after that round's Ping.
-func (n *Network) Answers(round uint64, roster mesh.Roster) (count int) {
+// later one within a time of that round's Ping. Each was in reach, both ways, in that
+// time. Answers are timed as they arrive, so the count does not depend on when it is taken.
+func (n *Network) Answers(round uint64, within time.Duration, roster mesh.Roster) (count int) {
+	sent, known := n.pinged.of(round)
+	if !known {
+		return 0
+	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	answered := func(r *remote) bool { return r != nil && r.answered.Load() >= round }
+	answered := func(r *remote) bool {
+		if r == nil {
+			return false
+		}
+		at, known := r.answers.of(round)
+		return known && !at.Before(sent) && at.Sub(sent) <= within
+	}
 	for i := range roster {
 		if answered(n.remotes[roster[i].ID]) || answered(n.standbys[roster[i].Keys.Sign]) {
 			count++
@@ -49,7 +95,8 @@ func (l *link) sendPing() {
 func (l *link) hearPing(kind byte, low uint16) {
 	if kind == kindAnswer {
 		latest := l.remote.network.round.Load()
-		if behind := uint64(uint16(latest) - low); behind < latest-l.remote.answered.Load() {
+		if behind, open := uint64(uint16(latest)-low), latest-l.remote.answered.Load(); behind < open {
+			l.remote.answers.stamp(latest-behind, open-behind)
 			l.remote.answered.Store(latest - behind)
 		}
 		return

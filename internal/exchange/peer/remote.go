@@ -26,6 +26,7 @@ type remote struct {
 	budget   *rate.Limiter
 	link     atomic.Pointer[link]
 	answered atomic.Uint64 // the latest round of our pings that it has answered
+	answers  roundTimes
 	trouble  atomic.Pointer[string]
 	swap     sync.Mutex // orders changes of link with their reports to the inbox
 }

@@ -160,15 +160,16 @@ func (a *auditor) step(m *audit.Machine) {
 }
 
 // Answers implements audit.Peers. A ping that is sent during a cut arrives as that ends.
-func (a *auditor) Answers(round uint64, roster mesh.Roster) int {
+func (a *auditor) Answers(round uint64, within time.Duration, roster mesh.Roster) int {
 	w, sent := a.w, a.pinged[round-1]
+	until := min(w.now, sent+within)
 	switch {
 	case w.liars.has(a.id):
 		return len(roster)
-	case w.now < sent+roundTrip:
+	case until < sent+roundTrip:
 		return 0
 	}
-	return (w.answerers(a.id, sent, w.now-roundTrip) & seats(roster)).size()
+	return (w.answerers(a.id, sent, until-roundTrip) & seats(roster)).size()
 }
 
 // linked reports whether enough of a roster answer at some time while a read is tried.
