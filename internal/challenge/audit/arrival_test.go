@@ -11,8 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-load-on-arrival.md.
-func TestKnownBugAProviderGetsOverThreeTimesItsPlanInASlotOfArrival(t *testing.T) {
+func TestAtMostThreeTimesAPlanArrivesInASlot(t *testing.T) {
 	const providers, plan = 8, 7
 	most := 0
 	withRig(t, providers, 300, 1, func(r *rig) {
@@ -33,8 +32,7 @@ func TestKnownBugAProviderGetsOverThreeTimesItsPlanInASlotOfArrival(t *testing.T
 		defer mu.Unlock()
 		most = slices.Max(slices.Collect(maps.Values(arrived)))
 	})
-	if most <= LoadFactor*plan {
-		t.Fatalf("the known bug did not show: at most %d reads arrived in a slot", most)
+	if most > LoadFactor*plan || most <= 2*plan {
+		t.Errorf("%d reads arrived in the fullest slot, for a plan of %d", most, plan)
 	}
-	t.Skipf("known bug: %d reads arrived in a slot, for a plan of %d", most, plan)
 }

@@ -214,6 +214,11 @@ func (m *Machine) begin(now time.Time) {
 		return
 	}
 	m.tried = at
+	for i := range m.flights {
+		if f := &m.flights[i]; f.View != nil {
+			m.exams.Carry(f.Provider)
+		}
+	}
 	s := &openSlot{Sheet: sheet, end: schedule.SlotStart(epoch, slot+1)}
 	s.lastStart = s.end.Add((schedule.Grace() - s.patience) / lateStartShare)
 	s.latest = s.lastStart.Add(s.patience)
@@ -254,12 +259,20 @@ func (m *Machine) due(s *openSlot, now time.Time) []Ask {
 		if !ok {
 			break
 		}
-		// One that begins after the next slot has opened adds to that slot's load.
-		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) && (s == m.open[len(m.open)-1] || m.exams.Spend(ask.Provider)) {
+		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) && m.fits(s, ask) {
 			m.asks = append(m.asks, ask)
 		}
 	}
 	return m.asks
+}
+
+// fits reports whether a challenge keeps within its provider's load. One that begins after the next slot has
+// opened adds to that slot's. Reads that were under way displace no planned one, or silence would spare a provider.
+func (m *Machine) fits(s *openSlot, ask Ask) bool {
+	if s != m.open[len(m.open)-1] {
+		return m.exams.Spend(ask.Provider)
+	}
+	return ask.Attempt == 0 || !m.exams.Forgo(ask.Provider)
 }
 
 // inquire starts the desk's other work.

@@ -38,15 +38,31 @@ func (x *Examiner) room(p mesh.ProviderID) int {
 	return LoadFactor - x.allowance.beyond[p]
 }
 
+func (x *Examiner) take(p mesh.ProviderID, reads int) {
+	if a := &x.allowance; int(p) < len(a.left) {
+		a.left[p] -= int32(reads)
+	} else {
+		a.beyond[p] += reads
+	}
+}
+
 // Spend takes one read from p's allowance, and reports whether there was one.
 func (x *Examiner) Spend(p mesh.ProviderID) bool {
-	switch a := &x.allowance; {
-	case x.room(p) == 0:
+	if x.room(p) <= 0 {
 		return false
-	case int(p) < len(a.left):
-		a.left[p]--
-	default:
-		a.beyond[p]++
 	}
+	x.take(p, 1)
+	return true
+}
+
+// Carry charges the slot with a read that began before it, and may yet arrive. That can overdraw the allowance.
+func (x *Examiner) Carry(p mesh.ProviderID) { x.take(p, 1) }
+
+// Forgo reports whether a challenge that was set aside must be left out to pay for an overdraft.
+func (x *Examiner) Forgo(p mesh.ProviderID) bool {
+	if x.room(p) >= 0 {
+		return false
+	}
+	x.take(p, -1)
 	return true
 }
