@@ -11,3 +11,5 @@
 | A cache could keep a 404 for a receipt or a module. | Go drops `Cache-Control` from errors for files. | It is set again, for 416 too. | `TestNoCacheMayKeepAnErrorForAFile` |
 | `data-dir: ~/x` made a folder named `~`. | No shell reads settings. | `~/` is expanded. | `TestASettingMayNameAPathInTheHomeFolder` |
 | The largest `--max-connections` caused a panic. | A sum overflowed. | It is bounded. | `TestAnyNumberOfPlacesWorks` |
+| Once the empty `v1/scratch` was removed, a daemon answered uploads with 404. | Only a start made it. | An upload does, once the store has proved itself. | `TestUploadsGoOnAfterACleanerHasRemovedTheEmptyScratchFolder` |
+| A stray file with a name of two letters made `accept-loss` fail. | It was taken for a fan. | Fans are named in hex. | `TestAStrayFileIsNotTakenForAFan` |

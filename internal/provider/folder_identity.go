@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -177,7 +178,7 @@ func someNames(dir string, limit int) ([]string, error) {
 func (f *Folder) fans(dir string) (paths []string, err error) {
 	names, err := someNames(f.path(dir), -1)
 	for _, name := range names {
-		if len(name) == 2 { // unlike lost+found
+		if len(name) == 2 && strings.Trim(name, "0123456789abcdef") == "" { // unlike lost+found
 			paths = append(paths, f.path(dir+"/"+name))
 		}
 	}

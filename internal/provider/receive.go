@@ -28,6 +28,11 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.identifyForUpload(r.Context(), r.Header.Get(upload.HoldsHeader) != ""); err != nil {
 		return err // an upload would land on the wrong disk
 	}
+	if folder, ok := s.config.Store.(*Folder); ok { // cleaners of temporary files remove empty folders
+		if err := makeFolder(folder.scratch()); err != nil {
+			return unavailable("the store has no folder for uploads: %v", err)
+		}
+	}
 	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
 	need := size + content.TreeSize(size)
 	if err := s.uploads.begin(s.config.Store.scratch(), need, s.config.MinFree); err != nil {

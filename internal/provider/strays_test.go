@@ -1,0 +1,23 @@
+package provider
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+func TestUploadsGoOnAfterACleanerHasRemovedTheEmptyScratchFolder(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 50_000)
+	d.add(randomBytes(2, 100))
+	check(t, os.Remove(d.folder.scratch()))
+	check(t, d.send(client, content.ID(data), len(data), bytes.NewReader(data)))
+}
+
+func TestAStrayFileIsNotTakenForAFan(t *testing.T) {
+	d := start(t, nil)
+	d.add(randomBytes(2, 100))
+	check(t, os.WriteFile(d.folder.path(itemsDir+"/go"), nil, 0o644))
+	d.acceptLoss()
+}
