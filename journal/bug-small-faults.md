@@ -13,3 +13,4 @@
 | The largest `--max-connections` caused a panic. | A sum overflowed. | It is bounded. | `TestAnyNumberOfPlacesWorks` |
 | Once the empty `v1/scratch` was removed, a daemon answered uploads with 404. | Only a start made it. | An upload does, once the store has proved itself. | `TestUploadsGoOnAfterACleanerHasRemovedTheEmptyScratchFolder` |
 | A stray file with a name of two letters made `accept-loss` fail. | It was taken for a fan. | Fans are named in hex. | `TestAStrayFileIsNotTakenForAFan` |
+| With `source: ::1` and providers on IPv4, an auditor asked nobody, and `status` exited with 0. | The address was the machine's own, so the check at the start passed. | An epoch with no challenge made since the start is a problem. | `TestAnAuditorThatCanAskNobodySaysSo` |

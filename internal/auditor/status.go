@@ -87,6 +87,9 @@ func (n *node) status() Status {
 		NewestRules: cmp.Or(n.seams.NewestRules, score.NewestRules), Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
 		Problems: n.problems(), Audit: n.runner.Stats(), Traffic: n.Traffic(),
 	}
+	if asksNobody(s.Audit, n.schedule.Slots) {
+		s.Problems = append(s.Problems, "it has been able to make no challenge since it started; check --source, and this machine's routes")
+	}
 	if snap := n.snapshot.Load(); snap != nil {
 		s.Status = snap.Status
 	} else {
@@ -108,6 +111,11 @@ func (n *node) status() Status {
 	s.Unreachable = unreachable(records, n.network.States())
 	s.DiskFree, _ = durable.FreeBytes(n.cfg.DataDir) // 0 if the disk cannot be asked
 	return s
+}
+
+// asksNobody reports whether an auditor has reported for an epoch or more, and made none of its challenges.
+func asksNobody(s audit.Stats, slots int) bool {
+	return s.Batches >= uint64(slots) && s.NotAsked > 0 && s.Passed+s.NoAnswer+s.BadData == 0
 }
 
 func unreachable(roster []mesh.Auditor, states []peer.State) []Unreachable {
