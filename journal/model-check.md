@@ -23,7 +23,7 @@ million states for seals and one round, and 7.4 million for two rounds with the 
 ## What it showed
 
 No fault in the design. It confirms a stated limit: one liar *and* one lost disk among four break a promise, so a lost
-disk must count towards `f`. Eight broken rules are each found, in at most 1.2 million states.
+disk must count towards `f`. One that is noticed [no longer does](bug-forgotten-precommit.md) for promise 1. Nine broken rules are each found, in at most 1.2 million states.
 
 It does not check liveness, forks, a second epoch, or that the Go code matches it. A crash is a step not taken or a
 message lost, so it assumes that writes precede messages instead of showing it.

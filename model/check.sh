@@ -32,6 +32,7 @@ check holds "one liar; seals, two rounds, roots" LIARS=1 ROUNDS=2
 check holds "one liar; three rounds" LIARS=1 ROUNDS=3 NO_SEALS
 check holds "one lost disk; seals, one round, roots" LIARS=0 ROUNDS=1 LOSS
 check holds "one lost disk; two rounds" LIARS=0 ROUNDS=2 LOSS NO_SEALS PACED
+check holds "one liar, and one lost disk that is noticed; three rounds" LIARS=1 ROUNDS=3 LOSS NOTICED NO_SEALS PACED
 
 check broken "a liar and a lost disk, which is more than f" LIARS=1 ROUNDS=2 LOSS
 check broken "a quorum one too small" LIARS=1 ROUNDS=2 BUG_SMALL_QUORUM
@@ -43,4 +44,5 @@ check broken "taking a liar's word that a value is held" LIARS=1 ROUNDS=1 BUG_LI
 check broken "a forgotten lock" LIARS=1 ROUNDS=2 BUG_FORGET_LOCK
 check broken "a lock released by an older quorum" LIARS=1 ROUNDS=3 NO_SEALS BUG_STALE_UNLOCK
 check broken "voting at once after a lost disk" LIARS=0 ROUNDS=2 LOSS NO_SEALS PACED BUG_NO_ABSTAINING
+check broken "voting before the others have settled" LIARS=1 ROUNDS=2 LOSS NOTICED NO_SEALS PACED BUG_NO_SETTLING
 exit $status

@@ -21,6 +21,7 @@
  *   LIARS     0 or 1
  *   ROUNDS    rounds of agreement
  *   LOSS      auditor 0 may once go back to an empty or an older disk
+ *   NOTICED   it then knows that it has
  *   NO_SEALS  start with both values valid, to afford more rounds
  *   PACED     enter rounds as the product does, not at any time; recovery
  *             relies on that to know where it may have voted
@@ -67,7 +68,8 @@ byte precommits[2 * ROUNDS];
 byte roots[2];
 
 #ifdef LOSS
-bit lost, recovering, unaware;
+bit lost, unaware;
+byte recovering;
 #define forgetful (id == 0)
 #else
 #define forgetful 0
@@ -203,8 +205,17 @@ end:	do
 #undef me
 #define me disk[0]
 
-/* How many of the others show position p. A liar hides the past. */
-#define shown(p) ((disk[1].at >= (p)) + (disk[2].at >= (p)) + (!LIARS && disk[HONEST - 1].at >= (p)))
+/* The latest position that the others show. It hears them all, and a liar hides the past. */
+#define later(a, b) ((a) > (b) -> (a) : (b))
+#define reach later(later(disk[1].at, disk[2].at), disk[HONEST - 1].at)
+#define settled(p) (disk[1].at >= (p) && disk[2].at >= (p) && disk[HONEST - 1].at >= (p))
+
+inline takeLock(i) {
+	if
+	:: disk[i].locked > me.locked -> me.locked = disk[i].locked; me.lock = disk[i].lock
+	:: else
+	fi
+}
 
 /* Auditor 0 goes back to any older disk, the empty one included. */
 proctype Loss() {
@@ -220,22 +231,29 @@ end:	do
 		:: break
 		od }
 	/* Nothing that it had signed reached the peers that answer, so it carries on. */
-	:: d_step { recovering -> recovering = 0; unaware = 1 }
+#ifndef NOTICED
+	:: d_step { recovering == 1 -> recovering = 0; unaware = 1 }
+#endif
 	/* It notices, and passes every round that the others could have let it enter. */
-	:: d_step { recovering ->
-		recovering = 0;
+	:: d_step { recovering == 1 ->
+		recovering = 2;
 #ifndef PACED
 		unaware = 1;
 #endif
-		r = round;
 #ifndef BUG_NO_ABSTAINING
-		do
-		:: r + 1 < ROUNDS && shown(3 * r + PRECOMMITTED) > F -> r++
-		:: else -> break
-		od;
-		me.at = 3 * r + PRECOMMITTED;
+		r = later(round, (reach + 1) / 3);
+		me.at = 3 * (r < ROUNDS -> r : ROUNDS - 1) + PRECOMMITTED;
 #endif
-		r = 0 }
+		/* The end of the last round in which one of them had prevoted. */
+		r = (reach -> (reach - 1) / 3 * 3 + PRECOMMITTED : 0);
+#ifdef BUG_NO_SETTLING
+		r = 0;
+#endif
+		}
+	/* Once they are all past that, it takes the latest of their locks. */
+	:: d_step { recovering == 2 && settled(r) ->
+		takeLock(1); takeLock(2); takeLock(HONEST - 1);
+		recovering = 0; r = 0 }
 	od
 }
 #endif

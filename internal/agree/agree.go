@@ -127,12 +127,13 @@ func New(cfg Config) *Instance {
 	cfg.Timing = cfg.Timing.withDefaults()
 	n := len(cfg.Roster)
 	in := &Instance{
-		cfg:    cfg,
-		quorum: mesh.Quorum(n),
-		faulty: mesh.Faulty(n),
-		peers:  make([]peer, n),
-		wake:   never,
-		spread: spread{support: map[mesh.Hash]support{}},
+		cfg:      cfg,
+		quorum:   mesh.Quorum(n),
+		faulty:   mesh.Faulty(n),
+		peers:    make([]peer, n),
+		wake:     never,
+		recalled: recollection{witnesses: make([]witness, n)},
+		spread:   spread{support: map[mesh.Hash]support{}},
 	}
 	in.openRound()
 	return in

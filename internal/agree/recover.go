@@ -60,12 +60,6 @@ func (in *Instance) Restore(data []byte) error {
 	return nil
 }
 
-// A recollection is what peers have shown this auditor of the past.
-type recollection struct {
-	positions []position // by seat
-	signed    uint32     // the latest round with a vote of ours
-}
-
 // Show returns what a starting peer needs to Recall: how far this auditor has
 // come, the peer's own latest vote, and the decision or backing. It may be
 // called before Start, or a power cut of the whole mesh would deadlock.
@@ -118,10 +112,7 @@ func (in *Instance) Recall(from int, shown []byte) (lost bool, err error) {
 			return lost, fmt.Errorf("%w from seat %d", err, from)
 		}
 	}
-	if in.recalled.positions == nil {
-		in.recalled.positions = make([]position, len(in.peers))
-	}
-	in.recalled.positions[from] = at
+	in.hearWitness(from, at)
 	return lost, nil
 }
 
@@ -142,27 +133,4 @@ func (in *Instance) remembers(v *vote) bool {
 		return v.round < in.at.round
 	}
 	return in.prevote != nil && in.prevote.motion == v.motion || in.precommit != nil && in.precommit.motion == v.motion
-}
-
-// Abstain is for an auditor that has lost state and has Recalled a quorum of
-// others. It locks on the latest backing shown, and passes every round that it
-// may have voted in. A round is entered only after a quorum has finished the
-// one before, so if nobody lies, more than f of the others give that away.
-func (in *Instance) Abstain() {
-	round := max(in.at.round, in.recalled.signed)
-	if claims := in.recalled.positions; claims != nil {
-		seen := in.credible(append([]position(nil), claims...))
-		if seen.step == precommitted {
-			seen.round++
-		}
-		round = max(round, seen.round)
-	}
-	if b := in.backing; b != nil {
-		in.lock = &lock{b.round, b.value}
-		round = max(round, b.round)
-	}
-	if round > in.at.round {
-		in.enter(round)
-	}
-	in.pass(precommitted, nil)
 }

@@ -139,7 +139,7 @@ func (in *Instance) failed(s step) bool {
 // precommit needs a quorum of prevotes in this round, and the lock that goes with it.
 func (in *Instance) maySign(s step, value mesh.Hash) bool {
 	switch {
-	case s <= in.at.step:
+	case s <= in.at.step, in.recalled.mutes(in.at.round):
 		return false
 	case s == precommitted:
 		return in.backedThisRound() && in.backing.value == value && in.lock != nil && *in.lock == lock{in.at.round, value}

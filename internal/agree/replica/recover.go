@@ -56,6 +56,7 @@ func (m *Machine) answers() (have, need int) {
 // auditor sign again.
 func (m *Machine) recover() {
 	if m.recovered {
+		m.askWitnesses()
 		return
 	}
 	if m.tally || m.recount {
@@ -129,8 +130,11 @@ func (m *Machine) hearQuestion(from mesh.AuditorID, q *Question) {
 }
 
 func (m *Machine) hearAnswer(from mesh.AuditorID, final mesh.Epoch, a *Answer) error {
-	if m.recovered || m.answered[from] || a.Nonce != m.cfg.Nonce {
+	if m.answered[from] || a.Nonce != m.cfg.Nonce {
 		return nil
+	}
+	if m.recovered {
+		return m.hearWitness(from, final, a)
 	}
 	m.hearFinal(m.peers[from], final)
 	for i, shown := range a.Open {
