@@ -6,9 +6,11 @@
 
 **Cause.** The daemon knew only missing files and wrong bytes as losses. Any read error was the store's trouble, and said nothing of the copy.
 
-**Fix.** After an I/O error the daemon drops the file from the system's cache and reads another part of it. If the disk serves that and fails the block again, the block counts as wrong bytes, with the usual second look.
+**Fix.** After an I/O error the daemon drops the file from the system's cache and reads at eight places in it. If the disk serves six and fails the block again, the block counts as wrong bytes, with the usual second look.
 That look now goes on after the reader has hung up, since a bad sector takes longer than a reader waits. A disk that fails every read marks nothing.
 
-**Cost.** None for sound reads. A copy with no readable part is left to the auditors, whose every challenge of it fails. So are all read errors on macOS, which cannot drop a file from its cache.
+At first one readable byte was enough. An independent test of that, by a model, had a dead disk under a FUSE layer, whose cache still held each file's start: 8 of 8 intact copies were admitted.
+
+**Cost.** None for sound reads. A file that is three-quarters cached below such a layer can still be taken for damaged. A copy with little that is readable is left to the auditors, whose challenges of it fail. So are all read errors on macOS, which cannot drop a file from its cache.
 
 **Test.** `TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage`.

@@ -42,17 +42,20 @@ func (f rotting) ReadAt(p []byte, offset int64) (int, error) {
 	return n, nil
 }
 
-// responds reports whether the disk itself serves some part of the file. A disk that has
-// dropped off its bus fails every read, and its copies are intact.
+// responds reports whether the disk itself serves most of the file. A disk that has dropped off its bus
+// fails every read, and its copies are intact. But below FUSE or NFS a cache may still have a part.
 func (f rotting) responds() bool {
+	const probes, mayFail = 8, 2
 	size, err := f.size()
 	if err != nil || size == 0 || f.forget() != nil {
 		return false
 	}
-	for _, at := range []uint64{0, size - 1, size / 2} {
-		if _, err := f.medium.ReadAt(make([]byte, 1), int64(at)); err == nil {
-			return true
+	for i, failed := uint64(0), 0; i < probes; i++ {
+		if _, err := f.medium.ReadAt(make([]byte, 1), int64((2*i+1)*size/(2*probes))); err == nil {
+			continue
+		} else if failed++; failed > mayFail {
+			return false
 		}
 	}
-	return false
+	return true
 }

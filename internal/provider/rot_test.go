@@ -61,6 +61,9 @@ func TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage(t *testing.T) {
 	if err := download(func(int64) bool { return true }); err == nil || isLoss(err) {
 		t.Errorf("a disk that fails every read gave %v", err)
 	}
+	if err := download(func(page int64) bool { return page > badPage }); err == nil || isLoss(err) {
+		t.Errorf("a dead disk under a layer that has cached the start of the file gave %v", err)
+	}
 	failures := 0
 	if err := download(func(page int64) bool {
 		if page == badPage {

@@ -28,9 +28,17 @@ const (
 // A detour is how one read may do without a lookup. Either part may be nil.
 type detour struct {
 	addrs []netip.Addr // are used instead
-	// try makes the same read at the given addresses, and throws the bytes away.
+	// try makes the same read at the given addresses, or the start of a long one.
 	try func(context.Context, []netip.Addr) error
 }
+
+// The excuses for a failed lookup.
+var (
+	errResolver = errors.New("this machine's resolver seems to be at fault")
+	// errDetoured says that other names fail too, and that detour.try has passed. That counts as the
+	// read, since its failure would have: otherwise a provider would be judged on its failures alone.
+	errDetoured = fmt.Errorf("%w, and the provider serves at its last address", errResolver)
+)
 
 // addresses is names.lookup. In an auditor's read, a lookup that fails without saying that
 // there is no such name may be excused, as this machine's trouble.
@@ -42,17 +50,24 @@ func (d *dialer) addresses(ctx context.Context, host string, way detour, deadlin
 	} else if way.try == nil {
 		return d.names.lookup(ctx, host, deadline)
 	}
-	quarter, excused := time.Until(deadline)/4, make(chan bool, 1)
+	quarter, excused := time.Until(deadline)/4, make(chan error, 1)
 	inquiry, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The last quarter is left for a resolver that has only just recovered to answer the lookup itself.
 	begin := time.AfterFunc(quarter, func() { excused <- d.excuses(inquiry, host, way, 2*quarter) })
 	defer begin.Stop()
 	addrs, err := d.names.lookup(ctx, host, deadline)
-	if !unanswered(err) || !begin.Stop() && !<-excused {
+	if !unanswered(err) {
 		return addrs, err
 	}
-	return nil, local(fmt.Errorf("this machine's resolver seems to be at fault: %w", err))
+	excuse := errResolver
+	if !begin.Stop() {
+		excuse = <-excused
+	}
+	if excuse == nil {
+		return nil, err
+	}
+	return nil, local(fmt.Errorf("%w: %w", excuse, err))
 }
 
 // unanswered reports whether a lookup failed for want of a name server's answer.
@@ -61,20 +76,29 @@ func unanswered(err error) bool {
 	return ok && !dns.IsNotFound && !exhausted(err)
 }
 
-// excuses reports whether no other name of the mesh resolves, and the provider serves at
+// excuses returns an excuse if no other name of the mesh resolves, and the provider serves at
 // its last known address. If it has none, the auditors' names must fail instead.
-func (d *dialer) excuses(ctx context.Context, host string, way detour, within time.Duration) bool {
+func (d *dialer) excuses(ctx context.Context, host string, way detour, within time.Duration) error {
 	former := d.names.lastKnown(host)
 	if former == nil {
-		return d.names.test(ctx, d.config.Witnesses, host, within).broken
+		if d.names.test(ctx, d.config.Witnesses, host, within).broken {
+			return errResolver
+		}
+		return nil
 	}
 	tested := make(chan resolverTest, 1)
 	go func() { tested <- d.names.test(ctx, d.config.Witnesses, host, within) }()
-	if OutcomeOf(way.try(ctx, former)).Failed() {
-		return false
+	outcome := OutcomeOf(way.try(ctx, former))
+	if outcome.Failed() {
+		return nil
 	}
-	answered := (<-tested).answered
-	return answered == "" || answered == host
+	switch test := <-tested; {
+	case test.answered != "" && test.answered != host:
+		return nil
+	case outcome == mesh.Pass && slices.ContainsFunc(test.asked, func(name string) bool { return name != host }):
+		return errDetoured
+	}
+	return errResolver
 }
 
 // evasive reports whether a name leads only to IPv6, which err says that this
@@ -100,6 +124,7 @@ func (n *names) lastKnown(host string) []netip.Addr {
 
 // resolverTest is what lookups of the mesh's other names have shown.
 type resolverTest struct {
+	asked    []string
 	answered string // a name that a name server gave, if any
 	broken   bool   // it gave none, and each of the auditors' names that was tried went unanswered
 }
@@ -122,7 +147,7 @@ func (n *names) test(ctx context.Context, auditors func() []string, host string,
 				}
 			}()
 		}
-		all := resolverTest{broken: enough}
+		all := resolverTest{asked: asked, broken: enough}
 		for range asked {
 			one := <-answers
 			if one.answered != "" {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
@@ -85,12 +86,35 @@ func TestABrokenResolverAccusesNobody(t *testing.T) {
 		m.expect("while it works", "p.invalid", mesh.Pass)
 		m.expect("while it works", "q.invalid", mesh.Pass)
 		m.set(serves, nil)
-		m.expect("once it has broken", "p.invalid", mesh.NotAsked)
+		m.expect("once it has broken", "p.invalid", mesh.Pass)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if got := slices.Compact(slices.Sorted(slices.Values(m.lookedUp))); !slices.Equal(got, []string{"auditor.invalid", "p.invalid", "q.invalid"}) {
 			t.Errorf("it looked up %q, which are not just the mesh's names", got)
 		}
+	})
+}
+
+func TestWhileTheResolverIsDownPassesCountAsFailuresDo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newMachine(t, "https://auditor.invalid")
+		m.passesAtFirst()
+		m.set(refuses, nil)
+		m.expect("when it refuses one read", "p.invalid", mesh.NoAnswer)
+		m.set(serves, nil)
+		data, got, err := m.Challenge(t.Context(), Source{URL: "http://p.invalid", Stock: true}, nineBytes, 9, 0, 9)
+		if got != mesh.Pass || content.ID(data) != nineBytes {
+			t.Errorf("the next gave %v and %q: %v", got, data, err)
+		}
+	})
+}
+
+func TestTheOnlyNameOfAMeshDoesNotPassAtItsLastAddress(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newMachine(t)
+		m.passesAtFirst()
+		m.set(serves, nil)
+		m.expect("with nothing to test the resolver on", "p.invalid", mesh.NotAsked)
 	})
 }
 
@@ -148,7 +172,7 @@ func TestANameFromTheHostsFileSaysNothingOfTheResolver(t *testing.T) {
 		m.expect("with no known address", "p.invalid", mesh.NoAnswer)
 		m.passesAtFirst()
 		m.set(serves, map[string]string{"auditor.invalid": someV4})
-		m.expect("while it serves at its last address", "p.invalid", mesh.NotAsked)
+		m.expect("while it serves at its last address", "p.invalid", mesh.Pass)
 	})
 }
 

@@ -152,11 +152,15 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 		return err
 	}
 	s.deadline, s.detour.addrs = deadline, f.pinned
+	var detoured []byte
 	if f.config.Witnesses != nil {
 		s.detour.try = func(ctx context.Context, addrs []netip.Addr) error {
 			other := *f
 			other.pool, other.pinned = nil, addrs
-			return other.read(ctx, io.Discard, from, id, size, content.Range{Offset: r.Offset, Length: min(r.Length, content.GroupSize)}, deadline, download)
+			start := collector{size: min(r.Length, content.GroupSize)}
+			err := other.read(ctx, &start, from, id, size, content.Range{Offset: r.Offset, Length: start.size}, deadline, download)
+			detoured = start.bytes
+			return err
 		}
 	}
 	defer s.hangUp()
@@ -172,6 +176,9 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 		if err := readPart(w, id, size, part); err != nil {
 			if ctx.Err() != nil {
 				return local(context.Cause(ctx))
+			}
+			if errors.Is(err, errDetoured) && r.Length <= content.GroupSize {
+				_, err = w.Write(detoured)
 			}
 			return err
 		}
