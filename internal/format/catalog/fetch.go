@@ -141,32 +141,37 @@ func (s *Store) displace(ref mesh.CatalogRef) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recent = nil // they share mappings of files whose names are about to be used again
-	for s.Head().Seq >= ref.Seq {
-		if err := s.setHeadAside(); err != nil {
-			return fmt.Errorf("setting change %d aside: %w", s.Head().Seq, err)
+	// One that a crash left uncommitted goes too, or it would vouch for the next to take the number before it.
+	for seq := s.Head().Seq + 1; seq >= ref.Seq; seq-- {
+		if !exists(s.path(changesDir, seq)) && seq > s.Head().Seq {
+			continue
+		}
+		if err := s.setAside(seq); err != nil {
+			return fmt.Errorf("setting change %d aside: %w", seq, err)
 		}
 	}
 	return nil
 }
 
-// setHeadAside undoes the last commit, in the opposite order.
-func (s *Store) setHeadAside() error {
-	head := s.Head()
-	h, err := s.readHeader(head.Seq)
+// setAside undoes the commit of the last change, or what there is of it, in the opposite order.
+func (s *Store) setAside(seq uint64) error {
+	h, err := s.readHeader(seq)
 	if err != nil {
 		return err
 	}
-	aside := s.rivalPath(head)
+	aside := s.rivalPath(h.Ref())
 	if err := durable.MkdirAll(filepath.Dir(aside)); err != nil {
 		return err
 	}
 	for _, sub := range []string{indexDir, treesDir} {
-		if err := errors.Join(os.RemoveAll(s.path(sub, head.Seq)), durable.SyncDir(filepath.Join(s.dir, sub))); err != nil {
+		if err := errors.Join(os.RemoveAll(s.path(sub, seq)), durable.SyncDir(filepath.Join(s.dir, sub))); err != nil {
 			return err
 		}
 	}
-	s.head.Store(&mesh.CatalogRef{Seq: head.Seq - 1, Root: h.Prev})
-	if err := os.Rename(s.path(changesDir, head.Seq), aside); err != nil {
+	if seq == s.Head().Seq {
+		s.head.Store(&mesh.CatalogRef{Seq: seq - 1, Root: h.Prev})
+	}
+	if err := os.Rename(s.path(changesDir, seq), aside); err != nil {
 		return err
 	}
 	return durable.SyncDir(filepath.Join(s.dir, changesDir))

@@ -125,3 +125,28 @@ func TestACacheBuildsAnyVersionAndKeepsOnlyThoseUsed(t *testing.T) {
 		}
 	}
 }
+
+// A kill leaves a change with no index, whether it was being imported or set aside.
+func TestAChangeThatWasNeverCommittedGoesWithTheRivalBeforeIt(t *testing.T) {
+	m, items := small(t)
+	rival, _ := small(t)
+	for i := range 2 {
+		rival.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[10+i].ID}})
+	}
+	m.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[0].ID}})
+	for _, alreadyStuck := range []bool{false, true} {
+		_, dir := follower(t, rival, 3)
+		gone := []string{"index/3"}
+		if alreadyStuck { // as earlier releases left it
+			gone = append(gone, "index/2", "trees/2", "changes/2")
+		}
+		for _, name := range gone {
+			check(t, os.Remove(filepath.Join(dir, name)))
+		}
+		s := must(catalog.Open(dir))
+		check(t, s.Fetch(t.Context(), catalog.Goal{Ref: m.Store.Head(), Displace: true}, sourceOf(m.Store)))
+		if head := must(catalog.Open(dir)).Head(); head != m.Store.Head() || !alreadyStuck && filesIn(dir, "rivals") != 2 {
+			t.Errorf("the store is at %v, want %v", head, m.Store.Head())
+		}
+	}
+}
