@@ -157,6 +157,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
 - [bucket-stall](bug-bucket-stall.md): A stalled body from a bucket hung `provider hash`.
+- [cached-rival](bug-cached-rival.md): A change that could still be replaced was served as immutable.
 - [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
@@ -200,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
 - [folder-becomes-link](bug-folder-becomes-link.md): .
 - [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
+- [forgotten-precommit](bug-forgotten-precommit.md): Liars could use a forgotten precommit for a second decision.
 - [forked-carrier](bug-forked-carrier.md): A carrier's fork failed a provider that had owned up.
 - [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
@@ -214,6 +216,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [hash-own-inventory](bug-hash-own-inventory.md): `provider hash .` overwrote the owner's own `inventory.csv`.
 - [hash-power-cut](bug-hash-power-cut.md): `provider hash` exited 0 before its links were on disk.
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
+- [hash-takes-sibling-prefix](bug-hash-takes-sibling-prefix.md): `hash films --bucket` also published `films-private/`.
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
 - [holds-harm-the-honest](bug-holds-harm-the-honest.md): Holding job pay hurt honest providers, and starved other re-runs.
@@ -231,14 +234,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
+- [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
+- [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
 - [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
-- [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan can arrive in one slot.
+- [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan could arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
@@ -247,6 +252,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [many-handovers](bug-many-handovers.md): After many changes of charter, a new provider never followed the mesh.
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
+- [memory-by-epoch](bug-memory-by-epoch.md): An auditor's peak memory seemed to rise by about 1 MB an epoch.
 - [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
 - [mirror-in-app-site](bug-mirror-in-app-site.md): A mirror gave no proofs in a site that answers every path with its front page.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
@@ -301,6 +307,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recover-after-rival](bug-recover-after-rival.md): `recover` could not mend a folder that had signed a large rival.
 - [recover-after-rotation](bug-recover-after-rotation.md): `recover` refused a backup after a new key and a new genesis.
 - [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
+- [recover-cut-manifest](bug-recover-cut-manifest.md): `recover` did not mend a damaged manifest.
 - [recover-misses-unsent](bug-recover-misses-unsent.md): `recover` lost an unsent change in silence if its file was missing.
 - [recover-other-mesh](bug-recover-other-mesh.md): `recover` took over another archive's folder of the same name.
 - [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
@@ -318,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
 - [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
+- [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolong lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
@@ -328,6 +336,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [restore-through-link](bug-restore-through-link.md): `restore --overwrite` put old files over the newest, through a link.
 - [retire-during-place](bug-retire-during-place.md): `place` beside `retire` reported copies that were never listed.
 - [retired-key-admits](bug-retired-key-admits.md): A provider's retired key and one liar marked all its copies lost.
+- [retired-keys](bug-retired-keys.md): Retired keys misled clients that could have told.
 - [retired-roster-by-epoch](bug-retired-roster-by-epoch.md): Retired auditors misled a client that had followed the handover.
 - [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
@@ -340,9 +349,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
+- [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
+- [small-faults](bug-small-faults.md): Small faults that were seen once.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
@@ -359,6 +370,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
 - [two-worlds](bug-two-worlds.md): Wrong answers that no rule can wholly put right.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
+- [unavailable-never-rewritten](bug-unavailable-never-rewritten.md): With no spare provider, an unavailable copy was never mended.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
 - [unreachable-keeps-passing](bug-unreachable-keeps-passing.md): A dead provider at an IPv6 address passed for good.
