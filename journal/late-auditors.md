@@ -50,7 +50,7 @@ did not say whether it or its peers had been late, and now does.
 
 **The staging was not the whole cause.** We then had each jump made by a job that was already waiting on its own machine, and ran twice. Every rule held at `f21be9e`. At `94a23d9` the same rule broke in the same epoch, in
 14 of 330. Auditor 7 alone lost two slots, because too few pings were answered in time. Its recorder was at most 42 ms late then. It lost rounds in epochs 10 and 20 too, with no clock wrong. The jump comes 0.4 s after a cutoff,
-so the close on one core, or that machine's tunnel, may be what used up the 100 ms. We do not know, and the checker does not time the network. **The finding stands.** No standing was wrong, and the pay was held.
+so the close on one core, or that machine's tunnel, may be what used up the 100 ms. We do not know, and the checker does not time the network. **The finding stands,** and was [looked into again](bug-one-late-round.md). No standing was wrong, and the pay was held.
 
 **Is a second of reads too much for a stall of 0.3 s?** We looked for a narrower rule, and kept this one.
 
@@ -59,6 +59,6 @@ so the close on one core, or that machine's tunnel, may be what used up the 100 
 | keep the reads that had passed before the stall | Their silent neighbours must go, so it flatters a provider that drops requests. |
 | forgive one late round | A stall cannot be told from a cut. After a cut of 0.3 s TCP resends at 0.6 s, which leaves a good provider little or none of a test mesh's time to answer. |
 | let make-ups, or a fifth of the epoch, count as attendance | It doubles the outage that a verified pass can hide. |
-| stop the time to answer while the link is down | Sound, but every path's deadlines would have to move, and the grace has no room for it. Not built. |
+| stop the time to answer while the link is down | Sound, but every path's deadlines would have to move, and the grace has no room for it. [Built later, and not sound](bug-one-late-round.md) for slow providers. |
 
 With the defaults, a stall must exceed 1 s, and costs about 9 s of an hour. With epochs of a minute that is over a tenth, so the auditor does not count towards that epoch's verified passes.
