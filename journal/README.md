@@ -359,6 +359,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
 - [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
+- [strangers-alike](bug-strangers-alike.md): Floods from a client's own address, and names under a retired key.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.

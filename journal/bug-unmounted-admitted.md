@@ -32,3 +32,6 @@ Now a file is not admitted while it lies at its own path on another hashed disk:
 
 That hid a real loss if the other disk had a backup at the same path. A disk that lacks a neighbour which is in its place now counts as a backup: `TestABackupAtTheSamePathOnAnotherDiskHidesNoLoss`.
 A backup of the whole folder cannot be told from a swap where stamps fail. The copy is then unavailable, and hashing the backup links it again.
+
+With one such disk absent and the other in its place, the absent one's copies were still admitted. A folder that holds a file which another hashed disk has lost from the same path now admits nothing:
+`TestADiskWithNoStampsThatIsInAnAbsentOnesPlaceAdmitsNothing`. While that lasts, real losses there are only unavailable.

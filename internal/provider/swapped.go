@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -21,8 +22,8 @@ func (d *disks) mountOf(path string) string {
 	return path
 }
 
-// isOnAnotherDisk reports whether an item's file is where it would be if its disk
-// had come up in the place of another hashed one, and is not where it belongs.
+// isOnAnotherDisk reports whether an item's file is not where it belongs, and hashed disks have
+// changed places: it is where another should be, or another's files are where it should be.
 // A disk that lacks one of the neighbours that are in their place only has a backup.
 func (f *Folder) isOnAnotherDisk(ctx context.Context, id mesh.ItemID, target string, group neighbours) (bool, error) {
 	s, err := f.recentSurvey(ctx)
@@ -37,28 +38,61 @@ func (f *Folder) isOnAnotherDisk(ctx context.Context, id mesh.ItemID, target str
 			return !f.beginsAs(ctx, id, target), nil
 		}
 	}
-	return false, err
+	return err == nil && f.holdsAnothersFile(ctx, s, group, own) && !f.beginsAs(ctx, id, target), err
 }
 
 // lacksNeighbour reports whether a file of the group is in its place, and absent from another folder.
 func (f *Folder) lacksNeighbour(ctx context.Context, s *survey, group neighbours, other string) bool {
-	key := sighting{group, "and not in " + other}
-	if lacks, known := s.found.Load(key); known {
-		return lacks.(bool)
-	}
-	lacks := slices.ContainsFunc(s.links[group], func(id mesh.ItemID) bool {
+	return s.once(ctx, sighting{group, "and not in " + other}, func() bool {
+		return f.anyLink(ctx, s.links[group], func(id mesh.ItemID, target string) bool {
+			return f.isAbsent(ctx, other, target) && f.beginsAs(ctx, id, target)
+		})
+	})
+}
+
+// holdsAnothersFile reports whether the group's folder, on the disk at own, has a file that was hashed
+// at the same path on another disk, and is absent there. That one need not be mounted.
+func (f *Folder) holdsAnothersFile(ctx context.Context, s *survey, group neighbours, own string) bool {
+	return s.once(ctx, sighting{group, "holds another's"}, func() bool {
+		for theirs, links := range s.links {
+			if strings.HasSuffix(theirs.dir, strings.TrimPrefix(group.dir, own)) && f.disks.mountOf(theirs.dir) != own &&
+				f.anyLink(ctx, links, func(id mesh.ItemID, target string) bool {
+					return f.beginsAs(ctx, id, filepath.Join(group.dir, filepath.Base(target))) && f.isAbsent(ctx, theirs.dir, target)
+				}) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// isAbsent reports whether a folder has nothing of a path's last name.
+func (f *Folder) isAbsent(ctx context.Context, dir, path string) bool {
+	return isMissing(f.disks.do(ctx, dir, func() error { _, err := os.Lstat(filepath.Join(dir, filepath.Base(path))); return err }))
+}
+
+// anyLink reports whether one of the links passes a test.
+func (f *Folder) anyLink(ctx context.Context, links []mesh.ItemID, test func(id mesh.ItemID, target string) bool) bool {
+	return slices.ContainsFunc(links, func(id mesh.ItemID) bool {
 		var target string
 		path := f.path(content.ItemPath(id))
 		if id == content.ID(nil) || f.disks.do(ctx, filepath.Dir(path), func() error { target = linkTarget(path); return nil }) != nil || target == "" {
 			return false
 		}
-		absent := f.disks.do(ctx, other, func() error { _, err := os.Lstat(filepath.Join(other, filepath.Base(target))); return err })
-		return isMissing(absent) && f.beginsAs(ctx, id, target)
+		return test(id, target)
 	})
-	if ctx.Err() == nil {
-		s.found.Store(key, lacks)
+}
+
+// once keeps the answer of a search with the survey.
+func (s *survey) once(ctx context.Context, key sighting, search func() bool) bool {
+	if found, known := s.found.Load(key); known {
+		return found.(bool)
 	}
-	return lacks
+	found := search()
+	if ctx.Err() == nil {
+		s.found.Store(key, found)
+	}
+	return found
 }
 
 // beginsAs reports whether a file has the size and the first bytes of an item.

@@ -51,3 +51,25 @@ func TestABackupAtTheSamePathOnAnotherDiskHidesNoLoss(t *testing.T) {
 		t.Errorf("the copy does not count as lost: %v", err)
 	}
 }
+
+func TestADiskWithNoStampsThatIsInAnAbsentOnesPlaceAdmitsNothing(t *testing.T) {
+	for _, absent := range []string{"/one", "/two"} {
+		root, err := filepath.EvalSymlinks(t.TempDir())
+		check(t, err)
+		d := start(t, func(c *Config) { // only one disk will be mounted
+			c.Store.(*Folder).disks = newDisks(func() (mounts, error) { return mounts{"/": "0", root + absent: "1"}, nil })
+		})
+		notice, films := randomBytes(9, 100), map[string][]byte{"/one": randomBytes(1, 50_000), "/two": randomBytes(2, 50_000)}
+		for disk, film := range films {
+			writeFiles(t, root+disk, map[string][]byte{"README": notice, "film of " + disk[1:]: film})
+		}
+		_, err = Hash(t.Context(), d.hashConfig(root))
+		for _, hashed := range [][]byte{notice, films["/one"], films["/two"]} {
+			check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644)))
+		}
+		check(t, errors.Join(os.RemoveAll(root+absent), os.Mkdir(root+absent, 0o755)))
+		swap(t, root+"/one", root+"/two")
+		d.folder.survey.Store(nil)
+		d.expect("the other disk is in its place", films[absent], mesh.NoAnswer, "unknown", false)
+	}
+}

@@ -72,3 +72,16 @@ func TestAnyNumberOfPlacesWorks(t *testing.T) {
 		t.Error("no connection can be served")
 	}
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-strangers-alike.md.
+func TestKnownBugAFloodFromItsOwnAddressEvictsAClient(t *testing.T) {
+	room, honest := NewRoom(4), &fakeConn{from: "192.0.2.1:1"}
+	room.Admit(honest)
+	for range 4 {
+		room.Admit(&fakeConn{from: "192.0.2.1:2"})
+	}
+	if !honest.closed {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the client's connection is closed")
+}

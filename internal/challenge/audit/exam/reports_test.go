@@ -76,3 +76,16 @@ func TestASenderThatFillsTheRoomIsRefusedAndLosesNothingThatWasTaken(t *testing.
 }
 
 // The flood is about the same provider, and about the sound part of the same copy too.
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-strangers-alike.md.
+func TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport(t *testing.T) {
+	var tree reportTree
+	from := addresses("192.0.2.1")
+	for n := range MaxReports {
+		tree.add(batch.Claim{Chunk: uint64(n)}, from)
+	}
+	if tree.add(batch.Claim{Item: mesh.ItemID{1}}, from) {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the true report is refused")
+}
