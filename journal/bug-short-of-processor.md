@@ -23,6 +23,9 @@ no slot is opened. Neither looks at what any read met, so neither biases a rate.
 Each is one run. The first two predate the rule that auditing stays off for 10 s. Without it, auditing resumed whenever the lag dipped, and refilled the backlog.
 When the providers shared the busy core, their own proxies saw them answer late, and they failed for that.
 
+With that rule, the 56 auditors had the first verdict 44 s late, and then one about every 9 s. `colluders.yaml` at `--slow 4` on two cores, which once lost its quorum, finalized both epochs within 26 s.
+There the providers' processes shared the cores, every client's `get` failed, and 1,878 good providers were marked failed, nearly all of them disputed. One epoch of it, with the auditors alone on the two cores, failed none.
+
 **Cost.** An overloaded auditor makes no reads, so it also finds no bad data and carries no job records in those slots. A mesh whose verdicts are under 10 s late is not affected.
 
 **The auditor on a damaged disk** was once [still fetching the catalog](history-checker.md) when its run ended. We could not make that recur. In `minute.yaml` on two cores beside six busy loops it recovered in 1.3 s before this change,
