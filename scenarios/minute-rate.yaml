@@ -1,5 +1,5 @@
 # Four auditors, each making all the challenges of a one-minute epoch at full
-# scale: about 7,900 a second. Half are of 160 MB items. It needs about 6 cores.
+# scale: about 7,900 a second. Half are of 160 MB items. It needs about 12 cores.
 auditors: 4
 providers: 40000
 items: 1200000

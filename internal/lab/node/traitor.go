@@ -60,7 +60,7 @@ func (t *traitor) incoming(_ mesh.AuditorID, msg []byte) bool {
 	}
 	t.echo.Store(&msg)
 	header, err := batch.Peek(carried.Raw)
-	if err != nil {
+	if err != nil || int(header.Author) >= t.Auditors { // another liar may have forged it
 		return true
 	}
 	if act := t.doing(scenario.Censor); act != nil && t.Opposes(act, header.Author) {
