@@ -279,6 +279,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
 - [one-answer-believed](bug-one-answer-believed.md): Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed.
 - [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
+- [one-late-round](bug-one-late-round.md): One late round of pings left passes unverified.
 - [one-stall-hides-history](bug-one-stall-hides-history.md): After one stalled request, a mirror skipped all older history.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
@@ -363,6 +364,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
+- [three-hundred-auditors](bug-three-hundred-auditors.md): With 300 auditors, good providers and jobs failed.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
 - [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
 - [truncated-not-admitted](bug-truncated-not-admitted.md): A daemon did not own up when reads found its copies cut short.
