@@ -79,8 +79,9 @@ func (c *copier) latestHealth() *Health {
 	if h == nil {
 		return c.archive.unaudited()
 	}
-	lost, unavailable := maps.Clone(h.Lost), maps.Clone(h.Unavailable)
-	maps.DeleteFunc(unavailable, func(p Placed, _ mesh.Epoch) bool { return c.mended[p] })
-	maps.DeleteFunc(lost, func(p Placed, _ bool) bool { return c.mended[p] })
-	return &Health{h.Epoch, h.Providers, lost, h.Postponed, unavailable}
+	now := *h
+	now.Lost, now.Unavailable = maps.Clone(h.Lost), maps.Clone(h.Unavailable)
+	maps.DeleteFunc(now.Unavailable, func(p Placed, _ mesh.Epoch) bool { return c.mended[p] })
+	maps.DeleteFunc(now.Lost, func(p Placed, _ bool) bool { return c.mended[p] })
+	return &now
 }

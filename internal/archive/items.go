@@ -76,6 +76,9 @@ func (a *Archive) Release(provider string, ids []mesh.ItemID, h *Health, force b
 	}
 	for _, it := range items {
 		if own, _ := it.Holder(p); !force && own.Due <= now && !h.canSpare(it, p) {
+			if h.Late {
+				return fmt.Errorf("verdict %d may not be the latest, so it cannot tell whether the other copies are good; wait for the next, or release with --force", h.Epoch)
+			}
 			return fmt.Errorf("%q has the only finished copy of item %s that may be good; move it, or release it with --force", provider, it.ID)
 		}
 	}

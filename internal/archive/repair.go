@@ -23,11 +23,14 @@ type Health struct {
 	Postponed verdict.Postponed
 	// Unavailable has the copies that are not served and may be intact, with the first verdict that said so.
 	Unavailable map[Placed]mesh.Epoch
+	// Thin means that the auditors verified under half of the providers, and Late that
+	// there may be newer verdicts.
+	Thin, Late bool
 }
 
 // NewHealth takes a verdict's rows. A copy that is only suspect is not lost.
 func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []verdict.PlacementRow, postponed verdict.Postponed) *Health {
-	h := &Health{epoch, providers, map[Placed]bool{}, postponed, map[Placed]mesh.Epoch{}}
+	h := &Health{Epoch: epoch, Providers: providers, Lost: map[Placed]bool{}, Postponed: postponed, Unavailable: map[Placed]mesh.Epoch{}}
 	for _, row := range findings {
 		if row.Lost {
 			h.Lost[Placed{row.Item, row.Provider}] = true
@@ -77,11 +80,14 @@ func (h *Health) gone(p mesh.ProviderID, policy Policy) bool {
 // serves reports whether a copy that is not lost may be read.
 func (h *Health) serves(c Placed) bool { return h.Usable(c.Provider) && h.Unavailable[c] == 0 }
 
+// missed reports whether a provider went unverified while most did, which may be the auditors'
+// fault. Alone it may stay so for good, as when its only copies are unavailable and so not drawn.
+func (h *Health) missed(p mesh.ProviderID) bool { return h.Thin && h.row(p).Unverified }
+
 // away reports whether a copy has been unavailable for so long that it should be made anew.
-// As with gone, a verdict that did not verify its provider does not know.
 func (h *Health) away(c Placed, policy Policy) bool {
 	since := h.Unavailable[c]
-	return since != 0 && !h.row(c.Provider).Unverified && h.Epoch+1 >= since+mesh.Epoch(cmp.Or(policy.Patience, DefaultPatience))
+	return since != 0 && !h.missed(c.Provider) && h.Epoch+1 >= since+mesh.Epoch(cmp.Or(policy.Patience, DefaultPatience))
 }
 
 // Policy says which items need repair. Zero values take the defaults.
@@ -158,11 +164,16 @@ func (h *Health) assess(it catalog.Item, policy Policy) Need {
 }
 
 // canSpare reports whether an item keeps a good copy without those at some providers,
-// and a readable one if it has one now. Those at unheard providers are neither.
+// and a readable one if it has one now. An unavailable copy is neither, nor is one of
+// whose provider nothing recent is known, which by a late verdict is every one.
 func (h *Health) canSpare(it catalog.Item, providers ...mesh.ProviderID) bool {
+	if h.Late {
+		return false
+	}
 	before := h.assess(it, Policy{})
 	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool {
-		return slices.Contains(providers, holder.Provider) || h.unheard(holder.Provider)
+		p := holder.Provider
+		return slices.Contains(providers, p) || h.unheard(p) || h.missed(p) || h.Unavailable[Placed{it.ID, p}] != 0
 	})
 	after := h.assess(it, Policy{})
 	return after.Readable > 0 || after.Good > 0 && before.Readable == 0

@@ -28,13 +28,29 @@ func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
 	}
 }
 
-func TestAnUnavailableCopyIsNotReplacedByAVerdictThatDidNotVerifyItsProvider(t *testing.T) {
+// A provider that has only unavailable copies is asked nothing, so no verdict verifies it.
+func TestAnUnavailableCopyIsSparedOnlyByAThinVerdictThatMissedItsProvider(t *testing.T) {
 	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
-	rows := health(0, 0).Providers
-	rows[1].Unverified = true
-	if need := NewHealth(12, rows, findings, nil).assess(it, Policy{}); need.Missing != 0 {
-		t.Errorf("%+v", need)
+	for _, standing := range []verdict.Standing{verdict.Passing, verdict.Unproven, verdict.FailedRate} {
+		for _, c := range []struct {
+			thin, unverified bool
+			missing          int
+		}{{true, true, 0}, {true, false, 1}, {false, true, 1}} {
+			h := NewHealth(12, health(0, 0).Providers, findings, nil)
+			h.Thin, h.Providers[1] = c.thin, verdict.ProviderRow{Standing: standing, Unverified: c.unverified, Runs: 1, Score: 1}
+			if need := h.assess(it, Policy{}); need.Missing != c.missing {
+				t.Errorf("%v, %+v: %+v", standing, c, need)
+			}
+		}
+	}
+}
+
+func TestNoCopyIsGivenUpForAnUnavailableOne(t *testing.T) {
+	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
+	if NewHealth(10, health(1, 0).Providers, findings, nil).canSpare(it, 0) {
+		t.Error("the other copy can be spared once its holder has failed an epoch")
 	}
 }
 

@@ -22,8 +22,11 @@ func TestNoCopyIsGivenUpForOneThatAuditorsCannotAskFor(t *testing.T) {
 	neverPassed.Providers[1].Score = 0
 	for _, h := range []*Health{health(0, 0).lapse(1), health(1, 0).lapse(1), neverPassed} {
 		wantError(t, f.Release("p0", nil, h, false), "only finished copy")
+		if need := h.assess(f.item(id), Policy{}); need.Missing != 0 {
+			t.Errorf("the item has the need %+v", need)
+		}
 	}
-	if need := neverPassed.assess(f.item(id), Policy{}); need.Missing != 0 || need.Readable != 1 {
+	if need := neverPassed.assess(f.item(id), Policy{}); need.Readable != 1 {
 		t.Errorf("the item has the need %+v", need)
 	}
 	check(t, f.Release("p1", nil, health(0, 0).lapse(1), false))
@@ -61,4 +64,14 @@ func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
 	if needs := must(RepairList(f.Version, h, Policy{})); len(needs) != 0 {
 		t.Errorf("after the repair, the list is %+v", needs)
 	}
+}
+
+func TestAThinVerdictVouchesOnlyForTheProvidersThatItVerified(t *testing.T) {
+	f := newFixture(t, 2)
+	f.importFiles(1)
+	must(f.Place(t.Context(), 2, f.how))
+	h := health(0, 0)
+	h.Thin, h.Providers[1].Unverified = true, true
+	wantError(t, f.Release("p0", nil, h, false), "only finished copy")
+	check(t, f.Release("p1", nil, h, false))
 }

@@ -85,7 +85,9 @@ func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*archi
 	if err != nil {
 		return nil, err
 	}
-	return archive.NewHealth(table.Epoch, table.Providers, table.Findings, postponed), nil
+	h := archive.NewHealth(table.Epoch, table.Providers, table.Findings, postponed)
+	h.Thin, h.Late = v.Thin, v.Overdue() || v.Unconfirmed != nil
+	return h, nil
 }
 
 // healthIfDue is health, or nil if the mesh cannot have had a verdict yet.
