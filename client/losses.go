@@ -115,6 +115,9 @@ func baseURL(a mesh.Auditor) string { return strings.TrimRight(a.URL, "/") }
 // CatalogVersion returns the number of the newest catalog version that the verdict adopts.
 func (v *Verdict) CatalogVersion() uint64 { return v.head.After.Catalog.Seq }
 
+// CatalogRoot returns the root of that version.
+func (v *Verdict) CatalogRoot() mesh.Hash { return v.head.After.Catalog.Root }
+
 // FoundingPlacements is Verdict.Placements for the time before the first verdict.
 // It finds the provider by its key, and downloads the founding catalog.
 func (c *Client) FoundingPlacements(ctx context.Context, key *Key, visit func(Placement) error) (id ProviderID, err error) {

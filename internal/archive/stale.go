@@ -6,7 +6,28 @@ import (
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// staleBy returns ErrStale with its evidence, and the remedy.
+func staleBy(evidence error) error {
+	return fmt.Errorf("%w: %w; unless a thief signed it, 'auditmesh archive recover' brings the folder up to date", ErrStale, evidence)
+}
+
+// CheckAdopted returns ErrStale if the folder lacks a change that a verdict has adopted.
+func (a *Archive) CheckAdopted(adopted mesh.CatalogRef) error {
+	if a.Store.Head().Seq < adopted.Seq { // another command may have signed it in this very folder
+		if err := a.holdNewest(); err != nil {
+			return err
+		}
+	}
+	if a.Store.Head().Seq >= adopted.Seq {
+		if ours, err := a.Store.Header(adopted.Seq); err != nil || ours.Ref() == adopted {
+			return err
+		}
+	}
+	return staleBy(fmt.Errorf("the mesh has adopted a change that it lacks, number %d", adopted.Seq))
+}
 
 // CheckCurrent asks the auditors whether they hold changes that the folder lacks, for
 // work that goes on without them. It returns ErrStale if they do. Otherwise it reports
@@ -24,7 +45,7 @@ func (a *Archive) CheckCurrent(ctx context.Context, anyRival bool) (confirmed bo
 	}
 	for i, err := range s.errs {
 		if anyRival && errors.Is(err, catalog.ErrConflict) {
-			return false, fmt.Errorf("%w: auditor %q: %w; unless a thief signed it, 'auditmesh archive recover' brings the folder up to date", ErrStale, s.targets[i].Name, err)
+			return false, staleBy(fmt.Errorf("auditor %q: %w", s.targets[i].Name, err))
 		}
 	}
 	return s.quorum(s.rosters[0]), ctx.Err()

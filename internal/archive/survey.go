@@ -101,7 +101,7 @@ func (a *Archive) survey(ctx context.Context, roster mesh.Roster) (*survey, erro
 	} else if a.Store.Head() != head {
 		return a.survey(ctx, a.Version.Charter().Roster)
 	}
-	return nil, fmt.Errorf("%w: %w; unless a thief signed it, 'auditmesh archive recover' brings the folder up to date", ErrStale, stale)
+	return nil, staleBy(stale)
 }
 
 // ask calls all targets at once, and records how each call ends. Those that are left

@@ -171,7 +171,13 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 	}{Scheduled: outlook.Scheduled, Signed: signed, Catalog: a.Version.Ref(), Details: out.details}
 	var undelivered error
 	// Even if nothing was signed now, a run that was killed may have left its change unsent.
-	if dryRun, _ := cmd.Flags().GetBool("dry-run"); a.Genesis != nil && !f.noSubmit && !dryRun {
+	switch dryRun, _ := cmd.Flags().GetBool("dry-run"); {
+	case a.Genesis == nil || f.noSubmit:
+	case dryRun: // no delivery will show that the plan is for an old catalog
+		if err := checkCurrent(cmd, a, false); err != nil {
+			return err
+		}
+	default:
 		result.Delivery, undelivered = deliver(cmd, a)
 	}
 	err = show(cmd, result, func(w io.Writer) {

@@ -60,7 +60,8 @@ then uploads the files and their names. Once it has, each import stores the new 
 }
 
 func (f *archiveFlags) filesCommand() *cobra.Command {
-	var all bool
+	var all, stale bool
+	var reach meshFlags
 	cmd := &cobra.Command{
 		Use:     "files",
 		Short:   "List the imported files with their item IDs",
@@ -69,6 +70,13 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			a, err := f.open(cmd)
 			if err != nil {
+				return err
+			}
+			fetcher, err := reach.fetcher(a)
+			if err != nil {
+				return err
+			}
+			if err := refuseStale(cmd, checkNames(cmd, a, fetcher), stale); err != nil {
 				return err
 			}
 			w, list, each := bufio.NewWriter(cmd.OutOrStdout()), listFiles, a.Files
@@ -82,6 +90,8 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "list earlier versions, links and folders too")
+	cmd.Flags().BoolVar(&stale, "stale", false, "list what the folder knows, even if the mesh has newer changes")
+	cmd.Flags().StringSliceVar(&reach.allow, "allow", nil, "loopback or private `network` of providers, for names that the folder lacks")
 	return cmd
 }
 
@@ -165,7 +175,8 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 }
 
 func (f *archiveFlags) exportCommand() *cobra.Command {
-	return &cobra.Command{
+	var stale bool
+	cmd := &cobra.Command{
 		Use:     "export",
 		Short:   "Print every copy in the catalog as an inventory in CSV, or JSON Lines with --json",
 		Example: "  auditmesh archive export > inventory.csv",
@@ -175,9 +186,14 @@ func (f *archiveFlags) exportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := refuseStale(cmd, checkCurrent(cmd, a, true), stale); err != nil {
+				return err
+			}
 			return a.ExportInventory(cmd.OutOrStdout(), wantsJSON(cmd))
 		},
 	}
+	cmd.Flags().BoolVar(&stale, "stale", false, "print what the folder knows, even if the mesh has newer changes")
+	return cmd
 }
 
 // takeProviderAndItems gives cmd the arguments PROVIDER ITEM..., or PROVIDER
@@ -250,7 +266,9 @@ copy that is good by the latest verdict.
 			}
 			var health *archive.Health
 			if !force {
-				if health, err = reach.healthIfDue(cmd, a); err != nil {
+				if health, err = reach.healthIfDue(cmd, a); errors.Is(err, archive.ErrStale) {
+					return outcome{}, err
+				} else if err != nil {
 					return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 )
 
@@ -57,6 +58,14 @@ func checkCurrent(cmd *cobra.Command, a *archive.Archive, anyRival bool) error {
 		cmd.PrintErrln("warning: too few auditors answered to be sure that the archive's folder is up to date")
 	}
 	return err
+}
+
+// checkNames is checkCurrent for work that goes by paths, which needs the stored names too.
+func checkNames(cmd *cobra.Command, a *archive.Archive, fetcher *fetch.Fetcher) error {
+	if err := checkCurrent(cmd, a, false); err != nil {
+		return err
+	}
+	return a.CatchUp(cmd.Context(), fetcher)
 }
 
 // refuseStale passes on the error of a check, unless it is that the folder is out of

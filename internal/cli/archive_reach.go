@@ -76,7 +76,15 @@ func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*archive.Hea
 	return healthBy(cmd, a, v)
 }
 
+// checkAdopted returns archive.ErrStale if the folder is behind a verdict, or on a rival chain.
+func checkAdopted(a *archive.Archive, v *client.Verdict) error {
+	return a.CheckAdopted(mesh.CatalogRef{Seq: v.CatalogVersion(), Root: v.CatalogRoot()})
+}
+
 func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*archive.Health, error) {
+	if err := checkAdopted(a, v); err != nil {
+		return nil, err
+	}
 	table, err := v.Table(cmd.Context())
 	if err != nil {
 		return nil, err

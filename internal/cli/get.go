@@ -15,8 +15,10 @@ import (
 )
 
 type getFlags struct {
-	mesh           clientFlags
-	out, archive   string
+	mesh           meshFlags
+	folder         archiveFlags
+	stale          bool
+	out            string
 	offset, length byteCount
 }
 
@@ -30,7 +32,8 @@ slow or fails. The other holders are tried last, with a warning. Every byte is
 checked against the ID before it is written. If a read into a file is interrupted,
 the same command goes on from where it stopped.
 
-A PATH is that of an imported file, and is looked up in the archive's folder.
+A PATH is that of an imported file, and is looked up in the archive's folder, which
+must be up to date.
 
 The exit code is 3 if the item is not listed, or if no holder passes and no other serves it.`,
 		Example: `  auditmesh get $ID -o report.pdf
@@ -42,23 +45,17 @@ The exit code is 3 if the item is not listed, or if no holder passes and no othe
 	cmd.Flags().StringVarP(&f.out, "output", "o", "", "`file` to write, which appears only when complete (default: standard output)")
 	cmd.Flags().Var(&f.offset, "offset", "first byte to read, counting from 0")
 	cmd.Flags().Var(&f.length, "length", "read at most this much (default: to the end)")
-	addArchiveFlag(cmd.Flags(), &f.archive)
-	return f.mesh.add(cmd)
+	addArchiveFlag(cmd.Flags(), &f.folder.dir)
+	cmd.Flags().BoolVar(&f.stale, "stale", false, "look up a PATH even if the archive's folder is out of date")
+	return f.mesh.clientFlags.add(cmd)
 }
 
 func (f *getFlags) get(cmd *cobra.Command, args []string) error {
 	if wantsJSON(cmd) && toStdout(f.out) {
 		return usageError(errors.New("--json needs --output, since the item would go to standard output too"))
 	}
-	id, err := f.resolve(cmd, args[0])
+	c, id, err := f.resolve(cmd, args[0])
 	if err != nil {
-		return err
-	}
-	c, err := f.mesh.open(cmd)
-	if err != nil {
-		return err
-	}
-	if _, err := f.mesh.choose(cmd, c); err != nil { // the read goes by that verdict, so it must warn of a late one
 		return err
 	}
 	if !cmd.Flags().Changed("length") {
@@ -80,20 +77,41 @@ func (f *getFlags) get(cmd *cobra.Command, args []string) error {
 	})
 }
 
-// resolve returns the item that an ID or a path names. A path brings its archive's genesis.
-func (f *getFlags) resolve(cmd *cobra.Command, name string) (client.ItemID, error) {
+// resolve returns a client, and the item that an ID or a path names. A path brings its archive's genesis.
+func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, id client.ItemID, err error) {
+	var a *archive.Archive
 	id, notID := client.ParseItemID(name)
-	if notID == nil {
-		return id, nil
+	if notID != nil {
+		if a, err = f.folder.open(cmd); err != nil {
+			return nil, id, usageError(fmt.Errorf("%w; to read by path, give --archive: %w", notID, err))
+		}
+		if !cmd.Flags().Changed("genesis") {
+			f.mesh.genesis = a.Path(archive.GenesisFile)
+		}
 	}
-	a, err := archive.Open(f.archive, "")
+	if c, err = f.mesh.open(cmd); err != nil {
+		return nil, id, err
+	}
+	v, err := f.mesh.choose(cmd, c) // the read goes by that verdict, so it must warn of a late one
+	if err == nil && a != nil {
+		id, err = f.lookUp(cmd, a, v, name)
+	}
+	return c, id, err
+}
+
+// lookUp returns the item at a path. A folder that is behind v may have only an earlier version.
+func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verdict, path string) (id client.ItemID, err error) {
+	fetcher, err := f.mesh.fetcher(a)
 	if err != nil {
-		return id, usageError(fmt.Errorf("%w; to read by path, give --archive: %w", notID, err))
+		return id, err
 	}
-	if !cmd.Flags().Changed("genesis") {
-		f.mesh.genesis = a.Path(archive.GenesisFile)
+	if err = checkAdopted(a, v); err == nil {
+		err = a.CatchUp(cmd.Context(), fetcher)
 	}
-	ids, err := a.Resolve(name)
+	if err := refuseStale(cmd, err, f.stale); err != nil {
+		return id, err
+	}
+	ids, err := a.Resolve(path)
 	if err != nil {
 		return id, err
 	}

@@ -36,11 +36,7 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 			if how.Fetcher, err = reach.fetcher(a); err != nil {
 				return err
 			}
-			err = checkCurrent(cmd, a, false)
-			if err == nil {
-				err = a.CatchUp(cmd.Context(), how.Fetcher)
-			}
-			if err := refuseStale(cmd, err, stale); err != nil {
+			if err := refuseStale(cmd, checkNames(cmd, a, how.Fetcher), stale); err != nil {
 				return err
 			}
 			how.Health = reach.healthIfAny(cmd, a)

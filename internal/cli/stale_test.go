@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+)
+
+// A servedMesh has one verdict, and one item at two providers. One server is all its auditors.
+type servedMesh struct {
+	*publishtest.Mesh
+	t    *testing.T
+	item mesh.ItemID
+}
+
+// serveMesh returns a mesh that began the given number of epochs ago.
+func serveMesh(t *testing.T, epochs float64) *servedMesh {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	m, founders, items := &servedMesh{t: t}, meshtest.New(4), catalogtest.Items(1, 2, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.StripPrefix(r.URL.Path[:len("/a0")], m.Handler()).ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	g := founders.Genesis
+	for i := range g.Charter.Roster {
+		g.Charter.Roster[i].URL = fmt.Sprint(server.URL, "/a", i)
+	}
+	g.Test, g.Schedule.StartMillis = true, time.Now().Add(-time.Duration(epochs*float64(g.Schedule.EpochLength()))).UnixMilli()
+	m.Mesh, m.item = publishtest.New(t, catalogtest.Found(t, founders, catalogtest.Providers(2), items)), items[0].ID
+	m.Close(publishtest.Epoch{})
+	return m
+}
+
+// folder returns a copy of the archive's folder as it is now.
+func (m *servedMesh) folder() string {
+	dir := m.t.TempDir()
+	genesis, err := os.ReadFile(m.Published.Path(layout.Genesis))
+	err = errors.Join(err, os.WriteFile(filepath.Join(dir, archive.GenesisFile), genesis, 0o644),
+		os.CopyFS(filepath.Join(dir, archive.CatalogDir), os.DirFS(m.Dir)), m.Archive.Save(filepath.Join(dir, archive.KeyFile)))
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	return dir
+}
+
+func (m *servedMesh) want(code int, text, folder string, args ...string) {
+	m.t.Helper()
+	if got, out := try(m.t, slices.Concat(args, []string{"--archive", folder})...); got != code || !strings.Contains(out, text) {
+		m.t.Errorf("%v exits with %d:\n%s", args, got, out)
+	}
+}
+
+func TestNoCopyIsReleasedByALateVerdict(t *testing.T) {
+	late, timely := serveMesh(t, 9.5), serveMesh(t, 1.5)
+	release, folder := []string{"archive", "release", "provider-0", "--all", "--no-submit"}, late.folder()
+	late.want(exitFailure, "may not be the latest", folder, release...)
+	late.want(0, "Signed change 2", folder, append(release, "--force")...)
+	timely.want(0, "Signed change 2", timely.folder(), release...)
+}
+
+func TestAFolderThatIsOutOfDateGivesNoAnswers(t *testing.T) {
+	m, file := serveMesh(t, 2.5), filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(file, nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	behind, rival := m.folder(), m.folder()
+	m.want(0, "Signed change 2", rival, "archive", "import", file, "--no-submit")
+	m.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: catalog.EmptyItem, Holders: []catalog.Holder{{Provider: 0}}})})
+	m.Close(publishtest.Epoch{})
+	for _, args := range [][]string{
+		{"repair", "list"}, {"repair", "--dry-run"}, {"archive", "export"}, {"archive", "files"},
+		{"archive", "place", "--copies", "1", "--dry-run"}, {"archive", "move", "provider-0", "--all", "--dry-run"},
+	} {
+		for _, folder := range []string{behind, rival} {
+			m.want(exitFailure, archive.ErrStale.Error(), folder, args...)
+		}
+	}
+	m.want(exitFailure, archive.ErrStale.Error(), rival, "get", file)
+	m.want(0, "warning", rival, "get", file, "--stale")
+	m.want(0, m.item.String(), behind, "archive", "export", "--stale")
+	m.want(0, file, rival, "archive", "files", "--stale")
+
+	current := m.folder()
+	m.want(0, m.item.String(), current, "archive", "export")
+	m.want(0, "Signed change 3", current, "archive", "release", "provider-0", m.item.String(), "--no-submit")
+	m.want(0, "nothing needs repair", current, "repair", "list") // being ahead is no fault
+}
