@@ -19,7 +19,7 @@ type Delivery struct {
 	Change   uint64    `json:"change"`
 	Accepted int       `json:"accepted"`
 	Failed   []Problem `json:"failed"`
-	// Enough reports whether a quorum of the roster in office, or of the next, holds it, so that a verdict can adopt it.
+	// Enough reports whether so many hold it that a verdict can adopt it, and no rival can take its place.
 	Enough bool `json:"enough"`
 }
 
@@ -69,7 +69,7 @@ func (s *survey) deliver(ctx context.Context, a *Archive, upTo uint64) {
 
 func (s *survey) tally(seq uint64) *Delivery {
 	holds := s.auditors(func(err error) bool { return err == nil })
-	d, accepted := &Delivery{Change: seq, Enough: slices.ContainsFunc(s.rosters[max(len(s.rosters)-2, 0):], s.quorum)}, map[mesh.AuditorID]bool{}
+	d, accepted := &Delivery{Change: seq, Enough: s.enough(holds)}, map[mesh.AuditorID]bool{}
 	for i, target := range s.targets {
 		if holds[target.URL] {
 			accepted[target.ID] = true // an auditor that is moving may hold it twice
@@ -79,4 +79,21 @@ func (s *survey) tally(seq uint64) *Delivery {
 	}
 	d.Accepted = len(accepted)
 	return d
+}
+
+// enough reports whether those at some URLs are a quorum of the newest roster, and of the one in
+// office or the next. An earlier roster's quorum alone is none once the newest has taken over.
+func (s *survey) enough(urls map[string]bool) bool {
+	// One that has moved with its key fills its seat in the earlier rosters from where it is now.
+	present := slices.DeleteFunc(slices.Concat(s.rosters...), func(a mesh.Auditor) bool { return !urls[a.URL] })
+	hasQuorum := func(r mesh.Roster) bool {
+		count := 0
+		for _, seat := range r {
+			if slices.ContainsFunc(present, func(a mesh.Auditor) bool { return a.ID == seat.ID && a.Keys == seat.Keys }) {
+				count++
+			}
+		}
+		return count >= r.Quorum()
+	}
+	return s.quorum(s.rosters[0]) && slices.ContainsFunc(s.rosters[max(len(s.rosters)-2, 0):], hasQuorum)
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -61,6 +62,43 @@ func TestAServerThatIsNoAuditorDoesNotCountAsOne(t *testing.T) {
 		charter.Roster = mesh.Roster{records[4].auditor(4), records[5].auditor(5), records[6].auditor(6)}
 		if _, _, confirmed := a.pollNext(t.Context(), a.Store.Head(), &charter); confirmed {
 			t.Errorf("answers of %d confirm that there is no further change", status)
+		}
+	}
+}
+
+func TestAQuorumOfAFormerRosterIsNotEnough(t *testing.T) {
+	keepers, records := newKeepers(t, 5)
+	a := foundOn(t, records[:4])
+	check(t, a.Add(records[4]))
+	must(a.Submit(t.Context()))
+	check(t, a.SetParams(map[string]uint64{"rerun_percent": 12}, 900))
+	handNewest(t, a, keepers[:3])
+	for _, k := range keepers[3:] {
+		must(k.Commit(a.secret, catalog.Draft{}))
+	}
+	check(t, a.touch(5))
+	if d := must(a.Submit(t.Context())); d.Enough || d.Accepted != 3 {
+		t.Errorf("%+v", d)
+	}
+}
+
+// Auditor 3 is down, auditor 1 changes its key, and auditor 0 moves before that is adopted.
+func TestAnAuditorThatMovesFillsItsEarlierSeatOnlyWithItsKey(t *testing.T) {
+	for _, keepsKey := range []bool{true, false} {
+		keepers, records := newKeepers(t, 6)
+		a := foundOn(t, records[:4])
+		for _, k := range keepers {
+			k.status.Store(&seatStatus{Genesis: a.Genesis.ID(), Adopted: a.Store.Head().Seq})
+		}
+		moved, rekeyed := records[0], records[1]
+		if moved.URL, rekeyed.Keys = records[4].URL, records[5].Keys; !keepsKey {
+			moved.Keys = records[4].Keys
+		}
+		check(t, a.Update(rekeyed))
+		setDown(keepers, 0, 3)
+		check(t, a.Update(moved))
+		if d := must(a.Submit(t.Context())); d.Enough != keepsKey || d.Accepted != 3 {
+			t.Errorf("keeping its key is %t: %+v", keepsKey, d)
 		}
 	}
 }
