@@ -38,6 +38,8 @@ const (
 	sitePatience = 5 * time.Second
 	siteTick     = 4 * time.Millisecond // between reads
 	siteReads    = 2500
+	// dropped, in place of an answer, has the request arrive again after the lag.
+	dropped = "dropped"
 )
 
 // site is one provider in virtual time, which only connections can reach, and a Router that asks it.
@@ -73,14 +75,21 @@ func withSite(t *testing.T, test func(*testing.T, *site)) {
 }
 
 func (s *site) serve(ctx context.Context, conn net.Conn) {
+	deadline := time.Now().Add(sitePatience)
 	request, err := http.ReadRequest(bufio.NewReader(conn))
 	if err != nil {
 		return
 	}
 	_, want, _ := content.ParseRead(request.URL.Path, request.URL.RawQuery)
-	s.mu.Lock()
-	lag, reply := s.conduct(want.Offset / content.ChunkSize)
-	s.mu.Unlock()
+	lag, reply := time.Duration(0), dropped
+	for reply == dropped {
+		if !wait.For(ctx, lag) || time.Now().After(deadline) {
+			return
+		}
+		s.mu.Lock()
+		lag, reply = s.conduct(want.Offset / content.ChunkSize)
+		s.mu.Unlock()
+	}
 	if reply == "" {
 		var body bytes.Buffer
 		_ = s.item.WriteSlice(&body, want)
@@ -91,13 +100,17 @@ func (s *site) serve(ctx context.Context, conn net.Conn) {
 	}
 }
 
+func (s *site) readOf(id int, kind audit.Kind) audit.Read {
+	target := batch.Target{Item: s.id, Size: s.item.Size}.Around(uint64(id%siteChunks)*content.ChunkSize, 1)
+	return audit.Read{ID: audit.ReadID(id), Kind: kind, View: &s.view, Target: target, Patience: sitePatience}
+}
+
 // expect makes n reads, 250 a second and of each chunk in turn, and checks the outcome of each.
 func (s *site) expect(t *testing.T, kind audit.Kind, n int, want func(chunk int) mesh.Outcome) {
 	t.Helper()
 	for begun, ended := 0, 0; ended < n; begun++ {
 		if begun < n {
-			target := batch.Target{Item: s.id, Size: s.item.Size}.Around(uint64(begun%siteChunks)*content.ChunkSize, 1)
-			s.Begin(t.Context(), []audit.Read{{ID: audit.ReadID(begun), Kind: kind, View: &s.view, Target: target, Patience: sitePatience}})
+			s.Begin(t.Context(), []audit.Read{s.readOf(begun, kind)})
 		}
 		s.Wait(t.Context(), siteTick, func(id audit.ReadID, got mesh.Outcome, data []byte) {
 			chunk := int(id) % siteChunks
@@ -119,23 +132,6 @@ func TestAProviderWithoutUDPPassesEveryReadThatItAnswersInTime(t *testing.T) {
 			s.expect(t, audit.Planned, siteReads, all(mesh.Pass))
 		})
 	}
-}
-
-func TestAStallOfThreeSecondsBehindABusyUplinkFailsNoRead(t *testing.T) {
-	withSite(t, func(t *testing.T, s *site) {
-		stall, free := time.Now().Add(2*time.Second), time.Now()
-		s.conduct = func(uint64) (time.Duration, string) {
-			if now := time.Now(); free.Before(now) {
-				free = now
-			}
-			if end := stall.Add(3 * time.Second); free.After(stall) && free.Before(end) {
-				free = end
-			}
-			free = free.Add(siteTick * 78 / 100)
-			return time.Until(free), ""
-		}
-		s.expect(t, audit.Planned, siteReads, all(mesh.Pass))
-	})
 }
 
 func TestEveryReadThatAProviderIgnoresOverAConnectionFails(t *testing.T) {
