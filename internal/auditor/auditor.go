@@ -229,7 +229,7 @@ func (n *node) openDisk() (*held, error) {
 	}
 	base, err := n.shelf.load()
 	if err != nil {
-		// The session sees that its records begin later, and recovers as after a loss.
+		// The session sees that its records begin later, and catches up to them.
 		n.log.Error("the latest verdict is damaged or cannot be read, and will be fetched again", "error", err)
 		n.metrics.diskFailures.Inc()
 	}

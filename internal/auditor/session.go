@@ -121,7 +121,7 @@ func (n *node) runSession(ctx context.Context) error {
 }
 
 // resumeFromShelf moves on to a verdict that the last session published just before
-// it failed. The log may have records that follow it, and would look like a loss without it.
+// it failed. The log may have records that follow it, and no peer need have it.
 func (n *node) resumeFromShelf() {
 	if h := n.shelf.unannounced.Swap(nil); h != nil && h.table.Epoch > n.latest.Load().table.Epoch {
 		n.giveNotice(h)
@@ -184,9 +184,7 @@ func (s *session) resume(records []replica.Record, floor mesh.Epoch) *replica.Ma
 	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
-	// Records were dropped for a verdict that is no longer on the shelf.
-	verdictLost := floor > s.final.table.Epoch+1
-	return replica.New(cfg, s.final.summary(), records, s.damaged || verdictLost)
+	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: floor, Damaged: s.damaged})
 }
 
 func (s *session) loop() error {

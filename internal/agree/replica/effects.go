@@ -43,6 +43,15 @@ type Record struct {
 	Data  []byte
 }
 
+// Log is what the host has kept of the machine's records.
+type Log struct {
+	Records []Record
+	// Floor is the first epoch whose records have not been dropped.
+	Floor mesh.Epoch
+	// Damaged says that the host found part of the log unreadable.
+	Damaged bool
+}
+
 // Envelope is one message for some peers. Delivery may fail, repeat or reorder.
 type Envelope struct {
 	To   []mesh.AuditorID // shared and read-only

@@ -95,6 +95,7 @@ func (m *Machine) openEpochs() {
 // newEpoch takes the decoded keys from one of the neighbours if it has the same roster.
 func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours ...*epoch) *epoch {
 	e := &epoch{Scope: exchange.Scope{Scope: batch.Scope{Mesh: m.mesh, Slots: m.schedule.Slots, Charter: charter}, Epoch: number}, seat: -1}
+	e.forgotten = number < m.floor
 	for seat, a := range charter.Roster {
 		e.ids = append(e.ids, a.ID)
 		if i := slices.IndexFunc(m.cfg.Secrets, func(s *keys.Secret) bool { return s.Public() == a.Keys }); i >= 0 && e.secret == nil {
@@ -154,7 +155,7 @@ func (m *Machine) resume(e *epoch) {
 	}
 }
 
-// restore replays an epoch's records, and reports whether they are whole.
+// restore replays an epoch's records, and reports whether it could use them all.
 func (e *epoch) restore(records []exchange.Message) (whole bool) {
 	whole = true
 	var agreement *Vote
@@ -165,7 +166,8 @@ func (e *epoch) restore(records []exchange.Message) (whole bool) {
 		case *Share:
 			e.adoptShare(record, -exchange.Patience)
 		case lost:
-			whole = false
+			e.forgotten = true
+		case bounded:
 		default:
 			whole = e.pool.Restore(record) == nil && whole
 		}

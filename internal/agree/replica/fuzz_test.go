@@ -37,10 +37,10 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 		add(p)
 	}
 	raw := w.sign(w.nodes[0], 1, 0, 5).Bytes()
-	for _, msg := range []exchange.Message{&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}} {
+	for _, msg := range []exchange.Message{&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}} {
 		add(Packet{1, msg})
 	}
-	if len(count) != 17 {
+	if len(count) != 18 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
 	return w, packets, log
@@ -68,9 +68,9 @@ func FuzzReceive(f *testing.F) {
 	cfg := Config{Genesis: w.genesis, Secrets: w.nodes[3].secrets}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		now := Now{w.genesis.Schedule.Cutoff(1), time.Minute}
-		New(cfg, Origin(w.genesis), append(slices.Clone(log), Record{1, data}), false).Tick(now)
+		New(cfg, Origin(w.genesis), Log{Records: append(slices.Clone(log), Record{1, data})}).Tick(now)
 
-		m := New(cfg, Origin(w.genesis), log, false)
+		m := New(cfg, Origin(w.genesis), Log{Records: log})
 		for id := range mesh.AuditorID(3) {
 			m.PeerUp(now, id)
 		}

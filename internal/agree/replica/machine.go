@@ -90,10 +90,9 @@ type peer struct {
 	questions int           // ours that it has not answered
 }
 
-// New returns a machine that resumes after base, the last verdict that the
-// host has published, from the records in log. damaged says that the host
-// found part of the log unreadable. Call Tick next.
-func New(cfg Config, base Verdict, log []Record, damaged bool) *Machine {
+// New returns a machine that resumes from its log after base, the last verdict
+// that the host has published and can still read. Call Tick next.
+func New(cfg Config, base Verdict, log Log) *Machine {
 	m := &Machine{
 		cfg:      cfg,
 		mesh:     cfg.Genesis.ID(),
@@ -105,17 +104,16 @@ func New(cfg Config, base Verdict, log []Record, damaged bool) *Machine {
 		peers:    map[mesh.AuditorID]*peer{},
 		budgets:  budgets{},
 		spoilers: map[mesh.AuditorID]bool{},
-		recovery: recovery{answered: map[mesh.AuditorID]bool{}},
+		recovery: recovery{floor: log.Floor, answered: map[mesh.AuditorID]bool{}},
 	}
-	for _, rec := range log {
+	for _, rec := range log.Records {
 		if rec.Epoch > base.Epoch && m.shelve(rec) != nil {
-			damaged = true
+			log.Damaged = true
 		}
 	}
 	m.openEpochs()
 	m.recount = true // an auditor that no peer ever reaches still counts itself
-	// Records beyond the open epochs show that a published verdict has gone.
-	if damaged || len(m.shelved) > 0 {
+	if log.Damaged || endsUnbounded(log.Records) {
 		m.lose()
 	}
 	return m

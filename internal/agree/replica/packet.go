@@ -37,6 +37,7 @@ const (
 	kindParked
 	kindLost
 	KindHolding
+	kindBounded
 )
 
 // Packet is the frame of every message and every record. In a Report, Question
@@ -96,6 +97,8 @@ func readMessage(kind exchange.Kind, r *wire.Reader) exchange.Message {
 		return &parked{r.Bytes(batch.MaxBytes)}
 	case kindLost:
 		return lost{}
+	case kindBounded:
+		return bounded{}
 	default:
 		return exchange.Read(kind, r)
 	}
@@ -246,3 +249,9 @@ type lost struct{}
 
 func (lost) Kind() exchange.Kind { return kindLost }
 func (lost) Write(*wire.Writer)  {}
+
+// bounded records that a loss reaches no epochs but those that lost records name.
+type bounded struct{}
+
+func (bounded) Kind() exchange.Kind { return kindBounded }
+func (bounded) Write(*wire.Writer)  {}

@@ -17,7 +17,8 @@ const answerGap = exchange.Patience / 2
 // current one, so it signs nothing until a quorum has shown it the past.
 type recovery struct {
 	recovered bool
-	lost      bool // the log is known to be incomplete
+	lost      bool       // this start has found a loss, which may reach any epoch that opens before recovery
+	floor     mesh.Epoch // Log.Floor
 	// answered has the peers that answered and knew of no later verdict than
 	// ours. A peer that claims one counts only after we have caught up.
 	answered map[mesh.AuditorID]bool
@@ -25,27 +26,12 @@ type recovery struct {
 	askAt    time.Duration
 }
 
-// lose notes that this auditor has signed things that it does not remember. The
-// note is saved, because the evidence fades as the log is refilled from peers.
-func (m *Machine) lose() {
-	if !m.lost {
-		m.lost = true
-		m.note(LostState, m.open[0].Epoch, mesh.Hash{})
-	}
-	for _, e := range m.open {
-		if !e.forgotten {
-			e.forgotten = true
-			m.save(e.Epoch, lost{})
-		}
-	}
-}
-
 // answers returns how many of the first open epoch's roster have answered, and
-// how many must. An auditor counts itself only if it has lost nothing.
+// how many must. An auditor counts itself only if it has lost nothing of the open epochs.
 func (m *Machine) answers() (have, need int) {
 	e := m.open[0]
 	for seat, id := range e.ids {
-		if seat == e.seat && !m.lost || seat != e.seat && m.answered[id] {
+		if seat == e.seat && !m.forgets() || seat != e.seat && m.answered[id] {
 			have++
 		}
 	}
@@ -87,11 +73,12 @@ func (m *Machine) ask(ids []mesh.AuditorID) {
 
 func (m *Machine) finishRecovery() {
 	m.recovered, m.answered, m.steadyAt = true, nil, m.now.Mono+settleTime
+	m.boundLoss()
 	for _, e := range m.open {
 		if !e.seated() {
 			continue
 		}
-		if m.lost {
+		if e.forgotten {
 			e.agreement.Abstain()
 			// A forgotten seal would not cover what we acknowledged now.
 			if e.sealShown || !m.now.Wall.Before(m.schedule.Cutoff(e.Epoch)) {

@@ -30,7 +30,7 @@ type Status struct {
 	Final mesh.Epoch `json:"final_epoch"`
 	// Recovered says that the auditor may sign and serve clients.
 	Recovered bool `json:"recovered"`
-	LostState bool `json:"lost_state"` // found at this start
+	LostState bool `json:"lost_state"` // found at this start, or in an epoch that is still open
 	Seated    bool `json:"seated"`
 
 	Auditors  int `json:"auditors"`
@@ -57,7 +57,7 @@ func (m *Machine) Status(now Now) Status {
 	m.now = now
 	e := m.open[0]
 	s := Status{
-		Final: m.final.Epoch, Recovered: m.recovered, LostState: m.lost, Seated: e.seated(),
+		Final: m.final.Epoch, Recovered: m.recovered, LostState: m.lost || m.forgets(), Seated: e.seated(),
 		Auditors: e.Seats(), Quorum: e.Charter.Roster.Quorum(), Connected: m.connected,
 		ClockOffset: m.clockOffset(),
 		Late:        max(now.Wall.Sub(m.schedule.Cutoff(e.Epoch)), 0),

@@ -17,7 +17,7 @@ func (e *epoch) awaits(id mesh.AuditorID) bool {
 
 // askWitnesses repeats the start-up question for an auditor that lost state while others were voting.
 func (m *Machine) askWitnesses() {
-	if !m.open[0].forgotten && !m.open[1].forgotten || !m.due(m.askAt) {
+	if !m.forgets() || !m.due(m.askAt) {
 		return
 	}
 	m.askAt = m.now.Mono + m.hurried()

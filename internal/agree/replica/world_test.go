@@ -73,8 +73,9 @@ type node struct {
 	extraRuns int                      // results in a batch, beyond the world's
 	results   map[[2]int]batch.Results // by slot and number of runs
 
-	base Verdict
-	log  []Record
+	base  Verdict
+	log   []Record
+	floor mesh.Epoch // matters only where a test takes a verdict away
 
 	wake, busyUntil, cpu time.Duration
 	readUntil            time.Duration // when it will have read all that has been sent to it
@@ -147,7 +148,7 @@ func (w *world) start(n *node) {
 		}
 		return n.change
 	}
-	n.m, n.wake = New(cfg, n.base, n.log, false), -1
+	n.m, n.wake = New(cfg, n.base, Log{Records: n.log, Floor: n.floor}), -1
 	w.call(n, (*Machine).Tick)
 	for _, other := range w.nodes {
 		if w.linked(n, other) {

@@ -98,7 +98,7 @@ func (p *process) boot() {
 	cfg := replica.Config{Genesis: w.genesis, Secrets: []*keys.Secret{p.secret()}, Adoptable: p.adoptable}
 	binary.BigEndian.PutUint64(cfg.Nonce[:], w.rng.Uint64())
 	p.life = &life{
-		machine: replica.New(cfg, p.disk.published, p.disk.log, damaged),
+		machine: replica.New(cfg, p.disk.published, replica.Log{Records: p.disk.log, Damaged: damaged}),
 		began:   w.now,
 		peers:   make([]bool, len(w.byID)),
 		final:   p.disk.published,
