@@ -15,7 +15,7 @@ That was an [older fault](bug-forgotten-common-value.md) in `agree`, since fixed
 
 **A lead** of an independent test of the fix, by a model, proved true: an auditor that restarted with a seal in its log signed the amendment before it had recovered. It now waits (`TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered`).
 
-**Cost.** When seals differ like this, offers wait up to 0.4 s for more seals and 0.6 s for amendments. An amendment is sent once, so one that is lost delays the change by a verdict.
+**Cost.** When seals differ like this, offers wait [for more seals](bug-slow-seal-freezes-adoption.md), and up to 0.6 s for amendments. An amendment is sent once, so one that is lost delays the change by a verdict.
 
 **Tests.** `TestAVerdictAdoptsTheNewestChangeThatAQuorumReaches` and its neighbours in `internal/agree/replica`; the planted bug `seals-never-amended`.
 

@@ -35,6 +35,9 @@ type Config struct {
 	// Adoptable, if not nil, returns the change that our seal would name if there
 	// were none after limit, or zero.
 	Adoptable func(limit uint64) mesh.CatalogRef
+	// AdoptWait is how long a quorum of seals waits for those of other connected seats, if they could
+	// adopt a later change. A quick liar can keep changes from any quorum whose last member is slower.
+	AdoptWait time.Duration
 }
 
 // A Keeper calls use with a copy of raw, which lasts if use reports true.

@@ -3,7 +3,6 @@ package exchange
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -15,10 +14,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
-
-// adoptWait is how long a quorum of seals waits for more, if more could adopt
-// a change. Otherwise one quick liar could keep every change from a quorum.
-const adoptWait = 400 * time.Millisecond
 
 // Proposal shows that Value is the root of a valid input set.
 type Proposal struct {
@@ -137,7 +132,7 @@ func (p *Pool) Complete() bool {
 	return !p.syncing
 }
 
-// propose makes our proposal from a quorum of usable seals, unless a short wait
+// propose makes our proposal from a quorum of usable seals, unless a wait
 // may give a better one.
 func (p *Pool) propose(seals []Seal) {
 	p.quorumAt = min(p.quorumAt, p.now)
@@ -149,7 +144,7 @@ func (p *Pool) propose(seals []Seal) {
 		}
 	}
 	p.readyAt = min(p.readyAt, p.now)
-	if p.mayAdoptMore(seals) && len(seals) < p.reachable() && !p.due(p.readyAt+adoptWait) {
+	if p.mayAdoptMore(seals) && !p.due(p.readyAt+p.cfg.AdoptWait) {
 		return
 	}
 	seals, settled := p.withAmendments(seals)
@@ -164,10 +159,17 @@ func (p *Pool) propose(seals []Seal) {
 	p.keep(pr, set)
 }
 
-// mayAdoptMore reports whether further seals could adopt a later change than these.
+// mayAdoptMore reports whether seals that are still to come could complete a quorum for a
+// later change than these adopt. More than f of these must name one, so liars alone cause no wait.
 func (p *Pool) mayAdoptMore(seals []Seal) bool {
-	adopt := p.adoption(seals)
-	return p.vouched(seals, math.MaxUint64) != adopt || adopt.Seq < p.covered(seals)
+	adopt, ahead := p.adoption(seals), 0
+	for _, s := range seals {
+		if s.Adopt.Seq > adopt.Seq {
+			ahead++
+		}
+	}
+	awaited := p.reachable() - len(seals)
+	return awaited > 0 && ahead+awaited >= p.quorum
 }
 
 // reachable counts the seats that are connected or have sealed, ours included.

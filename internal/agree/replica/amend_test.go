@@ -58,6 +58,51 @@ func TestAVerdictAdoptsTheNewestChangeThatAQuorumReaches(t *testing.T) {
 	}
 }
 
+// Auditor 0 names no change, or one that the next undoes. The last of the honest quorum is slow.
+func TestASlowSealCountsTowardsAdoption(t *testing.T) {
+	for name, slow := range map[string]func(*world){
+		"clock": func(w *world) { w.nodes[3].skew = -clockTolerance },
+		"line": func(w *world) {
+			w.tamper = func(from, _ *node, p Packet) exchange.Message {
+				if from.id == 3 && p.Message.Kind() == exchange.KindSealed && w.now < w.cutoff(1)+2*time.Second {
+					return nil
+				}
+				return p.Message
+			}
+		},
+	} {
+		for _, first := range []int{0, 6} {
+			w := holding(t, 4, first, 7, 7, 7)
+			slow(w)
+			w.expectFinal(1, w.cutoff(1)+10*time.Second)
+			if got := w.sets[1].Adopt; got != changeOf(7) {
+				t.Errorf("with a slow %s, beside a seal that names %d, change %d is adopted", name, first, got.Seq)
+			}
+		}
+	}
+}
+
+// Auditor 3 stays connected, and withholds its seal.
+func TestASealIsAwaitedOnlyIfItCouldAdoptAChange(t *testing.T) {
+	for _, tc := range []struct {
+		newest []int
+		waits  bool
+	}{{[]int{0, 0, 9, 0}, false}, {[]int{5, 5, 9, 0}, false}, {[]int{5, 5, 5, 0}, false}, {[]int{0, 5, 5, 0}, true}} {
+		w := holding(t, 4, tc.newest...)
+		w.nodes[3].faulty = true
+		w.tamper = func(from, _ *node, p Packet) exchange.Message {
+			if from.faulty && p.Message.Kind() == exchange.KindSealed {
+				return nil
+			}
+			return p.Message
+		}
+		w.expectFinal(1, w.cutoff(1)+epochLength/4+2*time.Second)
+		if late := w.nodes[0].finalAt[1] - w.cutoff(1); late > 2*time.Second != tc.waits {
+			t.Errorf("with changes %v the verdict took %v", tc.newest, late)
+		}
+	}
+}
+
 func TestAVerdictDoesNotDependOnAmendments(t *testing.T) {
 	w := holding(t, 4, 5, 6, 7)
 	w.tamper = func(from, _ *node, p Packet) exchange.Message {

@@ -23,6 +23,18 @@ const (
 	lookGap = 2 * time.Millisecond
 )
 
+// The wait for seals that could adopt a change is a share of the epoch, so that the verdict
+// comes before the epoch that it governs is planned. The most is well beyond clockTolerance.
+const (
+	adoptWaitsPerEpoch = 4
+	minAdoptWait       = 400 * time.Millisecond
+	maxAdoptWait       = 10 * time.Second
+)
+
+func (m *Machine) adoptWait() time.Duration {
+	return min(max(m.schedule.EpochLength()/adoptWaitsPerEpoch, minAdoptWait), maxAdoptWait)
+}
+
 // settling tracks whether the mesh has been together for a while.
 type settling struct {
 	starved  bool // the last look found no quorum
