@@ -16,7 +16,7 @@ The same test split four running auditors two and two between changes that wait.
 
 **Cost.** Rivals can cost one verdict's adoption. **Not fixed:** with three chains, it may be that none has more than `f` of the auditors that run. Following fewer would let a liar choose the chain in every epoch.
 
-Also not fixed: a rival that adds an auditor can wait, with all its successors, while rivals keep that auditor from getting ready. The archive must then undo the addition, as the auditors' status says. It can now do so. No Go test shows this yet.
+Also not fixed: a rival that adds an auditor can wait, with all its successors, while rivals keep that auditor from getting ready. The archive must then undo the addition, as the auditors' status says. It can now do so. A fix needs the lone holder to learn of a chain that no seal names, which nothing tells it yet.
 
 **Tests.** `TestAFolderIsOutvotedOnlyIfNoMoreThanFHoldItsChain`, `TestAChainThatMoreThanFHoldGoesOnBesideARival`, `TestAnAuditorGivesUpARivalThatKeepsTheOtherChainFromAQuorum`, `TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured`, `TestADisplacedChainIsTakenBackThoughNoSourceHasIt`, and the planted bug `rival-never-given-up`.
-`TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption` shows what is left.
+`TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption` and `TestKnownBugARivalAndAnAuditorDownKeepANewcomerWaiting` show what is left.
