@@ -9,13 +9,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Bounds on the re-runs that wait. Claims get only part of the room, or they would
-// stop the sampling of results, and those of doubted accusers would delay the others.
+// Bounds on the re-runs that wait: the auditor's own, and those for claims. Doubted
+// accusers get little of that room, or they would delay the others.
 const (
 	maxWaitingJobs = 1024
-	claimedJobs    = maxWaitingJobs / 2
+	claimedJobs    = 512
 	doubtedJobs    = 8
 )
 
@@ -65,10 +66,47 @@ func (q *Inquiry) Run(w World) {
 	}
 }
 
-// jobQueue is re-runs that take turns.
+// jobQueue is re-runs that take turns. Those for claims and the auditor's own share the
+// time equally while both wait. A claim expires, so no backlog of samples may starve
+// it, and liars must not be able to stop the sampling with claims that are slow to check.
 type jobQueue struct {
-	waiting exam.Line[*Inquiry]
-	running bool
+	claims, own exam.Line[*Inquiry]
+	running     bool
+	last        *Inquiry      // the one begun last, until its time is counted
+	began       time.Time     // of last
+	lead        time.Duration // of the claims' time over the others'
+}
+
+func (jq *jobQueue) lineOf(q *Inquiry) *exam.Line[*Inquiry] {
+	if q.claim != nil {
+		return &jq.claims
+	}
+	return &jq.own
+}
+
+// take removes the re-run whose turn it is. It returns nil if none is due, or one is running.
+func (jq *jobQueue) take(now time.Time, s mesh.Schedule) *Inquiry {
+	if jq.running {
+		return nil
+	}
+	if jq.last != nil {
+		took := min(max(now.Sub(jq.began), 0), s.EpochLength()) // the clock may have been set meanwhile
+		if jq.last.claim == nil {
+			took = -took
+		}
+		jq.last, jq.lead = nil, jq.lead+took
+	}
+	claims, own := jq.claims.Ripe(now, s), jq.own.Ripe(now, s)
+	if !claims || !own {
+		jq.lead = 0
+	}
+	switch {
+	case claims && jq.lead <= 0:
+		return jq.claims.Take()
+	case own:
+		return jq.own.Take()
+	}
+	return nil
 }
 
 // queueOf keeps the re-runs for holds apart. They wait long for their inputs, and must not delay the catching of cheats.
@@ -90,7 +128,7 @@ func (d *Desk) recheckJob(c agenda.Case, at time.Time) {
 // schedule queues a re-run if there is room.
 func (d *Desk) schedule(q *Inquiry) {
 	if d.hasRoomFor(q) {
-		d.queueOf(q).waiting.Add(q)
+		d.queueOf(q).lineOf(q).Add(q)
 	} else {
 		d.abandon(q)
 	}
@@ -106,7 +144,7 @@ func (d *Desk) abandon(q *Inquiry) {
 }
 
 func (d *Desk) hasRoomFor(q *Inquiry) bool {
-	switch waiting := d.queueOf(q).waiting.Len(); {
+	switch waiting := d.queueOf(q).lineOf(q).Len(); {
 	case q.claim == nil:
 		return waiting < maxWaitingJobs
 	case d.agenda.Doubted(*q.claim, d.now.plan.Epoch):
@@ -120,13 +158,12 @@ func (d *Desk) hasRoomFor(q *Inquiry) bool {
 func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	d.exams.HandOut(now)
 	for _, queue := range [...]*jobQueue{&d.reruns, &d.holds.reruns} {
-		for !queue.running && queue.waiting.Ripe(now, d.Genesis.Schedule) {
-			q := queue.waiting.Take()
+		for q := queue.take(now, d.Genesis.Schedule); q != nil; q = queue.take(now, d.Genesis.Schedule) {
 			if d.pointless(q) {
 				d.abandon(q)
 				continue
 			}
-			queue.running = true
+			queue.running, queue.last, queue.began = true, q, now
 			q.terms = jobTerms{mesh: d.mesh, term: q.term, latest: d.verdict, view: d.View, first: d.Genesis.Schedule.First}
 			return q
 		}

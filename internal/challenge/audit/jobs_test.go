@@ -1,12 +1,17 @@
 package audit
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 func TestPromise7ARecordIsPaidOnceThoughItsCarriersFork(t *testing.T) {
@@ -36,4 +41,51 @@ func TestPromise7ARecordIsPaidOnceThoughItsCarriersFork(t *testing.T) {
 			r.t.Errorf("the honest witness counts %+v", counts)
 		}
 	})
+}
+
+func TestABacklogOfSamplesDelaysNoConviction(t *testing.T) {
+	const slow, cheat = 0, 1
+	withRig(t, 4, 5, 2, func(r *rig) {
+		r.adjust = func(_ int, c *Config) {
+			c.Rerun = func(ctx context.Context, _ View, rec *job.Record) (job.Digest, error) {
+				if rec.Provider == slow {
+					wait.For(ctx, time.Second)
+				}
+				return job.Digest{1}, nil
+			}
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		for n := range 600 {
+			r.carry(r.jobOnItem(slow, n, job.Digest{1}), n%7)
+			r.carry(r.jobOnItem(cheat, n, job.Digest{2}), n%7)
+		}
+		for range docket.Lifetime {
+			r.verdict()
+		}
+		if r.rows[cheat].BarredUntil == 0 {
+			r.t.Errorf("the cheat is not barred, and %d filings are open", len(r.state.Filings))
+		}
+	})
+}
+
+func TestClaimsAndSamplesShareTheTimeForReruns(t *testing.T) {
+	now := time.Unix(0, 0)
+	schedule := mesh.NewSchedule(now, time.Hour)
+	for _, takes := range []map[bool]time.Duration{{true: time.Minute, false: time.Second}, {true: time.Second, false: time.Minute}} {
+		var queue jobQueue
+		for range 1000 {
+			queue.claims.Add(&Inquiry{claim: new(agenda.Case)})
+			queue.own.Add(new(Inquiry))
+		}
+		spent := map[bool]time.Duration{}
+		for range 500 {
+			queue.last, queue.began = queue.take(now, schedule), now
+			claim := queue.last.claim != nil
+			now, spent[claim] = now.Add(takes[claim]), spent[claim]+takes[claim]
+		}
+		if (spent[true] - spent[false]).Abs() > time.Minute {
+			t.Errorf("claims had %v, and samples %v", spent[true], spent[false])
+		}
+	}
 }
