@@ -56,6 +56,10 @@ type (
 	Coverage = verdict.Coverage
 	// Account is a provider's held share, and its number of copies.
 	Account = verdict.Account
+	// JobPay is a provider's pay for jobs while that is held.
+	JobPay = verdict.JobPay
+	// JobPays is that of every such provider, by ID.
+	JobPays = verdict.JobPays
 	// Report is what one auditor reported for one slot.
 	Report = proof.Report
 	// RunResult is one run's observations in a Report.

@@ -162,6 +162,8 @@ type Table struct {
 	Unallocated uint64     `json:"unallocated"` // of Whole: the reward that nobody has earned yet
 	// Held is, by provider ID, the part of Unallocated that waits for a later verdict.
 	Held []uint64 `json:"held"`
+	// JobPay is a further part of it: the pay for jobs that waits until an input is served.
+	JobPay JobPays `json:"job_pay,omitempty"`
 	// Postponed has the due epochs that are later than the catalog lists them.
 	Postponed Postponed `json:"postponed,omitempty"`
 }
@@ -184,6 +186,9 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 		return nil, err
 	}
 	if t.Held, err = whole.HeldShares(); err != nil {
+		return nil, err
+	}
+	if t.JobPay, err = whole.JobPays(); err != nil {
 		return nil, err
 	}
 	if t.Auditors, err = whole.AuditorRows(); err != nil {

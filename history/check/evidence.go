@@ -67,7 +67,7 @@ func payIsHeld(h *History, r *Result) {
 		for _, p := range v.table.Providers {
 			held := v.table.Held[p.ID]
 			was, _ := h.before(v, p.ID)
-			total += held
+			total += held + v.table.JobPay[p.ID].Share
 			if p.Settled() {
 				r.expect(held == 0, "epoch %d holds pay for provider %d, whose row is settled", v.Epoch, p.ID)
 			} else if was.Share > 0 && p.Runs > 0 && p.Lost == 0 && !h.releases(v, p.ID) {
@@ -84,12 +84,19 @@ func payIsHeld(h *History, r *Result) {
 func earned(verdicts []*verdict, provider int) (shares int) {
 	var judged, unjudged int // what is held up to that row, and since
 	spokenFor, spared := false, false
-	for _, v := range verdicts {
+	for i, v := range verdicts {
 		if provider >= len(v.table.Providers) {
 			continue
 		}
 		p := v.table.Providers[provider]
 		shares, unjudged = shares+p.Share, unjudged+v.table.Held[provider]
+		if pay := v.table.JobPay[provider]; pay.Share > 0 && jobPayFreed(verdicts[i+1:], provider) {
+			if p.Settled() {
+				shares += pay.Share
+			} else {
+				unjudged += pay.Share
+			}
+		}
 		if p.Reporters > v.F() {
 			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
 			forIt := p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
@@ -110,6 +117,16 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		}
 	}
 	return shares
+}
+
+// jobPayFreed reports whether later verdicts stop holding a provider's job pay before they forfeit it.
+func jobPayFreed(later []*verdict, provider int) bool {
+	for _, v := range later {
+		if pay, held := v.table.JobPay[provider]; !held || pay.Forfeits {
+			return !held
+		}
+	}
+	return false
 }
 
 // planKnown reports whether more than f auditors reported on some provider, or none has runs.

@@ -113,6 +113,9 @@ var ofNewRules = []doctoring{
 	{"pay-is-held", "nothing held in a split", func(h *History) { clear(h.verdicts[2].table.Held) }},
 	{"pay-is-held", "held though failed", func(h *History) { h.verdicts[4].table.Held[2] = 1 }},
 	{"pay-is-settled", "held pay never paid", func(h *History) { h.verdicts[2].table.Held[0] += wholeReward / 100 }},
+	{"pay-is-settled", "freed job pay never paid", func(h *History) {
+		h.verdicts[2].table.JobPay = map[int]format.JobPay{0: {Share: wholeReward / 100}}
+	}},
 	{"pay-is-settled", "held pay paid after a failure", func(h *History) { h.row(4, 0).Standing = "failed-rate" }},
 	{"coverage-is-true", "a split not owned", func(h *History) { h.verdicts[2].table.Thin = false }},
 	{"coverage-is-true", "the whole plan claimed", func(h *History) { h.verdicts[2].table.Coverage.Made = h.verdicts[2].table.Coverage.Planned }},

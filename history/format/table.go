@@ -61,16 +61,23 @@ type Copy struct {
 	Provider int
 }
 
+// JobPay is a provider's pay for an epoch's jobs, which waits until an input is served.
+type JobPay struct {
+	Share    int
+	Forfeits bool // what earlier verdicts held
+}
+
 // Table is a verdict's rows.
 type Table struct {
 	Providers   []Provider
 	Auditors    []Trust
-	Lost        map[Copy]bool // false for a copy that is only suspect
-	Unavailable map[Copy]bool // those of Lost that met only silence
-	Cheats      []int         // the provider of each wrong job
-	Held        map[int]int   // the share that waits, by provider
-	Postponed   map[int]int   // the due epoch that holds, by the one that the catalog lists
-	Away        []int         // the IDs of the auditors that begin the next epoch away
+	Lost        map[Copy]bool  // false for a copy that is only suspect
+	Unavailable map[Copy]bool  // those of Lost that met only silence
+	Cheats      []int          // the provider of each wrong job
+	Held        map[int]int    // the share that waits, by provider
+	JobPay      map[int]JobPay // by provider
+	Postponed   map[int]int    // the due epoch that holds, by the one that the catalog lists
+	Away        []int          // the IDs of the auditors that begin the next epoch away
 	Coverage    Coverage
 	Thin        bool // it says that it covers little
 }
@@ -84,7 +91,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 	if len(parts) != 1+len(h.sections) || Sum("verdict", parts[0]) != h.Root {
 		return nil, errors.New("the table is of another header")
 	}
-	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, Held: map[int]int{}, Postponed: map[int]int{}}
+	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, Held: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -120,6 +127,10 @@ func (t *Table) add(section string, row row) error {
 	case "held":
 		r.version()
 		t.Held[key.be32()] = r.int()
+	case "job pay":
+		r.version()
+		share, _ := r.int(), r.int()
+		t.JobPay[key.be32()] = JobPay{share, r.upTo(1) == 1}
 	case "postponed":
 		r.version()
 		t.Postponed[key.be32()<<32|key.be32()] = r.int()

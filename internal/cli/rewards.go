@@ -32,7 +32,8 @@ if any is missing. Each epoch gets an equal part of the budget. The decimals of
 Pay for an epoch in which a provider was unverified or disputed is settled by the
 next verdict that verifies it, which may come after the range. Until then it is
 held: run the command again later, and pay the difference. If it is retired or
-emptied first, the last reports on it decide.`,
+emptied first, the last reports on it decide. Pay for jobs is also held while
+the input of one is not served.`,
 		Example: "  auditmesh rewards --budget 2500.00 --from 1 --to 720",
 		Args:    cobra.NoArgs,
 		RunE:    f.run,
@@ -72,7 +73,7 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	if ledger.Waiting() {
-		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s is held for providers that no later verdict has verified yet; run this again later, and pay the difference\n", payout.Held)
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s is held for providers that no later verdict has verified yet, or whose jobs await a re-run; run this again later, and pay the difference\n", payout.Held)
 	}
 	return show(cmd, payout, func(w io.Writer) {
 		if f.csv {
@@ -101,7 +102,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", epoch, f.from, f.to))
 		charter, table, err := tableAt(ctx, c, epoch)
 		if err == nil {
-			err = ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.Unallocated)
+			err = ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.JobPay, table.Unallocated)
 		}
 		if err != nil {
 			return nil, err
@@ -120,7 +121,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 		if err != nil {
 			return nil, err
 		}
-		ledger.Settle(charter, table.Providers)
+		ledger.Settle(charter, table.Providers, table.JobPay)
 	}
 	return ledger, nil
 }

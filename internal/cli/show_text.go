@@ -107,7 +107,14 @@ func printProviders(w io.Writer, t *client.Table, rows []client.Provider) {
 	if held > 0 {
 		fmt.Fprintf(w, "%s of the reward is held for unverified and disputed providers, until a later verdict verifies them.\n", percentOf(held, client.Whole))
 	}
-	if t.Unallocated > held {
+	var forJobs uint64
+	for _, pay := range t.JobPay {
+		forJobs += pay.Share
+	}
+	if forJobs > 0 {
+		fmt.Fprintf(w, "%s of the reward is held for jobs, until their providers' inputs are served and re-run.\n", percentOf(forJobs, client.Whole))
+	}
+	if held += forJobs; t.Unallocated > held {
 		fmt.Fprintf(w, "%s of the reward is unallocated: nobody qualified for it.\n", percentOf(t.Unallocated-held, client.Whole))
 	}
 }

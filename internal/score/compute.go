@@ -105,6 +105,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	sections[verdict.Names] = verdict.NameSection(rows.Providers, in.Prev)
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
 	sections[verdict.ReleasedLosses] = losses.released
+	sections[verdict.JobPaySection] = rows.JobPays.Section()
 	totals := verdict.Totals{StorageShare: rows.StorageShare, JobShare: rows.JobShare}
 	for i := range rows.Providers {
 		due, err := owed(e.newest, cases.Postponed, mesh.ProviderID(i))
@@ -189,7 +190,7 @@ func (e *epoch) providerRows(prev *verdict.Table, rows []verdict.ProviderRow, se
 				emptied = held.Placements == 0
 			}
 		}
-		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, DeferredJobs: found.DeferredJobs}
+		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay}
 	}
 	return rows, findings, nil
 }

@@ -10,11 +10,10 @@ import (
 // Finding is what the catalog and the rechecks say about one provider.
 type Finding struct {
 	Retired     bool
-	Emptied     bool   // all that was due from it is released; under the revised rules, by an earlier verdict
-	ShutOut     bool   // more than f auditors were shut out
-	IntactBytes uint64 // due, and not confirmed lost
-	// DeferredJobs is how many of its jobs are not paid now, less the earlier ones that are.
-	DeferredJobs int64
+	Emptied     bool            // all that was due from it is released; under the revised rules, by an earlier verdict
+	ShutOut     bool            // more than f auditors were shut out
+	IntactBytes uint64          // due, and not confirmed lost
+	JobPay      *verdict.JobPay // nil unless its pay for jobs is held or forfeited; it lacks the Share
 }
 
 // Rows is a verdict's rows. Grading reads the last epoch's state from them and
@@ -27,7 +26,8 @@ type Rows struct {
 	StorageShare, JobShare, Unallocated uint64
 
 	// Only rules that wait give these.
-	Held     []uint64 // by provider ID; part of Unallocated
+	Held     []uint64        // by provider ID; part of Unallocated
+	JobPays  verdict.JobPays // likewise, beside Held
 	Coverage verdict.Coverage
 }
 

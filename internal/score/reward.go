@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // reward sets every provider's share. A claim is in proportion to bytes or jobs
@@ -14,6 +15,7 @@ import (
 //
 // Under rules that wait, a provider that is unverified or disputed claims as if it
 // had passed, and its share is held. So no other share depends on how that ends.
+// So it is with jobs whose pay is held: they claim in the epoch that counts them.
 func (r Rules) reward(rows *Rows, findings []Finding, jobPercent uint64) {
 	providers := rows.Providers
 	storage, jobs := make([]uint64, len(providers)), make([]uint64, len(providers))
@@ -25,13 +27,19 @@ func (r Rules) reward(rows *Rows, findings []Finding, jobPercent uint64) {
 		}
 		storage[i] = mulDiv(p.PassingBytes, score, unit)
 		if (p.Standing.Passes() || r.Waits && p.Disputed) && p.BarredUntil == 0 {
-			jobs[i] = uint64(int64(p.Jobs)-findings[i].DeferredJobs) * score
+			jobs[i] = uint64(p.Jobs) * score
 		}
 	}
 	forJobs := verdict.Whole / 100 * jobPercent
 	storage, jobs = Apportion(verdict.Whole-forJobs, storage), Apportion(forJobs, jobs)
 	rows.StorageShare, rows.JobShare, rows.Held = 0, 0, make([]uint64, len(providers))
+	rows.JobPays = verdict.JobPays{}
 	for i := range providers {
+		if findings[i].JobPay != nil {
+			pay := *findings[i].JobPay
+			pay.Share, jobs[i] = jobs[i], 0
+			rows.JobPays[mesh.ProviderID(i)] = pay
+		}
 		if p := &providers[i]; r.Waits && !p.Verified() {
 			p.Share, rows.Held[i] = 0, storage[i]+jobs[i]
 			rows.Coverage.Held += rows.Held[i]

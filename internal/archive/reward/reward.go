@@ -29,21 +29,28 @@ type Ledger struct {
 	shares      map[string]uint64
 	unallocated uint64
 	held        map[mesh.ProviderID]*account // part of unallocated
+	jobs        map[mesh.ProviderID]*jobHold // likewise
+}
+
+// A debt is whom a held share is for.
+type debt struct {
+	payee string
+	jobs  *jobHold // that must be freed as well, or nil
 }
 
 // account is what is held for one provider.
 type account struct {
 	// Shares by payee: from the epochs up to the last in which more than f auditors
 	// reported on it, and from those since.
-	heard, unheard map[string]uint64
+	heard, unheard map[debt]uint64
 	good           bool // those last reports spoke for it
 	spared         bool // a row of silence has been passed over
 }
 
 // Add counts the next verdict, which the caller has verified. A provider's
 // share goes to the payee that it had in that epoch. The shares that the verdict
-// holds, by provider ID, are part of unallocated until a later verdict settles them.
-func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.ProviderRow, held []uint64, unallocated uint64) error {
+// holds, by provider ID and for jobs, are part of unallocated until a later verdict settles them.
+func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.ProviderRow, held []uint64, jobs verdict.JobPays, unallocated uint64) error {
 	if l.last != 0 && epoch != l.last+1 {
 		return fmt.Errorf("%w: the verdict of epoch %d does not follow that of epoch %d", ErrGap, epoch, l.last)
 	}
@@ -58,18 +65,26 @@ func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.Pro
 	for _, share := range held {
 		waiting += min(share, verdict.Whole+1)
 	}
+	for id, pay := range jobs {
+		if waiting += min(pay.Share, verdict.Whole+1); int(id) >= len(rows) {
+			return fmt.Errorf("epoch %d holds job pay for provider %d, which has no row", epoch, id)
+		}
+	}
 	if total != verdict.Whole || waiting > unallocated || len(held) > len(rows) {
 		return fmt.Errorf("the shares of epoch %d do not sum to one whole", epoch)
 	}
 	if l.last == 0 {
-		l.first, l.shares, l.held = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}
+		l.first, l.shares, l.held, l.jobs = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}, map[mesh.ProviderID]*jobHold{}
 	}
+	l.settleJobs(jobs)
 	for i, share := range held {
-		if id := mesh.ProviderID(i); share > 0 {
-			if l.held[id] == nil {
-				l.held[id] = &account{heard: map[string]uint64{}, unheard: map[string]uint64{}}
-			}
-			l.held[id].unheard[payee(&rows[id])] += share
+		if share > 0 {
+			l.hold(mesh.ProviderID(i), debt{payee: payee(&rows[i])}, share)
+		}
+	}
+	for id, pay := range jobs {
+		if pay.Share > 0 {
+			l.hold(id, debt{payee(&rows[id]), l.jobHoldOf(id)}, pay.Share) // a verified row passes it on at once
 		}
 	}
 	for _, row := range rows {
@@ -78,17 +93,30 @@ func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.Pro
 		}
 	}
 	l.last, l.unallocated = epoch, l.unallocated+unallocated
-	l.Settle(charter, rows)
+	l.settleAccounts(charter, rows)
 	return nil
+}
+
+func (l *Ledger) hold(id mesh.ProviderID, d debt, share uint64) {
+	if l.held[id] == nil {
+		l.held[id] = &account{heard: map[debt]uint64{}, unheard: map[debt]uint64{}}
+	}
+	l.held[id].unheard[d] += share
 }
 
 func payee(row *verdict.ProviderRow) string { return cmp.Or(row.Payee, row.Name) }
 
 // Waiting reports whether any share is still held. The caller should then go on
 // through the verdicts after the range, in order, and give each to Settle.
-func (l *Ledger) Waiting() bool { return len(l.held) > 0 }
+func (l *Ledger) Waiting() bool { return len(l.held)+len(l.jobs) > 0 }
 
-// Settle takes the rows of a verdict, and its epoch's charter. A verified
+// Settle takes the rows of a verdict, its epoch's charter, and the job pay that it holds.
+func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow, jobs verdict.JobPays) {
+	l.settleJobs(jobs)
+	l.settleAccounts(charter, rows)
+}
+
+// settleAccounts settles what waits for a provider to be verified. A verified
 // row settles all that is held for its provider: that is paid if it passes, and
 // otherwise stays unallocated for good.
 //
@@ -97,7 +125,7 @@ func (l *Ledger) Waiting() bool { return len(l.held) > 0 }
 // Those wait for an emptied one's return, and are not paid to one that is retired. But under
 // the revised rules they wait for as long as auditors that missed the retirement may report on it.
 // It may return later than they do, so one row of mere silence is passed over, as a dispute does for others.
-func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow) {
+func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRow) {
 	auditors := len(charter.Roster)
 	// With too few reports, the plan is not known to be the one that auditors follow.
 	planUnknown := slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return row.Runs > 0 }) &&
@@ -115,8 +143,8 @@ func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow) {
 			continue
 		}
 		if heard || verified {
-			for payee, share := range a.unheard {
-				a.heard[payee] += share
+			for d, share := range a.unheard {
+				a.heard[d] += share
 			}
 			clear(a.unheard)
 			a.good = verified && row.Standing.Passes() || !verified && forIt
@@ -133,15 +161,23 @@ func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow) {
 	}
 }
 
-func (l *Ledger) pay(shares map[string]uint64) {
-	for payee, share := range shares {
-		l.shares[payee], l.unallocated = l.shares[payee]+share, l.unallocated-share
+// pay pays shares that no longer wait for a verified row, or leaves them with their hold on jobs.
+func (l *Ledger) pay(shares map[debt]uint64) {
+	for d, share := range shares {
+		if d.jobs == nil || d.jobs.freed {
+			l.shares[d.payee], l.unallocated = l.shares[d.payee]+share, l.unallocated-share
+		} else {
+			d.jobs.shares[d] += share
+		}
 	}
 }
 
-func sum(shares map[string]uint64) (total uint64) {
-	for _, share := range shares {
-		total += share
+// sum adds up the shares that may yet be paid.
+func sum(shares map[debt]uint64) (total uint64) {
+	for d, share := range shares {
+		if d.jobs == nil || !d.jobs.forfeited {
+			total += share
+		}
 	}
 	return total
 }
@@ -186,6 +222,9 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	var held uint64
 	for _, a := range l.held {
 		held += sum(a.heard) + sum(a.unheard)
+	}
+	for _, h := range l.jobs {
+		held += sum(h.shares)
 	}
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
 	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, l.unallocated - held})[0], budget.decimals}

@@ -1,24 +1,48 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive/reward"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
+// payroll is a rig whose verdicts go to a ledger, as in `rewards`.
+type payroll struct {
+	*rig
+	ledger       reward.Ledger
+	before, paid [4]int // in all, before the last verdict and with it; an epoch has a million
+}
+
+func (r *payroll) verdict() {
+	r.rig.verdict()
+	must(0, r.ledger.Add(r.table.Epoch, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), must(r.table.JobPays()), r.table.Unallocated))
+	r.before = r.paid
+	for _, payment := range must(r.ledger.Split(must(reward.ParseAmount(fmt.Sprint(r.table.Epoch, "000000"))))).Payments {
+		p := slices.IndexFunc(r.rows, func(row verdict.ProviderRow) bool { return cmp.Or(row.Payee, row.Name) == payment.Payee })
+		r.paid[p] = must(strconv.Atoi(payment.Amount.String()))
+	}
+}
+
 // jobPay reports whether the last verdict pays a provider more than one that ran no job.
-func (r *rig) jobPay(p mesh.ProviderID) bool {
-	return r.rows[p].Share > r.rows[3].Share+r.rows[3].Share/50
+func (r *payroll) jobPay(p mesh.ProviderID) bool {
+	idle := r.paid[3] - r.before[3]
+	return r.paid[p]-r.before[p] > idle+idle/50
 }
 
 // jobOnItem returns a record that is due in the running epoch, of a job on one of the provider's items.
@@ -53,7 +77,8 @@ func (l *narrowLine) rerun(ctx context.Context) (job.Digest, error) {
 }
 
 func TestACrowdOfRerunsCostsASlowHolderNoPay(t *testing.T) {
-	withLongRig(t, func(r *rig) {
+	withLongRig(t, func(rig *rig) {
+		r := &payroll{rig: rig}
 		var line narrowLine
 		right := r.jobOnItem(0, 0, job.Digest{1})
 		r.adjust = func(seat int, c *Config) {
@@ -138,7 +163,8 @@ func TestAHeldJobThatIsSlowToFetchDelaysNoOtherRerun(t *testing.T) {
 
 func TestJobPayWaitsWhileNoHolderServesAnInput(t *testing.T) {
 	const cheat, away, slandered = 0, 1, 2
-	withRig(t, 4, 5, 2, func(r *rig) {
+	withRig(t, 4, 5, 2, func(rig *rig) {
+		r := &payroll{rig: rig}
 		var serving atomic.Bool
 		right := r.jobOnItem(slandered, 0, job.Digest{1})
 		r.adjust = func(seat int, c *Config) {
@@ -183,6 +209,46 @@ func TestJobPayWaitsWhileNoHolderServesAnInput(t *testing.T) {
 			r.t.Fatalf("once they were served, verdicts paid %v, and the last has %+v and %d holds", paid, r.rows, len(r.state.Holds))
 		}
 	})
+}
+
+func TestJobsThatWereHeldAndAreRightEarnWhatOthersDid(t *testing.T) {
+	const held, other = 0, 1
+	for _, failsWhenFreed := range []bool{false, true} {
+		withRig(t, 4, 5, 2, func(rig *rig) {
+			r := &payroll{rig: rig}
+			var serving, down atomic.Bool
+			r.answer = func(_ int, t batch.Target) mesh.Outcome {
+				return outcomeIf(down.Load() && t.Provider < 2, mesh.NoAnswer)
+			}
+			r.adjust = func(_ int, c *Config) {
+				c.Rerun = func(_ context.Context, _ View, rec *job.Record) (job.Digest, error) {
+					if rec.Provider == held && rec.Epoch == 1 && !serving.Load() {
+						return job.Digest{}, ErrUnserved
+					}
+					return job.Digest{1}, nil
+				}
+			}
+			r.startAll()
+			for epoch := range mesh.Epoch(4) {
+				r.until(epoch+1, 0.5)
+				for n := range 3 {
+					r.carry(r.jobOnItem(held, n, job.Digest{1}), 1)
+					r.carry(r.jobOnItem(other, n, job.Digest{1}), 2)
+				}
+				if r.verdict(); r.jobPay(held) {
+					r.t.Fatalf("verdict %d holds nothing", r.table.Epoch)
+				}
+			}
+			serving.Store(true)
+			for range 2 * docket.Lifetime {
+				r.verdict()
+				down.Store(failsWhenFreed && len(r.state.Holds) == 0)
+			}
+			if r.paid[held] < r.paid[other]*99/100 || r.paid[other] < r.paid[held]*99/100 || r.ledger.Waiting() {
+				r.t.Errorf("failing when freed: %v; the providers are paid %v", failsWhenFreed, r.paid)
+			}
+		})
+	}
 }
 
 func TestPromise7ARecordWhoseAuditorsMissManyVerdictsIsPaidOnceAndRerun(t *testing.T) {

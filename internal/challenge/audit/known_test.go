@@ -51,13 +51,13 @@ func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 		r.verdict()
 		r.verdict()
 		var ledger reward.Ledger
-		if err := ledger.Add(2, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), r.table.Unallocated); err != nil {
+		if err := ledger.Add(2, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), nil, r.table.Unallocated); err != nil {
 			r.t.Fatal(err)
 		}
 		r.cut.Store(false)
 		for range 2 {
 			r.verdict()
-			ledger.Settle(r.Genesis.Charter, r.rows)
+			ledger.Settle(r.Genesis.Charter, r.rows, nil)
 		}
 		payout := must(ledger.Split(must(reward.ParseAmount("100"))))
 		paid = slices.ContainsFunc(payout.Payments, func(p reward.Payment) bool { return p.Payee == r.rows[0].Name && p.Amount.String() != "0" })

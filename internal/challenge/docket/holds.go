@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -106,36 +107,41 @@ func (d *decider) settleHolds() error {
 	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h Hold) bool { return !listed[h.Record.Input] })
 	epoch, lasts := d.Plan.Epoch, max(mesh.Epoch(d.Charter.Params.CheatEpochs), 2*Lifetime)
 	d.next.HeldJobs = maps.Clone(d.Prev.HeldJobs)
-	maps.DeleteFunc(d.next.HeldJobs, func(p mesh.ProviderID, _ uint32) bool { return d.next.Barred(p, epoch) })
+	forfeit := func(p mesh.ProviderID) {
+		if d.next.HeldJobs[p] > 0 {
+			d.providers[p].JobPay = &verdict.JobPay{Forfeits: true}
+			delete(d.next.HeldJobs, p)
+		}
+	}
+	for p := range d.Prev.HeldJobs {
+		if d.next.Barred(p, epoch) {
+			forfeit(p)
+		}
+	}
 	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h Hold) bool {
 		over := epoch >= h.Since+lasts || d.next.Barred(h.Record.Provider, epoch)
 		if over {
-			delete(d.next.HeldJobs, h.Record.Provider)
+			forfeit(h.Record.Provider)
 		}
 		return over
 	})
 	return nil
 }
 
-// deferJobs holds back the epoch's jobs of providers with a hold, and frees those of the others.
-// That waits one verdict more: a provider that was away is likely to fail the epoch of its return.
-func (out *Findings) deferJobs(in Input) {
+// holdJobPay holds the pay for the epoch's jobs of providers with a hold, and frees that of the others.
+// That waits one verdict more, in which an input that is served at last can still convict its provider.
+func (out *Findings) holdJobPay(in Input) {
 	next, held := out.State, map[mesh.ProviderID]bool{}
 	for _, h := range slices.Concat(in.Prev.Holds, next.Holds) {
 		held[h.Record.Provider] = true
 	}
-	for p, jobs := range next.HeldJobs {
-		if !held[p] {
-			out.Providers[p].DeferredJobs = -int64(jobs)
-			delete(next.HeldJobs, p)
-		}
-	}
+	maps.DeleteFunc(next.HeldJobs, func(p mesh.ProviderID, _ uint32) bool { return !held[p] })
 	for p := range held {
-		jobs := out.Providers[p].Jobs
-		out.Providers[p].DeferredJobs = int64(jobs)
-		if jobs > 0 && !next.Barred(p, in.Plan.Epoch) {
-			next.holdJobs(p, uint32(min(uint64(next.HeldJobs[p])+uint64(jobs), math.MaxInt32)))
+		found := &out.Providers[p]
+		if found.Jobs > 0 && !next.Barred(p, in.Plan.Epoch) {
+			next.holdJobs(p, uint32(min(uint64(next.HeldJobs[p])+uint64(found.Jobs), math.MaxInt32)))
 		}
+		found.JobPay = &verdict.JobPay{Jobs: next.HeldJobs[p], Forfeits: found.JobPay != nil}
 	}
 }
 

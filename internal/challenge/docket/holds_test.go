@@ -28,15 +28,17 @@ func (c *court) jobOn(i int) job.Record {
 	return rec
 }
 
+func holdsOneJob(pay *verdict.JobPay) bool { return pay != nil && *pay == verdict.JobPay{Jobs: 1} }
+
 func TestAHoldEndsInPayOnceTheArchiveDropsItsInput(t *testing.T) {
 	c := newRevisedCourt(t)
 	held := c.jobOn(1)
 	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
 	c.carryJobs(0, held)
-	deferred := c.settle().Providers[1].DeferredJobs
+	pay := c.settle().Providers[1].JobPay
 	c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{held.Input}})
-	if c.settle(); deferred != 1 || c.settle().Providers[1].DeferredJobs != -1 {
-		t.Errorf("%d jobs were held, and the state keeps %v", deferred, c.state.HeldJobs)
+	if !holdsOneJob(pay) || !holdsOneJob(c.settle().Providers[1].JobPay) || c.settle().Providers[1].JobPay != nil {
+		t.Errorf("%+v was held, and the state keeps %v", pay, c.state.HeldJobs)
 	}
 }
 
@@ -46,7 +48,7 @@ func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
 	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 4, 3)
 	c.vote(c.accuse(8, 1, batch.ClaimOnJob(batch.Unserved, &slandered)), 3, 3, 0)
 	c.carryJobs(0, held, slandered)
-	if found := c.settle().Providers; found[1].DeferredJobs != 1 || found[2].DeferredJobs != 0 || found[1].OutUntil != 0 {
+	if found := c.settle().Providers; !holdsOneJob(found[1].JobPay) || found[2].JobPay != nil || found[1].OutUntil != 0 {
 		t.Fatalf("the findings are %+v", found[1:3])
 	}
 	for key := range c.state.Sections()[verdict.Cases].All() {
@@ -54,13 +56,15 @@ func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
 			t.Errorf("row %x is in the section where earlier releases refuse it", key)
 		}
 	}
+	forfeited := false
 	for range c.Genesis.Charter.Params.CheatEpochs + 2*Lifetime {
 		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.RightJob, &held)), 2, 3, 0)
-		if found := c.settle().Providers[1]; found.DeferredJobs != 0 {
-			t.Fatalf("verdict %d has %+v", c.epoch-1, found)
+		pay := c.settle().Providers[1].JobPay
+		if forfeited = forfeited || pay != nil && pay.Forfeits; !forfeited && !holdsOneJob(pay) {
+			t.Fatalf("verdict %d has %+v", c.epoch-1, pay)
 		}
 	}
-	if len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
+	if !forfeited || len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
 		t.Errorf("the state keeps %v and %v", c.state.Holds, c.state.HeldJobs)
 	}
 }

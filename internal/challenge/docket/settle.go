@@ -53,9 +53,9 @@ type ProviderFindings struct {
 	Unavailable uint32 // copies
 	Jobs        uint32 // recorded in this epoch
 	LostBytes   uint64 // with those unavailable, or on trial
-	// DeferredJobs is how many of Jobs are not paid now, less the earlier ones that are.
-	DeferredJobs int64
-	OutUntil     mesh.Epoch // the last epoch without jobs, or 0 if it may have them in the next
+	// JobPay is nil unless its pay for jobs is held or forfeited. Scoring works out the Share.
+	JobPay   *verdict.JobPay
+	OutUntil mesh.Epoch // the last epoch without jobs, or 0 if it may have them in the next
 }
 
 // Settle counts an epoch's evidence. It ignores entries that are not justified,
@@ -76,7 +76,7 @@ func Settle(in Input) (*Findings, error) {
 	}
 	out.State = d.next
 	out.summarize(in)
-	out.deferJobs(in)
+	out.holdJobPay(in)
 	return out, nil
 }
 

@@ -25,7 +25,7 @@ const (
 	AwaySection SectionName = "away"
 	// Verdicts have these from rules 4 on, and only the next one reads them.
 	PaidSection    SectionName = "paid"            // the jobs that recent verdicts counted
-	JobHolds       SectionName = "job holds"       // jobs whose inputs are not served, and the pay that waits for them
+	JobHolds       SectionName = "job holds"       // jobs whose inputs are not served, and how many jobs wait for them
 	TrialsSection  SectionName = "on trial"        // PlacementKey; copies whose admission is withdrawn, and that are not yet paid for
 	ReleasedLosses SectionName = "released losses" // PlacementKey; lost copies that are released, and still audited
 )
@@ -33,7 +33,7 @@ const (
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements, UnavailableSection, HeldSection, CopiesSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection:
+	case Names, Placements, UnavailableSection, HeldSection, JobPaySection, CopiesSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection:
 		return 256
 	case Providers, Auditors:
 		return 1536
