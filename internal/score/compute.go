@@ -64,6 +64,7 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	cases.AfterThin = in.Prev.Thin()
 	cases.Passed = func(p mesh.ProviderID) bool { return last[p].Standing.Passes() && last[p].Verified() }
 	if e.rules.Revised {
 		if cases.Postponed, err = e.postpone(cases.Prev.Postponed); err != nil {

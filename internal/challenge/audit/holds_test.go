@@ -251,6 +251,47 @@ func TestJobsThatWereHeldAndAreRightEarnWhatOthersDid(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfTheAuditorsRunsOutNoHold(t *testing.T) {
+	lasts := mesh.DefaultParams().CheatEpochs
+	for _, before := range []uint64{0, lasts - 1} { // verdicts between the hold and the outage
+		withRig(t, 4, 5, 2, func(rig *rig) {
+			r := &payroll{rig: rig}
+			var serving atomic.Bool
+			r.adjust = func(_ int, c *Config) {
+				c.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) {
+					if !serving.Load() {
+						return job.Digest{}, ErrUnserved
+					}
+					return job.Digest{1}, nil
+				}
+			}
+			r.startAll()
+			r.until(1, 0.5)
+			r.carry(r.jobOnItem(0, 0, job.Digest{1}), 1)
+			for range 1 + before {
+				r.verdict()
+			}
+			if r.state.HeldJobs[0] != 1 {
+				r.t.Fatal("the job is not held")
+			}
+			for seat := range r.runners {
+				r.stop(seat)
+			}
+			serving.Store(true)
+			for range lasts + 1 {
+				r.verdict()
+			}
+			r.startAll()
+			for range docket.Lifetime {
+				r.verdict()
+			}
+			if r.paid[0]-r.paid[3] < 190_000 {
+				r.t.Errorf("with an outage after %d verdicts, the providers are paid %v", before, r.paid)
+			}
+		})
+	}
+}
+
 func TestPromise7ARecordWhoseAuditorsMissManyVerdictsIsPaidOnceAndRerun(t *testing.T) {
 	withRig(t, 4, 5, 2, func(r *rig) {
 		r.startAll()

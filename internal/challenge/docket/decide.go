@@ -37,7 +37,7 @@ func (d *decider) decide(authors [][]*batch.Batch) error {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
-	d.next.Holds = slices.Clone(d.Prev.Holds)
+	d.carryHolds()
 	ballots, open := hold(d.Input, authors), 0
 	for _, b := range ballots {
 		open += bits.OnesCount32(b.Open)

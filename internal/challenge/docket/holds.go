@@ -22,7 +22,7 @@ import (
 // Otherwise an item's only holder could sign any result, and keep it from being checked.
 type Hold struct {
 	Record job.Record
-	Since  mesh.Epoch
+	Since  mesh.Epoch // moved on by each thin verdict
 	id     mesh.Hash // of the job
 }
 
@@ -93,6 +93,17 @@ func (d *decider) applyHold(c *batch.Claim, stands bool) (relevant bool) {
 	return relevant
 }
 
+// carryHolds begins with the last verdict's holds. A thin verdict does not count towards
+// their time, since too few auditors may have been at work to free them.
+func (d *decider) carryHolds() {
+	d.next.Holds = slices.Clone(d.Prev.Holds)
+	if d.AfterThin {
+		for i := range d.next.Holds {
+			d.next.Holds[i].Since++
+		}
+	}
+}
+
 // settleHolds ends the holds of cheats, and those that have lasted as long as a cheat's
 // bar. What they held is never paid, so withholding costs what a conviction would.
 // A hold also ends, at no cost, once the archive has dropped its input: nobody need keep that.
@@ -119,7 +130,7 @@ func (d *decider) settleHolds() error {
 		}
 	}
 	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h Hold) bool {
-		over := epoch >= h.Since+lasts || d.next.Barred(h.Record.Provider, epoch)
+		over := epoch > h.Since+lasts || d.next.Barred(h.Record.Provider, epoch)
 		if over {
 			forfeit(h.Record.Provider)
 		}

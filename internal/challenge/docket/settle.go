@@ -26,6 +26,8 @@ type Input struct {
 	Postponed verdict.Postponed
 	// Passed reports whether the last verdict verified a provider's pass. It is asked of those with copies on trial.
 	Passed func(mesh.ProviderID) bool
+	// AfterThin says that the last verdict was thin.
+	AfterThin bool
 	// Drawn has the plan of each version that a batch names. Its author knew no other.
 	Drawn map[uint64]*challenge.Plan
 	Prev  *State
