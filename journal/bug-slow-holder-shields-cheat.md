@@ -8,6 +8,8 @@
 
 **Fix.** It reads as `get` does: from the other holders side by side, with the job's own provider racing any that keeps it waiting. If all are too slow, the job is [held](bug-cheat-withholds-input.md).
 
-**Cost.** A re-run buffers as much as a download does. **What remains:** holders that cannot feed more than `f` re-runs at once get a cheat held and not barred.
+**Cost.** A re-run buffers as much as a download does.
 
-**Test.** `TestASlowHolderKeepsAnInputFromARerunOnlyIfAllAreSlow`.
+**Later.** Holders that could not feed more than `f` re-runs at once still got a cheat held and not barred. Auditors found the result wrong one by one, but each claim made all of them fetch the input together again. Now an auditor remembers a wrong result whose input was hard to get, and votes from that. Its recheck of a slow input waits for its own random time.
+
+**Tests.** `TestASlowHolderKeepsAnInputFromARerunOnlyIfAllAreSlow` and `TestACheatWhoseLineFeedsOneRerunAtATimeIsBarred`.

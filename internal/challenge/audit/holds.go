@@ -14,7 +14,7 @@ import (
 
 // A claim has the whole mesh fetch one input at once, which can swamp honest holders. So an
 // input that comes too slowly is unserved only if it does so again at a random later time.
-// And an auditor that has found a held job right remembers that, so that votes add up.
+// And an auditor that has found such a job right or wrong remembers that, so that votes add up.
 
 // The error of a re-run that did not get its input wraps one of these.
 var (
@@ -33,8 +33,9 @@ const (
 type doubt struct {
 	record    *job.Record
 	touched   mesh.Epoch
-	right     bool // by a re-run here
-	slow      int  // tries at which the input was, each after notBefore
+	right     bool        // by a re-run here
+	wrong     *job.Record // as a re-run here found it, with its signatures checked
+	slow      int         // tries at which the input was, each after notBefore
 	notBefore time.Time
 	wanted    bool // it is to be tried without a claim
 	queued    bool
@@ -68,9 +69,31 @@ func (d *Desk) doubtOf(rec *job.Record) *doubt {
 
 func (d *Desk) slotStart() time.Time { return d.Genesis.Schedule.SlotStart(d.now.plan.Epoch, d.slot) }
 
+// foundWrong reports whether a re-run here has convicted this very record. A liar's copy
+// with other signatures must not become the evidence.
+func (x *doubt) foundWrong(rec *job.Record) bool {
+	return x.wrong != nil && x.wrong.ProviderSignature == rec.ProviderSignature && x.wrong.Due == rec.Due && x.wrong.ClientSignature == rec.ClientSignature
+}
+
+// recheckResult queues the re-run for a claim of a wrong result, unless the answer is known, or
+// the input was slow and its next try has a time of its own.
+func (d *Desk) recheckResult(q *Inquiry) {
+	switch x := d.holds.byJob[signedResult{q.record.ID(), q.record.Result}]; {
+	case x != nil && x.foundWrong(q.record):
+		d.agenda.Conclude(*q.claim, agenda.Confirm)
+	case x != nil && x.slow > 0 && (x.queued || d.slotStart().Before(x.notBefore)):
+		d.agenda.Conclude(*q.claim, agenda.Undecided)
+	default:
+		d.schedule(q)
+	}
+}
+
 // recheckHold queues the re-run for a claim that holds or frees pay, unless the answer is known or must wait.
 func (d *Desk) recheckHold(q *Inquiry) {
 	switch x := d.doubtOf(q.record); {
+	case x.foundWrong(q.record):
+		q.vote = agenda.Confirm
+		d.agenda.Conclude(*q.claim, q.voteOnClaim(false, false))
 	case x.right:
 		q.vote = agenda.Refute
 		d.agenda.Conclude(*q.claim, q.voteOnClaim(false, false))
@@ -90,6 +113,8 @@ func (d *Desk) retryHolds() {
 		for _, held := range d.agenda.State().Holds {
 			if x := d.doubtOf(&held.Record); x.right {
 				d.agenda.Suspect(batch.ClaimOnJob(batch.RightJob, x.record), epoch)
+			} else if x.wrong != nil {
+				d.agenda.Suspect(batch.ClaimOnJob(batch.WrongJob, x.wrong), epoch)
 			} else if d.rand.IntN(d.now.Charter.Roster.Quorum()) < holdRetries {
 				x.wanted = true
 			}
@@ -111,7 +136,7 @@ func (d *Desk) retryHolds() {
 // worthRetrying reports whether a job is held, or can still be claimed wrong.
 func (d *Desk) worthRetrying(x *doubt) bool {
 	claim := batch.ClaimOnJob(batch.WrongJob, x.record)
-	return !x.right && d.agenda.State().Timely(&claim, d.now.plan.Epoch, d.now.Charter)
+	return !x.right && x.wrong == nil && d.agenda.State().Timely(&claim, d.now.plan.Epoch, d.now.Charter)
 }
 
 // weighInput takes a re-run that has ended. It reports whether the job's input counts
@@ -125,6 +150,9 @@ func (d *Desk) weighInput(q *Inquiry) (unserved, putOff bool) {
 	}
 	if q.vote == agenda.Refute && (q.doubt != nil || d.agenda.State().Holding(q.record)) {
 		d.doubtOf(q.record).right = true
+	}
+	if x := d.holds.byJob[signedResult{q.record.ID(), q.record.Result}]; x != nil && q.vote == agenda.Confirm {
+		x.wrong = new(*q.record)
 	}
 	if putOff {
 		x, now := d.doubtOf(q.record), d.slotStart()

@@ -104,6 +104,24 @@ func TestACrowdOfRerunsCostsASlowHolderNoPay(t *testing.T) {
 	})
 }
 
+func TestACheatWhoseLineFeedsOneRerunAtATimeIsBarred(t *testing.T) {
+	withLongRig(t, func(r *rig) {
+		var line narrowLine
+		r.adjust = func(_ int, c *Config) {
+			c.Rerun = func(ctx context.Context, _ View, _ *job.Record) (job.Digest, error) { return line.rerun(ctx) }
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		r.carry(r.jobOnItem(0, 0, job.Digest{2}), 0)
+		for range r.Genesis.Charter.Params.CheatEpochs {
+			if r.verdict(); r.rows[0].BarredUntil != 0 {
+				return
+			}
+		}
+		r.t.Errorf("it is not barred, and there are %d holds", len(r.state.Holds))
+	})
+}
+
 func TestAnInputThatAlwaysDripsHoldsItsProvidersPay(t *testing.T) {
 	withLongRig(t, func(r *rig) {
 		r.adjust = func(_ int, c *Config) {

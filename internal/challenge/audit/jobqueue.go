@@ -121,7 +121,7 @@ func (d *Desk) recheckJob(c agenda.Case, at time.Time) {
 	if q := (&Inquiry{at: at, term: d.now, record: c.Job, claim: &c}); c.Kind.OfHold() {
 		d.recheckHold(q)
 	} else {
-		d.schedule(q)
+		d.recheckResult(q)
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 type Hold struct {
 	Record job.Record
 	Since  mesh.Epoch // moved on by each thin verdict
-	id     mesh.Hash // of the job
+	id     mesh.Hash  // of the job
 }
 
 func compareHolds(a, b Hold) int {
