@@ -27,8 +27,11 @@ type Subject struct {
 // smallCatalog is the most copies in a catalog that Explain fetches unasked: about 16 MB.
 var smallCatalog uint64 = 1_000_000
 
-func (s Subject) questions() []Question {
+func (v *Verdict) questionsOn(s Subject) []Question {
 	questions := []Question{{Kind: AskProvider, Provider: s.Provider}, {Kind: AskWrongJobs, Provider: s.Provider}}
+	if v.head.HoldsJobPay() {
+		questions = append(questions, Question{Kind: AskAccount, Provider: s.Provider})
+	}
 	if s.Item != nil {
 		questions = append(questions, Question{Kind: AskItem, Item: *s.Item})
 	}
@@ -39,7 +42,7 @@ func (s Subject) questions() []Question {
 // It downloads the epoch's inputs.
 func (v *Verdict) Explain(ctx context.Context, s Subject) (*Explanation, error) {
 	var answers []*Answer
-	for _, q := range s.questions() {
+	for _, q := range v.questionsOn(s) {
 		answer, err := v.Ask(ctx, q)
 		if err != nil {
 			return nil, err
@@ -75,7 +78,7 @@ func (v *Verdict) Explain(ctx context.Context, s Subject) (*Explanation, error) 
 // reports, from which CheckEvidence gives the same explanation offline, apart
 // from the copy's last check.
 func (v *Verdict) ProveExplanation(ctx context.Context, s Subject) ([]byte, error) {
-	evidence, err := v.gather(ctx, s.questions())
+	evidence, err := v.gather(ctx, v.questionsOn(s))
 	if err != nil {
 		return nil, err
 	}

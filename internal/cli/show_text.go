@@ -44,6 +44,9 @@ func printAnswer(w io.Writer, epoch client.Epoch, a *client.Answer) {
 		printCoverage(w, epoch, a.Coverage)
 	case a.Account != nil:
 		fmt.Fprintf(w, "provider\t%d\nepoch\t%d\nreward held\t%s\ncopies\t%d\n", a.Question.Provider, epoch, percentOf(a.Account.Held, client.Whole), a.Account.Copies)
+		if pay := a.Account.JobPay; pay != nil {
+			fmt.Fprintf(w, "job pay held\t%s\njobs held\t%d\nearlier job pay forfeited\t%v\n", percentOf(pay.Share, client.Whole), pay.Jobs, pay.Forfeits)
+		}
 	default:
 		printWrongJobs(w, a.WrongJobs)
 	}

@@ -23,6 +23,8 @@ type Account struct {
 	// Copies counts its placements in the newest adopted catalog, due or not,
 	// apart from that of the empty item.
 	Copies uint64 `json:"copies"`
+	// JobPay is nil unless its pay for jobs is held or forfeited.
+	JobPay *JobPay `json:"job_pay,omitempty"`
 }
 
 // NumberSection returns a HeldSection or CopiesSection of numbers by provider ID.
@@ -67,7 +69,7 @@ func (t *Table) HeldShares() ([]uint64, error) {
 
 // AccountQueries returns the queries for a provider's account.
 func AccountQueries(id mesh.ProviderID) []Query {
-	return []Query{Exact(HeldSection, ProviderKey(id)), Exact(CopiesSection, ProviderKey(id))}
+	return []Query{Exact(HeldSection, ProviderKey(id)), Exact(CopiesSection, ProviderKey(id)), jobPayQuery(id)}
 }
 
 // FindAccount returns a provider's account, or nil under rules 1 and 2. That of
@@ -85,6 +87,10 @@ func FindAccount(h *Header, r Reader, id mesh.ProviderID) (*Account, error) {
 		if n != nil {
 			*field = *n
 		}
+	}
+	var err error
+	if a.JobPay, err = findOne(r, jobPayQuery(id), decodeJobPay); err != nil {
+		return nil, err
 	}
 	return a, nil
 }

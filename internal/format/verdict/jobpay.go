@@ -42,6 +42,11 @@ func (pays JobPays) Section() *merkle.Map {
 	return b.Map()
 }
 
+// HoldsJobPay reports whether the verdict holds or forfeits any provider's pay for jobs.
+func (h *Header) HoldsJobPay() bool { return h.sectionIndex(JobPaySection) >= 0 }
+
+func jobPayQuery(id mesh.ProviderID) Query { return Exact(JobPaySection, ProviderKey(id)) }
+
 func decodeJobPay(value []byte) (JobPay, error) {
 	r := wire.NewReader("job pay", value)
 	r.Version(rowVersion)

@@ -37,6 +37,7 @@ type Explanation struct {
 	// Exact reports whether Slots and Auditors add up to the row.
 	Exact     bool                  `json:"exact"`
 	WrongJobs []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
+	JobPay    *verdict.JobPay       `json:"job_pay,omitempty"`
 	Copy      *Copy                 `json:"copy,omitempty"`
 }
 
@@ -91,6 +92,8 @@ func New(e Epoch, answers []*proof.Answer) *Explanation {
 		switch q := a.Question; {
 		case q.Kind == proof.WrongJobs && q.Provider == x.Provider.ID:
 			x.WrongJobs = a.WrongJobs
+		case a.Account != nil && q.Provider == x.Provider.ID:
+			x.JobPay = a.Account.JobPay
 		case q.Kind == proof.Item:
 			x.Copy = newCopy(q.Item, a.Item, x.Provider.ID)
 		}

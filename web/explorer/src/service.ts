@@ -121,6 +121,11 @@ export async function openService(server: string, onBytes: (count: number) => vo
       return { count: findings.length, first: findings.slice(0, limit) };
     },
     wrongJobs: async (root: string, id: number) => (await under(root).ask({ kind: "wrong-jobs", id })).wrongJobs ?? [],
+    async jobPay(root: string, id: number) {
+      const verdict = under(root);
+      if (!verdict.header.sections.some(({ name }) => name === "job pay")) return undefined;
+      return (await verdict.ask({ kind: "account", id })).account?.jobPay;
+    },
     item: (root: string, id: string) => under(root).item(id),
 
     reportsSize: (root: string) => under(root).reportsSize(),

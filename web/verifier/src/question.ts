@@ -42,7 +42,7 @@ export interface Answer {
   totals?: rows.Totals;
   coverage?: rows.Coverage;
   /** The share that waits for a later verdict, and the provider's copies. Rules 1 and 2 give neither. */
-  account?: { held: number; copies: number };
+  account?: { held: number; copies: number; jobPay?: rows.JobPay };
 }
 
 export type Question =
@@ -114,7 +114,9 @@ export async function answerFrom(facts: Facts, header: Header, q: Question): Pro
       if (!header.sections.some(({ name }) => name === "coverage")) return {};
       const [held] = await facts.query("held", { key: encode.be32(q.id) });
       const [copies] = await facts.query("copies", { key: encode.be32(q.id) });
-      return { account: { held: rows.decodeNumber(held), copies: rows.decodeNumber(copies) } };
+      const [jobPay] = await facts.query("job pay", { key: encode.be32(q.id) });
+      const account = { held: rows.decodeNumber(held), copies: rows.decodeNumber(copies) };
+      return { account: jobPay ? { ...account, jobPay: rows.decodeJobPay(jobPay) } : account };
     }
     case "provider":
       return { provider: await provider(facts, q.id) };

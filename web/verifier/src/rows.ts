@@ -195,5 +195,18 @@ export function decodeCoverage(row: Row) {
   }));
 }
 
+/** A provider's pay for jobs, while the input of one is not served. */
+export interface JobPay {
+  /** What this epoch's jobs earned, of WHOLE. */
+  share: number;
+  /** How many are held, of this epoch and earlier ones. */
+  jobs: number;
+  /** What earlier verdicts held is never paid. */
+  forfeits: boolean;
+}
+
+export const decodeJobPay = (row: Row): JobPay =>
+  versioned(row, (r) => ({ share: r.uint(WHOLE), jobs: r.uint32(), forfeits: r.bool() }));
+
 /** A row of the sections "held", "copies" and "postponed", which have none for 0. */
 export const decodeNumber = (row?: Row): number => (row ? versioned(row, (r) => r.uint()) : 0);

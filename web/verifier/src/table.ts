@@ -18,6 +18,7 @@ export type SectionName =
   | "totals"
   | "coverage"
   | "held"
+  | "job pay"
   | "copies"
   | "postponed";
 

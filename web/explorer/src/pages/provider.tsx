@@ -16,6 +16,7 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
         row ? (
           <>
             <Summary row={row} view={view} />
+            <HeldJobPay root={view.root} id={id} />
             <Card title="Auditors by slots" note="time runs downwards">
               <Grid root={view.root} provider={id} />
             </Card>
@@ -72,6 +73,30 @@ function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow; view: S
         </Stat>
       </div>
     </>
+  );
+}
+
+function HeldJobPay({ root, id }: { root: string; id: number }) {
+  const outcome = useCall("jobPay", root, id);
+  if (!outcome.failure && !outcome.done?.value) return null;
+  return (
+    <Checked outcome={outcome}>
+      {(pay) => (
+        <>
+          {pay?.forfeits && (
+            <Notice tone="bad" title="Its held pay for jobs is forfeited">
+              Auditors did not find those jobs right.
+            </Notice>
+          )}
+          {pay && !(pay.forfeits && pay.jobs === 0) && (
+            <Notice tone="warn" title="Its pay for jobs is held">
+              No holder served the input of one to the auditors. Pay for {plural(pay.jobs, "job")} waits until they have
+              re-run it and found it right. Those of this epoch earned {percent(pay.share, WHOLE)} of the reward.
+            </Notice>
+          )}
+        </>
+      )}
+    </Checked>
   );
 }
 
