@@ -94,6 +94,7 @@ func NewServer(config Config) *Server {
 	s.recallStore()
 	s.recallTraffic()
 	s.recallJobInputs()
+	s.recallRequests()
 	s.recallDamage()
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)

@@ -39,6 +39,7 @@ type turns struct {
 	lines               map[job.ClientTag]*line
 	waiting, remembered int // in all lines
 	swept               int64
+	log                 *requestLog
 }
 
 // A line is one client's jobs.
@@ -71,6 +72,7 @@ func (t *turns) take(ctx context.Context, asked job.Job, limit time.Duration, un
 		return nil, err
 	}
 	defer t.leave(l)
+	t.log.add(asked, until.Unix())
 	own := &turn{line: l, granted: make(chan struct{}), length: limit + jobWait}
 	own.ctx, own.cancel = context.WithCancelCause(ctx)
 	t.mu.Lock()
@@ -163,11 +165,7 @@ func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sweep(time.Now().Unix())
-	l, id := t.lines[asked.Client], asked.ID()
-	if l == nil {
-		l = &line{taken: map[mesh.Hash]int64{}}
-		t.lines[asked.Client] = l
-	}
+	l, id := t.lineOf(asked.Client), asked.ID()
 	switch _, replayed := l.taken[id]; {
 	case replayed:
 		return nil, refuse(http.StatusConflict, "this request was taken before; sign one with a new nonce")
@@ -183,6 +181,13 @@ func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
 	return l, nil
 }
 
+func (t *turns) lineOf(client job.ClientTag) *line {
+	if t.lines[client] == nil {
+		t.lines[client] = &line{taken: map[mesh.Hash]int64{}}
+	}
+	return t.lines[client]
+}
+
 func (t *turns) leave(l *line) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -196,6 +201,7 @@ func (t *turns) sweep(now int64) {
 		return
 	}
 	t.swept, t.remembered = now, 0
+	t.log.expire(now)
 	maps.DeleteFunc(t.lines, func(_ job.ClientTag, l *line) bool {
 		maps.DeleteFunc(l.taken, func(_ mesh.Hash, until int64) bool { return until < now })
 		t.remembered += len(l.taken)

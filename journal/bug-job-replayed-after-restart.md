@@ -1,0 +1,13 @@
+# A provider forgot the job requests that it had taken when it restarted
+
+**Found by** a model, from the code.
+
+**How it showed.** Requests travel in the clear. After a restart, anyone who had seen those of the running epoch could have each run again.
+
+**Cause.** The requests that were taken were kept only in memory.
+
+**Fix.** Each is appended to a file under `--state` before it runs, and read back at the start. An epoch's file is removed once its requests are too old to be admitted.
+
+**Cost.** One write of 40 bytes for each job. It is not synced, and a failed one is logged and stops no job, so a power cut or a full disk can still let a request run once more.
+
+**Test.** `TestARestartLetsNoJobRequestBeReplayed`.
