@@ -15,4 +15,4 @@
 
 What would tell them apart is a daemon that refuses jobs whose re-runs its line cannot feed. The first idea would then be safe.
 
-**Tests.** `TestKnownBugACheatWhoseInputsOutlastEpochsIsNeitherHeldNorBarred` and `TestKnownBugSteadyJobsOnANarrowLineForfeitAnHonestProvidersPay`.
+**Test.** `TestKnownBugSteadyJobsOnANarrowLineForfeitAnHonestProvidersPay`. A like test of the cheat, with seven auditors and [the time shared](bug-samples-starve-claims.md), did not show its half. That was not tried again on real processes.

@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/score"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -26,24 +27,29 @@ import (
 type payroll struct {
 	*rig
 	ledger       reward.Ledger
-	before, paid [4]int // in all, before the last verdict and with it; an epoch has a million
+	storage      [4]int // earned in all; an epoch has a million
+	before, paid [4]int // beyond that, before the last verdict and with it
 }
 
 func (r *payroll) verdict() {
 	r.rig.verdict()
 	must(0, r.ledger.Add(r.table.Epoch, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), must(r.table.JobPays()), r.table.Unallocated))
 	r.before = r.paid
+	claims := make([]uint64, len(r.rows))
+	for p, row := range r.rows {
+		claims[p] = row.PassingBytes * uint64(row.Score) / verdict.Unit
+	}
+	for p, part := range score.Apportion(10_000*(100-r.Genesis.Charter.Params.JobRewardPercent), claims) {
+		r.storage[p] += int(part)
+	}
 	for _, payment := range must(r.ledger.Split(must(reward.ParseAmount(fmt.Sprint(r.table.Epoch, "000000"))))).Payments {
 		p := slices.IndexFunc(r.rows, func(row verdict.ProviderRow) bool { return cmp.Or(row.Payee, row.Name) == payment.Payee })
-		r.paid[p] = must(strconv.Atoi(payment.Amount.String()))
+		r.paid[p] = must(strconv.Atoi(payment.Amount.String())) - r.storage[p]
 	}
 }
 
-// jobPay reports whether the last verdict pays a provider more than one that ran no job.
-func (r *payroll) jobPay(p mesh.ProviderID) bool {
-	idle := r.paid[3] - r.before[3]
-	return r.paid[p]-r.before[p] > idle+idle/50
-}
+// jobPay reports whether the last verdict pays a provider for more than its storage, rounding apart.
+func (r *payroll) jobPay(p mesh.ProviderID) bool { return r.paid[p]-r.before[p] > 100 }
 
 // jobOnItem returns a record that is due in the running epoch, of a job on one of the provider's items.
 func (r *rig) jobOnItem(p mesh.ProviderID, n int, result job.Digest) job.Record {
@@ -303,7 +309,7 @@ func TestAnOutageOfTheAuditorsRunsOutNoHold(t *testing.T) {
 			for range docket.Lifetime {
 				r.verdict()
 			}
-			if r.paid[0]-r.paid[3] < 190_000 {
+			if r.paid[0] < 190_000 {
 				r.t.Errorf("with an outage after %d verdicts, the providers are paid %v", before, r.paid)
 			}
 		})

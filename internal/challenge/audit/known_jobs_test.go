@@ -7,10 +7,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// These tests are expected to fail, and are skipped when they do. See journal/bug-steady-jobs-swamp-a-holder.md.
+// This test is expected to fail, and is skipped when it does. See journal/bug-steady-jobs-swamp-a-holder.md.
 
 // underSteadyJobs runs provider 0's jobs for some epochs of 90 s, and calls each after every verdict.
 func underSteadyJobs(t *testing.T, epochs int, result job.Digest, rerun func(context.Context) (job.Digest, error), each func(*rig)) {
@@ -32,16 +31,6 @@ func underSteadyJobs(t *testing.T, epochs int, result job.Digest, rerun func(con
 			each(r)
 		}
 	})
-}
-
-func TestKnownBugACheatWhoseInputsOutlastEpochsIsNeitherHeldNorBarred(t *testing.T) {
-	drip := func(ctx context.Context) (job.Digest, error) {
-		wait.For(ctx, 93*time.Second)
-		return job.Digest{}, ErrSlowInput
-	}
-	stopped := false
-	underSteadyJobs(t, 12, job.Digest{2}, drip, func(r *rig) { stopped = stopped || len(r.state.Holds) > 0 || r.rows[0].BarredUntil != 0 })
-	expectKnownBug(t, !stopped, "all its wrong results are paid")
 }
 
 func TestKnownBugSteadyJobsOnANarrowLineForfeitAnHonestProvidersPay(t *testing.T) {
