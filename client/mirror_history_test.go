@@ -72,3 +72,48 @@ func TestALostOrCutIndexOfTheCatalogIsMadeAgain(t *testing.T) {
 	w.pass(3)
 	use()
 }
+
+// servingHistory is a server whose answers for an epoch's files can be replaced.
+func (w *world) servingHistory(replace func(e client.Epoch, out http.ResponseWriter) bool) *host {
+	honest := w.Handler()
+	return newHost(w.t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		var e client.Epoch
+		if _, err := fmt.Sscanf(r.URL.Path, "/v1/epochs/%d/", &e); err != nil || !replace(e, out) {
+			honest.ServeHTTP(out, r)
+		}
+	}))
+}
+
+func TestAMirrorReportsAFailureBeyondAGapAndSearchesOn(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	w.pass(24)
+	source := w.servingHistory(func(e client.Epoch, out http.ResponseWriter) bool {
+		if e == 3 {
+			out.WriteHeader(http.StatusServiceUnavailable)
+		} else if e > 3 && e < 23 {
+			out.WriteHeader(http.StatusNotFound)
+		}
+		return e >= 3 && e < 23
+	})
+	if got, err := w.open(client.Options{OnlyServers: true}, source).Mirror(t.Context(), dir, client.MirrorOptions{}); err == nil || !mirrored(dir, 1) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestHistoryDoesNotEndWhereANamedServerFails(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	w.pass(2)
+	w.refuseBefore(2, 404, 404, 404, 404)
+	c := w.open(client.Options{}, w.servingHistory(func(e client.Epoch, out http.ResponseWriter) bool {
+		if e == 1 {
+			out.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return e == 1
+	}))
+	if got, err := c.Mirror(t.Context(), dir, client.MirrorOptions{}); err == nil || !mirrored(dir, 2) {
+		t.Errorf("the mirror: %+v, %v", got, err)
+	}
+	if got, err := must(c.Latest(t.Context())).Results(t.Context(), 0, 2); err == nil {
+		t.Errorf("the results: %+v", got)
+	}
+}

@@ -19,7 +19,7 @@ type Results struct {
 	// caught once, these are the ones to redo elsewhere.
 	Records []JobRecord `json:"records"`
 	// Missing lists epochs that were not searched: no server gave their inputs, and
-	// over two thirds said that they lack them.
+	// over two thirds said that they lack them, as did each of Options.Servers.
 	Missing []Epoch `json:"missing"`
 }
 

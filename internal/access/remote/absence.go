@@ -19,11 +19,20 @@ import (
 // One that answers another request meanwhile is not hung, and may be the only one with the next file.
 const hungTime = time.Minute
 
-// Absent reports whether err shows that the servers do not have a file: over two thirds
-// of them said so. One server's word is not enough, since it may keep little or lie. Nor
-// is every server's needed, or one that is dead or lies could make a search of history fail.
-// Auditors that are only announced have no say, since they need not even be running.
+// Absent reports whether err shows that the servers do not have a file: most of them said so, and so
+// did each that the user named. A named one may keep what no other does, so its silence shows nothing.
 func Absent(err error) bool {
+	unserved, ok := errors.AsType[*Unserved](err)
+	return ok && MostLack(err) && !slices.ContainsFunc(unserved.Causes, func(cause error) bool {
+		return errors.As(cause, new(namedError)) && !errors.Is(cause, fs.ErrNotExist)
+	})
+}
+
+// MostLack reports whether over two thirds of the servers said that they lack a file, so that it
+// is not worth waiting for. One server's word is not enough, since it may keep little or lie. Nor
+// is every auditor's needed, or one that is dead or lies could make a search of history fail.
+// Auditors that are only announced have no say, since they need not even be running.
+func MostLack(err error) bool {
 	unserved, ok := errors.AsType[*Unserved](err)
 	if !ok {
 		return false
@@ -45,7 +54,12 @@ type newcomerError struct{ error }
 
 func (e newcomerError) Unwrap() error { return e.error }
 
-// A canvass collects the failures of one Race, to end it once they show that the file is Absent.
+// A namedError is the failure of a server that the user named.
+type namedError struct{ error }
+
+func (e namedError) Unwrap() error { return e.error }
+
+// A canvass collects the failures of one Race, to end it once they show that most lack the file.
 type canvass struct {
 	pool         *Pool
 	prompt, hung []Server // best first
@@ -113,7 +127,7 @@ func (c *canvass) hear(s Server, err error, alive bool) error {
 		for _, s := range c.hung {
 			c.failures.add(s, c.mark(s, errStalled))
 		}
-		if Absent(&c.failures) {
+		if MostLack(&c.failures) {
 			c.end(&c.failures)
 		}
 	}
@@ -123,6 +137,9 @@ func (c *canvass) hear(s Server, err error, alive bool) error {
 func (c *canvass) mark(s Server, err error) error {
 	if c.newcomers[s.URL] {
 		return newcomerError{err}
+	}
+	if slices.ContainsFunc(c.pool.Named(), func(named Server) bool { return named.URL == s.URL }) {
+		return namedError{err}
 	}
 	return err
 }

@@ -21,6 +21,7 @@ func TestAHungServerDelaysASearchOfHistoryOnce(t *testing.T) {
 			}
 			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 		})
+		p.options.Servers = nil // they are auditors
 		get := func() error {
 			_, err := Race(t.Context(), p, Small, func(ctx context.Context, s Server) ([]byte, error) { return s.Get(ctx, "old", 1) })
 			return err
@@ -57,4 +58,30 @@ func TestOneStalledRequestHidesNoOtherFileOfItsServer(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoFileIsAbsentUntilEachNamedServerSaysSo(t *testing.T) {
+	for _, status := range []int{0, http.StatusServiceUnavailable, http.StatusNotFound} { // 0 hangs
+		bubble.Test(t, func(t *testing.T) {
+			began := time.Now()
+			p := poolOf(5, func(r *http.Request) (*http.Response, error) {
+				if r.URL.Host != "0" {
+					return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+				} else if status == 0 && !wait.For(r.Context(), forever) {
+					return nil, context.Cause(r.Context())
+				}
+				return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+			})
+			p.options.Servers = p.options.Servers[:1] // the others are auditors
+			for range 16 {
+				_, err := Race(t.Context(), p, Small, func(ctx context.Context, s Server) ([]byte, error) { return s.Get(ctx, "old", 1) })
+				if Absent(err) != (status == http.StatusNotFound) {
+					t.Fatalf("with status %d, absent is %v: %v", status, Absent(err), err)
+				}
+			}
+			if took := time.Since(began); took > patience+time.Second {
+				t.Errorf("with status %d, 16 files took %v", status, took)
+			}
+		})
+	}
 }

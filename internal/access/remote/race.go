@@ -29,7 +29,7 @@ var (
 // success. So an attempt must verify what it fetches. Attempts run
 // concurrently, and losers may still be ending when Race returns. If all fail,
 // the error is an *Unserved. It does not wait for servers that hung a moment ago,
-// if the others show that the file is Absent.
+// if most lack the file. It is then Absent only if the user named none of those.
 func Race[T any](ctx context.Context, p *Pool, pace Pace, attempt func(context.Context, Server) (T, error)) (T, error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)

@@ -30,6 +30,9 @@ const storeDir = "catalog"
 // have any, so a server that the user named is asked for every epoch.
 const maxGap = 16
 
+// maxRefusals is how often a named server may refuse that search in one pass, before it is left in peace.
+const maxRefusals = 16
+
 // Mirror is a folder of published files. One process may write it at a time.
 type Mirror struct {
 	root      string
@@ -88,7 +91,7 @@ type Result struct {
 // An older file that the servers fail to give holds up no other. Unless they say
 // that they lack it, Sync then ends with an error that wraps a *remote.Unserved.
 func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
-	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}, failed: map[remote.Server]bool{}}
+	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}, failed: map[remote.Server]int{}}
 	m.trusted = head
 	m.scrub.begin(m.Gradual)
 	err := p.run(ctx, head)
@@ -99,8 +102,8 @@ func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
 type pass struct {
 	*Mirror
 	Result
-	unserved error                  // the first that was put off
-	failed   map[remote.Server]bool // in the search beyond a gap
+	unserved error                 // the first that was put off
+	failed   map[remote.Server]int // how often, in the search beyond a gap
 }
 
 func (p *pass) run(ctx context.Context, head *verdict.Head) error {
@@ -177,23 +180,31 @@ func (p *pass) copyEpochs(ctx context.Context) error {
 	return nil
 }
 
-// offered reports whether a server that the user named has an epoch's head. One
-// that fails is asked no more in this pass. Each epoch is searched for once by a Mirror.
+// offered reports whether a server that the user named has an epoch's head. A failure to say is put off.
+// A server that gives no answer, or maxRefusals, is asked no more in this pass.
+// Once all have said that they lack an epoch, a Mirror does not search for it again.
 func (p *pass) offered(ctx context.Context, e mesh.Epoch) bool {
 	if p.unoffered[e] {
 		return false
 	}
-	for _, s := range p.pool.Named() {
-		if p.failed[s] {
+	named, lacking := p.pool.Named(), 0
+	for _, s := range named {
+		if p.failed[s] >= maxRefusals {
 			continue
 		}
-		if _, err := s.Get(ctx, layout.Head(e), verdict.MaxHeadBytes); err == nil {
+		_, err := s.Get(ctx, layout.Head(e), verdict.MaxHeadBytes)
+		if err == nil {
 			return true
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			p.failed[s] = true
+		} else if errors.Is(err, fs.ErrNotExist) {
+			lacking++
+			continue
 		}
+		if p.failed[s]++; !errors.As(err, new(*remote.StatusError)) {
+			p.failed[s] = maxRefusals
+		}
+		p.unserved = cmp.Or(p.unserved, error(&remote.Unserved{Causes: []error{fmt.Errorf("searching %s for verdict %d: %w", s.URL, e, err)}}))
 	}
-	if len(p.failed) == 0 && len(p.pool.Named()) > 0 {
+	if lacking > 0 && lacking == len(named) {
 		p.unoffered[e] = true
 	}
 	return false
@@ -243,7 +254,7 @@ func (m *Mirror) copy(ctx context.Context, e mesh.Epoch) error {
 	var set *inputs.Set
 	var absent error
 	if _, err := m.dir.Inputs(head, m.pool.Scope(found.Charter())); err != nil {
-		if set, absent = m.pool.Inputs(ctx, &head.Header, found.Charter()); absent != nil && !remote.Absent(absent) {
+		if set, absent = m.pool.Inputs(ctx, &head.Header, found.Charter()); absent != nil && !remote.MostLack(absent) {
 			return absent
 		}
 	}
