@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
@@ -115,5 +116,27 @@ func TestHistoryDoesNotEndWhereANamedServerFails(t *testing.T) {
 	}
 	if got, err := must(c.Latest(t.Context())).Results(t.Context(), 0, 2); err == nil {
 		t.Errorf("the results: %+v", got)
+	}
+}
+
+func TestAFrontPageEndsHistoryButANoticeOfMaintenanceDoesNot(t *testing.T) {
+	w := newWorld(t)
+	w.pass(2)
+	page := func(out http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(out, "<!doctype html><html>Our site</html>")
+	}
+	site := w.servingHistory(func(e client.Epoch, out http.ResponseWriter) bool {
+		if e == 1 {
+			page(out, nil)
+		}
+		return e == 1
+	})
+	c := w.open(client.Options{OnlyServers: true}, site)
+	if got, err := c.Mirror(t.Context(), t.TempDir(), client.MirrorOptions{}); err != nil || len(got.Missing) != 1 {
+		t.Errorf("with a front page: %+v, %v", got, err)
+	}
+	site.serve(http.HandlerFunc(page))
+	if _, err := c.At(t.Context(), 1); err == nil || remote.Absent(err) {
+		t.Errorf("under maintenance: %v", err)
 	}
 }

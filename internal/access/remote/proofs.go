@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,7 +31,7 @@ func (p *Pool) Ask(ctx context.Context, h *verdict.Header, charter *mesh.Charter
 		m := p.mirror.Load()
 		if m == nil || m.URL != s.URL {
 			m = nil
-			if a.Proof, err = s.Get(ctx, layout.Proof(h.Epoch)+"?"+q.String(), proof.MaxBytes); errors.Is(err, fs.ErrNotExist) || isPage(a.Proof) {
+			if a.Proof, err = s.Get(ctx, layout.Proof(h.Epoch)+"?"+q.String(), proof.MaxBytes); errors.Is(err, fs.ErrNotExist) || errors.Is(err, errPage) || isPage(a.Proof) {
 				m = &mirror{Server: s}
 			}
 		}
@@ -52,11 +50,6 @@ func (p *Pool) Ask(ctx context.Context, h *verdict.Header, charter *mesh.Charter
 		return Answered{}, fmt.Errorf("proof of %s in verdict %d: %w", q, h.Epoch, err)
 	}
 	return answered, nil
-}
-
-// isPage reports whether an answer is a web page, which some sites give for any path that they lack.
-func isPage(answer []byte) bool {
-	return strings.HasPrefix(http.DetectContentType(answer), "text/html")
 }
 
 // keep saves what was read of a mirror for the next question, if it led to a

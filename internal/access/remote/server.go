@@ -99,6 +99,10 @@ func (s Server) do(ctx context.Context, method, name string, header http.Header,
 		why, _ := io.ReadAll(io.LimitReader(r, 200))
 		return nil, &StatusError{name, r.StatusCode, strings.TrimSpace(string(why))}
 	}
+	if method == http.MethodGet && !strings.HasPrefix(name, layout.Latest) && r.isPage() {
+		_ = r.Close() // the page is of no use
+		return nil, s.pageError(ctx, name)
+	}
 	return r, nil
 }
 
