@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 	"testing"
@@ -137,4 +138,30 @@ func TestAMirrorCopiesNoVerdictOfRetiredAuditors(t *testing.T) {
 	must(w.open(client.Options{}, biased).Mirror(t.Context(), dir, client.MirrorOptions{}))
 	v, err := w.open(client.Options{OnlyServers: true}, newHost(t, http.FileServer(http.Dir(dir)))).At(t.Context(), mesh.Epoch(1))
 	wantTrue(t, w, v, err)
+}
+
+func TestAMirrorCopiesNoVerdictOfRetiredAuditorsBeyondAGap(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	forger := w.forge(7)
+	w.pass(1)
+	w.reseat()
+	w.pass(5)
+	handover := w.Last.Terms.CharterSince - 1
+	forgetful := w.servingHistory(func(e client.Epoch, out http.ResponseWriter) bool {
+		gone := e != handover && e != w.Last.Epoch
+		if gone {
+			out.WriteHeader(http.StatusNotFound)
+		}
+		return gone
+	})
+	c := w.open(client.Options{OnlyServers: true}, forgetful, forger)
+	if _, err := c.Mirror(t.Context(), dir, client.MirrorOptions{}); !mirrored(dir, w.Last.Epoch) {
+		t.Fatal(err)
+	}
+	copied, want := published(dir), published(w.Root)
+	for e := range w.Last.Epoch {
+		if mirrored(dir, e) && !bytes.Equal(copied[layout.Table(e)], want[layout.Table(e)]) {
+			t.Errorf("it publishes their verdict %d", e)
+		}
+	}
 }

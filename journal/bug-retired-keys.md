@@ -11,7 +11,8 @@ both them and the mesh took whichever had the higher epoch, or from `At` and `Ne
 
 - An earlier verdict needs more than `f` signers from the known roster, or the chain of roots from a verdict that has them. Go and TypeScript both do this.
 - A Go client whose record is over two epochs old asks every server before it believes one. A roster that signs past its own handover is passed over, and two different handovers are `ErrTwoHistories`.
-- Mirrors and auditors take only the root that the next kept verdict names.
+- Mirrors and auditors take only the root that the next kept verdict names. Where a mirror keeps none, it goes by the first rule.
+  At first it took any there, so one missing epoch let in the retired auditors' history, as a later test of the clients found. Now it leaves out what it cannot tie, and exits with 1.
 
 The first version counted signers without checking the other signers' proofs of possession. A forged charter could then have listed today's auditors beside a key that cancels theirs.
 Always walking the chain was rejected: any change of a parameter would have cost a request for each epoch, and any gap all that lies before it.

@@ -31,7 +31,8 @@ func (p *Pool) HeadBefore(ctx context.Context, known *verdict.Header, roster mes
 	if !tied {
 		if root, err = p.rootBefore(ctx, p.anchor(ctx, known, roster, e), e); err != nil {
 			// The cause is left out of the chain: it is another verdict that may be Absent.
-			return nil, errors.Join(ctx.Err(), fmt.Errorf("verdict %d is signed by auditors that have been replaced, and cannot be tied to a later one: %s", e, err.Error()))
+			untied := fmt.Errorf("verdict %d is signed by auditors that have been replaced, and cannot be tied to a later one: %s", e, err.Error())
+			return nil, errors.Join(ctx.Err(), &Unserved{Causes: []error{untied}})
 		}
 	}
 	if found.Head.Certificate.Root == root {

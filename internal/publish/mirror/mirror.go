@@ -285,7 +285,17 @@ func (m *Mirror) findHead(ctx context.Context, e mesh.Epoch) (*remote.Found, err
 	if e == m.trusted.Epoch {
 		return m.pool.HeadWithRoot(ctx, e, m.trusted.Certificate.Root)
 	}
-	return m.pool.HeadBelow(ctx, m.dir.CertifiedHead, e)
+	if next, err := m.dir.CertifiedHead(e + 1); err == nil {
+		return m.pool.HeadWithRoot(ctx, e, next.Prev)
+	}
+	if kept, err := m.dir.CertifiedHead(e); err == nil {
+		return m.pool.HeadWithRoot(ctx, e, kept.Certificate.Root)
+	}
+	charter, err := m.pool.Charter(ctx, m.trusted.Terms.Charter)
+	if err != nil {
+		return nil, err
+	}
+	return m.pool.HeadBefore(ctx, &m.trusted.Header, charter.Roster, e)
 }
 
 // fetchHead also publishes the path to the head, and the charters that it announces,
