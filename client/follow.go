@@ -40,6 +40,9 @@ func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header
 	}
 	// Even with nothing found, another process may have moved on meanwhile.
 	v, err := c.accept(ctx, found)
+	if v != nil && errors.Is(cause, remote.ErrNothingNewer) {
+		c.retryAnnounced(ctx, v)
+	}
 	switch due := c.genesis.Schedule.Cutoff(c.genesis.Schedule.First); {
 	case err != nil:
 		return nil, err

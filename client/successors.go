@@ -24,13 +24,32 @@ func announced(head *verdict.Head) []Hash {
 // be the only ones left when the client next asks. The verdict is good without them.
 func (c *Client) accept(ctx context.Context, found *remote.Found) (*Verdict, error) {
 	if found != nil {
-		for _, hash := range announced(found.Head) {
-			if _, err := c.state.charter(hash); err != nil {
-				_ = c.keepCharter(ctx, hash) // the next verdict brings another try
-			}
-		}
+		c.keepAnnounced(ctx, found.Head)
 	}
 	return c.record(found)
+}
+
+// keepAnnounced reports whether it added a charter. After a failure, the next search brings another try.
+func (c *Client) keepAnnounced(ctx context.Context, head *verdict.Head) (added bool) {
+	for _, hash := range announced(head) {
+		if _, err := c.state.charter(hash); err != nil && c.keepCharter(ctx, hash) == nil {
+			added = true
+		}
+	}
+	return added
+}
+
+// retryAnnounced fetches the charters that a recorded verdict announces and that are
+// not kept. Their auditors join the pool, unless a newer verdict has seen to that.
+func (c *Client) retryAnnounced(ctx context.Context, v *Verdict) {
+	if !c.keepAnnounced(ctx, v.head) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest.head == v.head {
+		c.pool.SetRoster(v.charter.Roster, c.state.newcomers(&mark{head: v.head, charter: v.charter})...)
+	}
 }
 
 func (c *Client) keepCharter(ctx context.Context, hash Hash) error {

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
@@ -58,5 +61,30 @@ func TestAnAnnouncedAuditorThatIsDownDoesNotFailASearchOfHistory(t *testing.T) {
 	unstarted.stop()
 	if got, err := w.latest().Results(t.Context(), 0, 10); err != nil || !slices.Equal(got.Missing, []client.Epoch{1}) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAnAnnouncedRosterThatCouldNotBeFetchedIsAskedForAgain(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.reseat()
+	source := w.offering(must(w.Published.Head(w.Last.Terms.CharterSince - 1)))
+	whole := *source.handler.Load()
+	source.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, layout.Charter(w.Last.Terms.Charter)) {
+			out.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			whole.ServeHTTP(out, r)
+		}
+	}))
+	c := w.open(client.Options{}, source)
+	if v := must(c.Latest(t.Context())); v.Epoch == w.Last.Epoch {
+		t.Fatal("it found the roster without its charter")
+	}
+	source.serve(whole)
+	must(c.Latest(t.Context()))
+	source.stop()
+	if v := must(c.Latest(t.Context())); v.Epoch != w.Last.Epoch {
+		t.Errorf("it stays at verdict %d: %v", v.Epoch, v.Unconfirmed)
 	}
 }
