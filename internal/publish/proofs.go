@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"hash/maphash"
 	"strings"
 	"sync/atomic"
@@ -62,8 +63,20 @@ func (d *Dir) Prove(buf []byte, e mesh.Epoch, question proof.Question, store *ca
 		data, err = d.recent.get(buf, asked{files.serial, question}, proof.Files{
 			Table:   files.table,
 			Inputs:  files.inputs,
-			Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return store.At(ref.Seq) },
+			Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return adopted(store, ref) },
 		})
 	})
 	return data, cmp.Or(fault, err)
+}
+
+// adopted returns the version that a verdict names. Until the store has caught up, a rival may have its number.
+func adopted(store *catalog.Store, ref mesh.CatalogRef) (catalog.Prover, error) {
+	version, err := store.At(ref.Seq)
+	if err != nil {
+		return nil, err
+	}
+	if version.Ref() != ref {
+		return nil, fmt.Errorf("%w: a rival is in the place of change %d", catalog.ErrUnknown, ref.Seq)
+	}
+	return version, nil
 }

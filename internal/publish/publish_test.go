@@ -297,3 +297,17 @@ func TestAChangeIsCachedForGoodOnlyOnceItIsAdopted(t *testing.T) {
 		m.Close(publishtest.Epoch{})
 	}
 }
+
+func TestNoProofIsBuiltFromARivalCatalog(t *testing.T) {
+	m, rival := newMesh(t, 1), catalogtest.New(t, 4, catalogtest.Providers(3), catalogtest.Items(5, 3, 2))
+	q := proof.Question{Kind: proof.Item, Item: mesh.ItemID{1}}
+	for range 2 { // the second would be remembered
+		if _, err := m.Published.Prove(nil, 1, q, rival.Store); !errors.Is(err, catalog.ErrUnknown) {
+			t.Errorf("from the rival: %v", err)
+		}
+	}
+	verifier := proof.Verifier{Header: &must(m.Published.Head(1)).Header}
+	if _, err := verifier.Verify(q, must(m.Published.Prove(nil, 1, q, m.Store))); err != nil {
+		t.Errorf("once the store is right: %v", err)
+	}
+}
