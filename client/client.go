@@ -155,7 +155,7 @@ func (c *Client) At(ctx context.Context, epoch Epoch) (*Verdict, error) {
 	if first := c.genesis.Schedule.First; epoch < first {
 		return nil, fmt.Errorf("there is no verdict %d: this mesh begins at epoch %d", epoch, first)
 	}
-	known, err := c.record(nil)
+	known, err := c.recorded(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +189,19 @@ func (c *Client) trusted(known *Verdict) *verdict.Header {
 		return c.pool.Origin()
 	}
 	return &known.head.Header
+}
+
+// recorded returns the newest verdict on record, or nil. It fetches its charter again if that cannot be read.
+func (c *Client) recorded(ctx context.Context) (*Verdict, error) {
+	v, err := c.record(nil)
+	lost, ok := errors.AsType[*lostCharterError](err)
+	if !ok {
+		return v, err
+	}
+	if cause := c.keepCharter(ctx, lost.hash); cause != nil {
+		return nil, fmt.Errorf("%w, and fetching it again failed: %w", err, cause)
+	}
+	return c.record(nil)
 }
 
 // record stores found, if it is not nil, unless a newer verdict is on record.

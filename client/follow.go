@@ -29,7 +29,7 @@ func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
 }
 
 func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header) (*remote.Found, error)) (*Verdict, error) {
-	known, err := c.record(nil)
+	known, err := c.recorded(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (c *Client) catchUp(ctx context.Context, search func(context.Context) (*Ver
 	if _, err := search(ctx); err != nil && !errors.Is(err, ErrNoVerdict) {
 		return nil, err
 	}
-	return c.record(nil)
+	return c.recorded(ctx)
 }
 
 func hasOthers(servers, known []remote.Server) bool {
@@ -103,7 +103,7 @@ func (c *Client) NextAnswer(ctx context.Context, after Epoch, q Question) (*Verd
 func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *Verdict, attached []byte, err error) {
 	c.countWaiting(1)
 	defer c.countWaiting(-1)
-	v, err = c.record(nil)
+	v, err = c.recorded(ctx)
 	for err == nil && (v == nil || v.Epoch <= after) {
 		var found *remote.Found
 		if found, err = c.pool.Next(ctx, c.trusted(v), question); err != nil {
@@ -152,7 +152,7 @@ func (c *Client) unheard() bool {
 // recent is Latest for callers that may come many times a second. They share
 // one search, and make none if the recorded verdict is fresh.
 func (c *Client) recent(ctx context.Context) (*Verdict, error) {
-	v, err := c.record(nil)
+	v, err := c.recorded(ctx)
 	if err != nil || c.fresh(v) {
 		return v, err
 	}
@@ -162,7 +162,7 @@ func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if v, err = c.record(nil); err != nil || c.fresh(v) {
+	if v, err = c.recorded(ctx); err != nil || c.fresh(v) {
 		return v, err
 	}
 	return c.Latest(ctx)

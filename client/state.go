@@ -181,13 +181,20 @@ func (s *state) read(path string) (*mark, error) {
 		return s.mark, nil
 	}
 	m := &mark{encoded: data}
-	if m.head, err = decodeMark(data); err == nil {
-		m.charter, err = s.readCharter(m.head)
-	}
-	if err != nil {
+	if m.head, err = decodeMark(data); err != nil {
 		return nil, fmt.Errorf("%s is damaged (%w); deleting it lets the client start again, at the risk of an older verdict", path, err)
 	}
+	if m.charter, err = s.readCharter(m.head); err != nil {
+		hash := m.head.Terms.Charter
+		return nil, &lostCharterError{hash, fmt.Errorf("%s is damaged (%w)", s.charterPath(hash), err)}
+	}
 	return m, nil
+}
+
+// A lostCharterError means that the mark is intact, and its charter is not.
+type lostCharterError struct {
+	hash Hash
+	error
 }
 
 func (s *state) charterPath(hash Hash) string {

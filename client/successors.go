@@ -32,8 +32,10 @@ func (c *Client) accept(ctx context.Context, found *remote.Found) (*Verdict, err
 // keepAnnounced reports whether it added a charter. After a failure, the next search brings another try.
 func (c *Client) keepAnnounced(ctx context.Context, head *verdict.Head) (added bool) {
 	for _, hash := range announced(head) {
-		if _, err := c.state.charter(hash); err != nil && c.keepCharter(ctx, hash) == nil {
-			added = true
+		if _, err := c.state.charter(hash); err != nil {
+			ctx, cancel := context.WithTimeout(ctx, successorPatience)
+			added = c.keepCharter(ctx, hash) == nil || added
+			cancel()
 		}
 	}
 	return added
@@ -53,8 +55,6 @@ func (c *Client) retryAnnounced(ctx context.Context, v *Verdict) {
 }
 
 func (c *Client) keepCharter(ctx context.Context, hash Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, successorPatience)
-	defer cancel()
 	charter, err := c.pool.Charter(ctx, hash)
 	if err != nil {
 		return err

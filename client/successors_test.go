@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -86,5 +87,19 @@ func TestAnAnnouncedRosterThatCouldNotBeFetchedIsAskedForAgain(t *testing.T) {
 	source.stop()
 	if v := must(c.Latest(t.Context())); v.Epoch != w.Last.Epoch {
 		t.Errorf("it stays at verdict %d: %v", v.Epoch, v.Unconfirmed)
+	}
+}
+
+func TestADamagedCharterOnRecordIsFetchedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	stale := w.offering(must(w.Published.Head(1)))
+	w.reseat()
+	options := client.Options{StateDir: t.TempDir()}
+	must(w.open(options, w.auditors[0]).Latest(t.Context()))
+	flipLastBit(filepath.Join(options.StateDir, "charter-"+w.Last.Terms.Charter.String()))
+	options.OnlyServers = true
+	if v, err := w.open(options, stale).Latest(t.Context()); err != nil || v.Epoch != w.Last.Epoch {
+		t.Errorf("got %+v, %v", v, err)
 	}
 }
