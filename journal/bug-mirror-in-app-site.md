@@ -10,6 +10,6 @@
 
 **Tests.** `TestPromise3AStaticMirrorAloneIsEnough`, and one in `web/verifier/test/verifier.test.ts`.
 
-**History was left out**, as a later test of the clients found: `explain` and `mirror` exited with 1 at the site's oldest epoch.
+**History was left out**, as a later test of the clients found: `explain` and `mirror` exited with 1 at the site's oldest epoch, and the explorer showed no histories.
 A page in place of any file now means that the site lacks it, provided that the site still serves its latest verdict, which a notice of maintenance does not.
-That costs one small request for each page. The test is `TestAFrontPageEndsHistoryButANoticeOfMaintenanceDoesNot`.
+That costs one small request for each page. The tests are `TestAFrontPageEndsHistoryButANoticeOfMaintenanceDoesNot`, and one in `web/verifier/test/site.test.ts`.

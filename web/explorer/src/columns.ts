@@ -5,10 +5,14 @@ import { hasFailed, type ProviderRow, type Standing, STANDINGS } from "../../ver
 export type SortKey = "id" | "name" | "standing" | "score" | "failures" | "lost" | "bytes" | "share";
 export type Filter = "all" | "passing" | "failed" | "lost";
 
+export type Doubt = "disputed" | "unverified";
+
 /** Each is indexed by provider ID. */
 export interface Columns {
   names: string[];
   standings: Standing[];
+  /** What qualifies a standing, if anything. */
+  doubts: (Doubt | undefined)[];
   values: Record<SortKey, Float64Array>;
 }
 
@@ -27,6 +31,7 @@ export function toColumns(rows: ProviderRow[]): Columns {
   return {
     names: rows.map((row) => row.name),
     standings: rows.map((row) => row.standing),
+    doubts: rows.map((row) => (row.disputed ? "disputed" : row.unverified && row.runs > 0 ? "unverified" : undefined)),
     values: {
       id: column((row) => row.id),
       name: nameRank,

@@ -135,6 +135,8 @@ export class Site implements PathSource {
       const partial = response.status === 206;
       return { bytes: await this.readBody(response, partial && range ? range.length : limit, progress), partial };
     } catch (error) {
+      if (error instanceof Unavailable && error.status === 200 && (await this.lacks(path)))
+        throw new Unavailable(`the server has a web page in place of ${path}`, 404);
       if (error instanceof Refused || error instanceof Unavailable) throw error;
       throw new Unavailable(
         `the server did not deliver ${path}: ${stalled.signal.aborted ? "it stalled" : String(error)}`,
@@ -142,6 +144,17 @@ export class Site implements PathSource {
     } finally {
       clearTimeout(timer);
       stalled.abort(); // drops whatever is left unread
+    }
+  }
+
+  /** Whether a page in place of a file means that there is none. A portal does not go on serving the latest verdict. */
+  private async lacks(path: string): Promise<boolean> {
+    if (path.startsWith(LATEST)) return false;
+    try {
+      decodeHead((await this.request(LATEST, MAX_HEAD)).bytes);
+      return true;
+    } catch {
+      return false;
     }
   }
 

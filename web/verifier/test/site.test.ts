@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { Site, Unavailable } from "../src/index.js";
+import { isMissing, Site, Unavailable } from "../src/index.js";
+import { siteFile } from "./vectors.js";
 
 /** Reads from a server that sends a piece every 5 s of mock time, and ends after 100 s. */
 async function readPieces(t: TestContext, size: number): Promise<unknown> {
@@ -44,4 +45,18 @@ test("a web page in place of a file is no answer, but a file of that type is", a
     });
   await assert.rejects(answering("\n<!doctype html>Sign in").latest(), Unavailable);
   assert.equal(await answering("{}").genesis(), "{}");
+});
+
+test("a page in place of a file means that there is none, unless the latest verdict is a page too", async () => {
+  for (const isUp of [true, false]) {
+    const site = new Site("http://mirror.invalid", {
+      fetch: (url) =>
+        Promise.resolve(
+          isUp && (url as URL).pathname === "/v1/latest"
+            ? new Response(siteFile("v1/epochs/2/head").slice())
+            : new Response("<!doctype html>", { headers: { "Content-Type": "text/html" } }),
+        ),
+    });
+    await assert.rejects(site.head(1), (error) => error instanceof Unavailable && isMissing(error) === isUp);
+  }
 });

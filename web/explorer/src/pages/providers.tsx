@@ -79,14 +79,14 @@ function List({ columns }: { columns: Columns }) {
   );
 }
 
-function Cells({ columns: { names, standings, values }, id }: { columns: Columns; id: number }) {
+function Cells({ columns: { names, standings, doubts, values }, id }: { columns: Columns; id: number }) {
   const value = (key: SortKey) => values[key][id] ?? 0;
   return [
     id,
     <a href={link({ page: "providers", subject: String(id) })}>
       <bdi>{names[id]}</bdi>
     </a>,
-    <Badge status={standings[id] ?? "unproven"} />,
+    <Badge status={standings[id] ?? "unproven"} doubt={doubts[id]} />,
     percent(value("score"), UNIT),
     percent(value("failures"), 1),
     count(value("lost")),

@@ -153,7 +153,7 @@ const STATUSES: Record<Status, [Tone, string]> = {
 
 export const toneOf = (status: Status): Tone => STATUSES[status][0];
 
-export function Badge({ status }: { status: Status }) {
+export function Badge({ status, doubt }: { status: Status; doubt?: string | undefined }) {
   const [tone, label] = STATUSES[status];
-  return <span class={`badge ${tone}`}>{label}</span>;
+  return <span class={`badge ${doubt ? "warn" : tone}`}>{doubt ? `${label}, ${doubt}` : label}</span>;
 }
