@@ -57,7 +57,7 @@ function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow; view: S
       </Heading>
       <div class="stats">
         <Stat label="Score" value={percent(row.score, UNIT)}>
-          {hasFailed(row.standing)
+          {hasFailed(row.standing) && row.failedEpochs > 0
             ? `failed for ${plural(row.failedEpochs, "epoch")}`
             : "a moving average of its pass rate"}
         </Stat>
