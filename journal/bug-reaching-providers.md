@@ -9,7 +9,7 @@
 - **Tests:** `TestDatagramsHideNobodyAndHarmNobody`, on real processes, now wants those that refuse connections failed in the first epoch. In virtual time, `TestAProviderWithoutUDPPassesEveryReadThatItAnswersInTime`,
   `TestAStallOfThreeSecondsBehindABusyUplinkFailsNoRead` and `TestEveryReadThatAProviderIgnoresOverAConnectionFails`. The tests of resends, debts and suspicion went with their code.
   So at first did those of a busy machine with short queues, as an independent check noticed. `TestAShortStallOfABusyMachineFailsNoRead` and `TestAnOverloadEnds` are back, on connections, where what is dropped comes again each second.
-  The brake on make-ups to a daemon that seemed behind is gone too, so only [the cap of three](bug-load-on-arrival.md) bounds them.
+  The brake on make-ups went too, which [was a fault](bug-make-ups-overload.md).
 
 ## What failed
 

@@ -47,9 +47,10 @@ type Effects struct {
 // concurrent use.
 type Machine struct {
 	*Desk
-	seams Seams
-	link  link
-	out   Effects
+	seams  Seams
+	link   link
+	strain strain
+	out    Effects
 
 	stepped  time.Time
 	open     []*openSlot  // oldest first; two while the older one's answers come in
@@ -147,7 +148,9 @@ func (m *Machine) Answer(now time.Time, id ReadID, outcome mesh.Outcome, data []
 		if outcome == mesh.Pass && f.ask.Attempt == 0 {
 			ticket = s.plan.Ticket(f.lot, data)
 		}
-		s.inFlight--
+		if s.inFlight--; outcome == mesh.Pass {
+			m.strain.note(now, f, m.Genesis.Schedule.EpochLength())
+		}
 		if s.Record(f.ask, outcome, ticket); outcome == mesh.NoAnswer && m.link.up {
 			m.Hasten(s.Sheet, f.ask)
 		}
@@ -259,7 +262,7 @@ func (m *Machine) due(s *openSlot, now time.Time) []Ask {
 		if !ok {
 			break
 		}
-		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras) && m.fits(s, ask) {
+		if !ask.Moment.Before(tooLate) && (ask.Attempt == 0 || extras && !m.strain.behind(now, ask.Provider)) && m.fits(s, ask) {
 			m.asks = append(m.asks, ask)
 		}
 	}
