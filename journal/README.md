@@ -140,6 +140,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [admissions-crowded-out](bug-admissions-crowded-out.md): One provider kept all others' admissions out.
 - [adoption-slips](bug-adoption-slips.md): A change that arrived at cutoff kept the epoch's earlier ones from being adopted.
 - [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
+- [announced-charter-not-retried](bug-announced-charter-not-retried.md): A client did not ask again for an announced charter.
 - [archive-clock-ahead](bug-archive-clock-ahead.md): A change signed under a fast clock waited, while `submit` said that it was coming.
 - [archive-live-backup](bug-archive-live-backup.md): `recover` could neither open nor mend a damaged catalog.
 - [archive-stranded-by-own-roster](bug-archive-stranded-by-own-roster.md): The archive's commands could not find the roster that they had signed.
@@ -173,11 +174,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [crash-leaves-uploads](bug-crash-leaves-uploads.md): A crash while the names were being stored left uploads that were never pruned.
 - [crowded-challenges](bug-crowded-challenges.md): Uploads, small reads and many downloads crowded out challenges.
 - [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
+- [damaged-charter-on-record](bug-damaged-charter-on-record.md): A damaged charter in a client's state blocked every command.
 - [damaged-copy-restored](bug-damaged-copy-restored.md): A copy that is damaged in the middle was marked restored.
 - [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
 - [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
+- [delivered-by-wrong-roster](bug-delivered-by-wrong-roster.md): Commands took their exit code from the wrong roster's quorum.
 - [demos-share-a-port](bug-demos-share-a-port.md): Two demos that started together could pick the same port.
 - [disputed-false-reason](bug-disputed-false-reason.md): `explain` and the explorer gave a false reason for a dispute.
 - [done-never-admitted](bug-done-never-admitted.md): After `archive done`, a daemon admitted no loss among those copies.
@@ -191,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
+- [explorer-hides-disputes](bug-explorer-hides-disputes.md): The explorer's list showed a disputed provider as plainly failed.
 - [explorer-misleads](bug-explorer-misleads.md): The explorer misled, or stuck.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
@@ -218,6 +222,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
 - [hash-takes-sibling-prefix](bug-hash-takes-sibling-prefix.md): `hash films --bucket` also published `films-private/`.
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
+- [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
+- [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
 - [holds-harm-the-honest](bug-holds-harm-the-honest.md): Holding job pay hurt honest providers, and starved other re-runs.
 - [hung-auditor-ready](bug-hung-auditor-ready.md): An auditor whose disk hung stayed ready.
@@ -233,6 +239,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [inventory-rows-above-header](bug-inventory-rows-above-header.md): An inventory's rows above its header were dropped.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
+- [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
@@ -249,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
+- [make-ups-overload](bug-make-ups-overload.md): After a break of the auditors, their make-ups failed a faultless provider.
 - [many-handovers](bug-many-handovers.md): After many changes of charter, a new provider never followed the mesh.
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
@@ -264,6 +272,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
 - [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
 - [multipart-after-kill](bug-multipart-after-kill.md): A killed daemon left the parts of an upload in its bucket.
+- [named-server-unheard](bug-named-server-unheard.md): History was called absent without the word of the server that had it.
 - [names-lose-copies](bug-names-lose-copies.md): `place --copies 1` cut all the archive's names to one copy.
 - [names-without-items](bug-names-without-items.md): `place` skipped files that `archive files` lists.
 - [nan-leak](bug-nan-leak.md): A module could read a raw NaN, and get an honest provider convicted.
@@ -281,6 +290,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
 - [one-late-round](bug-one-late-round.md): One late round of pings left passes unverified.
 - [one-stall-hides-history](bug-one-stall-hides-history.md): After one stalled request, a mirror skipped all older history.
+- [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
@@ -290,6 +300,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [place-ignores-patience](bug-place-ignores-patience.md): `place` moved the copies of a provider that `repair` was waiting for.
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
 - [probe-on-thin-line](bug-probe-on-thin-line.md): The archive gave up on sound idle providers over a thin line.
+- [proof-from-rival](bug-proof-from-rival.md): A server could remember a proof from a rival catalog.
 - [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
 - [provider-few-descriptors](bug-provider-few-descriptors.md): Downloads used up a daemon's descriptors, and it failed.
 - [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
@@ -316,6 +327,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
+- [release-by-late-verdict](bug-release-by-late-verdict.md): `release` gave up the last real copy by a verdict that it knew to be late.
 - [release-hides-reports](bug-release-hides-reports.md): One release hid the reports of auditors that heard of it late.
 - [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
 - [release-unadopted-assign](bug-release-unadopted-assign.md): `release` counted on an assignment that no verdict had adopted.
@@ -326,7 +338,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
 - [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
-- [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolong lost state.
+- [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolonged lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
@@ -346,6 +358,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rules-go-down](bug-rules-go-down.md): The rules in force could still be lowered.
 - [rules-held-in-silence](bug-rules-held-in-silence.md): A choice of older rules was kept in silence, and lost by `recover`.
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
+- [samples-starve-claims](bug-samples-starve-claims.md): A backlog of sampled re-runs kept a caught cheat from being barred.
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
@@ -354,11 +367,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
+- [slow-seal-freezes-adoption](bug-slow-seal-freezes-adoption.md): A slow seal froze adoption, and got an undone change adopted.
 - [small-faults](bug-small-faults.md): Small faults that were seen once.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
+- [stale-folder-answers](bug-stale-folder-answers.md): Commands that only read an out-of-date folder gave wrong answers in silence.
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
 - [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
+- [steady-jobs-swamp-a-holder](bug-steady-jobs-swamp-a-holder.md): Steady jobs on a slow sole holder swamp its line with re-runs.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [strangers-alike](bug-strangers-alike.md): Floods from a client's own address, and names under a retired key.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
@@ -373,6 +389,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
 - [two-worlds](bug-two-worlds.md): Wrong answers that no rule can wholly put right.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
+- [unavailable-never-replaced](bug-unavailable-never-replaced.md): A provider's last copies, once unavailable, were never replaced.
 - [unavailable-never-rewritten](bug-unavailable-never-rewritten.md): With no spare provider, an unavailable copy was never mended.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
@@ -380,6 +397,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [unread-heads-prune-catalog](bug-unread-heads-prune-catalog.md): Heads that could not be read for a moment cost kept verdicts their catalog.
 - [unreadable-block](bug-unreadable-block.md): A copy with an unreadable block kept passing.
 - [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
+- [unreadable-verdict-loses-state](bug-unreadable-verdict-loses-state.md): An unreadable verdict was taken for lost state.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
 - [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
