@@ -207,6 +207,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
 - [forgotten-precommit](bug-forgotten-precommit.md): Liars could use a forgotten precommit for a second decision.
 - [forked-carrier](bug-forked-carrier.md): A carrier's fork failed a provider that had owned up.
+- [founders-sign-again](bug-founders-sign-again.md): Founders whose latest verdict is damaged sign the history again.
 - [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
 - [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.

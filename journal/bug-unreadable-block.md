@@ -11,6 +11,8 @@ That look now goes on after the reader has hung up, since a bad sector takes lon
 
 At first one readable byte was enough. An independent test of that, by a model, had a dead disk under a FUSE layer, whose cache still held each file's start: 8 of 8 intact copies were admitted.
 
+Six of eight then missed a small file, of which one block is a large part, as a further test showed. In such a file fewer are enough: `TestOneBadBlockOfASmallFileIsDamage`.
+
 **Cost.** None for sound reads. A file that is three-quarters cached below such a layer can still be taken for damaged. A copy with little that is readable is left to the auditors, whose challenges of it fail. So are all read errors on macOS, which cannot drop a file from its cache.
 
 **Test.** `TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage`.

@@ -45,12 +45,13 @@ func (f rotting) ReadAt(p []byte, offset int64) (int, error) {
 // responds reports whether the disk itself serves most of the file. A disk that has dropped off its bus
 // fails every read, and its copies are intact. But below FUSE or NFS a cache may still have a part.
 func (f rotting) responds() bool {
-	const probes, mayFail = 8, 2
+	const probes, largestBlock = 8, 128 << 10
 	size, err := f.size()
 	if err != nil || size == 0 || f.forget() != nil {
 		return false
 	}
-	for i, failed := uint64(0), 0; i < probes; i++ {
+	mayFail := min(max(2, 1+largestBlock*probes/size), probes-1) // one block may be most of a small file
+	for i, failed := uint64(0), uint64(0); i < probes; i++ {
 		if _, err := f.medium.ReadAt(make([]byte, 1), int64((2*i+1)*size/(2*probes))); err == nil {
 			continue
 		} else if failed++; failed > mayFail {

@@ -74,3 +74,12 @@ func TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage(t *testing.T) {
 		t.Errorf("a block that failed once gave %v", err)
 	}
 }
+
+func TestOneBadBlockOfASmallFileIsDamage(t *testing.T) {
+	for _, size := range []int{8000, 12_000} {
+		file := rotting{&failingDisk{data: make([]byte, size), fails: func(page int64) bool { return page == 1 }}}
+		if _, err := file.ReadAt(make([]byte, size), 0); err != nil {
+			t.Errorf("a file of %d bytes gave %v, and not wrong bytes", size, err)
+		}
+	}
+}
