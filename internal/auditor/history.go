@@ -172,11 +172,14 @@ func (m *mender) handoverBefore(ctx context.Context, later *verdict.Head) *verdi
 		return head
 	}
 	m.try(ctx, layout.Head(e), func() error {
-		found, err := m.fetchHead(ctx, e)
+		found, err := m.pastPool.HandoverTo(ctx, &later.Header, m.shelf.CertifiedHead)
 		if err != nil {
 			return err
 		}
-		head = found
+		if err := m.shelf.AddPath(found.Path); err != nil {
+			return err
+		}
+		head = found.Head
 		return m.shelf.Mend(head, nil, nil)
 	})
 	return head
@@ -213,7 +216,7 @@ func (n *node) refreshPastPool() error {
 
 // fetchHead also stores the handovers and charters that lead to the head.
 func (n *node) fetchHead(ctx context.Context, e mesh.Epoch) (*verdict.Head, error) {
-	found, err := n.pastPool.HeadBelow(ctx, n.shelf.CertifiedHead, e)
+	found, err := n.pastPool.HeadBelow(ctx, n.shelf.Latest(), n.shelf.CertifiedHead, e)
 	if err != nil {
 		return nil, err
 	}

@@ -46,12 +46,41 @@ func (p *Pool) HeadWithRoot(ctx context.Context, e mesh.Epoch, root mesh.Hash) (
 	return p.head(ctx, p.Origin(), e, func(h *verdict.Head) error { return checkRoot(&h.Header, root) })
 }
 
-// HeadBelow returns the verdict of an epoch for a folder of verdicts. If that has the next one, it must build on it.
-func (p *Pool) HeadBelow(ctx context.Context, kept func(mesh.Epoch) (*verdict.Head, error), e mesh.Epoch) (*Found, error) {
+// Kept gives the certified heads in a folder of verdicts.
+type Kept func(mesh.Epoch) (*verdict.Head, error)
+
+// HeadBelow returns the verdict of an epoch for a folder whose newest is trusted.
+// It takes none that a later one rules out, such as retired auditors could sign.
+func (p *Pool) HeadBelow(ctx context.Context, trusted *verdict.Head, kept Kept, e mesh.Epoch) (*Found, error) {
+	if e == trusted.Epoch {
+		return p.HeadWithRoot(ctx, e, trusted.Certificate.Root)
+	}
 	if next, err := kept(e + 1); err == nil {
 		return p.HeadWithRoot(ctx, e, next.Prev)
 	}
-	return p.Head(ctx, p.Origin(), e)
+	if same, err := kept(e); err == nil {
+		return p.HeadWithRoot(ctx, e, same.Certificate.Root)
+	}
+	charter, err := p.Charter(ctx, trusted.Terms.Charter)
+	if err != nil {
+		return nil, err
+	}
+	return p.HeadBefore(ctx, &trusted.Header, charter.Roster, e)
+}
+
+// HandoverTo returns the last verdict before the charter of a trusted one took force. Handovers
+// outlive the verdicts that could tie them, so without the next one it need only announce that charter.
+func (p *Pool) HandoverTo(ctx context.Context, trusted *verdict.Header, kept Kept) (*Found, error) {
+	e := trusted.Terms.CharterSince - 1
+	if next, err := kept(e + 1); err == nil {
+		return p.HeadWithRoot(ctx, e, next.Prev)
+	}
+	return p.head(ctx, p.Origin(), e, func(h *verdict.Head) error {
+		if h.Next.Charter != trusted.Terms.Charter {
+			return errors.New("its verdict does not hand over to the charter that followed")
+		}
+		return nil
+	})
 }
 
 func checkRoot(h *verdict.Header, root mesh.Hash) error {

@@ -280,28 +280,10 @@ func (m *Mirror) publish(head *verdict.Head, table *verdict.Table, set *inputs.S
 	return m.dir.Publish(head)
 }
 
-// findHead takes no head that a later one rules out, such as retired auditors could sign.
-func (m *Mirror) findHead(ctx context.Context, e mesh.Epoch) (*remote.Found, error) {
-	if e == m.trusted.Epoch {
-		return m.pool.HeadWithRoot(ctx, e, m.trusted.Certificate.Root)
-	}
-	if next, err := m.dir.CertifiedHead(e + 1); err == nil {
-		return m.pool.HeadWithRoot(ctx, e, next.Prev)
-	}
-	if kept, err := m.dir.CertifiedHead(e); err == nil {
-		return m.pool.HeadWithRoot(ctx, e, kept.Certificate.Root)
-	}
-	charter, err := m.pool.Charter(ctx, m.trusted.Terms.Charter)
-	if err != nil {
-		return nil, err
-	}
-	return m.pool.HeadBefore(ctx, &m.trusted.Header, charter.Roster, e)
-}
-
 // fetchHead also publishes the path to the head, and the charters that it announces,
 // which an auditor that catches up from the mirror needs.
 func (m *Mirror) fetchHead(ctx context.Context, e mesh.Epoch) (*remote.Found, error) {
-	found, err := m.findHead(ctx, e)
+	found, err := m.pool.HeadBelow(ctx, m.trusted, m.dir.CertifiedHead, e)
 	if err != nil {
 		return nil, err
 	}
