@@ -12,4 +12,6 @@
 
 **Cost.** An auditor that is connected and does not seal delays the verdict by that wait, in each epoch in which a change lacks only such seals. No format changes. Earlier releases keep their short wait, and more than `f` of them can start the vote without the slow seal.
 
+**What remains.** An auditor whose seals come later than that counts as down for adoption, since a verdict cannot wait for good. `TestKnownBugASealThatIsAlwaysTooLateFreezesAdoption` shows it.
+
 **Tests.** `TestASlowSealCountsTowardsAdoption` and `TestASealIsAwaitedOnlyIfItCouldAdoptAChange`.

@@ -46,6 +46,19 @@ func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late boo
 	return n.pending.adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
 }
 
+// passedOver names a change that this auditor's seals name, and that verdicts go on without, or returns "".
+func (n *node) passedOver() string {
+	latest := n.latest.Load().table
+	overdue := n.pending.overdue(latest.Epoch)
+	if overdue <= latest.After.Catalog.Seq {
+		return ""
+	}
+	if c := n.adoptable(latest.After.Catalog, latest.Epoch, false, overdue); c.Seq > latest.After.Catalog.Seq {
+		return fmt.Sprintf("change %d is due, and verdicts have passed it over; look for auditors that are down, lack it, or have a slow clock or line", c.Seq)
+	}
+	return ""
+}
+
 // dueHandovers is pendingChanges.handovers, for every epoch that a seal may soon govern.
 func (n *node) dueHandovers() (adopted *mesh.Charter, others []pendingChange, newest bool) {
 	return n.pending.handovers(n.schedule.Upcoming(n.now().Wall) + 2)

@@ -104,6 +104,21 @@ func (p *pendingChanges) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch
 	return newest
 }
 
+// passingsOver is how many verdicts may leave out a change that is due before that is a problem.
+const passingsOver = 3
+
+// overdue returns the newest change that so many verdicts up to final could have adopted, or 0.
+func (p *pendingChanges) overdue(final mesh.Epoch) (seq uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.changes {
+		if max(c.knownFrom, c.notBefore)+passingsOver <= final+1 {
+			seq = c.ref.Seq
+		}
+	}
+	return seq
+}
+
 // sameSigning reports whether whoever can sign under one charter can under the other.
 func sameSigning(a, b *mesh.Charter) bool {
 	return a.Params.Rules == b.Params.Rules && slices.Equal(a.Roster, b.Roster)

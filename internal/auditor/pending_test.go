@@ -93,3 +93,27 @@ func TestKnownBugUnknownRulesThatFellDueCannotBeCalledOff(t *testing.T) {
 	}
 	t.Skip("known bug: the call-off waits behind the rules that it undoes")
 }
+
+func TestAChangeThatVerdictsPassOverIsAProblem(t *testing.T) {
+	m := meshtest.New(4)
+	charter := m.Genesis.Charter
+	for name, c := range map[string]struct {
+		change  pendingChange
+		adopted uint64
+		want    bool
+	}{
+		"known for three verdicts": {pendingChange{knownFrom: 8}, 1, true},
+		"known for two":            {pendingChange{knownFrom: 9}, 1, false},
+		"scheduled":                {pendingChange{notBefore: 12}, 1, false},
+		"just adopted":             {pendingChange{}, 2, false},
+	} {
+		n, latest := newNode(Config{Genesis: m.Genesis}, Seams{}, newMetrics()), origin(m.Genesis)
+		latest.table.Epoch, latest.table.After.Catalog = 10, mesh.CatalogRef{Seq: c.adopted}
+		n.latest.Store(latest)
+		c.change.ref, c.change.charter = mesh.CatalogRef{Seq: 2}, charter
+		n.pending.changes, n.pending.adopted, n.pending.base = []pendingChange{c.change}, mesh.CatalogRef{Seq: 1}, charter
+		if got := n.problems(); len(got) > 0 != c.want {
+			t.Errorf("%s: the problems are %q", name, got)
+		}
+	}
+}

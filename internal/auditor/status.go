@@ -184,7 +184,7 @@ func (n *node) problems() []string {
 	if seq := n.pending.firstUnsupported(); seq != 0 {
 		problems = append(problems, fmt.Sprintf("change %d needs scoring rules that this program lacks; upgrade it", seq))
 	}
-	if why := n.heldUpRoster(); why != "" {
+	if why := cmp.Or(n.heldUpRoster(), n.passedOver()); why != "" {
 		problems = append(problems, why)
 	}
 	return problems

@@ -373,3 +373,35 @@ func TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
 	}
 	t.Error("the queue stays short: make this a test, and remove the known issue")
 }
+
+// A proxiedSocket ends at a reverse proxy on the same machine, which takes all at once and sends it on.
+type proxiedSocket struct {
+	*routedSocket
+	taken uint64
+}
+
+func (s *proxiedSocket) Write(p []byte) (int, error) {
+	s.change(func(*sendState) { s.taken += uint64(len(p)) })
+	return s.routedSocket.Write(p)
+}
+
+func (s *proxiedSocket) sending() (seen sendState, known bool) {
+	s.change(func(*sendState) {
+		seen = sendState{segment: testSegment, acknowledged: s.taken, least: time.Microsecond, recent: time.Microsecond}
+	})
+	return seen, true
+}
+
+func TestKnownBugBehindAReverseProxyReadsFillTheUplink(t *testing.T) {
+	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
+		for range 300 {
+			s := &proxiedSocket{routedSocket: &routedSocket{router: r.router}}
+			d := &download{ctx: r.ctx, uplink: r.uplink, w: s, conn: &connection{socket: s}}
+			r.readers.Go(func() { _, _ = d.Write(make([]byte, content.GroupSize)) })
+		}
+	})
+	if r.router.longest > fetch.DefaultTimeout {
+		t.Skipf("known bug: a challenge would wait %v", r.router.longest)
+	}
+	t.Error("the queue stays short: make this a test, and remove the known issue")
+}

@@ -215,3 +215,14 @@ func TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered(t *testing.T) {
 		t.Error("it never amended its seal")
 	}
 }
+
+// Auditor 0 names no change, so the other three are the only quorum that could adopt one.
+func TestKnownBugASealThatIsAlwaysTooLateFreezesAdoption(t *testing.T) {
+	w := holding(t, 4, 0, 7, 7, 7)
+	w.nodes[3].skew = -2 * w.nodes[3].m.adoptWait()
+	w.expectFinal(3, w.cutoff(3)+epochLength)
+	if w.nodes[0].base.Adopted != Origin(w.genesis).Adopted {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: an auditor whose seals come after the wait counts as down for adoption")
+}

@@ -102,3 +102,17 @@ func TestKnownBugARecordThatWasAcceptedAheadIsUnpaidOnceItsClientIsRemoved(t *te
 	}
 	t.Skip("known bug: the job ran while its client was authorized, and does not count")
 }
+
+// Rules 3 are released, so their tables cannot change. See journal/bug-old-clients-and-rules-3.md.
+func TestKnownBugClientsOfTheFirstReleaseCannotReadTablesOfRules3(t *testing.T) {
+	c := newCourt(t)
+	c.Genesis.Charter.Params.Rules = 3
+	c.carryJobs(0, c.record(1, "a"))
+	c.settle()
+	for key := range c.state.Sections()[verdict.Cases].All() {
+		if key[0] == paidRow {
+			t.Skip("known bug: the lists of paid jobs are in the section where the first release refuses them")
+		}
+	}
+	t.Fatal("the known bug did not show")
+}
