@@ -35,8 +35,9 @@ type detour struct {
 // The excuses for a failed lookup.
 var (
 	errResolver = errors.New("this machine's resolver seems to be at fault")
-	// errDetoured says that other names fail too, and that detour.try has passed. That counts as the
+	// errDetoured says that no other name resolves, and that detour.try has passed. That counts as the
 	// read, since its failure would have: otherwise a provider would be judged on its failures alone.
+	// It does not renew the address, so a name that stays useless fails after formerLifetime.
 	errDetoured = fmt.Errorf("%w, and the provider serves at its last address", errResolver)
 )
 
@@ -95,7 +96,7 @@ func (d *dialer) excuses(ctx context.Context, host string, way detour, within ti
 	switch test := <-tested; {
 	case test.answered != "" && test.answered != host:
 		return nil
-	case outcome == mesh.Pass && slices.ContainsFunc(test.asked, func(name string) bool { return name != host }):
+	case outcome == mesh.Pass:
 		return errDetoured
 	}
 	return errResolver
@@ -124,7 +125,6 @@ func (n *names) lastKnown(host string) []netip.Addr {
 
 // resolverTest is what lookups of the mesh's other names have shown.
 type resolverTest struct {
-	asked    []string
 	answered string // a name that a name server gave, if any
 	broken   bool   // it gave none, and each of the auditors' names that was tried went unanswered
 }
@@ -147,7 +147,7 @@ func (n *names) test(ctx context.Context, auditors func() []string, host string,
 				}
 			}()
 		}
-		all := resolverTest{asked: asked, broken: enough}
+		all := resolverTest{broken: enough}
 		for range asked {
 			one := <-answers
 			if one.answered != "" {

@@ -109,12 +109,37 @@ func TestWhileTheResolverIsDownPassesCountAsFailuresDo(t *testing.T) {
 	})
 }
 
-func TestTheOnlyNameOfAMeshDoesNotPassAtItsLastAddress(t *testing.T) {
+// Nothing shows whose fault it is, so the name has the benefit of the doubt, but not for good.
+func TestTheOnlyNameOfAMeshIsJudgedAtItsLastAddressUntilThatIsForgotten(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t)
 		m.passesAtFirst()
+		forgotten := time.Now().Add(formerLifetime)
+		m.set(refuses, nil)
+		m.expect("when it refuses one read", "p.invalid", mesh.NoAnswer)
+		m.set(serves, map[string]string{"p.invalid": "none"})
+		m.expect("when there is no such name", "p.invalid", mesh.NoAnswer)
 		m.set(serves, nil)
-		m.expect("with nothing to test the resolver on", "p.invalid", mesh.NotAsked)
+		for ; time.Until(forgotten) > time.Minute; time.Sleep(10 * time.Minute) {
+			m.expect("while it serves at its last address", "p.invalid", mesh.Pass)
+		}
+		time.Sleep(time.Until(forgotten))
+		m.expect("though it has passed there all along", "p.invalid", mesh.NoAnswer)
+	})
+}
+
+func TestTwoNamesThatShareATestOfTheResolverBothPass(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newMachine(t)
+		m.set(serves, map[string]string{"p.invalid": someV4, "q.invalid": someV4})
+		m.expect("at first", "p.invalid", mesh.Pass)
+		m.expect("at first", "q.invalid", mesh.Pass)
+		m.set(serves, nil)
+		var first sync.WaitGroup
+		first.Go(func() { m.expect("for the name that began the test", "p.invalid", mesh.Pass) })
+		time.Sleep(time.Millisecond)
+		m.expect("for the name that joined it", "q.invalid", mesh.Pass)
+		first.Wait()
 	})
 }
 
