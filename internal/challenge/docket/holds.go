@@ -23,6 +23,7 @@ import (
 type Hold struct {
 	Record job.Record
 	Since  mesh.Epoch // moved on by each thin verdict
+	Owed   bool       // the provider was a holder of the input when the hold began
 	id     mesh.Hash  // of the job
 }
 
@@ -104,18 +105,30 @@ func (d *decider) carryHolds() {
 	}
 }
 
-// settleHolds ends the holds of cheats, and those that have lasted as long as a cheat's
-// bar. What they held is never paid, so withholding costs what a conviction would.
-// A hold also ends, at no cost, once the archive has dropped its input: nobody need keep that.
-func (d *decider) settleHolds() error {
+// excuseHolds ends, at no cost, the holds whose inputs were for others to serve and have been dropped,
+// since nobody need keep those. A drop excuses no provider that had failed to serve its own copy:
+// a cheat could destroy the only one, and wait for the archive to give the item up.
+func (d *decider) excuseHolds() error {
 	inputs, listed := make([]mesh.ItemID, len(d.next.Holds)), map[mesh.ItemID]bool{}
 	for i, h := range d.next.Holds {
 		inputs[i] = h.Record.Input
 	}
-	if err := d.Plan.Catalog.Find(inputs, func(_ int, item catalog.Item) { listed[item.ID] = true }); err != nil {
+	err := d.Plan.Catalog.Find(inputs, func(i int, item catalog.Item) {
+		listed[item.ID] = true
+		if h := &d.next.Holds[i]; !d.Prev.Holding(&h.Record) {
+			_, h.Owed = item.Holder(h.Record.Provider)
+		}
+	})
+	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h Hold) bool { return !h.Owed && !listed[h.Record.Input] })
+	return err
+}
+
+// settleHolds ends the holds of cheats, and those that have lasted as long as a cheat's
+// bar. What they held is never paid, so withholding costs what a conviction would.
+func (d *decider) settleHolds() error {
+	if err := d.excuseHolds(); err != nil {
 		return err
 	}
-	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h Hold) bool { return !listed[h.Record.Input] })
 	epoch, lasts := d.Plan.Epoch, max(mesh.Epoch(d.Charter.Params.CheatEpochs), 2*Lifetime)
 	d.next.HeldJobs = maps.Clone(d.Prev.HeldJobs)
 	forfeit := func(p mesh.ProviderID) {
@@ -179,6 +192,7 @@ func (s *State) addHoldsTo(section *merkle.Builder) {
 		w.Uint(rowVersion)
 		w.Uint(uint64(h.Since))
 		job.AppendRecords(&w, []job.Record{h.Record})
+		w.Bool(h.Owed)
 		section.Add(append(binary.BigEndian.AppendUint32([]byte{holdRow}, uint32(h.Record.Provider)), h.id[:]...), w.Buf)
 	}
 	for _, p := range slices.Sorted(maps.Keys(s.HeldJobs)) {
@@ -189,7 +203,7 @@ func (s *State) addHoldsTo(section *merkle.Builder) {
 func (s *State) readHold(r *wire.Reader) {
 	since := mesh.Epoch(r.Uint())
 	if records := job.ReadRecords(r, 1); len(records) == 1 {
-		s.Holds = append(s.Holds, Hold{records[0], since, records[0].ID()})
+		s.Holds = append(s.Holds, Hold{records[0], since, r.Bool(), records[0].ID()})
 	} else {
 		r.Failf("a hold has no record")
 	}

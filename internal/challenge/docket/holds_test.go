@@ -30,15 +30,59 @@ func (c *court) jobOn(i int) job.Record {
 
 func holdsOneJob(pay *verdict.JobPay) bool { return pay != nil && *pay == verdict.JobPay{Jobs: 1} }
 
-func TestAHoldEndsInPayOnceTheArchiveDropsItsInput(t *testing.T) {
+// placeOn makes providers the only holders of item i.
+func (c *court) placeOn(t *testing.T, i int, holders ...catalog.Holder) {
+	item := c.items[i]
+	item.Holders = holders
+	c.Version = c.Change(t, catalog.Draft{Items: catalog.Sorted(item)})
+}
+
+func TestAHoldEndsInPayOnceTheArchiveDropsAnInputThatWasAnothersToHold(t *testing.T) {
 	c := newRevisedCourt(t)
 	held := c.jobOn(1)
+	c.placeOn(t, 1, catalog.Holder{Provider: 2})
 	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
 	c.carryJobs(0, held)
 	pay := c.settle().Providers[1].JobPay
 	c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{held.Input}})
 	if !holdsOneJob(pay) || !holdsOneJob(c.settle().Providers[1].JobPay) || c.settle().Providers[1].JobPay != nil {
 		t.Errorf("%+v was held, and the state keeps %v", pay, c.state.HeldJobs)
+	}
+}
+
+func TestAJobWhoseInputIsAlreadyDroppedIsNotHeld(t *testing.T) {
+	c := newRevisedCourt(t)
+	rec := c.jobOn(1)
+	c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{rec.Input}})
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &rec)), 2, 7, 0)
+	c.carryJobs(0, rec)
+	if pay := c.settle().Providers[1].JobPay; pay != nil {
+		t.Errorf("%+v is held", pay)
+	}
+}
+
+func TestOnlyARerunFreesAProviderThatWithheldItsOwnCopy(t *testing.T) {
+	for _, how := range []struct{ releasedFirst, served bool }{{false, false}, {true, false}, {false, true}} {
+		c := newRevisedCourt(t)
+		held := c.jobOn(1)
+		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
+		c.carryJobs(0, held)
+		if c.settle(); how.releasedFirst {
+			c.placeOn(t, 1)
+			c.settle()
+		}
+		c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{held.Input}})
+		if c.settle(); how.served {
+			c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.RightJob, &held)), 2, 7, 0)
+		}
+		forfeited := false
+		for range c.Genesis.Charter.Params.CheatEpochs + 2*Lifetime {
+			pay := c.settle().Providers[1].JobPay
+			forfeited = forfeited || pay != nil && pay.Forfeits
+		}
+		if forfeited == how.served || len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
+			t.Errorf("%+v: forfeited is %v, and the state keeps %v", how, forfeited, c.state.HeldJobs)
+		}
 	}
 }
 
