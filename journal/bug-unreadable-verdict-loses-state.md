@@ -9,6 +9,6 @@
 **Fix.** The machine is told the first epoch whose records were kept. Only those before it count as forgotten, so the auditor counts itself again once it has caught up.
 Notes of real damage are saved at or above that epoch, since the store would drop them below it.
 
-**Cost.** None. If no peer has the verdict, the auditor still needs a quorum of others to close that epoch again.
+**Cost.** None. If no peer had the verdict, a quorum closed that epoch again, which was [a worse bug](bug-founders-sign-again.md).
 
-**Tests.** `TestAnUnreadableVerdictIsNoLossOfState`, `TestAnEpochWhoseRecordsWereDroppedIsForgotten` and `TestDamageThatIsFoundWithoutTheLatestVerdictIsRemembered`.
+**Tests.** `TestAnUnreadableVerdictIsNoLossOfState`, `TestNothingIsSignedInAnEpochWhoseRecordsWereDropped` and `TestDamageThatIsFoundWithoutTheLatestVerdictIsRemembered`.

@@ -227,16 +227,7 @@ func (n *node) openDisk() (*held, error) {
 	if err := n.freeDisk(); err != nil {
 		n.log.Warn("cannot drop what is older than --keep", "error", err)
 	}
-	base, err := n.shelf.load()
-	if err != nil {
-		// The session sees that its records begin later, and catches up to them.
-		n.log.Error("the latest verdict is damaged or cannot be read, and will be fetched again", "error", err)
-		n.metrics.diskFailures.Inc()
-	}
-	if base == nil {
-		base = origin(n.cfg.Genesis)
-	}
-	return base, nil
+	return n.newestReadable(), nil
 }
 
 // freeDisk drops the receipts and catalog versions that no kept verdict needs.

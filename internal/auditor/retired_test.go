@@ -78,7 +78,7 @@ func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
 		must(0, os.RemoveAll(m.Published.Path(layout.Epoch(e))))
 	}
 	n := asking(t, m, m.Published, forged.Handler())
-	n.latest.Store(must(n.shelf.load()))
+	n.latest.Store(n.newestReadable())
 	(&mender{node: n}).pass(t.Context())
 	if i := slices.IndexFunc(lost, func(e mesh.Epoch) bool { return n.shelf.Has(layout.Head(e)) }); i >= 0 {
 		t.Errorf("it stores their verdict %d", lost[i])

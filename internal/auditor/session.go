@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -72,6 +73,10 @@ type session struct {
 	fetched         chan *held      // nil after a failure
 	fetching        bool
 	announcedAt     time.Duration
+	// floor is the first epoch that was not known to be final when the session began.
+	floor mesh.Epoch
+	// regainAt is the monotonic time before which a verdict that could not be regained is not tried again.
+	regainAt atomic.Int64
 	// expected is the pending charter whose newcomers are let in, or nil.
 	expected *mesh.Charter
 	renamed  renaming
@@ -103,7 +108,8 @@ func (n *node) runSession(ctx context.Context) error {
 	}
 	records, salvaged := machineRecords(replay.Records), machineRecords(replay.Salvaged)
 	s.replay(slices.Concat(records, salvaged))
-	s.machine = s.resume(records, replay.Floor)
+	s.floor = max(replay.Floor, n.shelf.Final()+1)
+	s.machine = s.resume(records)
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
@@ -115,6 +121,7 @@ func (n *node) runSession(ctx context.Context) error {
 		s.tasks.Wait()
 	}()
 	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
+	s.startRegaining()
 	s.apply(s.machine.Tick(s.now()))
 	s.resubmit(salvaged)
 	return s.loop()
@@ -180,11 +187,11 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	return log, replay, nil
 }
 
-func (s *session) resume(records []replica.Record, floor mesh.Epoch) *replica.Machine {
+func (s *session) resume(records []replica.Record) *replica.Machine {
 	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
-	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: floor, Damaged: s.damaged})
+	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: s.floor, Damaged: s.damaged})
 }
 
 func (s *session) loop() error {
@@ -220,13 +227,16 @@ func (s *session) loop() error {
 		case h := <-s.results:
 			s.hearComputed(h)
 		case h := <-s.fetched:
-			s.hearFetched(h)
+			if s.hearFetched(h); h == nil {
+				s.startRegaining()
+			}
 		case <-s.wake.C:
 			s.wakeAt = -1
 			s.apply(s.machine.Tick(s.now()))
 		case due := <-watch.C:
 			s.yieldToLag(due)
 			s.watch()
+			s.startRegaining()
 			s.submitDeferred()
 			s.forgetOlderIDs()
 			if s.pending.charter() != s.expected {

@@ -1,7 +1,6 @@
 package auditor
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -130,19 +129,4 @@ func (s *shelf) stagedWith(root mesh.Hash) *held {
 		return nil
 	}
 	return s.staged
-}
-
-// load reads the latest published verdict. It returns nil if there is none.
-func (s *shelf) load() (*held, error) {
-	head := s.Latest()
-	if head == nil {
-		return nil, nil
-	}
-	table, tableErr := s.Table(head.Epoch)
-	next, nextErr := s.Charter(head.Next.Charter)
-	after, afterErr := s.Charter(head.After.Charter)
-	if err := errors.Join(tableErr, nextErr, afterErr); err != nil {
-		return nil, err
-	}
-	return &held{table: table, next: next, after: after, certificate: &head.Certificate}, nil
 }

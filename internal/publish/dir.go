@@ -83,6 +83,7 @@ func OpenAt(root string, g *mesh.Genesis, keep time.Duration, present mesh.Epoch
 		return nil, err
 	}
 	d.latest.Store(&Announcement{Superseded: make(chan struct{})})
+	d.spareLatest(g.ID())
 	for _, e := range slices.Backward(d.epochs) {
 		head, err := d.CertifiedHead(e)
 		if err == nil && d.Has(layout.Table(e)) {
@@ -150,8 +151,10 @@ func (d *Dir) Latest() *verdict.Head { return d.latest.Load().Head }
 func (d *Dir) Announcement() *Announcement { return d.latest.Load() }
 
 // Head returns a published head. A missing one is fs.ErrNotExist.
-func (d *Dir) Head(e mesh.Epoch) (*verdict.Head, error) {
-	data, err := os.ReadFile(d.Path(layout.Head(e)))
+func (d *Dir) Head(e mesh.Epoch) (*verdict.Head, error) { return d.readHead(layout.Head(e), e) }
+
+func (d *Dir) readHead(name string, e mesh.Epoch) (*verdict.Head, error) {
+	data, err := os.ReadFile(d.Path(name))
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +163,7 @@ func (d *Dir) Head(e mesh.Epoch) (*verdict.Head, error) {
 		err = fmt.Errorf("it is the head of epoch %d", head.Epoch)
 	}
 	if err != nil {
-		return nil, d.damaged(layout.Head(e), err)
+		return nil, d.damaged(name, err)
 	}
 	return head, nil
 }
@@ -171,6 +174,12 @@ func (d *Dir) Table(e mesh.Epoch) (*verdict.Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.TableOf(head)
+}
+
+// TableOf is Table for a head that need not be served.
+func (d *Dir) TableOf(head *verdict.Head) (*verdict.Table, error) {
+	e := head.Epoch
 	data, err := os.ReadFile(d.Path(layout.Table(e)))
 	if err != nil {
 		return nil, err
@@ -259,16 +268,20 @@ func (d *Dir) writeLatest() error {
 // CertifiedHead is Head, and also finds damage to the certificate, which no hash
 // would show. Without the head's charter it cannot tell, and finds none.
 func (d *Dir) CertifiedHead(e mesh.Epoch) (*verdict.Head, error) {
-	head, err := d.Head(e)
+	return d.readCertified(layout.Head(e), e)
+}
+
+func (d *Dir) readCertified(name string, e mesh.Epoch) (*verdict.Head, error) {
+	head, err := d.readHead(name, e)
 	if err != nil {
 		return nil, err
 	}
 	if head.Certificate.Root != head.Root() {
-		return nil, d.damaged(layout.Head(e), errors.New("its certificate is for another verdict"))
+		return nil, d.damaged(name, errors.New("its certificate is for another verdict"))
 	}
 	if charter, err := d.Charter(head.Terms.Charter); err == nil {
 		if err := verdict.NewPanel(head.Mesh, charter.Roster).VerifyHead(head); err != nil {
-			return nil, d.damaged(layout.Head(e), err)
+			return nil, d.damaged(name, err)
 		}
 	}
 	return head, nil

@@ -127,6 +127,9 @@ func (d *Dir) Publish(head *verdict.Head) error {
 		return fmt.Errorf("publishing verdict %d: its table is not the staged one", head.Epoch)
 	}
 	d.staged = mesh.Hash{}
+	if err := d.refuseRival(head); err != nil {
+		return err
+	}
 	if err := d.moveStaged(head.Epoch); err != nil {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
@@ -134,6 +137,7 @@ func (d *Dir) Publish(head *verdict.Head) error {
 	if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), head.Encode()); err != nil {
 		return fmt.Errorf("publishing verdict %d: %w", head.Epoch, err)
 	}
+	_ = os.Remove(d.Path(withheldHead(head.Epoch))) // or else it goes with its epoch
 	d.mapped.forget(head.Epoch)
 	d.announce(head)
 	err := d.writeLatest()
@@ -185,6 +189,9 @@ func (d *Dir) moveStaged(e mesh.Epoch) error {
 // Mend stores checked files of a verdict that is no newer than the latest, each in place
 // of what is there, and then its head, unless that is intact. Either may be nil. What is staged stays.
 func (d *Dir) Mend(head *verdict.Head, table *verdict.Table, set *inputs.Set) error {
+	if err := d.refuseRival(head); err != nil {
+		return err
+	}
 	e := head.Epoch
 	d.mu.Lock()
 	err := d.makeFolder(e)
@@ -251,6 +258,9 @@ func (d *Dir) AddPath(path *verdict.Path) error {
 	for _, head := range path.Handovers {
 		if old, err := d.Head(head.Epoch); err == nil && old.Root() == head.Root() {
 			continue
+		}
+		if err := d.refuseRival(head); err != nil {
+			return err
 		}
 		if err := durable.WriteFile(d.Path(layout.Head(head.Epoch)), d.firstServed(head).Encode()); err != nil {
 			return err

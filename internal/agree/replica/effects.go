@@ -46,7 +46,8 @@ type Record struct {
 // Log is what the host has kept of the machine's records.
 type Log struct {
 	Records []Record
-	// Floor is the first epoch whose records have not been dropped.
+	// Floor is the first epoch that the host does not know to be final. Records below it may
+	// have been dropped, and nothing is signed until the host has a verdict that reaches it.
 	Floor mesh.Epoch
 	// Damaged says that the host found part of the log unreadable.
 	Damaged bool

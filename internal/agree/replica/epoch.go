@@ -12,6 +12,7 @@ import (
 )
 
 // epoch is the state of one open epoch. Without a seat, it has only its scope.
+// Nor has it more below the floor, where a seat is not taken up.
 type epoch struct {
 	exchange.Scope
 	ids []mesh.AuditorID // by seat
@@ -95,14 +96,13 @@ func (m *Machine) openEpochs() {
 // newEpoch takes the decoded keys from one of the neighbours if it has the same roster.
 func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours ...*epoch) *epoch {
 	e := &epoch{Scope: exchange.Scope{Scope: batch.Scope{Mesh: m.mesh, Slots: m.schedule.Slots, Charter: charter}, Epoch: number}, seat: -1}
-	e.forgotten = number < m.floor
 	for seat, a := range charter.Roster {
 		e.ids = append(e.ids, a.ID)
 		if i := slices.IndexFunc(m.cfg.Secrets, func(s *keys.Secret) bool { return s.Public() == a.Keys }); i >= 0 && e.secret == nil {
 			e.seat, e.secret = seat, m.cfg.Secrets[i]
 		}
 	}
-	if e.secret == nil {
+	if e.secret == nil || number < m.floor {
 		return e
 	}
 	e.others = slices.Concat(e.ids[:e.seat], e.ids[e.seat+1:])

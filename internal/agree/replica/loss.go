@@ -12,8 +12,8 @@ import (
 // until a quorum has shown that there is no later one. That is noted too. So a start after
 // it forgets only the noted epochs, and a start before it carries on noting.
 //
-// Epochs below the log's floor open again only if a published verdict has gone. They are
-// forgotten as well, but say nothing about later ones, whose records are all there.
+// Epochs below the log's floor open again only if a published verdict has gone. Nothing is
+// signed in them, and they say nothing about later ones, whose records are all there.
 
 // lose notes that this auditor has signed things that it does not remember. The
 // note is saved, because the evidence fades as the log is refilled from peers.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -101,16 +102,51 @@ func TestDamageThatIsFoundWithoutTheLatestVerdictIsRemembered(t *testing.T) {
 }
 
 // No peer shows anything that it has signed, so only the floor tells.
-func TestAnEpochWhoseRecordsWereDroppedIsForgotten(t *testing.T) {
+func TestNothingIsSignedInAnEpochWhoseRecordsWereDropped(t *testing.T) {
 	w := newWorld(t, 4, 2)
 	n := w.nodes[0]
 	n.floor, n.mute = 2, true
+	w.tamper = func(from, _ *node, p Packet) exchange.Message {
+		if from == n && n.base.Epoch == 0 && p.Message.Kind() != KindReport && p.Epoch < 2 {
+			t.Errorf("it sent a %T for epoch %d", p.Message, p.Epoch)
+		}
+		return p.Message
+	}
 	for _, each := range w.nodes[:3] {
 		w.start(each)
 	}
-	w.expectAbstention(n)
+	w.runUntil(3 * time.Second)
+	if s := n.m.Status(w.clock(n)); s.Recovered || s.Phase != CatchingUp {
+		t.Fatalf("its status is %+v", s)
+	}
 	w.start(w.nodes[3])
-	if w.expectFinal(1, w.cutoff(1)+5*time.Second); !n.saw(LostState) {
-		t.Error("it reported no loss")
+	w.expectFinal(1, w.cutoff(1)+5*time.Second)
+	w.crash(w.nodes[3])
+	w.expectFinal(2, w.cutoff(2)+5*time.Second)
+}
+
+func TestAQuorumWithoutItsLatestVerdictsClosesNoEpochAgain(t *testing.T) {
+	for back := 1; back <= 3; back++ {
+		w := newWorld(t, 4, 2).startAll()
+		bases := []Verdict{w.nodes[0].base}
+		for e := mesh.Epoch(1); e <= 3; e++ {
+			w.expectFinal(e, w.cutoff(e)+5*time.Second)
+			bases = append(bases, w.nodes[0].base)
+		}
+		for _, n := range w.nodes {
+			w.crash(n)
+			n.base, n.floor, n.events = bases[3-back], 4, nil
+		}
+		w.startAll().runUntil(w.cutoff(4) + 5*time.Second)
+		for _, n := range w.nodes {
+			if n.saw(Sealed) || n.saw(Signed) || n.saw(LostState) {
+				t.Fatalf("%d verdicts back, auditor %d did this: %v", back, n.id, n.events)
+			}
+		}
+		// One gets its verdict back, and the others fetch it.
+		n := w.nodes[0]
+		w.publish(n, bases[3])
+		w.call(n, func(m *Machine, now Now) Effects { return m.CaughtUp(now, n.base) })
+		w.expectFinal(4, w.now+8*time.Second)
 	}
 }

@@ -81,6 +81,8 @@ func (m *Machine) Status(now Now) Status {
 
 func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 	switch {
+	case m.lacksVerdict():
+		return CatchingUp, fmt.Sprintf("epoch %d is final, and this auditor signs nothing until it has that verdict again, or a later one", m.floor-1)
 	case m.behind && len(m.ahead) > 0 && (!m.recovered || len(m.ahead) > e.Charter.Roster.Faulty()):
 		return CatchingUp, fmt.Sprintf("%d peers have a later verdict than %d, and it has not arrived yet", len(m.ahead), s.Final)
 	case !m.recovered:
