@@ -10,6 +10,8 @@ Reading the code showed a second place: below a gap in its history, an auditor t
 **Fix.** An auditor that is over two epochs behind searches as a client does. Mirrors and auditors share one rule for verdicts below a gap.
 A missing handover cannot be tied that way once the verdicts after it have expired, so it must at least announce the charter that followed.
 
+The first fix searched that way every time. Beside a hung server that takes 2 s, so with epochs of a second an auditor was over two behind again after each search. It now does not repeat the search for what that gave within the last 10 s.
+
 **Cost.** Such an auditor asks every server, and waits up to 2 s for silent ones. It leaves out verdicts of a replaced roster below a gap that no server fills, which readers refuse too.
 
-**Tests.** `TestAnEmptyAuditorFollowsTheHandoverThoughRetiredOnesAnswerFirst` and `TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes`.
+**Tests.** `TestAnEmptyAuditorFollowsTheHandoverThoughRetiredOnesAnswerFirst`, `TestAHungServerDelaysCatchingUpOnce` and `TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes`.

@@ -22,7 +22,7 @@ func (n *node) catchUp(ctx context.Context, base *held, hints []mesh.Auditor) (*
 	if leads == nil {
 		return nil, remote.ErrNothingNewer
 	}
-	found, err := n.newest(ctx, &base.table.Header, leads)
+	found, err := n.pool.CatchUp(ctx, &base.table.Header, leads...)
 	if err != nil {
 		return nil, err
 	}
@@ -41,14 +41,6 @@ func (n *node) catchUp(ctx context.Context, base *held, hints []mesh.Auditor) (*
 	// An input set may be left from before a crash or damage, and would be served again.
 	n.dropDamagedInputs(found.Head)
 	return fetched, n.shelf.publish(fetched)
-}
-
-// newest believes the first server with the verdict that is due, unless that may be a retired auditor.
-func (n *node) newest(ctx context.Context, trusted *verdict.Header, leads []remote.Server) (*remote.Found, error) {
-	if n.pool.Outdated(trusted) {
-		return n.pool.Latest(ctx, trusted, leads...)
-	}
-	return n.pool.Survey(ctx, trusted, mesh.MaxAuditors, leads...)
 }
 
 func (n *node) fetchVerdict(ctx context.Context, head *verdict.Head) (h *held, err error) {

@@ -18,6 +18,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // replacedFounders returns a mesh whose whole roster was replaced, and as many epochs of a history that its founders signed on their own.
@@ -42,32 +44,63 @@ func replacedFounders(t *testing.T) (m, forged *publishtest.Mesh) {
 	return m, forged
 }
 
-// asking returns a node with a folder, which knows only some servers, just after m's last cutoff.
-func asking(t *testing.T, m *publishtest.Mesh, folder *publish.Dir, servers ...http.Handler) *node {
-	var urls []string
-	for _, h := range servers {
-		s := httptest.NewServer(h)
-		t.Cleanup(s.Close)
-		urls = append(urls, s.URL)
+// sites answers requests in memory, by the host's name.
+type sites map[string]http.Handler
+
+func (s sites) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	s[r.URL.Host].ServeHTTP(answer, r)
+	if err := r.Context().Err(); err != nil {
+		return nil, err
 	}
-	now := m.Genesis.Schedule.Cutoff(m.Last.Epoch).Add(time.Millisecond)
-	pool := remote.New(m.Genesis, remote.Options{Servers: urls, Only: true, HTTP: http.DefaultClient, Now: func() time.Time { return now }})
+	return answer.Result(), nil
+}
+
+// asking returns a node with a folder, which knows only some servers, just after m's last cutoff.
+func asking(m *publishtest.Mesh, folder *publish.Dir, servers sites) *node {
+	var urls []string
+	for host := range servers {
+		urls = append(urls, "http://"+host)
+	}
+	now := func() time.Time { return m.Genesis.Schedule.Cutoff(m.Last.Epoch).Add(time.Millisecond) }
+	pool := remote.New(m.Genesis, remote.Options{Servers: urls, Only: true, HTTP: &http.Client{Transport: servers}, Now: now})
 	n := newNode(Config{Genesis: m.Genesis, Secret: m.Auditors[0], Bootstrap: urls, Log: slog.New(slog.DiscardHandler)}, Seams{}, newMetrics())
 	n.shelf, n.catalog, n.pool, n.pastPool = &shelf{Dir: folder}, m.Store, pool, pool
 	return n
 }
 
-func TestAnEmptyAuditorFollowsTheHandoverThoughRetiredOnesAnswerFirst(t *testing.T) {
-	m, forged := replacedFounders(t)
-	honest := m.Handler()
-	distant := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		time.Sleep(100 * time.Millisecond)
-		honest.ServeHTTP(w, r)
+func answeringAfter(d time.Duration, h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if wait.For(r.Context(), d) {
+			h.ServeHTTP(w, r)
+		}
 	})
-	n := asking(t, m, must(publish.Open(t.TempDir(), m.Genesis, 0)), distant, forged.Handler())
-	if got := must(n.catchUp(t.Context(), origin(m.Genesis), nil)); got.table.Root() != m.Last.Root() {
-		t.Errorf("it takes the retired auditors' verdict %d", got.table.Epoch)
-	}
+}
+
+func TestAnEmptyAuditorFollowsTheHandoverThoughRetiredOnesAnswerFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, forged := replacedFounders(t)
+		n := asking(m, must(publish.Open(t.TempDir(), m.Genesis, 0)), sites{"true": answeringAfter(time.Second, m.Handler()), "retired": forged.Handler()})
+		if got := must(n.catchUp(t.Context(), origin(m.Genesis), nil)); got.table.Root() != m.Last.Root() {
+			t.Errorf("it takes the retired auditors' verdict %d", got.table.Epoch)
+		}
+	})
+}
+
+// With short epochs, the wait for a hung server leaves an auditor as far behind as it was.
+func TestAHungServerDelaysCatchingUpOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, _ := replacedFounders(t)
+		n := asking(m, must(publish.Open(t.TempDir(), m.Genesis, 0)), sites{"true": m.Handler(), "hung": answeringAfter(time.Hour, nil)})
+		first := must(n.catchUp(t.Context(), origin(m.Genesis), nil))
+		for range 3 {
+			m.Close(publishtest.Epoch{})
+		}
+		began := time.Now()
+		if must(n.catchUp(t.Context(), first, nil)); time.Since(began) >= time.Second {
+			t.Errorf("it waited again, for %v", time.Since(began))
+		}
+	})
 }
 
 func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
@@ -77,7 +110,7 @@ func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
 	for _, e := range lost {
 		must(0, os.RemoveAll(m.Published.Path(layout.Epoch(e))))
 	}
-	n := asking(t, m, m.Published, forged.Handler())
+	n := asking(m, m.Published, sites{"retired": forged.Handler()})
 	n.latest.Store(n.newestReadable())
 	(&mender{node: n}).pass(t.Context())
 	if i := slices.IndexFunc(lost, func(e mesh.Epoch) bool { return n.shelf.Has(layout.Head(e)) }); i >= 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -36,6 +37,26 @@ func (p *Pool) Latest(ctx context.Context, trusted *verdict.Header, leads ...Ser
 // is not the newest. It hears no more than so many auditors, and one that has the verdict that is due.
 func (p *Pool) Survey(ctx context.Context, trusted *verdict.Header, auditors int, leads ...Server) (*Found, error) {
 	return p.search(ctx, trusted, &poll{wanted: auditors, leads: slices.Clone(leads), believesClock: true})
+}
+
+// A searched verdict is one that Latest gave at some time.
+type searched struct {
+	root mesh.Hash
+	at   time.Time
+}
+
+// CatchUp is Survey, unless trusted is Outdated, so that the quickest server may be a retired auditor.
+// What all were asked about just now is not: with short epochs, that search alone takes as long as the notice.
+func (p *Pool) CatchUp(ctx context.Context, trusted *verdict.Header, leads ...Server) (*Found, error) {
+	last := p.searched.Load()
+	if !p.Outdated(trusted) || last != nil && last.root == trusted.Root() && time.Since(last.at) < patience {
+		return p.Survey(ctx, trusted, mesh.MaxAuditors, leads...)
+	}
+	found, err := p.Latest(ctx, trusted, leads...)
+	if err == nil {
+		p.searched.Store(&searched{found.Head.Certificate.Root, time.Now()})
+	}
+	return found, err
 }
 
 func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*Found, error) {
