@@ -35,3 +35,5 @@ A backup of the whole folder cannot be told from a swap where stamps fail. The c
 
 With one such disk absent and the other in its place, the absent one's copies were still admitted. A folder that holds a file which another hashed disk has lost from the same path now admits nothing:
 `TestADiskWithNoStampsThatIsInAnAbsentOnesPlaceAdmitsNothing`. While that lasts, real losses there are only unavailable.
+
+If three such disks each moved up a place, and had equal file names, the third had a file of that name and the rule missed it. It now goes by content: `TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing`.

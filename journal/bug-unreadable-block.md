@@ -12,7 +12,9 @@ That look now goes on after the reader has hung up, since a bad sector takes lon
 At first one readable byte was enough. An independent test of that, by a model, had a dead disk under a FUSE layer, whose cache still held each file's start: 8 of 8 intact copies were admitted.
 
 Six of eight then missed a small file, of which one block is a large part, as a further test showed. In such a file fewer are enough: `TestOneBadBlockOfASmallFileIsDamage`.
+That brought the FUSE fault back for small files, as the next test showed: 60 of 60 intact copies were marked lost. So fewer are now enough only on a file system that has no cache but the system's: `TestASmallFileThatALayerHasPartlyCachedIsNotDamage`.
+That left 3 of the 60, whose first two-thirds were cached. Below a layer the file's last byte must now be readable too.
 
-**Cost.** None for sound reads. A file that is three-quarters cached below such a layer can still be taken for damaged. A copy with little that is readable is left to the auditors, whose challenges of it fail. So are all read errors on macOS, which cannot drop a file from its cache.
+**Cost.** None for sound reads. A file whose end and three-quarters are cached below such a layer can still be taken for damaged: `TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage`. A copy with little that is readable, which on FUSE, NFS or ZFS can be a small file with one bad block, or one whose last block is bad, is left to the auditors, whose challenges of it fail. So are all read errors on macOS, which cannot drop a file from its cache.
 
 **Test.** `TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage`.

@@ -23,6 +23,8 @@ func (file) readAhead() {} // it was never turned off
 
 func (file) forget() error { return errors.ErrUnsupported }
 
+func (file) onItsDevice() bool { return false }
+
 // folderStamp tells a folder from any other that may come to have its path.
 func folderStamp(dir string) (string, error) {
 	var stat unix.Stat_t

@@ -14,6 +14,8 @@ type medium interface {
 	size() (uint64, error)
 	// forget makes the next reads go to the disk, with no readahead.
 	forget() error
+	// onItsDevice reports whether no cache is left then, as one may be below FUSE or NFS, or in ZFS.
+	onItsDevice() bool
 }
 
 // rotting reads a file, and gives wrong bytes from a block that a responsive disk cannot
@@ -50,7 +52,12 @@ func (f rotting) responds() bool {
 	if err != nil || size == 0 || f.forget() != nil {
 		return false
 	}
-	mayFail := min(max(2, 1+largestBlock*probes/size), probes-1) // one block may be most of a small file
+	mayFail := uint64(2)
+	if f.onItsDevice() { // one block may be most of a small file
+		mayFail = min(max(mayFail, 1+largestBlock*probes/size), probes-1)
+	} else if _, err := f.medium.ReadAt(make([]byte, 1), int64(size-1)); err != nil {
+		return false // what is cached is mostly a file's start
+	}
 	for i, failed := uint64(0), uint64(0); i < probes; i++ {
 		if _, err := f.medium.ReadAt(make([]byte, 1), int64((2*i+1)*size/(2*probes))); err == nil {
 			continue

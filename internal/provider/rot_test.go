@@ -17,6 +17,7 @@ type failingDisk struct {
 	data      []byte
 	fails     func(page int64) bool
 	forgotten bool
+	layered   bool // another cache lies below the system's
 }
 
 const diskPage = 4096
@@ -24,6 +25,8 @@ const diskPage = 4096
 func (d *failingDisk) size() (uint64, error) { return uint64(len(d.data)), nil }
 
 func (d *failingDisk) forget() error { d.forgotten = true; return nil }
+
+func (d *failingDisk) onItsDevice() bool { return !d.layered }
 
 // ReadAt fails as a whole, as the system's does when it reads in large pieces.
 func (d *failingDisk) ReadAt(p []byte, offset int64) (int, error) {
@@ -82,4 +85,24 @@ func TestOneBadBlockOfASmallFileIsDamage(t *testing.T) {
 			t.Errorf("a file of %d bytes gave %v, and not wrong bytes", size, err)
 		}
 	}
+}
+
+func TestASmallFileThatALayerHasPartlyCachedIsNotDamage(t *testing.T) {
+	const size = 120_000
+	for _, cached := range []int64{16, 28} {
+		file := rotting{&failingDisk{data: make([]byte, size), layered: true, fails: func(page int64) bool { return page >= cached }}}
+		if _, err := file.ReadAt(make([]byte, size), 0); !errors.Is(err, syscall.EIO) {
+			t.Errorf("with %d pages cached, its dead disk gave %v", cached, err)
+		}
+	}
+}
+
+// To the daemon this is the same as a bad block below that layer, which must count as damage.
+func TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage(t *testing.T) {
+	const size = 1 << 20
+	file := rotting{&failingDisk{data: make([]byte, size), layered: true, fails: func(page int64) bool { return page == 101 }}}
+	if _, err := file.ReadAt(make([]byte, size), 0); err == nil {
+		t.Skip("known bug: a dead disk's intact file gives wrong bytes")
+	}
+	t.Error("the known bug did not show")
 }

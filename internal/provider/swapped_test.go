@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -71,5 +72,30 @@ func TestADiskWithNoStampsThatIsInAnAbsentOnesPlaceAdmitsNothing(t *testing.T) {
 		swap(t, root+"/one", root+"/two")
 		d.folder.survey.Store(nil)
 		d.expect("the other disk is in its place", films[absent], mesh.NoAnswer, "unknown", false)
+	}
+}
+
+func TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	check(t, err)
+	places := []string{root + "/one", root + "/two", root + "/three"}
+	d := start(t, func(c *Config) {
+		c.Store.(*Folder).disks = newDisks(func() (mounts, error) { return mounts{"/": "0", places[0]: "1", places[1]: "2"}, nil })
+	})
+	notice, parts := randomBytes(9, 100), [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000)}
+	for i, place := range places {
+		writeFiles(t, place, map[string][]byte{"README": notice, "part-0": parts[i]})
+	}
+	for _, place := range slices.Backward(places) { // so that the shared file's link leads to the first
+		_, err = Hash(t.Context(), d.hashConfig(place))
+		check(t, err)
+	}
+	for _, hashed := range append(parts, notice) {
+		check(t, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644))
+	}
+	check(t, errors.Join(os.RemoveAll(places[0]), os.Rename(places[1], places[0]), os.Rename(places[2], places[1]), os.Mkdir(places[2], 0o755)))
+	d.folder.survey.Store(nil)
+	if read := d.serves(parts[0]); read != mesh.NoAnswer || d.lost(parts[0]) == "lost" {
+		t.Errorf("a read of the absent disk's copy gives %v, and it is %s", read, d.lost(parts[0]))
 	}
 }
