@@ -1,0 +1,13 @@
+# An auditor skipped the slots that its fast clock had once run
+
+**Found by** an independent test of the operator's procedures, by a model. The second version has it too.
+
+**How it showed.** A cut-off auditor's clock was eight epochs ahead for a while. Long after that was put right it reported nothing for two epochs, which with another auditor down made their verdicts thin.
+
+**Cause.** The agreement machine drops an unshown batch whose slot has yet to begin, and expects the slot to be run again. The desk kept it as signed, and learned it again from the log at each start.
+
+**Fix.** The desk forgets its own batches of later epochs that cannot have been shown. A start leaves them out, and prefers a slot's shown batch to a parked one. The machine still refuses any second version of what it has shown.
+
+**Cost.** None.
+
+**Tests.** `TestSlotsThatAFastClockRanAreRunAgainInTheirTime` and `TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked`.
