@@ -134,10 +134,6 @@ type node struct {
 	recordFiles recordFiles
 	receipts    chan *exchange.Receipt
 
-	// damaged is set from finding damaged records until a session has noted
-	// that on disk. Only keepSession's goroutine touches it.
-	damaged bool
-
 	served   meter
 	brake    *brake
 	snapshot atomic.Pointer[snapshot] // nil between sessions

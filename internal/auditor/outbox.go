@@ -166,7 +166,6 @@ func (n *node) hung() error {
 // those after them that need no write of their own.
 func (s *session) releaseWritten() {
 	o := &s.outbox
-	s.damaged = false // the machine's first records note it
 	done := 0
 	for ; done < len(o.steps) && (done < o.writing || !o.steps[done].writes()); done++ {
 		o.bytes -= o.steps[done].size()

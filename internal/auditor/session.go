@@ -109,7 +109,7 @@ func (n *node) runSession(ctx context.Context) error {
 	records, salvaged := machineRecords(replay.Records), machineRecords(replay.Salvaged)
 	s.replay(slices.Concat(records, salvaged))
 	s.floor = max(replay.Floor, n.shelf.Final()+1)
-	s.machine = s.resume(records)
+	s.machine = s.resume(records, replay.Damage != nil)
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
@@ -179,7 +179,6 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	if replay.Damage != nil {
 		n.log.Error("damaged records were set aside; what they held will be asked of peers", "error", replay.Damage)
 		n.metrics.diskFailures.Inc()
-		n.damaged = true
 	}
 	if err := log.Commit(nil, 0); err != nil {
 		return nil, replay, errors.Join(err, log.Close())
@@ -187,11 +186,11 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	return log, replay, nil
 }
 
-func (s *session) resume(records []replica.Record) *replica.Machine {
+func (s *session) resume(records []replica.Record, damaged bool) *replica.Machine {
 	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
-	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: s.floor, Damaged: s.damaged})
+	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: s.floor, Damaged: damaged})
 }
 
 func (s *session) loop() error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,13 +17,17 @@ import (
 // asideDir holds the files of the latest damage, for the operator to look at.
 const asideDir = "damaged"
 
+// lossFile is there from before damage is set aside until records have been committed after that.
+const lossFile = "loss"
+
 // Replay is what Open found.
 type Replay struct {
 	// Records are those at or above Floor, in the order of their commits.
 	Records []Record
 	Floor   mesh.Epoch
 	// Damage is not nil if committed records may be missing from the end. It
-	// names the file and the cause.
+	// names the file and the cause. Every Open reports it until records have been
+	// committed, so the first of those must note whatever is to be remembered.
 	Damage error
 	// Salvaged are the intact records behind the damage. Others before them are
 	// missing, so only those that prove themselves are of use.
@@ -65,6 +70,9 @@ func (l *Log) open(keep func([]byte) []byte) (Replay, error) {
 	}
 	last := l.segments[len(l.segments)-1].number
 	if replay.Salvaged, err = l.salvage(suspect, last, len(tail)); err != nil {
+		return Replay{}, err
+	}
+	if replay.Damage, err = l.markLoss(replay.Damage); err != nil {
 		return Replay{}, err
 	}
 	if err := l.setAside(suspect, last); err != nil {
@@ -153,6 +161,30 @@ func (l *Log) salvage(suspect []uint64, last uint64, used int) (records []Record
 		records = append(records, salvage(data)...)
 	}
 	return records, nil
+}
+
+// markLoss makes the fact of damage outlast the damaged files. It returns found, or else what an earlier Open found.
+func (l *Log) markLoss(found error) (damage, err error) {
+	path := filepath.Join(l.dir, lossFile)
+	if found != nil {
+		l.marked = true
+		return found, durable.WriteFile(path)
+	}
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	l.marked = true
+	return fmt.Errorf("an earlier start moved records to %s", filepath.Join(l.dir, asideDir)), nil
+}
+
+// unmarkLoss may fail, or be undone by a power cut. The loss is then only reported once more.
+func (l *Log) unmarkLoss() {
+	err := os.Remove(filepath.Join(l.dir, lossFile))
+	if l.marked = err != nil && !errors.Is(err, fs.ErrNotExist); l.marked {
+		l.Warn(err)
+	}
 }
 
 // setAside moves the suspect segments away, newest first, so that a crash in

@@ -49,6 +49,7 @@ type Log struct {
 	size     int
 	floor    mesh.Epoch
 	broken   bool
+	marked   bool // lossFile is there
 }
 
 type segment struct {
@@ -97,6 +98,9 @@ func (l *Log) commit(records []Record, floor mesh.Epoch) error {
 	}
 	l.size += len(frame)
 	l.segments[len(l.segments)-1].cover(records)
+	if l.marked && len(records) > 0 {
+		l.unmarkLoss()
+	}
 	if err := l.prune(); err != nil {
 		l.Warn(err)
 	}

@@ -211,6 +211,20 @@ func TestDamageIsReportedAndSetAside(t *testing.T) {
 	}
 }
 
+func TestDamageIsReportedUntilRecordsFollowIt(t *testing.T) {
+	files, all := twoSegments(t)
+	files[0][len(files[0])/2] ^= 1
+	dir := restore(t, files[:]...)
+	for start := range 3 {
+		l, replay := mustOpen(t, dir)
+		if replay.Damage == nil {
+			t.Fatalf("start %d has %d of %d records, and reports no damage", start, len(replay.Records), len(all))
+		}
+		mustCommit(t, l, 0) // as the auditor tries its disk, and is then killed
+	}
+	checkPrefix(t, dir, all)
+}
+
 func TestAMissingOrShortMiddleSegmentIsDamage(t *testing.T) {
 	files, all := twoSegments(t)
 	for name, c := range map[string]struct {
