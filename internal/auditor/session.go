@@ -77,6 +77,8 @@ type session struct {
 	floor mesh.Epoch
 	// regainAt is the monotonic time before which a verdict that could not be regained is not tried again.
 	regainAt atomic.Int64
+	// unfounded is closed when a search has found that the mesh has no verdict. It is nil unless one is awaited.
+	unfounded chan struct{}
 	// expected is the pending charter whose newcomers are let in, or nil.
 	expected *mesh.Charter
 	renamed  renaming
@@ -109,6 +111,7 @@ func (n *node) runSession(ctx context.Context) error {
 	records, salvaged := machineRecords(replay.Records), machineRecords(replay.Salvaged)
 	s.replay(slices.Concat(records, salvaged))
 	s.floor = max(replay.Floor, n.shelf.Final()+1)
+	s.doubtFounding()
 	s.machine = s.resume(records, replay.Damage != nil)
 	s.connect()
 	defer func() {
@@ -189,6 +192,7 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 func (s *session) resume(records []replica.Record, damaged bool) *replica.Machine {
 	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
+	cfg.Doubt = s.unfounded != nil
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: s.floor, Damaged: damaged})
 }
@@ -229,6 +233,9 @@ func (s *session) loop() error {
 			if s.hearFetched(h); h == nil {
 				s.startRegaining()
 			}
+		case <-s.unfounded:
+			s.unfounded = nil
+			s.apply(s.machine.Found(s.now()))
 		case <-s.wake.C:
 			s.wakeAt = -1
 			s.apply(s.machine.Tick(s.now()))

@@ -42,7 +42,7 @@ func (m *Machine) pursue() {
 	overdue := m.due(m.mono(m.schedule.Cutoff(e.Epoch)))
 	claimed := len(m.ahead) > faulty || len(m.ahead) > 0 && (overdue || !m.recovered)
 	// With a stale roster or no seat, no peer may ever tell us.
-	blind := m.lacksVerdict() || overdue && (!e.seated() || m.connected < e.Charter.Roster.Quorum())
+	blind := m.awaitsVerdict() || overdue && (!e.seated() || m.connected < e.Charter.Roster.Quorum())
 	if !claimed && !blind {
 		m.behind = false
 		return

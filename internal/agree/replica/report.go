@@ -111,6 +111,7 @@ func (m *Machine) hearReport(from mesh.AuditorID, final mesh.Epoch, r *Report) {
 	p.report, p.reportOn, p.heardAt = r, final, m.now.Mono
 	m.hearClock(&p.clock, r)
 	m.hearFinal(p, final)
+	m.hearHistory(from, r.Certificate)
 	for _, e := range m.open {
 		if seat, ok := e.peerSeat(from); ok {
 			m.compareProgress(e, seat, p)
