@@ -17,4 +17,6 @@ With the table missing instead, it fell back one verdict, and a quorum closed th
 
 **Cost.** An auditor that waits for a verdict is no part of any quorum. If both the table and the input set of the latest epoch are gone everywhere, or every copy of its head, the mesh waits until one is put back. It used to go on, with a second root.
 
+Founders with empty folders have no such proof: see [their own entry](bug-empty-founders.md).
+
 **Tests.** `TestAQuorumWithoutItsLatestVerdictsClosesNoEpochAgain`, `TestAMeshWhoseLatestVerdictIsDamagedEverywhereCarriesOn`, `TestAMeshThatCanReadNoVerdictWaitsUntilOneAuditorCan`, `TestNoOtherRootIsStoredOverACertifiedHead` and `TestAnEpochStaysFinalWhileAnyCopyOfItsHeadIsLeft`.
