@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -142,53 +143,59 @@ func smallMesh(seed uint64) (layout Layout, all []said, liars int) {
 }
 
 func TestPromise4BadProvidersFail(t *testing.T) {
-	bad := 0
-	for seed := range uint64(2000) {
-		layout, all, liars := smallMesh(seed)
-		for p, row := range grade(freshRows(len(all), 8), layout, all).Providers {
-			var challenges, failures int64
-			for _, s := range all[liars:] {
-				tally, _ := slowTally(s, layout[p], layout[p+1]-layout[p])
-				challenges, failures = challenges+tally.Challenges, failures+tally.Failures
-			}
-			if 10*failures >= challenges {
-				bad++
-				if !row.Standing.Failed() || row.Share != 0 {
-					t.Fatalf("seed %d: failed %d of %d honest challenges, yet has the row %+v", seed, failures, challenges, row)
+	fromRules3(t, func(t *testing.T, grade grader) {
+		bad := 0
+		for seed := range uint64(2000) {
+			layout, all, liars := smallMesh(seed)
+			for p, row := range grade(freshRows(len(all), 8), layout, all).Providers {
+				var challenges, failures int64
+				for _, s := range all[liars:] {
+					tally, _ := slowTally(s, layout[p], layout[p+1]-layout[p])
+					challenges, failures = challenges+tally.Challenges, failures+tally.Failures
+				}
+				if 10*failures >= challenges {
+					bad++
+					if !row.Standing.Failed() || row.Share != 0 {
+						t.Fatalf("seed %d: failed %d of %d honest challenges, yet has the row %+v", seed, failures, challenges, row)
+					}
 				}
 			}
 		}
-	}
-	if bad < 1000 {
-		t.Fatalf("only %d providers reached the line, so the test proves little", bad)
-	}
+		if bad < 1000 {
+			t.Fatalf("only %d providers reached the line, so the test proves little", bad)
+		}
+	})
 }
 
 func TestPromise6GoodProvidersPass(t *testing.T) {
-	for seed := range uint64(2000) {
-		layout, all, _ := smallMesh(seed)
-		if row := grade(freshRows(len(all), 8), layout, all).Providers[0]; !row.Standing.Passes() || row.Share == 0 {
-			t.Fatalf("seed %d: a perfect provider has the row %+v", seed, row)
+	fromRules3(t, func(t *testing.T, grade grader) {
+		for seed := range uint64(2000) {
+			layout, all, _ := smallMesh(seed)
+			if row := grade(freshRows(len(all), 8), layout, all).Providers[0]; !row.Standing.Passes() || row.Share == 0 {
+				t.Fatalf("seed %d: a perfect provider has the row %+v", seed, row)
+			}
 		}
-	}
+	})
 }
 
 // The worst that f liars can do is to fail every run at its first challenge.
 func TestPromise6HoldsAtEveryRosterSize(t *testing.T) {
-	layout := Layout{0, 1}
-	good := honest(rand.New(rand.NewPCG(0, 0)), layout, func(int) float64 { return 0 })
-	slander := honest(rand.New(rand.NewPCG(0, 0)), layout, func(int) float64 { return 1 })
-	for _, n := range []int{4, 5, 6, 7, 8, 9, 10, 31, 100, 298, 299, 300, 301, 1000} {
-		all := make([]said, n)
-		for seat := range all {
-			if all[seat] = good; seat < mesh.Faulty(n) {
-				all[seat] = slander
+	fromRules3(t, func(t *testing.T, grade grader) {
+		layout := Layout{0, 1}
+		good := honest(rand.New(rand.NewPCG(0, 0)), layout, func(int) float64 { return 0 })
+		slander := honest(rand.New(rand.NewPCG(0, 0)), layout, func(int) float64 { return 1 })
+		for _, n := range []int{4, 5, 6, 7, 8, 9, 10, 31, 100, 298, 299, 300, 301, 1000} {
+			all := make([]said, n)
+			for seat := range all {
+				if all[seat] = good; seat < mesh.Faulty(n) {
+					all[seat] = slander
+				}
+			}
+			if row := grade(freshRows(n, 1), layout, all).Providers[0]; !row.Standing.Passes() || int(row.Accusers) != mesh.Faulty(n) {
+				t.Errorf("%d auditors: a perfect provider has the row %+v", n, row)
 			}
 		}
-		if row := grade(freshRows(n, 1), layout, all).Providers[0]; !row.Standing.Passes() || int(row.Accusers) != mesh.Faulty(n) {
-			t.Errorf("%d auditors: a perfect provider has the row %+v", n, row)
-		}
-	}
+	})
 }
 
 // slowCutOff returns, by seat, who accuses over three-quarters of the providers
@@ -344,36 +351,53 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 }
 
 func TestTooFewReportsKeepTheLastStanding(t *testing.T) {
-	r, layout := rand.New(rand.NewPCG(1, 1)), Layout{0, 1, 2}
-	all := make([]said, 7)
-	for seat := range all {
-		all[seat] = honest(r, layout, func(p int) float64 { return float64(p) })
-	}
-	rows := grade(freshRows(7, 2), layout, all)
+	fromRules3(t, func(t *testing.T, grade grader) {
+		r, layout := rand.New(rand.NewPCG(1, 1)), Layout{0, 1, 2}
+		all := make([]said, 7)
+		for seat := range all {
+			all[seat] = honest(r, layout, func(p int) float64 { return float64(p) })
+		}
+		rows := grade(freshRows(7, 2), layout, all)
 
-	// Only two auditors report, and both say that all is well.
-	clear(all)
-	all[0] = honest(r, layout, func(int) float64 { return 0 })
-	all[1] = all[0]
-	good, dead := grade(rows, layout, all).Providers[0], rows.Providers[1]
-	if !good.Unverified || !good.Standing.Passes() || good.Score != unit {
-		t.Errorf("the good provider has the row %+v", good)
-	}
-	if !dead.Unverified || !dead.Standing.Failed() || dead.FailedEpochs != 1 || dead.Score != 0 {
-		t.Errorf("the dead provider has the row %+v", dead)
-	}
-	if row := grade(freshRows(7, 2), layout, all).Providers[0]; row.Standing != verdict.Unproven || row.Share != 0 {
-		t.Errorf("a new provider has the row %+v", row)
-	}
+		// Only two auditors report, and both say that all is well.
+		clear(all)
+		all[0] = honest(r, layout, func(int) float64 { return 0 })
+		all[1] = all[0]
+		good, dead := grade(rows, layout, all).Providers[0], rows.Providers[1]
+		if !good.Unverified || !good.Standing.Passes() || good.Score != unit {
+			t.Errorf("the good provider has the row %+v", good)
+		}
+		if !dead.Unverified || !dead.Standing.Failed() || dead.FailedEpochs != 1 || dead.Score != 0 {
+			t.Errorf("the dead provider has the row %+v", dead)
+		}
+		if row := grade(freshRows(7, 2), layout, all).Providers[0]; row.Standing != verdict.Unproven || row.Share != 0 {
+			t.Errorf("a new provider has the row %+v", row)
+		}
+	})
 }
 
 func TestOnlyContestFailuresEscapeRule2(t *testing.T) {
-	layout := Layout{0, 1, 2}
-	s := honest(rand.New(rand.NewPCG(1, 1)), layout, func(int) float64 { return 0 })
-	s[slots-1] = []batch.Result{{End: mesh.NoAnswer}, {Passes: 9, End: mesh.NoAnswer}}
-	clean := honest(rand.New(rand.NewPCG(1, 1)), layout, func(int) float64 { return 0 })
-	rows := grade(freshRows(7, 2), layout, []said{s, s, s, s, clean, clean, clean})
-	if late, contested := rows.Providers[0], rows.Providers[1]; late.Standing != verdict.FailedRuns || !contested.Standing.Passes() {
-		t.Errorf("an outage in the last slot gives %v, and failures in a contest give %v", late.Standing, contested.Standing)
+	fromRules3(t, func(t *testing.T, grade grader) {
+		layout := Layout{0, 1, 2}
+		s := honest(rand.New(rand.NewPCG(1, 1)), layout, func(int) float64 { return 0 })
+		s[slots-1] = []batch.Result{{End: mesh.NoAnswer}, {Passes: 9, End: mesh.NoAnswer}}
+		clean := honest(rand.New(rand.NewPCG(1, 1)), layout, func(int) float64 { return 0 })
+		rows := grade(freshRows(7, 2), layout, []said{s, s, s, s, clean, clean, clean})
+		if late, contested := rows.Providers[0], rows.Providers[1]; late.Standing != verdict.FailedRuns || !contested.Standing.Passes() {
+			t.Errorf("an outage in the last slot gives %v, and failures in a contest give %v", late.Standing, contested.Standing)
+		}
+	})
+}
+
+type grader func(*Rows, Layout, []said) *Rows
+
+// fromRules3 runs a test under the rules of the last release, and all later ones.
+func fromRules3(t *testing.T, test func(*testing.T, grader)) {
+	for version := 3; version <= NewestRules; version++ {
+		t.Run(fmt.Sprint("rules ", version), func(t *testing.T) {
+			test(t, func(rows *Rows, layout Layout, all []said) *Rows {
+				return gradeUnder(versions[version], rows, layout, all)
+			})
+		})
 	}
 }

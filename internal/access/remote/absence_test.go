@@ -11,6 +11,11 @@ import (
 )
 
 func TestAHungServerDelaysASearchOfHistoryOnce(t *testing.T) {
+	t.Run("auditors", func(t *testing.T) { hungServerDelaysOnce(t, false) })
+	t.Run("named servers", func(t *testing.T) { hungServerDelaysOnce(t, true) })
+}
+
+func hungServerDelaysOnce(t *testing.T, named bool) {
 	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		p := poolOf(4, func(r *http.Request) (*http.Response, error) {
@@ -21,13 +26,15 @@ func TestAHungServerDelaysASearchOfHistoryOnce(t *testing.T) {
 			}
 			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 		})
-		p.options.Servers = nil // they are auditors
+		if !named {
+			p.options.Servers = nil
+		}
 		get := func() error {
 			_, err := Race(t.Context(), p, Small, func(ctx context.Context, s Server) ([]byte, error) { return s.Get(ctx, "old", 1) })
 			return err
 		}
 		for range 16 {
-			if err := get(); !Absent(err) {
+			if err := get(); !MostLack(err) || Absent(err) == named {
 				t.Fatal(err)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 func (r *rig) across(seat int, p mesh.ProviderID) bool { return r.cut.Load() && seat%2 != int(p%2) }
 
 func TestInASplitALostCopyFailsAndItsProviderDoesNot(t *testing.T) {
-	withRig(t, 4, 60, 43, func(r *rig) {
+	underRules3And4(t, 4, 60, 43, func(r *rig) {
 		lost := r.items[0]
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			if r.across(seat, t.Provider) {
@@ -37,7 +37,7 @@ func TestInASplitALostCopyFailsAndItsProviderDoesNot(t *testing.T) {
 }
 
 func TestAProviderThatLosesEverythingInASplitIsUnverifiedAndThenFails(t *testing.T) {
-	withRig(t, 4, 60, 5, func(r *rig) {
+	underRules3And4(t, 4, 60, 5, func(r *rig) {
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			if r.across(seat, t.Provider) {
 				return mesh.NoAnswer
@@ -63,7 +63,7 @@ func TestWithoutALinkAFlakyProviderStaysFailedAndARepairedOnePasses(t *testing.T
 	drops := func(read ...any) bool { return mesh.Sum("drop", fmt.Append(nil, read...))[0] < 38 } // 15%
 	for name, generated := range map[string]bool{"in the transport": false, "generated": true} {
 		t.Run(name, func(t *testing.T) {
-			withRig(t, 4, 5, 5, func(r *rig) {
+			underRules3And4(t, 4, 5, 5, func(r *rig) {
 				r.adjust = func(seat int, c *Config) {
 					if generated {
 						c.Generate = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
@@ -88,7 +88,7 @@ func TestWithoutALinkAFlakyProviderStaysFailedAndARepairedOnePasses(t *testing.T
 }
 
 func TestWhenEveryProviderIsSilentAllFail(t *testing.T) {
-	withRig(t, 4, 5, 5, func(r *rig) {
+	underRules3And4(t, 4, 5, 5, func(r *rig) {
 		r.adjust = func(seat int, c *Config) {
 			if seat > 4 { // two auditors cover for them
 				c.Generate = func(mesh.ProviderID, time.Time) (mesh.Outcome, bool) { return mesh.Pass, true }
@@ -119,7 +119,7 @@ func (r *rig) expectNoneProvenFailed() {
 
 func TestAuditorsShortOfAQuorumThatReachNoProviderProveNoFailure(t *testing.T) {
 	for _, cut := range []bool{false, true} {
-		withRig(t, 4, 5, 5, func(r *rig) {
+		underRules3And4(t, 4, 5, 5, func(r *rig) {
 			r.answer = func(seat int, _ batch.Target) mesh.Outcome {
 				return outcomeIf(r.now().After(r.at(2, 0)) && (seat < 4 || cut), mesh.NoAnswer)
 			}
@@ -149,7 +149,7 @@ func TestPeersThatReturnBeforeProvidersProveNoFailure(t *testing.T) {
 		"the split ends with the epoch": {7, 9.95, 11.5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withRig(t, 4, 5, 5, func(r *rig) {
+			underRules3And4(t, 4, 5, 5, func(r *rig) {
 				r.answer = func(seat int, _ batch.Target) mesh.Outcome {
 					late := seat < c.deaf && r.now().After(r.at(2, 1.5)) && r.now().Before(r.at(2, c.providers))
 					return outcomeIf(r.cut.Load() || late, mesh.NoAnswer)
@@ -179,7 +179,7 @@ func TestPeersThatReturnBeforeProvidersProveNoFailure(t *testing.T) {
 // Everyone loses everything for part of a slot, and has the providers back a slot after the peers.
 func TestAShortCutThatProvidersOutlastProvesNoFailure(t *testing.T) {
 	for _, cut := range [][2]float64{{0.1, 0.5}, {3.2, 3.9}, {3.5, 3.9}, {3.8, 4.2}, {9.4, 9.8}} {
-		withRig(t, 4, 5, 20, func(r *rig) {
+		underRules3And4(t, 4, 5, 20, func(r *rig) {
 			r.answer = func(int, batch.Target) mesh.Outcome {
 				return outcomeIf(r.now().After(r.at(2, cut[0])) && r.now().Before(r.at(2, cut[1]+1)), mesh.NoAnswer)
 			}
@@ -197,7 +197,7 @@ func TestAShortCutThatProvidersOutlastProvesNoFailure(t *testing.T) {
 }
 
 func TestALiarDecidesNothingInASplitOfAWholeEpoch(t *testing.T) {
-	withRig(t, 8, 5, 43, func(r *rig) {
+	underRules3And4(t, 8, 5, 43, func(r *rig) {
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {
 			return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
 		}
@@ -223,7 +223,7 @@ func TestALiarDecidesNothingInASplitOfAWholeEpoch(t *testing.T) {
 }
 
 func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
-	withRig(t, 4, 5, 5, func(r *rig) {
+	underRules3And4(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(int, batch.Target) mesh.Outcome { return outcomeIf(r.now().After(r.at(2, 1.5)), mesh.NoAnswer) }
 		r.startAll()
 		r.until(2, 1.5)
@@ -247,7 +247,7 @@ func TestProvidersThatStaySilentAfterAnOutageFail(t *testing.T) {
 // The split voids the rest of the epoch, so a few silences from its first slot would decide it.
 func TestNoSilenceCountsFromTheOnsetOfASplit(t *testing.T) {
 	for _, from := range []float64{0.5, 0.7, 0.9, 0.98} {
-		withRig(t, 8, 10, 30, func(r *rig) {
+		underRules3And4(t, 8, 10, 30, func(r *rig) {
 			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
 			}
@@ -266,7 +266,7 @@ func TestNoSilenceCountsFromTheOnsetOfASplit(t *testing.T) {
 // Each split is over when some slots close.
 func TestASplitThatComesAndGoesFailsNobody(t *testing.T) {
 	for _, every := range []time.Duration{370 * time.Millisecond, 400 * time.Millisecond, 500 * time.Millisecond, 700 * time.Millisecond, 1100 * time.Millisecond} {
-		withRig(t, 8, 10, 30, func(r *rig) {
+		underRules3And4(t, 8, 10, 30, func(r *rig) {
 			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				return outcomeIf(r.across(seat, t.Provider), mesh.NoAnswer)
 			}
@@ -293,7 +293,7 @@ func TestASplitThatComesAndGoesFailsNobody(t *testing.T) {
 // The split hides only a failed provider from some auditors.
 func TestASplitDoesNotFailARepairedProviderAgain(t *testing.T) {
 	for _, from := range []float64{-0.5, 0.6, 0.95, 2.5, 8.7} {
-		withRig(t, 4, 5, 30, func(r *rig) {
+		underRules3And4(t, 4, 5, 30, func(r *rig) {
 			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				broken, hidden := r.now().Before(r.at(2, 0)), r.cut.Load() && seat < 4
 				return outcomeIf(t.Provider == 0 && (broken || hidden) || t.Provider == 1, mesh.NoAnswer)
@@ -317,7 +317,7 @@ func TestASplitDoesNotFailARepairedProviderAgain(t *testing.T) {
 // split comes before those are followed up, and hides nobody else.
 func TestASplitIsNoShutOut(t *testing.T) {
 	for _, from := range []float64{4, 4.3, 4.6} {
-		withRig(t, 4, 60, 30, func(r *rig) {
+		underRules3And4(t, 4, 60, 30, func(r *rig) {
 			var dropped [7]atomic.Bool
 			r.answer = func(seat int, t batch.Target) mesh.Outcome {
 				broken, hidden := r.now().Before(r.at(2, 0)), r.cut.Load() && seat < 4
@@ -333,5 +333,12 @@ func TestASplitIsNoShutOut(t *testing.T) {
 				r.expectFailed()
 			}
 		})
+	}
+}
+
+// underRules3And4 is withRig under the rules of the last release, and under the default ones.
+func underRules3And4(t *testing.T, providers, itemsEach int, runs uint64, test func(*rig)) {
+	for _, rules := range []uint64{3, mesh.DefaultParams().Rules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { onRig(t, rigMeshUnder(t, rules, providers, itemsEach, runs), test) })
 	}
 }

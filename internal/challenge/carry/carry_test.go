@@ -66,26 +66,30 @@ func TestEveryAcceptedRecordIsCarriedInItsEpochUnderOlderRules(t *testing.T) {
 }
 
 func TestBackupsLeaveRoomForFirstCopies(t *testing.T) {
-	book, c, n := New(schedule), charter(300), 0
-	for ; book.Accept(record(n, 0, 1), 1, c, schedule.Start(1)) == nil; n++ {
-	}
-	if err := book.Accept(record(n, 0, 1), 0, c, schedule.Start(1)); n == 0 || err != nil {
-		t.Fatalf("after %d backups, a first copy gave %v", n, err)
-	}
+	underBothRules(t, func(t *testing.T, charter func(int) *mesh.Charter) {
+		book, c, n := New(schedule), charter(300), 0
+		for ; book.Accept(record(n, 0, 1), 1, c, schedule.Start(1)) == nil; n++ {
+		}
+		if err := book.Accept(record(n, 0, 1), 0, c, schedule.Start(1)); n == 0 || err != nil {
+			t.Fatalf("after %d backups, a first copy gave %v", n, err)
+		}
+	})
 }
 
 func TestABackupWaitsAndIsNotCarriedOnceSeen(t *testing.T) {
-	book, c, lone, carried := New(schedule), charter(300), record(1, 0, 1), record(2, 0, 1)
-	book.Restore(carried, c, schedule.Start(1))
-	if err := book.Accept(lone, 1, c, schedule.Start(1)); err != nil {
-		t.Fatal(err)
-	}
-	for slot, want := range []int{0, 0, 1, 0} {
-		got, _ := book.Take(1, mesh.Slot(slot), c, batch.Limit(c), func(id mesh.Hash) bool { return slot > 0 && id == carried.ID() })
-		if len(got) != want || want == 1 && got[0].ID() != lone.ID() {
-			t.Errorf("slot %d carries %d records, want %d", slot, len(got), want)
+	underBothRules(t, func(t *testing.T, charter func(int) *mesh.Charter) {
+		book, c, lone, carried := New(schedule), charter(300), record(1, 0, 1), record(2, 0, 1)
+		book.Restore(carried, c, schedule.Start(1))
+		if err := book.Accept(lone, 1, c, schedule.Start(1)); err != nil {
+			t.Fatal(err)
 		}
-	}
+		for slot, want := range []int{0, 0, 1, 0} {
+			got, _ := book.Take(1, mesh.Slot(slot), c, batch.Limit(c), func(id mesh.Hash) bool { return slot > 0 && id == carried.ID() })
+			if len(got) != want || want == 1 && got[0].ID() != lone.ID() {
+				t.Errorf("slot %d carries %d records, want %d", slot, len(got), want)
+			}
+		}
+	})
 }
 
 func TestRecordsThatMissTheirEpochAreCounted(t *testing.T) {
@@ -105,45 +109,47 @@ func TestRecordsThatMissTheirEpochAreCounted(t *testing.T) {
 
 // Peers' batches show any share of the records and then miss the input set, and verdicts may be late.
 func TestEveryAcceptedRecordIsCountedWhateverBecomesOfOtherBatches(t *testing.T) {
-	const busyEpochs = 4
-	for seed := range uint64(12) {
-		r, c, book := rand.New(rand.NewPCG(seed, 0)), charter([]int{4, 300}[seed%2]), New(schedule)
-		lag, shown := mesh.Epoch(seed/2%3), byte(seed/6*128+127)
-		last, paidIn, made := map[mesh.Hash]mesh.Epoch{}, map[mesh.Hash]mesh.Epoch{}, 0
-		for epoch := mesh.Epoch(1); epoch <= busyEpochs+1+job.LateEpochs; epoch++ {
-			for slot := range mesh.Slot(schedule.Slots) {
-				if final := epoch - 1 - lag; slot == 1 && epoch > 1+lag {
-					book.Learn(final, func(id mesh.Hash) bool { return paidIn[id] != 0 && paidIn[id] <= final })
-				}
-				for n := r.IntN(600); n > 0 && epoch <= busyEpochs; n-- {
-					made++
-					rec, rank := record(made, r.IntN(2)*r.IntN(240), epoch+mesh.Epoch(r.IntN(2))), r.IntN(3)
-					if book.Accept(rec, rank, c, schedule.SlotStart(epoch, slot)) == nil {
-						last[rec.ID()] = rec.Due + mesh.Epoch(min(rank, 1))*job.LateEpochs
+	underBothRules(t, func(t *testing.T, charter func(int) *mesh.Charter) {
+		const busyEpochs = 4
+		for seed := range uint64(12) {
+			r, c, book := rand.New(rand.NewPCG(seed, 0)), charter([]int{4, 300}[seed%2]), New(schedule)
+			lag, shown := mesh.Epoch(seed/2%3), byte(seed/6*128+127)
+			last, paidIn, made := map[mesh.Hash]mesh.Epoch{}, map[mesh.Hash]mesh.Epoch{}, 0
+			for epoch := mesh.Epoch(1); epoch <= busyEpochs+1+job.LateEpochs; epoch++ {
+				for slot := range mesh.Slot(schedule.Slots) {
+					if final := epoch - 1 - lag; slot == 1 && epoch > 1+lag {
+						book.Learn(final, func(id mesh.Hash) bool { return paidIn[id] != 0 && paidIn[id] <= final })
 					}
-				}
-				room := usable(c) + job.MaxRecordBytes
-				records, _ := book.Take(epoch, slot, c, room, func(id mesh.Hash) bool { return id[0] <= shown })
-				if size := len(encode(records)); size > room || len(records) > batch.MaxJobs {
-					t.Fatalf("seed %d: a batch has %d records in %d bytes", seed, len(records), size)
-				}
-				for _, rec := range records {
-					if id := rec.ID(); epoch >= rec.Due && paidIn[id] == 0 {
-						paidIn[id] = epoch
+					for n := r.IntN(600); n > 0 && epoch <= busyEpochs; n-- {
+						made++
+						rec, rank := record(made, r.IntN(2)*r.IntN(240), epoch+mesh.Epoch(r.IntN(2))), r.IntN(3)
+						if book.Accept(rec, rank, c, schedule.SlotStart(epoch, slot)) == nil {
+							last[rec.ID()] = rec.Due + mesh.Epoch(min(rank, 1))*job.LateEpochs
+						}
+					}
+					room := usable(c) + job.MaxRecordBytes
+					records, _ := book.Take(epoch, slot, c, room, func(id mesh.Hash) bool { return id[0] <= shown })
+					if size := len(encode(records)); size > room || len(records) > batch.MaxJobs {
+						t.Fatalf("seed %d: a batch has %d records in %d bytes", seed, len(records), size)
+					}
+					for _, rec := range records {
+						if id := rec.ID(); epoch >= rec.Due && paidIn[id] == 0 {
+							paidIn[id] = epoch
+						}
 					}
 				}
 			}
-		}
-		for id, by := range last {
-			if paidIn[id] == 0 || paidIn[id] > by {
-				t.Fatalf("seed %d: a record that was promised by epoch %d was counted in %d", seed, by, paidIn[id])
+			for id, by := range last {
+				if paidIn[id] == 0 || paidIn[id] > by {
+					t.Fatalf("seed %d: a record that was promised by epoch %d was counted in %d", seed, by, paidIn[id])
+				}
+			}
+			book.Learn(100, func(id mesh.Hash) bool { return paidIn[id] != 0 })
+			if counts := book.Counts(); counts.Refused == 0 || counts.Missed > 0 || len(book.held)+len(book.reserved) > 0 {
+				t.Fatalf("seed %d: %+v, and %d records are left", seed, counts, len(book.held))
 			}
 		}
-		book.Learn(100, func(id mesh.Hash) bool { return paidIn[id] != 0 })
-		if counts := book.Counts(); counts.Refused == 0 || counts.Missed > 0 || len(book.held)+len(book.reserved) > 0 {
-			t.Fatalf("seed %d: %+v, and %d records are left", seed, counts, len(book.held))
-		}
-	}
+	})
 }
 
 func encode(records []job.Record) []byte {
@@ -185,38 +191,40 @@ func TestKnownBugARecordIsLostIfItsAuditorsAreCutOffForOver34Epochs(t *testing.T
 
 // A bad day brings each of 300 auditors 210 first copies an epoch, and twice as many backups.
 func TestABadDayHasRoomWithAThirdOfTheAuditorsDown(t *testing.T) {
-	const books, perSlot, lead = 12, 12 * 21 * 3 / 2, 5
-	r, c, all := rand.New(rand.NewPCG(1, 0)), charter(300), make([]*Book, books)
-	for i := range all {
-		all[i] = New(schedule)
-	}
-	carriedAt, made := map[mesh.Hash]int{}, 0
-	for tick := range 6 * schedule.Slots {
-		epoch, slot := mesh.Epoch(1+tick/schedule.Slots), mesh.Slot(tick%schedule.Slots)
-		for range perSlot {
-			made++
-			rec := record(made, 0, mesh.Epoch(1+(tick+lead)/schedule.Slots))
-			rec.MemoryBytes, rec.OutputBytes, rec.InputSize, rec.Provider, rec.Args = 64<<20, 1<<20, 160<<20, mesh.ProviderID(made), nil
-			taken, asked := 0, r.Perm(books)[:9]
-			for _, i := range asked {
-				if taken < 3 && all[i].Accept(rec, taken, c, schedule.SlotStart(epoch, slot)) == nil {
-					taken++
+	underBothRules(t, func(t *testing.T, charter func(int) *mesh.Charter) {
+		const books, perSlot, lead = 12, 12 * 21 * 3 / 2, 5
+		r, c, all := rand.New(rand.NewPCG(1, 0)), charter(300), make([]*Book, books)
+		for i := range all {
+			all[i] = New(schedule)
+		}
+		carriedAt, made := map[mesh.Hash]int{}, 0
+		for tick := range 6 * schedule.Slots {
+			epoch, slot := mesh.Epoch(1+tick/schedule.Slots), mesh.Slot(tick%schedule.Slots)
+			for range perSlot {
+				made++
+				rec := record(made, 0, mesh.Epoch(1+(tick+lead)/schedule.Slots))
+				rec.MemoryBytes, rec.OutputBytes, rec.InputSize, rec.Provider, rec.Args = 64<<20, 1<<20, 160<<20, mesh.ProviderID(made), nil
+				taken, asked := 0, r.Perm(books)[:9]
+				for _, i := range asked {
+					if taken < 3 && all[i].Accept(rec, taken, c, schedule.SlotStart(epoch, slot)) == nil {
+						taken++
+					}
+				}
+				if taken < 3 {
+					t.Fatalf("in slot %d of epoch %d, only %d of 9 auditors had room", slot, epoch, taken)
 				}
 			}
-			if taken < 3 {
-				t.Fatalf("in slot %d of epoch %d, only %d of 9 auditors had room", slot, epoch, taken)
+			for _, book := range all {
+				if slot == 2 { // A late verdict.
+					book.Learn(epoch-1, func(id mesh.Hash) bool { return carriedAt[id] > 0 && carriedAt[id] <= tick-2 })
+				}
+				records, _ := book.Take(epoch, slot, c, usable(c), func(id mesh.Hash) bool { return carriedAt[id] > 0 && carriedAt[id] <= tick })
+				for _, rec := range records {
+					carriedAt[rec.ID()] = tick + 1
+				}
 			}
 		}
-		for _, book := range all {
-			if slot == 2 { // A late verdict.
-				book.Learn(epoch-1, func(id mesh.Hash) bool { return carriedAt[id] > 0 && carriedAt[id] <= tick-2 })
-			}
-			records, _ := book.Take(epoch, slot, c, usable(c), func(id mesh.Hash) bool { return carriedAt[id] > 0 && carriedAt[id] <= tick })
-			for _, rec := range records {
-				carriedAt[rec.ID()] = tick + 1
-			}
-		}
-	}
+	})
 }
 
 func TestReplaysTakeLittleOfTheRoom(t *testing.T) {
@@ -260,4 +268,9 @@ func TestARecordIsMissedOnlyIfEveryVerdictThatCouldCountItWasSeen(t *testing.T) 
 			}
 		}
 	}
+}
+
+func underBothRules(t *testing.T, test func(*testing.T, func(auditors int) *mesh.Charter)) {
+	t.Run("rules 3", func(t *testing.T) { test(t, func(n int) *mesh.Charter { return underRules3(charter(n)) }) })
+	t.Run("default rules", func(t *testing.T) { test(t, charter) })
 }

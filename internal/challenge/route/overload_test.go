@@ -13,6 +13,8 @@ const (
 	stallAt = 2 * time.Second
 	// resendAfter is when TCP sends again what a full queue has dropped.
 	resendAfter = time.Second
+	// calmFrom is when any overload is over, so that little more than the plan arrives.
+	calmFrom = 100 * time.Second
 )
 
 // busyMachine serves one read at a time, wanted or not, and stalls once. Its plan keeps it so busy.
@@ -27,8 +29,12 @@ type busyMachine struct {
 func (m busyMachine) run(t *testing.T, length time.Duration, extras func(at time.Duration) bool) (last time.Duration, failed bool) {
 	withSite(t, func(t *testing.T, s *site) {
 		began, free := time.Now(), time.Duration(0)
+		arrived, lateArrivals, lateReads := 0, 0, 0
 		s.conduct = func(uint64) (time.Duration, string) {
 			now := time.Since(began)
+			if arrived++; now >= calmFrom {
+				lateArrivals++
+			}
 			start := max(free, now)
 			if start >= stallAt {
 				start = max(start, stallAt+m.stall)
@@ -47,13 +53,23 @@ func (m busyMachine) run(t *testing.T, length time.Duration, extras func(at time
 					reads = append(reads, s.readOf(2*len(planned)+1, audit.MakeUp))
 				}
 				planned, open = append(planned, at), open+len(reads)
-				s.Begin(t.Context(), reads)
+				if s.Begin(t.Context(), reads); at >= calmFrom {
+					lateReads++
+				}
 			}
 			s.Wait(t.Context(), siteTick, func(id audit.ReadID, outcome mesh.Outcome, _ []byte) {
+				if outcome != mesh.Pass && outcome != mesh.NoAnswer {
+					t.Fatalf("read %d ended as %v", id, outcome)
+				}
 				if open--; id%2 == 0 && outcome != mesh.Pass {
 					last, failed = max(last, planned[id/2]), true
 				}
 			})
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if arrived < len(planned) || 4*lateArrivals > 5*lateReads {
+			t.Errorf("%d requests arrived for %d planned reads, and %d for the last %d", arrived, len(planned), lateArrivals, lateReads)
 		}
 	})
 	return last, failed
@@ -82,12 +98,27 @@ func TestAStallOfThreeSecondsBehindABusyUplinkFailsNoRead(t *testing.T) {
 }
 
 func TestAnOverloadEnds(t *testing.T) {
-	const slot, endsBy = 6 * time.Second, 100 * time.Second
+	const slot, endsBy = 6 * time.Second, calmFrom
 	for _, stall := range []time.Duration{4 * time.Second, 20 * time.Second} {
 		eachRoom(t, func(t *testing.T, room time.Duration) {
 			makeUps := func(at time.Duration) bool { return at >= stallAt+slot && at < stallAt+stall+slot }
-			if at, failed := (busyMachine{0.75, stall, room}).run(t, endsBy+20*time.Second, makeUps); !failed && stall > sitePatience || at > endsBy {
+			if at, failed := (busyMachine{0.75, stall, room}).run(t, endsBy+60*time.Second, makeUps); !failed && stall > sitePatience || at > endsBy {
 				t.Errorf("with a stall of %v, reads failed: %v, the last at %v", stall, failed, at)
+			}
+		})
+	}
+}
+
+func TestAMachineThatAnswersNothingIsOfferedLittleMoreThanItsReadsAndFailsEveryOne(t *testing.T) {
+	for _, kind := range []audit.Kind{audit.Planned, audit.MakeUp} {
+		withSite(t, func(t *testing.T, s *site) {
+			arrived := 0
+			s.conduct = func(uint64) (time.Duration, string) { arrived++; return time.Hour, "" }
+			s.expect(t, kind, siteReads, all(mesh.NoAnswer))
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if 4*arrived > 5*siteReads {
+				t.Errorf("%d requests arrived for %d reads", arrived, siteReads)
 			}
 		})
 	}
