@@ -141,7 +141,7 @@ func (s *Store) displace(ref mesh.CatalogRef) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recent = nil // they share mappings of files whose names are about to be used again
-	// One that a crash left uncommitted goes too, or it would vouch for the next to take the number before it.
+	// One that a crash left uncommitted goes too, since it builds on them.
 	for seq := s.Head().Seq + 1; seq >= ref.Seq; seq-- {
 		if !exists(s.path(changesDir, seq)) && seq > s.Head().Seq {
 			continue

@@ -163,3 +163,23 @@ func TestADamagedFileGivesAnErrorNeverAWrongAnswer(t *testing.T) {
 		check(t, errors.Join(os.Remove(path), os.WriteFile(path, good, 0o644)))
 	}
 }
+
+func TestACopyThatTookTheIndexesBeforeSeveralChangesImportsThemAgain(t *testing.T) {
+	m, items := small(t)
+	for _, item := range items[:3] {
+		m.Change(t, catalog.Draft{Drop: []mesh.ItemID{item.ID}})
+	}
+	dir := linkedCopy(t, m.Dir)
+	for _, seq := range []string{"2", "3", "4"} {
+		check(t, os.Remove(filepath.Join(dir, "index", seq)))
+	}
+	s := must(catalog.Open(dir))
+	for seq := uint64(2); seq <= 4; seq++ {
+		if _, err := s.Import(bytes.NewReader(changeBytes(m.Store, seq))); err != nil || s.Head().Seq != seq {
+			t.Fatalf("importing change %d leads to %d: %v", seq, s.Head().Seq, err)
+		}
+	}
+	if v := must(must(catalog.Open(dir)).Latest()); v.Ref() != m.Store.Head() {
+		t.Errorf("it has %v", v.Ref())
+	}
+}

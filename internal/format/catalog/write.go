@@ -37,9 +37,12 @@ func (s *Store) lock() (unlock func(), err error) {
 }
 
 func (s *Store) catchUp() error {
-	// A change file with no index was never committed. A later change file
-	// proves that this one was, and has been pruned since.
-	for seq := s.Head().Seq + 1; exists(s.path(indexDir, seq)) || exists(s.path(changesDir, seq)) && exists(s.path(changesDir, seq+1)); seq++ {
+	// A change file with no index was never committed, or was copied after the indexes,
+	// unless a later version is there: the newest is never pruned.
+	for seq := s.Head().Seq + 1; exists(s.path(indexDir, seq)) || exists(s.path(changesDir, seq)); seq++ {
+		if !exists(s.path(indexDir, seq)) {
+			continue
+		}
 		h, err := s.readHeader(seq)
 		if err != nil {
 			return err
