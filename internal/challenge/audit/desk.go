@@ -118,6 +118,7 @@ type Desk struct {
 	exams    *exam.Examiner
 	reruns   jobQueue
 	holds    holds
+	rotas    rotas
 	reaching bool                    // most runs passed in the slot that was last closed
 	idle     map[mesh.AuditorID]bool // found, and not yet reported
 }
@@ -192,6 +193,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	}
 
 	d.retryHolds()
+	d.tendRotas()
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
 	for i, c := range contests {
 		if d.exams.Wanted(c.provider) { // finding its losses needs the room more

@@ -37,7 +37,8 @@ type doubt struct {
 	wrong     *job.Record // as a re-run here found it, with its signatures checked
 	slow      int         // tries at which the input was, each after notBefore
 	notBefore time.Time
-	wanted    bool // it is to be tried without a claim
+	missed    mesh.Epoch // the last in which it was slow in this auditor's own turn
+	wanted    bool       // it is to be tried without a claim
 	queued    bool
 }
 
@@ -97,6 +98,8 @@ func (d *Desk) recheckHold(q *Inquiry) {
 	case x.right:
 		q.vote = agenda.Refute
 		d.agenda.Conclude(*q.claim, q.voteOnClaim(false, false))
+	case q.claim.Kind == batch.Unserved && x.missed != 0 && x.missed+1 >= q.claim.Epoch():
+		d.agenda.Conclude(*q.claim, agenda.Confirm) // its next turn could be too late
 	case x.queued || d.slotStart().Before(x.notBefore):
 		d.agenda.Conclude(*q.claim, agenda.Undecided)
 	default:
@@ -133,10 +136,14 @@ func (d *Desk) retryHolds() {
 	})
 }
 
-// worthRetrying reports whether a job is held, or can still be claimed wrong.
+// claimable reports whether a job is held, or can still be claimed wrong.
+func (d *Desk) claimable(rec *job.Record) bool {
+	claim := batch.ClaimOnJob(batch.WrongJob, rec)
+	return d.agenda.State().Timely(&claim, d.now.plan.Epoch, d.now.Charter)
+}
+
 func (d *Desk) worthRetrying(x *doubt) bool {
-	claim := batch.ClaimOnJob(batch.WrongJob, x.record)
-	return !x.right && x.wrong == nil && d.agenda.State().Timely(&claim, d.now.plan.Epoch, d.now.Charter)
+	return !x.right && x.wrong == nil && d.claimable(x.record)
 }
 
 // weighInput takes a re-run that has ended. It reports whether the job's input counts
@@ -151,8 +158,8 @@ func (d *Desk) weighInput(q *Inquiry) (unserved, putOff bool) {
 	if q.vote == agenda.Refute && (q.doubt != nil || d.agenda.State().Holding(q.record)) {
 		d.doubtOf(q.record).right = true
 	}
-	if x := d.holds.byJob[signedResult{q.record.ID(), q.record.Result}]; x != nil && q.vote == agenda.Confirm {
-		x.wrong = new(*q.record)
+	if x := d.holds.byJob[signedResult{q.record.ID(), q.record.Result}]; (x != nil || q.rota != nil) && q.vote == agenda.Confirm {
+		d.doubtOf(q.record).wrong = new(*q.record)
 	}
 	if putOff {
 		x, now := d.doubtOf(q.record), d.slotStart()
@@ -161,6 +168,10 @@ func (d *Desk) weighInput(q *Inquiry) (unserved, putOff bool) {
 			x.slow, x.notBefore = x.slow+1, now.Add(1+time.Duration(d.rand.Int64N(int64(spread))))
 		}
 		unserved, x.wanted = x.slow > 1, x.wanted || x.slow == 1
+		if q.rota != nil && d.reaching {
+			unserved, x.missed = true, d.now.plan.Epoch
+		}
 	}
+	d.noteTurn(q, putOff)
 	return unserved && d.reaching, putOff // otherwise it may be this auditor's own network
 }

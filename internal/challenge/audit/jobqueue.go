@@ -35,6 +35,8 @@ type Inquiry struct {
 	claim  *agenda.Case // nil if the job was sampled
 	tries  int          // that a sampled job has left
 	doubt  *doubt       // nil unless it is only about a hold
+	rota   *rota        // nil unless it has had to wait for a turn
+	began  time.Time
 
 	vote agenda.Vote // on the result's being wrong
 	err  error
@@ -141,6 +143,9 @@ func (d *Desk) abandon(q *Inquiry) {
 	if q.doubt != nil {
 		q.doubt.queued = false
 	}
+	if q.rota != nil {
+		q.rota.running = false
+	}
 }
 
 func (d *Desk) hasRoomFor(q *Inquiry) bool {
@@ -157,12 +162,17 @@ func (d *Desk) hasRoomFor(q *Inquiry) bool {
 // NextInquiry returns a re-run to start now, or nil. It drops those that have become pointless.
 func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	d.exams.HandOut(now)
+	d.takeTurns(now)
 	for _, queue := range [...]*jobQueue{&d.reruns, &d.holds.reruns} {
 		for q := queue.take(now, d.Genesis.Schedule); q != nil; q = queue.take(now, d.Genesis.Schedule) {
 			if d.pointless(q) {
 				d.abandon(q)
 				continue
 			}
+			if d.awaitTurn(q) {
+				continue
+			}
+			q.began = now
 			queue.running, queue.last, queue.began = true, q, now
 			q.terms = jobTerms{mesh: d.mesh, term: q.term, latest: d.verdict, view: d.View, first: d.Genesis.Schedule.First}
 			return q

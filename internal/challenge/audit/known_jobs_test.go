@@ -2,40 +2,47 @@ package audit
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-steady-jobs-swamp-a-holder.md.
+// These tests are expected to fail, and are skipped when they do.
 
-// underSteadyJobs runs provider 0's jobs for some epochs of 90 s, and calls each after every verdict.
-func underSteadyJobs(t *testing.T, epochs int, result job.Digest, rerun func(context.Context) (job.Digest, error), each func(*rig)) {
-	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 4, 5, 2, func(g *mesh.Genesis) {
-		g.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), 90*time.Second)
-		g.Charter.Params.AnswerMillis = 2000
-	})
-	onRig(t, m, func(r *rig) {
-		r.adjust = func(_ int, c *Config) {
-			c.Rerun = func(ctx context.Context, _ View, _ *job.Record) (job.Digest, error) { return rerun(ctx) }
-		}
-		r.startAll()
-		for range epochs {
-			r.until(r.table.Epoch+1, 0.5)
-			for n := range 20 {
-				r.carry(r.jobOnItem(0, n, result), n%7)
-			}
-			r.verdict()
-			each(r)
-		}
-	})
+// See journal/bug-steady-jobs-swamp-a-holder.md.
+func TestKnownBugWithoutTurnsSteadyJobsForfeitAnHonestProvidersPayAndShieldACheat(t *testing.T) {
+	honest := steadyJobs{epoch: 80 * time.Second, result: job.Digest{1}, rerun: new(narrowLine).rerun}
+	cheat := steadyJobs{epoch: time.Minute, result: job.Digest{2}, rerun: drip}
+	shows := !cheat.reaches(t, 3*docket.Lifetime, isHeld) && honest.reaches(t, 40, forfeits)
+	expectKnownBug(t, shows, "epochs are too short for turns, so re-runs crowd each other out")
 }
 
-func TestKnownBugSteadyJobsOnANarrowLineForfeitAnHonestProvidersPay(t *testing.T) {
-	var line narrowLine
+// See journal/bug-held-job-too-slow.md.
+func TestKnownBugAHeldJobThatIsTooSlowForAuditorsIsNeverFreed(t *testing.T) {
 	forfeited := false
-	underSteadyJobs(t, 40, job.Digest{1}, line.rerun, func(r *rig) { forfeited = forfeited || must(r.table.JobPays())[0].Forfeits })
-	expectKnownBug(t, forfeited, "its own samples crowd out the re-runs that would free it")
+	withRig(t, 4, 5, 2, func(r *rig) {
+		var serving atomic.Bool
+		r.adjust = func(_ int, c *Config) {
+			c.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) {
+				if !serving.Load() {
+					return job.Digest{}, ErrUnserved
+				}
+				return job.Digest{}, errors.New("job ran out of time")
+			}
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		r.carry(r.jobOnItem(0, 0, job.Digest{1}), 1)
+		r.verdict()
+		serving.Store(true)
+		for range r.Genesis.Charter.Params.CheatEpochs + 2 {
+			r.verdict()
+			forfeited = forfeited || forfeits(r)
+		}
+	})
+	expectKnownBug(t, forfeited, "its input is served again, but no re-run ends, and all the held pay is forfeited")
 }

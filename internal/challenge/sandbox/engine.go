@@ -35,10 +35,6 @@ func (e Engine) config() wazero.RuntimeConfig {
 	return wazero.NewRuntimeConfig()
 }
 
-// rerunFactor is how many times a job's time each engine gets in Rerun: the
-// provider's machine may be that much faster than the auditor's.
-const rerunFactor = 3
-
 // Rerun runs a record's job in child processes, and returns the digest of the
 // record's own result if either engine gives it. Each call of open yields the input anew.
 func Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []byte, open func() io.ReadCloser) (job.Digest, error) {
@@ -50,7 +46,7 @@ func Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []by
 }
 
 func judge(signed job.Digest, params mesh.Params, run func(Engine, mesh.Params) (job.Result, error)) (job.Digest, error) {
-	params.JobMillis *= rerunFactor
+	params.JobMillis *= job.RerunFactor
 	first, err := run(Native, params)
 	if err != nil || first.Digest() == signed || Native.Interprets() {
 		return first.Digest(), err

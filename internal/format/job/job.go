@@ -91,6 +91,10 @@ const (
 	leastInputRate = 1 << 20
 )
 
+// RerunFactor is how many times a job's time each engine gets in a re-run: the
+// provider's machine may be that much faster than the auditor's.
+const RerunFactor = 3
+
 // Patience returns how long j may take in all: to compile, to wait for its input and to run.
 func (j Job) Patience(params mesh.Params) time.Duration {
 	return time.Duration(params.JobMillis)*time.Millisecond + compileTime + time.Duration(j.InputSize/leastInputRate)*time.Second
