@@ -77,5 +77,5 @@ func exportList(w io.Writer, format export.Format, t *client.Table, list string)
 	case "findings":
 		return len(t.Findings), export.Write(w, format, export.Findings(t.Epoch, t.Findings))
 	}
-	return len(t.Providers), export.Write(w, format, export.Providers(t.Epoch, t.Providers, t.Held))
+	return len(t.Providers), export.Write(w, format, export.Providers(t.Epoch, t.Providers, t.Held, t.JobPay))
 }

@@ -57,6 +57,9 @@ The exit code is 3 if any job gave no result, or did not exit with 0.`,
 			if b.results, err = openJobResults(out, b.job); err != nil {
 				return err
 			}
+			if v, err := b.client.Latest(cmd.Context()); err == nil { // otherwise each job tries again, and says why not
+				warnIfStale(cmd, v)
+			}
 			b.progress = slowProgress(cmd)
 			err = errors.Join(b.runAll(cmd.Context(), inputs), b.results.close())
 			cmd.PrintErrf("%s. Results are in %s.\n", b.summary(), out)

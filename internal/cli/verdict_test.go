@@ -74,10 +74,14 @@ func TestFollowingDoesNotConfirmTheClientsOwnRecord(t *testing.T) {
 func TestAReadOrAJobByALateVerdictSaysSo(t *testing.T) {
 	flags := stalledMesh(t, func(m *publishtest.Mesh, w http.ResponseWriter, r *http.Request) { m.Handler().ServeHTTP(w, r) })
 	dir, id := t.TempDir(), catalog.EmptyItem.String()
-	if err := errors.Join(meshtest.Key("client").Save(dir+"/key"), os.WriteFile(dir+"/module", nil, 0o600)); err != nil {
+	if err := errors.Join(meshtest.Key("client").Save(dir+"/key"), os.WriteFile(dir+"/module", nil, 0o600), os.WriteFile(dir+"/list", []byte(id), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	for _, command := range [][]string{{"get", id}, {"job", "run", dir + "/module", id, "--key", dir + "/key"}} {
+	for _, command := range [][]string{
+		{"get", id},
+		{"job", "run", dir + "/module", id, "--key", dir + "/key"},
+		{"job", "batch", dir + "/module", dir + "/list", "--out", dir + "/results", "--retries", "0", "--key", dir + "/key"},
+	} {
 		if _, out := try(t, slices.Concat(command, flags)...); !strings.Contains(out, "the next is late") {
 			t.Errorf("%v says:\n%s", command, out)
 		}

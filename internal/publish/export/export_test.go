@@ -24,7 +24,7 @@ func awkward() []Provider {
 	for i, name := range names {
 		rows = append(rows, verdict.ProviderRow{ID: mesh.ProviderID(i), Name: name, Standing: verdict.FailedRate, PassingBytes: 1<<62 + 1, Disputed: true})
 	}
-	return Providers(12, rows, make([]uint64, len(rows)))
+	return Providers(12, rows, make([]uint64, len(rows)), nil)
 }
 
 func written(t *testing.T, format Format, rows []Provider) []byte {
@@ -94,9 +94,13 @@ func TestEveryFieldOfARowIsExportedUnderItsOwnName(t *testing.T) {
 	}
 	withHeld := struct {
 		verdict.ProviderRow
-		Held uint64 `json:"held"`
-	}{provider, 99}
-	for _, pair := range [][2]any{{withHeld, Providers(1, []verdict.ProviderRow{provider}, []uint64{99})[0]}, {auditor, Auditors(1, []verdict.AuditorRow{auditor})[0]}} {
+		Held     uint64 `json:"held"`
+		JobShare uint64 `json:"held_job_share"`
+		HeldJobs uint32 `json:"held_jobs"`
+		Forfeits bool   `json:"forfeits_jobs"`
+	}{provider, 99, 98, 97, true}
+	jobs := verdict.JobPays{provider.ID: {Share: 98, Jobs: 97, Forfeits: true}}
+	for _, pair := range [][2]any{{withHeld, Providers(1, []verdict.ProviderRow{provider}, []uint64{99}, jobs)[0]}, {auditor, Auditors(1, []verdict.AuditorRow{auditor})[0]}} {
 		if want, got := fields(pair[0]), fields(pair[1]); !reflect.DeepEqual(got, want) {
 			t.Errorf("got  %v\nwant %v", got, want)
 		}

@@ -41,10 +41,13 @@ type Provider struct {
 	PlannedRuns     uint64 `json:"planned_runs" parquet:"planned_runs"`
 	Disputed        bool   `json:"disputed" parquet:"disputed"`
 	Held            uint64 `json:"held" parquet:"held"`
+	HeldJobShare    uint64 `json:"held_job_share" parquet:"held_job_share"`
+	HeldJobs        uint32 `json:"held_jobs" parquet:"held_jobs"`
+	ForfeitsJobs    bool   `json:"forfeits_jobs" parquet:"forfeits_jobs"`
 }
 
-// Providers flattens an epoch's provider rows, each with its held share.
-func Providers(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64) []Provider {
+// Providers flattens an epoch's provider rows, each with the pay that is held for it.
+func Providers(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64, jobs verdict.JobPays) []Provider {
 	flat := make([]Provider, len(rows))
 	for i, p := range rows {
 		key := ""
@@ -57,6 +60,7 @@ func Providers(epoch mesh.Epoch, rows []verdict.ProviderRow, held []uint64) []Pr
 			p.Score, p.Share, p.PassingBytes, p.Jobs, p.Lost, p.Suspect, p.ShutOutBy,
 			p.Reporters, p.Accusers, p.Challenges, p.Silences, p.BadData,
 			p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns, p.Disputed, held[i],
+			jobs[p.ID].Share, jobs[p.ID].Jobs, jobs[p.ID].Forfeits,
 		}
 	}
 	return flat
