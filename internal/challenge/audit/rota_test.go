@@ -95,17 +95,20 @@ func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
 		"liars call it unserved": {rerun: (&sharedLine{seconds: 60}).rerun, lie: callUnserved},
 	} {
 		s.epoch, s.result = 90*time.Second, job.Digest{1}
-		if s.reaches(t, 40, func(r *rig) bool { return forfeits(r) || isBarred(r) }) {
-			t.Errorf("%s: the provider loses its pay", name)
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if s.reaches(t, 40, func(r *rig) bool { return forfeits(r) || isBarred(r) }) {
+				t.Error("the provider loses its pay")
+			}
+		})
 	}
 }
 
 func TestACheatWhoseLineSteadyJobsSwampIsBarred(t *testing.T) {
 	for name, s := range map[string]steadyJobs{
-		"short epochs":        {epoch: 90 * time.Second},
-		"long epochs":         {epoch: 5 * time.Minute},
-		"liars make a racket": {epoch: 5 * time.Minute, lie: callUnserved},
+		"short epochs": {epoch: 90 * time.Second},
+		"long epochs":  {epoch: 5 * time.Minute},
+		"with liars":   {epoch: 5 * time.Minute, lie: callUnserved},
 	} {
 		s.result, s.rerun = job.Digest{2}, (&sharedLine{seconds: 60}).rerun
 		if !s.reaches(t, 2*docket.Lifetime, isBarred) {
