@@ -153,19 +153,52 @@ func payIsSettled(h *History, r *Result) {
 	}
 }
 
+// undrawn reports whether a verdict under the revised rules has every copy that is due from a provider
+// as lost or unavailable, and whether it may have: a record can lack the catalog.
+func (h *History) undrawn(v *verdict, provider int) (is, mayBe bool) {
+	if !v.Revised() {
+		return false, false
+	}
+	marked, due := 0, 0
+	for held, lost := range v.table.Lost {
+		if lost && held.Provider == provider {
+			marked++
+		}
+	}
+	newest := h.catalogs[v.After.Catalog]
+	if marked == 0 || newest == nil || len(h.pulses) == 0 { // the record has at most a sample of the items
+		return false, marked > 0
+	}
+	for _, item := range newest.Items {
+		if listed, holds := item.Due[provider]; holds && max(listed, v.table.Postponed[listed]) <= v.Epoch {
+			due++
+		}
+	}
+	is = due > 0 && marked >= due
+	return is, is
+}
+
 // coverageIsTrue works out afresh how much of the plan a verdict covers, and wants
 // `verdict` to answer no to one that covers little, as it does to a late one.
 func coverageIsTrue(h *History, r *Result) {
 	for _, v := range h.verifying() {
 		var want format.Coverage
+		var surely, perhaps int // unverified providers with nothing to draw
 		for _, p := range v.table.Providers {
 			if want.Held += v.table.Held[p.ID]; p.Runs > 0 && p.Standing != "retired" {
 				want.Providers++
 				want.Planned += v.N() * p.Runs * h.g.Schedule.Slots
 				if want.Made += v.inputs.Readings[p.ID].Asked; p.Settled() {
 					want.Verified++
+				} else if is, mayBe := h.undrawn(v, p.ID); is {
+					surely, perhaps = surely+1, perhaps+1
+				} else if mayBe {
+					perhaps++
 				}
 			}
+		}
+		if want.Verified > 0 {
+			want.Providers -= min(max(want.Providers-v.table.Coverage.Providers, surely), perhaps)
 		}
 		r.expect(v.table.Coverage == want && v.table.Thin == (2*want.Verified < want.Providers),
 			"epoch %d states the coverage %+v (thin: %v), and has %+v", v.Epoch, v.table.Coverage, v.table.Thin, want)

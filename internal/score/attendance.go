@@ -76,14 +76,24 @@ func (t *testimony) missedOver(tile, most, slots int) uint64 {
 }
 
 // coverage sums up what judged rows rest on, apart from the pay that is held.
-func (s *Hearing) coverage(rows *Rows, cutOff []int) verdict.Coverage {
+//
+// A provider with nothing to draw goes unverified whatever the auditors do. If it made a
+// verdict thin, it would hold up the very repair that ends that. So it is left out, unless
+// no provider is verified: nothing then shows that the auditors were at work.
+func (s *Hearing) coverage(rows *Rows, findings []Finding, cutOff []int) verdict.Coverage {
 	c := verdict.Coverage{Planned: uint64(s.layout.Total() * s.seats * s.slots), Made: s.made}
+	var undrawn uint64
 	for p := range rows.Providers {
 		if row := &rows.Providers[p]; row.Runs > 0 && row.Standing != verdict.Retired {
 			if c.Providers++; row.Verified() {
 				c.Verified++
+			} else if findings[p].Undrawn {
+				undrawn++
 			}
 		}
+	}
+	if c.Verified > 0 {
+		c.Providers -= undrawn
 	}
 	for _, seat := range cutOff {
 		c.CutOff = append(c.CutOff, rows.Auditors[seat].ID)

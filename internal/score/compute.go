@@ -191,7 +191,8 @@ func (e *epoch) providerRows(prev *verdict.Table, rows []verdict.ProviderRow, se
 				emptied = held.Placements == 0
 			}
 		}
-		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay}
+		undrawn := e.rules.Revised && newest.Placements > 0 && uint64(found.Lost)+uint64(found.Unavailable) >= newest.Placements
+		findings[i] = Finding{Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, Undrawn: undrawn, IntactBytes: intact, JobPay: found.JobPay}
 	}
 	return rows, findings, nil
 }

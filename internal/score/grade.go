@@ -12,6 +12,7 @@ type Finding struct {
 	Retired     bool
 	Emptied     bool            // all that was due from it is released; under the revised rules, by an earlier verdict
 	ShutOut     bool            // more than f auditors were shut out
+	Undrawn     bool            // under the revised rules: every copy that is due from it is lost or unavailable
 	IntactBytes uint64          // due, and not confirmed lost
 	JobPay      *verdict.JobPay // nil unless its pay for jobs is held or forfeited; it lacks the Share
 }
@@ -57,7 +58,7 @@ func (r Rules) Grade(s *Hearing, rows *Rows, findings []Finding, jobPercent uint
 		for p := range rows.Providers {
 			conclude(&rows.Providers[p], findings[p])
 		}
-		rows.Coverage = s.coverage(rows, cutOff)
+		rows.Coverage = s.coverage(rows, findings, cutOff)
 		if r.Revised {
 			lapses.apply(&rows.Coverage)
 		}

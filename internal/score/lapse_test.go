@@ -5,10 +5,14 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // without closes an epoch in which the given seats pass every provider but the first, which they cannot ask.
-func (c *chain) without(seats ...int) verdict.ProviderRow {
+func (c *chain) without(seats ...int) verdict.ProviderRow { return c.askingFrom(1, seats...)[0] }
+
+// askingFrom closes an epoch in which the given seats pass the providers from one on, and ask no others.
+func (c *chain) askingFrom(first mesh.ProviderID, seats ...int) []verdict.ProviderRow {
 	seq := c.last.Next.Catalog.Seq
 	plan := c.plan(seq)
 	var batches []*batch.Batch
@@ -17,14 +21,14 @@ func (c *chain) without(seats ...int) verdict.ProviderRow {
 		for slot := range slots {
 			results := make([]batch.Result, plan.Runs())
 			for run := range results {
-				if plan.Provider(run) != 0 {
+				if plan.Provider(run) >= first {
 					results[run] = batch.Passed
 				}
 			}
 			batches = append(batches, c.sign(seat, slot, seq, shorten(series, seq, results)))
 		}
 	}
-	return c.finish(batches)[0]
+	return c.finish(batches)
 }
 
 func TestPromise4APassLapsesIfAuditorsAtWorkCannotAskTheProvider(t *testing.T) {

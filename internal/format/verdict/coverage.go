@@ -18,7 +18,7 @@ const (
 
 // Coverage says how much of its epoch's plan a verdict rests on.
 type Coverage struct {
-	Providers uint64 `json:"providers"` // that had runs
+	Providers uint64 `json:"providers"` // that had runs; under rules 4, and something to draw
 	Verified  uint64 `json:"verified"`  // of those, the ones that are neither unverified nor disputed
 	// Planned is one challenge for each auditor, run and slot. Made counts those
 	// that were made, or that a run's earlier failure made needless.
