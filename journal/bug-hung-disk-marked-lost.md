@@ -13,7 +13,7 @@ the copy is not paid for or read until it is restored. But it is lost only if mo
 Liars could vote "silent" on a deleted copy, to put off its repair. So auditors go on rechecking until more than `f` were refused, or more than `f` met silence.
 
 **Cost.** A batch with a silent vote has version 3, which older readers cannot open. The verdict has a new section, and older readers take an unavailable copy for lost.
-A copy that is truly gone, and on which its provider is silent, is replaced two epochs later. One that is unavailable and then refused stays unavailable, unless its provider owns up.
+A copy that is truly gone, and on which its provider is silent, is replaced two epochs later. One that is unavailable and then refused [at first stayed unavailable](bug-loss-in-move-stays-unavailable.md).
 
 **Tests.** `TestAHungDisksCopiesAreUnavailableUnpaidAndNotLost`, `TestLiarsCannotMakeARefusedCopyMerelyUnavailable`, `TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndCannotBeWithdrawn`,
 `TestRechecksGoOnWhileOnlyLiarsMayHaveMetSilence`, `TestAnUnavailableCopyIsReplacedOnlyAfterThePatience`, and `unavailable.test.ts`.

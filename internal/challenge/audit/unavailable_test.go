@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -89,6 +90,78 @@ func TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndCannotBeWithdrawn(t *tes
 			if r.verdict(); len(r.state.Placements) != 1 || !r.state.Placements[0].Lost {
 				r.t.Fatalf("verdict %d has %+v", r.table.Epoch, r.state.Placements)
 			}
+		}
+	})
+}
+
+// While a provider moves, a closed address makes silence of what the other refuses.
+func TestALossDuringAMoveIsMarkedOnceTheMoveIsOver(t *testing.T) {
+	withRig(t, 2, 20, 43, func(r *rig) {
+		var over atomic.Bool
+		deleted, hung := r.items[0].ID, r.items[2].ID
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			if t.Item == deleted && over.Load() {
+				return mesh.BadData
+			}
+			return outcomeIf(t.Item == deleted || t.Item == hung, mesh.NoAnswer)
+		}
+		r.startAll()
+		r.verdict()
+		r.verdict()
+		if loss := r.state.Loss(0, deleted); loss == nil || !loss.Unavailable {
+			r.t.Fatalf("during the move the verdict has %+v", r.state.Placements)
+		}
+		over.Store(true)
+		r.verdict()
+		r.verdict()
+		if gone, silent := r.state.Loss(0, deleted), r.state.Loss(0, hung); len(r.state.Placements) != 2 || !gone.Lost || !silent.Unavailable {
+			r.t.Errorf("after the move the verdict has %+v", r.state.Placements)
+		}
+	})
+}
+
+func TestLiarsNeitherMakeAnUnavailableCopyLostNorKeepItSo(t *testing.T) {
+	withRig(t, 2, 20, 43, func(r *rig) {
+		var back atomic.Bool
+		var listed atomic.Pointer[batch.Claim]
+		item := r.items[0].ID
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Item == item && !back.Load(), mesh.NoAnswer)
+		}
+		revoting(r, 0)
+		revote := r.adjust
+		r.adjust = func(seat int, c *Config) {
+			if revote(seat, c); c.Edit != nil {
+				vote := c.Edit
+				c.Edit = func(at batch.Origin, plan *challenge.Plan, body *batch.Body) {
+					if vote(at, plan, body); listed.Load() != nil && at.Slot == 0 {
+						body.Claims = []batch.Claim{*listed.Load()}
+					}
+				}
+			}
+		}
+		r.startAll()
+		r.verdict()
+		for range 3 {
+			r.verdict()
+			loss := r.state.Loss(0, item)
+			if loss == nil || !loss.Unavailable {
+				r.t.Fatalf("verdict %d has %+v", r.table.Epoch, r.state.Placements)
+			}
+			listed.Store(new(docket.ClaimOn(batch.Lost, loss.Target)))
+		}
+		var refuted bool
+		for _, b := range r.batches(func(b *batch.Batch) bool { return b.Author < 5 && b.Epoch == r.table.Epoch }) {
+			for v := range b.Votes.All() {
+				if refuted = refuted || v.Refuted != 0; v.Confirmed != 0 {
+					r.t.Errorf("auditor %d confirms a claim that changes nothing, so liars may make it for good", b.Author)
+				}
+			}
+		}
+		back.Store(true)
+		r.verdict()
+		if r.verdict(); !refuted || len(r.state.Placements) != 0 {
+			r.t.Errorf("with the disk back the verdict has %+v; refuted: %v", r.state.Placements, refuted)
 		}
 	})
 }

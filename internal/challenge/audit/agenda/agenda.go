@@ -225,7 +225,7 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 		if first == nil || e.Compare(first.Origin) < 0 {
 			a.claimed[subjectOf(c)] = e
 		}
-		if first == nil && undecided && !a.moot(c, epoch) {
+		if first == nil && undecided && !a.moot(c, e.Epoch, epoch) {
 			if a.pending[c.Provider]++; c.Kind == batch.Lost {
 				a.backlog[c.Provider]++
 			}
@@ -261,8 +261,8 @@ func (a *Agenda) Restoring(t batch.Target) bool {
 	return a.claimed[s] != nil || a.suspicions[s] != nil
 }
 
-// moot reports whether deciding c would change nothing.
-func (a *Agenda) moot(c *batch.Claim, epoch mesh.Epoch) bool {
+// moot reports whether deciding c, which dates from the epoch made, would change nothing.
+func (a *Agenda) moot(c *batch.Claim, made, epoch mesh.Epoch) bool {
 	switch c.Kind {
 	case batch.WrongJob:
 		return a.state.Barred(c.Provider, epoch)
@@ -271,7 +271,8 @@ func (a *Agenda) moot(c *batch.Claim, epoch mesh.Epoch) bool {
 	case batch.RightJob:
 		return !a.state.Holding(c.Job)
 	case batch.Lost:
-		return a.Lost(batch.Target{Provider: c.Provider, Item: c.Item})
+		t := batch.Target{Provider: c.Provider, Item: c.Item}
+		return a.Lost(t) && (!a.Unavailable(t, made) || a.expected[copyID{c.Provider, c.Item}].first != 0)
 	}
 	return !a.Restorable(c.Provider, c.Item) || !restores(a.state, c)
 }

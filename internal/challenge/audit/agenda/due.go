@@ -174,7 +174,7 @@ func (d *dealer) deal(entries []*entry, share int, only func(Case) bool) {
 			}
 			e.tried |= c.bit
 			first := d.claimed[subjectOf(c.Claim)]
-			if e.shaky&c.bit == 0 && (first != nil && first != e || d.moot(c.Claim, d.Epoch)) || !d.inWave(d.Occasion, e, i) {
+			if e.shaky&c.bit == 0 && (first != nil && first != e || d.moot(c.Claim, e.Epoch, d.Epoch)) || !d.inWave(d.Occasion, e, i) {
 				continue
 			}
 			d.room[c.Provider], d.Left, spent = room-RecheckReads, d.Left-RecheckReads, spent+RecheckReads
@@ -257,7 +257,7 @@ func gcd(a, b int) int {
 // auditor. Doubted accusers share a second such cap.
 func (a *Agenda) takeJob(at Occasion, c Case, doubted bool) bool {
 	queue := jobQueue{c.Provider, doubted}
-	if a.handed.jobs[queue]*at.Slots >= at.Auditors*max(1, at.Plan.RunsOf(c.Provider)) || a.moot(c.Claim, at.Epoch) || a.Discredited(c) {
+	if a.handed.jobs[queue]*at.Slots >= at.Auditors*max(1, at.Plan.RunsOf(c.Provider)) || a.moot(c.Claim, c.Epoch(), at.Epoch) || a.Discredited(c) {
 		return false
 	}
 	a.handed.jobs[queue]++

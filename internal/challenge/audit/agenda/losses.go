@@ -49,6 +49,19 @@ func (a *Agenda) Lost(t batch.Target) bool {
 	return a.expected[c].first != 0 || a.released[c] != 0 || a.state.Loss(t.Provider, t.Item) != nil
 }
 
+// Unavailable reports whether a copy is listed as unavailable, and was so before an epoch.
+// A claim of loss from that epoch then says that the copy is now refused.
+func (a *Agenda) Unavailable(t batch.Target, epoch mesh.Epoch) bool {
+	loss := a.state.Loss(t.Provider, t.Item)
+	return loss != nil && loss.Unavailable && loss.Since < epoch
+}
+
+// Reclaimable reports whether a new claim of loss could make an unavailable copy lost, and none is on its way.
+func (a *Agenda) Reclaimable(t batch.Target, epoch mesh.Epoch) bool {
+	s := copyID{t.Provider, t.Item}.loss()
+	return a.Unavailable(t, epoch) && a.claimed[s] == nil && a.suspicions[s] == nil
+}
+
 // Losses returns how many of a provider's copies are known to be lost.
 func (a *Agenda) Losses(p mesh.ProviderID) int { return a.losses.count[p] }
 

@@ -167,7 +167,7 @@ func (a *Agenda) roomToClaim(at Occasion) int {
 			continue
 		}
 		for i := range docket.Members(e.undecided()) {
-			if c := &e.Claims[i]; a.claimed[subjectOf(c)] == e && !a.moot(c, at.Epoch) {
+			if c := &e.Claims[i]; a.claimed[subjectOf(c)] == e && !a.moot(c, e.Epoch, at.Epoch) {
 				room--
 			}
 		}
@@ -200,7 +200,7 @@ func (a *Agenda) queue(c *mesh.Charter, epoch mesh.Epoch, self mesh.AuditorID, r
 		if stale {
 			a.expire(&s.claim)
 		}
-		return stale || a.moot(&s.claim, epoch) || !a.state.Timely(&s.claim, epoch, c)
+		return stale || a.moot(&s.claim, s.found, epoch) || !a.state.Timely(&s.claim, epoch, c)
 	})
 	if len(a.suspicions) == 0 {
 		return nil

@@ -73,7 +73,12 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 		if e.silent && votes[lost] == agenda.Confirm {
 			votes[lost] = agenda.Silent
 		}
-		if conclude(votes[found]); found == shutOut {
+		vote := votes[found]
+		// Silence adds nothing to what is listed. If it confirmed, liars could make such claims for good, and never be doubted.
+		if e.silent && c.Kind == batch.Lost && e.x.Agenda.Unavailable(target, c.Epoch()) {
+			vote = agenda.Refute
+		}
+		if conclude(vote); found == shutOut {
 			e.report(found)
 		}
 	}

@@ -17,7 +17,7 @@ const eagerness = 4
 
 // lookForRepairs tries a few lost copies in a slot. The whole mesh tries each
 // about ten times an epoch, as far as the budget goes, and only one that is
-// served is put to everyone.
+// served is put to everyone. So is an unavailable one that is now refused, as after a move.
 func (x *Examiner) lookForRepairs(start time.Time) {
 	rows, quorum := x.Agenda.State().Placements, x.now.Charter.Roster.Quorum()
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row verdict.PlacementRow) bool { return x.Agenda.Withdrawn(&row) })
@@ -38,9 +38,16 @@ func (x *Examiner) lookForRepairs(start time.Time) {
 
 func (x *Examiner) lookForRepair(t batch.Target, start time.Time) {
 	e := x.newExam(Sweep, spareLane, t, x.within(start, x.Schedule.SlotLength()/2))
+	claimLost := func(found finding) {
+		if found == lost && !e.silent {
+			x.Agenda.Suspect(docket.ClaimOn(batch.Lost, t), x.now.Epoch)
+		}
+	}
 	claim := func(found finding) {
 		if found == served {
 			x.Agenda.Suspect(docket.ClaimOn(batch.Restored, t), x.now.Epoch)
+		} else if found == lost && !e.silent && x.Agenda.Reclaimable(t, x.now.Epoch) {
+			e.test(toClaim, 0, uncontrolled, claimLost)
 		}
 	}
 	e.expire = func() {}
@@ -73,6 +80,7 @@ func (e *Exam) askAll(ranges []batch.Target, done func(finding)) {
 	e.Ask(ranges[0], e.x.answerTime(), func(a Answer) {
 		switch {
 		case a.Outcome.Failed():
+			e.silent = a.Outcome == mesh.NoAnswer
 			done(lost)
 		case a.Outcome != mesh.Pass:
 			done(nothing)
