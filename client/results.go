@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -54,7 +55,7 @@ func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) 
 func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, seen map[Hash]bool) (records []JobRecord, err error) {
 	v, err := c.At(ctx, e)
 	if err != nil {
-		return nil, err
+		return nil, c.orInputsAbsent(ctx, e, err)
 	}
 	set, err := c.pool.Inputs(ctx, &v.head.Header, v.charter)
 	if err != nil {
@@ -69,4 +70,20 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 		}
 	}
 	return records, nil
+}
+
+// orInputsAbsent returns why an epoch's verdict was refused, unless its inputs are gone anyway.
+// A handover's head outlives them, and the verdicts that could tie it to a later one.
+func (c *Client) orInputsAbsent(ctx context.Context, e Epoch, refused error) error {
+	if !errors.Is(refused, remote.ErrUntied) {
+		return refused
+	}
+	found, err := c.pool.Head(ctx, c.pool.Origin(), e)
+	if err != nil {
+		return refused
+	}
+	if _, err := c.pool.Inputs(ctx, &found.Head.Header, found.Charter()); remote.Absent(err) {
+		return err
+	}
+	return refused
 }

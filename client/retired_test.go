@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -163,5 +164,46 @@ func TestAMirrorCopiesNoVerdictOfRetiredAuditorsBeyondAGap(t *testing.T) {
 		if mirrored(dir, e) && !bytes.Equal(copied[layout.Table(e)], want[layout.Table(e)]) {
 			t.Errorf("it publishes their verdict %d", e)
 		}
+	}
+}
+
+// keeping serves only some epochs whole, and of the others only the handovers' heads.
+func (w *world) keeping(kept func(client.Epoch) bool) *host {
+	honest := w.Handler()
+	return newHost(w.t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		var e client.Epoch
+		if _, err := fmt.Sscanf(r.URL.Path, "/v1/epochs/%d/", &e); err == nil && !kept(e) {
+			if head := must(w.Published.Head(e)); head.Next.Charter == head.Terms.Charter || !strings.HasSuffix(r.URL.Path, layout.Head(e)) {
+				http.NotFound(out, r)
+				return
+			}
+		}
+		honest.ServeHTTP(out, r)
+	}))
+}
+
+func TestAChangeOfCharterInAGapHidesNoEarlierVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.reseat()
+	w.pass(1)
+	before, charter := w.Last.Epoch, *w.Version.Charter()
+	charter.Params.MinRuns++
+	w.Change(t, catalog.Draft{Charter: &charter})
+	w.pass(5)
+	site := w.keeping(func(e client.Epoch) bool { return e <= before || e == w.Last.Epoch })
+	v, err := w.open(client.Options{OnlyServers: true}, site).At(t.Context(), 1)
+	wantTrue(t, w, v, err)
+}
+
+func TestResultsAreListedPastTheKeptHandoverOfAReplacedRoster(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.reseat()
+	w.pass(3)
+	site := w.keeping(func(e client.Epoch) bool { return e == w.Last.Epoch })
+	got, err := must(w.open(client.Options{OnlyServers: true}, site).Latest(t.Context())).Results(t.Context(), 0, 100)
+	if err != nil || len(got.Missing) != int(w.Last.Epoch)-1 {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
+// ErrUntied means that a verdict may be true, but that retired auditors could have signed it.
+var ErrUntied = errors.New("is signed by auditors that have been replaced, and cannot be tied to a later one")
+
 // HeadBefore returns the verdict of an epoch before a known one, whose roster is given.
 //
 // Retired auditors can still sign from the genesis on. So a certificate is enough only if more
@@ -31,7 +34,7 @@ func (p *Pool) HeadBefore(ctx context.Context, known *verdict.Header, roster mes
 	if !tied {
 		if root, err = p.rootBefore(ctx, p.anchor(ctx, known, roster, e), e); err != nil {
 			// The cause is left out of the chain: it is another verdict that may be Absent.
-			untied := fmt.Errorf("verdict %d is signed by auditors that have been replaced, and cannot be tied to a later one: %s", e, err.Error())
+			untied := fmt.Errorf("verdict %d %w: %s", e, ErrUntied, err.Error())
 			return nil, errors.Join(ctx.Err(), &Unserved{Causes: []error{untied}})
 		}
 	}
@@ -111,7 +114,11 @@ func (f *Found) vouchedBy(roster mesh.Roster) bool {
 // anchor goes back from a known verdict, a charter at a time, to the earliest after e that the roster vouches for.
 func (p *Pool) anchor(ctx context.Context, known *verdict.Header, roster mesh.Roster, e mesh.Epoch) *verdict.Header {
 	for known.Epoch > e+1 {
-		found, err := p.Head(ctx, p.Origin(), min(max(known.Terms.CharterSince, e+1), known.Epoch-1))
+		at := min(max(known.Terms.CharterSince, e+1), known.Epoch-1)
+		found, err := p.Head(ctx, p.Origin(), at)
+		if handover := known.Terms.CharterSince - 1; err != nil && e < handover && handover < at { // its head is kept for good
+			found, err = p.Head(ctx, p.Origin(), handover)
+		}
 		if err != nil || !found.vouchedBy(roster) {
 			break
 		}

@@ -82,6 +82,9 @@ func (m *Machine) medianOffset(offset func(ours time.Time, c peerClock) time.Dur
 	if len(offsets) == 0 {
 		return 0
 	}
+	if len(offsets)%2 == 0 {
+		offsets = append(offsets, 0) // our own clock breaks a tie
+	}
 	slices.Sort(offsets)
 	return offsets[len(offsets)/2]
 }

@@ -81,3 +81,18 @@ func TestKnownBugClocksThatAreAheadAtARestartEndEpochsEarly(t *testing.T) {
 	}
 	t.Skip("known bug: epochs that have yet to pass are final")
 }
+
+func TestOfThreeClocksOnlyTheOneThatDiffersIsOff(t *testing.T) {
+	for _, skew := range []time.Duration{-4 * time.Second, 4 * time.Second} {
+		w := newWorld(t, 4, 1)
+		w.nodes[0].skew = skew
+		w.startAll()
+		w.crash(w.nodes[3])
+		w.runUntil(15 * time.Second)
+		for i, n := range w.nodes[:3] {
+			if s := n.m.Status(w.clock(n)); s.ClockOff != (i == 0) {
+				t.Errorf("with auditor 0 off by %v, auditor %d reports %v", skew, i, s.ClockOffset)
+			}
+		}
+	}
+}

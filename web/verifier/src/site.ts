@@ -19,8 +19,7 @@ const LATEST = "v1/latest";
 const proofPath = (epoch: number, question: string) => `v1/epochs/${epoch}/proof?${question}`;
 
 /** A portal or a proxy may answer with a page of its own. Some servers give that type to any file, so both must agree. */
-const isWebPage = ({ status, headers }: Response, start: Uint8Array) =>
-  status === 200 &&
+const isWebPage = ({ headers }: Response, start: Uint8Array) =>
   /^text\/html/i.test(headers.get("Content-Type") ?? "") &&
   /^\s*</.test(new TextDecoder().decode(start.subarray(0, 1024)));
 
@@ -133,7 +132,8 @@ export class Site implements PathSource {
       if (!response.ok) throw new Unavailable(`the server answered ${response.status} for ${path}`, response.status);
       progress();
       const partial = response.status === 206;
-      return { bytes: await this.readBody(response, partial && range ? range.length : limit, progress), partial };
+      const part = partial && range ? range : { offset: 0, length: limit };
+      return { bytes: await this.readBody(response, part.length, part.offset === 0, progress), partial };
     } catch (error) {
       if (error instanceof Unavailable && error.status === 200 && (await this.lacks(path)))
         throw new Unavailable(`the server has a web page in place of ${path}`, 404);
@@ -158,11 +158,16 @@ export class Site implements PathSource {
     }
   }
 
-  private async readBody(response: Response, limit: number, progress: () => void): Promise<Uint8Array> {
+  private async readBody(
+    response: Response,
+    limit: number,
+    isStart: boolean,
+    progress: () => void,
+  ): Promise<Uint8Array> {
     const pieces = [];
     const reader = response.body?.getReader();
     for (let size = 0, credit = 0, piece; (piece = (await reader?.read())?.value);) {
-      if (size === 0 && isWebPage(response, piece))
+      if (isStart && size === 0 && isWebPage(response, piece))
         throw new Unavailable("the server sent a web page, and not a file", 200);
       if ((credit += piece.length) >= MIN_BYTES) {
         credit = 0;

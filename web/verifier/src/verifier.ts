@@ -124,11 +124,16 @@ export class Verifier {
     const roster = await this.follower.charter(known.terms.charter);
     const isVouched = async (h: Head) => vouches(roster, h, await this.follower.charter(h.header.terms.charter));
     if (epoch < known.epoch && (await isVouched(head))) return;
+    const headOf = async (at: number) => {
+      const found = await this.site.head(at).then(decodeHead, () => undefined);
+      return found?.header.epoch === at ? found : undefined;
+    };
     // Going back a charter at a time shortens the chain.
     while (known.epoch > epoch + 1 && !this.roots.has(epoch)) {
       const at = Math.min(Math.max(known.terms.charterSince, epoch + 1), known.epoch - 1);
-      const earlier = await this.site.head(at).then(decodeHead, () => undefined);
-      if (earlier?.header.epoch !== at || !(await isVouched(earlier))) break;
+      const handover = known.terms.charterSince - 1; // its head is kept for good
+      const earlier = (await headOf(at)) ?? (epoch < handover && handover < at ? await headOf(handover) : undefined);
+      if (!earlier || !(await isVouched(earlier))) break;
       await this.follower.follow(this.origin, earlier);
       known = earlier.header;
     }

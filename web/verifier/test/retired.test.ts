@@ -47,19 +47,20 @@ function charterOf(...secrets: bigint[]): Signed {
 const founders = charterOf(1n, 2n, 3n, 4n);
 const genesis = { ...base, charter: founders };
 
-/** The heads of six epochs, under `later` from epoch 4. `plan` tells histories apart. */
-function history(later: Signed, plan: number): Record<string, Uint8Array> {
+/** The heads of six epochs, under `later` from epoch 4; or of seven, under `last` from 6. `plan` tells histories apart. */
+function history(later: Signed, plan: number, last?: Signed): Record<string, Uint8Array> {
+  const under = (e: number): [Signed, number] => (e < 4 ? [founders, 1] : last && e >= 6 ? [last, 6] : [later, 4]);
   const terms = (e: number) => {
-    const [charter, since] = e < 4 ? [founders, 1] : [later, 4];
+    const [charter, since] = under(e);
     return concat([zeros(33), fromHex(charter.hash), encode.uint(since)]);
   };
   const heads: Record<string, Uint8Array> = {};
-  for (let e = 1, prev = origin(genesis).root; e <= 6; e++) {
+  for (let e = 1, prev = origin(genesis).root; e <= (last ? 7 : 6); e++) {
     const [version, mesh, epoch] = [encode.uint(1), fromHex(genesis.id), encode.uint(e)];
     const rest = Uint8Array.of(0, plan, 0, 0);
     const header = concat([version, mesh, epoch, fromHex(prev), zeros(32), terms(e), terms(e + 1), terms(e + 2), rest]);
     const root = fromHex((prev = sum("verdict", header)));
-    const signature = sign(fromHex(sum("certificate", mesh, root, epoch)), "SIG", (e < 4 ? founders : later).secret);
+    const signature = sign(fromHex(sum("certificate", mesh, root, epoch)), "SIG", under(e)[0].secret);
     heads["v1/latest"] = heads[`v1/epochs/${e}/head`] = concat([
       header,
       version,
@@ -104,6 +105,11 @@ test("only a replaced roster needs the verdicts in between", async () => {
   const gap = { "v1/epochs/2/head": undefined };
   await assert.rejects((await following(replaced))(1, gap), Unavailable);
   assert.equal((await (await following(history(charterOf(1n, 2n, 13n, 14n), 0)))(1, gap)).epoch, 1);
+});
+
+test("a change of charter in a gap hides no earlier verdict", async () => {
+  const at = await following(history(charterOf(11n, 12n, 13n, 14n), 0, charterOf(11n, 12n, 13n, 15n)));
+  assert.equal((await at(2, { "v1/epochs/6/head": undefined })).epoch, 2);
 });
 
 test("the vectors' proofs of possession verify", () => {

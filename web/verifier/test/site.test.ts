@@ -60,3 +60,9 @@ test("a page in place of a file means that there is none, unless the latest verd
     await assert.rejects(site.head(1), (error) => error instanceof Unavailable && isMissing(error) === isUp);
   }
 });
+
+test("a front page that comes as the first range of a file is no answer", async () => {
+  const page = () => new Response("<!doctype html>", { status: 206, headers: { "Content-Type": "text/html" } });
+  const site = new Site("http://mirror.invalid", { fetch: () => Promise.resolve(page()) });
+  await assert.rejects(site.file("v1/epochs/1/table")(0, 8), Unavailable);
+});
