@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,5 +139,21 @@ func TestAFrontPageEndsHistoryButANoticeOfMaintenanceDoesNot(t *testing.T) {
 	site.serve(http.HandlerFunc(page))
 	if _, err := c.At(t.Context(), 1); err == nil || remote.Absent(err) {
 		t.Errorf("under maintenance: %v", err)
+	}
+}
+
+func TestANoticeThatPassesIsNoEndOfHistory(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	w.pass(2)
+	var shown atomic.Bool
+	site := w.servingHistory(func(e client.Epoch, out http.ResponseWriter) bool {
+		busy := e == 1 && !shown.Swap(true)
+		if busy {
+			fmt.Fprint(out, "<!doctype html><html>Busy, try again</html>")
+		}
+		return busy
+	})
+	if got, err := w.open(client.Options{OnlyServers: true}, site).Mirror(t.Context(), dir, client.MirrorOptions{}); err != nil || !mirrored(dir, 1) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

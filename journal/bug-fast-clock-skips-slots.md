@@ -8,6 +8,8 @@
 
 **Fix.** The desk forgets its own batches of later epochs that cannot have been shown. A start leaves them out, and prefers a slot's shown batch to a parked one. The machine still refuses any second version of what it has shown.
 
+At first it kept those of the epoch in which the clock was put right, as a test of the fix showed.
+
 **Cost.** None.
 
 **Tests.** `TestSlotsThatAFastClockRanAreRunAgainInTheirTime` and `TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked`.

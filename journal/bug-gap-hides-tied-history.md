@@ -10,4 +10,7 @@ And `job results` gave no records at all once its range reached the kept handove
 
 **Fix.** Go and TypeScript try the handover too. `job results` lists an epoch that it cannot tie as not searched, if its inputs are gone anyway. Each costs a request or two, on those paths only.
 
+**What remains.** The same test found that a roster which has only grown, from 4 to 13, does not vouch for its founders' verdicts either, so a gap hides those. The second version read them.
+By today's roster all four could be lying, and accepting them would undo that fix: `TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders`.
+
 **Tests.** `TestAChangeOfCharterInAGapHidesNoEarlierVerdict`, its twin in `web/verifier/test/retired.test.ts`, and `TestResultsAreListedPastTheKeptHandoverOfAReplacedRoster`.

@@ -13,7 +13,7 @@ import (
 )
 
 // ErrUntied means that a verdict may be true, but that retired auditors could have signed it.
-var ErrUntied = errors.New("is signed by auditors that have been replaced, and cannot be tied to a later one")
+var ErrUntied = errors.New("is signed by auditors that have been replaced or outnumbered, and cannot be tied to a later one")
 
 // HeadBefore returns the verdict of an epoch before a known one, whose roster is given.
 //

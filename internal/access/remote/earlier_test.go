@@ -36,3 +36,16 @@ func TestARosterVouchesByMoreThanFSignersBesideKeysThatAreProved(t *testing.T) {
 		}
 	}
 }
+
+// By today's roster, all of those founders could be lying. See journal/bug-gap-hides-tied-history.md.
+func TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders(t *testing.T) {
+	grown := meshtest.New(13).Genesis.Charter.Roster
+	found := &Found{
+		Head: &verdict.Head{Certificate: verdict.Certificate{Signers: []byte{0b1111}}},
+		Path: &verdict.Path{Charters: []*mesh.Charter{{Roster: grown[:4]}}},
+	}
+	if found.vouchedBy(grown) || !found.vouchedBy(grown[:7]) {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: their verdicts need every head up to a later one")
+}

@@ -2,11 +2,10 @@ package remote
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"strings"
 
@@ -21,7 +20,7 @@ const sniffBytes = 512
 
 // isPage reports whether an answer is a web page, which some sites give for any path that they lack.
 func isPage(answer []byte) bool {
-	return strings.HasPrefix(http.DetectContentType(answer), "text/html")
+	return strings.HasPrefix(http.DetectContentType(bytes.TrimPrefix(answer, []byte("\uFEFF"))), "text/html")
 }
 
 // isPage consumes nothing. Some servers give the type of a page to any file, so the body must agree.
@@ -38,15 +37,10 @@ func (r *response) isPage() bool {
 	return isPage(start)
 }
 
-// pageError returns what a page in place of a file means. A site that goes on serving
-// its latest verdict lacks the file. A portal or a notice of maintenance says nothing.
-func (s Server) pageError(ctx context.Context, name string) error {
+func (s Server) servesLatest(ctx context.Context) bool {
 	latest, err := s.Get(ctx, layout.Latest, verdict.MaxHeadBytes)
 	if err == nil {
 		_, err = verdict.DecodeHead(latest)
 	}
-	if err != nil {
-		return errPage
-	}
-	return fmt.Errorf("%s: %w: %w", name, fs.ErrNotExist, errPage)
+	return err == nil
 }

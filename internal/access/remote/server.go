@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
@@ -73,7 +74,20 @@ type response struct {
 	credit   int
 }
 
+// do makes a request. A site that goes on serving its latest verdict, and sends a page
+// in place of a file before and after, lacks the file. A portal or a notice says nothing.
 func (s Server) do(ctx context.Context, method, name string, header http.Header, data []byte, wait time.Duration) (*response, error) {
+	r, err := s.doOnce(ctx, method, name, header, data, wait)
+	if !errors.Is(err, errPage) || !s.servesLatest(ctx) {
+		return r, err
+	}
+	if r, err = s.doOnce(ctx, method, name, header, data, wait); errors.Is(err, errPage) {
+		err = fmt.Errorf("%s: %w: %w", name, fs.ErrNotExist, err)
+	}
+	return r, err
+}
+
+func (s Server) doOnce(ctx context.Context, method, name string, header http.Header, data []byte, wait time.Duration) (*response, error) {
 	r := new(response)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	req, err := http.NewRequestWithContext(r.ctx, method, s.URL+"/"+name, bytes.NewReader(data))
@@ -101,7 +115,7 @@ func (s Server) do(ctx context.Context, method, name string, header http.Header,
 	}
 	if method == http.MethodGet && !strings.HasPrefix(name, layout.Latest) && r.isPage() {
 		_ = r.Close() // the page is of no use
-		return nil, s.pageError(ctx, name)
+		return nil, errPage
 	}
 	return r, nil
 }

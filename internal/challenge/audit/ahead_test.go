@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // The host keeps a batch to itself while its epoch has no terms, and then drops it if its slot has yet to begin.
 func TestSlotsThatAFastClockRanAreRunAgainInTheirTime(t *testing.T) {
-	for _, restart := range []bool{false, true} {
+	for _, c := range []struct {
+		until   mesh.Epoch // by the fast clock; at 7, it is put right just as an epoch that it has run begins
+		restart bool
+	}{{5, false}, {5, true}, {7, false}} {
 		withRig(t, 4, 5, 5, func(r *rig) {
 			var parked []*batch.Batch
 			r.adjust = func(_ int, c *Config) {
@@ -24,8 +28,8 @@ func TestSlotsThatAFastClockRanAreRunAgainInTheirTime(t *testing.T) {
 			}
 			r.offset.Store(int64(3 * r.schedule.EpochLength()))
 			r.start(0)
-			time.Sleep(r.schedule.EpochLength())
-			if restart {
+			r.until(c.until, 0.01)
+			if c.restart {
 				r.stop(0)
 				r.start(0)
 				for _, b := range parked {
@@ -35,7 +39,7 @@ func TestSlotsThatAFastClockRanAreRunAgainInTheirTime(t *testing.T) {
 			r.offset.Store(1) // right again
 			r.until(5, 2)
 			if passes, _ := r.reported(0, 4, 0); len(parked) == 0 || passes != 10 {
-				t.Errorf("restart %v: after %d slots ahead, epoch 4 has %d passes of a run", restart, len(parked), passes)
+				t.Errorf("%+v: after %d slots ahead, epoch 4 has %d passes of a run", c, len(parked), passes)
 			}
 		})
 	}

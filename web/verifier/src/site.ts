@@ -23,6 +23,13 @@ const isWebPage = ({ headers }: Response, start: Uint8Array) =>
   /^text\/html/i.test(headers.get("Content-Type") ?? "") &&
   /^\s*</.test(new TextDecoder().decode(start.subarray(0, 1024)));
 
+const sentPage = (error: unknown) => error instanceof Unavailable && error.status === 200;
+
+interface ByteRange {
+  offset: number;
+  length: number;
+}
+
 export interface SiteOptions {
   fetch?: typeof fetch;
   /** Told of each piece of a response as it arrives. */
@@ -113,7 +120,19 @@ export class Site implements PathSource {
     };
   }
 
-  private async request(path: string, limit: number, range?: { offset: number; length: number }) {
+  /** A site that serves its latest verdict, and a page in place of a file before and after, lacks the file. */
+  private async request(path: string, limit: number, range?: ByteRange) {
+    try {
+      return await this.requestOnce(path, limit, range);
+    } catch (error) {
+      if (!sentPage(error) || path.startsWith(LATEST) || !(await this.servesLatest())) throw error;
+    }
+    return this.requestOnce(path, limit, range).catch((error: unknown) => {
+      throw sentPage(error) ? new Unavailable(`the server has a web page in place of ${path}`, 404) : error;
+    });
+  }
+
+  private async requestOnce(path: string, limit: number, range?: ByteRange) {
     const stalled = new AbortController();
     let timer: ReturnType<typeof setTimeout> | undefined;
     const progress = () => {
@@ -135,8 +154,6 @@ export class Site implements PathSource {
       const part = partial && range ? range : { offset: 0, length: limit };
       return { bytes: await this.readBody(response, part.length, part.offset === 0, progress), partial };
     } catch (error) {
-      if (error instanceof Unavailable && error.status === 200 && (await this.lacks(path)))
-        throw new Unavailable(`the server has a web page in place of ${path}`, 404);
       if (error instanceof Refused || error instanceof Unavailable) throw error;
       throw new Unavailable(
         `the server did not deliver ${path}: ${stalled.signal.aborted ? "it stalled" : String(error)}`,
@@ -147,9 +164,7 @@ export class Site implements PathSource {
     }
   }
 
-  /** Whether a page in place of a file means that there is none. A portal does not go on serving the latest verdict. */
-  private async lacks(path: string): Promise<boolean> {
-    if (path.startsWith(LATEST)) return false;
+  private async servesLatest(): Promise<boolean> {
     try {
       decodeHead((await this.request(LATEST, MAX_HEAD)).bytes);
       return true;

@@ -66,3 +66,16 @@ test("a front page that comes as the first range of a file is no answer", async 
   const site = new Site("http://mirror.invalid", { fetch: () => Promise.resolve(page()) });
   await assert.rejects(site.file("v1/epochs/1/table")(0, 8), Unavailable);
 });
+
+test("a notice that passes does not mean that a file is missing", async () => {
+  let notices = 1;
+  const site = new Site("http://mirror.invalid", {
+    fetch: (url) =>
+      Promise.resolve(
+        (url as URL).pathname !== "/v1/latest" && notices-- > 0
+          ? new Response("<!doctype html>Busy", { headers: { "Content-Type": "text/html" } })
+          : new Response(siteFile("v1/epochs/2/head").slice()),
+      ),
+  });
+  assert.deepEqual(await site.head(2), siteFile("v1/epochs/2/head"));
+});
