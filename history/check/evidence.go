@@ -68,6 +68,10 @@ func payIsHeld(h *History, r *Result) {
 			held := v.table.Held[p.ID]
 			was, _ := h.before(v, p.ID)
 			total += held + v.table.JobPay[p.ID].Share
+			if v.table.JobPay[p.ID].Share > 0 {
+				r.expect((p.Standing == "passing" || p.Disputed) && p.BarredUntil == 0 && p.Jobs > 0,
+					"epoch %d holds job pay that provider %d has not earned: %+v", v.Epoch, p.ID, p)
+			}
 			if p.Settled() {
 				r.expect(held == 0, "epoch %d holds pay for provider %d, whose row is settled", v.Epoch, p.ID)
 			} else if was.Share > 0 && p.Runs > 0 && p.Lost == 0 && !h.releases(v, p.ID) {

@@ -116,6 +116,18 @@ var ofNewRules = []doctoring{
 	{"pay-is-settled", "freed job pay never paid", func(h *History) {
 		h.verdicts[2].table.JobPay = map[int]format.JobPay{0: {Share: wholeReward / 100}}
 	}},
+	{"pay-is-held", "job pay for a failed provider", func(h *History) {
+		h.row(4, 2).Jobs = 1
+		h.holdJobPay(4, 2)
+	}},
+	{"pay-is-held", "job pay for a barred provider", func(h *History) {
+		h.row(8, 0).Jobs, h.row(8, 0).BarredUntil = 1, 20
+		h.holdJobPay(8, 0)
+	}},
+	{"pay-is-held", "job pay for no jobs", func(h *History) {
+		h.row(8, 0).Jobs = 0
+		h.holdJobPay(8, 0)
+	}},
 	{"pay-is-settled", "held pay paid after a failure", func(h *History) { h.row(4, 0).Standing = "failed-rate" }},
 	{"coverage-is-true", "a split not owned", func(h *History) { h.verdicts[2].table.Thin = false }},
 	{"coverage-is-true", "the whole plan claimed", func(h *History) { h.verdicts[2].table.Coverage.Made = h.verdicts[2].table.Coverage.Planned }},
@@ -150,4 +162,11 @@ var ofNewRules = []doctoring{
 		c := h.lastCall("get")
 		h.row(c.answer.Epoch, c.answer.Attempts[0].Provider).Standing = "failed-rate"
 	}},
+}
+
+// holdJobPay holds a part of provider 1's share as another's job pay.
+func (h *History) holdJobPay(epoch, provider int) {
+	h.row(epoch, 1).Share--
+	h.verdicts[epoch].Unallocated++
+	h.verdicts[epoch].table.JobPay = map[int]format.JobPay{provider: {Share: 1}}
 }
