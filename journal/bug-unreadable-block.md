@@ -14,6 +14,8 @@ At first one readable byte was enough. An independent test of that, by a model, 
 Six of eight then missed a small file, of which one block is a large part, as a further test showed. In such a file fewer are enough: `TestOneBadBlockOfASmallFileIsDamage`.
 That brought the FUSE fault back for small files, as the next test showed: 60 of 60 intact copies were marked lost. So fewer are now enough only on a file system that has no cache but the system's: `TestASmallFileThatALayerHasPartlyCachedIsNotDamage`.
 That left 3 of the 60, whose first two-thirds were cached. Below a layer the file's last byte must now be readable too.
+A further test put ext4 on a loop device, whose cache the type does not show: 20 of 60 small intact files were admitted, where the second version admits none. Asking for a readable byte after the bad one everywhere would
+bring back the small rotten file that is never admitted, which is worse than a needless repair of a dead disk's copy. That stays open: `TestKnownBugASmallFileWhoseStartIsCachedBelowItsDeviceIsDamage`.
 
 **Cost.** None for sound reads. A file whose end and three-quarters are cached below such a layer can still be taken for damaged: `TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage`. A copy with little that is readable, which on FUSE, NFS or ZFS can be a small file with one bad block, or one whose last block is bad, is left to the auditors, whose challenges of it fail. So are all read errors on macOS, which cannot drop a file from its cache.
 

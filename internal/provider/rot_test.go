@@ -106,3 +106,14 @@ func TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage(t *testing.T) {
 	}
 	t.Error("the known bug did not show")
 }
+
+// A loop device or a virtual machine's host has a cache that the file system's type does not show.
+// To the daemon this is the same as a bad last block, which must count as damage.
+func TestKnownBugASmallFileWhoseStartIsCachedBelowItsDeviceIsDamage(t *testing.T) {
+	const size = 120_000
+	file := rotting{&failingDisk{data: make([]byte, size), fails: func(page int64) bool { return page >= 4 }}}
+	if _, err := file.ReadAt(make([]byte, size), 0); err == nil {
+		t.Skip("known bug: a dead disk's intact file gives wrong bytes")
+	}
+	t.Error("the known bug did not show")
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -51,13 +52,16 @@ func (f *Folder) lacksNeighbour(ctx context.Context, s *survey, group neighbours
 }
 
 // holdsAnothersFile reports whether the group's folder, on the disk at own, has a file that was hashed
-// at the same path on another disk, and is not there. That one may be unmounted, or a third may be in its place.
+// at the same path on another disk, and is absent there, or none of whose files are in their place. That one need not be mounted.
 func (f *Folder) holdsAnothersFile(ctx context.Context, s *survey, group neighbours, own string) bool {
 	return s.once(ctx, sighting{group, "holds another's"}, func() bool {
 		for theirs, links := range s.links {
+			displaced := sync.OnceValue(func() bool {
+				return !f.anyLink(ctx, links, func(id mesh.ItemID, target string) bool { return f.beginsAs(ctx, id, target) })
+			})
 			if strings.HasSuffix(theirs.dir, strings.TrimPrefix(group.dir, own)) && f.disks.mountOf(theirs.dir) != own &&
 				f.anyLink(ctx, links, func(id mesh.ItemID, target string) bool {
-					return f.beginsAs(ctx, id, filepath.Join(group.dir, filepath.Base(target))) && !f.beginsAs(ctx, id, target)
+					return f.beginsAs(ctx, id, filepath.Join(group.dir, filepath.Base(target))) && (f.isAbsent(ctx, theirs.dir, target) || displaced())
 				}) {
 				return true
 			}

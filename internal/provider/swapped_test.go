@@ -99,3 +99,27 @@ func TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing(t *testing.T) {
 		t.Errorf("a read of the absent disk's copy gives %v, and it is %s", read, d.lost(parts[0]))
 	}
 }
+
+func TestEditingAFileThatTwoDisksShareHidesNoLoss(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	check(t, err)
+	one, two := root+"/one", root+"/two"
+	d := start(t, func(c *Config) {
+		c.Store.(*Folder).disks = newDisks(func() (mounts, error) { return mounts{"/": "0", one: "1", two: "2"}, nil })
+	})
+	notice, films := randomBytes(9, 100), [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000)}
+	writeFiles(t, one, map[string][]byte{"README": notice, "deleted": films[0], "first": films[1]})
+	writeFiles(t, two, map[string][]byte{"README": notice, "second": films[2]})
+	for _, place := range []string{one, two} { // the shared file's link leads to the last
+		_, err = Hash(t.Context(), d.hashConfig(place))
+		check(t, err)
+	}
+	for _, hashed := range append(films, notice) {
+		check(t, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644))
+	}
+	check(t, errors.Join(os.Remove(one+"/deleted"), os.WriteFile(two+"/README", randomBytes(8, 100), 0o644)))
+	d.folder.survey.Store(nil)
+	if lost, err := d.Lost(t.Context(), content.ID(films[0]), 50_000); !lost {
+		t.Errorf("the copy does not count as lost: %v", err)
+	}
+}
