@@ -83,6 +83,8 @@ func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 	switch {
 	case m.lacksVerdict():
 		return CatchingUp, fmt.Sprintf("epoch %d is final, and this auditor signs nothing until it has that verdict again, or a later one", m.floor-1)
+	case m.doubts() && m.final.Certificate != nil && len(m.ahead) == 0:
+		return Recovering, "this auditor's verdict is old, so it looks for a later one before it takes part"
 	case m.doubts() && len(m.ahead) == 0:
 		return Recovering, "this auditor has no verdict, long after the mesh was to begin; once it has the catalog, it looks for one for a while before it helps to make the first"
 	case m.behind && len(m.ahead) > 0 && (!m.recovered || len(m.ahead) > e.Charter.Roster.Faulty()):
