@@ -7,7 +7,7 @@
 **Cause.** Their answers to each other made a quorum of the only roster that they knew. With a quorum connected and no claim of a later verdict, they never looked for one.
 
 **Fix.** An auditor that starts with no verdict after the first two epochs begins no recovery until it has searched. It asks `--bootstrap`, the founders and the catalog's newest roster, until two epochs after the catalog has stopped growing.
-The catalog is what they need to sign a root, and it also names today's auditors. Any verified head ends the search, and so does a certificate in a founder's report. Bare claims do not, so a liar cannot stop a new mesh.
+The catalog is what they need to sign a root, and it also names today's auditors. Any verified head makes it wait until it has caught up, and so does a certificate in a founder's report. Bare claims do not, so a liar cannot stop a new mesh.
 
 **Cost.** A mesh that is first started over two epochs late waits two more after its catalog arrives, between 3 s and a minute, and audits nothing meanwhile. Meshes that start in time do not wait.
 
