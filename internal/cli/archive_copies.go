@@ -32,10 +32,10 @@ func (f *copyFlags) add(cmd *cobra.Command) {
 // avoidFailed makes copying go by the latest verdict, if there is one. A command that
 // outlasts an epoch asks again.
 func (f *copyFlags) avoidFailed(cmd *cobra.Command, a *archive.Archive) {
-	health, asked := f.mesh.healthIfAny(cmd, a), a.Epoch()
+	health, asked := f.mesh.healthOrLate(cmd, a, nil), a.Epoch()
 	f.Verdict = func() *archive.Health {
 		if now := a.Epoch(); now != asked {
-			health, asked = cmp.Or(f.mesh.healthIfAny(cmd, a), health), now
+			health, asked = f.mesh.healthOrLate(cmd, a, health), now
 		}
 		return health
 	}

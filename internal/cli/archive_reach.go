@@ -109,8 +109,24 @@ func (f *meshFlags) healthIfDue(cmd *cobra.Command, a *archive.Archive) (*archiv
 // healthIfAny is health for work that must go on while the mesh is down. It may be nil.
 func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *archive.Health {
 	health, err := f.healthIfDue(cmd, a)
-	if err != nil {
-		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", err)
-	}
+	warnOfNoHealth(cmd, err)
 	return health
+}
+
+// healthOrLate is healthIfAny for copying. If a verdict is due and none can be had, it
+// returns what was known before, which may be nothing, as late.
+func (f *meshFlags) healthOrLate(cmd *cobra.Command, a *archive.Archive, before *archive.Health) *archive.Health {
+	health, err := f.healthIfDue(cmd, a)
+	if warnOfNoHealth(cmd, err); err == nil {
+		return health
+	}
+	late := *cmp.Or(before, &archive.Health{Epoch: a.Epoch()})
+	late.Late = true
+	return &late
+}
+
+func warnOfNoHealth(cmd *cobra.Command, why error) {
+	if why != nil {
+		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", why)
+	}
 }

@@ -100,3 +100,20 @@ func TestAFolderThatIsOutOfDateGivesNoAnswers(t *testing.T) {
 	m.want(0, "Signed change 3", current, "archive", "release", "provider-0", m.item.String(), "--no-submit")
 	m.want(0, "nothing needs repair", current, "repair", "list") // being ahead is no fault
 }
+
+func TestMoveReleasesNothingByALateVerdictOrWithoutOne(t *testing.T) {
+	for _, c := range []struct {
+		epochs float64
+		flags  []string
+		want   string
+	}{
+		{1.5, nil, "release 1."},
+		{9.5, nil, "release 0."},
+		{1.5, []string{"--genesis", filepath.Join(t.TempDir(), "absent")}, "release 0."},
+	} {
+		m := serveMesh(t, c.epochs)
+		folder := m.folder()
+		m.want(0, "Signed change 2", folder, "archive", "release", "provider-0", "--all", "--no-submit", "--force")
+		m.want(0, c.want, folder, append([]string{"archive", "move", "provider-1", "--all", "--dry-run"}, c.flags...)...)
+	}
+}
