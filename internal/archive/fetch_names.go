@@ -216,9 +216,13 @@ func (a *Archive) mergeHead(ctx context.Context, r *reader, id mesh.ItemID, ours
 			return nil, err
 		}
 	}
-	err = a.mergeManifest(func(visit func(File) error) error {
+	// Lines may have been out of order when they were stored. None is left out, since there is no other copy.
+	read, err := ordered(func(visit func(File) error) error {
 		return a.readManifest("the stored manifest", fromStart(text), nil, visit)
-	})
+	}, slices.Clip)
+	if err == nil {
+		err = a.mergeManifest(read)
+	}
 	return ids, cmp.Or(err, missing)
 }
 

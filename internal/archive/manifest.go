@@ -112,7 +112,22 @@ func (a *Archive) linesOf(wanted func(mesh.ItemID) bool, visit func(File) error)
 		return err
 	}
 	defer f.Close()
-	return a.readManifest(f.Name(), f, wanted, visit)
+	return a.readManifest(f.Name(), f, wanted, inOrder(f.Name(), visit))
+}
+
+// inOrder passes lines on to visit until a path is missing, or falls. Every merge of
+// manifests relies on their order, and a block in the wrong place may still decode.
+func inOrder(name string, visit func(File) error) func(File) error {
+	var last string
+	return func(f File) error {
+		if f.Path == "" {
+			return fmt.Errorf("%s: a line has no path: %w", name, errDamagedLine)
+		} else if f.Path < last {
+			return fmt.Errorf("%s: the line of %q is out of order: %w", name, f.Path, errDamagedLine)
+		}
+		last = f.Path
+		return visit(f)
+	}
 }
 
 // scanManifest reads a manifest's head, and returns a scanner of the lines after it.

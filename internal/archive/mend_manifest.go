@@ -8,6 +8,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -42,7 +44,10 @@ func (a *Archive) mendManifest() (kept string, err error) {
 	if err := copySoundLines(sound, fromStart(damaged)); err != nil {
 		return "", err
 	}
-	read := func(visit func(File) error) error { return a.readManifest(kept, fromStart(sound), nil, visit) }
+	read, err := ordered(func(visit func(File) error) error { return a.readManifest(kept, fromStart(sound), nil, visit) }, withoutSeams)
+	if err != nil {
+		return "", err
+	}
 	revision := a.Version.Ref().Seq * revisionsPerChange
 	if err := read(func(f File) error { revision = max(revision, f.Revision); return nil }); err != nil {
 		return "", err
@@ -52,6 +57,58 @@ func (a *Archive) mendManifest() (kept string, err error) {
 		return "", err
 	}
 	return kept, a.replaceManifest(revision, read)
+}
+
+// ordered returns read if its paths rise. Otherwise it holds the lines in memory,
+// and returns a reader of those that choose returns, in order and each once.
+func ordered(read func(visit func(File) error) error, choose func([]File) []File) (func(visit func(File) error) error, error) {
+	if err := read(inOrder("", func(File) error { return nil })); !errors.Is(err, errDamagedLine) {
+		return read, err
+	}
+	var lines []File
+	if err := read(func(f File) error { lines = append(lines, f); return nil }); err != nil {
+		return nil, err
+	}
+	lines = choose(slices.DeleteFunc(lines, func(f File) bool { return f.Path == "" }))
+	slices.SortStableFunc(lines, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
+	return func(visit func(File) error) error {
+		for start, end := 0, 0; start < len(lines); start = end {
+			for end < len(lines) && lines[end].Path == lines[start].Path {
+				end++
+			}
+			for _, f := range mergeVersions(lines[start:end]) {
+				if err := visit(f); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, nil
+}
+
+// withoutSeams leaves out both lines wherever one does not follow the other by path. There
+// a misplaced block begins or ends, and may join the path of one line to the ID of another.
+func withoutSeams(lines []File) (sound []File) {
+	paths := make([]string, len(lines))
+	for i, f := range lines {
+		paths[i] = f.Path
+	}
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
+	seamAfter := func(i int) bool {
+		if i < 0 || i+1 == len(lines) {
+			return false
+		}
+		this, _ := slices.BinarySearch(paths, lines[i].Path)
+		next, _ := slices.BinarySearch(paths, lines[i+1].Path)
+		return next != this && next != this+1
+	}
+	for i, f := range lines {
+		if !seamAfter(i-1) && !seamAfter(i) {
+			sound = append(sound, f)
+		}
+	}
+	return sound
 }
 
 // copySoundLines copies a manifest without the lines that do not decode. It makes up a damaged head.

@@ -51,3 +51,52 @@ func TestRecoverTakesNoManifestOfALaterReleaseForDamaged(t *testing.T) {
 		t.Error("it was replaced")
 	}
 }
+
+func TestRecoverMendsAManifestWhoseDamagedLinesDecode(t *testing.T) {
+	at := func(text []byte, name string) int { return bytes.Index(text, []byte("/"+name+`"`)) + len(name) + 2 }
+	for name, damage := range map[string]func(text []byte) []byte{
+		"an earlier block": func(text []byte) []byte {
+			return slices.Concat(text[:at(text, "5")], text[at(text, "1"):at(text, "3")], text[at(text, "7"):])
+		},
+		"a later block": func(text []byte) []byte {
+			return slices.Concat(text[:at(text, "1")], text[at(text, "5"):at(text, "7")], text[at(text, "3"):])
+		},
+		"a path": func(text []byte) []byte { return bytes.Replace(text, []byte(`/3"`), []byte(`/s"`), 1) },
+		"a key":  func(text []byte) []byte { return bytes.Replace(text, []byte(`"path"`), []byte(`"patx"`), 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFounded(t)
+			f.importFiles(9)
+			f.place()
+			must(f.Submit(t.Context()))
+			want := entries(f.Archive)
+			check(t, os.WriteFile(f.Path(ManifestFile), damage(must(os.ReadFile(f.Path(ManifestFile)))), 0o600))
+			_, err := f.recoverInPlace(f.Genesis)
+			if check(t, err); !slices.Equal(entries(f.Archive), want) {
+				t.Errorf("the manifest has %v, not %v", entries(f.Archive), want)
+			}
+		})
+	}
+}
+
+func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
+	f := newFixture(t, 2)
+	a, b := fileLine("/a", 1, `"mode":33188`), fileLine("/b", 2, `"mode":33188`)
+	f.storeAsItIs(f.version2(b, a, b))
+	check(t, f.CatchUp(t.Context(), f.how.Fetcher))
+	f.wantNames("a b")
+}
+
+func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
+	f := newFounded(t)
+	f.importFiles(2)
+	f.place()
+	must(f.Submit(t.Context()))
+	damaged := bytes.Replace(must(os.ReadFile(f.Path(ManifestFile))), []byte(`/1"`), []byte(`/3"`), 1)
+	check(t, os.WriteFile(f.Path(ManifestFile), damaged, 0o600))
+	_, err := f.recoverInPlace(f.Genesis)
+	if check(t, err); f.names() != "0 1 3" {
+		t.Fatal("the known bug did not show:", f.names())
+	}
+	t.Skip("known bug: there is a name that was never imported")
+}
