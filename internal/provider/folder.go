@@ -8,10 +8,12 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -157,10 +159,35 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 	if err := errors.Join(file.Chmod(0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
 		return err
 	}
-	if err := f.beside(func() error { return os.Rename(file.Name(), path) }); err != nil {
+	err := f.beside(func() error { return rename(file.Name(), path) })
+	if errors.Is(err, syscall.EXDEV) {
+		err = f.copyInto(path, file)
+	}
+	if err != nil {
 		return err
 	}
 	return durable.SyncDir(filepath.Dir(path))
+}
+
+// rename is replaced in tests, which have one file system.
+var rename = os.Rename
+
+// copyInto installs a scratch file on another file system, through a draft in v1/items or v1/trees.
+func (f *Folder) copyInto(path string, file *os.File) error {
+	top := filepath.Dir(filepath.Dir(path))
+	durable.RemoveStale(top, scratchPattern, abandonedAfter)
+	draft, err := os.CreateTemp(top, scratchPattern)
+	if err != nil {
+		return err
+	}
+	defer scratchFile{draft}.discard()
+	if _, err := io.Copy(draft, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	if err := errors.Join(draft.Chmod(0o644), draft.Sync()); err != nil {
+		return err
+	}
+	return f.beside(func() error { return rename(draft.Name(), path) })
 }
 
 // link leaves syncing to syncLinks. A file of the store's own stays, if it is intact.
