@@ -79,6 +79,9 @@ func (a *Archive) Release(provider string, ids []mesh.ItemID, h *Health, force b
 			if h.Late {
 				return fmt.Errorf("verdict %d may not be the latest, so it cannot tell whether the other copies are good; wait for the next, or release with --force", h.Epoch)
 			}
+			if slices.ContainsFunc(holderIDs(it), func(other mesh.ProviderID) bool { return other != p && h.missed(other) && h.Usable(other) }) {
+				return fmt.Errorf("verdict %d is thin, so it cannot tell whether %q has the only finished copy of item %s; wait for the next, or release with --force", h.Epoch, provider, it.ID)
+			}
 			return fmt.Errorf("%q has the only finished copy of item %s that may be good; move it, or release it with --force", provider, it.ID)
 		}
 	}

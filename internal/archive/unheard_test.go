@@ -73,5 +73,6 @@ func TestAThinVerdictVouchesOnlyForTheProvidersThatItVerified(t *testing.T) {
 	h := health(0, 0)
 	h.Thin, h.Providers[1].Unverified = true, true
 	wantError(t, f.Release("p0", nil, h, false), "only finished copy")
+	wantError(t, f.Release("p0", nil, h, false), "wait for the next")
 	check(t, f.Release("p1", nil, h, false))
 }
