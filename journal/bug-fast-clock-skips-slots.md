@@ -10,6 +10,12 @@
 
 At first it kept those of the epoch in which the clock was put right, as a test of the fix showed.
 
-**Cost.** None.
+The tester then showed that a restart during such an epoch published the old batches from the log: reads of 15 minutes before passed a dead provider, and disputed a sound one.
+Once a quorum bears its clock out, the machine now voids them with a record in the log. A clock that is behind its peers' voids nothing.
 
-**Tests.** `TestSlotsThatAFastClockRanAreRunAgainInTheirTime` and `TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked`.
+**Cost.** The log has one more kind of record, written only then, which an earlier release takes for damage.
+
+**What remains.** If the auditor is down or cut off from before its clock is put right until such a slot's time, the old batch still counts. The log does not say when it was made, and the clock that could have was wrong.
+
+**Tests.** `TestSlotsThatAFastClockRanAreRunAgainInTheirTime`, `TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked`, `TestARestartPublishesNoBatchThatAFastClockRan` and `TestASlowClockVoidsNoParkedBatch`.
+`TestKnownBugABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime` shows the rest.

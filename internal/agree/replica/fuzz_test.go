@@ -37,7 +37,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 		add(p)
 	}
 	raw := w.sign(w.nodes[0], 1, 0, 5).Bytes()
-	for _, msg := range []exchange.Message{&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}} {
+	for _, msg := range []exchange.Message{&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}, voided{1}} {
 		add(Packet{1, msg})
 	}
 	if len(count) != 18 {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -17,24 +19,28 @@ func StoredBatches(meshID mesh.Hash, log []Record) []*batch.Batch {
 // SplitBatches is StoredBatches, with those apart that are only parked. A slot that a wrong clock
 // ran may have been run again, and its batch is then the one that was shown.
 func SplitBatches(meshID mesh.Hash, log []Record) (shown, unshown []*batch.Batch) {
-	var held, waiting [][]byte
+	var held, waiting []*batch.Batch
+	reopen := func(to []*batch.Batch, raw []byte) []*batch.Batch {
+		if b, err := batch.Reopen(meshID, raw); err == nil {
+			return append(to, b)
+		}
+		return to
+	}
 	for _, rec := range log {
 		switch p, _ := Decode(rec.Data); msg := p.Message.(type) {
 		case *exchange.Batch:
-			held = append(held, msg.Raw)
+			held = reopen(held, msg.Raw)
 		case *parked:
-			waiting = append(waiting, msg.raw)
+			waiting = reopen(waiting, msg.raw)
+		case voided:
+			waiting = slices.DeleteFunc(waiting, func(b *batch.Batch) bool { return b.Epoch == p.Epoch && msg.covers(b) })
 		}
 	}
 	seen := map[batch.Origin]bool{}
-	open := func(encoded [][]byte) (batches []*batch.Batch) {
-		for _, raw := range encoded {
-			if b, err := batch.Reopen(meshID, raw); err == nil && !seen[b.Origin()] {
-				seen[b.Origin()], batches = true, append(batches, b)
-			}
-		}
-		return batches
+	repeats := func(b *batch.Batch) (again bool) {
+		again, seen[b.Origin()] = seen[b.Origin()], true
+		return again
 	}
-	shown = open(held)
-	return shown, open(waiting)
+	shown = slices.DeleteFunc(held, repeats)
+	return shown, slices.DeleteFunc(waiting, repeats)
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -21,4 +23,66 @@ func TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked(t *testing.T) {
 	if got := StoredBatches(m.Genesis.ID(), log); len(got) != 1 || got[0].ID() != shown.ID() {
 		t.Errorf("of %d batches, the first is not the one that peers have", len(got))
 	}
+}
+
+// ranAhead has auditor 0 sign a slot of epoch 5 under a fast clock, and returns once that is right again.
+func ranAhead(t *testing.T, whileDown bool) (*world, *batch.Batch) {
+	w := newWorld(t, 4, 2).startAll()
+	n := w.nodes[0]
+	w.runUntil(5 * time.Second)
+	n.skew = 5 * epochLength
+	early := w.sign(n, 5, 0, 7)
+	if err := w.submit(n, early); err != nil {
+		t.Fatal(err)
+	}
+	if whileDown {
+		w.crash(n)
+	}
+	n.skew = 0
+	w.runUntil(w.cutoff(1))
+	return w, early
+}
+
+// hasAfterRestart keeps auditor 0 down until a batch's slot has ended, and reports whether its epoch then counts it.
+func (w *world) hasAfterRestart(b *batch.Batch) bool {
+	n := w.nodes[0]
+	w.runUntil(w.cutoff(b.Epoch - 2))
+	if n.m != nil {
+		w.crash(n)
+	}
+	w.runUntil(w.cutoff(b.Epoch-1) + epochLength*3/5)
+	w.start(n)
+	w.expectFinal(b.Epoch, w.cutoff(b.Epoch)+10*time.Second)
+	return slices.ContainsFunc(w.sets[b.Epoch].Batches, func(other *batch.Batch) bool { return other.ID() == b.ID() })
+}
+
+func TestARestartPublishesNoBatchThatAFastClockRan(t *testing.T) {
+	w, early := ranAhead(t, false)
+	if slices.ContainsFunc(StoredBatches(w.id, w.nodes[0].log), func(b *batch.Batch) bool { return b.ID() == early.ID() }) {
+		t.Error("the log still gives it")
+	}
+	if w.hasAfterRestart(early) {
+		t.Error("reads from long before count for its epoch")
+	}
+}
+
+func TestASlowClockVoidsNoParkedBatch(t *testing.T) {
+	w := newWorld(t, 4, 2).startAll()
+	n := w.nodes[0]
+	w.runUntil(5 * time.Second)
+	n.skew = -24 * time.Hour
+	if err := w.submit(n, w.sign(n, 5, 0, 7)); err != nil {
+		t.Fatal(err)
+	}
+	if w.runUntil(w.cutoff(1)); len(n.m.parked[5]) != 1 {
+		t.Error("it went by a clock that its peers contradict")
+	}
+}
+
+// Nothing in the log says when the batch was made. See journal/bug-fast-clock-skips-slots.md.
+func TestKnownBugABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime(t *testing.T) {
+	if w, early := ranAhead(t, true); !w.hasAfterRestart(early) {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: reads from long before count for its epoch")
 }
