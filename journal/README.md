@@ -187,10 +187,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
+- [drop-pays-held-cheat](bug-drop-pays-held-cheat.md): A held cheat was paid once the archive dropped the input that it withheld.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
 - [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
+- [empty-auditor-follows-retired](bug-empty-auditor-follows-retired.md): An auditor with an empty folder followed retired auditors.
+- [empty-founders](bug-empty-founders.md): Founders with empty folders found the mesh again.
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
@@ -198,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [explorer-misleads](bug-explorer-misleads.md): The explorer misled, or stuck.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
+- [fast-clock-skips-slots](bug-fast-clock-skips-slots.md): An auditor skipped the slots that its fast clock had once run.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
 - [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
 - [first-backup-undoes-drop](bug-first-backup-undoes-drop.md): A backup of the first release brought back a dropped path.
@@ -207,9 +211,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
 - [forgotten-precommit](bug-forgotten-precommit.md): Liars could use a forgotten precommit for a second decision.
 - [forked-carrier](bug-forked-carrier.md): A carrier's fork failed a provider that had owned up.
+- [founders-from-a-backup](bug-founders-from-a-backup.md): Founders that were restored from an old backup signed the history again.
 - [founders-sign-again](bug-founders-sign-again.md): Founders whose latest verdict is damaged sign the history again.
+- [front-page-as-range](bug-front-page-as-range.md): The explorer refused an honest mirror whose front page came as a range.
 - [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
+- [gap-hides-tied-history](bug-gap-hides-tied-history.md): A change of charter in a gap hid a replaced roster's verdicts, and `job results` failed at a handover.
 - [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.
 - [get-decimal-range](bug-get-decimal-range.md): `--offset 8.2MB` and `--length 8.2MB` were a byte off.
 - [get-ignores-signals](bug-get-ignores-signals.md): `get` ignored SIGINT and SIGTERM while its pipe was full.
@@ -225,6 +232,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
 - [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
 - [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
+- [held-job-too-slow](bug-held-job-too-slow.md): A held job that is too slow for auditors is never freed.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
 - [holds-harm-the-honest](bug-holds-harm-the-honest.md): Holding job pay hurt honest providers, and starved other re-runs.
 - [hung-auditor-ready](bug-hung-auditor-ready.md): An auditor whose disk hung stayed ready.
@@ -233,11 +241,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [import-loses-after-starting-again](bug-import-loses-after-starting-again.md): After starting again, a new import lost to older names.
 - [import-other-size](bug-import-other-size.md): `import` and `place` accepted a file that an inventory had given a wrong size.
 - [import-silent-auditors](bug-import-silent-auditors.md): While the auditors were silent, `import` stored no names and blamed the providers.
+- [indexes-copied-first](bug-indexes-copied-first.md): A backup that took the catalog's indexes first could not be used.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [interpreter-too-large](bug-interpreter-too-large.md): A cheat was never convicted on a module that was too large to interpret.
 - [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
 - [inventory-misread](bug-inventory-misread.md): Inventories were imported with rows missing, or with wrong hashes or sizes.
 - [inventory-rows-above-header](bug-inventory-rows-above-header.md): An inventory's rows above its header were dropped.
+- [job-commands-omit](bug-job-commands-omit.md): `export` omitted held job pay, and `job batch` did not warn of a late verdict.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
@@ -245,6 +255,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
+- [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
 - [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
@@ -254,6 +265,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan could arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
+- [loss-in-move-stays-unavailable](bug-loss-in-move-stays-unavailable.md): A copy that was deleted during a move stayed unavailable.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
@@ -262,6 +274,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [memory-by-epoch](bug-memory-by-epoch.md): An auditor's peak memory seemed to rise by about 1 MB an epoch.
+- [messages-name-wrong-cause](bug-messages-name-wrong-cause.md): Two messages gave advice that could not be followed.
 - [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
 - [mirror-in-app-site](bug-mirror-in-app-site.md): A mirror gave no proofs in a site that answers every path with its front page.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
@@ -269,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [mirror-repeats-auditors-faults](bug-mirror-repeats-auditors-faults.md): Mirrors kept three faults that auditors had been cured of.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
 - [modules-dripped](bug-modules-dripped.md): Auditors that dripped modules stopped all re-runs.
+- [move-by-late-verdict](bug-move-by-late-verdict.md): `move` and `repair` gave up copies by a late verdict.
 - [move-fails](bug-move-fails.md): A provider that moved as the manual says could fail.
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
 - [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
@@ -279,9 +293,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [nan-leak](bug-nan-leak.md): A module could read a raw NaN, and get an honest provider convicted.
 - [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
 - [newcomer-reaches-nobody](bug-newcomer-reaches-nobody.md): A newcomer counted as ready even if it could reach nobody.
+- [notice-taken-for-absence](bug-notice-taken-for-absence.md): A passing notice counted as the end of a mirror's history.
 - [offline-looks-fresh](bug-offline-looks-fresh.md): With no server or a late verdict, `mirror` and `verdict` could report success.
 - [old-address-passes](bug-old-address-passes.md): A provider whose listed address was dead passed at its old one.
 - [old-changes-rot](bug-old-changes-rot.md): Damage to old changes was never mended.
+- [old-clients-and-rules-3](bug-old-clients-and-rules-3.md): Clients of the first release cannot read tables of rules 3.
 - [old-counts-as-ready](bug-old-counts-as-ready.md): An old build that could not sign counted as ready, and a change of roster stopped the mesh.
 - [old-drop-breaks-restore](bug-old-drop-breaks-restore.md): Files dropped under the first release were listed again after the upgrade.
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
@@ -294,6 +310,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
+- [passed-over-change-unlisted](bug-passed-over-change-unlisted.md): `status` saw no problem while verdicts passed over a change.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
 - [place-breaks-unread-names](bug-place-breaks-unread-names.md): `place` destroyed stored names that it could not read.
@@ -321,6 +338,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recover-after-rotation](bug-recover-after-rotation.md): `recover` refused a backup after a new key and a new genesis.
 - [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
 - [recover-cut-manifest](bug-recover-cut-manifest.md): `recover` did not mend a damaged manifest.
+- [recover-keeps-misplaced-lines](bug-recover-keeps-misplaced-lines.md): `recover` kept damaged lines that still decode.
 - [recover-misses-unsent](bug-recover-misses-unsent.md): `recover` lost an unsent change in silence if its file was missing.
 - [recover-other-mesh](bug-recover-other-mesh.md): `recover` took over another archive's folder of the same name.
 - [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
@@ -353,6 +371,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [retired-keys](bug-retired-keys.md): Retired keys misled clients that could have told.
 - [retired-roster-by-epoch](bug-retired-roster-by-epoch.md): Retired auditors misled a client that had followed the handover.
 - [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
+- [right-clocks-blamed](bug-right-clocks-blamed.md): With one auditor down and one clock slow, the right clocks were called wrong.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
 - [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
@@ -363,6 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
+- [service-starts-empty](bug-service-starts-empty.md): The manual had each auditor throw its state away.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
@@ -377,6 +397,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
 - [steady-jobs-swamp-a-holder](bug-steady-jobs-swamp-a-holder.md): Steady jobs on a slow sole holder swamp its line with re-runs.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
+- [store-on-two-file-systems](bug-store-on-two-file-systems.md): Uploads failed if `v1/items` or `v1/trees` was another file system.
 - [strangers-alike](bug-strangers-alike.md): Floods from a client's own address, and names under a retired key.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.

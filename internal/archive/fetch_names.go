@@ -153,7 +153,7 @@ func (a *Archive) fetchUnmerged(ctx context.Context, fetcher *fetch.Fetcher) err
 // loadAnyKey is loadKey for reading names. A retired key reads those that it sealed.
 func (a *Archive) loadAnyKey() (err error) {
 	if a.secret, err = keys.Load(a.keyPath); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the names need the archive's key; put it at %s, or give --archive-secret", a.keyPath)
+		return fmt.Errorf("the names need the archive's key; put it at %s, or give it to 'archive recover' with --archive-secret", a.keyPath)
 	}
 	return err
 }

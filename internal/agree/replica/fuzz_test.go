@@ -40,7 +40,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	for _, msg := range []exchange.Message{&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}, voided{1}} {
 		add(Packet{1, msg})
 	}
-	if len(count) != 18 {
+	if len(count) != 19 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
 	return w, packets, log
