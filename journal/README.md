@@ -390,6 +390,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
 - [slow-seal-freezes-adoption](bug-slow-seal-freezes-adoption.md): A slow seal froze adoption, and got an undone change adopted.
 - [small-faults](bug-small-faults.md): Small faults that were seen once.
+- [small-open-faults](bug-small-open-faults.md): Two small faults of the archive's commands that are open.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
 - [stale-folder-answers](bug-stale-folder-answers.md): Commands that only read an out-of-date folder gave wrong answers in silence.

@@ -8,4 +8,5 @@
 - **Rejected:** adding copies with no note. An item is restored to as many copies as it lists, so every pass would add one more, for good. Refusing to copy would stop repair when it is needed most.
 - **Cost:** `move` and `repair` exit with 1 while verdicts are late, as they always do if the archive's clock is an epoch ahead; `release --force` finishes a move. The old copy is paid for longer. The note is held in memory and written whole with each change. If it is lost, or a `place` or `repair` comes between the two runs of a `move`, an item ends with one copy more.
 - **Not changed:** a pass goes by the verdict that it began with, however long it takes.
+- **Still open,** from a reading of the fix by a model, with no fix tried: by a thin verdict that is on time, `move` releases at once (`TestKnownBugMoveReleasesAnOnlyCopyByAThinVerdict`). And a verdict that has the new holder unproven ends the note, so the move never finishes by itself (`TestKnownBugALateMoveToAnUnprovenProviderDoesNotFinish`).
 - **Tests:** `TestByALateVerdictCopiesAreAddedOnceAndReleasedLater`, `TestASupersededCopyStaysIfUnseenVerdictsFailedItsReplacement`, `TestMoveReleasesNothingByALateVerdictOrWithoutOne`, and the others in `superseded_test.go`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -72,4 +73,14 @@ func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T)
 		t.Fatal("the known bug did not show:", err)
 	}
 	t.Skip("known bug: the name is back")
+}
+
+func TestKnownBugTheEarliestEpochIsOneTooLateJustBeforeACutoff(t *testing.T) {
+	f := newFounded(t)
+	const unsealed = 4 // its verdict can still adopt the change
+	f.Now = func() time.Time { return f.Genesis.Schedule.Cutoff(unsealed).Add(-f.Genesis.Schedule.Grace() / 2) }
+	if f.Earliest() <= unsealed+2 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the change can take force an epoch before the one that is printed")
 }

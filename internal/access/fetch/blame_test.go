@@ -244,3 +244,15 @@ func TestKnownBugABrokenResolverAccusesOnceNoAddressIsKnownIfAuditorsHaveNoNames
 	})
 	t.Skip("known bug: the provider may be sound, which this auditor cannot tell")
 }
+
+// This looks the same as a fault of the auditor's own resolver. See journal/bug-own-network-accuses.md.
+func TestKnownBugTheOnlyNameOfAMeshPassesWhileItsNameServerIsDead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m := newMachine(t)
+		m.passesAtFirst()
+		m.set(serves, nil)
+		time.Sleep(time.Hour)
+		m.expect("the known bug did not show", "p.invalid", mesh.Pass)
+	})
+	t.Skip("known bug: it passes, though clients cannot find it")
+}

@@ -66,17 +66,42 @@ func TestARestartPublishesNoBatchThatAFastClockRan(t *testing.T) {
 	}
 }
 
-func TestASlowClockVoidsNoParkedBatch(t *testing.T) {
-	w := newWorld(t, 4, 2).startAll()
-	n := w.nodes[0]
-	w.runUntil(5 * time.Second)
-	n.skew = -24 * time.Hour
-	if err := w.submit(n, w.sign(n, 5, 0, 7)); err != nil {
-		t.Fatal(err)
+// keepsParked reports whether a batch of a mesh that is three epochs late stays parked once some clocks fall back by two.
+func keepsParked(t *testing.T, slow int) bool {
+	w := newWorld(t, 4, 2)
+	w.tamper = func(_, _ *node, p Packet) exchange.Message {
+		if kind := p.Message.Kind(); kind == KindVote || kind == KindHolding {
+			return nil
+		}
+		return p.Message
 	}
-	if w.runUntil(w.cutoff(1)); len(n.m.parked[5]) != 1 {
+	w.startAll().runUntil(w.cutoff(4))
+	n := w.nodes[0]
+	if len(n.m.parked[4]) == 0 {
+		t.Fatal("nothing is parked")
+	}
+	for _, other := range w.nodes {
+		other.mute = true
+	}
+	for _, other := range w.nodes[:slow] {
+		other.skew = -2 * epochLength
+	}
+	w.runUntil(w.now + epochLength/2)
+	return len(n.m.parked[4]) > 0
+}
+
+func TestASlowClockVoidsNoParkedBatch(t *testing.T) {
+	if !keepsParked(t, 1) {
 		t.Error("it went by a clock that its peers contradict")
 	}
+}
+
+// To them it is the same as clocks that were ahead, and are put right.
+func TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches(t *testing.T) {
+	if keepsParked(t, 4) {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: sound batches of epochs that are not open yet are dropped")
 }
 
 // Nothing in the log says when the batch was made. See journal/bug-fast-clock-skips-slots.md.
