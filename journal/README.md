@@ -258,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
 - [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
+- [late-moves-interfere](bug-late-moves-interfere.md): Other commands between the two runs of a late `move` upset it.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.

@@ -13,5 +13,7 @@ A verdict within two epochs holds nobody up: its roster is known, and a liar tha
 **Cost.** After an outage of over two epochs a start takes one round of requests, and about 10 s more if a server hangs.
 
 **What remains.** If nobody with a later verdict can be reached, they cannot tell this from a restart of the whole mesh, which must go ahead.
+A test of the fix, by a model, showed two gaps, on which no fix was tried. They look only once, so if that fails they sign again or stay behind, though `--bootstrap` answers 2 s later.
+And a clock that is behind at the start skips the look: `TestKnownBugARestoredFounderWhoseClockIsBehindDoesNotLookForTheMesh`. Looking at every start, and again while a verdict is long overdue, should close both.
 
 **Test.** `TestFoundersFromAnOldBackupFindTheMeshBeforeTheySign`. `TestKnownBugFoundersFromAnOldBackupThatReachNobodyElseSignAgain` shows the rest.

@@ -9,4 +9,7 @@
 
 **Fix.** The head moves only to a version that has its index, since the newest is never pruned. The others are imported again. It costs nothing.
 
+**What remains.** A test of the fix, by a model, showed that the archive's commands now treat such a copy as a backup of the indexes' date, and sign over its later changes where they used to fail. Those that reached the mesh come back with `recover`.
+The fix stays, since a wedged auditor was worse. `TestKnownBugACopyThatLacksTheIndexesOfItsChangesSignsOverThem` shows it.
+
 **Test.** `TestACopyThatTookTheIndexesBeforeSeveralChangesImportsThemAgain`.

@@ -117,3 +117,19 @@ func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
 		t.Errorf("it stores their verdict %d", lost[i])
 	}
 }
+
+// See journal/bug-founders-from-a-backup.md.
+func TestKnownBugARestoredFounderWhoseClockIsBehindDoesNotLookForTheMesh(t *testing.T) {
+	m, _ := replacedFounders(t)
+	n := asking(m, m.Published, sites{})
+	backup := &held{table: must(m.Published.Table(1)), certificate: &must(m.Published.Head(1)).Certificate}
+	if n.knowsRoster(backup) {
+		t.Fatal("by a right clock it does not look either")
+	}
+	n.pool = remote.New(m.Genesis, remote.Options{Now: func() time.Time { return m.Genesis.Schedule.Cutoff(1) }})
+	s := &session{node: n, final: backup}
+	if s.doubtFounding(); s.unfounded != nil {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: it takes part under the founding roster, even once its clock is put right")
+}

@@ -303,3 +303,17 @@ func FuzzDecodeSegment(f *testing.F) {
 		}
 	})
 }
+
+// See journal/bug-clock-stale-catalog.md.
+func TestKnownBugARecordFarAheadKeepsItsOwnSegment(t *testing.T) {
+	dir := t.TempDir()
+	l, _ := mustOpen(t, dir)
+	mustCommit(t, l, 1, record(1e6, "ahead"))
+	for epoch := mesh.Epoch(2); epoch <= 40; epoch++ {
+		mustCommit(t, l, epoch, record(epoch, "now"))
+	}
+	if files, _ := filepath.Glob(filepath.Join(dir, "*.log")); len(files) < 2 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the file stays until that epoch is final")
+}
