@@ -100,3 +100,18 @@ func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
 	}
 	t.Skip("known bug: there is a name that was never imported")
 }
+
+func TestKnownBugMendingAReorderedManifestLeavesOutSoundLines(t *testing.T) {
+	f := newFixture(t, 0)
+	f.importFiles(5)
+	lines := slices.Collect(bytes.Lines(must(os.ReadFile(f.Path(ManifestFile)))))
+	slices.Reverse(lines[1:])
+	check(t, os.WriteFile(f.Path(ManifestFile), bytes.Join(lines, nil), 0o600))
+	must(f.mendManifest())
+	files := 0
+	check(t, f.Files(func(File) error { files++; return nil }))
+	if files == 5 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skipf("known bug: %d of 5 names are left", files)
+}

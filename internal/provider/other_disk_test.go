@@ -37,3 +37,13 @@ func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
 		t.Errorf("%q are left", left)
 	}
 }
+
+// Tests have one file system, so this shows only that prune renames a copy out of v1/items.
+func TestKnownBugPruneSetsCopiesAsideOnAnotherFileSystem(t *testing.T) {
+	f, err := OpenFolder(t.TempDir())
+	check(t, err)
+	if within, err := filepath.Rel(f.path(itemsDir), f.asidePath(content.ID(nil))); err != nil || filepath.IsLocal(within) {
+		t.Fatalf("the known bug did not show: %v", err)
+	}
+	t.Skip("known bug: if v1/items is a mount of its own, that rename fails")
+}

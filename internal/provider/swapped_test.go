@@ -100,6 +100,36 @@ func TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing(t *testing.T) {
 	}
 }
 
+func TestKnownBugASecondSharedFileHidesThatDisksHaveMovedUpAPlace(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	check(t, err)
+	places := []string{root + "/one", root + "/two", root + "/three"}
+	d := start(t, func(c *Config) {
+		c.Store.(*Folder).disks = newDisks(func() (mounts, error) { return mounts{"/": "0", places[0]: "1", places[1]: "2"}, nil })
+	})
+	notice, parts := randomBytes(9, 100), [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000)}
+	for i, place := range places {
+		writeFiles(t, place, map[string][]byte{"README": notice, "part-0": parts[i]})
+	}
+	license := randomBytes(8, 100)
+	for _, place := range places[1:] {
+		writeFiles(t, place, map[string][]byte{"LICENSE": license})
+	}
+	for _, place := range slices.Backward(places) { // so that the shared file's link leads to the first
+		_, err = Hash(t.Context(), d.hashConfig(place))
+		check(t, err)
+	}
+	for _, hashed := range append(parts, notice, license) {
+		check(t, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644))
+	}
+	check(t, errors.Join(os.RemoveAll(places[0]), os.Rename(places[1], places[0]), os.Rename(places[2], places[1]), os.Mkdir(places[2], 0o755)))
+	d.folder.survey.Store(nil)
+	if d.serves(parts[0]) != mesh.BadData || d.lost(parts[0]) != "lost" {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the intact copy on the absent disk counts as lost")
+}
+
 func TestEditingAFileThatTwoDisksShareHidesNoLoss(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	check(t, err)
