@@ -13,3 +13,6 @@
 **Cost.** One byte in a hold's row. A holder that prunes a dropped input while it is held forfeits the pay. A drop or release that is adopted before the hold stands still excuses a provider.
 
 **Tests.** `TestOnlyARerunFreesAProviderThatWithheldItsOwnCopy`. The old test of a drop let the input's own holder go free, and is now `TestAHoldEndsInPayOnceTheArchiveDropsAnInputThatWasAnothersToHold` and `TestAJobWhoseInputIsAlreadyDroppedIsNotHeld`.
+
+**Open.** A test of the fix, by a model, showed that a plain `provider prune` deletes such an input with no warning. An honest provider that was down then forfeited all its job pay, also for later jobs.
+`prune` should keep the inputs of its provider's holds; that was not tried. The fix stays, since paying a cheat was worse. `TestKnownBugAHoldOutlastsTheListingOfItsInput` shows the cause.

@@ -22,3 +22,6 @@ On real processes the cheat was barred by its third verdict with jobs.
 **Still open.** There are no turns with over 16 auditors, where each would have too few to vote on every claim, or if `f`+1 turns are longer than three epochs. Turns are also for one provider's jobs, so they do not ration a line that several providers' jobs read from.
 
 **Tests.** `TestACheatWhoseLineSteadyJobsSwampIsBarred`, `TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay`, `TestSteadyJobsWhoseInputsAlwaysDripAreHeld` and `TestStallingEachAuditorOnceSparesNoJobItsSample`. What is open is `TestKnownBugWithoutTurnsSteadyJobsForfeitAnHonestProvidersPayAndShieldACheat`.
+
+**Also open.** A test of the fix, by a model, stalled one download for 15 s. All that provider's re-runs then waited for turns, so with epochs of 60 s it was barred two or three epochs later, after up to 63 wrong results were paid.
+Letting far smaller inputs skip the turns was not tried. The fix stays, since a steadily slow cheat was never barred before. `TestKnownBugOneSlowInputMakesAProvidersSmallJobsWaitForTurns` shows the cause.

@@ -46,3 +46,11 @@ func TestKnownBugAHeldJobThatIsTooSlowForAuditorsIsNeverFreed(t *testing.T) {
 	})
 	expectKnownBug(t, forfeited, "its input is served again, but no re-run ends, and all the held pay is forfeited")
 }
+
+// See journal/bug-steady-jobs-swamp-a-holder.md.
+func TestKnownBugOneSlowInputMakesAProvidersSmallJobsWaitForTurns(t *testing.T) {
+	d := NewDesk(setup(rigMesh(t, 1, 1, 1).Mesh, 0))
+	d.rotas.all = []*rota{{provider: 0}}
+	small := &Inquiry{record: &job.Record{Job: job.Job{Provider: 0, InputSize: 1}}}
+	expectKnownBug(t, d.awaitTurn(small), "the re-run of a job on one byte waits, so a cheat is barred later")
+}

@@ -136,3 +136,20 @@ func TestNoJobThatCountedLongAgoHoldsPayOrBarsAgain(t *testing.T) {
 		t.Errorf("one wrong result gave %d bars", bars)
 	}
 }
+
+// prune deletes what the catalog no longer lists. See journal/bug-drop-pays-held-cheat.md.
+func TestKnownBugAHoldOutlastsTheListingOfItsInput(t *testing.T) {
+	c := newRevisedCourt(t)
+	held := c.jobOn(1)
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
+	c.carryJobs(0, held)
+	c.settle()
+	c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{held.Input}})
+	for range 3 {
+		c.settle()
+	}
+	if _, listed, err := c.Version.Item(held.Input); err != nil || listed || !holdsOneJob(c.settle().Providers[1].JobPay) {
+		t.Fatalf("the known bug did not show: %v", err)
+	}
+	t.Skip("known bug: prune may delete the input that alone can end the hold")
+}
