@@ -8,6 +8,10 @@ import (
 )
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-two-worlds.md.
+//
+// Known issue (harm): The retired keys of a quorum of an old roster can mislead a client that has not followed the
+// mesh since, and is shown no other history.
+// To avoid it: Destroy keys that are replaced.
 func TestKnownBugTheKeysOfARetiredQuorumMisleadANewClient(t *testing.T) {
 	w := newWorld(t)
 	forged := publishtest.New(t, w.Mesh.Mesh)

@@ -85,6 +85,10 @@ func TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-known2-dropped-again.md.
+//
+// Known issue (delay): `prune` deletes the only copy of an item that an earlier release dropped and uploaded again
+// before the daemon saw the drop, if the change that lists it stays unsent for longer than `--keep`.
+// To avoid it: Upgrade the archive's program first, and submit.
 func TestKnownBugAnUploadThatNamesNoChangeIsFreedByADropThatTheDaemonHadNotSeen(t *testing.T) {
 	w, stored, _ := released(t)
 	v, known := w.latest(), client.Basis{Chain: w.Genesis.ID(), Seq: w.Version.Ref().Seq - 1}

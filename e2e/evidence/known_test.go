@@ -11,10 +11,14 @@ import (
 
 // These tests are expected to fail, and are skipped when they do. See journal/bug-two-worlds.md.
 
+// Known issue (harm): A third of the auditors lying, with one more on an old disk that no peer gives away, can break
+// promise 1 or 2.
 func TestKnownBugFLiarsAndALostDiskBreakAPromise(t *testing.T) {
 	expectViolation(t, "-DLIARS=1 -DROUNDS=2 -DLOSS", "breaks promise 1 or 2")
 }
 
+// Known issue (harm): A third of the auditors lying, with one more that knows its disk to be old or damaged, can
+// break promise 2.
 func TestKnownBugFLiarsAndALostDiskThatIsNoticedLoseABatch(t *testing.T) {
 	expectViolation(t, "-DLIARS=1 -DROUNDS=2 -DLOSS -DNOTICED -DPACED", "breaks promise 2")
 }

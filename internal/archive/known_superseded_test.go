@@ -14,6 +14,9 @@ func only(how Copying, target mesh.ProviderID) Copying {
 	return how
 }
 
+// Known issue (harm): Between the two runs of a `move` by a late verdict, `place` counts the old copies, so files
+// can end with fewer than were asked for, in silence.
+// To avoid it: Run `place` again after the move.
 func TestKnownBugALatePlaceCountsACopyThatAMoveThenReleases(t *testing.T) {
 	f, id := withOneCopy(t)
 	must(f.Move(t.Context(), "p0", nil, f.by(late(health(0, 0, 0, 0)))))
@@ -25,6 +28,9 @@ func TestKnownBugALatePlaceCountsACopyThatAMoveThenReleases(t *testing.T) {
 	t.Skip("known bug: place reported two copies, and the move left one")
 }
 
+// Known issue (harm): The second run of such a `move` ignores a new `--to`, and releases a sound copy for one at a
+// provider that has since failed, if the item has another good copy.
+// To avoid it: Run `repair` afterwards.
 func TestKnownBugASecondMoveGivesUpASoundCopyForAFailingOne(t *testing.T) {
 	f, id := withOneCopy(t)
 	must(f.Place(t.Context(), 2, only(f.how, 1)))
@@ -36,6 +42,9 @@ func TestKnownBugASecondMoveGivesUpASoundCopyForAFailingOne(t *testing.T) {
 	t.Skip("known bug: the move succeeded, and its target has no copy")
 }
 
+// Known issue (delay): Finishing one such `move` forgets the others. They then make one copy more, or fail for want
+// of room.
+// To avoid it: Finish each before the next, or `release` the old copies.
 func TestKnownBugFinishingOneLateMoveForgetsAnother(t *testing.T) {
 	f, _ := withOneCopy(t)
 	f.write("other", []byte("other"))
@@ -52,6 +61,9 @@ func TestKnownBugFinishingOneLateMoveForgetsAnother(t *testing.T) {
 	t.Skip("known bug: the second move can never finish")
 }
 
+// Known issue (delay): An `import` between its two runs gives the names one more copy, and with no spare provider
+// the `move` never finishes.
+// To avoid it: Finish the move first.
 func TestKnownBugNamesThatAreStoredAfterALateMoveGainACopy(t *testing.T) {
 	f := newFixture(t, 3)
 	f.importFiles(1)

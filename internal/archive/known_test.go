@@ -14,6 +14,9 @@ import (
 
 // These tests are expected to fail, and are skipped when they do.
 
+// Known issue (harm): `import` misses a secret key inside a compressed file, or one of over 64 KiB, so `place`
+// publishes it.
+// To avoid it: Import no backup that holds a key.
 func TestKnownBugASecretKeyInACompressedFileIsImported(t *testing.T) {
 	f := newFixture(t, 0)
 	var packed bytes.Buffer
@@ -27,6 +30,9 @@ func TestKnownBugASecretKeyInACompressedFileIsImported(t *testing.T) {
 	t.Skip("known bug: the key is listed, and place would publish it")
 }
 
+// Known issue (harm): If `import` or `drop` reaches no provider, it warns and exits 0, and `recover` lacks that
+// edit.
+// To avoid it: Run `place`.
 func TestKnownBugRecoverLacksAnEditThatReachedNoProvider(t *testing.T) {
 	f := newFounded(t)
 	f.importFiles(1)
@@ -49,6 +55,8 @@ func TestKnownBugRecoverLacksAnEditThatReachedNoProvider(t *testing.T) {
 	t.Skip("known bug: the recovered folder lacks the name")
 }
 
+// Known issue (harm): A retired archive key reads the names that were stored under it, from any provider that has
+// not pruned them.
 func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	f := newFounded(t)
 	f.importFiles(1)
@@ -63,6 +71,9 @@ func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 }
 
 // Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it.
+//
+// Known issue (delay): A name that an earlier release dropped comes back if an older copy of the manifest is merged.
+// To avoid it: Drop it again.
 func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
 	f := newFixture(t, 2)
 	kept := fileLine("/kept", 1, `"mode":33188`)
@@ -75,6 +86,8 @@ func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T)
 	t.Skip("known bug: the name is back")
 }
 
+// Known issue (harm): A change that is delivered in the grace before a cutoff can take force an epoch before the
+// printed "at the earliest".
 func TestKnownBugTheEarliestEpochIsOneTooLateJustBeforeACutoff(t *testing.T) {
 	f := newFounded(t)
 	const unsealed = 4 // its verdict can still adopt the change

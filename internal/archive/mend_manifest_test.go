@@ -87,6 +87,9 @@ func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
 	f.wantNames("a b")
 }
 
+// Known issue (harm): A manifest's lines have no checksum, so `recover` keeps a changed line that still decodes and
+// is in order, as an extra name or version.
+// To avoid it: Drop that name.
 func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
 	f := newFounded(t)
 	f.importFiles(2)
@@ -101,6 +104,9 @@ func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
 	t.Skip("known bug: there is a name that was never imported")
 }
 
+// Known issue (harm): `recover` takes a manifest that was sorted in another order for damaged, and leaves out most
+// names that the mesh lacks. It keeps the old file.
+// To avoid it: Do not edit the manifest, or import again.
 func TestKnownBugMendingAReorderedManifestLeavesOutSoundLines(t *testing.T) {
 	f := newFixture(t, 0)
 	f.importFiles(5)

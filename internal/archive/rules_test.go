@@ -282,6 +282,10 @@ func TestRulesThatNoQuorumKnowsAreRefused(t *testing.T) {
 }
 
 // Only that program could mend this, and the archive cannot tell that its operator will not upgrade in time.
+//
+// Known issue (delay): An auditor of the first release freezes under rules 3 or later that were scheduled, signed
+// with `--no-submit`, or set while it was down.
+// To avoid it: Upgrade it; it then catches up.
 func TestKnownBugScheduledRulesLeaveAnAuditorOfTheFirstReleaseBehind(t *testing.T) {
 	m := newAgedMesh(t)
 	m.edit(2, asFirstRelease)

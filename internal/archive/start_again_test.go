@@ -81,6 +81,9 @@ func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
 	}
 }
 
+// Known issue (harm): After starting again with the same key and the same records, an import can lose to older
+// names.
+// To avoid it: Start again under a new key.
 func TestKnownBugAnImportLosesAfterStartingAgainWithTheSameKeyAndRecords(t *testing.T) {
 	old, f := newFixture(t, 0), newFixture(t, 0)
 	check(t, f.Close())

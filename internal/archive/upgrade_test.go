@@ -55,6 +55,10 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-start-again-phantom-copies.md.
+//
+// Known issue (harm): Starting again lists assigned copies as finished, so before the new mesh's first verdict
+// `release` can give up an item's only real copy. Its bytes stay on the disk.
+// To avoid it: Release nothing until verdicts have judged those copies.
 func TestKnownBugStartingAgainFinishesCopiesThatWereOnlyAssigned(t *testing.T) {
 	old, again := newFixture(t, 2), newFixture(t, 2)
 	must(old.Found(Founding{Name: "m"}))
@@ -94,6 +98,10 @@ func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-upgraded-folder-becomes-link.md.
+//
+// Known issue (delay): If a folder that an earlier release imported becomes a link before it is imported again,
+// `restore` of that very path gives its old files.
+// To avoid it: Run `import` once after upgrading.
 func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
 	if folderThatBecomesALink(t, false) == "/cur" {
 		t.Fatal("the known bug did not show")

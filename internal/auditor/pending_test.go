@@ -82,6 +82,11 @@ func TestACallOffThatComesAfterTheRaiseIsAdoptedLowersNoRules(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-called-off-raise-freezes.md.
+//
+// Known issue (delay): Rules that fall due while more than `f` auditors lack them hold up every later change, even
+// one that calls them off. `params` refuses them, unless they are scheduled, signed with `--no-submit`, or those
+// auditors are down.
+// To avoid it: Postpone them before they are due, or upgrade.
 func TestKnownBugUnknownRulesThatFellDueCannotBeCalledOff(t *testing.T) {
 	old, raised := &mesh.Charter{Params: mesh.Params{Rules: 3}}, &mesh.Charter{Params: mesh.Params{Rules: 4}}
 	p := pendingChanges{base: old, changes: []pendingChange{

@@ -104,6 +104,9 @@ func TestNewRulesWaitForTheRosterThatWillApplyThem(t *testing.T) {
 }
 
 // The second release lets no second machine of a seat in, so nothing shows that the new one can reach it.
+//
+// Known issue (delay): A move with a new key waits while more than `f` auditors run the second version.
+// To avoid it: Upgrade them; it then goes ahead.
 func TestKnownBugAMoveWithANewKeyWaitsWhileOverFRunTheSecondRelease(t *testing.T) {
 	h := handover{charterOf(recordsOf(0, 4)...), charterOf(newMachines(recordsOf(0, 4), 1)...), sightings{}}
 	for _, a := range slices.Concat(h.old.Roster, h.next.Roster) {

@@ -119,6 +119,11 @@ func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
 }
 
 // See journal/bug-founders-from-a-backup.md.
+//
+// Known issue (harm): A quorum of restored or empty auditors do not look for the mesh at all if their clocks, as
+// they start, are behind and make their verdict seem recent. They then sign old epochs again, even with
+// `--bootstrap`.
+// To avoid it: Put the clock right before the start.
 func TestKnownBugARestoredFounderWhoseClockIsBehindDoesNotLookForTheMesh(t *testing.T) {
 	m, _ := replacedFounders(t)
 	n := asking(m, m.Published, sites{})

@@ -357,6 +357,8 @@ type routedAnswer struct {
 
 func (a routedAnswer) Write(p []byte) (int, error) { return a.socket.Write(p) }
 
+// Known issue (harm): A flood of reads of 4 KiB or less, which a daemon cannot tell from challenges, can crowd those
+// out on a slow line or disk.
 func TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
 	d := start(t, nil)
 	path := string(content.AppendRead(nil, d.add(randomBytes(1, 100_000)).ID, content.Range{Length: batch.MaxChunks * batch.ChunkBytes}))
@@ -392,6 +394,9 @@ func (s *proxiedSocket) sending() (seen sendState, known bool) {
 	return seen, true
 }
 
+// Known issue (delay): Behind a reverse proxy, or on macOS, a daemon cannot see its line, so uploads and reads can
+// crowd out challenges.
+// To avoid it: Serve directly, on Linux. `--download-rate` bounds large reads.
 func TestKnownBugBehindAReverseProxyReadsFillTheUplink(t *testing.T) {
 	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
 		for range 300 {

@@ -39,6 +39,9 @@ func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
 }
 
 // Tests have one file system, so this shows only that prune renames a copy out of v1/items.
+//
+// Known issue (delay): `prune` fails, and frees nothing, if a store's `v1/items` is a mount of its own.
+// To avoid it: Keep a store on one file system.
 func TestKnownBugPruneSetsCopiesAsideOnAnotherFileSystem(t *testing.T) {
 	f, err := OpenFolder(t.TempDir())
 	check(t, err)

@@ -98,6 +98,9 @@ func TestASmallFileThatALayerHasPartlyCachedIsNotDamage(t *testing.T) {
 }
 
 // To the daemon this is the same as a bad block below that layer, which must count as damage.
+//
+// Known issue (harm): If a disk dies below FUSE, NFS or ZFS, an intact file whose end and three-quarters are still
+// cached there is marked lost, and repaired needlessly.
 func TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage(t *testing.T) {
 	const size = 1 << 20
 	file := rotting{&failingDisk{data: make([]byte, size), layered: true, fails: func(page int64) bool { return page == 101 }}}
@@ -109,6 +112,9 @@ func TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage(t *testing.T) {
 
 // A loop device or a virtual machine's host has a cache that the file system's type does not show.
 // To the daemon this is the same as a bad last block, which must count as damage.
+//
+// Known issue (harm): If a disk dies below a loop device or a virtual machine, small intact files whose start is
+// still cached there are marked lost too.
 func TestKnownBugASmallFileWhoseStartIsCachedBelowItsDeviceIsDamage(t *testing.T) {
 	const size = 120_000
 	file := rotting{&failingDisk{data: make([]byte, size), fails: func(page int64) bool { return page >= 4 }}}

@@ -100,6 +100,9 @@ func TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing(t *testing.T) {
 	}
 }
 
+// Known issue (harm): If three FUSE disks with equal file names each move up a mount point, and share files both
+// with the absent one and with each other, its intact copies are marked lost.
+// To avoid it: Mount disks by their identity.
 func TestKnownBugASecondSharedFileHidesThatDisksHaveMovedUpAPlace(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	check(t, err)

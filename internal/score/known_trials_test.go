@@ -3,6 +3,8 @@ package score
 import "testing"
 
 // The copies are never put back, and every read meets others.
+//
+// Known issue (harm): A false withdrawal of an admission is paid if no read meets a missing copy in two epochs.
 func TestKnownBugAFalseWithdrawalIsPaidIfNoReadMeetsItsCopies(t *testing.T) {
 	c := newDaemonChain(t)
 	all, lost := c.calm()[0].PassingBytes, c.heldBy(0)[:5]

@@ -215,6 +215,8 @@ func TestPromise4AProviderCannotHideAtIPv6(t *testing.T) {
 	})
 }
 
+// Known issue (harm): Auditors that lack IPv6 fail a sound provider whose name has only IPv6.
+// To avoid it: Give the name an IPv4 address, or the auditors IPv6.
 func TestKnownBugAnAuditorWithNoIPv6AccusesAProviderWhoseNameHasOnlyThat(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t)
@@ -224,6 +226,8 @@ func TestKnownBugAnAuditorWithNoIPv6AccusesAProviderWhoseNameHasOnlyThat(t *test
 	t.Skip("known bug: the provider may be sound, which this auditor cannot tell")
 }
 
+// Known issue (harm): Auditors whose resolver answers only from its cache fail a sound provider.
+// To avoid it: Give auditors different resolvers.
 func TestKnownBugAResolverThatAnswersOnlyFromItsCacheAccusesASoundProvider(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t, "https://auditor.invalid")
@@ -234,6 +238,9 @@ func TestKnownBugAResolverThatAnswersOnlyFromItsCacheAccusesASoundProvider(t *te
 	t.Skip("known bug: a cached answer is taken to show that the resolver works")
 }
 
+// Known issue (harm): If `f` or fewer auditors have names, one with a broken resolver accuses named providers after
+// two hours, or after a restart.
+// To avoid it: Give auditors names.
 func TestKnownBugABrokenResolverAccusesOnceNoAddressIsKnownIfAuditorsHaveNoNames(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t, "http://203.0.113.9")
@@ -246,6 +253,10 @@ func TestKnownBugABrokenResolverAccusesOnceNoAddressIsKnownIfAuditorsHaveNoNames
 }
 
 // This looks the same as a fault of the auditor's own resolver. See journal/bug-own-network-accuses.md.
+//
+// Known issue (harm): A provider that has the mesh's only name passes for two hours after its name server dies,
+// though clients cannot find it.
+// To avoid it: Give auditors names.
 func TestKnownBugTheOnlyNameOfAMeshPassesWhileItsNameServerIsDead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t)

@@ -177,6 +177,10 @@ func TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured(t *testing.T) {
 }
 
 // Any of the three could be a liar's invention, so none is adopted or favoured until the fourth auditor is back.
+//
+// Known issue (delay): No change is adopted while auditors are down and the archive's key has signed three rival
+// chains, none held by more than `f`.
+// To avoid it: Sign from one folder only.
 func TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption(t *testing.T) {
 	w := holding(t, 4, 5, -5, -5)
 	w.nodes[2].change.Root[1]++
@@ -217,6 +221,10 @@ func TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered(t *testing.T) {
 }
 
 // Auditor 0 names no change, so the other three are the only quorum that could adopt one.
+//
+// Known issue (delay): An auditor whose seals come over 10 s late, or a quarter of a short epoch, counts as down for
+// adopting a change. With `f` others that name none, changes wait, and `status` says so.
+// To avoid it: Put its clock or line right.
 func TestKnownBugASealThatIsAlwaysTooLateFreezesAdoption(t *testing.T) {
 	w := holding(t, 4, 0, 7, 7, 7)
 	w.nodes[3].skew = -2 * w.nodes[3].m.adoptWait()

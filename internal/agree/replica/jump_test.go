@@ -72,6 +72,10 @@ func TestASmallStepBackDoesNotMakeAJumpAheadBelievable(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-clocks-erase-history.md.
+//
+// Known issue (delay): If most auditors' clocks are ahead when they start, or stay far ahead for over 15 minutes or
+// an epoch, the epochs that they pass become final. No verdict is then due until real time catches up.
+// To avoid it: Use several sources of time.
 func TestKnownBugClocksThatAreAheadAtARestartEndEpochsEarly(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	skewAll(w, w.cutoff(3))

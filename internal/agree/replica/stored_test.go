@@ -97,6 +97,10 @@ func TestASlowClockVoidsNoParkedBatch(t *testing.T) {
 }
 
 // To them it is the same as clocks that were ahead, and are put right.
+//
+// Known issue (delay): If a quorum of clocks fall back together while verdicts are over two epochs late, the reports
+// of the epochs that they fall back over are dropped, and those verdicts can be thin.
+// To avoid it: Use several sources of time.
 func TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches(t *testing.T) {
 	if keepsParked(t, 4) {
 		t.Fatal("the known bug did not show")
@@ -105,6 +109,10 @@ func TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches(t *testing.T) {
 }
 
 // Nothing in the log says when the batch was made. See journal/bug-fast-clock-skips-slots.md.
+//
+// Known issue (harm): Slots that an auditor ran under a clock that was epochs ahead count, with their old reads, if
+// it is down or cut off from before the clock is put right until their time.
+// To avoid it: Put the clock right while it runs.
 func TestKnownBugABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime(t *testing.T) {
 	if w, early := ranAhead(t, true); !w.hasAfterRestart(early) {
 		t.Fatal("the known bug did not show")

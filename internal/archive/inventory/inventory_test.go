@@ -277,6 +277,8 @@ func TestAQuoteBeforeTheHashSwallowsNoRow(t *testing.T) {
 	}
 }
 
+// Known issue (delay): An inventory cannot name a provider whose name begins or ends with a space.
+// To avoid it: Use no such name.
 func TestKnownBugAnInventoryCannotNameAProviderWithOuterSpaces(t *testing.T) {
 	const name = "attic "
 	got, err := readAll(hashes.Replace("hash,size,provider\nHA,3,\"" + name + "\"\n"))

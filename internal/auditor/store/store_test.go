@@ -305,6 +305,9 @@ func FuzzDecodeSegment(f *testing.F) {
 }
 
 // See journal/bug-clock-stale-catalog.md.
+//
+// Known issue (delay): The few files of the log that were written under a clock far ahead stay until that time. The
+// log does not grow.
 func TestKnownBugARecordFarAheadKeepsItsOwnSegment(t *testing.T) {
 	dir := t.TempDir()
 	l, _ := mustOpen(t, dir)

@@ -14,6 +14,10 @@ import (
 // These tests are expected to fail, and are skipped when they do.
 
 // See journal/bug-steady-jobs-swamp-a-holder.md.
+//
+// Known issue (harm): With over 16 auditors, or epochs of under 30 s for each of `f`+1, steady jobs at a slow sole
+// holder swamp its line with re-runs. An honest one can forfeit its job pay, and a cheat can keep it.
+// To avoid it: Keep a second copy of inputs.
 func TestKnownBugWithoutTurnsSteadyJobsForfeitAnHonestProvidersPayAndShieldACheat(t *testing.T) {
 	honest := steadyJobs{epoch: 80 * time.Second, result: job.Digest{1}, rerun: new(narrowLine).rerun}
 	cheat := steadyJobs{epoch: time.Minute, result: job.Digest{2}, rerun: drip}
@@ -22,6 +26,10 @@ func TestKnownBugWithoutTurnsSteadyJobsForfeitAnHonestProvidersPayAndShieldAChea
 }
 
 // See journal/bug-held-job-too-slow.md.
+//
+// Known issue (harm): A held job that is too slow for auditors to re-run is never freed, so its provider forfeits
+// all its held job pay.
+// To avoid it: Keep jobs well within `job_ms`.
 func TestKnownBugAHeldJobThatIsTooSlowForAuditorsIsNeverFreed(t *testing.T) {
 	forfeited := false
 	withRig(t, 4, 5, 2, func(r *rig) {
@@ -48,6 +56,10 @@ func TestKnownBugAHeldJobThatIsTooSlowForAuditorsIsNeverFreed(t *testing.T) {
 }
 
 // See journal/bug-steady-jobs-swamp-a-holder.md.
+//
+// Known issue (harm): One slow download makes all of a provider's re-runs wait for turns. With short epochs a cheat
+// is then barred two or three epochs later, and paid meanwhile.
+// To avoid it: Use longer epochs.
 func TestKnownBugOneSlowInputMakesAProvidersSmallJobsWaitForTurns(t *testing.T) {
 	d := NewDesk(setup(rigMesh(t, 1, 1, 1).Mesh, 0))
 	d.rotas.all = []*rota{{provider: 0}}

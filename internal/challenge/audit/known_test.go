@@ -20,6 +20,8 @@ func expectKnownBug(t *testing.T, shows bool, what string) {
 	t.Skip("known bug:", what)
 }
 
+// Known issue (harm): A split with over three-fifths of the auditors on one side fails the sound providers on the
+// other, undisputed.
 func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 	var failed bool
 	withRig(t, 6, 5, 5, func(r *rig) {
@@ -39,6 +41,7 @@ func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 	expectKnownBug(t, failed, "the sound provider fails, undisputed")
 }
 
+// Known issue (harm): A provider that is dead only during a split is paid for that time.
 func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	var paid bool
 	withRig(t, 4, 5, 5, func(r *rig) {
@@ -65,6 +68,9 @@ func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	expectKnownBug(t, paid, "the epoch in which it was dead is paid")
 }
 
+// Known issue (harm): A provider that shuts out under a third of the auditors passes. One that knows their addresses
+// can refuse clients.
+// To avoid it: Give auditors other addresses to challenge from.
 func TestKnownBugAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
 	var passes bool
 	withRig(t, 4, 5, 5, func(r *rig) {
@@ -79,6 +85,10 @@ func TestKnownBugAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
 }
 
 // The time to answer is 5 s, and a slot 6 s. See journal/bug-one-late-round.md.
+//
+// Known issue (delay): With epochs of a minute and no auditor to spare, one late round of pings leaves that epoch's
+// passes unverified, and their pay held.
+// To avoid it: Use longer epochs.
 func TestKnownBugOneLateRoundUnverifiesAMinuteWhenNoAuditorIsSpare(t *testing.T) {
 	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 8, 10, 3, func(g *mesh.Genesis) {
 		g.Schedule, g.Charter.Params.AnswerMillis = mesh.NewSchedule(g.Schedule.Start(1), time.Minute), 5000

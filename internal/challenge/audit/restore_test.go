@@ -82,6 +82,9 @@ func TestACopyIsRestoredWithoutADownload(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-damaged-copy-restored.md.
+//
+// Known issue (harm): A lost copy of over 16 KiB that comes back damaged in part can be marked restored.
+// To avoid it: Run `provider check --full` on what comes from a backup.
 func TestKnownBugACopyThatIsDamagedInTheMiddleIsRestored(t *testing.T) {
 	restored := false
 	withBadBackup(t, 200<<20, nil, func(b *badBackup) {

@@ -177,6 +177,7 @@ func TestARecordThatNoVerdictCountsIsReported(t *testing.T) {
 	}
 }
 
+// Known issue (harm): A job's record is never paid if all of its auditors are cut off for over 34 epochs.
 func TestKnownBugARecordIsLostIfItsAuditorsAreCutOffForOver34Epochs(t *testing.T) {
 	book, c, back := New(schedule), charter(4), mesh.Epoch(2+job.CountedWithin)
 	if err := book.Accept(record(1, 0, 1), 0, c, schedule.Start(1)); err != nil {

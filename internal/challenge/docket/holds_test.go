@@ -138,6 +138,10 @@ func TestNoJobThatCountedLongAgoHoldsPayOrBarsAgain(t *testing.T) {
 }
 
 // prune deletes what the catalog no longer lists. See journal/bug-drop-pays-held-cheat.md.
+//
+// Known issue (harm): If the archive drops the input of a held job, `provider prune` deletes it. The hold can then
+// never end, and even an honest provider forfeits its job pay.
+// To avoid it: Do not prune while `explain` shows held job pay.
 func TestKnownBugAHoldOutlastsTheListingOfItsInput(t *testing.T) {
 	c := newRevisedCourt(t)
 	held := c.jobOn(1)

@@ -87,6 +87,10 @@ func TestAJobIsPaidOnceHoweverOftenItIsCountersigned(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-records-accepted-ahead.md.
+//
+// Known issue (harm): When epochs are full, records are accepted for later ones. They are never paid if their
+// client, or all their auditors, are removed by then.
+// To avoid it: Let `job batch` end four epochs before such a change.
 func TestKnownBugARecordThatWasAcceptedAheadIsUnpaidOnceItsClientIsRemoved(t *testing.T) {
 	c := newRevisedCourt(t)
 	rec := c.record(1, "a")
@@ -104,6 +108,9 @@ func TestKnownBugARecordThatWasAcceptedAheadIsUnpaidOnceItsClientIsRemoved(t *te
 }
 
 // Rules 3 are released, so their tables cannot change. See journal/bug-old-clients-and-rules-3.md.
+//
+// Known issue (delay): Clients of the first release cannot read whole tables of rules 3.
+// To avoid it: Upgrade them, or the mesh to rules 4.
 func TestKnownBugClientsOfTheFirstReleaseCannotReadTablesOfRules3(t *testing.T) {
 	c := newCourt(t)
 	c.Genesis.Charter.Params.Rules = 3

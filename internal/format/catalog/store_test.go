@@ -185,6 +185,10 @@ func TestACopyThatTookTheIndexesBeforeSeveralChangesImportsThemAgain(t *testing.
 }
 
 // See journal/bug-indexes-copied-first.md.
+//
+// Known issue (harm): A copy of the archive's folder whose `catalog/index` is older than the rest counts as a backup
+// of that date. Commands sign over its later changes in silence, and those that were never submitted are lost.
+// To avoid it: Copy the folder while no command runs, and `recover` first.
 func TestKnownBugACopyThatLacksTheIndexesOfItsChangesSignsOverThem(t *testing.T) {
 	m, items := small(t)
 	for _, item := range items[:2] {

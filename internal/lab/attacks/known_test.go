@@ -7,6 +7,7 @@ import (
 
 // These tests are expected to fail, and are skipped when they do. See journal/bug-two-worlds.md.
 
+// Known issue (harm): Slander, or missing auditors, fail providers that drop 2 to 5% of requests.
 func TestKnownBugSlanderFailsAProviderThatDropsLittle(t *testing.T) {
 	w := world{liars: faulty, cohorts: []cohort{{count: 100, behaviour: behaviour{drop: 0.02}, lie: slander}, {count: 900}}}
 	failed := fates(w, 1, 1, nil)[0].failed[ours].mean()
@@ -16,6 +17,7 @@ func TestKnownBugSlanderFailsAProviderThatDropsLittle(t *testing.T) {
 	t.Skip("known bug: of the slandered that drop 2%, there fail", percent(failed))
 }
 
+// Known issue (harm): Slander takes up to 8.8% of a perfect provider's pay.
 func TestKnownBugSlanderTakesSomeOfAPerfectProvidersPay(t *testing.T) {
 	h := harmOf(feud(faulty, 0, slander, 4, faulty), 1, 4, nil)
 	lost := h.worst()
@@ -25,6 +27,8 @@ func TestKnownBugSlanderTakesSomeOfAPerfectProvidersPay(t *testing.T) {
 	t.Skip("known bug: it loses", percent(lost))
 }
 
+// Known issue (harm): A provider with a dead tenth, which would earn nothing, earns 90% under twenty names.
+// To avoid it: Admit each owner under one name.
 func TestKnownBugAProviderWithADeadTenthEarnsMostOfItsPayUnderManyNames(t *testing.T) {
 	r := &Report{Options: Options{Liars: faulty, Epochs: 2, Providers: 3000, Seed: 1}}
 	r.measureShares()

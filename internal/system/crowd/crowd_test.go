@@ -74,6 +74,10 @@ func TestAnyNumberOfPlacesWorks(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-strangers-alike.md.
+//
+// Known issue (delay): A flood from a client's own address, or from over a thousand networks, can take its
+// connection to an auditor.
+// To avoid it: Use a mirror.
 func TestKnownBugAFloodFromItsOwnAddressEvictsAClient(t *testing.T) {
 	room, honest := NewRoom(4), &fakeConn{from: "192.0.2.1:1"}
 	room.Admit(honest)

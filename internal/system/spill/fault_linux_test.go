@@ -11,6 +11,10 @@ import (
 
 // This test is expected to fail, and is skipped when it does. Kept bytes are ordinary slices,
 // so a page that the disk cannot give back ends the process. See journal/bug-mapped-file-sigbus.md.
+//
+// Known issue (delay): During a flood of batches, those beyond 64 MiB are held in mapped files. A bad sector under
+// one ends the auditor with SIGBUS. Nothing is lost.
+// To avoid it: Restart it.
 func TestKnownBugAPageThatTheDiskLosesEndsTheProcess(t *testing.T) {
 	const pathVariable = "SPILL_TEST_FILE"
 	if path := os.Getenv(pathVariable); path != "" {

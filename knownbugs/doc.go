@@ -1,0 +1,11 @@
+// Package knownbugs writes docs/known-issues.md from the tests that show open bugs.
+//
+// Such a test is named TestKnownBug..., and is expected to fail: it calls t.Skip while its bug
+// shows, and t.Fatal once the bug is gone. Its comment ends with the text for users:
+//
+//	// Known issue (harm): What happens, and when.
+//	// To avoid it: What the user can do. This line is optional.
+//
+// The severity is "harm" if the bug can lose data, leak a secret or give a wrong answer, and
+// "delay" if it costs only time or availability. `go test ./knownbugs -update` rewrites the page.
+package knownbugs
