@@ -29,6 +29,7 @@ func TestPromise3VerdictsUnderReleasedRulesRecompute(t *testing.T) {
 		1: "e6d7a7fe5ae6f20cdee64951bd96357f737bca7a37641a5dd5d1a82b1d265904",
 		2: "1bf906016482adffa5cebe6006da2f6f0171e78eaaf97fae0e83765f177cd2dd",
 		3: "71e0ebfb579e7797de2b7ea78e1b1396585be35b595e2aecffe86542f5b13812",
+		4: "088ff25af4fa4821f1e840850df10f8afd477d6a7c72c5d4306354d4a08fc325",
 	} {
 		c := newChainWith(t, func(g *mesh.Genesis) { g.Charter.Params = releasedParams; g.Charter.Params.Rules = rules })
 		r := rand.New(rand.NewPCG(rules, 6))
