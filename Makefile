@@ -14,7 +14,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 DIST ?= dist
 
-.PHONY: build release page test unit web evidence experiments e2e scenarios bench soak known-bugs lint tidy tools
+.PHONY: build release page quick test unit web evidence experiments e2e scenarios bench soak known-bugs lint tidy tools
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
@@ -26,6 +26,11 @@ release:
 page: $(NODE_MODULES)
 	cd web && npm run build
 
+# The check before each commit. It needs only Go, and tests again only what has changed.
+quick:
+	go vet -trimpath -tags e2e ./...
+	scripts/test-units.sh -trimpath -short
+
 # What has no clock runs side by side. The rest follows in turn.
 test: tools $(NODE_MODULES)
 	$(MAKE) -j $(LANES) web evidence experiments
@@ -33,12 +38,8 @@ test: tools $(NODE_MODULES)
 	$(MAKE) e2e
 	$(MAKE) scenarios
 
-# The auditor's tests run whole meshes with one-second epochs. Beside the other
-# packages they get too little processor time, and fall behind their clocks.
-# So they do beside too many of each other: a mesh takes up to three cores.
 unit:
-	$(GO_TEST) -race $$(go list ./... | grep -v '/internal/auditor$$')
-	$(GO_TEST) -race -parallel $$((2 * $(LANES))) ./internal/auditor
+	scripts/test-units.sh -count 1 -race
 
 web: $(NODE_MODULES)
 	cd web && npm test
