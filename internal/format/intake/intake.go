@@ -1,0 +1,74 @@
+// Package intake reads a file that is about to become a public item. In one pass it
+// hashes the file, finds its real end, and searches it for secret keys.
+package intake
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+var (
+	// ErrSecretKey means that a file holds a secret key of some role.
+	ErrSecretKey = errors.New("it holds a secret key, and all that is stored is public")
+	// ErrUnsearchable means that a file unpacks to more than the search allows, so it
+	// may hold a secret key.
+	ErrUnsearchable = errors.New("it unpacks to too much to be searched for secret keys; unpack its outer layer, or encrypt it")
+)
+
+// A SizeError means that a file ended before or after the size that was stated for it.
+// Some mounts and buckets state a size of 0, or the size of a packed form.
+type SizeError struct{ Stated, Real uint64 }
+
+func (e *SizeError) Error() string {
+	return fmt.Sprintf("its size is given as %d bytes, but reading it gives %d", e.Stated, e.Real)
+}
+
+// Hash reads data to its end and returns its ID. It writes the tree file to tree unless
+// that is nil, as content.Hash does. Memory use does not depend on the data.
+//
+// The data may be published only if the error is nil. With ErrSecretKey and
+// ErrUnsearchable the ID is valid, so that the caller can withdraw the item. If data does
+// not have the stated size, the error is a *SizeError.
+func Hash(data io.Reader, size uint64, tree io.WriterAt) (mesh.ItemID, error) {
+	s := newSearch(size)
+	in := &source{data: data, searched: &layer{search: s}}
+	id, err := content.Hash(in, size, tree)
+	in.searched.end()
+	if in.searched = nil; err == nil {
+		_, err = io.Copy(io.Discard, io.LimitReader(in, content.MaxSize))
+	}
+	if in.ended && in.count != size {
+		return mesh.ItemID{}, &SizeError{Stated: size, Real: in.count}
+	} else if err = cmp.Or(in.failure, err); err != nil {
+		return mesh.ItemID{}, err
+	}
+	return id, s.result
+}
+
+// A source counts the bytes that are read, and passes them to the search.
+type source struct {
+	data     io.Reader
+	searched *layer // nil once the stated size has been read
+	count    uint64
+	ended    bool
+	failure  error // kept here, since io.ReadFull drops an error that comes with the last byte
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	if s.ended {
+		return 0, io.EOF
+	}
+	n, err := s.data.Read(p)
+	if s.count += uint64(n); s.searched != nil {
+		s.searched.write(p[:n])
+	}
+	if s.ended = err == io.EOF; !s.ended {
+		s.failure = cmp.Or(s.failure, err)
+	}
+	return n, err
+}

@@ -1,0 +1,266 @@
+package intake
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func keyFile(t testing.TB) []byte {
+	path := filepath.Join(t.TempDir(), "key")
+	if err := keys.Generate().Save(path); err != nil {
+		t.Fatal(err)
+	}
+	return must(os.ReadFile(path))
+}
+
+func gzipped(level int, data []byte) []byte {
+	var out bytes.Buffer
+	w := must(gzip.NewWriterLevel(&out, level))
+	w.Name, w.Comment, w.Extra = "backup.tar", "nightly", []byte("BC\x02\x00ab")
+	must(w.Write(data))
+	must(0, w.Close())
+	return out.Bytes()
+}
+
+func tarred(files ...[]byte) []byte {
+	var out bytes.Buffer
+	w := tar.NewWriter(&out)
+	for i, data := range files {
+		must(0, w.WriteHeader(&tar.Header{Name: fmt.Sprint(i), Size: int64(len(data))}))
+		must(w.Write(data))
+	}
+	must(0, w.Close())
+	return out.Bytes()
+}
+
+func zipped(method uint16, files ...[]byte) []byte {
+	var out bytes.Buffer
+	w := zip.NewWriter(&out)
+	for i, data := range files {
+		must(must(w.CreateHeader(&zip.FileHeader{Name: fmt.Sprint(i), Method: method})).Write(data))
+	}
+	must(0, w.Close())
+	return out.Bytes()
+}
+
+func noise(r *rand.Rand, size int) []byte {
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(r.Uint32())
+	}
+	return data
+}
+
+func table(r *rand.Rand, size int) (text []byte) {
+	for len(text) < size {
+		text = fmt.Appendf(text, "%d,station_%d,sensor_%d,%.3f\n", len(text), r.IntN(500), r.IntN(9), r.Float64())
+	}
+	return text[:size]
+}
+
+// neighbour returns a file with no key, which may look like an archive or be a damaged one.
+func neighbour(r *rand.Rand) []byte {
+	size := r.IntN(1 << r.IntN(17))
+	switch r.IntN(5) {
+	case 0:
+		return table(r, size)
+	case 1:
+		whole := gzipped(1, table(r, size))
+		return whole[:r.IntN(len(whole))]
+	case 2:
+		return slices.Concat(formats[r.IntN(len(formats))].signature, []byte{byte(r.IntN(32))}, noise(r, size))
+	}
+	return noise(r, size)
+}
+
+// wrap puts data into one more archive, and says what kind.
+func wrap(r *rand.Rand, data []byte) ([]byte, string) {
+	switch r.IntN(6) {
+	case 0:
+		return tarred(neighbour(r), data, neighbour(r)), "tar"
+	case 1:
+		return gzipped(r.IntN(3), data), "gzip"
+	case 2:
+		cut := r.IntN(len(data))
+		return slices.Concat(gzipped(1, data[:cut]), gzipped(1, data[cut:])), "gzip in two members"
+	case 3:
+		return zipped(zip.Deflate, neighbour(r), data, neighbour(r)), "zip"
+	case 4:
+		return zipped(zip.Store, neighbour(r), data), "stored zip"
+	}
+	return slices.Concat(neighbour(r), data, neighbour(r)), "concatenation"
+}
+
+// pieces gives its data in reads of random length.
+type pieces struct {
+	io.Reader
+	r    *rand.Rand
+	most int
+}
+
+func (p pieces) Read(b []byte) (int, error) {
+	return p.Reader.Read(b[:min(len(b), 1+p.r.IntN(p.most))])
+}
+
+func hash(data []byte) error {
+	_, err := Hash(bytes.NewReader(data), uint64(len(data)), nil)
+	return err
+}
+
+func TestAKeyIsFoundInAnyNestingOfArchivesAndNothingElseIs(t *testing.T) {
+	key := keyFile(t)
+	for seed := range uint64(400) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		data, want := key, ErrSecretKey
+		if seed%3 == 0 {
+			data, want = bytes.ReplaceAll(key, []byte("secret"), []byte("public")), nil
+		}
+		layers := make([]string, r.IntN(6))
+		for i := range layers {
+			data, layers[i] = wrap(r, data)
+		}
+		id, err := Hash(pieces{bytes.NewReader(data), r, 4 << r.IntN(18)}, uint64(len(data)), nil)
+		if !errors.Is(err, want) || id != content.ID(data) {
+			t.Errorf("seed %d, %q: got %v, want %v; the ID is right: %v", seed, layers, err, want, id == content.ID(data))
+		}
+	}
+}
+
+func TestAKeyIsFoundHoweverItWasSavedAndWhereverAReadEnds(t *testing.T) {
+	key := keyFile(t)
+	packed := gzipped(9, slices.Concat(key, table(rand.New(rand.NewPCG(1, 1)), 900)))
+	for name, data := range map[string][]byte{
+		"as saved":          key,
+		"on one line":       []byte(strings.Join(strings.Fields(string(key)), "")),
+		"in capitals":       bytes.ToUpper(key),
+		"in UTF-16LE":       must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(key)),
+		"in UTF-16BE":       must(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewEncoder().Bytes(key)),
+		"quoted in JSON":    must(json.Marshal(string(key))),
+		"cut short":         key[:len(key)-20],
+		"in gzip":           packed,
+		"in gzip cut short": packed[:len(packed)-50],
+		"in zip":            zipped(zip.Deflate, bytes.Repeat(key, 2)),
+	} {
+		for cut := range len(data) {
+			in := io.MultiReader(bytes.NewReader(data[:cut]), bytes.NewReader(data[cut:]))
+			if _, err := Hash(in, uint64(len(data)), nil); !errors.Is(err, ErrSecretKey) {
+				t.Fatalf("%s, with a read that ends at %d: got %v", name, cut, err)
+			}
+		}
+	}
+	for _, text := range []string{"", "_", `A key file has "secret_seed": "...".`, string(must(json.Marshal(keys.Generate().Public())))} {
+		if err := hash([]byte(text)); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestABombIsRefusedAndNeverPassed(t *testing.T) {
+	deep := keyFile(t)
+	for range maxOpen + 1 {
+		deep = gzipped(9, slices.Concat(deep, make([]byte, 40<<10)))
+	}
+	zeros := gzipped(9, make([]byte, 16<<20))
+	wide := gzipped(9, slices.Concat(bytes.Repeat(zeros, 80), gzipped(9, keyFile(t))))
+	for name, bomb := range map[string][]byte{"deep": deep, "wide": wide} {
+		if err := hash(bomb); !errors.Is(err, ErrUnsearchable) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestOneLayerOfTheDensestPackingNeedsNoBaseBudget(t *testing.T) {
+	data := bytes.Repeat(gzipped(9, make([]byte, 16<<20)), 3)
+	s := newSearch(uint64(len(data)))
+	s.budget -= baseBudget
+	l := &layer{search: s}
+	l.write(data)
+	if l.end(); s.result != nil || s.open != 0 || len(l.continued) != 0 {
+		t.Errorf("got %v, with %d members open and %d offsets kept", s.result, s.open, len(l.continued))
+	}
+}
+
+func TestAFileIsReadToItsRealEnd(t *testing.T) {
+	sizes := []uint64{0, 1, content.GroupSize, content.GroupSize + 1, 3 << 20}
+	for _, actual := range sizes {
+		for _, stated := range sizes {
+			data := make([]byte, actual)
+			id, err := Hash(iotest.DataErrReader(bytes.NewReader(data)), stated, nil)
+			wrong, _ := errors.AsType[*SizeError](err)
+			if stated == actual && (err != nil || id != content.ID(data)) || stated != actual && (wrong == nil || *wrong != SizeError{stated, actual}) {
+				t.Errorf("%d bytes stated as %d: got %s, %v", actual, stated, id, err)
+			}
+		}
+	}
+}
+
+func TestAFailedReadIsNotTakenForTheEnd(t *testing.T) {
+	for _, stated := range []uint64{2, 4, 6} {
+		in := iotest.DataErrReader(io.MultiReader(strings.NewReader("data"), iotest.ErrReader(os.ErrDeadlineExceeded)))
+		if _, err := Hash(in, stated, nil); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("stated as %d: got %v", stated, err)
+		}
+	}
+}
+
+func FuzzAnyBytesBeforeAKeyDoNotHideIt(f *testing.F) {
+	packed := gzipped(9, keyFile(f))
+	f.Add(packed[:40])
+	f.Add(zipped(zip.Deflate, []byte("text"))[:33])
+	f.Fuzz(func(t *testing.T, before []byte) {
+		if hash(slices.Concat(before, packed)) == nil {
+			t.Fatal("the key was passed")
+		}
+	})
+}
+
+func BenchmarkHash(b *testing.B) {
+	r := rand.New(rand.NewPCG(1, 1))
+	random, text := noise(r, 32<<20), table(r, 32<<20)
+	for _, c := range []struct {
+		name string
+		data []byte
+	}{
+		{"small", text[:4<<10]}, {"random", random}, {"text", text},
+		{"gzip-of-random", gzipped(6, random)}, {"gzip-of-text", gzipped(6, text)},
+		{"zip-of-small", zipped(zip.Deflate, slices.Collect(slices.Chunk(text, 4<<10))...)},
+	} {
+		b.Run(c.name+"/only-hash", func(b *testing.B) {
+			b.SetBytes(int64(len(c.data)))
+			for b.Loop() {
+				must(content.Hash(bytes.NewReader(c.data), uint64(len(c.data)), nil))
+			}
+		})
+		b.Run(c.name+"/with-search", func(b *testing.B) {
+			b.SetBytes(int64(len(c.data)))
+			for b.Loop() {
+				must(0, hash(c.data))
+			}
+		})
+	}
+}

@@ -1,0 +1,119 @@
+package intake
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// The search parses no archive. It looks for a seed in every byte, which covers tar and
+// every other format that stores files as they are. Wherever the bytes look like the start
+// of a gzip or zip member, it also unpacks them, and searches the result in the same way.
+// So it needs no file name or index, and a damaged member does not hide the next one.
+
+// The bounds against decompression bombs. A file that exceeds one gets ErrUnsearchable.
+const (
+	// The search unpacks at most baseBudget plus budgetPerByte for each byte of the file.
+	// Deflate packs at most 1,032 bytes into one, so a single layer always fits.
+	baseBudget    = 1 << 30
+	budgetPerByte = 1100
+	// maxOpen is how many members may be in the middle of unpacking. It bounds the depth
+	// of nesting, and the memory: a member needs about 120 KiB.
+	maxOpen = 64
+)
+
+// A search holds what all layers of one file share.
+type search struct {
+	budget uint64 // bytes that members may still read and write
+	open   int    // members
+	result error  // nil, ErrSecretKey or ErrUnsearchable; the first one ends the search
+}
+
+func newSearch(size uint64) *search { return &search{budget: baseBudget + budgetPerByte*size} }
+
+func (s *search) finish(result error) {
+	if s.result == nil {
+		s.result = result
+	}
+}
+
+func (s *search) spend(bytes int) {
+	if uint64(bytes) > s.budget {
+		s.finish(ErrUnsearchable)
+	}
+	s.budget -= min(s.budget, uint64(bytes))
+}
+
+// A layer searches one stream of bytes: the file itself, or what a member unpacks to.
+type layer struct {
+	*search
+	offset  uint64    // of the next byte
+	tail    []byte    // the last keys.SeedSpan bytes
+	members []*member // those that are open
+	// continued has the offsets of gzip members that the member before them has taken over.
+	continued map[uint64]bool
+}
+
+// write searches the next bytes. How the stream is cut into calls makes no difference.
+func (l *layer) write(p []byte) {
+	if l.result != nil || len(p) == 0 {
+		return
+	}
+	old := len(l.tail)
+	seam := append(l.tail, p[:min(len(p), keys.SeedSpan)]...)
+	if keys.ContainsSeed(seam) || keys.ContainsSeed(p) {
+		l.finish(ErrSecretKey)
+		return
+	}
+	l.members = slices.DeleteFunc(l.members, func(m *member) bool { return !m.feed(p) })
+	for _, f := range formats {
+		// A signature may begin in the bytes before p.
+		from, to := max(old-len(f.signature)+1, 0), min(old+len(f.signature)-1, len(seam))
+		if i := bytes.Index(seam[from:to], f.signature); i >= 0 {
+			start := seam[from+i : old]
+			l.unpack(f, l.offset-uint64(len(start)), start, p)
+		}
+		for at := 0; l.result == nil; at++ {
+			i := bytes.Index(p[at:], f.signature)
+			if i < 0 {
+				break
+			}
+			at += i
+			l.unpack(f, l.offset+uint64(at), p[at:])
+		}
+	}
+	last := seam
+	if len(p) > keys.SeedSpan {
+		last = p
+	}
+	l.tail = append(seam[:0], last[max(len(last)-keys.SeedSpan, 0):]...)
+	l.offset += uint64(len(p))
+}
+
+// unpack opens a member at an offset, and feeds it the bytes that have arrived since.
+func (l *layer) unpack(f format, offset uint64, arrived ...[]byte) {
+	if l.continued[offset] {
+		delete(l.continued, offset)
+		return
+	}
+	if l.open == maxOpen {
+		l.finish(ErrUnsearchable)
+		return
+	}
+	m := openMember(l, f, offset)
+	for _, p := range arrived {
+		if !m.feed(p) {
+			return
+		}
+	}
+	l.members = append(l.members, m)
+}
+
+// end searches what the open members still hold back, and frees them.
+func (l *layer) end() {
+	for _, m := range l.members {
+		m.stop()
+	}
+	l.members = nil
+}
