@@ -10,4 +10,4 @@
 
 **Cost.** One status request to each auditor for each change, while the mesh is on older rules. An archive that signs nothing and runs no `repair --follow` stays where it is. A choice made with an earlier release left no note, so it is not kept.
 
-**Tests.** `TestTheRulesRiseOnceEverySeatKnowsThem`, `TestTheRulesNeverRiseAgainstAChoiceOrASchedule`, `TestAdoptedRulesAreNeverLoweredButARaiseCanBeCalledOff`, `TestAMeshOfTheFirstReleaseCarriesOn`.
+**Tests.** `TestTheRulesRiseOnceEverySeatKnowsThem`, `TestTheRulesNeverRiseAgainstAChoiceOrASchedule`, `TestAdoptedRulesAreNeverLoweredButARaiseCanBeCalledOff`, `TestAMeshOfEachReleaseCarriesOn`.

@@ -19,8 +19,8 @@ import (
 const (
 	// patience is how long any one condition may take.
 	patience = 3 * time.Minute
-	// subnet and recordedIn are where testdata/record.sh ran the mesh.
-	subnet, recordedIn = "127.55.149.", "/tmp/auditmesh-release"
+	// subnet is where testdata/record.sh ran the mesh.
+	subnet = "127.55.149."
 )
 
 func must[T any](v T, err error) T {
@@ -34,16 +34,20 @@ func must[T any](v T, err error) T {
 type site struct {
 	*testing.T
 	dir, program string
-	behind       int64 // seconds by which the program's clock is set back
+	recordedIn   string // the folder that the released program ran in
+	behind       int64  // seconds by which the program's clock is set back
 }
 
 func newSite(t *testing.T, archive string) *site {
-	s := &site{T: t, dir: t.TempDir()}
+	s := &site{T: t, dir: t.TempDir(), recordedIn: "/tmp/auditmesh-release"}
 	s.tool(".", "tar", "--no-same-owner", "-xzf", archive, "-C", s.dir)
+	if folder, err := os.ReadFile(s.path("said/folder")); err == nil { // The first recording has no such file.
+		s.recordedIn = strings.TrimSpace(string(folder))
+	}
 	for _, link := range must(filepath.Glob(s.path("p?/v1/items/*/*"))) {
 		if target, err := os.Readlink(link); err == nil {
 			s.check(os.Remove(link))
-			s.check(os.Symlink(strings.Replace(target, recordedIn, s.dir, 1), link))
+			s.check(os.Symlink(strings.Replace(target, s.recordedIn, s.dir, 1), link))
 		}
 	}
 	s.build()

@@ -29,8 +29,14 @@ type file struct {
 	Size     int
 }
 
-func TestAMeshOfTheFirstReleaseCarriesOn(t *testing.T) {
-	s := newSite(t, "testdata/first-release.tar.gz")
+// The recorded meshes share their addresses, so they run one after another.
+func TestAMeshOfEachReleaseCarriesOn(t *testing.T) {
+	for _, release := range []string{"first-release", "928f8b1", "840c2e0"} {
+		t.Run(release, func(t *testing.T) { carriesOn(newSite(t, "testdata/"+release+".tar.gz")) })
+	}
+}
+
+func carriesOn(s *site) {
 	var last verdict
 	s.check(json.Unmarshal([]byte(s.said("verdict.json")), &last))
 	s.opensWithNothingRunning(last)
@@ -116,7 +122,7 @@ func (s *site) keepsWhatWasStored(last verdict) {
 	}
 	for _, f := range s.files() {
 		s.run("get", f.ID, "-o", "got")
-		if string(must(os.ReadFile(s.path("got")))) != string(must(os.ReadFile(strings.Replace(f.Path, recordedIn, s.dir, 1)))) {
+		if string(must(os.ReadFile(s.path("got")))) != string(must(os.ReadFile(strings.Replace(f.Path, s.recordedIn, s.dir, 1)))) {
 			s.Errorf("%s came back changed", f.Path)
 		}
 		s.check(os.Remove(s.path("got")))

@@ -1,13 +1,16 @@
 #!/usr/bin/env bash
-# Made first-release.tar.gz: every folder of a small mesh that a released program ran, and was killed in mid-epoch.
+# Made the archives beside it: every folder of a small mesh that a released program ran, and was killed in mid-epoch.
 # For a later release, add an archive beside it:  record.sh PROGRAM NAME.tar.gz
 set -euo pipefail
 program=$(realpath "$1") archive=$(realpath "$2") job=$(realpath "$(dirname "$0")/../../../internal/format/job/wordcount.wasm")
-mkdir /tmp/auditmesh-release && cd /tmp/auditmesh-release
-trap 'kill -9 $(jobs -p) 2>/dev/null; rm -rf /tmp/auditmesh-release' EXIT
+scratch=$(mktemp -d)
+trap 'for pid in $(jobs -p); do kill -9 "$pid" || true; done; rm -rf "$scratch"' EXIT
+log=$scratch/log
+mkdir "$scratch/mesh"
+cd "$scratch/mesh"
 export AUDITMESH_ALLOW=127.0.0.0/8 AUDITMESH_STATE=state
 am() { "$program" "$@"; }
-until_epoch() { until am show totals --epoch "$1" >/dev/null 2>&1; do sleep 0.2; done; }
+until_epoch() { until am show totals --epoch "$1" >>"$log" 2>&1; do sleep 0.2; done; }
 host=127.55.149
 
 for i in 0 1 2 3 4; do am keys auditor --name a$i --out a$i --peer $host.1$i:28400 --url http://$host.1$i:28401; done
@@ -15,14 +18,15 @@ for i in 0 1 2 3; do am keys provider --name p$i --out p$i --url http://$host.2$
 am keys client --name client
 am archive init a[0-3].json p?.json client.json
 mkdir -p files/deep own said
+pwd >said/folder
 for i in 0 1 2 3 4 5; do seq "$i" $((1500 * i + 200)) >files/$i.txt; done
 seq 9000 >"files/deep/ü b.txt" && seq 7 7000 >own/kept.txt
 am provider hash own --dir p3 --name p3 --inventory p3.csv
 am archive inventory p3.csv
 am archive found --name release --test --epoch 5s --start 3s --param min_runs=16
 cp archive/genesis.json .
-for i in 0 1 2 3 4; do "$program" auditor --genesis genesis.json --key a$i.key --data-dir a$i --peer-listen $host.1$i:28400 --listen $host.1$i:28401 2>/dev/null & done
-for i in 0 1 2 3; do "$program" provider serve --dir p$i --key p$i.key --genesis genesis.json --jobs 1 --listen $host.2$i:28500 2>/dev/null & done
+for i in 0 1 2 3 4; do "$program" auditor --genesis genesis.json --key a$i.key --data-dir a$i --peer-listen $host.1$i:28400 --listen $host.1$i:28401 2>>"$log" & done
+for i in 0 1 2 3; do "$program" provider serve --dir p$i --key p$i.key --genesis genesis.json --jobs 1 --listen $host.2$i:28500 2>>"$log" & done
 sleep 1
 am archive submit
 am archive import files
