@@ -4,8 +4,6 @@ TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH)
 LINTER := $(TOOLS)/bin/golangci-lint
 NODE_MODULES := web/node_modules/.package-lock.json
-# Each module comes after those that it requires.
-MODULES := . experiments experiments/cometbft
 GO_TEST := go test -count 1 -timeout 40m
 # How many suites run at once: one for every eight cores.
 LANES ?= $(shell echo $$((($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8)))
@@ -14,7 +12,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 DIST ?= dist
 
-.PHONY: build release page quick test unit web evidence experiments e2e scenarios bench soak known-bugs lint tidy tools
+.PHONY: build release page quick test unit web evidence e2e scenarios bench soak known-bugs lint tidy tools
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
@@ -33,7 +31,7 @@ quick:
 
 # What has no clock runs side by side. The rest follows in turn.
 test: tools $(NODE_MODULES)
-	$(MAKE) -j $(LANES) web evidence experiments
+	$(MAKE) -j $(LANES) web evidence
 	$(MAKE) unit
 	$(MAKE) e2e
 	$(MAKE) scenarios
@@ -47,9 +45,6 @@ web: $(NODE_MODULES)
 # The simulation's 2,000 seeds, and the model check.
 evidence: tools
 	$(GO_TEST) -tags e2e -v ./e2e/evidence
-
-experiments:
-	cd experiments && $(GO_TEST) ./...
 
 e2e: tools $(NODE_MODULES)
 	$(GO_TEST) -tags e2e -p $(LANES) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios)$$')
@@ -72,11 +67,13 @@ tools:
 	scripts/install-test-tools.sh $(TOOLS)
 
 lint: $(LINTER) $(NODE_MODULES)
-	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet -tags e2e ./... && $(LINTER) run) || exit; done
+	go mod tidy -diff
+	go vet -tags e2e ./...
+	$(LINTER) run
 	cd web && npm run lint
 
 tidy:
-	for m in $(MODULES); do go -C $$m mod tidy || exit; done
+	go mod tidy
 
 $(NODE_MODULES): web/package-lock.json
 	cd web && npm ci --ignore-scripts

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,7 +16,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -46,10 +44,6 @@ func TestDaemon(t *testing.T) {
 	s.download("from disk")
 	s.download("cached")
 	s.connections()
-	s.datagrams("flat out", sized(3000, 200_000), func(open int, _ time.Duration) bool { return open < sized(64, 256) })
-	for _, rate := range sized([]int{1000}, []int{50, 1000, 8000}) {
-		s.paced(rate)
-	}
 }
 
 // cpu reads the daemon's own clock, since /proc counts in steps of 10 ms.
@@ -153,45 +147,4 @@ func (s *store) connections() {
 	}
 	running.Wait()
 	row("a cached challenge, on a new connection", "CPU %v", rounded((s.cpu()-before)/time.Duration(workers*each)))
-}
-
-// paced sends challenges at random moments, as many auditors do. In epochs of a
-// minute, a provider gets 50 a second for each 1,800 copies.
-func (s *store) paced(perSecond int) {
-	var next time.Duration
-	s.datagrams(fmt.Sprint(perSecond, " a second"), sized(1, 5)*perSecond, func(_ int, elapsed time.Duration) bool {
-		if elapsed < next {
-			return false
-		}
-		next += time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(perSecond))
-		return true
-	})
-}
-
-// datagrams begins a challenge whenever due says so, until total have been proved.
-func (s *store) datagrams(what string, total int, due func(open int, elapsed time.Duration) bool) {
-	name := "a cached challenge, by datagram, " + what
-	reader, peer := datagram.NewReader[struct{}](nil), &datagram.Peer{Addr: netip.MustParseAddrPort(s.address)}
-	defer reader.Close()
-	proved, heard, began, before := 0, true, time.Now(), s.cpu()
-	for proved < total && heard {
-		for due(reader.Open(), time.Since(began)) {
-			item := s.items[rand.N(len(s.items))]
-			must(0, reader.Begin(time.Now(), &datagram.Read[struct{}]{
-				Peer: peer, Item: item.ID, Size: item.Size, Chunk: rand.N(item.Size / content.ChunkSize), Patience: time.Minute,
-			}))
-		}
-		reader.Poll(time.Now(), func(_ *datagram.Read[struct{}], event datagram.Event, _ []byte) {
-			if event == datagram.Proved {
-				proved++
-			} else if heard = false; event != datagram.Unheard || proved > 0 {
-				s.Errorf("after %d challenges, one ended with event %d", proved, event)
-			}
-		})
-	}
-	if proved == 0 {
-		row(name, "not answered by this program")
-	} else {
-		row(name, "CPU %v (%.0f a second)", rounded((s.cpu()-before)/time.Duration(proved)), float64(proved)/time.Since(began).Seconds())
-	}
 }

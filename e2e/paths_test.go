@@ -56,11 +56,8 @@ func TestEveryKindOfProviderPasses(t *testing.T) {
 	writeTestFile(t, filepath.Join(files, "item"), data)
 	l.hash("1 item", files, "--dir", store)
 
-	ports := stage.Ports(t, 2)
-	daemon := fmt.Sprint("127.0.0.1:", ports[0])
+	daemon := fmt.Sprint("127.0.0.1:", stage.Ports(t, 1)[0])
 	startServer(t, answersHTTP("http://"+daemon+"/healthz"), l.program, "provider", "serve", "--dir", store, "--listen", daemon)
-	startServer(t, answersHTTP(fmt.Sprint("http://127.0.0.1:", ports[1])), l.program, "provider", "serve", "--dir", store,
-		"--listen", fmt.Sprint("127.0.0.1:", ports[1]), "--datagrams", "off")
 	secure, config := startSecureNginx(t, store, daemon)
 	s3, bucket := startSeaweedFS(t)
 	for path, file := range map[string][]byte{content.ItemPath(id): data, content.TreePath(id): tree} {
@@ -72,7 +69,6 @@ func TestEveryKindOfProviderPasses(t *testing.T) {
 		kind      catalog.Kind
 	}{
 		{"daemon", "http://" + daemon, catalog.Daemon},
-		{"daemon without UDP", fmt.Sprint("http://127.0.0.1:", ports[1]), catalog.Daemon},
 		{"daemon behind https", secure + "/daemon", catalog.Daemon},
 		{"nginx", startNginx(t, store), catalog.Stock},
 		{"nginx with https", secure, catalog.Stock},

@@ -84,13 +84,13 @@ func TestLiarsCannotBendTheVerdict(t *testing.T) {
 	}
 }
 
-func TestDatagramsHideNobodyAndHarmNobody(t *testing.T) {
-	report := run(t, "paths.yaml", 2)
+func TestProvidersThatDropReadsFailAndOthersPass(t *testing.T) {
+	report := run(t, "drops.yaml", 2)
 	if report.EpochsFinalized != 3 {
 		t.Fatalf("%d epochs are final, want 3", report.EpochsFinalized)
 	}
 	for _, epoch := range report.Epochs {
-		wantFailed(t, epoch, map[string]int{"dropping": 3, "sly": 3, "mute": 3, "blocked": 0, "cut": 0, "narrow": 0, "lossy": 0, "flaky": 0})
+		wantFailed(t, epoch, map[string]int{"dropping": 3, "sly": 3, "mute": 3, "flaky": 0, "rest": 0})
 	}
 	wantFailed(t, report.Epochs[1], map[string]int{"closed": 2})
 }

@@ -132,8 +132,9 @@ var ofNewRules = []doctoring{
 	{"coverage-is-true", "a split not owned", func(h *History) { h.verdicts[2].table.Thin = false }},
 	{"coverage-is-true", "the whole plan claimed", func(h *History) { h.verdicts[2].table.Coverage.Made = h.verdicts[2].table.Coverage.Planned }},
 	{"coverage-is-true", "a client content with little", func(h *History) { h.lastCall("verdict").answer.Epoch = 2 }},
-	{"datagrams-hide-nothing", "ordinary reads dropped", func(h *History) {
-		h.eachAnswers(func(a *record.Answers) { a.Datagrams, a.Refused = a.Served, a.Served/4 })
+	{"shirkers-fail", "a quarter of reads dropped", func(h *History) {
+		h.eachAnswers(func(a *record.Answers) { a.Refused = a.Served / 4 })
+		h.script.Shirking = map[int][]int{4: {0}}
 	}},
 	{"losses-are-found", "an erased copy passes", func(h *History) {
 		held := h.copyOn(0)

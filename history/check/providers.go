@@ -18,7 +18,6 @@ const byChance = 1e-4
 type conduct struct {
 	servedTo        map[int]int
 	served, refused int
-	datagrams       int // of those served
 	wrongJobs       int
 	missing         []string // the items of the refusals that named one
 	late            bool     // it was slow, or its machine stood still
@@ -43,7 +42,6 @@ func (h *History) conducts(from, to time.Time) func(provider int) conduct {
 			}
 			c.servedTo[a.From] += a.Served
 			c.served, c.refused, c.missing = c.served+a.Served, c.refused+a.Refused, append(c.missing, a.Missing...)
-			c.datagrams += a.Datagrams
 			c.late, c.wrongJobs = c.late || a.Slow > 0, c.wrongJobs+a.WrongJobs
 			all[a.Provider] = c
 		}
@@ -143,29 +141,13 @@ func droppersFail(h *History, r *Result) {
 	}
 }
 
-// datagramsHideNothing wants a provider failed within two sound epochs if it serves
-// datagrams, and drops so many ordinary reads that chance cannot put it under 15%. A script says outright who does.
-func datagramsHideNothing(h *History, r *Result) {
+// shirkersFail requires that each provider that the script lists as shirking for two epochs has failed.
+func shirkersFail(h *History, r *Result) {
 	for _, v := range h.counted() {
 		of := h.conductsIn(v.Epoch)
 		for _, id := range h.script.Shirking[v.Epoch] {
 			if !of(id).perfect() && h.faulty(v) <= v.F() && id < len(v.table.Providers) {
-				r.expect(h.failsOrWaits(v, v.table.Providers[id]), "epoch %d passes provider %d, which has refused ordinary reads for two epochs", v.Epoch, id)
-			}
-		}
-	}
-	for _, v := range h.whole() {
-		from, to := h.g.Start(v.Epoch-1), h.g.Start(v.Epoch+1)
-		if len(h.pulses) == 0 || h.sound(v.Charter, from, to) < v.Quorum() {
-			continue
-		}
-		both, first := h.conducts(from, to), h.conducts(from, from.Add(to.Sub(from)/8))
-		for _, p := range v.table.Providers {
-			c := both(p.ID)
-			was, _ := h.before(v, p.ID)
-			ordinary := c.served - c.datagrams
-			if c.datagrams > 0 && first(p.ID).dropped() > 0 && chanceOfAtMost(ordinary, ordinary+c.dropped(), 1-record.OrdinaryLine) < byChance {
-				r.expect(p.Failed() || was.Failed(), "epochs %d and %d pass provider %d, which dropped %d ordinary reads and served %d", v.Epoch-1, v.Epoch, p.ID, c.dropped(), ordinary)
+				r.expect(h.failsOrWaits(v, v.table.Providers[id]), "epoch %d passes provider %d, which has refused reads for two epochs", v.Epoch, id)
 			}
 		}
 	}

@@ -31,7 +31,7 @@ var rules = []struct {
 	{"bad-providers-fail", 4, badProvidersFail},
 	{"dead-are-not-spared", 4, deadAreNotSpared},
 	{"droppers-fail", 4, droppersFail},
-	{"datagrams-hide-nothing", 4, datagramsHideNothing},
+	{"shirkers-fail", 4, shirkersFail},
 	{"splits-flatter-nobody", 4, splitsFlatterNobody},
 	{"lost-copies-fail", 4, lostCopiesFail},
 	{"losses-are-found", 4, lossesAreFound},
@@ -179,8 +179,8 @@ func (h *History) PrintProvider(w io.Writer, provider int) {
 	for _, v := range h.whole() {
 		if provider < len(v.table.Providers) {
 			c := h.conductsIn(v.Epoch)(provider)
-			fmt.Fprintf(w, "epoch %d: served %d (%d by datagram), dropped %d, lacked %d, late %v; held %d, row %+v\n",
-				v.Epoch, c.served, c.datagrams, c.dropped(), len(c.missing), c.late, v.table.Held[provider], v.table.Providers[provider])
+			fmt.Fprintf(w, "epoch %d: served %d, dropped %d, lacked %d, late %v; held %d, row %+v\n",
+				v.Epoch, c.served, c.dropped(), len(c.missing), c.late, v.table.Held[provider], v.table.Providers[provider])
 		}
 	}
 }

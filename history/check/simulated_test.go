@@ -100,7 +100,7 @@ func TestDoctoredSimulatedRunsBreak(t *testing.T) {
 			h.reading(2, dead).Reporters, h.row(2, dead).Standing, h.row(2, dead).Unverified = 1, "passing", true
 		}},
 		"few reports, verified": {"bad-providers-fail", 4, func(h *History) { h.reading(2, dead).Reporters = 1 }},
-		"a shirker passed": {"datagrams-hide-nothing", 4, func(h *History) {
+		"a shirker passed": {"shirkers-fail", 4, func(h *History) {
 			h.reading(2, shirker).TenPercent, h.row(2, shirker).Standing = false, "passing"
 		}},
 		"never final": {"in-order", 5, func(h *History) {

@@ -139,8 +139,7 @@ type Answers struct {
 	Slot      int `json:"slot,omitempty"`  // in which they arrived, counted from the first of the mesh
 	Small     int `json:"small,omitempty"` // reads of a part of an item no longer than a challenge, whatever became of them
 	Served    int `json:"served,omitempty"`
-	Datagrams int `json:"datagrams,omitempty"` // those of them that were asked for by datagram
-	Slow      int `json:"slow,omitempty"`      // served, but after half the time to answer
+	Slow      int `json:"slow,omitempty"` // served, but after half the time to answer
 	Refused   int `json:"refused,omitempty"`
 	WrongJobs int `json:"wrong_jobs,omitempty"` // only the laboratory's providers cheat
 	Early     int `json:"early,omitempty"`      // those of them that came early, and may have left in the slot before

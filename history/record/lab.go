@@ -21,12 +21,12 @@ type Script struct {
 	Farms []int `json:"farms"`
 	// Misbehaving lists the providers that have any act.
 	Misbehaving []int `json:"misbehaving,omitempty"`
-	// Shirking lists, for an epoch, the providers that refused OrdinaryLine of ordinary reads or more, throughout it and the one before.
+	// Shirking lists, for an epoch, the providers that refused ShirkingShare of reads or more, throughout it and the one before.
 	Shirking map[int][]int `json:"shirking,omitempty"`
 }
 
-// OrdinaryLine is the share of ordinary reads that no provider may refuse for two epochs.
-const OrdinaryLine = 0.15
+// ShirkingShare is the share of reads that no provider may refuse for two epochs.
+const ShirkingShare = 0.15
 
 // The operations of simulated clients, beside those of the client commands.
 const (

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditmesh/auditmesh/internal/access/datagram"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -71,7 +69,6 @@ type providerServeFlags struct {
 	verdicts        *ownVerdicts // nil unless the daemon follows a mesh
 	store           providerStoreFlags
 	listen, admin   string
-	datagrams       string
 	key, archiveKey string
 	mesh            clientFlags
 	config          provider.Config
@@ -97,7 +94,6 @@ genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
 	cmd.Flag("state").Usage = "`folder` for the latest verdict and the daemon's notes (default: inside --dir, and under ~/.local/state/auditmesh)"
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", ":7500", "`address` for reads, uploads and jobs")
-	flags.StringVar(&f.datagrams, "datagrams", "", "UDP `address` for cheap challenges, at the port of the provider's URL, or off (default: that of --listen)")
 	flags.StringVar(&f.admin, "metrics", "", "`address` for /metrics, /healthz and /readyz (default: off)")
 	flags.StringVar(&f.key, "key", "", "the provider's secret key `file`")
 	flags.StringVar(&f.archiveKey, "archive-key", "", "the archive's public signing key in `hex`, in place of --genesis")
@@ -145,20 +141,6 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	defer server.Close()
 	if f.verdicts != nil {
 		go server.OwnUp(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
-	}
-	if address := cmp.Or(f.datagrams, public.Addr().String()); address != "off" {
-		socket, err := datagram.Listen(ctx, address)
-		if err != nil && f.datagrams != "" {
-			return err
-		}
-		go func() {
-			if err == nil {
-				err = server.ServeDatagrams(ctx, socket)
-			}
-			if err != nil {
-				log.Warn("not answering datagrams, so challenges cost a connection each", "error", err)
-			}
-		}()
 	}
 	log.Info("serving", "address", public.Addr().String(), "uploads", f.config.Authority != nil, "jobs", f.config.Jobs)
 	defer log.Info("stopped")

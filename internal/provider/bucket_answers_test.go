@@ -67,8 +67,8 @@ func TestNoOtherPageMakesABucketsCopyLost(t *testing.T) {
 			"tree files":        func(r *http.Request) bool { return strings.Contains(r.URL.Path, treesDir) },
 		} {
 			s3.meddle(pageFor(page, asked))
-			_, err := d.AwaitChunkProof(t.Context(), nil, content.ID(data), uint64(size-1)/content.ChunkSize)
-			if got := d.serves(data); got == mesh.BadData || isLoss(err) || d.lost(data) == "lost" {
+			chunk, err := d.challenge(data, uint64(size-1)/content.ChunkSize)
+			if got := d.serves(data); got == mesh.BadData || chunk == mesh.BadData || d.lost(data) == "lost" {
 				t.Errorf("%d bytes, with a page for %s: a read gives %v, a chunk %v, and the copy is %s", size, name, got, err, d.lost(data))
 			}
 		}
@@ -99,7 +99,7 @@ func TestABucketIsServedThroughWhateverHTTPAllows(t *testing.T) {
 		s3, d := startBucket(t, data)
 		s3.meddle(meddler)
 		d.expect(name, data, mesh.Pass, "intact", true)
-		if _, err := d.AwaitChunkProof(t.Context(), nil, content.ID(data), 250); err != nil {
+		if _, err := d.challenge(data, 250); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -144,7 +144,7 @@ func TestAStalledRequestToTheBucketLosesNoChallenge(t *testing.T) {
 				<-r.Context().Done() // for as long as the daemon waits
 				return true
 			})
-			_, err := d.AwaitChunkProof(t.Context(), nil, content.ID(data), 50)
+			_, err := d.challenge(data, 50)
 			check(t, err)
 		})
 	}

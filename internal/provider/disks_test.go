@@ -76,7 +76,7 @@ func TestOneHungDiskHoldsUpNoOther(t *testing.T) {
 		<-entered
 	}
 	for range 3 * smallAtOnce {
-		readers.Go(func() { _, _ = d.AwaitChunkProof(t.Context(), nil, content.ID(stuck), 0) })
+		readers.Go(func() { _, _ = d.challenge(stuck, 0) })
 	}
 	for i := range hung.small.began {
 		hung.small.began[i].Add(-int64(2 * stallLimit)) // as if that long ago

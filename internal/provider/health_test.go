@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -43,9 +42,9 @@ func (d *daemon) admin(path string) *httptest.ResponseRecorder {
 // expect checks all that the daemon says about data and about itself.
 func (d *daemon) expect(when string, data []byte, read mesh.Outcome, lost string, ready bool) {
 	d.t.Helper()
-	_, err := d.AwaitChunkProof(d.t.Context(), nil, content.ID(data), 0)
+	chunk, err := d.challenge(data, 0)
 	got, readiness := d.serves(data), d.admin("/readyz")
-	if got != read || isMissing(err) != (read == mesh.BadData) || d.lost(data) != lost || (readiness.Code == http.StatusOK) != ready {
+	if got != read || (chunk == mesh.BadData) != (read == mesh.BadData) || d.lost(data) != lost || (readiness.Code == http.StatusOK) != ready {
 		d.t.Errorf("%s: a read gives %v, a chunk %v, the copy is %s, and /readyz says %q", when, got, err, d.lost(data), readiness.Body)
 	}
 }
@@ -171,7 +170,7 @@ func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
 		"small read": func(d *daemon) {
 			_, _ = fetcher.Read(t.Context(), io.Discard, d.source, content.ID(data), 1<<20, damagedChunk<<10, 100)
 		},
-		"chunk from the disk": func(d *daemon) { _, _ = d.AwaitChunkProof(t.Context(), nil, content.ID(data), damagedChunk) },
+		"challenge": func(d *daemon) { _, _ = d.challenge(data, damagedChunk) },
 	} {
 		d := start(t, nil)
 		id := d.add(data).ID
@@ -189,29 +188,6 @@ func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
 		if check(t, os.Truncate(d.folder.path(content.ItemPath(id)), 100)); d.lost(data) != "lost" {
 			t.Errorf("%s: a short copy is not lost", name)
 		}
-	}
-}
-
-func TestChunkProofsComeFromMemoryOrSayThatTheyWouldWait(t *testing.T) {
-	d, data := start(t, nil), randomBytes(1, 3<<20)
-	id := d.add(data).ID
-	for _, chunk := range []uint64{0, 1500, 3071} {
-		awaited, err := d.AwaitChunkProof(t.Context(), []byte("head"), id, chunk)
-		check(t, err)
-		_, err = content.VerifyChunkProof(bytes.TrimPrefix(awaited, []byte("head")), id, 3<<20, chunk)
-		check(t, err)
-		if prompt, err := d.AppendChunkProof([]byte("head"), id, chunk); !bytes.Equal(prompt, awaited) && !d.folder.mustWait.Load() {
-			t.Errorf("chunk %d is not served from memory: %v", chunk, err)
-		}
-	}
-	for cause, asked := range map[error]mesh.ItemID{content.ErrMismatch: id, fs.ErrNotExist: {1}} {
-		_, prompt := d.AppendChunkProof(nil, asked, 3072)
-		if _, err := d.AwaitChunkProof(t.Context(), nil, asked, 3072); !errors.Is(prompt, content.ErrWouldBlock) || !errors.Is(err, cause) {
-			t.Errorf("got %v and then %v, want %v", prompt, err, cause)
-		}
-	}
-	if d.lost(data) != "intact" {
-		t.Error("asking past the end lost the copy")
 	}
 }
 

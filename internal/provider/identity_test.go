@@ -63,10 +63,9 @@ func TestADaemonSaysWhenItsWholeStoreIsGone(t *testing.T) {
 		d, data := start(t, nil), randomBytes(1, 50_000)
 		id := d.add(data).ID
 		wipe(d)
-		_, outcome, overConnection := fetcher.Challenge(t.Context(), d.source, id, 50_000, 0, 1024)
-		_, byDatagram := d.AwaitChunkProof(t.Context(), nil, id, 0)
-		if !errors.Is(overConnection, content.ErrNoStore) || !errors.Is(byDatagram, content.ErrNoStore) {
-			t.Errorf("%s: it says %q and %q", name, overConnection, byDatagram)
+		_, outcome, err := fetcher.Challenge(t.Context(), d.source, id, 50_000, 0, 1024)
+		if !errors.Is(err, content.ErrNoStore) {
+			t.Errorf("%s: it says %q", name, err)
 		}
 		if outcome != mesh.NoAnswer || d.lost(data) == "lost" {
 			t.Errorf("%s: that is taken for the loss of a copy", name)

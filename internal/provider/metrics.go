@@ -13,18 +13,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
-const (
-	metricPrefix = "auditmesh_provider_"
-	// chunkKind labels the requests for chunk proofs.
-	chunkKind = "chunk"
-)
+const metricPrefix = "auditmesh_provider_"
 
 type metrics struct {
-	registry             *prometheus.Registry
-	requests             *prometheus.CounterVec
-	seconds              *prometheus.HistogramVec
-	chunks, sent, stored prometheus.Counter
-	free, ready          prometheus.Gauge
+	registry     *prometheus.Registry
+	requests     *prometheus.CounterVec
+	seconds      *prometheus.HistogramVec
+	sent, stored prometheus.Counter
+	free, ready  prometheus.Gauge
 }
 
 func newMetrics(authority *Authority, downloads *traffic) *metrics {
@@ -43,18 +39,12 @@ func newMetrics(authority *Authority, downloads *traffic) *metrics {
 			[]string{"kind", "result"}),
 		seconds: add.NewHistogramVec(prometheus.HistogramOpts{Name: "request_seconds", Help: "Time to answer."},
 			[]string{"kind"}),
-		sent:   add.NewCounter(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Bytes of slices and chunk proofs sent."}),
+		sent:   add.NewCounter(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Bytes of slices sent."}),
 		stored: add.NewCounter(prometheus.CounterOpts{Name: "stored_bytes_total", Help: "Bytes of items uploaded."}),
 		free:   add.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the disk that takes uploads."}),
 		ready:  add.NewGauge(prometheus.GaugeOpts{Name: "ready", Help: "1 while the store is mounted and answers."}),
 	}
-	m.chunks = m.requests.WithLabelValues(chunkKind, "ok")
 	return m
-}
-
-func (m *metrics) countChunk(bytes int) {
-	m.chunks.Inc()
-	m.sent.Add(float64(bytes))
 }
 
 func oneIf(is bool) float64 {

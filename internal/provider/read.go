@@ -84,7 +84,7 @@ func describeSlice(header http.Header, length uint64) {
 
 var chunkAnswers = sync.Pool{New: func() any { return new([content.MaxChunkProof + content.MaxChunkSlice]byte) }}
 
-// readFromMemory answers a read of one chunk as a datagram would be, if memory has
+// readFromMemory answers a read of one chunk at once, if memory has
 // all that it takes and the bytes are right. Otherwise it writes nothing.
 func (s *Server) readFromMemory(w http.ResponseWriter, id mesh.ItemID, r content.Range) (answered bool) {
 	chunk, ok := r.Chunk()

@@ -55,10 +55,8 @@ func TestBytesThatWereNeverHashedAreNeverSent(t *testing.T) {
 					t.Errorf("%s, %d bytes: a read of %+v has the new bytes", name, size, r)
 				}
 			}
-			prompt, _ := d.AppendChunkProof(nil, id, 0)
-			awaited, _ := d.AwaitChunkProof(t.Context(), nil, id, 0)
-			if len(prompt)+len(awaited) > 0 || d.serves(data) != mesh.BadData || d.lost(data) != "lost" {
-				t.Errorf("%s, %d bytes: %d bytes of proof, and the copy is %s", name, size, len(prompt)+len(awaited), d.lost(data))
+			if d.serves(data) != mesh.BadData || d.lost(data) != "lost" {
+				t.Errorf("%s, %d bytes: the copy is %s", name, size, d.lost(data))
 			}
 		}
 	}

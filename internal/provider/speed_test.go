@@ -29,7 +29,7 @@ func BenchmarkCachedItem(b *testing.B) {
 	b.Run("chunk proof", func(b *testing.B) {
 		proof := make([]byte, 0, content.MaxChunkProof)
 		for b.Loop() {
-			_, err := server.AppendChunkProof(proof, id, rand.N[uint64](size/content.ChunkSize))
+			_, _, err := folder.proveFromMemory(proof, id, rand.N[uint64](size/content.ChunkSize))
 			check(b, err)
 		}
 	})

@@ -35,7 +35,7 @@ func TestAChunkFromMemoryIsNeverServedFromAnItemThatIsGoneOrChanged(t *testing.T
 			t.Fatal("no page is kept")
 		}
 		harm()
-		if proof, err := d.AppendChunkProof(nil, id, 4); err == nil {
+		if proof, _, ok := d.proveFromMemory(nil, id, 4); ok {
 			if _, err := content.VerifyChunkProof(proof, id, 3<<20, 4); err == nil {
 				t.Errorf("%s: a chunk is still proved", name)
 			}

@@ -24,7 +24,6 @@ func (f *farm) serve(ctx context.Context, first world.Address) error {
 	for number := range f.Doors() {
 		d := &door{f, world.Door(number)}
 		doors.Go(func() error { return d.serveConnections(ctx, first.Plus(number).Listen()) })
-		doors.Go(func() error { return d.serveDatagrams(ctx, first.Plus(number).Listen()) })
 	}
 	return doors.Wait()
 }

@@ -149,7 +149,7 @@ func (r *Report) judge() {
 			r.Violations = append(r.Violations, Violation{result.Promise, result.Rule, what})
 			promises[result.Promise] = true
 		}
-		if r.RulesBroken += min(1, len(result.Violations)); result.Rule == "bad-providers-fail" || result.Rule == "datagrams-hide-nothing" {
+		if r.RulesBroken += min(1, len(result.Violations)); result.Rule == "bad-providers-fail" || result.Rule == "shirkers-fail" {
 			r.BadProvidersPassed += len(result.Violations)
 		}
 	}

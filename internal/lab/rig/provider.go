@@ -47,7 +47,7 @@ func (m *Machine) ProviderTasks() []Task {
 	f := &farm{Machine: m, since: m.log.Now(), counts: map[[3]int]*record.Answers{}}
 	tasks := []Task{f.tendStores, f.finish, func(ctx context.Context) error { return m.pulse(ctx, func(*record.Pulse) { f.flush() }) }}
 	for _, id := range m.Residents() {
-		tasks = append(tasks, func(ctx context.Context) error { return f.runProxy(ctx, id) }, func(ctx context.Context) error { return f.runRelay(ctx, id) })
+		tasks = append(tasks, func(ctx context.Context) error { return f.runProxy(ctx, id) })
 	}
 	if m.Index == m.Auditors {
 		tasks = append(tasks, m.runArchive)
@@ -84,7 +84,7 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 		if length, _ := strconv.Atoi(r.URL.Query().Get("length")); length <= longestChallenge && length < f.Run.Items[item].Size {
 			f.count(id, from, f.noteSmall)
 		}
-		if f.drops(id, false) {
+		if f.drops(id) {
 			f.count(id, from, func(a *record.Answers) { a.Refused++ })
 			<-r.Context().Done()
 			return
@@ -137,8 +137,8 @@ func (s *Setup) itemsOf(provider int) []string {
 }
 
 // drops reports whether a provider is to ignore the present read.
-func (f *farm) drops(provider int, datagram bool) bool {
-	return f.React(world.Request{Provider: mesh.ProviderID(provider), Time: f.log.Now(), Datagram: datagram}).Refusal != ""
+func (f *farm) drops(provider int) bool {
+	return f.React(world.Request{Provider: mesh.ProviderID(provider), Time: f.log.Now()}).Refusal != ""
 }
 
 func (f *farm) count(provider, from int, add func(*record.Answers)) {

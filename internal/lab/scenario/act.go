@@ -53,18 +53,12 @@ const (
 	Replay     Verb = "replay"
 	WrongJobs  Verb = "wrong_jobs"
 	Join       Verb = "join"
-	// RefuseOrdinary drops reads that come over connections, and serves datagrams.
-	RefuseOrdinary Verb = "refuse_ordinary"
-	// RefuseDatagrams does the opposite, to every sending of a read.
-	RefuseDatagrams Verb = "refuse_datagrams"
+	// Shirk is Drop, and the checker also requires that a provider that refuses 15% or more fails within two epochs.
+	Shirk Verb = "shirk"
 	// LoseOne denies the first of a provider's items. Erase deletes copies from its disk, and Prune has it do so.
 	LoseOne Verb = "lose_one"
 	Erase   Verb = "erase"
 	Prune   Verb = "prune"
-	// The network does these to a provider's datagrams.
-	BlockUDP    Verb = "block_udp"
-	SmallMTU    Verb = "small_mtu"
-	LosePackets Verb = "lose_packets"
 )
 
 // Lies that auditors tell in their reports.
@@ -141,7 +135,7 @@ var verbs = map[Verb]struct {
 	Drop: {ByProvider, refusals}, Lose: {ByProvider, refusals}, AnswerOnly: {ByProvider, refusals},
 	ShutOut: {ByProvider, refusals}, OnOff: {ByProvider, refusals},
 	Slow: {role: ByProvider}, Replay: {role: ByProvider}, WrongJobs: {role: ByProvider}, Join: {role: ByProvider},
-	RefuseOrdinary: {ByProvider, refusals}, BlockUDP: {role: ByProvider}, SmallMTU: {role: ByProvider}, LosePackets: {role: ByProvider},
+	Shirk: {ByProvider, refusals},
 
 	Slander: {Lie, []string{Late}}, Cover: {role: Lie}, SlanderItems: {role: Lie}, SlanderJobs: {role: Lie},
 	Idle: {role: Lie}, Copy: {role: Lie}, Coin: {role: Lie},
@@ -153,14 +147,14 @@ var verbs = map[Verb]struct {
 	FullDisk: {role: Trouble}, Skew: {role: Trouble}, Lossy: {role: Trouble}, BadMemory: {role: Trouble}, Leave: {role: Trouble},
 	Starve: {role: Trouble}, Crash: {role: Trouble}, Throttle: {role: Trouble}, StrangerFlood: {role: Trouble},
 
-	RefuseDatagrams: {role: ByProvider}, LoseOne: {role: ByProvider}, Erase: {role: ByProvider}, Prune: {role: ByProvider},
+	LoseOne: {role: ByProvider}, Erase: {role: ByProvider}, Prune: {role: ByProvider},
 	Archive: {role: ByArchive},
 }
 
 // The verbs of real runs only, and of all runs. The rest need simulated parties.
 var (
-	realVerbs   = []Verb{RefuseDatagrams, LoseOne, Erase, Prune, Crash, Throttle, StrangerFlood, Archive}
-	commonVerbs = []Verb{Drop, RefuseOrdinary, Kill, Pause, Starve, Partition, FullDisk}
+	realVerbs   = []Verb{LoseOne, Erase, Prune, Crash, Throttle, StrangerFlood, Archive}
+	commonVerbs = []Verb{Drop, Shirk, Kill, Pause, Starve, Partition, FullDisk}
 )
 
 // timedVerbs are those that cannot begin with the run.

@@ -83,7 +83,6 @@ type Request struct {
 	Size     uint64
 	Range    content.Range
 	Time     time.Time
-	Datagram bool // it did not come over a connection
 }
 
 // Reaction is what a provider does with a request. The zero value serves it.
@@ -139,12 +138,8 @@ func (w *World) lost(act *scenario.Act, req Request) bool {
 
 func (w *World) refuses(act *scenario.Act, req Request) bool {
 	switch act.Do {
-	case scenario.Drop:
+	case scenario.Drop, scenario.Shirk:
 		return rand.Float64() < act.Share()
-	case scenario.RefuseOrdinary:
-		return !req.Datagram && rand.Float64() < act.Share()
-	case scenario.RefuseDatagrams:
-		return req.Datagram && rand.Float64() < act.Share()
 	case scenario.AnswerOnly:
 		return !act.Auditors.Covers(string(w.known[req.Door]))
 	case scenario.ShutOut:
@@ -154,17 +149,6 @@ func (w *World) refuses(act *scenario.Act, req Request) bool {
 		return epoch%2 == 0
 	}
 	return false
-}
-
-// smallMTU is the longest datagram that passes a path of 1,280 bytes over IPv6.
-const smallMTU = 1232
-
-// LosesDatagram reports whether one of that length, to or from provider p, is lost now.
-func (w *World) LosesDatagram(p mesh.ProviderID, length int) bool {
-	return slices.ContainsFunc(w.Conduct(p), func(act *scenario.Act) bool {
-		return (act.Do == scenario.BlockUDP || act.Do == scenario.SmallMTU && length > smallMTU ||
-			act.Do == scenario.LosePackets && rand.Float64() < act.Share()) && act.Active(w.Schedule, time.Now())
-	})
 }
 
 // Cheats reports whether provider p gives a wrong result to a job at time t.

@@ -25,8 +25,8 @@ func (w *World) Describe(g *mesh.Genesis) *record.Run {
 			s.Misbehaving = append(s.Misbehaving, p)
 		}
 	}
-	for _, act := range w.ActsOf(scenario.RefuseOrdinary) {
-		for epoch := w.Schedule.First + 1; epoch <= w.LastEpoch() && act.Share() >= record.OrdinaryLine; epoch++ {
+	for _, act := range w.ActsOf(scenario.Shirk) {
+		for epoch := w.Schedule.First + 1; epoch <= w.LastEpoch() && act.Share() >= record.ShirkingShare; epoch++ {
 			if act.Active(w.Schedule, w.Schedule.Start(epoch-1)) && act.Active(w.Schedule, w.Schedule.Start(epoch+1).Add(-time.Nanosecond)) {
 				s.Shirking[int(epoch)] = append(s.Shirking[int(epoch)], w.ProvidersIn(act.Providers)...)
 			}

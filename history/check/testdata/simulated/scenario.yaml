@@ -12,6 +12,6 @@ params: {min_runs: 8, answer_ms: 600}
 clients: {count: 2, lookups_per_second: 2, jobs_per_epoch: 4}
 acts:
   - {do: drop, providers: [0], how: reset}
-  - {do: refuse_ordinary, providers: [1], percent: 60, how: reset}
+  - {do: shirk, providers: [1], percent: 60, how: reset}
   - {do: lose, providers: [2], percent: 5}
   - {do: slander, auditors: [3], providers: [3]}

@@ -1,5 +1,4 @@
-# Each auditor makes over 150 challenges a second, at which earlier releases sent datagrams. Provider 0 has UDP blocked, and 1
-# loses a tenth of its datagrams: neither may fail. 2 and 3 answer every datagram, and drop ordinary reads.
+# Each auditor makes over 150 challenges a second. Providers drop reads and lose items, and the auditors are split twice.
 real: true
 auditors: 4
 providers: 10
@@ -10,10 +9,8 @@ grace: 1600ms
 params: {min_runs: 80, answer_ms: 800}
 clients: {processes: 1, think: 1s}
 acts:
-  - {do: refuse_datagrams, providers: [0], from: start 1}
-  - {do: refuse_datagrams, providers: [1], percent: 10, from: start 1}
-  - {do: refuse_ordinary, providers: [2], from: start 2}
-  - {do: refuse_ordinary, providers: [3], percent: 30, from: start 2}
+  - {do: drop, providers: [2], from: start 2}
+  - {do: drop, providers: [3], percent: 30, from: start 2}
   - {do: drop, providers: [4], percent: 30, from: start 2}
   - {do: lose_one, providers: [5], from: start 2}
   - {do: erase, providers: [6], percent: 20, from: start 2}
