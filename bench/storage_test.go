@@ -22,7 +22,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -36,7 +36,7 @@ const (
 // site is a small mesh of real daemons, with real files.
 type site struct {
 	*desk
-	files     []archive.File
+	files     []names.File
 	auditors  [][2]string // addresses for clients and for peers
 	providers []string
 	daemons   []daemon // of the providers
@@ -116,8 +116,8 @@ func (s *site) store(n int) {
 }
 
 // heldBy returns the files of which a provider's disk has the right bytes.
-func (s *site) heldBy(provider int) []archive.File {
-	return slices.DeleteFunc(slices.Clone(s.files), func(f archive.File) bool {
+func (s *site) heldBy(provider int) []names.File {
+	return slices.DeleteFunc(slices.Clone(s.files), func(f names.File) bool {
 		data, err := os.ReadFile(s.path(fmt.Sprintf("provider-%d/%s", provider, content.ItemPath(f.ID))))
 		return err != nil || !bytes.Equal(data, must(os.ReadFile(f.Path)))
 	})
@@ -175,7 +175,7 @@ func (s *site) use() {
 }
 
 // challenge reads random ranges as auditors do, on a new connection each.
-func (s *site) challenge(what, addr string, files []archive.File) {
+func (s *site) challenge(what, addr string, files []names.File) {
 	const workers = 16
 	fetcher, source := fetch.New(fetch.Config{Allow: fetch.Loopback}), fetch.Source{URL: "http://" + addr}
 	times, server := make([]time.Duration, sized(100, 2000)*workers), s.daemons[slices.Index(s.providers, addr)]
@@ -259,10 +259,10 @@ func TestLargeItem(t *testing.T) {
 	s.run(nil, "provider", "hash", "files", "--dir", "provider-0", "--name", "provider-0").print(fmt.Sprintf("provider hash, %d MB from disk", size/1e6))
 	s.run(nil, "archive", "inventory", "inventory.csv")
 	hash, _, _ := strings.Cut(strings.Fields(string(must(os.ReadFile(s.path("inventory.csv")))))[1], ",")
-	item := archive.File{ID: must(mesh.ParseItemID(hash)), Size: uint64(size)}
+	item := names.File{ID: must(mesh.ParseItemID(hash)), Size: uint64(size)}
 	s.found()
 	evict()
-	s.challenge("that item from disk", s.providers[0], []archive.File{item})
+	s.challenge("that item from disk", s.providers[0], []names.File{item})
 	evict()
 	read := crc32.NewIEEE()
 	s.run(read, "get", item.ID).print("get, that item from disk")

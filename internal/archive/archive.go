@@ -58,18 +58,18 @@ type Archive struct {
 	// Guard may forbid a change, given the roster that it leaves. By default it
 	// forbids none. A caller that can reach the auditors sets it to call Vet.
 	Guard func(mesh.Roster) error
-	// skew is how far the auditors' clocks were ahead of Now at the last survey.
-	skew atomic.Int64
-	// unanswered is when Vet last waited in vain for a quorum.
-	unanswered time.Time
+	// Skew is how far the auditors' clocks were ahead of Now at the last survey.
+	Skew atomic.Int64
+	// Unanswered is when Vet last waited in vain for a quorum.
+	Unanswered time.Time
 	// Signed reports whether this process has signed a change.
 	Signed bool
 
-	dir, keyPath string
-	secret       *keys.Secret
+	Dir, KeyPath string
+	Secret       *keys.Secret
 	lock         *flock.Flock
 	// displaced, unless nil, hears of each name that a rewriting of the manifest makes an earlier version, because it clashes.
-	displaced func(path string)
+	Displaced func(path string)
 }
 
 // Open opens the archive in dir. The key is read from keyPath, or from the
@@ -78,7 +78,7 @@ func Open(dir, keyPath string) (*Archive, error) {
 	if _, err := os.Stat(filepath.Join(dir, CatalogDir)); err != nil {
 		return nil, fmt.Errorf("%s is not an archive; `auditmesh archive init` makes one: %w", dir, err)
 	}
-	a, err := open(dir, keyPath)
+	a, err := OpenEmpty(dir, keyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -88,16 +88,16 @@ func Open(dir, keyPath string) (*Archive, error) {
 	return a, nil
 }
 
-func open(dir, keyPath string) (*Archive, error) {
+func OpenEmpty(dir, keyPath string) (*Archive, error) {
 	if keyPath == "" {
 		keyPath = filepath.Join(dir, KeyFile)
 	}
-	a := &Archive{dir: dir, keyPath: keyPath, Now: time.Now, Progress: func(_, _ uint64) {}}
+	a := &Archive{Dir: dir, KeyPath: keyPath, Now: time.Now, Progress: func(_, _ uint64) {}}
 	a.Wait, a.Guard = func() bool { return false }, func(mesh.Roster) error { return nil }
-	return a, a.load()
+	return a, a.Reload()
 }
 
-func (a *Archive) load() (err error) {
+func (a *Archive) Reload() (err error) {
 	if a.Store, err = catalog.Open(a.Path(CatalogDir)); err != nil {
 		return err
 	}
@@ -115,11 +115,11 @@ func (a *Archive) load() (err error) {
 	return a.Store.Bind(a.Genesis)
 }
 
-// holdNewest reads the folder afresh, and keeps its items readable, though other
+// HoldNewest reads the folder afresh, and keeps its items readable, though other
 // commands may sign and prune at any moment.
-func (a *Archive) holdNewest() error {
+func (a *Archive) HoldNewest() error {
 	for {
-		err := a.load()
+		err := a.Reload()
 		if err == nil {
 			err = a.Version.KeepItems()
 		}
@@ -133,14 +133,14 @@ func (a *Archive) holdNewest() error {
 }
 
 // Path returns the path of one of the archive's files.
-func (a *Archive) Path(name string) string { return filepath.Join(a.dir, name) }
+func (a *Archive) Path(name string) string { return filepath.Join(a.Dir, name) }
 
-// sign commits the next change. Old versions are of no use to the archive.
+// Sign commits the next change. Old versions are of no use to the archive.
 //
 // A commit that fails may be on disk all the same. The folder is then given up, so
 // that the next change reads it afresh.
-func (a *Archive) sign(d catalog.Draft) error {
-	v, err := a.Store.Commit(a.secret, d)
+func (a *Archive) Sign(d catalog.Draft) error {
+	v, err := a.Store.Commit(a.Secret, d)
 	if errors.Is(err, ErrNoChange) {
 		return err
 	} else if err != nil {
@@ -155,7 +155,7 @@ func (a *Archive) Epoch() mesh.Epoch {
 	if a.Genesis == nil {
 		return 0
 	}
-	epoch, _, _ := a.Genesis.Schedule.At(a.Now().Add(time.Duration(a.skew.Load())))
+	epoch, _, _ := a.Genesis.Schedule.At(a.Now().Add(time.Duration(a.Skew.Load())))
 	return epoch
 }
 

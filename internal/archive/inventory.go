@@ -42,14 +42,14 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 			return nil, err
 		}
 	}
-	sorter := inventory.NewSorter(a.dir)
+	sorter := inventory.NewSorter(a.Dir)
 	defer sorter.Close()
 	listed := new(Listed)
 	if err := a.readInventory(ctx, r, how.Provider, sorter, listed); err != nil {
 		return nil, err
 	}
 	if !how.DryRun {
-		if err := a.begin(); err != nil {
+		if err := a.Begin(); err != nil {
 			return nil, err
 		}
 	}

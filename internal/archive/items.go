@@ -12,7 +12,7 @@ import (
 // rsync or a shipped disk. They are not audited or paid for until the returned
 // epoch, or until MarkDone.
 func (a *Archive) Assign(to string, ids []mesh.ItemID) (due mesh.Epoch, err error) {
-	if err := a.begin(); err != nil {
+	if err := a.Begin(); err != nil {
 		return 0, err
 	}
 	p, err := a.Provider(to)
@@ -21,7 +21,7 @@ func (a *Archive) Assign(to string, ids []mesh.ItemID) (due mesh.Epoch, err erro
 	}
 	items := make([]catalog.Item, len(ids))
 	for i, id := range ids {
-		if items[i], err = a.listed(id); err != nil {
+		if items[i], err = a.Listed(id); err != nil {
 			return 0, err
 		}
 	}
@@ -29,7 +29,7 @@ func (a *Archive) Assign(to string, ids []mesh.ItemID) (due mesh.Epoch, err erro
 	if err != nil {
 		return 0, err
 	}
-	return due, a.editItems(notBefore, items, func(it *catalog.Item) bool {
+	return due, a.EditItems(notBefore, items, func(it *catalog.Item) bool {
 		_, holds := it.Holder(p.ID)
 		it.Holders = append(it.Holders, catalog.Holder{Provider: p.ID, Due: due})
 		return !holds
@@ -47,52 +47,20 @@ func (a *Archive) copyTime() (notBefore, due mesh.Epoch, err error) {
 // MarkDone ends the time for copying early, so that the provider is audited and
 // paid for the items. With no IDs it covers all that the provider holds.
 func (a *Archive) MarkDone(provider string, ids []mesh.ItemID) error {
-	p, items, err := a.heldBy(provider, ids)
+	p, items, err := a.HeldBy(provider, ids)
 	if err != nil {
 		return err
 	}
-	return a.editItems(0, items, func(it *catalog.Item) bool {
-		h := &it.Holders[slices.Index(holderIDs(*it), p)]
+	return a.EditItems(0, items, func(it *catalog.Item) bool {
+		h := &it.Holders[slices.Index(HolderIDs(*it), p)]
 		pending := h.Due > 0 // even if that has passed, since a verdict may have postponed it
 		h.Due = 0
 		return pending
 	})
 }
 
-// Release frees a provider of items, or of all that it holds if there are no IDs.
-// Unless forced, it gives up a finished copy only if the item has another that is
-// good by h, which is nil if the mesh has had no verdict.
-func (a *Archive) Release(provider string, ids []mesh.ItemID, h *Health, force bool) error {
-	p, items, err := a.heldBy(provider, ids)
-	if err != nil {
-		return err
-	}
-	if h == nil {
-		h = a.unaudited()
-	}
-	now := max(a.Epoch(), h.Epoch)
-	if a.Genesis != nil { // a mesh that is founded anew has had epochs before its start
-		now = max(now, a.Genesis.Schedule.First-1)
-	}
-	for _, it := range items {
-		if own, _ := it.Holder(p); !force && own.Due <= now && !h.canSpare(it, p) {
-			if h.Late {
-				return fmt.Errorf("verdict %d may not be the latest, so it cannot tell whether the other copies are good; wait for the next, or release with --force", h.Epoch)
-			}
-			if slices.ContainsFunc(holderIDs(it), func(other mesh.ProviderID) bool { return other != p && h.missed(other) && h.Usable(other) }) {
-				return fmt.Errorf("verdict %d is thin, so it cannot tell whether %q has the only finished copy of item %s; wait for the next, or release with --force", h.Epoch, provider, it.ID)
-			}
-			return fmt.Errorf("%q has the only finished copy of item %s that may be good; move it, or release it with --force", provider, it.ID)
-		}
-	}
-	return a.editItems(0, items, func(it *catalog.Item) bool {
-		it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return h.Provider == p })
-		return true
-	})
-}
-
-// editItems signs a change to those items for which edit reports one.
-func (a *Archive) editItems(notBefore mesh.Epoch, items []catalog.Item, edit func(*catalog.Item) bool) error {
+// EditItems signs a change to those items for which edit reports one.
+func (a *Archive) EditItems(notBefore mesh.Epoch, items []catalog.Item, edit func(*catalog.Item) bool) error {
 	var changed []catalog.Item
 	for _, it := range items {
 		if edit(&it) {
@@ -102,26 +70,26 @@ func (a *Archive) editItems(notBefore mesh.Epoch, items []catalog.Item, edit fun
 	if len(changed) == 0 {
 		return ErrNoChange
 	}
-	return a.commit(catalog.Draft{NotBefore: notBefore, Items: catalog.Sorted(changed...)})
+	return a.Commit(catalog.Draft{NotBefore: notBefore, Items: catalog.Sorted(changed...)})
 }
 
-// heldBy begins a change to some of a provider's items, or to all if there are no IDs.
-func (a *Archive) heldBy(name string, ids []mesh.ItemID) (p mesh.ProviderID, items []catalog.Item, err error) {
-	if err := a.begin(); err != nil {
+// HeldBy begins a change to some of a provider's items, or to all if there are no IDs.
+func (a *Archive) HeldBy(name string, ids []mesh.ItemID) (p mesh.ProviderID, items []catalog.Item, err error) {
+	if err := a.Begin(); err != nil {
 		return 0, nil, err
 	}
-	p, err = a.eachHeld(name, ids, func(it catalog.Item) error { items = append(items, it); return nil })
+	p, err = a.EachHeld(name, ids, func(it catalog.Item) error { items = append(items, it); return nil })
 	return p, items, err
 }
 
-// eachHeld visits items that a provider must hold, or all that it does if there are no IDs.
-func (a *Archive) eachHeld(name string, ids []mesh.ItemID, visit func(catalog.Item) error) (mesh.ProviderID, error) {
+// EachHeld visits items that a provider must hold, or all that it does if there are no IDs.
+func (a *Archive) EachHeld(name string, ids []mesh.ItemID, visit func(catalog.Item) error) (mesh.ProviderID, error) {
 	p, err := a.Provider(name)
 	if err != nil {
 		return 0, err
 	}
 	take := func(id mesh.ItemID) error {
-		it, err := a.listed(id)
+		it, err := a.Listed(id)
 		if err != nil {
 			return err
 		}
@@ -141,10 +109,10 @@ func (a *Archive) eachHeld(name string, ids []mesh.ItemID, visit func(catalog.It
 	return p.ID, nil
 }
 
-// listed returns an item that must be in the catalog.
-func (a *Archive) listed(id mesh.ItemID) (catalog.Item, error) { return listedIn(a.Version, id) }
+// Listed returns an item that must be in the catalog.
+func (a *Archive) Listed(id mesh.ItemID) (catalog.Item, error) { return ListedIn(a.Version, id) }
 
-func listedIn(v *catalog.Version, id mesh.ItemID) (catalog.Item, error) {
+func ListedIn(v *catalog.Version, id mesh.ItemID) (catalog.Item, error) {
 	it, found, err := v.Item(id)
 	if err == nil && !found {
 		err = fmt.Errorf("item %s is not in the catalog", id)
@@ -152,7 +120,7 @@ func listedIn(v *catalog.Version, id mesh.ItemID) (catalog.Item, error) {
 	return it, err
 }
 
-func holderIDs(it catalog.Item) []mesh.ProviderID {
+func HolderIDs(it catalog.Item) []mesh.ProviderID {
 	ids := make([]mesh.ProviderID, len(it.Holders))
 	for i, h := range it.Holders {
 		ids[i] = h.Provider

@@ -9,7 +9,7 @@ type Listing[T any] struct {
 	First []T `json:"first,omitempty"`
 }
 
-func (l *Listing[T]) add(entry T) {
+func (l *Listing[T]) Add(entry T) {
 	if l.Count++; l.Count <= MaxListed {
 		l.First = append(l.First, entry)
 	}

@@ -23,12 +23,12 @@ var ErrBusy = errors.New("another command is changing the archive")
 func (a *Archive) take(lock *flock.Flock) error {
 	for {
 		if locked, err := lock.TryLock(); err != nil {
-			return fmt.Errorf("locking %s: %w", a.dir, err)
+			return fmt.Errorf("locking %s: %w", a.Dir, err)
 		} else if locked {
 			return nil
 		}
 		if !a.Wait() {
-			return fmt.Errorf("%w in %s", ErrBusy, a.dir)
+			return fmt.Errorf("%w in %s", ErrBusy, a.Dir)
 		}
 	}
 }
@@ -42,18 +42,18 @@ func (a *Archive) Close() error {
 	return lock.Close()
 }
 
-// exclude takes the folder for this process until Close, and reads it afresh.
-func (a *Archive) exclude() error {
-	lock := flock.New(a.dir, flock.SetFlag(os.O_RDONLY))
+// Exclude takes the folder for this process until Close, and reads it afresh.
+func (a *Archive) Exclude() error {
+	lock := flock.New(a.Dir, flock.SetFlag(os.O_RDONLY))
 	if err := a.take(lock); err != nil {
 		return err
 	}
 	a.lock = lock
-	return a.load()
+	return a.Reload()
 }
 
-// lockManifest takes the manifest until the returned lock is closed.
-func (a *Archive) lockManifest() (*flock.Flock, error) {
+// LockManifest takes the manifest until the returned lock is closed.
+func (a *Archive) LockManifest() (*flock.Flock, error) {
 	if err := a.Close(); err != nil {
 		return nil, err
 	}
@@ -61,11 +61,11 @@ func (a *Archive) lockManifest() (*flock.Flock, error) {
 	return lock, a.take(lock)
 }
 
-// begin starts every change: it takes the folder, checks that it and the key are
+// Begin starts every change: it takes the folder, checks that it and the key are
 // current, and signs what an interrupted command still owes.
-func (a *Archive) begin() error {
+func (a *Archive) Begin() error {
 	if a.lock == nil {
-		err := a.exclude()
+		err := a.Exclude()
 		if err == nil && a.Version != nil {
 			err = a.Guard(a.Version.Charter().Roster)
 		}
@@ -73,27 +73,27 @@ func (a *Archive) begin() error {
 			return errors.Join(err, a.Close())
 		}
 	}
-	if err := a.loadKey(); err != nil {
+	if err := a.LoadKey(); err != nil {
 		return err
 	}
-	if err := a.settle(); err != nil {
+	if err := a.Settle(); err != nil {
 		return err
 	}
 	return a.finishResizing()
 }
 
 // Ready returns the reason, if any, why a change could not be signed after long work.
-func (a *Archive) Ready() error { return errors.Join(a.begin(), a.Close()) }
+func (a *Archive) Ready() error { return errors.Join(a.Begin(), a.Close()) }
 
-func (a *Archive) loadKey() (err error) {
-	current := func() bool { return a.Version == nil || a.secret.Public().Sign == a.Version.Charter().Archive }
-	if a.secret != nil && current() {
+func (a *Archive) LoadKey() (err error) {
+	current := func() bool { return a.Version == nil || a.Secret.Public().Sign == a.Version.Charter().Archive }
+	if a.Secret != nil && current() {
 		return nil
 	}
-	if a.secret, err = keys.Load(a.keyPath); errors.Is(err, fs.ErrNotExist) {
+	if a.Secret, err = keys.Load(a.KeyPath); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; put the archive's key there, or give --archive-secret", err)
 	} else if err == nil && !current() {
-		err = fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.keyPath, a.Version.Charter().Archive)
+		err = fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.KeyPath, a.Version.Charter().Archive)
 	}
 	return err
 }

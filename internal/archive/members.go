@@ -33,7 +33,7 @@ func newMembers(charter mesh.Charter, nextAuditor mesh.AuditorID, providers []ca
 
 // editMembers signs the change that edit makes, if it makes any.
 func (a *Archive) editMembers(edit func(*members) error) error {
-	if err := a.begin(); err != nil {
+	if err := a.Begin(); err != nil {
 		return err
 	}
 	o, err := a.Outlook()
@@ -60,7 +60,7 @@ func (a *Archive) editMembers(edit func(*members) error) error {
 			return err
 		}
 	}
-	return a.commitBefore(o.Scheduled, o, d, cmp.Or(m.nextKey, a.secret))
+	return a.commitBefore(o.Scheduled, o, d, cmp.Or(m.nextKey, a.Secret))
 }
 
 func (m *members) seat(name string) int {
@@ -107,10 +107,10 @@ func (m *members) putOne(r Record) {
 	switch r.Role {
 	case RoleAuditor:
 		if seat := m.seat(r.Name); seat >= 0 {
-			c.Roster[seat] = r.auditor(c.Roster[seat].ID)
+			c.Roster[seat] = r.Auditor(c.Roster[seat].ID)
 			return
 		}
-		c.Roster = append(c.Roster, r.auditor(m.nextAuditor))
+		c.Roster = append(c.Roster, r.Auditor(m.nextAuditor))
 		m.nextAuditor++
 	case RoleClient:
 		if i := m.client(r.Name); i >= 0 {
@@ -173,7 +173,7 @@ func (a *Archive) EditProvider(name string, edit func(*catalog.Provider)) error 
 	})
 }
 
-func setParams(p *mesh.Params, values map[string]uint64) error {
+func SetParams(p *mesh.Params, values map[string]uint64) error {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if err := p.Set(name, values[name]); err != nil {
 			return err

@@ -18,8 +18,8 @@ import (
 // DamagedDir is where Adopt puts a catalog whose newest version cannot be read. Nothing deletes it.
 const DamagedDir = CatalogDir + ".damaged"
 
-// checkVersion reads all of the newest version, if there is one.
-func (a *Archive) checkVersion() error {
+// CheckVersion reads all of the newest version, if there is one.
+func (a *Archive) CheckVersion() error {
 	if a.Version == nil {
 		return nil
 	}
@@ -32,13 +32,13 @@ func (a *Archive) checkVersion() error {
 	return err
 }
 
-// setDamagedAside begins an empty catalog in place of a damaged one, such as a
+// SetDamagedAside begins an empty catalog in place of a damaged one, such as a
 // backup has if a change was signed while it was taken.
-func (a *Archive) setDamagedAside() error {
+func (a *Archive) SetDamagedAside() error {
 	defer a.Close()
-	err := a.exclude()
+	err := a.Exclude()
 	if err == nil {
-		err = a.checkVersion()
+		err = a.CheckVersion()
 	}
 	if !errors.Is(err, catalog.ErrDamaged) {
 		return err
@@ -47,16 +47,16 @@ func (a *Archive) setDamagedAside() error {
 	if err := os.Rename(aside, aside+"-"+rand.Text()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := errors.Join(os.Rename(a.Path(CatalogDir), aside), durable.SyncDir(a.dir)); err != nil {
+	if err := errors.Join(os.Rename(a.Path(CatalogDir), aside), durable.SyncDir(a.Dir)); err != nil {
 		return err
 	}
 	a.Version = nil
-	return a.load()
+	return a.Reload()
 }
 
-// salvage takes from a damaged catalog the changes that continue the chain, which
+// Salvage takes from a damaged catalog the changes that continue the chain, which
 // may never have been sent. It reports whether that catalog has later ones.
-func (a *Archive) salvage(ctx context.Context) (left bool, err error) {
+func (a *Archive) Salvage(ctx context.Context) (left bool, err error) {
 	open, founding := catalog.Changes(a.Path(DamagedDir)), a.Genesis.Catalog
 	if a.Store.Fetch(ctx, catalog.Goal{Ref: founding, Keep: founding.Seq}, open) != nil {
 		return false, ctx.Err() // the auditors have those
@@ -64,7 +64,7 @@ func (a *Archive) salvage(ctx context.Context) (left bool, err error) {
 	for ctx.Err() == nil {
 		change, err := open(ctx, a.Store.Head().Seq+1)
 		if err != nil {
-			return catalog.NewestIn(a.Path(DamagedDir)) > a.Store.Head().Seq, ignoreAbsent(err)
+			return catalog.NewestIn(a.Path(DamagedDir)) > a.Store.Head().Seq, IgnoreAbsent(err)
 		}
 		ref, err := a.Store.Import(change)
 		if change.Close(); err == nil {
@@ -79,20 +79,20 @@ func (a *Archive) salvage(ctx context.Context) (left bool, err error) {
 	return false, ctx.Err()
 }
 
-func ignoreAbsent(err error) error {
+func IgnoreAbsent(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
 }
 
-// checkChanges reads every change, newest first, and fetches those that are not the
+// CheckChanges reads every change, newest first, and fetches those that are not the
 // chain's from the servers. A mesh that is founded anew has no other source for them.
-func (a *Archive) checkChanges(ctx context.Context, servers []remote.Server) error {
+func (a *Archive) CheckChanges(ctx context.Context, servers []remote.Server) error {
 	for seq := a.Store.Head().Seq; seq > 0; seq-- {
 		wrong := a.Store.CheckChange(ctx, seq)
 		for i := 0; wrong != nil && i < len(servers); i++ {
-			if a.Store.MendChange(ctx, seq, changesOf(servers[i])) == nil {
+			if a.Store.MendChange(ctx, seq, ChangesOf(servers[i])) == nil {
 				wrong = nil
 			}
 		}
@@ -103,7 +103,7 @@ func (a *Archive) checkChanges(ctx context.Context, servers []remote.Server) err
 	return nil
 }
 
-func changesOf(server remote.Server) catalog.Source {
+func ChangesOf(server remote.Server) catalog.Source {
 	return func(ctx context.Context, seq uint64) (io.ReadCloser, error) {
 		return server.Stream(ctx, layout.Change(seq))
 	}

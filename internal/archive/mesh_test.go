@@ -1,26 +1,26 @@
-package archive
+package archive_test
 
 import (
 	"errors"
 	"io/fs"
-	"net/http"
 	"net/http/httptest"
 	"os"
-	"strconv"
-	"sync"
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 func TestAGenesisThatVoidsAPromiseIsRefusedWithTheReason(t *testing.T) {
-	f := newFixture(t, 0)
+	f := archivetest.NewFixture(t, 0)
 	before := f.Store.Head()
-	for reason, founding := range map[string]Founding{
+	for reason, how := range map[string]founding.Founding{
 		"5 slots":           {Slots: 5},
 		"does not fit":      {Epoch: 10 * time.Second},
 		"distant providers": {Params: map[string]uint64{"answer_ms": 500}},
@@ -30,33 +30,33 @@ func TestAGenesisThatVoidsAPromiseIsRefusedWithTheReason(t *testing.T) {
 		"version 99":        {Params: map[string]uint64{"rules": 99}},
 		"no earlier":        {Anew: true},
 	} {
-		founding.Name = "m"
-		_, err := f.Found(founding)
+		how.Name = "m"
+		_, err := founding.Found(f.Archive, how)
 		wantError(t, err, reason)
 	}
-	if _, err := os.Stat(f.Path(GenesisFile)); !errors.Is(err, fs.ErrNotExist) || f.Store.Head() != before {
+	if _, err := os.Stat(f.Path(archive.GenesisFile)); !errors.Is(err, fs.ErrNotExist) || f.Store.Head() != before {
 		t.Fatalf("a refused genesis left something behind (%v)", err)
 	}
-	g := must(f.Found(Founding{Name: "m", Epoch: 2 * time.Second, Test: true}))
-	if read := must(mesh.LoadGenesis(f.Path(GenesisFile))); read.ID() != g.ID() || read.Catalog != f.Store.Head() || read.Charter.Hash() != f.Version.CharterHash() {
+	g := must(founding.Found(f.Archive, founding.Founding{Name: "m", Epoch: 2 * time.Second, Test: true}))
+	if read := must(mesh.LoadGenesis(f.Path(archive.GenesisFile))); read.ID() != g.ID() || read.Catalog != f.Store.Head() || read.Charter.Hash() != f.Version.CharterHash() {
 		t.Error("the genesis file does not pin the catalog and its charter")
 	}
 	wantError(t, f.SetParams(map[string]uint64{"answer_ms": 5000}, 0), "does not fit")
 }
 
 func TestAMeshFoundedAnewContinuesItsEpochsUpwards(t *testing.T) {
-	f := newFixture(t, 0)
+	f := archivetest.NewFixture(t, 0)
 	now := time.Now()
 	f.Now = func() time.Time { return now }
-	old := must(f.Found(Founding{Name: "m", Epoch: time.Second, Test: true}))
+	old := must(founding.Found(f.Archive, founding.Founding{Name: "m", Epoch: time.Second, Test: true}))
 	now = now.Add(100 * time.Second)
-	_, err := f.Found(Founding{Name: "m"})
+	_, err := founding.Found(f.Archive, founding.Founding{Name: "m"})
 	wantError(t, err, "founded already")
-	anew := Founding{Name: "m", Anew: true, Start: now.Add(10 * time.Second), First: 111, Params: map[string]uint64{"answer_ms": 5000}}
-	_, err = f.Found(anew)
+	anew := founding.Founding{Name: "m", Anew: true, Start: now.Add(10 * time.Second), First: 111, Params: map[string]uint64{"answer_ms": 5000}}
+	_, err = founding.Found(f.Archive, anew)
 	wantError(t, err, "112 or later")
 	anew.First = 0
-	if g := must(f.Found(anew)); g.Schedule.First != 112 {
+	if g := must(founding.Found(f.Archive, anew)); g.Schedule.First != 112 {
 		t.Errorf("the first epoch is %d", g.Schedule.First)
 	}
 	if kept := must(mesh.LoadGenesis(f.Path("genesis-" + old.ID().Short() + ".json"))); kept.ID() != old.ID() {
@@ -65,37 +65,37 @@ func TestAMeshFoundedAnewContinuesItsEpochsUpwards(t *testing.T) {
 }
 
 func TestMembersKeepTheirIDsAndNobodyInheritsOne(t *testing.T) {
-	f := newFixture(t, 0)
-	check(t, f.Add(auditorRecord(4)))
-	check(t, f.Remove(RoleAuditor, "auditor-4"))
-	check(t, f.Add(auditorRecord(4)))
-	rekeyed := auditorRecord(1)
+	f := archivetest.NewFixture(t, 0)
+	check(t, f.Add(archivetest.AuditorRecord(4)))
+	check(t, f.Remove(archive.RoleAuditor, "auditor-4"))
+	check(t, f.Add(archivetest.AuditorRecord(4)))
+	rekeyed := archivetest.AuditorRecord(1)
 	rekeyed.Keys = meshtest.Key("fresh").Public()
 	wantError(t, f.Add(rekeyed), "already is one")
-	wantError(t, f.Update(auditorRecord(9)), "no auditor named")
+	wantError(t, f.Update(archivetest.AuditorRecord(9)), "no auditor named")
 	check(t, f.Update(rekeyed))
-	if err := f.Update(rekeyed); !errors.Is(err, ErrNoChange) {
+	if err := f.Update(rekeyed); !errors.Is(err, archive.ErrNoChange) {
 		t.Errorf("the same record again: %v", err)
 	}
 	if roster := f.Version.Charter().Roster; roster[4].ID != 5 || roster[1].ID != 1 || roster[1].Keys != rekeyed.Keys {
 		t.Errorf("roster %v", roster)
 	}
-	wantError(t, f.Remove(RoleAuditor, "auditor-0", "auditor-1"), "roster has 3")
+	wantError(t, f.Remove(archive.RoleAuditor, "auditor-0", "auditor-1"), "roster has 3")
 
-	client := Record{Role: RoleClient, Name: "lab", Keys: meshtest.Key("lab").Public()}
+	client := archive.Record{Role: archive.RoleClient, Name: "lab", Keys: meshtest.Key("lab").Public()}
 	check(t, f.Add(client))
 	authorized := f.Version.Charter().Authorizes(client.Keys.Sign)
-	check(t, f.Remove(RoleClient, "lab"))
+	check(t, f.Remove(archive.RoleClient, "lab"))
 	if !authorized || f.Version.Charter().Authorizes(client.Keys.Sign) {
 		t.Error("a client's authority did not follow its record")
 	}
 }
 
 func TestParametersCannotBeScheduledInThePastOrFarAhead(t *testing.T) {
-	f := newFixture(t, 0)
+	f := archivetest.NewFixture(t, 0)
 	rules := map[string]uint64{"rules": 2}
 	wantError(t, f.SetParams(rules, 20), "not founded")
-	must(f.Found(Founding{Name: "m"}))
+	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	wantError(t, f.SetParams(rules, 2), "from epoch 3 to 100003")
 	wantError(t, f.SetParams(rules, 100_004), "from epoch 3 to 100003")
 	check(t, f.SetParams(rules, 20))
@@ -105,7 +105,7 @@ func TestParametersCannotBeScheduledInThePastOrFarAhead(t *testing.T) {
 }
 
 // inForce returns the charter of the newest change that is due in an epoch.
-func (f *fixture) inForce(epoch mesh.Epoch) *mesh.Charter {
+func inForce(f *archivetest.Fixture, epoch mesh.Epoch) *mesh.Charter {
 	seq := f.Store.Head().Seq
 	for must(f.Store.Header(seq)).NotBefore > epoch {
 		seq--
@@ -115,23 +115,23 @@ func (f *fixture) inForce(epoch mesh.Epoch) *mesh.Charter {
 }
 
 func TestScheduledParametersHoldNothingBack(t *testing.T) {
-	f := newFixture(t, 0)
-	g := must(f.Found(Founding{Name: "m", Params: map[string]uint64{"rules": 1}}))
+	f := archivetest.NewFixture(t, 0)
+	g := must(founding.Found(f.Archive, founding.Founding{Name: "m", Params: map[string]uint64{"rules": 1}}))
 	want := func(epoch mesh.Epoch, rules, rerun uint64, auditors int) {
 		t.Helper()
-		if c := f.inForce(epoch); c.Params.Rules != rules || c.Params.RerunPercent != rerun || len(c.Roster) != auditors {
+		if c := inForce(f, epoch); c.Params.Rules != rules || c.Params.RerunPercent != rerun || len(c.Roster) != auditors {
 			t.Errorf("epoch %d has %d auditors and %+v", epoch, len(c.Roster), c.Params)
 		}
 	}
 	check(t, f.SetParams(map[string]uint64{"rules": 2}, 20))
-	check(t, errors.Join(f.Add(auditorRecord(4)), f.RotateKey(meshtest.Key("next")), f.SetParams(map[string]uint64{"rerun_percent": 30}, 0)))
+	check(t, errors.Join(f.Add(archivetest.AuditorRecord(4)), f.RotateKey(meshtest.Key("next")), f.SetParams(map[string]uint64{"rerun_percent": 30}, 0)))
 	want(3, 1, 30, 5)
 	want(19, 1, 30, 5)
 	want(20, 2, 30, 5)
 
 	head := f.Store.Head()
 	wantError(t, f.SetParams(map[string]uint64{"answer_ms": 1}, 30), "answer_ms")
-	if err := f.SetParams(map[string]uint64{"rules": 2}, 20); !errors.Is(err, ErrNoChange) || f.Store.Head() != head {
+	if err := f.SetParams(map[string]uint64{"rules": 2}, 20); !errors.Is(err, archive.ErrNoChange) || f.Store.Head() != head {
 		t.Errorf("a refused schedule, or the same one again, signed something: %v", err)
 	}
 	check(t, f.SetParams(map[string]uint64{"rules": 2}, 30)) // postponed
@@ -143,98 +143,67 @@ func TestScheduledParametersHoldNothingBack(t *testing.T) {
 	// A change signed just before the epoch must not bring the parameters forward.
 	check(t, f.SetParams(map[string]uint64{"rules": 2}, 40))
 	f.Now = func() time.Time { return g.Schedule.Start(38) }
-	check(t, f.Add(auditorRecord(5)))
+	check(t, f.Add(archivetest.AuditorRecord(5)))
 	want(39, 1, 30, 5)
 	want(40, 2, 30, 6)
 }
 
 func TestAfterRotationOnlyTheNewKeySignsAndOneCommandAtATime(t *testing.T) {
-	f := newFixture(t, 0)
+	f := archivetest.NewFixture(t, 0)
 	next, path := meshtest.Key("next"), f.Path("next.key")
 	check(t, errors.Join(next.Save(path), f.RotateKey(next)))
-	withNew, withOld := must(Open(f.dir, path)), must(Open(f.dir, ""))
-	wantError(t, withNew.Add(auditorRecord(4)), "another command")
-	check(t, errors.Join(f.Add(auditorRecord(5)), f.Close()))
-	wantError(t, withOld.Add(auditorRecord(4)), "not the archive's current key")
-	check(t, errors.Join(withOld.Close(), withNew.Add(auditorRecord(4)), withNew.Close()))
+	withNew, withOld := must(archive.Open(f.Dir, path)), must(archive.Open(f.Dir, ""))
+	wantError(t, withNew.Add(archivetest.AuditorRecord(4)), "another command")
+	check(t, errors.Join(f.Add(archivetest.AuditorRecord(5)), f.Close()))
+	wantError(t, withOld.Add(archivetest.AuditorRecord(4)), "not the archive's current key")
+	check(t, errors.Join(withOld.Close(), withNew.Add(archivetest.AuditorRecord(4)), withNew.Close()))
 	if n := len(withNew.Version.Charter().Roster); n != 6 {
 		t.Errorf("%d auditors: a change was built on a stale version", n)
 	}
 }
 
-// geneses has, for each test, the genesis that its auditors were started with.
-var geneses sync.Map
-
-// foundMesh founds a mesh, and gives the test's auditors its genesis.
-func foundMesh(t *testing.T, a *Archive) {
-	geneses.Store(t, must(a.Found(Founding{Name: "m"})))
-	t.Cleanup(func() { geneses.Delete(t) })
-}
-
-// serveChanges is the part of an auditor that takes and serves changes.
-func serveChanges(t *testing.T) (*catalog.Store, *httptest.Server) {
-	store, mux := must(catalog.Open(t.TempDir())), http.NewServeMux()
-	mux.HandleFunc("GET /v1/changes/{seq}", func(w http.ResponseWriter, r *http.Request) {
-		path, _ := store.ChangeFile(must(strconv.ParseUint(r.PathValue("seq"), 10, 64)))
-		http.ServeFile(w, r, path)
-	})
-	mux.HandleFunc("GET /"+layout.Genesis, func(w http.ResponseWriter, _ *http.Request) {
-		if g, ok := geneses.Load(t); ok {
-			_, _ = w.Write(g.(*mesh.Genesis).Encode())
-		}
-	})
-	mux.HandleFunc("POST /v1/changes", func(w http.ResponseWriter, r *http.Request) {
-		if _, err := store.Import(r.Body); err != nil {
-			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-		}
-	})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return store, server
-}
-
 func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
-	records := auditorRecords(4)
+	records := archivetest.AuditorRecords(4)
 	stores, servers := make([]*catalog.Store, 4), make([]*httptest.Server, 4)
 	for i := range records {
-		stores[i], servers[i] = serveChanges(t)
+		stores[i], servers[i] = archivetest.ServeChanges(t)
 		records[i].URL = servers[i].URL
 	}
-	a := must(Init(t.TempDir(), "", records...))
+	a := must(archive.Init(t.TempDir(), "", records...))
 	defer a.Close()
-	foundMesh(t, a)
+	archivetest.FoundMesh(t, a)
 	for _, changes := range []int{0, 1, 9, 0} {
 		for range changes {
 			check(t, a.SetParams(map[string]uint64{"cheat_epochs": a.Store.Head().Seq}, 0))
 		}
-		if d := must(a.Submit(t.Context())); d.Accepted != 4 || !d.Enough || stores[3].Head() != a.Store.Head() {
+		if d := must(deliver.Submit(t.Context(), a)); d.Accepted != 4 || !d.Enough || stores[3].Head() != a.Store.Head() {
 			t.Fatalf("after %d more changes: %+v", changes, d)
 		}
 	}
 
-	must(stores[0].Commit(a.secret, catalog.Draft{})) // as a thief of the key would
+	must(stores[0].Commit(a.Secret, catalog.Draft{})) // as a thief of the key would
 	check(t, a.SetParams(map[string]uint64{"cheat_epochs": 99}, 0))
-	d := must(a.Submit(t.Context()))
+	d := must(deliver.Submit(t.Context(), a))
 	if !d.Enough || len(d.Failed) != 1 {
 		t.Fatalf("with one auditor on another chain: %+v", d)
 	}
 	wantError(t, errors.New(d.Failed[0].Why), "someone else has the archive's key")
 	servers[1].Close()
-	if d := must(a.Submit(t.Context())); d.Enough || d.Accepted != 2 {
+	if d := must(deliver.Submit(t.Context(), a)); d.Enough || d.Accepted != 2 {
 		t.Errorf("with two of four: %+v", d)
 	}
 }
 
 func TestASecretKeyIsNotTakenForARecord(t *testing.T) {
-	_, err := LoadRecords(newFixture(t, 0).Path(KeyFile))
+	_, err := archive.LoadRecords(archivetest.NewFixture(t, 0).Path(archive.KeyFile))
 	wantError(t, err, "must never be sent")
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add(auditorRecord(0).Encode())
-	f.Add(Record{Role: RoleProvider, Name: "p", URL: "http://p.invalid", Kind: catalog.Stock}.Encode())
+	f.Add(archivetest.AuditorRecord(0).Encode())
+	f.Add(archive.Record{Role: archive.RoleProvider, Name: "p", URL: "http://p.invalid", Kind: catalog.Stock}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := ParseRecord(data); err == nil && must(ParseRecord(r.Encode())) != r {
+		if r, err := archive.ParseRecord(data); err == nil && must(archive.ParseRecord(r.Encode())) != r {
 			t.Errorf("%+v does not survive encoding", r)
 		}
 	})

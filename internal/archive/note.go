@@ -14,7 +14,7 @@ import (
 // Work that takes two changes leaves a note of the second in the folder before it signs
 // the first. Whichever command comes next after a crash signs what the note says.
 
-func (a *Archive) writeNote(name string, note any) error {
+func (a *Archive) WriteNote(name string, note any) error {
 	data, err := json.Marshal(note)
 	if err != nil {
 		return err
@@ -22,7 +22,7 @@ func (a *Archive) writeNote(name string, note any) error {
 	return durable.WriteFile(a.Path(name), data)
 }
 
-func (a *Archive) readNote(name string, note any) (found bool, err error) {
+func (a *Archive) ReadNote(name string, note any) (found bool, err error) {
 	data, err := os.ReadFile(a.Path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -32,9 +32,9 @@ func (a *Archive) readNote(name string, note any) (found bool, err error) {
 	return true, nil
 }
 
-// finishNoted signs what any note still asks for, so that no first change is sent without
+// FinishNoted signs what any note still asks for, so that no first change is sent without
 // its second. Only then does it need the key.
-func (a *Archive) finishNoted() error {
+func (a *Archive) FinishNoted() error {
 	for _, name := range []string{owedFile, resizedFile} {
 		if _, err := os.Stat(a.Path(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -46,6 +46,6 @@ func (a *Archive) finishNoted() error {
 	return nil
 }
 
-func (a *Archive) removeNote(name string) error {
-	return errors.Join(os.Remove(a.Path(name)), durable.SyncDir(a.dir))
+func (a *Archive) RemoveNote(name string) error {
+	return errors.Join(os.Remove(a.Path(name)), durable.SyncDir(a.Dir))
 }

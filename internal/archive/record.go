@@ -80,7 +80,7 @@ func (r Record) Check() error {
 	}
 	switch r.Role {
 	case RoleAuditor:
-		return cmp.Or(r.auditor(0).Check(), checkDialable(r.Peer), checkDialableURL(r.URL), r.Keys.Check())
+		return cmp.Or(r.Auditor(0).Check(), checkDialable(r.Peer), checkDialableURL(r.URL), r.Keys.Check())
 	case RoleProvider:
 		return cmp.Or(r.provider(0).Check(), checkDialableURL(r.URL))
 	case RoleArchive, RoleClient:
@@ -112,7 +112,7 @@ func checkDialableURL(text string) error {
 	return checkDialable(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")))
 }
 
-func (r Record) auditor(id mesh.AuditorID) mesh.Auditor {
+func (r Record) Auditor(id mesh.AuditorID) mesh.Auditor {
 	return mesh.Auditor{ID: id, Name: r.Name, Peer: r.Peer, URL: r.URL, Keys: r.Keys}
 }
 

@@ -1,14 +1,18 @@
-package archive
+package archive_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+)
 
 func TestARecordNeedsAddressesThatOthersCanDial(t *testing.T) {
 	for peer, reason := range map[string]string{":7400": "names no machine", "0.0.0.0:7400": "names no machine", "north:port": "number from 1"} {
-		r := auditorRecord(1)
+		r := archivetest.AuditorRecord(1)
 		r.Peer = peer
 		wantError(t, r.Check(), reason)
 	}
-	r := auditorRecord(1)
+	r := archivetest.AuditorRecord(1)
 	r.URL = "http://[::]:7401"
 	wantError(t, r.Check(), "names no machine")
 }

@@ -27,18 +27,18 @@ type Outlook struct {
 	// Scheduled is nil if nothing is.
 	Scheduled *Scheduled
 
-	notBefore mesh.Epoch // of the newest change that does not wait
+	NotBefore mesh.Epoch // of the newest change that does not wait
 }
 
 // Outlook tells the charter that is about to be in force from scheduled parameters.
 // Those that an interrupted command still owes count as scheduled, since the next signs them.
 func (a *Archive) Outlook() (Outlook, error) {
-	o, err := a.signedOutlook()
+	o, err := a.SignedOutlook()
 	if err != nil {
 		return o, err
 	}
-	var note owed
-	found, err := a.readNote(owedFile, &note)
+	var note Owed
+	found, err := a.ReadNote(owedFile, &note)
 	if !found || !note.follows(a.Version) {
 		return o, err
 	}
@@ -51,16 +51,16 @@ func (a *Archive) Outlook() (Outlook, error) {
 	return o, err
 }
 
-func (a *Archive) signedOutlook() (Outlook, error) {
+func (a *Archive) SignedOutlook() (Outlook, error) {
 	charter := *a.Version.Charter()
-	o, seq := Outlook{Charter: &charter, notBefore: a.Version.NotBefore()}, a.Version.Ref().Seq
-	for a.Genesis != nil && seq > a.Genesis.Catalog.Seq && o.notBefore > a.Earliest() {
+	o, seq := Outlook{Charter: &charter, NotBefore: a.Version.NotBefore()}, a.Version.Ref().Seq
+	for a.Genesis != nil && seq > a.Genesis.Catalog.Seq && o.NotBefore > a.Earliest() {
 		seq--
 		h, err := a.Store.Header(seq)
 		if err != nil {
 			return o, err
 		}
-		o.notBefore = h.NotBefore
+		o.NotBefore = h.NotBefore
 	}
 	if seq == a.Version.Ref().Seq {
 		return o, nil
@@ -72,8 +72,8 @@ func (a *Archive) signedOutlook() (Outlook, error) {
 	return o, err
 }
 
-// commit signs a change that takes force as soon as it can.
-func (a *Archive) commit(d catalog.Draft) error {
+// Commit signs a change that takes force as soon as it can.
+func (a *Archive) Commit(d catalog.Draft) error {
 	if d.Charter == nil && d.Items == nil && len(d.Providers)+len(d.Drop) == 0 {
 		return ErrNoChange
 	}
@@ -81,7 +81,7 @@ func (a *Archive) commit(d catalog.Draft) error {
 	if err != nil {
 		return err
 	}
-	return a.commitBefore(o.Scheduled, o, d, a.secret)
+	return a.commitBefore(o.Scheduled, o, d, a.Secret)
 }
 
 // commitStream is commit for the items that list adds, by rising ID. If it adds
@@ -99,40 +99,40 @@ func (a *Archive) commitStream(d catalog.Draft, list func(add func(catalog.Item)
 		})
 		err = cmp.Or(err, ifNone)
 	}
-	return a.commit(d)
+	return a.Commit(d)
 }
 
 // commitBefore signs d, after which next is the archive's key, and then the
 // parameters in later, if any.
 func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
-	return a.commitOwing(nil, later, o, d, next)
+	return a.CommitOwing(nil, later, o, d, next)
 }
 
-// commitOwing is commitBefore with a further change, to the parameters in first, between d and later.
-func (a *Archive) commitOwing(first, later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
-	if d.NotBefore = max(d.NotBefore, o.notBefore); o.Scheduled != nil {
+// CommitOwing is commitBefore with a further change, to the parameters in first, between d and later.
+func (a *Archive) CommitOwing(first, later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
+	if d.NotBefore = max(d.NotBefore, o.NotBefore); o.Scheduled != nil {
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
 	if later == nil {
 		first, later = nil, first
 	}
 	if later != nil {
-		if err := a.note(owed{a.Version.Ref().Seq + 1, first, *later}); err != nil {
+		if err := a.Note(Owed{a.Version.Ref().Seq + 1, first, *later}); err != nil {
 			return err
 		}
 	}
-	if err := a.sign(d); errors.Is(err, ErrNoChange) {
-		return cmp.Or(a.settle(), err)
+	if err := a.Sign(d); errors.Is(err, ErrNoChange) {
+		return cmp.Or(a.Settle(), err)
 	} else if err != nil {
 		return err
 	}
-	a.secret = next
-	return a.settle()
+	a.Secret = next
+	return a.Settle()
 }
 
-// owed is parameters that must be scheduled right after some change. It is on
+// Owed is parameters that must be scheduled right after some change. It is on
 // disk before that change is, so a crash between the two cannot call them off.
-type owed struct {
+type Owed struct {
 	After uint64 `json:"after_change"`
 	// First, unless nil, takes a change of its own before them.
 	First *Scheduled `json:"first,omitempty"`
@@ -140,20 +140,20 @@ type owed struct {
 }
 
 // follows reports whether something is still owed after v.
-func (o owed) follows(v *catalog.Version) bool {
+func (o Owed) follows(v *catalog.Version) bool {
 	if v == nil {
 		return false
 	}
 	return v.Ref().Seq == o.After || o.First != nil && v.Ref().Seq == o.After+1 && v.Charter().Params == o.First.Params
 }
 
-func (a *Archive) note(o owed) error { return a.writeNote(owedFile, o) }
+func (a *Archive) Note(o Owed) error { return a.WriteNote(owedFile, o) }
 
-// settle schedules what is owed. A note is void if its change was never signed,
+// Settle schedules what is owed. A note is void if its change was never signed,
 // or is no longer the newest.
-func (a *Archive) settle() error {
-	var o owed
-	if found, err := a.readNote(owedFile, &o); !found || err != nil {
+func (a *Archive) Settle() error {
+	var o Owed
+	if found, err := a.ReadNote(owedFile, &o); !found || err != nil {
 		return err
 	}
 	if o.follows(a.Version) {
@@ -166,7 +166,7 @@ func (a *Archive) settle() error {
 			return err
 		}
 	}
-	return a.removeNote(owedFile)
+	return a.RemoveNote(owedFile)
 }
 
 func (a *Archive) schedule(s Scheduled) error {
@@ -175,7 +175,7 @@ func (a *Archive) schedule(s Scheduled) error {
 		return nil
 	}
 	charter.Params = s.Params
-	if err := a.sign(catalog.Draft{NotBefore: s.From, Charter: &charter}); err != nil {
+	if err := a.Sign(catalog.Draft{NotBefore: s.From, Charter: &charter}); err != nil {
 		return fmt.Errorf("scheduling parameters for epoch %d: %w", s.From, err)
 	}
 	return nil
@@ -184,7 +184,7 @@ func (a *Archive) schedule(s Scheduled) error {
 // SetParams changes parameters as soon as possible if from is 0, in what is
 // scheduled too. Otherwise it schedules them, in place of any that were.
 func (a *Archive) SetParams(values map[string]uint64, from mesh.Epoch) error {
-	if err := a.begin(); err != nil {
+	if err := a.Begin(); err != nil {
 		return err
 	}
 	o, err := a.Outlook()
@@ -195,11 +195,11 @@ func (a *Archive) SetParams(values map[string]uint64, from mesh.Epoch) error {
 	if from == 0 && o.Scheduled != nil {
 		*later = *o.Scheduled
 	}
-	if err := setParams(&later.Params, values); err != nil {
+	if err := SetParams(&later.Params, values); err != nil {
 		return err
 	}
 	if from == 0 {
-		err = setParams(&now.Params, values)
+		err = SetParams(&now.Params, values)
 	}
 	if err == nil && later.From != 0 {
 		err = a.checkScheduled(*later)
@@ -208,7 +208,7 @@ func (a *Archive) SetParams(values map[string]uint64, from mesh.Epoch) error {
 	case err != nil:
 		return err
 	case now.Params != o.Charter.Params, o.Scheduled != nil && *o.Scheduled != *later:
-		return a.commitBefore(later, o, catalog.Draft{Charter: &now}, a.secret)
+		return a.commitBefore(later, o, catalog.Draft{Charter: &now}, a.Secret)
 	case o.Scheduled == nil && later.Params != now.Params:
 		return a.schedule(*later)
 	}

@@ -1,4 +1,4 @@
-package archive
+package archive_test
 
 import (
 	"errors"
@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -14,8 +18,8 @@ import (
 // archive keeps a later change from carrying scheduled parameters forward. Any
 // change may be the newest that auditors hold, so each is checked by itself.
 func TestNoChangeBringsScheduledParametersForward(t *testing.T) {
-	f := newFixture(t, 1)
-	g := must(f.Found(Founding{Name: "m"}))
+	f := archivetest.NewFixture(t, 1)
+	g := must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	r, epoch, nextAuditor := rand.New(rand.NewPCG(1, 1)), g.Schedule.First, mesh.AuditorID(4)
 	f.Now = func() time.Time { return g.Schedule.Start(epoch) }
 	// A scheduled value of copy_epochs is the epoch that it is for, plus offset.
@@ -29,14 +33,14 @@ func TestNoChangeBringsScheduledParametersForward(t *testing.T) {
 		case 1:
 			err = f.SetParams(map[string]uint64{"rerun_percent": uint64(10 + r.IntN(20))}, 0)
 		case 2:
-			err = f.Add(auditorRecord(nextAuditor))
+			err = f.Add(archivetest.AuditorRecord(nextAuditor))
 			nextAuditor++
 		default:
-			id := f.write(strconv.Itoa(step), []byte{byte(step)})
-			must(f.ImportFolder(t.Context(), f.data))
+			id := f.Write(strconv.Itoa(step), []byte{byte(step)})
+			must(files.ImportFolder(t.Context(), f.Archive, f.Data))
 			_, err = f.Assign("p0", []mesh.ItemID{id})
 		}
-		if !errors.Is(err, ErrNoChange) {
+		if !errors.Is(err, archive.ErrNoChange) {
 			check(t, err)
 		}
 	}
@@ -57,8 +61,8 @@ func TestNoChangeBringsScheduledParametersForward(t *testing.T) {
 
 func TestParametersCanBeScheduledForTheFirstAndLastEpochAllowed(t *testing.T) {
 	for _, from := range []mesh.Epoch{3, 100_003} {
-		f := newFixture(t, 0)
-		must(f.Found(Founding{Name: "m"}))
+		f := archivetest.NewFixture(t, 0)
+		must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 		if check(t, f.SetParams(map[string]uint64{"rules": 2}, from)); f.Version.NotBefore() != from {
 			t.Errorf("scheduled for epoch %d, and due in %d", from, f.Version.NotBefore())
 		}
@@ -66,25 +70,25 @@ func TestParametersCanBeScheduledForTheFirstAndLastEpochAllowed(t *testing.T) {
 }
 
 func TestScheduledParametersSurviveAFailureBetweenTheTwoChanges(t *testing.T) {
-	f := newFixture(t, 1)
-	must(f.Found(Founding{Name: "m"}))
+	f := archivetest.NewFixture(t, 1)
+	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	check(t, f.SetParams(map[string]uint64{"copy_epochs": 7}, 50))
 	want := *must(f.Outlook()).Scheduled
 	// The import's change undoes them, and the one that schedules them again cannot be stored.
-	unblock := f.obstruct(f.Store.Head().Seq + 2)
-	f.write("a", []byte("a"))
-	_, err := f.ImportFolder(t.Context(), f.data)
+	unblock := f.Obstruct(f.Store.Head().Seq + 2)
+	f.Write("a", []byte("a"))
+	_, err := files.ImportFolder(t.Context(), f.Archive, f.Data)
 	wantError(t, err, "scheduling parameters")
 	unblock()
 
-	f.Archive = must(Open(f.dir, ""))
-	must(f.ImportFolder(t.Context(), f.data))
+	f.Archive = must(archive.Open(f.Dir, ""))
+	must(files.ImportFolder(t.Context(), f.Archive, f.Data))
 	if got := must(f.Outlook()).Scheduled; got == nil || *got != want {
 		t.Fatalf("scheduled: %+v, want %+v", got, want)
 	}
 	// Calling them off is still final.
 	check(t, f.SetParams(map[string]uint64{"copy_epochs": must(f.Outlook()).Charter.Params.CopyEpochs}, 50))
-	if must(f.ImportFolder(t.Context(), f.data)); must(f.Outlook()).Scheduled != nil {
+	if must(files.ImportFolder(t.Context(), f.Archive, f.Data)); must(f.Outlook()).Scheduled != nil {
 		t.Error("they came back after being called off")
 	}
 }

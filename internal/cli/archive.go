@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -97,7 +98,7 @@ func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.
 		return wait.For(cmd.Context(), lockRetry)
 	}
 	if !f.noSubmit {
-		a.Guard = func(roster mesh.Roster) error { return a.Vet(cmd.Context(), roster) }
+		a.Guard = func(roster mesh.Roster) error { return deliver.Vet(cmd.Context(), a, roster) }
 	}
 	return a
 }
@@ -108,7 +109,7 @@ func (f *archiveFlags) submitting(cmd *cobra.Command, a *archive.Archive) func()
 	if f.noSubmit || a.Genesis == nil {
 		return nil
 	}
-	return func() { _, _ = a.Submit(cmd.Context()) }
+	return func() { _, _ = deliver.Submit(cmd.Context(), a) }
 }
 
 // An outcome is what a command did to the archive, besides signing.
@@ -143,7 +144,7 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 			return f.report(cmd, a, signed, out)
 		case signed:
 			return fmt.Errorf("%w; the work done is signed as change %d, which 'archive submit' sends", err, a.Version.Ref().Seq)
-		case f.submitting(cmd, a) != nil && a.Unsent(cmd.Context()): // as when a run that was killed has done the work
+		case f.submitting(cmd, a) != nil && deliver.Unsent(cmd.Context(), a): // as when a run that was killed has done the work
 			return fmt.Errorf("%w; change %d is signed and no quorum has it, so run 'archive submit'", err, a.Version.Ref().Seq)
 		}
 		return err
@@ -167,7 +168,7 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 		Signed    bool               `json:"signed"`
 		Catalog   mesh.CatalogRef    `json:"catalog"`
 		Details   any                `json:"details,omitempty"`
-		Delivery  *archive.Delivery  `json:"delivery,omitempty"`
+		Delivery  *deliver.Delivery  `json:"delivery,omitempty"`
 	}{Scheduled: outlook.Scheduled, Signed: signed, Catalog: a.Version.Ref(), Details: out.details}
 	var undelivered error
 	// Even if nothing was signed now, a run that was killed may have left its change unsent.
@@ -178,7 +179,7 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 			return err
 		}
 	default:
-		result.Delivery, undelivered = deliver(cmd, a)
+		result.Delivery, undelivered = submitChanges(cmd, a)
 	}
 	err = show(cmd, result, func(w io.Writer) {
 		if out.text != nil {
@@ -200,9 +201,9 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 	return errors.Join(err, undelivered, out.shortfall)
 }
 
-func deliver(cmd *cobra.Command, a *archive.Archive) (*archive.Delivery, error) {
-	d, err := a.Submit(cmd.Context())
-	if errors.Is(err, archive.ErrStale) {
+func submitChanges(cmd *cobra.Command, a *archive.Archive) (*deliver.Delivery, error) {
+	d, err := deliver.Submit(cmd.Context(), a)
+	if errors.Is(err, deliver.ErrStale) {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil || !d.Enough {
 		err = fmt.Errorf("change %d is signed, but %w; run 'archive submit' to try again",
@@ -211,7 +212,7 @@ func deliver(cmd *cobra.Command, a *archive.Archive) (*archive.Delivery, error) 
 	return d, err
 }
 
-func printDelivery(w io.Writer, a *archive.Archive, d *archive.Delivery) {
+func printDelivery(w io.Writer, a *archive.Archive, d *deliver.Delivery) {
 	if d == nil {
 		return
 	}

@@ -11,12 +11,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // copyFlags are shared by the commands that upload.
 type copyFlags struct {
-	archive.Copying
+	transfer.Copying
 	mesh meshFlags
 	// whole means that the command answers even for what --max-bytes leaves.
 	whole bool
@@ -32,12 +36,12 @@ func (f *copyFlags) add(cmd *cobra.Command) {
 // avoidFailed makes copying go by the latest verdict, if there is one. A command that
 // outlasts an epoch asks again.
 func (f *copyFlags) avoidFailed(cmd *cobra.Command, a *archive.Archive) {
-	health, asked := f.mesh.healthOrLate(cmd, a, nil), a.Epoch()
-	f.Verdict = func() *archive.Health {
+	state, asked := f.mesh.healthOrLate(cmd, a, nil), a.Epoch()
+	f.Verdict = func() *health.Health {
 		if now := a.Epoch(); now != asked {
-			health, asked = f.mesh.healthOrLate(cmd, a, health), now
+			state, asked = f.mesh.healthOrLate(cmd, a, state), now
 		}
-		return health
+		return state
 	}
 }
 
@@ -50,7 +54,7 @@ func (f *copyFlags) prepare(cmd *cobra.Command, a *archive.Archive) (err error) 
 }
 
 // copying returns a RunE that makes copies, and delivers the change that lists them.
-func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *archive.Archive, args []string) (*archive.Copied, error)) func(*cobra.Command, []string) error {
+func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error)) func(*cobra.Command, []string) error {
 	return af.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 		if err := f.prepare(cmd, a); err != nil {
 			return outcome{}, err
@@ -58,7 +62,7 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 		f.Listed = af.submitting(cmd, a)
 		plan := bufio.NewWriter(cmd.OutOrStdout())
 		if f.DryRun && !wantsJSON(cmd) {
-			f.Made = func(c archive.Copy) {
+			f.Made = func(c transfer.Copy) {
 				fmt.Fprintf(plan, "%s  %8s  to %s\n", c.Item, humanize.IBytes(c.Size), c.Provider)
 			}
 		}
@@ -79,7 +83,7 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 	})
 }
 
-func (f *copyFlags) print(w io.Writer, got *archive.Copied) {
+func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 	made, released := "Made", "released"
 	if f.DryRun {
 		made, released = "Would make", "release"
@@ -117,9 +121,9 @@ if the signed catalog has all the copies, and with 3 if --max-bytes left some ou
 Run the command again to go on after an interruption.`,
 		Example: "  auditmesh archive place --copies 3",
 		Args:    cobra.NoArgs,
-		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*archive.Copied, error) {
+		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
 			how.avoidFailed(cmd, a)
-			got, err := a.PlaceWithNames(cmd.Context(), copies, how.Copying)
+			got, err := place.PlaceWithNames(cmd.Context(), a, copies, how.Copying)
 			if err == nil && a.Version.Totals().Items+got.Relisted == 0 {
 				cmd.PrintErrln("warning: the catalog has no items; 'archive import' lists files")
 			}
@@ -139,8 +143,8 @@ func (f *archiveFlags) moveCommand() *cobra.Command {
 		Short:   "Copy items from a provider to others, then release the old copies",
 		Long:    itemsHelp,
 		Example: "  auditmesh archive move attic --all\n  auditmesh archive move attic /data/films/trailer.mkv --to cellar",
-		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, args []string) (*archive.Copied, error) {
-			ids, err := a.Resolve(args[1:]...)
+		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error) {
+			ids, err := names.Resolve(a, args[1:]...)
 			if err != nil {
 				return nil, err
 			}
@@ -151,7 +155,7 @@ func (f *archiveFlags) moveCommand() *cobra.Command {
 				}
 				how.EvenFailing, how.Targets = true, func(p mesh.ProviderID) bool { return p == target.ID }
 			}
-			return a.Move(cmd.Context(), args[0], ids, how.Copying)
+			return place.Move(cmd.Context(), a, args[0], ids, how.Copying)
 		}),
 	})
 	how.add(cmd)

@@ -14,6 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -34,7 +39,7 @@ then uploads the files and their names. Once it has, each import stores the new 
 			if err := names.prepare(cmd, a); err != nil {
 				return outcome{}, err
 			}
-			got, err := a.ImportFolder(cmd.Context(), args[0])
+			got, err := files.ImportFolder(cmd.Context(), a, args[0])
 			if err != nil {
 				return outcome{}, err
 			}
@@ -79,12 +84,12 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 			if err := refuseStale(cmd, checkNames(cmd, a, fetcher), stale); err != nil {
 				return err
 			}
-			w, list, each := bufio.NewWriter(cmd.OutOrStdout()), listFiles, a.Files
+			w, list, each := bufio.NewWriter(cmd.OutOrStdout()), listFiles, func(visit func(names.File) error) error { return names.Files(a, visit) }
 			if wantsJSON(cmd) {
 				list = listFilesAsJSON
 			}
 			if all {
-				each = a.Entries
+				each = func(visit func(names.File) error) error { return names.Entries(a, visit) }
 			}
 			return cmp.Or(list(w, each), w.Flush())
 		},
@@ -95,14 +100,14 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 	return cmd
 }
 
-func listFiles(w io.Writer, each func(visit func(archive.File) error) error) error {
-	return each(func(file archive.File) error {
+func listFiles(w io.Writer, each func(visit func(names.File) error) error) error {
+	return each(func(file names.File) error {
 		_, err := fmt.Fprintln(w, describeFile(file))
 		return err
 	})
 }
 
-func describeFile(file archive.File) string {
+func describeFile(file names.File) string {
 	id, name := file.ID.String(), file.Path
 	if printable(name) != name {
 		name = strconv.Quote(name)
@@ -120,10 +125,10 @@ func describeFile(file archive.File) string {
 }
 
 // listFilesAsJSON writes an array that would not fit in memory.
-func listFilesAsJSON(w io.Writer, each func(visit func(archive.File) error) error) error {
+func listFilesAsJSON(w io.Writer, each func(visit func(names.File) error) error) error {
 	fmt.Fprint(w, "[")
 	separator := ""
-	err := each(func(file archive.File) error {
+	err := each(func(file names.File) error {
 		line, err := json.Marshal(file)
 		if err == nil {
 			_, err = fmt.Fprintf(w, "%s\n  %s", separator, line)
@@ -217,7 +222,7 @@ func (f *archiveFlags) assignCommand() *cobra.Command {
 		Example: "  auditmesh archive assign bucket /data/films/trailer.mkv",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			ids, err := a.Resolve(args[1:]...)
+			ids, err := names.Resolve(a, args[1:]...)
 			if err != nil {
 				return outcome{}, err
 			}
@@ -239,7 +244,7 @@ func (f *archiveFlags) doneCommand() *cobra.Command {
 		Long:    itemsHelp,
 		Example: "  auditmesh archive done bucket --all",
 		RunE: f.simply(func(a *archive.Archive, args []string) error {
-			ids, err := a.Resolve(args[1:]...)
+			ids, err := names.Resolve(a, args[1:]...)
 			if err != nil {
 				return err
 			}
@@ -251,7 +256,7 @@ func (f *archiveFlags) doneCommand() *cobra.Command {
 func (f *archiveFlags) releaseCommand() *cobra.Command {
 	var force bool
 	var reach meshFlags
-	reach.options.HTTPClient = archive.AuditorClient() // the auditors that get the change, wherever they are
+	reach.options.HTTPClient = deliver.AuditorClient // the auditors that get the change, wherever they are
 	cmd := takeProviderAndItems(&cobra.Command{
 		Use:   "release PROVIDER ITEM...|--all",
 		Short: "Free a provider of copies, without replacing them",
@@ -260,19 +265,19 @@ copy that is good by the latest verdict.
 ` + itemsHelp,
 		Example: "  auditmesh archive release attic /data/films/trailer.mkv",
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			ids, err := a.Resolve(args[1:]...)
+			ids, err := names.Resolve(a, args[1:]...)
 			if err != nil {
 				return outcome{}, err
 			}
-			var health *archive.Health
+			var health *health.Health
 			if !force {
-				if health, err = reach.healthIfDue(cmd, a); errors.Is(err, archive.ErrStale) {
+				if health, err = reach.healthIfDue(cmd, a); errors.Is(err, deliver.ErrStale) {
 					return outcome{}, err
 				} else if err != nil {
 					return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
 				}
 			}
-			return outcome{}, a.Release(args[0], ids, health, force)
+			return outcome{}, place.Release(a, args[0], ids, health, force)
 		}),
 	})
 	reach.add(cmd)
@@ -281,8 +286,8 @@ copy that is good by the latest verdict.
 }
 
 func (f *archiveFlags) dropCommand() *cobra.Command {
-	names := nameKeeper{archive: f}
-	return names.add(&cobra.Command{
+	paths := nameKeeper{archive: f}
+	return paths.add(&cobra.Command{
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",
 		Long: `The path of an imported file gives up that name. Its item goes too, unless another
@@ -291,21 +296,21 @@ in the mesh are brought up to date.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			if err := names.prepare(cmd, a); err != nil {
+			if err := paths.prepare(cmd, a); err != nil {
 				return outcome{}, err
 			}
-			got, err := a.Drop(args...)
-			if errors.Is(err, archive.ErrUnreadNames) {
-				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(names.behind, err))
+			got, err := names.Drop(a, args...)
+			if errors.Is(err, names.ErrUnreadNames) {
+				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(paths.behind, err))
 			} else if err != nil {
 				return outcome{}, err
 			}
 			if got.Names.Count > 0 {
-				got.NamesKept = names.store(cmd, a)
+				got.NamesKept = paths.store(cmd, a)
 			}
 			return outcome{details: got, text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
-				printFirst(w, got.Kept, func(file archive.File) string { return "kept " + describeFile(file) })
+				printFirst(w, got.Kept, func(file names.File) string { return "kept " + describeFile(file) })
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
 			}}, nil
 		}),

@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -46,7 +48,7 @@ func (f *archiveFlags) initCommand() *cobra.Command {
 }
 
 func (f *archiveFlags) foundCommand() *cobra.Command {
-	var founding archive.Founding
+	var founding founding.Founding
 	var start string
 	var params []string
 	var stale bool
@@ -84,21 +86,21 @@ submit' gives them the catalog.`,
 	return cmd
 }
 
-func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding, stale bool) error {
+func (f *archiveFlags) found(cmd *cobra.Command, how founding.Founding, stale bool) error {
 	a, err := f.open(cmd)
 	if err != nil {
 		return err
 	}
 	defer a.Close()
 	a.Guard = func(mesh.Roster) error { return nil } // a new mesh does not depend on the old one's auditors
-	if founding.Anew && a.Genesis != nil {
+	if how.Anew && a.Genesis != nil {
 		if err := refuseStale(cmd, checkCurrent(cmd, a, true), stale); err != nil {
 			return err
 		}
-		keepSchedule(cmd.Flags(), &founding, a.Genesis.Schedule)
+		keepSchedule(cmd.Flags(), &how, a.Genesis.Schedule)
 	}
-	g, err := a.Found(founding)
-	if err != nil && !founding.Test && (founding.Epoch < time.Minute || founding.Anew && a.Genesis != nil && a.Genesis.Test) {
+	g, err := founding.Found(a, how)
+	if err != nil && !how.Test && (how.Epoch < time.Minute || how.Anew && a.Genesis != nil && a.Genesis.Test) {
 		return fmt.Errorf("%w; a trial with short times needs --test", err)
 	} else if err != nil {
 		return err
@@ -112,7 +114,7 @@ func (f *archiveFlags) found(cmd *cobra.Command, founding archive.Founding, stal
 }
 
 // keepSchedule gives a mesh that is founded anew the old one's times, unless flags say otherwise.
-func keepSchedule(flags *pflag.FlagSet, founding *archive.Founding, old mesh.Schedule) {
+func keepSchedule(flags *pflag.FlagSet, founding *founding.Founding, old mesh.Schedule) {
 	if !flags.Changed("slots") {
 		founding.Slots = old.Slots
 	}
@@ -157,7 +159,7 @@ func (f *archiveFlags) submitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			d, err := deliver(cmd, a)
+			d, err := submitChanges(cmd, a)
 			if d == nil {
 				return errors.Unwrap(err)
 			}
@@ -184,7 +186,7 @@ ones were chosen here. They never go below those that the mesh has adopted.`,
 			if err != nil {
 				return outcome{}, usageError(err)
 			}
-			return outcome{}, a.ChooseParams(cmd.Context(), values, mesh.Epoch(from), f.noSubmit)
+			return outcome{}, deliver.ChooseParams(cmd.Context(), a, values, mesh.Epoch(from), f.noSubmit)
 		}),
 	}
 	cmd.Flags().Uint64Var(&from, "from-epoch", 0, "first `epoch` under the new values (default: as soon as possible)")

@@ -8,6 +8,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 )
 
 // A nameKeeper keeps the manifest in step with the mesh, around a command that edits it.
@@ -28,7 +31,7 @@ func (k *nameKeeper) prepare(cmd *cobra.Command, a *archive.Archive) error {
 	if err := k.copies.prepare(cmd, a); err != nil {
 		return err
 	}
-	if k.behind = a.CatchUpToEdit(cmd.Context(), k.copies.Fetcher); errors.Is(k.behind, archive.ErrStale) {
+	if k.behind = names.CatchUpToEdit(cmd.Context(), a, k.copies.Fetcher); errors.Is(k.behind, deliver.ErrStale) {
 		return nil
 	}
 	return k.behind
@@ -36,13 +39,13 @@ func (k *nameKeeper) prepare(cmd *cobra.Command, a *archive.Archive) error {
 
 // store brings the names in the mesh up to date, if it has any. The edit stands even
 // if no provider can be reached, as on a machine that keeps the key offline.
-func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept archive.NamesKept) {
-	keeps, err := a.KeepsNames()
+func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept names.NamesKept) {
+	keeps, err := names.KeepsNames(a)
 	if keeps {
 		if !k.archive.noSubmit {
 			k.copies.avoidFailed(cmd, a)
 		}
-		kept.NamesStored, err = a.UpdateNames(cmd.Context(), k.copies.Copying)
+		kept.NamesStored, err = place.UpdateNames(cmd.Context(), a, k.copies.Copying)
 	}
 	if err != nil {
 		kept.NamesFailed = err.Error()
@@ -53,7 +56,7 @@ func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept archive
 
 // checkCurrent is Archive.CheckCurrent, which says so if too few auditors answer.
 func checkCurrent(cmd *cobra.Command, a *archive.Archive, anyRival bool) error {
-	confirmed, err := a.CheckCurrent(cmd.Context(), anyRival)
+	confirmed, err := deliver.CheckCurrent(cmd.Context(), a, anyRival)
 	if err == nil && !confirmed {
 		cmd.PrintErrln("warning: too few auditors answered to be sure that the archive's folder is up to date")
 	}
@@ -65,7 +68,7 @@ func checkNames(cmd *cobra.Command, a *archive.Archive, fetcher *fetch.Fetcher) 
 	if err := checkCurrent(cmd, a, false); err != nil {
 		return err
 	}
-	return a.CatchUp(cmd.Context(), fetcher)
+	return names.CatchUp(cmd.Context(), a, fetcher)
 }
 
 // refuseStale passes on the error of a check, unless it is that the folder is out of
@@ -74,7 +77,7 @@ func refuseStale(cmd *cobra.Command, err error, accepted bool) error {
 	switch {
 	case cmd.Context().Err() != nil:
 		return errInterrupted
-	case !errors.Is(err, archive.ErrStale):
+	case !errors.Is(err, deliver.ErrStale):
 		return err
 	case accepted:
 		cmd.PrintErrf("warning: %s\n", printable(err.Error()))

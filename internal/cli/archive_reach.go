@@ -12,6 +12,9 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -64,7 +67,7 @@ func someSuccessors(founders, now mesh.Roster) (urls []string) {
 }
 
 // health returns what the latest verdict says of copies.
-func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*archive.Health, error) {
+func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*health.Health, error) {
 	c, err := f.client(cmd, a)
 	if err != nil {
 		return nil, err
@@ -78,10 +81,10 @@ func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*archive.Hea
 
 // checkAdopted returns archive.ErrStale if the folder is behind a verdict, or on a rival chain.
 func checkAdopted(a *archive.Archive, v *client.Verdict) error {
-	return a.CheckAdopted(mesh.CatalogRef{Seq: v.CatalogVersion(), Root: v.CatalogRoot()})
+	return deliver.CheckAdopted(a, mesh.CatalogRef{Seq: v.CatalogVersion(), Root: v.CatalogRoot()})
 }
 
-func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*archive.Health, error) {
+func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*health.Health, error) {
 	if err := checkAdopted(a, v); err != nil {
 		return nil, err
 	}
@@ -89,17 +92,17 @@ func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*archi
 	if err != nil {
 		return nil, err
 	}
-	postponed, err := a.WithUnadopted(table.Postponed, table.Epoch, v.CatalogVersion())
+	postponed, err := place.WithUnadopted(a, table.Postponed, table.Epoch, v.CatalogVersion())
 	if err != nil {
 		return nil, err
 	}
-	h := archive.NewHealth(table.Epoch, table.Providers, table.Findings, postponed)
+	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, postponed)
 	h.Thin, h.Late = v.Thin, v.Overdue() || v.Unconfirmed != nil
 	return h, nil
 }
 
 // healthIfDue is health, or nil if the mesh cannot have had a verdict yet.
-func (f *meshFlags) healthIfDue(cmd *cobra.Command, a *archive.Archive) (*archive.Health, error) {
+func (f *meshFlags) healthIfDue(cmd *cobra.Command, a *archive.Archive) (*health.Health, error) {
 	if a.Genesis == nil || a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First)) {
 		return nil, nil
 	}
@@ -107,7 +110,7 @@ func (f *meshFlags) healthIfDue(cmd *cobra.Command, a *archive.Archive) (*archiv
 }
 
 // healthIfAny is health for work that must go on while the mesh is down. It may be nil.
-func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *archive.Health {
+func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *health.Health {
 	health, err := f.healthIfDue(cmd, a)
 	warnOfNoHealth(cmd, err)
 	return health
@@ -115,12 +118,12 @@ func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *archive
 
 // healthOrLate is healthIfAny for copying. If a verdict is due and none can be had, it
 // returns what was known before, which may be nothing, as late.
-func (f *meshFlags) healthOrLate(cmd *cobra.Command, a *archive.Archive, before *archive.Health) *archive.Health {
-	health, err := f.healthIfDue(cmd, a)
+func (f *meshFlags) healthOrLate(cmd *cobra.Command, a *archive.Archive, before *health.Health) *health.Health {
+	state, err := f.healthIfDue(cmd, a)
 	if warnOfNoHealth(cmd, err); err == nil {
-		return health
+		return state
 	}
-	late := *cmp.Or(before, &archive.Health{Epoch: a.Epoch()})
+	late := *cmp.Or(before, &health.Health{Epoch: a.Epoch()})
 	late.Late = true
 	return &late
 }

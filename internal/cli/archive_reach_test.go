@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
@@ -30,7 +31,7 @@ func TestTheArchiveAsksTheAuditorsThatItHasSeatedForVerdicts(t *testing.T) {
 	a, err := archive.Init(t.TempDir(), "", records[:4]...)
 	if err == nil {
 		defer a.Close()
-		_, err = a.Found(archive.Founding{Name: "m"})
+		_, err = founding.Found(a, founding.Founding{Name: "m"})
 	}
 	if err == nil {
 		err = a.Add(records[4])

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -42,7 +43,7 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 	if err != nil {
 		return fmt.Errorf("%w; --genesis names the mesh", err)
 	}
-	a, err := archive.Adopt(cmd.Context(), f.dir, f.key, genesis, reach.options.Servers...)
+	a, err := recovery.Adopt(cmd.Context(), f.dir, f.key, genesis, reach.options.Servers...)
 	if err != nil {
 		return err
 	}
@@ -51,7 +52,7 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 	if err != nil {
 		return err
 	}
-	got, err := a.Recover(cmd.Context(), archive.Recovery{Servers: reach.options.Servers, Fetcher: fetcher})
+	got, err := recovery.Recover(cmd.Context(), a, recovery.Recovery{Servers: reach.options.Servers, Fetcher: fetcher})
 	if got == nil {
 		return err
 	}

@@ -6,14 +6,15 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 )
 
 // raiseRules moves the mesh to the newest rules if it can. It returns what to tell
 // the operator, if anything, and no trouble of its own fails the work that it follows.
 func (f *archiveFlags) raiseRules(ctx context.Context, a *archive.Archive) (news string) {
-	attempt := func() (*archive.Raise, error) { return a.RaiseRules(ctx) }
+	attempt := func() (*deliver.Raise, error) { return deliver.RaiseRules(ctx, a) }
 	if f.noSubmit {
-		attempt = a.RaiseAgain
+		attempt = func() (*deliver.Raise, error) { return deliver.RaiseAgain(a) }
 	}
 	switch raise, err := attempt(); {
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -106,12 +107,12 @@ func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verd
 		return id, err
 	}
 	if err = checkAdopted(a, v); err == nil {
-		err = a.CatchUp(cmd.Context(), fetcher)
+		err = names.CatchUp(cmd.Context(), a, fetcher)
 	}
 	if err := refuseStale(cmd, err, f.stale); err != nil {
 		return id, err
 	}
-	ids, err := a.Resolve(path)
+	ids, err := names.Resolve(a, path)
 	if err != nil {
 		return id, err
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -16,7 +18,7 @@ import (
 type repairFlags struct {
 	archive   archiveFlags
 	copies    copyFlags
-	policy    archive.Policy
+	policy    health.Policy
 	following bool
 	metrics   string
 }
@@ -35,12 +37,12 @@ With --follow it does this after every verdict, and other commands can change th
 archive meanwhile. With --dry-run as well it needs no key, and only keeps --metrics.`,
 		Example: "  auditmesh repair list\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
-		RunE: f.copies.copying(&f.archive, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*archive.Copied, error) {
+		RunE: f.copies.copying(&f.archive, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
 			health, err := f.copies.mesh.health(cmd, a)
 			if err != nil {
 				return nil, err
 			}
-			return a.Repair(cmd.Context(), health, f.policy, f.copies.Copying)
+			return place.Repair(cmd.Context(), a, health, f.policy, f.copies.Copying)
 		}),
 	}
 	once := cmd.RunE
@@ -55,7 +57,7 @@ archive meanwhile. With --dry-run as well it needs no key, and only keeps --metr
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, "also raise every item to this many copies (default: as many as the catalog lists)")
-	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", archive.DefaultPatience, "`epochs` in a row that a provider must fail before its copies count as gone")
+	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", health.DefaultPatience, "`epochs` in a row that a provider must fail before its copies count as gone")
 	cmd.AddCommand(&cobra.Command{
 		Use:     "list",
 		Short:   "List the items that have too few good copies, worst first",
@@ -79,17 +81,17 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	health, err := f.copies.mesh.health(cmd, a)
+	state, err := f.copies.mesh.health(cmd, a)
 	if err != nil {
 		return err
 	}
-	needs, err := archive.RepairList(a.Version, health, f.policy)
+	needs, err := health.RepairList(a.Version, state, f.policy)
 	if err != nil {
 		return err
 	}
-	err = show(cmd, map[string]any{"epoch": health.Epoch, "items": needs}, func(w io.Writer) {
+	err = show(cmd, map[string]any{"epoch": state.Epoch, "items": needs}, func(w io.Writer) {
 		if len(needs) == 0 {
-			fmt.Fprintf(w, "By the verdict of epoch %d, nothing needs repair.\n", health.Epoch)
+			fmt.Fprintf(w, "By the verdict of epoch %d, nothing needs repair.\n", state.Epoch)
 			return
 		}
 		fmt.Fprintln(w, "ITEM\tSIZE\tGOOD\tMISSING\tWHY")
@@ -98,12 +100,12 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 		}
 	})
 	if err == nil && len(needs) > 0 {
-		err = negative(fmt.Errorf("by the verdict of epoch %d, %d items need repair", health.Epoch, len(needs)))
+		err = negative(fmt.Errorf("by the verdict of epoch %d, %d items need repair", state.Epoch, len(needs)))
 	}
 	return err
 }
 
-func whyShort(need archive.Need, providers []catalog.Provider) string {
+func whyShort(need health.Need, providers []catalog.Provider) string {
 	var why []string
 	say := func(ids []mesh.ProviderID, what string) {
 		for _, id := range ids {

@@ -18,6 +18,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -109,7 +112,7 @@ func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err err
 	if err != nil || r.copies.DryRun {
 		return err
 	}
-	if a.NotePolicy(r.policy); census.ToRepair > 0 {
+	if place.NotePolicy(a, r.policy); census.ToRepair > 0 {
 		err = r.copy(ctx, a, health)
 	}
 	if news := r.archive.raiseRules(ctx, a); news != "" {
@@ -117,16 +120,16 @@ func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err err
 	}
 	// Submitting every time also sends what a crash or an outage left unsent.
 	if !r.archive.noSubmit && ctx.Err() == nil {
-		_, undelivered := deliver(r.cmd, a)
+		_, undelivered := submitChanges(r.cmd, a)
 		err = errors.Join(err, undelivered)
 	}
 	return err
 }
 
-func (r *repairFollower) copy(ctx context.Context, a *archive.Archive, health *archive.Health) error {
+func (r *repairFollower) copy(ctx context.Context, a *archive.Archive, health *health.Health) error {
 	how := r.copies.Copying
-	how.Made, how.Listed = func(archive.Copy) { r.metrics.copies.Inc() }, r.archive.submitting(r.cmd, a)
-	got, err := a.Repair(ctx, health, r.policy, how)
+	how.Made, how.Listed = func(transfer.Copy) { r.metrics.copies.Inc() }, r.archive.submitting(r.cmd, a)
+	got, err := place.Repair(ctx, a, health, r.policy, how)
 	if got == nil {
 		return err
 	}
@@ -138,7 +141,7 @@ func (r *repairFollower) copy(ctx context.Context, a *archive.Archive, health *a
 	return errors.Join(err, uncounted)
 }
 
-func (r *repairFollower) count(a *archive.Archive, health *archive.Health) (*archive.Census, error) {
+func (r *repairFollower) count(a *archive.Archive, health *health.Health) (*health.Census, error) {
 	census, err := health.Census(a.Version, r.policy)
 	if err == nil {
 		r.metrics.set(health.Epoch, census)
@@ -184,7 +187,7 @@ func newRepairMetrics(a *archive.Archive) *repairMetrics {
 	return m
 }
 
-func (m *repairMetrics) set(epoch client.Epoch, c *archive.Census) {
+func (m *repairMetrics) set(epoch client.Epoch, c *health.Census) {
 	for good, label := range []string{"0", "1", "2+"} {
 		m.items.WithLabelValues(label).Set(float64(c.ByGood[good]))
 	}

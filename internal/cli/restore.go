@@ -9,13 +9,13 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
 )
 
 func newRestoreCommand() *cobra.Command {
 	var folder archiveFlags
 	var reach meshFlags
-	var how archive.Restoring
+	var how files.Restoring
 	var stale bool
 	cmd := &cobra.Command{
 		Use:   "restore FOLDER TARGET",
@@ -40,7 +40,7 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 				return err
 			}
 			how.Health = reach.healthIfAny(cmd, a)
-			got, err := a.Restore(cmd.Context(), args[0], args[1], how)
+			got, err := files.Restore(cmd.Context(), a, args[0], args[1], how)
 			if errors.Is(err, context.Canceled) {
 				return errInterrupted
 			} else if err != nil {

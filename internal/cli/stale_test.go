@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -87,10 +88,10 @@ func TestAFolderThatIsOutOfDateGivesNoAnswers(t *testing.T) {
 		{"archive", "place", "--copies", "1", "--dry-run"}, {"archive", "move", "provider-0", "--all", "--dry-run"},
 	} {
 		for _, folder := range []string{behind, rival} {
-			m.want(exitFailure, archive.ErrStale.Error(), folder, args...)
+			m.want(exitFailure, deliver.ErrStale.Error(), folder, args...)
 		}
 	}
-	m.want(exitFailure, archive.ErrStale.Error(), rival, "get", file)
+	m.want(exitFailure, deliver.ErrStale.Error(), rival, "get", file)
 	m.want(0, "warning", rival, "get", file, "--stale")
 	m.want(0, m.item.String(), behind, "archive", "export", "--stale")
 	m.want(0, file, rival, "archive", "files", "--stale")

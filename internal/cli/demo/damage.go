@@ -9,7 +9,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -52,7 +52,7 @@ func (d *demo) copyPath(p *party, id mesh.ItemID) string {
 
 // chooseVictim returns the file whose share of challenges is nearest to bestShare.
 // Half of a provider's challenges pick among its items, and half among its bytes.
-func chooseVictim(files []archive.File) (victim archive.File) {
+func chooseVictim(files []names.File) (victim names.File) {
 	const held = float64(copies) / providers
 	sizes, total := map[mesh.ItemID]uint64{}, 0.0
 	for _, f := range files {

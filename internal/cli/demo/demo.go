@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
 )
@@ -66,7 +66,7 @@ type demo struct {
 	Options
 	*stage
 	auditors, providers []*party
-	files               []archive.File
+	files               []names.File
 	client              *client.Client
 	summary             Summary
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -121,7 +122,7 @@ func (d *demo) store() (err error) {
 	if err := d.runJSON(&d.files, "archive", "files"); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(d.files, func(f archive.File) bool { return f.Size > 0 }) {
+	if !slices.ContainsFunc(d.files, func(f names.File) bool { return f.Size > 0 }) {
 		return fmt.Errorf("%s has no file with any bytes in it, so there would be nothing to audit", from)
 	}
 	return d.show("archive", "place", "--copies", fmt.Sprint(copies), "--allow", loopback)

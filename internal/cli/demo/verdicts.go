@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -90,12 +90,12 @@ func (d *demo) use() error {
 
 func (d *demo) runJob() error {
 	limit := mesh.DefaultParams().JobInputBytes
-	fits := slices.DeleteFunc(slices.Clone(d.files), func(f archive.File) bool { return f.Size == 0 || f.Size > limit })
+	fits := slices.DeleteFunc(slices.Clone(d.files), func(f names.File) bool { return f.Size == 0 || f.Size > limit })
 	if len(fits) == 0 {
 		d.say("\nNo job is run: every file is over the limit of %d bytes for a job's input.", limit)
 		return nil
 	}
-	input := fits[max(0, slices.IndexFunc(fits, func(f archive.File) bool { return f.ID == d.summary.Item }))]
+	input := fits[max(0, slices.IndexFunc(fits, func(f names.File) bool { return f.ID == d.summary.Item }))]
 	if err := os.WriteFile(filepath.Join(d.dir, "wordcount.wasm"), job.WordCount, 0o600); err != nil {
 		return err
 	}

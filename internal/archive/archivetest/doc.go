@@ -1,0 +1,2 @@
+// Package archivetest gives tests an archive with real provider daemons.
+package archivetest

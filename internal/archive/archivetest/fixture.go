@@ -1,0 +1,122 @@
+package archivetest
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider"
+)
+
+func AuditorRecord(id mesh.AuditorID) archive.Record {
+	a, _ := meshtest.Auditor(id)
+	return archive.Record{Role: archive.RoleAuditor, Name: a.Name, Peer: a.Peer, URL: a.URL, Keys: a.Keys}
+}
+
+func AuditorRecords(n mesh.AuditorID) (records []archive.Record) {
+	for id := range n {
+		records = append(records, AuditorRecord(id))
+	}
+	return records
+}
+
+// A Fixture is an archive with real provider daemons, named p0, p1 and so on.
+type Fixture struct {
+	*archive.Archive
+	T     *testing.T
+	Data  string // a folder to import
+	Hosts []*host
+	How   transfer.Copying
+}
+
+type host struct {
+	dir       string
+	Down      atomic.Bool
+	Hung      atomic.Bool
+	Authority *provider.Authority
+}
+
+func NewFixture(t *testing.T, providers int) *Fixture {
+	f := &Fixture{T: t, Data: t.TempDir(), How: transfer.Copying{Fetcher: fetch.New(fetch.Config{Allow: fetch.Loopback})}}
+	f.Archive = must(archive.Init(t.TempDir(), "", AuditorRecords(4)...))
+	t.Cleanup(func() { f.Close() })
+	for i := range providers {
+		h, name := &host{dir: t.TempDir(), Authority: provider.ArchiveOnly(f.Version.Charter().Archive)}, fmt.Sprint("p", i)
+		daemon := provider.NewServer(provider.Config{
+			Store: must(provider.OpenFolder(h.dir)), Secret: meshtest.Key(name),
+			Authority: h.Authority, Log: slog.New(slog.DiscardHandler),
+		})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if h.Hung.Load() {
+				_, _ = io.Copy(io.Discard, r.Body)
+				<-r.Context().Done()
+				return
+			}
+			if h.Down.Load() {
+				http.Error(w, "down", http.StatusInternalServerError)
+				return
+			}
+			daemon.ServeHTTP(w, r)
+		}))
+		t.Cleanup(func() { server.Close(); daemon.Close() })
+		f.Hosts = append(f.Hosts, h)
+		check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: name, URL: server.URL, Keys: meshtest.Key(name).Public()}))
+	}
+	return f
+}
+
+func (f *Fixture) Write(name string, data []byte) mesh.ItemID {
+	path := filepath.Join(f.Data, name)
+	check(f.T, os.MkdirAll(filepath.Dir(path), 0o755))
+	check(f.T, os.WriteFile(path, data, 0o644))
+	return content.ID(data)
+}
+
+// ImportFiles imports n different files of 40,000 bytes.
+func (f *Fixture) ImportFiles(n int) (ids []mesh.ItemID) {
+	for i := range n {
+		ids = append(ids, f.Write(fmt.Sprint(i), bytes.Repeat([]byte{byte(i)}, 40_000)))
+	}
+	must(files.ImportFolder(f.T.Context(), f.Archive, f.Data))
+	return ids
+}
+
+func (f *Fixture) Item(id mesh.ItemID) catalog.Item {
+	return must(f.Listed(id))
+}
+
+func (f *Fixture) CopyPath(p mesh.ProviderID, id mesh.ItemID) string {
+	return filepath.Join(f.Hosts[p].dir, content.ItemPath(id))
+}
+
+// WantCopies checks that each item has that many holders, and that each of
+// them really has its bytes.
+func (f *Fixture) WantCopies(copies int, ids ...mesh.ItemID) {
+	f.T.Helper()
+	for _, id := range ids {
+		holders := f.Item(id).Holders
+		if len(holders) != copies {
+			f.T.Errorf("item %s has holders %v, want %d", id, holders, copies)
+		}
+		for _, h := range holders {
+			if data, err := os.ReadFile(f.CopyPath(h.Provider, id)); err != nil || content.ID(data) != id {
+				f.T.Errorf("provider %d is listed for %s, but lacks it (%v)", h.Provider, id, err)
+			}
+		}
+	}
+}

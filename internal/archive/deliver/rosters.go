@@ -1,0 +1,47 @@
+package deliver
+
+import (
+	"context"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// rosters returns newest and those before it, back to the one in office, since a change of
+// roster is adopted by the auditors that it replaces. It always has the one before newest.
+func rosters(ctx context.Context, a *archive.Archive, newest mesh.Roster) ([]mesh.Roster, error) {
+	rosters, adopted := []mesh.Roster{newest}, uint64(0)
+	for seq := a.Store.Head().Seq; seq >= max(a.Genesis.Catalog.Seq, adopted); seq-- {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Equal(charter.Roster, rosters[len(rosters)-1]) {
+			if len(rosters) == 2 {
+				// Newcomers may not have caught up, so the roster before theirs has a say too.
+				for i := 0; i < len(rosters) && adopted <= seq; i++ {
+					adopted = max(adopted, adoptedChange(ctx, a, rosters[i]))
+				}
+				if adopted == 0 || adopted > seq {
+					break
+				}
+			}
+			rosters = append(rosters, charter.Roster)
+		}
+		seq = since
+	}
+	return rosters, nil
+}
+
+// adoptedChange returns the change that the middle one of a roster's auditors calls adopted, or 0 if none answers.
+func adoptedChange(ctx context.Context, a *archive.Archive, roster mesh.Roster) uint64 {
+	var said []uint64
+	for _, status := range statuses(ctx, a, roster) {
+		said = append(said, status.Adopted)
+	}
+	if slices.Sort(said); len(said) == 0 {
+		return 0
+	}
+	return said[len(said)/2]
+}

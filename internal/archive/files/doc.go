@@ -1,0 +1,2 @@
+// Package files reads a folder on disk into the archive, and writes it back.
+package files

@@ -1,0 +1,3 @@
+package files
+
+func InMemory(string) bool { return false }

@@ -1,0 +1,273 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// Restoring says how a folder is restored.
+type Restoring struct {
+	// Fetcher reaches the providers.
+	Fetcher *fetch.Fetcher
+	// Health, unless nil, has failing holders asked last.
+	Health *health.Health
+	// Overwrite replaces files and links that differ. Otherwise they are left, and fail.
+	Overwrite bool
+	// Parallel is how many files are fetched at once. The default goes by their size.
+	Parallel int
+}
+
+// Restored says what Restore did.
+type Restored struct {
+	Files   uint64 `json:"files"`
+	Present uint64 `json:"present"` // of the files: those that were there already, intact
+	Links   uint64 `json:"links"`   // symbolic
+	Bytes   uint64 `json:"bytes"`   // fetched
+	// Failed are the paths that were not restored.
+	Failed archive.Listing[archive.Problem] `json:"failed"`
+}
+
+// Restore makes the newest version of all that was imported under folder appear
+// under target, with its permissions and times. A file gets its name only once it
+// is whole, and one that is there already is hashed and kept, so it resumes.
+//
+// No write goes through a link, whether it leads out of target or not.
+func Restore(ctx context.Context, a *archive.Archive, folder, target string, how Restoring) (*Restored, error) {
+	folder, err := names.Absolute(folder)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.HoldNewest(); err != nil {
+		return nil, err
+	}
+	r := &Restorer{Restoring: how, target: target, progress: a.Progress, begun: map[inode]bool{}, firsts: map[inode]string{}, copyless: map[string]wanted{}}
+	if r.reader, err = transfer.NewReader(a, how.Fetcher, how.Health); err != nil {
+		return nil, err
+	}
+	r.room = semaphore.NewWeighted(transfer.AtOnce(how.Parallel))
+	err = names.Tree(a, folder, func(f names.File) error {
+		name := cmp.Or(f.Path[len(folder):], filepath.Base(folder))
+		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
+	})
+	if r.tree == nil {
+		return nil, cmp.Or(err, fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder))
+	}
+	defer r.tree.close()
+	r.finish(ctx, a)
+	return &r.report, cmp.Or(err, ctx.Err())
+}
+
+// wanted is an entry of the manifest with its name in the target.
+type wanted struct {
+	names.File
+	name string
+}
+
+// An inode is what the names of one imported file have in common.
+type inode struct {
+	device uint64
+	stamp  string
+	id     mesh.ItemID
+}
+
+func inodeOf(f names.File) inode { return inode{f.Device, f.Stamp, f.ID} }
+
+type Restorer struct {
+	Restoring
+	target   string
+	reader   *transfer.Reader
+	progress func(files, bytes uint64)
+	room     *semaphore.Weighted
+	workers  sync.WaitGroup
+
+	tree *targetTree // nil until the first entry
+	// These wait for finish. A file that is named like another's unfinished part
+	// waits until that name is free, and folders get their modes and times last of all.
+	parts, hardLinks, links, folders []wanted
+	begun                            map[inode]bool
+
+	mu       sync.Mutex
+	firsts   map[inode]string  // the name of a restored file that has hard links
+	copyless map[string]wanted // by path, the files whose newest version has no holder
+	report   Restored
+}
+
+// take begins to restore an entry. Only trouble with the whole target is an error.
+func (r *Restorer) take(ctx context.Context, w wanted) error {
+	if r.tree == nil {
+		if err := r.open(w); err != nil {
+			return err
+		}
+	}
+	switch {
+	case w.name == ".":
+	case w.IsFolder():
+		r.note(ctx, w, r.makeFolder(w))
+	case !w.IsRegular():
+		r.links = append(r.links, w)
+	case durable.IsPart(w.name):
+		r.parts = append(r.parts, w)
+	default:
+		r.takeFile(ctx, w)
+	}
+	return ctx.Err()
+}
+
+func (r *Restorer) takeFile(ctx context.Context, w wanted) {
+	if w.Linked {
+		if r.begun[inodeOf(w.File)] {
+			r.hardLinks = append(r.hardLinks, w)
+			return
+		}
+		r.begun[inodeOf(w.File)] = true
+	}
+	r.start(ctx, w, "")
+}
+
+// open makes the target. One that exists with another owner or other permissions than the
+// restored folder's, such as a home folder, keeps them, and its time.
+func (r *Restorer) open(first wanted) (err error) {
+	old, absent := os.Stat(r.target)
+	if r.tree, err = openTarget(r.target); err != nil {
+		return err
+	}
+	if first.name == "." && (absent != nil || standsFor(r.target, old, first.File)) {
+		return r.makeFolder(first)
+	}
+	return nil
+}
+
+func (r *Restorer) makeFolder(w wanted) error {
+	dir, err := r.tree.enter(w.name, 0o700)
+	if err != nil {
+		return err
+	}
+	r.folders = append(r.folders, w)
+	return dir.Chmod(".", permWithoutACL(w.File)|0o700)
+}
+
+// start restores a file in the background, as another name of first unless that is empty.
+func (r *Restorer) start(ctx context.Context, w wanted, first string) {
+	weight := transfer.Weigh(r.Parallel, w.Size)
+	if r.room.Acquire(ctx, weight) != nil {
+		return
+	}
+	dir, err := r.tree.borrow(filepath.Dir(w.name))
+	r.workers.Go(func() {
+		defer r.room.Release(weight)
+		if err == nil {
+			err = errors.Join(r.file(ctx, dir, w, first), dir.Close())
+		}
+		if errors.Is(err, download.ErrNoHolder) && !w.Earlier {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.copyless[w.Path] = w
+		} else {
+			r.note(ctx, w, err)
+		}
+	})
+}
+
+// fallBack restores the newest version that has a holder, of each file whose newest has none, as when
+// the archive's machine was lost between import and place. It replaces nothing, and the file fails all the same.
+func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive) {
+	if len(r.copyless) == 0 {
+		return
+	}
+	err := names.Entries(a, func(f names.File) error {
+		newest, lacks := r.copyless[f.Path]
+		if !lacks || !f.Earlier || !f.IsRegular() || names.Holders(a, f.ID) == 0 {
+			return ctx.Err()
+		}
+		if _, absent := r.tree.root.Lstat(newest.name); absent != nil {
+			delete(r.copyless, f.Path)
+			r.note(ctx, newest, errors.New("its newest version has no holder, so an earlier one is restored in its place"))
+			f.Linked = false
+			r.start(ctx, wanted{f, newest.name}, "")
+		}
+		return nil
+	})
+	r.workers.Wait()
+	r.note(ctx, wanted{File: names.File{Path: r.target}}, err)
+	for _, path := range slices.Sorted(maps.Keys(r.copyless)) {
+		r.note(ctx, r.copyless[path], download.ErrNoHolder)
+	}
+}
+
+func (r *Restorer) finish(ctx context.Context, a *archive.Archive) {
+	r.workers.Wait()
+	for _, w := range r.parts {
+		r.takeFile(ctx, w)
+	}
+	r.workers.Wait()
+	firsts := maps.Clone(r.firsts)
+	for _, w := range r.hardLinks {
+		r.start(ctx, w, firsts[inodeOf(w.File)])
+	}
+	r.workers.Wait()
+	if r.fallBack(ctx, a); ctx.Err() != nil {
+		return
+	}
+	for _, w := range r.links {
+		r.note(ctx, w, r.link(w))
+	}
+	r.note(ctx, wanted{File: names.File{Path: r.target}}, r.tree.sync())
+	for _, w := range slices.Backward(r.folders) {
+		dir, err := r.tree.enter(w.name, 0o700)
+		if err == nil {
+			err = setAttributes(dir.Root, ".", w.File)
+		}
+		r.note(ctx, w, err)
+	}
+}
+
+func (r *Restorer) link(w wanted) error {
+	dir, err := r.tree.enter(filepath.Dir(w.name), 0o777)
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(w.name)
+	if to, _ := dir.Readlink(name); to != w.Link {
+		if old, err := dir.Lstat(name); err == nil {
+			if err := r.MayReplace(dir, old); err != nil {
+				return err
+			}
+			if err := dir.Remove(name); err != nil {
+				return err
+			}
+		}
+		if err := dir.Symlink(w.Link, name); err != nil {
+			return err
+		}
+	}
+	r.report.Links++
+	return setTime(dir.Root, name, w.File)
+}
+
+// note records a path's failure, unless it was only interrupted.
+func (r *Restorer) note(ctx context.Context, w wanted, err error) {
+	if err != nil && ctx.Err() == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.report.Failed.Add(archive.Problem{What: w.Path, Why: err.Error()})
+	}
+}

@@ -1,0 +1,115 @@
+package files
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+)
+
+// permOf is the mode that is restored: the permissions and the sticky bit.
+func permOf(f names.File) fs.FileMode {
+	perm := fs.FileMode(f.Mode).Perm()
+	if f.Mode&syscall.S_ISVTX != 0 {
+		perm |= fs.ModeSticky
+	}
+	return perm
+}
+
+// permWithoutACL is perm for as long as f lacks its access control list. With one, the
+// group's bits are a limit on the users that it names, and no grant to the group.
+func permWithoutACL(f names.File) fs.FileMode {
+	if f.ACL != "" {
+		return permOf(f) &^ 0o070
+	}
+	return permOf(f)
+}
+
+// standsFor reports whether an existing target may be taken for the folder f: it is ours
+// to change, and has f's permissions, or those that an interrupted restore left it.
+func standsFor(target string, info fs.FileInfo, f names.File) bool {
+	if user := os.Geteuid(); user != 0 && uint32(user) != info.Sys().(*syscall.Stat_t).Uid {
+		return false
+	}
+	for attribute, own := range map[string]string{AccessACL: f.ACL, DefaultACL: f.DefaultACL} {
+		if list, err := ReadACL(target, attribute); err != nil || list != "" && list != own {
+			return false
+		}
+	}
+	perm := info.Mode().Perm() | 0o700
+	return perm == permOf(f).Perm()|0o700 || perm == permWithoutACL(f).Perm()|0o700
+}
+
+// hasAttributes reports whether setAttributes would change nothing about a file in dir.
+func hasAttributes(dir *os.Root, info fs.FileInfo, f names.File) bool {
+	if !info.ModTime().Equal(f.ModTime()) || f.Mode != 0 && info.Mode() != permOf(f) {
+		return false
+	}
+	file, err := dir.Open(info.Name())
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	acl := make([]byte, maxAttribute)
+	n, _ := unix.Fgetxattr(int(file.Fd()), AccessACL, acl) // it fails if there is none
+	return !recordsACLs(f) || hex.EncodeToString(acl[:max(n, 0)]) == f.ACL
+}
+
+// recordsACLs tells a file that had no list from one that an earlier release imported.
+func recordsACLs(f names.File) bool { return f.Revision > 0 || f.ACL != "" || f.DefaultACL != "" }
+
+func setAttributes(dir *os.Root, name string, f names.File) error {
+	if err := setTime(dir, name, f); err != nil || f.Mode == 0 {
+		return err
+	}
+	file, err := dir.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if recordsACLs(f) { // one that it has inherited goes, before the mode could widen it
+		if err = setACL(file, AccessACL, f.ACL); f.IsFolder() {
+			err = cmp.Or(err, setACL(file, DefaultACL, f.DefaultACL))
+		}
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("it is restored without its access control list: %w", err), file.Chmod(permWithoutACL(f)))
+	}
+	return file.Chmod(permOf(f))
+}
+
+// setACL is the inverse of readACL.
+func setACL(file *os.File, attribute, list string) error {
+	value, err := hex.DecodeString(list)
+	if err != nil {
+		return err
+	}
+	if len(value) > 0 {
+		return unix.Fsetxattr(int(file.Fd()), attribute, value, 0)
+	}
+	if n, _ := unix.Fgetxattr(int(file.Fd()), attribute, nil); n > 0 {
+		return unix.Fremovexattr(int(file.Fd()), attribute)
+	}
+	return nil
+}
+
+// setTime follows no link, and unlike os.Chtimes it takes dates beyond 1678 to 2262.
+func setTime(dir *os.Root, name string, f names.File) error {
+	at, err := unix.TimeToTimespec(f.ModTime())
+	if err != nil {
+		return err
+	}
+	folder, err := dir.Open(".")
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return unix.UtimesNanoAt(int(folder.Fd()), name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW)
+}

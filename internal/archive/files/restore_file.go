@@ -1,0 +1,132 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+var (
+	errDiffers = errors.New("something else is there; --overwrite replaces a file or link")
+	ErrAlias   = errors.New("this disk takes the name for that of another file, as one does that ignores case")
+)
+
+// file restores a file in its folder, as another name of first unless that is
+// empty. Where no hard link can be made, the bytes are fetched again.
+func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first string) error {
+	name := filepath.Base(w.name)
+	old, err := dir.Lstat(name)
+	intact := false
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	} else if err == nil {
+		if intact, err = holds(ctx, dir.Root, old, w.File); err == nil && !intact {
+			err = r.MayReplace(dir, old)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	switch {
+	case first != "" && r.hardLink(dir.Root, w, first, old):
+	case intact && hasAttributes(dir.Root, old, w.File):
+	case intact && old.Sys().(*syscall.Stat_t).Nlink == 1:
+		err = setAttributes(dir.Root, name, w.File)
+	default: // even if it is intact: its other names may be outside the target
+		err = r.fetch(ctx, dir.Root, w, old != nil)
+	}
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.report.Files++; intact {
+		r.report.Present++
+	}
+	if w.Linked {
+		r.firsts[inodeOf(w.File)] = w.name
+	}
+	r.progress(r.report.Files, r.report.Bytes)
+	return nil
+}
+
+// holds reports whether what is in dir has the bytes of f.
+func holds(ctx context.Context, dir *os.Root, old fs.FileInfo, f names.File) (bool, error) {
+	if !old.Mode().IsRegular() || uint64(old.Size()) != f.Size {
+		return false, nil
+	}
+	file, _, err := durable.OpenRegular(dir.OpenFile, old.Name())
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	id, err := content.Hash(io.LimitReader(file, old.Size()), f.Size, nil)
+	return err == nil && id == f.ID, err
+}
+
+// MayReplace returns the reason, if any, why something that differs must stay.
+func (r *Restorer) MayReplace(dir TargetFolder, old fs.FileInfo) error {
+	if old.IsDir() {
+		return errors.New("a folder is there; move it away")
+	}
+	if !r.Overwrite {
+		return errDiffers
+	}
+	names, err := dir.Names()
+	if _, spelledSo := slices.BinarySearch(names, old.Name()); !spelledSo {
+		return cmp.Or(err, ErrAlias) // the other may be one that was just restored
+	}
+	return nil
+}
+
+// hardLink makes w a name of first, in place of old unless that is nil, and reports whether it could.
+func (r *Restorer) hardLink(dir *os.Root, w wanted, first string, old fs.FileInfo) bool {
+	root := r.tree.root
+	if old == nil {
+		return root.Link(first, w.name) == nil
+	}
+	if linked, err := root.Lstat(first); err == nil && os.SameFile(linked, old) {
+		return true
+	}
+	hidden := ".auditmesh-" + rand.Text() + ".link"
+	defer dir.Remove(hidden) //nolint:errcheck // it is gone unless the renaming failed
+	return root.Link(first, filepath.Join(filepath.Dir(w.name), hidden)) == nil && dir.Rename(hidden, old.Name()) == nil
+}
+
+func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, replace bool) error {
+	file := durable.Resumable{Dir: dir, Name: filepath.Base(w.name), Version: w.ID[:], Perm: 0o600, Replace: replace}
+	if w.Mode == 0 {
+		file.Perm = 0o666 // none was recorded, so the umask decides
+	}
+	progress := transfer.OnWrite(func(n int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.report.Bytes += uint64(n)
+		r.progress(r.report.Files, r.report.Bytes)
+	})
+	err := file.Write(func(part *os.File) error {
+		return r.reader.Read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
+			return download.Resume(ctx, r.reader.Fetcher, it, part, progress)
+		})
+	})
+	if errors.Is(err, fs.ErrExist) {
+		return errDiffers
+	} else if err != nil {
+		return err
+	}
+	return setAttributes(dir, file.Name, w.File)
+}

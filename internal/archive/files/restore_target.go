@@ -1,0 +1,137 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A targetTree opens the folders of a restore's target, making those that are
+// missing, and never through a link. It keeps the last one open, with its parents.
+// It is for one goroutine, apart from root.
+type targetTree struct {
+	root    *os.Root
+	path    []TargetFolder // from the target down
+	entered map[string]bool
+}
+
+// A TargetFolder is an open folder of the target.
+type TargetFolder struct {
+	*os.Root
+	name string
+	// Names lists it once, as the disk spells them, in order.
+	Names func() ([]string, error)
+}
+
+func openTarget(path string) (*targetTree, error) {
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	t := &targetTree{root: root, entered: map[string]bool{}}
+	t.push(root, ".", ".")
+	return t, nil
+}
+
+func (t *targetTree) push(dir *os.Root, name, path string) {
+	t.entered[path] = true
+	t.path = append(t.path, TargetFolder{dir, name, sync.OnceValues(func() ([]string, error) {
+		f, err := t.root.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		names, err := f.Readdirnames(0)
+		slices.Sort(names)
+		return names, err
+	})})
+}
+
+func (t *targetTree) leave(depth int) {
+	for _, dir := range t.path[depth:] {
+		dir.Close()
+	}
+	t.path = t.path[:depth]
+}
+
+func (t *targetTree) close() { t.leave(0) }
+
+// enter returns a folder, which stays open until the next call. If it has to be made, it gets perm.
+func (t *targetTree) enter(path string, perm fs.FileMode) (TargetFolder, error) {
+	if path == "." {
+		return t.path[0], nil
+	}
+	names := strings.Split(path, "/")
+	for i, name := range names {
+		if i+1 < len(t.path) && t.path[i+1].name == name {
+			continue
+		}
+		t.leave(i + 1)
+		mode := fs.FileMode(0o777)
+		if i == len(names)-1 {
+			mode = perm
+		}
+		soFar := strings.Join(names[:i+1], "/")
+		dir, err := openFolder(t.path[i].Root, name, mode)
+		if err != nil {
+			return TargetFolder{}, fmt.Errorf("%s: %w", filepath.Join(t.root.Name(), soFar), err)
+		}
+		t.push(dir, name, soFar)
+	}
+	return t.path[len(names)], nil
+}
+
+// borrow is enter for a folder that the caller closes.
+func (t *targetTree) borrow(path string) (TargetFolder, error) {
+	dir, err := t.enter(path, 0o777)
+	if err == nil {
+		dir.Root, err = dir.OpenRoot(".")
+	}
+	return dir, err
+}
+
+var errNotFolder = errors.New("a file or link is where this folder belongs; move it away")
+
+func openFolder(parent *os.Root, name string, perm fs.FileMode) (*os.Root, error) {
+	named, err := parent.Lstat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = parent.Mkdir(name, perm); err == nil {
+			named, err = parent.Lstat(name)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !named.IsDir() {
+		return nil, errNotFolder
+	}
+	dir, err := parent.OpenRoot(name)
+	if err != nil {
+		return nil, err
+	}
+	if opened, err := dir.Stat("."); err != nil || !os.SameFile(named, opened) {
+		return nil, errors.Join(errors.New("it was replaced during the restore"), err, dir.Close())
+	}
+	return dir, nil
+}
+
+// sync makes the names durable in every folder that was entered.
+func (t *targetTree) sync() (failures error) {
+	for _, path := range slices.Sorted(maps.Keys(t.entered)) {
+		dir, err := t.root.Open(path)
+		if err == nil {
+			err = errors.Join(dir.Sync(), dir.Close())
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}

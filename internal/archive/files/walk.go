@@ -1,0 +1,134 @@
+package files
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
+)
+
+// A walk lists the files, links and folders under a folder by rising path, which
+// is not quite filepath.WalkDir's order: "a.txt" comes before "a/". It holds only
+// the names in the folders that it is inside.
+type walk struct {
+	private             []fs.FileInfo // the archive's folder and key, which must not be published
+	skipped, unreadable func(path, why string)
+	through             int             // see File.Through
+	inMemory            map[uint64]bool // by device
+}
+
+// files yields path, and all under it. It reports whether to go on.
+func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool) bool {
+	stat := info.Sys().(*syscall.Stat_t)
+	f := names.File{Path: path, Mode: uint32(stat.Mode), Through: w.through} //nolint:unconvert // it is shorter on macOS
+	f.SetModTime(info.ModTime())
+	switch {
+	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
+		w.skipped(path, "it belongs to the archive itself")
+	case info.Mode().IsRegular():
+		device := uint64(stat.Dev) //nolint:unconvert // it is shorter on macOS
+		if _, known := w.inMemory[device]; !known {
+			w.inMemory[device] = InMemory(path)
+		}
+		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(info), w.inMemory[device]; stat.Nlink > 1 {
+			f.Linked, f.Device = true, device
+		}
+		return !w.readACLs(&f) || yield(f)
+	case info.IsDir():
+		f.Path = strings.TrimSuffix(path, "/") + "/"
+		return (!w.readACLs(&f) || yield(f)) && w.folder(path, yield)
+	case info.Mode().Type() == fs.ModeSymlink:
+		var err error
+		if f.Link, err = os.Readlink(path); err == nil {
+			return yield(f)
+		}
+		w.unreadable(path, err.Error())
+	default:
+		w.skipped(path, "it is a device, pipe or socket")
+	}
+	return true
+}
+
+// The extended attributes in which Linux keeps access control lists.
+const (
+	AccessACL  = "system.posix_acl_access"
+	DefaultACL = "system.posix_acl_default"
+	// maxAttribute is the most that Linux allows an attribute to hold.
+	maxAttribute = 64 << 10
+)
+
+// readACLs gives f its access control lists, and reports whether it could.
+func (w *walk) readACLs(f *names.File) bool {
+	var errAccess, errDefault error
+	if f.ACL, errAccess = ReadACL(f.Path, AccessACL); f.IsFolder() {
+		f.DefaultACL, errDefault = ReadACL(f.Path, DefaultACL)
+	}
+	err := cmp.Or(errAccess, errDefault)
+	if err != nil {
+		w.unreadable(f.Path, "its access control list: "+err.Error())
+	}
+	return err == nil
+}
+
+// ReadACL returns an attribute in hex, or nothing if the file or its system has none.
+func ReadACL(path, attribute string) (string, error) {
+	_, err := unix.Getxattr(path, attribute, nil)
+	if errors.Is(err, errNoAttribute) || errors.Is(err, errors.ErrUnsupported) {
+		return "", nil
+	}
+	value := make([]byte, maxAttribute)
+	n, err := unix.Getxattr(path, attribute, value)
+	return hex.EncodeToString(value[:max(n, 0)]), err
+}
+
+func (w *walk) folder(dir string, yield func(names.File) bool) bool {
+	names, err := sortedNames(dir)
+	if err != nil {
+		w.unreadable(dir, err.Error())
+	}
+	for _, name := range names {
+		name, wasDir := strings.CutSuffix(name, "/")
+		path := strings.TrimSuffix(dir, "/") + "/" + name
+		switch info, err := os.Lstat(path); {
+		case err != nil:
+			w.unreadable(path, err.Error())
+		case info.IsDir() != wasDir:
+			w.unreadable(path, "it was replaced during the import")
+		case !w.files(path, info, yield):
+			return false
+		}
+	}
+	return true
+}
+
+// sortedNames lists as much of a folder as it can, with a slash after each subfolder.
+func sortedNames(dir string) (names []string, err error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	for err == nil {
+		var entries []fs.DirEntry
+		entries, err = f.ReadDir(1024)
+		for _, entry := range entries {
+			if names = append(names, entry.Name()); entry.IsDir() {
+				names[len(names)-1] += "/"
+			}
+		}
+	}
+	if slices.Sort(names); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return names, err
+}

@@ -1,0 +1,7 @@
+package files
+
+import (
+	"golang.org/x/sys/unix"
+)
+
+const errNoAttribute = unix.ENODATA

@@ -1,3 +1,0 @@
-package archive
-
-func inMemory(string) bool { return false }

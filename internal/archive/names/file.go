@@ -1,0 +1,129 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// SettleTime is how long after its last modification a file may change unnoticed.
+// A write through a memory mapping moves the file's times only if its page was clean.
+// Linux writes pages back within about 35 seconds, or 10 minutes when saving power.
+const SettleTime = 15 * time.Minute
+
+// File is one version of an imported file, link or folder.
+type File struct {
+	Path string      `json:"path"`        // absolute; a folder's ends in a slash
+	ID   mesh.ItemID `json:"id,omitzero"` // only a file has one
+	Size uint64      `json:"size"`
+	Link string      `json:"link,omitempty"` // where a symbolic link leads
+	// Mode is the Unix mode, with its type bits and sticky bit, or 0 if it was not recorded.
+	Mode uint32 `json:"mode,omitempty"`
+	// ACL and DefaultACL are the attributes accessACL and defaultACL, in hex. With an
+	// ACL, the group's bits in Mode are its mask, and not what the group may do.
+	ACL        string `json:"acl,omitempty"`
+	DefaultACL string `json:"default_acl,omitempty"`
+	// Modified and Imported are in nanoseconds since 1970. A modification before 1678
+	// or after 2262 does not fit, and has its seconds in ModifiedSeconds; see ModTime.
+	Modified        int64 `json:"modified"`
+	ModifiedSeconds int64 `json:"modified_seconds,omitempty"`
+	Imported        int64 `json:"imported,omitempty"`
+	// Stamp spares hashing the file again, unless that was done within settleTime or inMemory,
+	// which Unsettled marks. Hard links have the same, with Linked and Device set.
+	Stamp     string `json:"stamp,omitempty"`
+	Unsettled bool   `json:"unsettled,omitempty"`
+	Linked    bool   `json:"hard_link,omitempty"`
+	Device    uint64 `json:"device,omitempty"`
+	// Through is the length of the start of Path that was a symbolic link, if the
+	// folder to import was named through one.
+	Through int `json:"through,omitempty"`
+	// Revision is that of the last import or drop that changed the line, or 0 if that
+	// was before version 3; see nextRevision.
+	Revision uint64 `json:"revision,omitempty"`
+	// Inherited is the revision that the line had before the archive started again.
+	// It orders the lines to which that has given the same Revision.
+	Inherited uint64 `json:"inherited,omitempty"`
+	// Earlier marks a version that a later import found replaced.
+	Earlier bool `json:"earlier,omitempty"`
+	// Dropped marks the record of a drop, which keeps any older copy of the manifest
+	// from bringing the version back.
+	Dropped bool `json:"dropped,omitempty"`
+	// Last marks the record of a drop that took the path's current version.
+	Last bool `json:"last,omitempty"`
+}
+
+// IsFolder reports whether f is a folder.
+func (f File) IsFolder() bool { return strings.HasSuffix(f.Path, "/") }
+
+// IsRegular reports whether f is a file, and so an item.
+func (f File) IsRegular() bool { return f.Link == "" && !f.IsFolder() }
+
+// ModTime returns when f was last modified.
+func (f File) ModTime() time.Time { return time.Unix(f.ModifiedSeconds, f.Modified) }
+
+func (f *File) SetModTime(t time.Time) {
+	if f.ModifiedSeconds, f.Modified = 0, t.UnixNano(); !f.ModTime().Equal(t) {
+		f.ModifiedSeconds, f.Modified = t.Unix(), int64(t.Nanosecond())
+	}
+}
+
+func (f File) ModifiedNear(t time.Time) bool { return t.Sub(f.ModTime()).Abs() < SettleTime }
+
+// presumedUnsettled stands in for Unsettled in a line from before version 3.
+func (f File) presumedUnsettled() bool {
+	return f.Revision == 0 && f.IsRegular() && f.ModifiedNear(time.Unix(0, f.Imported))
+}
+
+// VouchesFor reports whether the file that was found must still have f's bytes.
+func (f File) VouchesFor(found File) bool {
+	return f.Stamp == found.Stamp && f.Size == found.Size && !f.Unsettled && !found.Unsettled && !f.presumedUnsettled()
+}
+
+func (f File) SameContent(other File) bool { return f.ID == other.ID && f.Link == other.Link }
+
+// The stages of a version. Within one revision it only moves forward through them.
+const (
+	stageCurrent = iota
+	stageEarlier
+	stageDropped
+)
+
+func (f File) stage() int {
+	switch {
+	case f.Dropped:
+		return stageDropped
+	case f.Earlier:
+		return stageEarlier
+	}
+	return stageCurrent
+}
+
+func (f File) IsCurrent() bool { return f.stage() == stageCurrent }
+
+func (f File) undated() bool { return f.Revision == 0 && f.Imported == 0 }
+
+// newestFirst orders lines by revision. The clock decides only among those that have none.
+func newestFirst(a, b File) int {
+	return cmp.Or(cmp.Compare(b.Revision, a.Revision), cmp.Compare(b.Inherited, a.Inherited), cmp.Compare(b.Imported, a.Imported))
+}
+
+// MergeVersions returns the versions of one path with each content once, as its
+// newest line has it, or the first of those that tie. At most one is current, and
+// that comes first. Version 1 kept no line for content that was replaced, so the drop
+// of a path's last version also ends whichever one such a manifest has as current.
+func MergeVersions(versions []File) (merged []File) {
+	versions = slices.Clone(versions)
+	slices.SortStableFunc(versions, func(a, b File) int { return cmp.Or(newestFirst(a, b), b.stage()-a.stage()) })
+	ended := slices.ContainsFunc(versions, func(v File) bool { return v.Last })
+	for _, v := range versions {
+		if !slices.ContainsFunc(merged, v.SameContent) {
+			v.Earlier = v.Earlier || v.IsCurrent() && (ended && v.undated() || slices.ContainsFunc(merged, File.IsCurrent))
+			merged = append(merged, v)
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b File) int { return a.stage() - b.stage() })
+	return merged
+}

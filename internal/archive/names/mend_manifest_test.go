@@ -1,0 +1,128 @@
+package names_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+)
+
+func TestRecoverMendsADamagedManifest(t *testing.T) {
+	for name, tc := range map[string]struct {
+		damage func(text []byte) []byte
+		want   string
+	}{
+		"cut in a line": {func(text []byte) []byte { return text[:bytes.Index(text, []byte(`/2"`))] }, "0 0-unstored 1 2"},
+		"empty":         {func([]byte) []byte { return nil }, "0 1 2"},
+		"head":          {func(text []byte) []byte { return text[5:] }, "0 0-unstored 1 2"},
+		"zeros": {func(text []byte) []byte {
+			return slices.Insert(text, bytes.Index(text, []byte(`/0"`)), make([]byte, 2*names.MaxManifestLine)...)
+		}, "0 0-unstored 1 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := archivetest.NewFounded(t)
+			f.ImportFiles(3)
+			placeTwoCopies(f)
+			f.Write("0-unstored", []byte("only the folder has this name"))
+			f.Reimport()
+			must(deliver.Submit(t.Context(), f.Archive))
+			damaged := tc.damage(must(os.ReadFile(f.Path(archive.ManifestFile))))
+			check(t, os.WriteFile(f.Path(archive.ManifestFile), damaged, 0o600))
+			_, err := f.RecoverInPlace(f.Genesis)
+			check(t, err)
+			f.WantNames(tc.want)
+			if kept := must(filepath.Glob(f.Path(archive.ManifestFile + ".damaged*"))); len(kept) != 1 || !bytes.Equal(must(os.ReadFile(kept[0])), damaged) {
+				t.Errorf("the damaged manifest was kept as %q", kept)
+			}
+		})
+	}
+}
+
+func TestRecoverTakesNoManifestOfALaterReleaseForDamaged(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	f.ImportFiles(1)
+	placeTwoCopies(f)
+	must(deliver.Submit(t.Context(), f.Archive))
+	later := []byte("{\"manifest_version\":99}\nany other form\n")
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), later, 0o600))
+	_, err := f.RecoverInPlace(f.Genesis)
+	if wantError(t, err, "format version is 99"); !bytes.Equal(must(os.ReadFile(f.Path(archive.ManifestFile))), later) {
+		t.Error("it was replaced")
+	}
+}
+
+func TestRecoverMendsAManifestWhoseDamagedLinesDecode(t *testing.T) {
+	at := func(text []byte, name string) int { return bytes.Index(text, []byte("/"+name+`"`)) + len(name) + 2 }
+	for name, damage := range map[string]func(text []byte) []byte{
+		"an earlier block": func(text []byte) []byte {
+			return slices.Concat(text[:at(text, "5")], text[at(text, "1"):at(text, "3")], text[at(text, "7"):])
+		},
+		"a later block": func(text []byte) []byte {
+			return slices.Concat(text[:at(text, "1")], text[at(text, "5"):at(text, "7")], text[at(text, "3"):])
+		},
+		"a path": func(text []byte) []byte { return bytes.Replace(text, []byte(`/3"`), []byte(`/s"`), 1) },
+		"a key":  func(text []byte) []byte { return bytes.Replace(text, []byte(`"path"`), []byte(`"patx"`), 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := archivetest.NewFounded(t)
+			f.ImportFiles(9)
+			placeTwoCopies(f)
+			must(deliver.Submit(t.Context(), f.Archive))
+			want := archivetest.Entries(f.Archive)
+			check(t, os.WriteFile(f.Path(archive.ManifestFile), damage(must(os.ReadFile(f.Path(archive.ManifestFile)))), 0o600))
+			_, err := f.RecoverInPlace(f.Genesis)
+			if check(t, err); !slices.Equal(archivetest.Entries(f.Archive), want) {
+				t.Errorf("the manifest has %v, not %v", archivetest.Entries(f.Archive), want)
+			}
+		})
+	}
+}
+
+func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	a, b := archivetest.FileLine("/a", 1, `"mode":33188`), archivetest.FileLine("/b", 2, `"mode":33188`)
+	storeAsItIs(f, f.Version2(b, a, b))
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	f.WantNames("a b")
+}
+
+// Known issue (harm): A manifest's lines have no checksum, so `recover` keeps a changed line that still decodes and
+// is in order, as an extra name or version.
+// To avoid it: Drop that name.
+func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	f.ImportFiles(2)
+	placeTwoCopies(f)
+	must(deliver.Submit(t.Context(), f.Archive))
+	damaged := bytes.Replace(must(os.ReadFile(f.Path(archive.ManifestFile))), []byte(`/1"`), []byte(`/3"`), 1)
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), damaged, 0o600))
+	_, err := f.RecoverInPlace(f.Genesis)
+	if check(t, err); f.Names() != "0 1 3" {
+		t.Fatal("the known bug did not show:", f.Names())
+	}
+	t.Skip("known bug: there is a name that was never imported")
+}
+
+// Known issue (harm): `recover` takes a manifest that was sorted in another order for damaged, and leaves out most
+// names that the mesh lacks. It keeps the old file.
+// To avoid it: Do not edit the manifest, or import again.
+func TestKnownBugMendingAReorderedManifestLeavesOutSoundLines(t *testing.T) {
+	f := archivetest.NewFixture(t, 0)
+	f.ImportFiles(5)
+	lines := slices.Collect(bytes.Lines(must(os.ReadFile(f.Path(archive.ManifestFile)))))
+	slices.Reverse(lines[1:])
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), bytes.Join(lines, nil), 0o600))
+	must(names.MendManifest(f.Archive))
+	files := 0
+	check(t, names.Files(f.Archive, func(names.File) error { files++; return nil }))
+	if files == 5 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skipf("known bug: %d of 5 names are left", files)
+}

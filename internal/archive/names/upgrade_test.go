@@ -1,0 +1,115 @@
+package names_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
+)
+
+func TestAFileAndAFolderOfVersion1HideNeitherTheOther(t *testing.T) {
+	f := archivetest.NewFixture(t, 0)
+	const line = `{"path":%q,"id":"%s","size":3,"modified":5}` + "\n"
+	text := fmt.Sprintf(`{"manifest_version":1}`+"\n"+line+line, f.DataPath("a"), mesh.ItemID{1}, f.DataPath("a/b"), mesh.ItemID{2})
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(text), 0o600))
+	wantTree(f, "a", "/a /a/b")
+	f.Write("other", []byte("other"))
+	f.Reimport()
+	wantTree(f, "a", "/a /a/b")
+}
+
+func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
+	for how, modified := range map[string]func(time.Time) time.Time{
+		"tar": func(was time.Time) time.Time { return was.Truncate(time.Second) },
+		"cp":  func(was time.Time) time.Time { return was.Add(time.Hour) },
+	} {
+		f := archivetest.NewFixture(t, 2)
+		ids := f.ImportFiles(2)
+		line := func(i int) string {
+			return fmt.Sprintf(`{"path":%q,"id":"%s","size":%d,"mode":33188,"imported":10}`, f.DataPath(fmt.Sprint(i)), ids[i], must(f.Listed(ids[i])).Size)
+		}
+		kept, header := line(0)+"\n", `{"manifest_version":2}`+"\n"
+		head := storeAsItIs(f, []byte(header+kept+line(1)+"\n"))
+		check(t, f.Commit(catalog.Draft{Drop: ids[1:]}))
+		check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(header+kept), 0o600))
+		info := must(os.Stat(f.Path(archive.ManifestFile)))
+		check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(info)), 0o600))
+		check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, modified(info.ModTime())))
+		if unmerged := must(names.UnmergedHeads(f.Archive)); (len(unmerged) == 0) != (how == "tar") {
+			t.Errorf("after %s, %d stored manifests are to be merged", how, len(unmerged))
+		}
+		check(t, names.CatchUpToEdit(t.Context(), f.Archive, f.How.Fetcher))
+		check(t, names.KnowsAllNames(f.Archive, []names.File{{Path: f.DataPath("0")}}))
+		must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+		f.WantNames("0")
+		_, err := f.Listed(ids[1])
+		wantError(t, err, "not in the catalog")
+	}
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-start-again-phantom-copies.md.
+//
+// Known issue (harm): Starting again lists assigned copies as finished, so before the new mesh's first verdict
+// `release` can give up an item's only real copy. Its bytes stay on the disk.
+// To avoid it: Release nothing until verdicts have judged those copies.
+func TestKnownBugStartingAgainFinishesCopiesThatWereOnlyAssigned(t *testing.T) {
+	old, again := archivetest.NewFixture(t, 2), archivetest.NewFixture(t, 2)
+	must(founding.Found(old.Archive, founding.Founding{Name: "m"}))
+	id := mesh.ItemID{1}
+	must(old.ImportInventory(t.Context(), strings.NewReader(id.String()+",5,p0\n"), archive.Inventory{}))
+	must(old.ImportInventory(t.Context(), strings.NewReader(id.String()+",5,p1\n"), archive.Inventory{Copying: true}))
+	var out strings.Builder
+	check(t, old.ExportInventory(&out, false))
+	must(again.ImportInventory(t.Context(), strings.NewReader(out.String()), archive.Inventory{}))
+	if holder, listed := again.Item(id).Holder(1); !listed || holder.Due != 0 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the assigned copy counts as made")
+}
+
+// folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.
+func folderThatBecomesALink(t *testing.T, importBetween bool) string {
+	f := archivetest.NewFixture(t, 0)
+	f.Write("cur/a", []byte("old"))
+	check(t, os.Chtimes(f.DataPath("cur/a"), time.Time{}, time.Unix(1e9, 0)))
+	f.Reimport()
+	text := regexp.MustCompile(`,"revision":\d+`).ReplaceAll(must(os.ReadFile(f.Path(archive.ManifestFile))), nil)
+	_, lines, _ := strings.Cut(string(text), "\n")
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(`{"manifest_version":2}`+"\n"+lines), 0o600))
+	if importBetween {
+		f.Reimport()
+	}
+	check(t, errors.Join(os.RemoveAll(f.DataPath("cur")), os.Symlink("elsewhere", f.DataPath("cur"))))
+	f.Reimport()
+	return strings.Join(current(f, "cur"), " ")
+}
+
+func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
+	if got := folderThatBecomesALink(t, true); got != "/cur" {
+		t.Errorf("the tree is %q", got)
+	}
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-upgraded-folder-becomes-link.md.
+//
+// Known issue (delay): If a folder that an earlier release imported becomes a link before it is imported again,
+// `restore` of that very path gives its old files.
+// To avoid it: Run `import` once after upgrading.
+func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
+	if folderThatBecomesALink(t, false) == "/cur" {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the old files are still current")
+}

@@ -1,0 +1,2 @@
+// Package place adds copies of items and gives them up, for place, move, repair and release.
+package place

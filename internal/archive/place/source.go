@@ -1,0 +1,94 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// A source finds an item's bytes when they are first needed, and checks them,
+// so that a provider is never blamed for refusing wrong ones.
+type source struct {
+	copier *copier
+	task   task
+	// The bytes are in an imported file, or were fetched from holders, or err says why not.
+	original *transfer.Original
+	fetched  *os.File
+	err      error
+
+	filesTried   int
+	holdersTried bool
+	why          []error // of each attempt
+}
+
+// find makes the bytes ready. Imported files come first, unless some disk hangs.
+func (s *source) find(ctx context.Context) error {
+	for s.original == nil && s.fetched == nil && s.err == nil {
+		switch paths := s.copier.files[s.task.item.ID][s.filesTried:]; {
+		case !s.holdersTried && (len(paths) == 0 || transfer.HungReads.Load() > 0 && len(s.task.item.Holders) > 0):
+			s.holdersTried = true
+			if err := s.download(ctx); err != nil {
+				s.why = append(s.why, err)
+			}
+		case len(paths) > 0:
+			patience := transfer.OriginalPatience
+			if s.holdersTried || len(s.task.item.Holders) == 0 {
+				patience = transfer.LastPatience
+			}
+			s.filesTried++
+			s.original = &transfer.Original{Path: paths[0], Item: s.task.item, Patience: patience}
+			s.spoiled(ctx)
+		default:
+			s.err = fmt.Errorf("it cannot be read: %w", errors.Join(s.why...))
+		}
+	}
+	return s.err
+}
+
+// spoiled reports whether the imported file in use does not have the item's bytes, or
+// no longer. If so, find moves on from it.
+func (s *source) spoiled(ctx context.Context) bool {
+	if s.original == nil {
+		return false
+	}
+	err := s.original.Check(ctx)
+	if err != nil {
+		s.why, s.original = append(s.why, fmt.Errorf("file %q: %w", s.original.Path, err)), nil
+	}
+	return err != nil
+}
+
+// open returns the bytes that find has made ready.
+func (s *source) open(ctx context.Context) io.ReadCloser {
+	if s.original != nil {
+		return s.original.Open(ctx)
+	}
+	return io.NopCloser(io.NewSectionReader(s.fetched, 0, int64(s.task.item.Size)))
+}
+
+func (s *source) download(ctx context.Context) error {
+	file, err := durable.Nameless(s.copier.archive.Dir)
+	if err != nil {
+		return err
+	}
+	err = s.copier.reader.Read(s.task.item.ID, s.task.doubtful, func(it download.Item) ([]download.Share, error) {
+		return download.Range(ctx, s.copier.reader.Fetcher, it, 0, it.Size, file)
+	})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.fetched = file
+	return nil
+}
+
+func (s *source) close() {
+	if s.fetched != nil {
+		s.fetched.Close()
+	}
+}

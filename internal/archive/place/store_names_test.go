@@ -1,0 +1,171 @@
+package place
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// placeInParts stores a manifest of many parts, and returns its head and those.
+func placeInParts(f *archivetest.Fixture) (head mesh.ItemID, parts []mesh.ItemID) {
+	was := LinesPerPart
+	LinesPerPart = 2
+	f.T.Cleanup(func() { LinesPerPart = was })
+	for i := range 60 {
+		f.Write(fmt.Sprint("m", i), nil)
+	}
+	placeTwoCopies(f)
+	return f.StoredNames()
+}
+
+// hide takes every copy of an item off its holders' disks, and returns what puts them back.
+func hide(f *archivetest.Fixture, id mesh.ItemID) (putBack func()) {
+	var paths []string
+	for _, p := range archive.HolderIDs(f.Item(id)) {
+		paths = append(paths, f.CopyPath(p, id))
+	}
+	data := must(os.ReadFile(paths[0]))
+	write := func(data []byte) {
+		for _, path := range paths {
+			check(f.T, errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, data, 0o600)))
+		}
+	}
+	write(make([]byte, len(data)))
+	return func() { write(data) }
+}
+
+// fetchNames loses the local manifest, and gets back what it can.
+func fetchNames(f *archivetest.Fixture) error {
+	check(f.T, os.Remove(f.Path(archive.ManifestFile)))
+	return names.CatchUp(f.T.Context(), f.Archive, f.How.Fetcher)
+}
+
+func TestNoPartOfUnreadNamesIsDropped(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	placeInParts(f)
+	backup := f.Keep(archive.ManifestFile, names.StoredFile)
+	f.Write("thesis", nil)
+	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("thesis")))
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	head, _ := f.StoredNames()
+	putBack := hide(f, head)
+	backup()
+	for i := range 3 {
+		f.Write(fmt.Sprint("m", i), []byte("edited"))
+		must(files.ImportFolder(t.Context(), f.Archive, f.DataPath(fmt.Sprint("m", i))))
+		if stored, err := StoreNames(t.Context(), f.Archive, 2, f.How); !stored || !errors.Is(err, names.ErrUnreadNames) {
+			t.Errorf("stored: %v, %v", stored, err)
+		}
+	}
+	putBack()
+	check(t, fetchNames(f))
+	must(names.Resolve(f.Archive, f.DataPath("thesis")))
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	if _, parts := f.StoredNames(); f.Version.Totals().Items != uint64(2+1+len(parts)) {
+		t.Errorf("%d items are left beside %d parts", f.Version.Totals().Items, len(parts))
+	}
+}
+
+func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
+	for _, providers := range []int{2, 4} { // with two, the copies can only be overwritten
+		for _, lose := range []string{"head", "part"} {
+			for _, by := range []string{"place", "repair"} {
+				t.Run(fmt.Sprint(providers, " ", lose, " ", by), func(t *testing.T) {
+					f := archivetest.NewFixture(t, providers)
+					lost, parts := placeInParts(f)
+					if lose == "part" {
+						lost = parts[1]
+					}
+					want := archivetest.Entries(f.Archive)
+					hide(f, lost)
+					if by == "place" {
+						placeTwoCopies(f)
+					} else {
+						h := &health.Health{Lost: map[health.Placed]bool{}}
+						for _, p := range archive.HolderIDs(f.Item(lost)) {
+							h.Lost[health.Placed{Item: lost, Provider: p}] = true
+						}
+						if got := must(Repair(t.Context(), f.Archive, h, health.Policy{}, f.How)); got.Failed.Count > 0 {
+							t.Errorf("%+v", got)
+						}
+					}
+					head, parts := f.StoredNames()
+					f.WantCopies(2, append(parts, head)...)
+					if err := fetchNames(f); err != nil || !slices.Equal(archivetest.Entries(f.Archive), want) {
+						t.Errorf("%d of %d entries are back: %v", len(archivetest.Entries(f.Archive)), len(want), err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestALostPartCostsOnlyItsOwnNames(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	_, parts := placeInParts(f)
+	all := len(archivetest.Entries(f.Archive))
+	hide(f, parts[0])
+	hide(f, parts[1])
+	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
+		t.Errorf("fetching: %v", err)
+	}
+	if got := len(archivetest.Entries(f.Archive)); got >= all || got < len(parts)-3 {
+		t.Errorf("%d of %d entries are back from %d parts", got, all, len(parts))
+	}
+}
+
+func TestTheNamesNeverGetFewerCopiesThanTheyHad(t *testing.T) {
+	f := archivetest.NewFixture(t, 4)
+	f.ImportFiles(1)
+	must(PlaceWithNames(t.Context(), f.Archive, 3, f.How))
+	f.ImportFiles(2)
+	must(PlaceWithNames(t.Context(), f.Archive, 1, f.How))
+	head, parts := f.StoredNames()
+	f.WantCopies(3, append(parts, head)...)
+}
+
+func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
+	f := archivetest.NewFixture(t, 3)
+	f.ImportFiles(3)
+	placeTwoCopies(f)
+	must(Move(t.Context(), f.Archive, "p0", nil, f.How))
+	f.ImportFiles(4)
+	if !must(UpdateNames(t.Context(), f.Archive, f.How)) || held(f, 0) != 0 {
+		t.Errorf("it holds %d items", held(f, 0))
+	}
+	head, parts := f.StoredNames()
+	f.WantCopies(2, append(parts, head)...)
+}
+
+func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	f.Write("lookalike", sealed.Key{}.SealHead(nil))
+	placeTwoCopies(f)
+	f.SetDown(true, 0, 1)
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	must(names.Drop(f.Archive, f.DataPath("lookalike")))
+}
+
+func TestAFolderLearnsThatItIsOutOfDate(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	must(deliver.Submit(t.Context(), f.Archive))
+	behind, rival := archivetest.BackUp(t, f.Archive), archivetest.BackUp(t, f.Archive)
+	check(t, errors.Join(archivetest.Touch(rival, 6), archivetest.Touch(f.Archive, 7)))
+	must(deliver.Submit(t.Context(), f.Archive))
+	for _, a := range []*archive.Archive{behind, rival, f.Archive} {
+		if answered, err := deliver.CheckCurrent(t.Context(), a, true); errors.Is(err, deliver.ErrStale) == (a == f.Archive) || answered != (err == nil) {
+			t.Errorf("answered: %v, %v", answered, err)
+		}
+	}
+}

@@ -1,0 +1,25 @@
+package place
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+)
+
+func TestReleaseCountsOnNoAssignmentThatTheVerdictHasNotAdopted(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	ids := f.ImportFiles(1)
+	must(Place(t.Context(), f.Archive, 1, f.How))
+	g := must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
+	adopted := f.Store.Head().Seq
+	due := must(f.Assign("p1", ids))
+	f.Now = func() time.Time { return g.Schedule.Start(due + 2) }
+	by := func(adopted uint64) *health.Health {
+		return health.NewHealth(due+1, nil, nil, must(WithUnadopted(f.Archive, nil, due+1, adopted)))
+	}
+	wantError(t, Release(f.Archive, "p0", ids, by(adopted), false), "only finished copy")
+	check(t, Release(f.Archive, "p0", ids, by(f.Store.Head().Seq), false))
+}

@@ -1,0 +1,69 @@
+package place
+
+import (
+	"os"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
+	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
+	for _, c := range []struct {
+		epoch    mesh.Epoch
+		patience uint32
+		missing  int
+	}{{10, 0, 0}, {11, 0, 0}, {12, 0, 1}, {10, 1, 1}, {13, 5, 0}, {14, 5, 1}} {
+		h := health.NewHealth(c.epoch, archivetest.NewHealth(0, 0).Providers, findings, nil)
+		if need := h.Assess(it, health.Policy{Patience: c.patience}); need.Missing != c.missing || need.Readable != 1 || len(need.Lost) > 0 {
+			t.Errorf("%+v: %+v", c, need)
+		}
+		if h.CanSpare(it, 0) {
+			t.Errorf("%+v: the copy that is served can be spared", c)
+		}
+	}
+}
+
+// A provider that has only unavailable copies is asked nothing, so no verdict verifies it.
+func TestAnUnavailableCopyIsSparedOnlyByAThinVerdictThatMissedItsProvider(t *testing.T) {
+	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
+	for _, standing := range []verdict.Standing{verdict.Passing, verdict.Unproven, verdict.FailedRate} {
+		for _, c := range []struct {
+			thin, unverified bool
+			missing          int
+		}{{true, true, 0}, {true, false, 1}, {false, true, 1}} {
+			h := health.NewHealth(12, archivetest.NewHealth(0, 0).Providers, findings, nil)
+			h.Thin, h.Providers[1] = c.thin, verdict.ProviderRow{Standing: standing, Unverified: c.unverified, Runs: 1, Score: 1}
+			if need := h.Assess(it, health.Policy{}); need.Missing != c.missing {
+				t.Errorf("%v, %+v: %+v", standing, c, need)
+			}
+		}
+	}
+}
+
+func TestNoCopyIsGivenUpForAnUnavailableOne(t *testing.T) {
+	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
+	if health.NewHealth(10, archivetest.NewHealth(1, 0).Providers, findings, nil).CanSpare(it, 0) {
+		t.Error("the other copy can be spared once its holder has failed an epoch")
+	}
+}
+
+func TestRepairOverwritesAnUnavailableCopyWhenNobodyElseHasRoom(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	id := f.ImportFiles(1)[0]
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	check(t, os.Remove(f.CopyPath(1, id)))
+	findings := []verdict.PlacementRow{{Target: batch.Target{Item: id, Provider: 1}, Unavailable: true, Since: 10}}
+	if got := must(Repair(t.Context(), f.Archive, health.NewHealth(12, archivetest.NewHealth(0, 0).Providers, findings, nil), health.Policy{}, f.How)); got.Failed.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+	f.WantCopies(2, id)
+}

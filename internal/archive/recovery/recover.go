@@ -1,0 +1,276 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// Recovery says where Recover looks.
+type Recovery struct {
+	// Servers are auditors or mirrors to ask before those that the genesis lists.
+	Servers []string
+	// Fetcher reaches the providers.
+	Fetcher *fetch.Fetcher
+}
+
+// Recovered says what Recover found.
+type Recovered struct {
+	Catalog mesh.CatalogRef `json:"catalog"`
+	// SetAside reports that the folder had signed rivals to the mesh's changes.
+	// They are now in catalog/rivals, and what they did must be done again.
+	SetAside bool `json:"set_aside"`
+	// Unsalvaged reports that DamagedDir has changes that could not be used, and that the mesh lacks.
+	Unsalvaged bool `json:"unsalvaged"`
+	// DamagedManifest is where a manifest with damaged lines has been kept. Their names are lost, unless the mesh has them.
+	DamagedManifest string `json:"damaged_manifest,omitempty"`
+	// Confirmed reports that a quorum of auditors has no further change.
+	Confirmed bool `json:"confirmed"`
+	// Manifests counts those in the mesh whose names the folder now has.
+	Manifests int    `json:"manifests"`
+	Files     uint64 `json:"files"`
+}
+
+// Adopt opens a folder, which may be new or damaged, as the archive of a mesh, or of
+// the one that was founded anew in its place. It may have no Version until Recover has run.
+// servers are as in Recovery.
+func Adopt(ctx context.Context, dir, keyPath string, g *mesh.Genesis, servers ...string) (*archive.Archive, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	a, err := archive.OpenEmpty(dir, keyPath)
+	if err == nil {
+		err = a.CheckVersion()
+	}
+	if errors.Is(err, catalog.ErrDamaged) {
+		err = a.SetDamagedAside()
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case a.Genesis != nil && a.Genesis.ID() != g.ID():
+		if err := checkSuccessor(ctx, a, g, servers); err != nil {
+			return nil, err
+		}
+	}
+	return a, a.SetGenesis(g)
+}
+
+// checkSuccessor fails unless g was founded anew in place of the folder's mesh. If its key
+// is newer than the folder, the headers of its chain must lead back to the folder's genesis.
+func checkSuccessor(ctx context.Context, a *archive.Archive, g *mesh.Genesis, servers []string) error {
+	other := fmt.Errorf("%s belongs to another mesh, %q (%s)", a.Dir, a.Genesis.Name, a.Genesis.ID().Short())
+	if !succeeds(g, a.Genesis) {
+		return other
+	}
+	if hadKey(a, g.Charter.Archive) {
+		return nil
+	}
+	urls := slices.Clone(servers)
+	for _, auditor := range g.Charter.Roster {
+		urls = append(urls, auditor.URL)
+	}
+	ref := g.Catalog
+	for _, url := range urls { // each goes on from where the one before failed
+		for c := deliver.NewCourier(a, url); ref.Seq > a.Genesis.Catalog.Seq; {
+			h, _ := c.Header(ctx, ref.Seq)
+			if h == nil || h.Ref() != ref {
+				break
+			}
+			ref = mesh.CatalogRef{Seq: ref.Seq - 1, Root: h.Prev}
+		}
+	}
+	if ref.Seq > a.Genesis.Catalog.Seq {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w, and no auditor serves change %d to show that the new one continues it", other, ref.Seq))
+	}
+	if ref != a.Genesis.Catalog {
+		return other
+	}
+	return nil
+}
+
+// hadKey reports whether the folder's mesh was founded under a key, or has it now. Names are not unique.
+func hadKey(a *archive.Archive, key keys.SignKey) bool {
+	return key == a.Genesis.Charter.Archive || a.Version != nil && key == a.Version.Charter().Archive
+}
+
+// succeeds reports whether g could have been founded anew in place of old.
+func succeeds(g, old *mesh.Genesis) bool {
+	return g.Name == old.Name && g.Schedule.First > old.Schedule.First && g.Catalog.Seq >= old.Catalog.Seq
+}
+
+// Recover brings the folder up to date from the mesh: the chain of changes from
+// auditors, and the names from providers. It signs nothing, and removes only
+// names that were dropped.
+// If only the names fail, it returns what it did together with the error.
+func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered, error) {
+	lock, err := a.LockManifest()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := a.Exclude(); err != nil {
+		return nil, err
+	}
+	if _, err := a.Salvage(ctx); err != nil { // first, since no auditor may answer
+		return nil, errors.Join(err, a.Close())
+	}
+	before, got := a.Store.Head(), new(Recovered)
+	pool := remote.New(a.Genesis, remote.Options{Servers: how.Servers, HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
+	if a.Version != nil {
+		pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
+	}
+	unmended := a.CheckChanges(ctx, pool.Servers()) // it may be a rival, which is about to go
+	pool.SetRoster(a.Genesis.Charter.Roster)
+	adopted, err := fetchAdopted(ctx, a, pool)
+	if err == nil {
+		got.Confirmed, err = fetchPending(ctx, a, adopted)
+	}
+	if err == nil {
+		got.Unsalvaged, err = a.Salvage(ctx)
+	}
+	if err == nil && unmended != nil {
+		err = a.CheckChanges(ctx, pool.Servers())
+	}
+	if err := errors.Join(err, a.Reload(), a.Close()); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(deliver.RecallChosen(a), deliver.RecallRaise(a, adopted.Seq)); err != nil {
+		return nil, err
+	}
+	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
+	if got.DamagedManifest, err = names.MendManifest(a); err != nil {
+		return got, err
+	}
+	return got, recoverNames(ctx, a, how.Fetcher, got)
+}
+
+// fetchAdopted fetches the changes that the latest verdict adopted, and returns the last.
+func fetchAdopted(ctx context.Context, a *archive.Archive, pool *remote.Pool) (mesh.CatalogRef, error) {
+	adopted := a.Genesis.Catalog
+	if found, err := pool.Latest(ctx, pool.Origin()); err == nil { // there may be no verdict yet
+		adopted = found.Head.After.Catalog
+		pool.SetRoster(found.Charter().Roster)
+	} else if err := checkNotReplaced(ctx, a, pool.Servers()); err != nil {
+		return adopted, err
+	}
+	var received uint64
+	progress := transfer.OnWrite(func(n int) { received += uint64(n); a.Progress(a.Store.Head().Seq, received) })
+	return adopted, pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress)
+}
+
+// fetchPending fetches the changes after the adopted one. It reports whether a quorum of auditors said that those are all.
+func fetchPending(ctx context.Context, a *archive.Archive, adopted mesh.CatalogRef) (confirmed bool, err error) {
+	for last := adopted; ; {
+		charter, _, err := a.Store.Charter(last.Seq)
+		if err != nil {
+			return false, err
+		}
+		next, holders, quorum := PollNext(ctx, a, last, charter)
+		if len(holders) == 0 || !quorum && errors.Is(a.Store.Expect(next), catalog.ErrConflict) {
+			return quorum, ctx.Err()
+		}
+		for _, url := range holders {
+			open := archive.ChangesOf(remote.NewServer(url, deliver.AuditorClient))
+			if err = a.Store.Fetch(ctx, catalog.Goal{Ref: next, Displace: true}, open); err == nil {
+				break
+			}
+		}
+		if last = next; err != nil {
+			return false, err
+		}
+	}
+}
+
+// checkNotReplaced fails if more servers have a mesh that succeeds the folder's than have its own.
+func checkNotReplaced(ctx context.Context, a *archive.Archive, servers []remote.Server) error {
+	var own, later atomic.Int32
+	var asking sync.WaitGroup
+	for _, s := range servers {
+		asking.Go(func() {
+			data, _ := s.Get(ctx, layout.Genesis, mesh.MaxGenesisBytes) // no answer is no genesis
+			if g, err := mesh.ParseGenesis(data); err == nil && g.ID() == a.Genesis.ID() {
+				own.Add(1)
+			} else if err == nil && succeeds(g, a.Genesis) {
+				later.Add(1)
+			}
+		})
+	}
+	if asking.Wait(); later.Load() > own.Load() {
+		return errors.New("the auditors say that the mesh has been founded anew since this genesis; give the new one with --genesis")
+	}
+	return nil
+}
+
+// PollNext asks the auditors for the change after last, whose charter is given. It
+// returns the one that most hold, their addresses, and whether a quorum answered.
+func PollNext(ctx context.Context, a *archive.Archive, last mesh.CatalogRef, charter *mesh.Charter) (next mesh.CatalogRef, holders []string, quorum bool) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	held, answers := map[mesh.CatalogRef][]string{}, 0
+	for _, auditor := range charter.Roster {
+		asking.Go(func() {
+			c := deliver.NewCourier(a, auditor.URL)
+			h, err := c.Header(ctx, last.Seq+1)
+			if h == nil && err == nil {
+				if ours, _ := c.Has(ctx, last.Seq); !ours {
+					err = c.Identify(ctx)
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				answers++
+			}
+			if h != nil && deliver.Follows(h, last, charter) {
+				held[h.Ref()] = append(held[h.Ref()], auditor.URL)
+			}
+		})
+	}
+	asking.Wait()
+	if len(held) > 0 {
+		next = slices.MaxFunc(slices.Collect(maps.Keys(held)), func(x, y mesh.CatalogRef) int { return len(held[x]) - len(held[y]) })
+	}
+	return next, held[next], answers >= charter.Roster.Quorum()
+}
+
+// recoverNames merges the manifests in the mesh, and counts what the folder then has.
+func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, got *Recovered) error {
+	if err := names.LoadAnyKey(a); err != nil {
+		return err
+	}
+	found, _, err := names.MergeNames(ctx, a, fetcher)
+	if err != nil {
+		return err
+	}
+	got.Manifests = len(found.Merged)
+	if err := cmp.Or(names.Files(a, func(names.File) error { got.Files++; return nil }), names.UnreadError(found.Unread...)); err != nil {
+		return err
+	}
+	if got.Manifests > 0 || len(found.Heads) == 0 {
+		return nil
+	}
+	current := a.Version.Charter().Archive
+	why := fmt.Sprintf("the archive's current key has the public half %x", current)
+	if a.Secret.Public().Sign == current {
+		why = "another archive stored them, and this one has not run 'archive place' with a manifest since"
+	}
+	return fmt.Errorf("%s does not open the names that the mesh holds; %s", a.KeyPath, why)
+}

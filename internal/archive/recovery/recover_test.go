@@ -1,0 +1,181 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+func TestPlaceFailsWhileARetiredKeyReadsTheNames(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	f.ImportFiles(1)
+	must(place.PlaceWithNames(t.Context(), f.Archive, len(f.Hosts), f.How))
+	check(t, f.RotateKey(meshtest.Key("second")))
+	for _, h := range f.Hosts {
+		h.Authority.Update(f.Version.Charter())
+	}
+	for _, down := range []bool{true, false} {
+		f.SetDown(down, 0)
+		if got := must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How)); strings.Contains(got.NamesFailed, "a retired key still reads") != down {
+			t.Errorf("with a provider down: %v, %+v", down, got)
+		}
+	}
+}
+
+func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	f.Write("a", []byte("first"))
+	placeTwoCopies(f)
+	f.Write("a", []byte("second"))
+	f.Write("b\xff", nil)
+	placeTwoCopies(f)
+	first, second, third := f.Secret, meshtest.Key("second"), meshtest.Key("third")
+	for _, secret := range []*keys.Secret{first, second, third} {
+		if err := f.RotateKey(secret); secret != first {
+			check(t, err)
+		}
+		if a := must(f.RecoverWith(secret)); a.Store.Head() != f.Store.Head() || !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) {
+			t.Errorf("recovered %+v", archivetest.Entries(a))
+		}
+	}
+	_, err := f.RecoverWith(meshtest.Key("stranger"))
+	wantError(t, err, "does not open the names")
+	if got := must(place.Place(t.Context(), f.Archive, 2, f.How)); got.Failed.Count != 0 || len(must(health.RepairList(f.Version, archivetest.NewHealth(0, 0), health.Policy{Copies: 2}))) != 0 {
+		t.Errorf("the notes were taken for items: %+v", got)
+	}
+
+	// Once the names are stored under the new key, retired ones read nothing.
+	for _, h := range f.Hosts {
+		h.Authority.Update(f.Version.Charter())
+	}
+	placeTwoCopies(f)
+	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.Version.Totals().Items != 3+2 {
+		t.Errorf("recovered %+v from %+v", archivetest.Entries(a), f.Version.Totals())
+	}
+	_, err = f.RecoverWith(second)
+	wantError(t, err, "does not open the names")
+}
+
+func TestAFolderThatLostItsManifestDoesNotReplaceTheMeshsNames(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	f.Write("old", []byte("old"))
+	placeTwoCopies(f)
+	check(t, errors.Join(os.Remove(f.Path(archive.ManifestFile)), os.Remove(f.DataPath("old"))))
+	f.Write("new", []byte("new"))
+	placeTwoCopies(f)
+	f.WantNames("new old")
+
+	backup := must(os.ReadFile(f.Path(archive.ManifestFile)))
+	f.Write("newer", []byte("newer"))
+	placeTwoCopies(f)
+	check(t, errors.Join(os.WriteFile(f.Path(archive.ManifestFile), backup, 0o600), os.Remove(f.DataPath("newer"))))
+	placeTwoCopies(f)
+	f.WantNames("new newer old")
+}
+
+func TestNamesThatCannotBeStoredOrReadLeaveTheOldOnesInPlace(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	f.Write("a", []byte("a"))
+	placeTwoCopies(f)
+	stored := archivetest.Entries(f.Archive)
+	f.Write("b", []byte("b"))
+	f.Reimport()
+	f.Hosts[0].Down.Store(true)
+	f.Hosts[1].Down.Store(true)
+	if got := must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How)); got.NamesFailed == "" {
+		t.Errorf("%+v", got)
+	}
+	_, err := f.RecoverWith(f.Secret)
+	wantError(t, err, "cannot be read")
+
+	// The new manifest gets one copy, so the old one keeps its two.
+	f.Hosts[0].Down.Store(false)
+	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
+	f.Hosts[0].Down.Store(true)
+	f.Hosts[1].Down.Store(false)
+	if a, _ := f.RecoverWith(f.Secret); !slices.Equal(archivetest.Entries(a), stored) {
+		t.Errorf("recovered %+v", archivetest.Entries(a))
+	}
+}
+
+func TestASmallImportStoresLittle(t *testing.T) {
+	defer func(was uint32) { place.LinesPerPart = was }(place.LinesPerPart)
+	place.LinesPerPart = 4
+	f := archivetest.NewFounded(t)
+	for i := range 100 {
+		f.Write(fmt.Sprint(i), nil)
+	}
+	placeTwoCopies(f)
+	if must(place.StoreNames(t.Context(), f.Archive, 2, f.How)) {
+		t.Error("the same names were stored again")
+	}
+	before := must(names.LoadStored(f.Archive)).Parts()
+	f.Write("50", []byte("edited"))
+	placeTwoCopies(f)
+	after := must(names.LoadStored(f.Archive))
+	fresh := slices.DeleteFunc(slices.Collect(maps.Keys(after.Parts())), func(id mesh.ItemID) bool { return before[id] })
+	if a := must(f.RecoverWith(f.Secret)); len(fresh) > 3 || len(after.Merged) != 1 || !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) {
+		t.Errorf("%d of %d parts are new", len(fresh), len(after.Parts()))
+	}
+}
+
+func TestRecoverCatchesABackupUpAndSetsItsRivalsAside(t *testing.T) {
+	f := archivetest.NewFounded(t)
+	must(deliver.Submit(t.Context(), f.Archive))
+	behind, rival := archivetest.BackUp(t, f.Archive), archivetest.BackUp(t, f.Archive)
+	check(t, errors.Join(archivetest.Touch(rival, 6), archivetest.Touch(rival, 7), archivetest.Touch(rival, 8)))
+	f.Write("a", []byte("a"))
+	placeTwoCopies(f)
+	must(deliver.Submit(t.Context(), f.Archive))
+	for _, a := range []*archive.Archive{behind, rival} {
+		if err := archivetest.Touch(a, 9); !errors.Is(err, deliver.ErrStale) {
+			t.Fatalf("a stale folder: %v", err)
+		}
+		got := must(recovery.Recover(t.Context(), a, recovery.Recovery{Fetcher: f.How.Fetcher}))
+		if got.Catalog != f.Store.Head() || got.SetAside != (a == rival) || !got.Confirmed || got.Files != 1 {
+			t.Errorf("%+v", got)
+		}
+	}
+	check(t, archivetest.Touch(rival, 9))
+}
+
+func TestABackupFollowsAMeshThatWasFoundedAnewUnderALaterKey(t *testing.T) {
+	f, stranger := archivetest.NewFounded(t), archivetest.NewFounded(t)
+	backup := archivetest.BackUp(t, f.Archive)
+	check(t, backup.Close())
+	for _, founder := range []*archivetest.Fixture{stranger, f} {
+		check(t, founder.RotateKey(meshtest.Key("second")))
+		g := must(founding.Found(founder.Archive, founding.Founding{Name: "m", Anew: true}))
+		archivetest.Geneses.Store(t, g)
+		_, err := recovery.Adopt(t.Context(), backup.Dir, "", g)
+		wantError(t, err, "no auditor serves change")
+		must(deliver.Submit(t.Context(), founder.Archive))
+		a, err := recovery.Adopt(t.Context(), backup.Dir, "", g)
+		if founder == stranger {
+			if wantError(t, err, "another mesh"); strings.Contains(err.Error(), "no auditor") {
+				t.Fatal(err)
+			}
+			continue
+		}
+		check(t, err)
+		if got := must(recovery.Recover(t.Context(), a, recovery.Recovery{Fetcher: f.How.Fetcher})); got.Catalog != f.Store.Head() || got.SetAside {
+			t.Errorf("%+v", got)
+		}
+	}
+}

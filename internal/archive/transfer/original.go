@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// An imported file may give no bytes for originalPatience before holders are asked
+// instead. One that is the only source gets lastPatience, enough for a recall from tape.
+var OriginalPatience, LastPatience = 30 * time.Second, 10 * time.Minute
+
+const (
+	// maxHungReads bounds the threads that wait on hung disks, since nothing can end them.
+	maxHungReads = 1024
+	// originalStep is how much is read at a time.
+	originalStep = 256 << 10
+)
+
+// HungReads counts this process's reads of imported files that were given up on, and have not returned.
+var HungReads atomic.Int64
+
+var (
+	errChanged = errors.New("it has changed since it was imported; import it again, or drop it")
+	errHung    = errors.New("its disk does not answer")
+)
+
+// An Original is an imported file, which may have changed or lie on a disk that hangs.
+type Original struct {
+	Path     string
+	Item     catalog.Item
+	Patience time.Duration
+}
+
+// Check returns nil if the file has its item's bytes.
+func (o Original) Check(ctx context.Context) error {
+	data := o.Open(ctx)
+	defer data.Close()
+	id, err := content.Hash(data, o.Item.Size, nil)
+	if err == nil && id != o.Item.ID {
+		err = errChanged
+	}
+	return err
+}
+
+// Open returns the file's bytes. A system call on a hung disk cannot be cancelled, so
+// another goroutine makes them all, and is left behind when ctx ends or patience runs out.
+func (o Original) Open(ctx context.Context) io.ReadCloser {
+	r, w := io.Pipe()
+	if HungReads.Load() >= maxHungReads {
+		w.CloseWithError(errHung)
+		return r
+	}
+	stop := context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		defer stop()
+		w.CloseWithError(o.copyTo(w))
+	}()
+	return r
+}
+
+func (o Original) copyTo(w *io.PipeWriter) error {
+	patiently := func(call func() error) error { return watched(o.Patience, func() { w.CloseWithError(errHung) }, call) }
+	var f *os.File
+	if err := patiently(func() (err error) { f, err = OpenPublic(o.Path, o.Item.Size); return err }); err != nil {
+		return err
+	}
+	defer func() { go f.Close() }() // which may hang as well
+	buffer := make([]byte, min(o.Item.Size, originalStep))
+	for left := o.Item.Size; left > 0; {
+		step := buffer[:min(left, originalStep)]
+		if err := patiently(func() error { _, err := io.ReadFull(f, step); return err }); errors.Is(err, io.EOF) {
+			return errChanged
+		} else if err != nil {
+			return err
+		}
+		if _, err := w.Write(step); err != nil {
+			return err
+		}
+		left -= uint64(len(step))
+	}
+	return nil
+}
+
+// watched makes a call on a disk, and runs hung if that outlasts patience.
+func watched(patience time.Duration, hung func(), call func() error) error {
+	watchdog := time.AfterFunc(patience, func() { HungReads.Add(1); hung() })
+	err := call()
+	if !watchdog.Stop() {
+		HungReads.Add(-1)
+	}
+	return err
+}
+
+// StatPatiently is os.Stat for a file that can be done without, so it is not even tried while a disk hangs.
+func StatPatiently(ctx context.Context, path string) (fs.FileInfo, error) {
+	if HungReads.Load() > 0 {
+		return nil, errHung
+	}
+	var info fs.FileInfo
+	done := make(chan error, 2)
+	go func() {
+		done <- watched(OriginalPatience, func() { done <- errHung }, func() (err error) { info, err = os.Stat(path); return err })
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+		return info, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+var ErrSecret = errors.New("it holds a secret key, and all that is stored is public")
+
+// OpenPublic opens a file that must have the given size. Every file passes here before
+// it is listed or uploaded, so this is where a secret key is refused, with errSecret.
+func OpenPublic(path string, size uint64) (*os.File, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err = CheckSize(f, size); err == nil {
+		var secret bool
+		if secret, err = keys.HoldsSecret(f, int64(size)); secret {
+			err = cmp.Or(err, ErrSecret)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func CheckSize(f *os.File, size uint64) error {
+	info, err := f.Stat()
+	if err == nil && uint64(info.Size()) != size {
+		err = fmt.Errorf("its size changed from %d to %d bytes", size, info.Size())
+	}
+	return err
+}

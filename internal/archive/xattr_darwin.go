@@ -1,5 +1,0 @@
-package archive
-
-import "golang.org/x/sys/unix"
-
-const errNoAttribute = unix.ENOATTR
