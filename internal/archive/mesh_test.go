@@ -18,6 +18,7 @@ import (
 )
 
 func TestAGenesisThatVoidsAPromiseIsRefusedWithTheReason(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	before := f.Store.Head()
 	for reason, how := range map[string]founding.Founding{
@@ -45,6 +46,7 @@ func TestAGenesisThatVoidsAPromiseIsRefusedWithTheReason(t *testing.T) {
 }
 
 func TestAMeshFoundedAnewContinuesItsEpochsUpwards(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	now := time.Now()
 	f.Now = func() time.Time { return now }
@@ -65,6 +67,7 @@ func TestAMeshFoundedAnewContinuesItsEpochsUpwards(t *testing.T) {
 }
 
 func TestMembersKeepTheirIDsAndNobodyInheritsOne(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	check(t, f.Add(archivetest.AuditorRecord(4)))
 	check(t, f.Remove(archive.RoleAuditor, "auditor-4"))
@@ -92,6 +95,7 @@ func TestMembersKeepTheirIDsAndNobodyInheritsOne(t *testing.T) {
 }
 
 func TestParametersCannotBeScheduledInThePastOrFarAhead(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	rules := map[string]uint64{"rules": 2}
 	wantError(t, f.SetParams(rules, 20), "not founded")
@@ -115,6 +119,7 @@ func inForce(f *archivetest.Fixture, epoch mesh.Epoch) *mesh.Charter {
 }
 
 func TestScheduledParametersHoldNothingBack(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	g := must(founding.Found(f.Archive, founding.Founding{Name: "m", Params: map[string]uint64{"rules": 1}}))
 	want := func(epoch mesh.Epoch, rules, rerun uint64, auditors int) {
@@ -149,6 +154,7 @@ func TestScheduledParametersHoldNothingBack(t *testing.T) {
 }
 
 func TestAfterRotationOnlyTheNewKeySignsAndOneCommandAtATime(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	next, path := meshtest.Key("next"), f.Path("next.key")
 	check(t, errors.Join(next.Save(path), f.RotateKey(next)))
@@ -163,6 +169,7 @@ func TestAfterRotationOnlyTheNewKeySignsAndOneCommandAtATime(t *testing.T) {
 }
 
 func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
+	t.Parallel()
 	records := archivetest.AuditorRecords(4)
 	stores, servers := make([]*catalog.Store, 4), make([]*httptest.Server, 4)
 	for i := range records {
@@ -195,6 +202,7 @@ func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
 }
 
 func TestASecretKeyIsNotTakenForARecord(t *testing.T) {
+	t.Parallel()
 	_, err := archive.LoadRecords(archivetest.NewFixture(t, 0).Path(archive.KeyFile))
 	wantError(t, err, "must never be sent")
 }

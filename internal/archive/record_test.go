@@ -7,6 +7,7 @@ import (
 )
 
 func TestARecordNeedsAddressesThatOthersCanDial(t *testing.T) {
+	t.Parallel()
 	for peer, reason := range map[string]string{":7400": "names no machine", "0.0.0.0:7400": "names no machine", "north:port": "number from 1"} {
 		r := archivetest.AuditorRecord(1)
 		r.Peer = peer

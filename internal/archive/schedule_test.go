@@ -18,6 +18,7 @@ import (
 // archive keeps a later change from carrying scheduled parameters forward. Any
 // change may be the newest that auditors hold, so each is checked by itself.
 func TestNoChangeBringsScheduledParametersForward(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	g := must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	r, epoch, nextAuditor := rand.New(rand.NewPCG(1, 1)), g.Schedule.First, mesh.AuditorID(4)
@@ -60,6 +61,7 @@ func TestNoChangeBringsScheduledParametersForward(t *testing.T) {
 }
 
 func TestParametersCanBeScheduledForTheFirstAndLastEpochAllowed(t *testing.T) {
+	t.Parallel()
 	for _, from := range []mesh.Epoch{3, 100_003} {
 		f := archivetest.NewFixture(t, 0)
 		must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
@@ -70,6 +72,7 @@ func TestParametersCanBeScheduledForTheFirstAndLastEpochAllowed(t *testing.T) {
 }
 
 func TestScheduledParametersSurviveAFailureBetweenTheTwoChanges(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	check(t, f.SetParams(map[string]uint64{"copy_epochs": 7}, 50))

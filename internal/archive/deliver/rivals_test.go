@@ -12,6 +12,7 @@ import (
 
 // Auditor 0 holds a rival, and auditor 3 is down.
 func TestAChainThatMoreThanFHoldGoesOnBesideARival(t *testing.T) {
+	t.Parallel()
 	for _, holders := range []int{0, 1, 2} {
 		keepers, records := archivetest.NewKeepers(t, 4)
 		a := foundOn(t, records)
@@ -35,6 +36,7 @@ func TestAChainThatMoreThanFHoldGoesOnBesideARival(t *testing.T) {
 }
 
 func TestAFolderIsOutvotedOnlyIfNoMoreThanFHoldItsChain(t *testing.T) {
+	t.Parallel()
 	for _, holders := range []int{0, 1, 2} {
 		keepers, records := archivetest.NewKeepers(t, 4)
 		a := foundOn(t, records)

@@ -78,6 +78,7 @@ func (m *agedMesh) raisesTo(rules uint64, lagging ...int) {
 }
 
 func TestTheRulesRiseOnceEverySeatKnowsThem(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.report(0)
 	m.raisesTo(1, 0)
@@ -91,6 +92,7 @@ func TestTheRulesRiseOnceEverySeatKnowsThem(t *testing.T) {
 }
 
 func TestTheRulesNeverRiseAgainstAChoiceOrASchedule(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	check(t, deliver.ChooseParams(t.Context(), m.Archive, map[string]uint64{"rules": score.NewestRules}, 900, false))
 	m.raisesTo(1)
@@ -99,6 +101,7 @@ func TestTheRulesNeverRiseAgainstAChoiceOrASchedule(t *testing.T) {
 }
 
 func TestAdoptedRulesAreNeverLoweredButARaiseCanBeCalledOff(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.raisesTo(score.NewestRules)
 	check(t, m.choose(1))
@@ -122,6 +125,7 @@ func (m *agedMesh) newestUnder(rules uint64) uint64 {
 }
 
 func TestARaiseThatWaitsHoldsNoLaterChangeBack(t *testing.T) {
+	t.Parallel()
 	for _, scheduled := range []bool{false, true} {
 		m := newAgedMesh(t)
 		if scheduled {
@@ -147,6 +151,7 @@ func TestARaiseThatWaitsHoldsNoLaterChangeBack(t *testing.T) {
 }
 
 func TestOnlyAnImmediateChangeCallsOffARaise(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.raisesTo(score.NewestRules)
 	lower := map[string]uint64{"rules": 3}
@@ -155,6 +160,7 @@ func TestOnlyAnImmediateChangeCallsOffARaise(t *testing.T) {
 }
 
 func TestFoundingAnewKeepsTheAdoptedRules(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.raisesTo(score.NewestRules)
 	m.report()
@@ -163,6 +169,7 @@ func TestFoundingAnewKeepsTheAdoptedRules(t *testing.T) {
 }
 
 func TestAChoiceThatHoldsTheRulesBackIsReported(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	check(t, m.choose(3))
 	if raise := must(deliver.RaiseRules(t.Context(), m.Archive)); raise == nil || !raise.Held || raise.From != 3 {
@@ -171,12 +178,14 @@ func TestAChoiceThatHoldsTheRulesBackIsReported(t *testing.T) {
 }
 
 func TestAChoiceOfLowerRulesIsFoundAgainInTheChain(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t) // Its first change has the newest rules, and its folder has no note.
 	check(t, deliver.RecallChosen(m.Archive))
 	m.raisesTo(1)
 }
 
 func TestRulesThatWereCalledOffTooLateAreSignedAgain(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.raisesTo(score.NewestRules)
 	raise := m.Version.Ref().Seq
@@ -194,6 +203,7 @@ func (m *agedMesh) edit(seat int, edit func(*deliver.SeatStatus)) {
 }
 
 func TestAChangeThatIsSignedWithoutAuditorsDoesNotWaitBehindARaise(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.raisesTo(score.NewestRules)
 	for seat := range m.statuses {
@@ -209,6 +219,7 @@ func TestAChangeThatIsSignedWithoutAuditorsDoesNotWaitBehindARaise(t *testing.T)
 }
 
 func TestARaiseThatWaitsIsFoundAgainInTheChain(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	before := m.Version.Ref().Seq
 	m.raisesTo(score.NewestRules)
@@ -234,6 +245,7 @@ func (m *agedMesh) beginOlder(how map[string]uint64) {
 }
 
 func TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		founding, params map[string]uint64
 		from             mesh.Epoch
@@ -266,6 +278,7 @@ func TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain(t *testing.T) {
 func asFirstRelease(s *deliver.SeatStatus) { s.NewestRules, s.Keys = 0, nil }
 
 func TestRulesThatASeatCannotFollowAreRefused(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.report(1, 2)
 	m.edit(2, asFirstRelease)
@@ -276,6 +289,7 @@ func TestRulesThatASeatCannotFollowAreRefused(t *testing.T) {
 }
 
 func TestRulesThatNoQuorumKnowsAreRefused(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.report(1, 2)
 	head := m.Store.Head()
@@ -291,6 +305,7 @@ func TestRulesThatNoQuorumKnowsAreRefused(t *testing.T) {
 // with `--no-submit`, or set while it was down.
 // To avoid it: Upgrade it; it then catches up.
 func TestKnownBugScheduledRulesLeaveAnAuditorOfTheFirstReleaseBehind(t *testing.T) {
+	t.Parallel()
 	m := newAgedMesh(t)
 	m.edit(2, asFirstRelease)
 	if err := deliver.ChooseParams(t.Context(), m.Archive, map[string]uint64{"rules": 3}, 900, false); err != nil || m.Version.Charter().Params.Rules != 3 {
@@ -300,6 +315,7 @@ func TestKnownBugScheduledRulesLeaveAnAuditorOfTheFirstReleaseBehind(t *testing.
 }
 
 func TestACrashWhileARaiseIsSignedAgainLeavesItOwed(t *testing.T) {
+	t.Parallel()
 	for failing := range uint64(4) { // each change that is signed, or none
 		m := newAgedMesh(t)
 		check(t, m.SetParams(map[string]uint64{"rerun_percent": 20}, 900))
@@ -325,6 +341,7 @@ func TestACrashWhileARaiseIsSignedAgainLeavesItOwed(t *testing.T) {
 }
 
 func TestFoundingAnewKeepsRulesThatWereCalledOffTooLate(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{true, false} {
 		m := newAgedMesh(t)
 		m.raisesTo(score.NewestRules)
@@ -342,6 +359,7 @@ func TestFoundingAnewKeepsRulesThatWereCalledOffTooLate(t *testing.T) {
 }
 
 func TestBringingAParameterForwardIsNoChoiceOfRules(t *testing.T) {
+	t.Parallel()
 	for _, chosen := range []bool{false, true} {
 		m := newAgedMesh(t)
 		m.beginOlder(nil)
@@ -358,6 +376,7 @@ func TestBringingAParameterForwardIsNoChoiceOfRules(t *testing.T) {
 }
 
 func TestReplacingAScheduledRaiseIsNoChoiceOfRules(t *testing.T) {
+	t.Parallel()
 	for _, chosen := range []bool{false, true} {
 		m := newAgedMesh(t)
 		m.beginOlder(nil)

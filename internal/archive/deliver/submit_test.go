@@ -54,6 +54,7 @@ func TestAuditorsThatStallCannotKeepTheSendersPlaces(t *testing.T) {
 }
 
 func TestAServerThatIsNoAuditorDoesNotCountAsOne(t *testing.T) {
+	t.Parallel()
 	for _, status := range []int{http.StatusServiceUnavailable, http.StatusNotFound} {
 		_, records := archivetest.NewKeepers(t, 7)
 		a := foundOn(t, records[:4])
@@ -71,6 +72,7 @@ func TestAServerThatIsNoAuditorDoesNotCountAsOne(t *testing.T) {
 }
 
 func TestAQuorumOfAFormerRosterIsNotEnough(t *testing.T) {
+	t.Parallel()
 	keepers, records := archivetest.NewKeepers(t, 5)
 	a := foundOn(t, records[:4])
 	check(t, a.Add(records[4]))
@@ -88,6 +90,7 @@ func TestAQuorumOfAFormerRosterIsNotEnough(t *testing.T) {
 
 // Auditor 3 is down, auditor 1 changes its key, and auditor 0 moves before that is adopted.
 func TestAnAuditorThatMovesFillsItsEarlierSeatOnlyWithItsKey(t *testing.T) {
+	t.Parallel()
 	for _, keepsKey := range []bool{true, false} {
 		keepers, records := archivetest.NewKeepers(t, 6)
 		a := foundOn(t, records[:4])

@@ -30,6 +30,7 @@ func foundOn(t *testing.T, records []archive.Record) *archive.Archive {
 }
 
 func TestARosterThatCouldNotMakeAQuorumIsNeitherSignedNorSent(t *testing.T) {
+	t.Parallel()
 	keepers, records := archivetest.NewKeepers(t, 10)
 	a := foundOn(t, records[:7])
 	setDown(keepers, 5, 6, 7, 8, 9)
@@ -50,6 +51,7 @@ func TestARosterThatCouldNotMakeAQuorumIsNeitherSignedNorSent(t *testing.T) {
 }
 
 func TestSubmitReachesTheRosterInOfficeBehindSeveralChangesOfRoster(t *testing.T) {
+	t.Parallel()
 	keepers, records := archivetest.NewKeepers(t, 9)
 	a := foundOn(t, records[:4])
 	for _, k := range keepers {
@@ -79,6 +81,7 @@ func TestSubmitReachesTheRosterInOfficeBehindSeveralChangesOfRoster(t *testing.T
 }
 
 func TestNewcomersThatAreBehindDoNotBringBackTheFounders(t *testing.T) {
+	t.Parallel()
 	keepers, records := archivetest.NewKeepers(t, 13)
 	a := foundOn(t, records[:4])
 	check(t, a.Add(records[4:8]...))
@@ -94,6 +97,7 @@ func TestNewcomersThatAreBehindDoNotBringBackTheFounders(t *testing.T) {
 }
 
 func TestChangesAreDatedByTheAuditorsClocksAndNotByOneOfThem(t *testing.T) {
+	t.Parallel()
 	keepers, records := archivetest.NewKeepers(t, 4)
 	a := foundOn(t, records)
 	right := a.Earliest()
@@ -107,6 +111,7 @@ func TestChangesAreDatedByTheAuditorsClocksAndNotByOneOfThem(t *testing.T) {
 }
 
 func TestSilentAuditorsAreNotWaitedForAtEachChange(t *testing.T) {
+	t.Parallel()
 	_, records := archivetest.NewKeepers(t, 4)
 	a := foundOn(t, records)
 	roster := a.Version.Charter().Roster
@@ -123,6 +128,7 @@ func TestSilentAuditorsAreNotWaitedForAtEachChange(t *testing.T) {
 }
 
 func TestTheMachinesThatAuditorsLeaveDoNotAnswerForTheirNewOnes(t *testing.T) {
+	t.Parallel()
 	keepers, records := archivetest.NewKeepers(t, 6)
 	a := foundOn(t, records[:4])
 	moved := records[:2]
@@ -170,6 +176,7 @@ func TestAFolderFromABackupNeverSplitsTheAuditors(t *testing.T) {
 }
 
 func TestAChangeByAnotherCommandInTheSameFolderIsNotStale(t *testing.T) {
+	t.Parallel()
 	_, records := archivetest.NewKeepers(t, 4)
 	a := foundOn(t, records)
 	other := archivetest.Online(t, must(archive.Open(a.Dir, "")))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestANewLineForALinkHidesNothingThatAnEarlierReleaseImportedThroughIt(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	check(t, os.Symlink(t.TempDir(), f.DataPath("films")))
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(archivetest.FileLine("/films/deleted", 1, `"mode":33188`)), 0o600))
@@ -22,6 +23,7 @@ func TestANewLineForALinkHidesNothingThatAnEarlierReleaseImportedThroughIt(t *te
 }
 
 func TestRestoreGivesAnEarlierVersionOfAFileWhoseNewestWasNeverPlaced(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("edited", []byte("placed"))
 	placeTwoCopies(f)
@@ -40,6 +42,7 @@ func TestRestoreGivesAnEarlierVersionOfAFileWhoseNewestWasNeverPlaced(t *testing
 }
 
 func TestCatchingUpBringsNoDroppedNameBackToACopiedFolderOfTheLastRelease(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	kept := archivetest.FileLine("/kept", 2, `"mode":33188`)
 	head := storeAsItIs(f, f.Version2(archivetest.FileLine("/dropped", 1, `"mode":33188`), kept))

@@ -13,6 +13,7 @@ import (
 )
 
 func TestNoSecretKeyIsImportedOrUploaded(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	f.Write("snapshot/notes.txt", must(os.ReadFile(f.Path(archive.KeyFile))))
 	f.Write("snapshot/film", []byte("film"))

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAWriteThroughAMappingIsFoundOnTmpfs(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.Now = func() time.Time { return time.Now().Add(2 * names.SettleTime) }
 	file := os.NewFile(uintptr(must(unix.MemfdCreate("mapped", 0))), "mapped") // it lies on tmpfs
@@ -35,6 +36,7 @@ func TestAWriteThroughAMappingIsFoundOnTmpfs(t *testing.T) {
 }
 
 func TestAFileThatIsTooLargeForAnItemIsNotRead(t *testing.T) {
+	t.Parallel()
 	file := os.NewFile(uintptr(must(unix.MemfdCreate("sparse", 0))), "sparse")
 	defer file.Close()
 	check(t, file.Truncate(catalog.MaxItemSize+1))

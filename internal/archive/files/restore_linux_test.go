@@ -19,6 +19,7 @@ import (
 const oneUser = "02000000" + "01000700ffffffff" + "02000600d2040000" + "04000000ffffffff" + "10000600ffffffff" + "20000000ffffffff"
 
 func TestRestoreOpensNothingToMorePeopleAndKeepsFarDates(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	for _, name := range []string{"far", "shared", "team/plain"} {
 		f.Write(name, []byte(name))
@@ -55,6 +56,7 @@ func TestRestoreOpensNothingToMorePeopleAndKeepsFarDates(t *testing.T) {
 }
 
 func TestRestoreLeavesTheListsOfATargetWhoseModeOnlyLooksAlike(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("file", []byte("data"))
 	target := t.TempDir()

@@ -18,6 +18,7 @@ import (
 )
 
 func TestRestoreDoesNotWriteThroughALinkInsideItsTarget(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("latest/page", []byte("old"))
 	placeTwoCopies(f)
@@ -30,6 +31,7 @@ func TestRestoreDoesNotWriteThroughALinkInsideItsTarget(t *testing.T) {
 }
 
 func TestRestoreKeepsAFileThatIsSavedMeanwhile(t *testing.T) {
+	t.Parallel()
 	for _, overwrite := range []bool{false, true} {
 		f := archivetest.NewFixture(t, 2)
 		f.Write("notes", []byte("old"))
@@ -44,6 +46,7 @@ func TestRestoreKeepsAFileThatIsSavedMeanwhile(t *testing.T) {
 }
 
 func TestOverwritingRefusesANameThatTheDiskSpellsOtherwise(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), "img.jpg")
 	check(t, os.WriteFile(path, nil, 0o600))
 	r := &files.Restorer{Restoring: files.Restoring{Overwrite: true}}
@@ -56,6 +59,7 @@ func TestOverwritingRefusesANameThatTheDiskSpellsOtherwise(t *testing.T) {
 }
 
 func TestRestoreGivesBothAFileAndAnImportedPartOfIt(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	film := bytes.Repeat([]byte("film"), 1<<18)
 	id := f.Write("film", film)
@@ -77,6 +81,7 @@ func TestRestoreGivesBothAFileAndAnImportedPartOfIt(t *testing.T) {
 }
 
 func TestRestoreChangesNothingThroughAHardLink(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("diary", []byte("private"))
 	placeTwoCopies(f)
@@ -93,6 +98,7 @@ func TestRestoreChangesNothingThroughAHardLink(t *testing.T) {
 }
 
 func TestOverwritingKeepsHardLinksTogether(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("a", []byte("right"))
 	check(t, errors.Join(os.Link(f.DataPath("a"), f.DataPath("b")), os.Link(f.DataPath("a"), f.DataPath("c"))))
@@ -107,6 +113,7 @@ func TestOverwritingKeepsHardLinksTogether(t *testing.T) {
 }
 
 func TestRestoreKeepsApartFilesOfTwoDisksWithOneStamp(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	one, two := f.Write("one", []byte("one")), f.Write("two", []byte("two"))
 	placeTwoCopies(f)

@@ -50,6 +50,7 @@ func restore(f *archivetest.Fixture, target string, overwrite bool) *files.Resto
 }
 
 func TestRestoreGivesBackTheFolderAsItWas(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	for i, name := range []string{"empty", "a.txt", "a/b/c", "a/run", "not\xffUTF-8/new\nline", strings.Repeat("x", 255)} {
 		f.Write(name, bytes.Repeat([]byte(name), i*3000))
@@ -83,6 +84,7 @@ func TestRestoreGivesBackTheFolderAsItWas(t *testing.T) {
 }
 
 func TestRestoreResumesAndOverwritesOnlyWhenTold(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	const size = 6 << 20
 	f.Write("large", bytes.Repeat([]byte("123"), size/3))
@@ -109,6 +111,7 @@ func TestRestoreResumesAndOverwritesOnlyWhenTold(t *testing.T) {
 }
 
 func TestRestoreNeverWritesOutsideItsTarget(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.Write("file", []byte("data"))
 	f.Write("folder/file", []byte("data"))
@@ -135,6 +138,7 @@ func TestRestoreNeverWritesOutsideItsTarget(t *testing.T) {
 }
 
 func TestARestoreOutlastsThePruningOfItsCatalog(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	for i := range 3 { // each leaves files of its own in the catalog
 		f.ImportFiles(30 * (i + 1))

@@ -22,6 +22,7 @@ import (
 // publishes it.
 // To avoid it: Import no backup that holds a key.
 func TestKnownBugASecretKeyInACompressedFileIsImported(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	var packed bytes.Buffer
 	w := gzip.NewWriter(&packed)
@@ -38,6 +39,7 @@ func TestKnownBugASecretKeyInACompressedFileIsImported(t *testing.T) {
 // edit.
 // To avoid it: Run `place`.
 func TestKnownBugRecoverLacksAnEditThatReachedNoProvider(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
 	placeTwoCopies(f)
@@ -62,6 +64,7 @@ func TestKnownBugRecoverLacksAnEditThatReachedNoProvider(t *testing.T) {
 // Known issue (harm): A retired archive key reads the names that were stored under it, from any provider that has
 // not pruned them.
 func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
 	placeTwoCopies(f)
@@ -79,6 +82,7 @@ func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 // Known issue (delay): A name that an earlier release dropped comes back if an older copy of the manifest is merged.
 // To avoid it: Drop it again.
 func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	kept := archivetest.FileLine("/kept", 1, `"mode":33188`)
 	storeAsItIs(f, f.Version2(kept))
@@ -93,6 +97,7 @@ func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T)
 // Known issue (harm): A change that is delivered in the grace before a cutoff can take force an epoch before the
 // printed "at the earliest".
 func TestKnownBugTheEarliestEpochIsOneTooLateJustBeforeACutoff(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	const unsealed = 4 // its verdict can still adopt the change
 	f.Now = func() time.Time { return f.Genesis.Schedule.Cutoff(unsealed).Add(-f.Genesis.Schedule.Grace() / 2) }

@@ -42,6 +42,7 @@ func wantTree(f *archivetest.Fixture, name, want string) {
 }
 
 func TestEveryEditSurvivesAMergeWithAnOlderCopyWhateverTheClockSays(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(f *archivetest.Fixture){
 		"new bytes": func(f *archivetest.Fixture) { f.Write("a", []byte("new")) },
 		"a new mode": func(f *archivetest.Fixture) {
@@ -89,6 +90,7 @@ func TestEveryEditSurvivesAMergeWithAnOlderCopyWhateverTheClockSays(t *testing.T
 }
 
 func TestAnImportIntoAnOldManifestComesAfterWhatTheMeshHas(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("a", []byte("first"))
 	f.Write("kept", []byte("kept"))
@@ -114,6 +116,7 @@ func TestAnImportIntoAnOldManifestComesAfterWhatTheMeshHas(t *testing.T) {
 }
 
 func TestAManifestThatWasCutShortDoesNotReplaceTheMeshsNames(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(3)
 	placeTwoCopies(f)
@@ -124,6 +127,7 @@ func TestAManifestThatWasCutShortDoesNotReplaceTheMeshsNames(t *testing.T) {
 }
 
 func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.Write("a", []byte("same"))
 	placeTwoCopies(f)
@@ -151,6 +155,7 @@ func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
 }
 
 func TestAFolderAndALinkOfOneNameGiveTheNewestTree(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.Write("d/old", nil)
 	f.Write("d.txt", nil)
@@ -195,6 +200,7 @@ func TestDotDotMeansWhatItDoesToTheSystem(t *testing.T) {
 }
 
 func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	id := f.Write("a", []byte("final"))
 	modified := must(os.Stat(f.DataPath("a"))).ModTime()
@@ -217,6 +223,7 @@ func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
 }
 
 func TestAnyTimeOfModificationIsKept(t *testing.T) {
+	t.Parallel()
 	for _, year := range []int{1, 1601, 1950, 1970, 2026, 2300, 9999} {
 		want, f := time.Date(year, 1, 1, 0, 0, 0, 123, time.UTC), names.File{}
 		if f.SetModTime(want); !f.ModTime().Equal(want) {
@@ -226,6 +233,7 @@ func TestAnyTimeOfModificationIsKept(t *testing.T) {
 }
 
 func TestImportRecordsTheStickyBitAndAccessControlLists(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.Write("box/shared", nil)
 	// The owner and user 1234 may read and write, and the group nothing.
@@ -242,6 +250,7 @@ func TestImportRecordsTheStickyBitAndAccessControlLists(t *testing.T) {
 }
 
 func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	folder := `{"path":"/latest/","size":0,"mode":16877,"modified":5,"imported":10}`
 	backup := f.Version2(
@@ -277,6 +286,7 @@ func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
 }
 
 func TestWithoutTheKeyACopiedFolderIsKnownToBeCurrentOrNot(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(1)
 	placeTwoCopies(f)
@@ -296,6 +306,7 @@ func TestWithoutTheKeyACopiedFolderIsKnownToBeCurrentOrNot(t *testing.T) {
 }
 
 func TestAStoredManifestOfVersion1OpensWhole(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	storeAsItIs(f, fmt.Appendf(nil, "{\"manifest_version\":1}\n{\"path\":%q,\"id\":\"%s\",\"size\":3,\"modified\":5}\n", f.DataPath("a"), mesh.ItemID{1}))
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))

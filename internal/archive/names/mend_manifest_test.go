@@ -14,6 +14,7 @@ import (
 )
 
 func TestRecoverMendsADamagedManifest(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		damage func(text []byte) []byte
 		want   string
@@ -45,6 +46,7 @@ func TestRecoverMendsADamagedManifest(t *testing.T) {
 }
 
 func TestRecoverTakesNoManifestOfALaterReleaseForDamaged(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
 	placeTwoCopies(f)
@@ -58,6 +60,7 @@ func TestRecoverTakesNoManifestOfALaterReleaseForDamaged(t *testing.T) {
 }
 
 func TestRecoverMendsAManifestWhoseDamagedLinesDecode(t *testing.T) {
+	t.Parallel()
 	at := func(text []byte, name string) int { return bytes.Index(text, []byte("/"+name+`"`)) + len(name) + 2 }
 	for name, damage := range map[string]func(text []byte) []byte{
 		"an earlier block": func(text []byte) []byte {
@@ -85,6 +88,7 @@ func TestRecoverMendsAManifestWhoseDamagedLinesDecode(t *testing.T) {
 }
 
 func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	a, b := archivetest.FileLine("/a", 1, `"mode":33188`), archivetest.FileLine("/b", 2, `"mode":33188`)
 	storeAsItIs(f, f.Version2(b, a, b))
@@ -96,6 +100,7 @@ func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
 // is in order, as an extra name or version.
 // To avoid it: Drop that name.
 func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(2)
 	placeTwoCopies(f)
@@ -113,6 +118,7 @@ func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
 // names that the mesh lacks. It keeps the old file.
 // To avoid it: Do not edit the manifest, or import again.
 func TestKnownBugMendingAReorderedManifestLeavesOutSoundLines(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.ImportFiles(5)
 	lines := slices.Collect(bytes.Lines(must(os.ReadFile(f.Path(archive.ManifestFile)))))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestDroppingAPathKeepsTheOtherPathsToItsBytes(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	same, other := f.Write("a", []byte("same")), f.Write("d", []byte("other"))
 	f.Write("b", []byte("same"))
@@ -37,6 +38,7 @@ func TestDroppingAPathKeepsTheOtherPathsToItsBytes(t *testing.T) {
 }
 
 func TestAFileThatIsOverwrittenKeepsItsEarlierVersions(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	good := f.Write("a", []byte("good"))
 	f.Reimport()
@@ -67,6 +69,7 @@ func TestAFileThatIsOverwrittenKeepsItsEarlierVersions(t *testing.T) {
 }
 
 func TestAFolderAndAFileOfOneNameAreNeverBothCurrent(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.Write("a", []byte("1"))
 	f.Write("b/c/d", []byte("2"))
@@ -80,6 +83,7 @@ func TestAFolderAndAFileOfOneNameAreNeverBothCurrent(t *testing.T) {
 }
 
 func TestAManifestOfVersion1OpensWhole(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	kept, replaced := mesh.ItemID{1}, mesh.ItemID{2}
 	now := f.Write("b", []byte("now"))

@@ -19,6 +19,7 @@ import (
 )
 
 func TestPlaceListsTheFilesOfAnImportThatNeverSigned(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id, unblock := f.Write("a", []byte("a")), f.Obstruct(f.Store.Head().Seq+1)
 	if _, err := files.ImportFolder(t.Context(), f.Archive, f.Data); err == nil {
@@ -37,6 +38,7 @@ func TestPlaceListsTheFilesOfAnImportThatNeverSigned(t *testing.T) {
 }
 
 func TestPlaceDoesNotUndoADropByTheFirstRelease(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	dropped, unlisted := f.ImportFiles(1)[0], f.Write("b", []byte("b"))
 	check(t, f.Commit(catalog.Draft{Drop: []mesh.ItemID{dropped}}))
@@ -49,6 +51,7 @@ func TestPlaceDoesNotUndoADropByTheFirstRelease(t *testing.T) {
 }
 
 func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	id := f.ImportFiles(1)[0]
 	stale := f.Keep(archive.ManifestFile)
@@ -72,6 +75,7 @@ func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T)
 }
 
 func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
+	t.Parallel()
 	for failing := range uint64(5) { // the drop, the schedule, the listing, the schedule, or none
 		t.Run(fmt.Sprint(failing), func(t *testing.T) {
 			f := archivetest.NewFixture(t, 1)
@@ -97,6 +101,7 @@ func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 }
 
 func TestADropThatCorrectsASizeIsNeverSentAlone(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	id := f.Write("a", []byte("seven b"))
 	must(f.ImportInventory(t.Context(), strings.NewReader(id.String()+",8,p0\n"), archive.Inventory{}))
@@ -114,6 +119,7 @@ func TestADropThatCorrectsASizeIsNeverSentAlone(t *testing.T) {
 
 // A failed sync leaves the change on disk, as the second folder's does here.
 func TestACommitThatFailsButLandsCallsOffNoSchedule(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	check(t, f.SetParams(map[string]uint64{"rerun_percent": 37}, 900))

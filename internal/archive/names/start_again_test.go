@@ -30,6 +30,7 @@ func startAgain(t *testing.T) (f *archivetest.Fixture, inherit func()) {
 }
 
 func TestAnImportOutranksTheStoredNamesAfterStartingAgain(t *testing.T) {
+	t.Parallel()
 	f, inherit := startAgain(t)
 	check(t, os.Remove(f.Path(archive.ManifestFile)))
 	edit := f.Write("a", []byte("the edit"))
@@ -45,6 +46,7 @@ func TestAnImportOutranksTheStoredNamesAfterStartingAgain(t *testing.T) {
 }
 
 func TestPlaceUndoesNoDropThatAnInheritedManifestLacks(t *testing.T) {
+	t.Parallel()
 	f, _ := startAgain(t)
 	stale := f.Keep(archive.ManifestFile, names.StoredFile)
 	must(names.Drop(f.Archive, f.DataPath("a")))
@@ -55,6 +57,7 @@ func TestPlaceUndoesNoDropThatAnInheritedManifestLacks(t *testing.T) {
 
 // No change is signed between the edits, so their revisions differ only in what starting again cannot keep.
 func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
+	t.Parallel()
 	for _, want := range []string{"a", "a b"} {
 		for _, newerFirst := range []bool{false, true} {
 			old, f := archivetest.NewFixture(t, 0), archivetest.NewFixture(t, 2)
@@ -90,6 +93,7 @@ func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
 // names.
 // To avoid it: Start again under a new key.
 func TestKnownBugAnImportLosesAfterStartingAgainWithTheSameKeyAndRecords(t *testing.T) {
+	t.Parallel()
 	old, f := archivetest.NewFixture(t, 0), archivetest.NewFixture(t, 0)
 	check(t, f.Close())
 	f.Archive, old.Data = must(archive.Init(t.TempDir(), old.Path(archive.KeyFile), archivetest.AuditorRecords(4)...)), f.Data

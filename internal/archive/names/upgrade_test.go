@@ -20,6 +20,7 @@ import (
 )
 
 func TestAFileAndAFolderOfVersion1HideNeitherTheOther(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	const line = `{"path":%q,"id":"%s","size":3,"modified":5}` + "\n"
 	text := fmt.Sprintf(`{"manifest_version":1}`+"\n"+line+line, f.DataPath("a"), mesh.ItemID{1}, f.DataPath("a/b"), mesh.ItemID{2})
@@ -31,6 +32,7 @@ func TestAFileAndAFolderOfVersion1HideNeitherTheOther(t *testing.T) {
 }
 
 func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
+	t.Parallel()
 	for how, modified := range map[string]func(time.Time) time.Time{
 		"tar": func(was time.Time) time.Time { return was.Truncate(time.Second) },
 		"cp":  func(was time.Time) time.Time { return was.Add(time.Hour) },
@@ -65,6 +67,7 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 // `release` can give up an item's only real copy. Its bytes stay on the disk.
 // To avoid it: Release nothing until verdicts have judged those copies.
 func TestKnownBugStartingAgainFinishesCopiesThatWereOnlyAssigned(t *testing.T) {
+	t.Parallel()
 	old, again := archivetest.NewFixture(t, 2), archivetest.NewFixture(t, 2)
 	must(founding.Found(old.Archive, founding.Founding{Name: "m"}))
 	id := mesh.ItemID{1}
@@ -97,6 +100,7 @@ func folderThatBecomesALink(t *testing.T, importBetween bool) string {
 }
 
 func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
+	t.Parallel()
 	if got := folderThatBecomesALink(t, true); got != "/cur" {
 		t.Errorf("the tree is %q", got)
 	}
@@ -108,6 +112,7 @@ func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
 // `restore` of that very path gives its old files.
 // To avoid it: Run `import` once after upgrading.
 func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
+	t.Parallel()
 	if folderThatBecomesALink(t, false) == "/cur" {
 		t.Fatal("the known bug did not show")
 	}

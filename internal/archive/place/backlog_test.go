@@ -10,6 +10,7 @@ import (
 )
 
 func TestABacklogIsAStableSortByRank(t *testing.T) {
+	t.Parallel()
 	rankOf := func(id mesh.ItemID) health.Rank {
 		return health.Rank{int(id[0] % 2), int(id[1] / 250), -int(id[2] % 3)}
 	}

@@ -68,6 +68,7 @@ func jammed(transfers int64, failure error) *fetch.Fetcher {
 }
 
 func TestTransfersThatStarveEachOtherCostNoCopyFileOrProvider(t *testing.T) {
+	t.Parallel()
 	for _, failure := range []error{os.ErrDeadlineExceeded, syscall.ECONNRESET, io.EOF} {
 		f := archivetest.NewFixture(t, 1)
 		ids := f.ImportFiles(uploadsEach)
@@ -84,6 +85,7 @@ func TestTransfersThatStarveEachOtherCostNoCopyFileOrProvider(t *testing.T) {
 }
 
 func TestItemsAtASilentHolderGoAfterTheOthers(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	var tasks []task
 	for i := range 20 {
@@ -117,6 +119,7 @@ func TestItemsAtASilentHolderGoAfterTheOthers(t *testing.T) {
 }
 
 func TestAChangeWhoseUploadsStarveEachOtherIsDelivered(t *testing.T) {
+	t.Parallel()
 	const auditors = 4
 	var a *archive.Archive
 	var holding sync.Map

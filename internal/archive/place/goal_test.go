@@ -46,6 +46,7 @@ func retire(t *testing.T, name string) func(*archive.Archive) {
 }
 
 func TestCopiesSentToAProviderThatIsRetiredMeanwhileAreMadeAgain(t *testing.T) {
+	t.Parallel()
 	for name, run := range map[string]func(f *archivetest.Fixture, how transfer.Copying) (*Copied, error){
 		"place": func(f *archivetest.Fixture, how transfer.Copying) (*Copied, error) {
 			return Place(t.Context(), f.Archive, 2, how)
@@ -72,6 +73,7 @@ func TestCopiesSentToAProviderThatIsRetiredMeanwhileAreMadeAgain(t *testing.T) {
 }
 
 func TestPlaceFailsIfItsOnlyProviderIsRetiredMeanwhile(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	f.ImportFiles(3)
 	if got := must(Place(t.Context(), f.Archive, 1, beside(f, retire(t, "p0")))); got.Failed.Count != 3 || got.Copies.Count != 0 {
@@ -80,6 +82,7 @@ func TestPlaceFailsIfItsOnlyProviderIsRetiredMeanwhile(t *testing.T) {
 }
 
 func TestPlaceBesideAMoveToTheSameProviderStillAddsACopy(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 1, f.How))
@@ -90,6 +93,7 @@ func TestPlaceBesideAMoveToTheSameProviderStillAddsACopy(t *testing.T) {
 }
 
 func TestPlaceCoversFilesAndNamesThatAreImportedMeanwhile(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(1)
 	late := f.Write("late", []byte("late"))
@@ -102,6 +106,7 @@ func TestPlaceCoversFilesAndNamesThatAreImportedMeanwhile(t *testing.T) {
 }
 
 func TestPlaceCountsNoCopyThatIsKnownToBeGone(t *testing.T) {
+	t.Parallel()
 	for _, providers := range []int{2, 3} { // with two, the lost copy can only be overwritten
 		f := archivetest.NewFixture(t, providers)
 		id := f.ImportFiles(1)[0]
@@ -123,6 +128,7 @@ func TestPlaceCountsNoCopyThatIsKnownToBeGone(t *testing.T) {
 }
 
 func TestPlaceIsAsPatientAsTheLastRepair(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 2, f.How))
@@ -135,6 +141,7 @@ func TestPlaceIsAsPatientAsTheLastRepair(t *testing.T) {
 }
 
 func TestReleaseKeepsAGoodCopyUnlessForced(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.ImportFiles(1)[0]
 	must(Place(t.Context(), f.Archive, 2, f.How))
@@ -167,6 +174,7 @@ func TestReleaseKeepsAGoodCopyUnlessForced(t *testing.T) {
 }
 
 func TestReleaseKeepsAnOnlyCopyBeforeANewMeshStarts(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(1)
 	g := must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
@@ -177,6 +185,7 @@ func TestReleaseKeepsAnOnlyCopyBeforeANewMeshStarts(t *testing.T) {
 }
 
 func TestMoveGivesAFailingProviderOnlySpareCopies(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(2)
 	f.How.Targets = func(p mesh.ProviderID) bool { return p != 2 }
@@ -192,6 +201,7 @@ func TestMoveGivesAFailingProviderOnlySpareCopies(t *testing.T) {
 }
 
 func TestIdleProvidersThatAreSilentAreGivenUpOnTogether(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 9)
 	ids := f.ImportFiles(1)
 	uploads := silence(f, "p0", "p1", "p2", "p3", "p4", "p5", "p6", "p7")

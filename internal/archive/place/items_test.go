@@ -29,6 +29,7 @@ import (
 )
 
 func TestImportTakesEmptyLargeDuplicateAndOddlyNamedFiles(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	want := map[string]mesh.ItemID{}
 	for name, data := range map[string][]byte{
@@ -61,6 +62,7 @@ func TestImportTakesEmptyLargeDuplicateAndOddlyNamedFiles(t *testing.T) {
 }
 
 func TestFoldersImportedApartShareOneManifest(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	want := map[string]mesh.ItemID{}
 	for i, name := range []string{"b/1", "a/1", "c/1", "b/0", "b/1", "bb/1", "b/2", "b.txt", "b-/1", "b/c/1", "b/c.1", "b0"} {
@@ -96,6 +98,7 @@ func TestPlaceInRoundsMeetsEachItemOnceWithinOneCap(t *testing.T) {
 }
 
 func TestImportNeverPublishesTheArchivesOwnFolder(t *testing.T) {
+	t.Parallel()
 	root := t.TempDir()
 	a := must(archive.Init(filepath.Join(root, "archive"), "", archivetest.AuditorRecords(4)...))
 	defer a.Close()
@@ -105,6 +108,7 @@ func TestImportNeverPublishesTheArchivesOwnFolder(t *testing.T) {
 }
 
 func TestPlaceListsOnlyConfirmedCopiesAndMovesOnFromADeadProvider(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
 	ids := f.ImportFiles(12)
 	f.Hosts[0].Down.Store(true)
@@ -119,6 +123,7 @@ func TestPlaceListsOnlyConfirmedCopiesAndMovesOnFromADeadProvider(t *testing.T) 
 }
 
 func TestPlaceNeverSendsAProviderMoreThanItTakes(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	ids := f.ImportFiles(200)
 	f.How.Parallel = 200
@@ -159,6 +164,7 @@ func TestAProviderHasTimeToStoreALargeItemOnceItHasAllOfIt(t *testing.T) {
 }
 
 func TestPlaceRespectsCapacityAndSpreadsOverPayees(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
 	for _, name := range []string{"p0", "p1"} {
 		check(t, f.EditProvider(name, func(p *catalog.Provider) { p.Payee = "one owner" }))
@@ -178,6 +184,7 @@ func TestPlaceRespectsCapacityAndSpreadsOverPayees(t *testing.T) {
 }
 
 func TestAFileThatChangedAfterImportIsNotPlaced(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	ids := f.ImportFiles(8)
 	for i := range 5 {
@@ -192,6 +199,7 @@ func TestAFileThatChangedAfterImportIsNotPlaced(t *testing.T) {
 }
 
 func TestAnInterruptedPlaceKeepsWhatItDidAndResumes(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	ids := f.ImportFiles(6)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -206,6 +214,7 @@ func TestAnInterruptedPlaceKeepsWhatItDidAndResumes(t *testing.T) {
 }
 
 func TestMoveReleasesACopyOnlyOnceItsReplacementIsStored(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	ids := f.ImportFiles(4)
 	must(Place(t.Context(), f.Archive, 1, f.How))
@@ -223,6 +232,7 @@ func TestMoveReleasesACopyOnlyOnceItsReplacementIsStored(t *testing.T) {
 }
 
 func TestAssignedCopiesAreNotDueUntilDoneOrOutOfTime(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(2)
 	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
@@ -241,6 +251,7 @@ func TestAssignedCopiesAreNotDueUntilDoneOrOutOfTime(t *testing.T) {
 }
 
 func TestAnInventoryIsImportedWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	a, b := mesh.ItemID{1}, mesh.ItemID{0xff}
 	read := func(how archive.Inventory, rows string) (*archive.Listed, error) {
@@ -277,6 +288,7 @@ func TestAnInventoryIsImportedWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestAnInventoryMaySpellAnAccentEitherWay(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "Zo\u00eb", URL: "http://p.invalid", Kind: catalog.Stock}))
 	must(f.ImportInventory(t.Context(), strings.NewReader(mesh.ItemID{1}.String()+",5,Zoe\u0308"), archive.Inventory{}))
@@ -291,6 +303,7 @@ func allFiles(a *archive.Archive) (files []names.File, err error) {
 }
 
 func TestAnInterruptedImportKeepsTheOldManifestAndWhatItHashed(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	name := func(i int) string { return fmt.Sprintf("%03d", i) }
 	for i := 0; i < 200; i += 2 {
@@ -320,6 +333,7 @@ func TestAnInterruptedImportKeepsTheOldManifestAndWhatItHashed(t *testing.T) {
 }
 
 func TestPlaceFindsTheOneIntactFileAmongManyDuplicates(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	var id mesh.ItemID
 	for i := range 3 * maxPaths {
@@ -354,6 +368,7 @@ func FuzzManifest(f *testing.F) {
 }
 
 func TestALongPlaceSignsAsItGoesSoACrashWastesLittle(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(6)
 	var minutes atomic.Int64
@@ -368,6 +383,7 @@ func TestALongPlaceSignsAsItGoesSoACrashWastesLittle(t *testing.T) {
 }
 
 func TestAProviderThatIsGivenUpOnIsReportedOnceWithItsError(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(40)
 	f.Hosts[1].Down.Store(true)
@@ -378,6 +394,7 @@ func TestAProviderThatIsGivenUpOnIsReportedOnceWithItsError(t *testing.T) {
 }
 
 func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(4)
 	check(t, f.Close())
@@ -401,6 +418,7 @@ func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
 }
 
 func TestTwoMovesToOneProviderDoNotMakeTwoCopiesOne(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 2, f.How))

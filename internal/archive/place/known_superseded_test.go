@@ -21,6 +21,7 @@ func only(how transfer.Copying, target mesh.ProviderID) transfer.Copying {
 // can end with fewer than were asked for, in silence.
 // To avoid it: Run `place` again after the move.
 func TestKnownBugALatePlaceCountsACopyThatAMoveThenReleases(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	must(Move(t.Context(), f.Archive, "p0", nil, by(f, late(archivetest.NewHealth(0, 0, 0, 0)))))
 	placed := must(Place(t.Context(), f.Archive, 2, by(f, late(archivetest.NewHealth(0, 0, 0, 0)))))
@@ -35,6 +36,7 @@ func TestKnownBugALatePlaceCountsACopyThatAMoveThenReleases(t *testing.T) {
 // provider that has since failed, if the item has another good copy.
 // To avoid it: Run `repair` afterwards.
 func TestKnownBugASecondMoveGivesUpASoundCopyForAFailingOne(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	must(Place(t.Context(), f.Archive, 2, only(f.How, 1)))
 	must(Move(t.Context(), f.Archive, "p0", nil, only(by(f, late(archivetest.NewHealth(0, 0, 0, 0))), 2)))
@@ -49,6 +51,7 @@ func TestKnownBugASecondMoveGivesUpASoundCopyForAFailingOne(t *testing.T) {
 // of room.
 // To avoid it: Finish each before the next, or `release` the old copies.
 func TestKnownBugFinishingOneLateMoveForgetsAnother(t *testing.T) {
+	t.Parallel()
 	f, _ := withOneCopy(t)
 	f.Write("other", []byte("other"))
 	f.Reimport()
@@ -68,6 +71,7 @@ func TestKnownBugFinishingOneLateMoveForgetsAnother(t *testing.T) {
 // the `move` never finishes.
 // To avoid it: Finish the move first.
 func TestKnownBugNamesThatAreStoredAfterALateMoveGainACopy(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(1)
 	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))

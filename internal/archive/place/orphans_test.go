@@ -14,6 +14,7 @@ import (
 )
 
 func TestNamesThatWereUploadedAndNeverListedAreDropped(t *testing.T) {
+	t.Parallel()
 	for _, crashesAgain := range []bool{false, true} {
 		f := archivetest.NewFixture(t, 2)
 		f.ImportFiles(2)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestThePoolPicksTheEmptiestProviderWithRoom(t *testing.T) {
+	t.Parallel()
 	r, providers := rand.New(rand.NewPCG(1, 1)), catalogtest.Providers(50)
 	for i := range providers {
 		providers[i].Capacity = 1 + r.Uint64N(20_000)

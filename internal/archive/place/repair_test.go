@@ -16,6 +16,7 @@ import (
 )
 
 func TestTheRepairListIsWorstFirstAndARebootIsNotALoss(t *testing.T) {
+	t.Parallel()
 	const well, alsoWell, rebooted, dead, losing, copying = 0, 1, 2, 3, 4, 5
 	h := archivetest.NewHealth(0, 0, 2, 3, 0, 0)
 	var items []catalog.Item
@@ -52,6 +53,7 @@ func TestTheRepairListIsWorstFirstAndARebootIsNotALoss(t *testing.T) {
 }
 
 func TestRepairRestoresCopiesFromHoldersWithinTheCap(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
 	ids := f.ImportFiles(8)
 	must(Place(t.Context(), f.Archive, 2, f.How))
@@ -77,6 +79,7 @@ func TestRepairRestoresCopiesFromHoldersWithinTheCap(t *testing.T) {
 }
 
 func TestRepairOverwritesALostCopyWhenNobodyElseHasRoom(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 3, f.How))
@@ -96,6 +99,7 @@ func TestRepairOverwritesALostCopyWhenNobodyElseHasRoom(t *testing.T) {
 }
 
 func TestRepairRefillsAProviderThatHasLostEverything(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(20)
 	must(Place(t.Context(), f.Archive, 3, f.How))
@@ -128,6 +132,7 @@ func TestRepairRefillsAProviderThatHasLostEverything(t *testing.T) {
 }
 
 func TestAPostponedCopyIsNotYetGood(t *testing.T) {
+	t.Parallel()
 	h, it := archivetest.NewHealth(0, 0), catalog.Item{Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1, Due: 9}}}
 	if !h.CanSpare(it, 0) {
 		t.Error("a copy that is due is not good")
@@ -138,6 +143,7 @@ func TestAPostponedCopyIsNotYetGood(t *testing.T) {
 }
 
 func TestRepairKeepsListingACopyThatItCannotReplace(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 1, f.How))
@@ -150,6 +156,7 @@ func TestRepairKeepsListingACopyThatItCannotReplace(t *testing.T) {
 }
 
 func TestItemsThatCannotBeReadTakeNoneOfTheCap(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(6)
 	f.How.Targets = func(p mesh.ProviderID) bool { return p == 0 }
@@ -167,6 +174,7 @@ func TestItemsThatCannotBeReadTakeNoneOfTheCap(t *testing.T) {
 }
 
 func TestRepairPiecesAnItemTogetherFromCopiesThatAreAllDamaged(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string][]mesh.ProviderID{"one loss is known": {0}, "both are": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			f := archivetest.NewFixture(t, 4)
@@ -216,6 +224,7 @@ func TestRepairInRoundsIsStillWorstFirst(t *testing.T) {
 }
 
 func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
+	t.Parallel()
 	items := []catalog.Item{{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}, {Provider: 2}}}}
 	h := archivetest.NewHealth(9, 9, 9)
 	h.Providers[0].Disputed, h.Providers[1].Unverified = true, true
@@ -226,6 +235,7 @@ func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
 }
 
 func TestAnEmptiedProviderGetsAFewSpareCopiesToBeAuditedOn(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(trialCopies + 4)
 	h := archivetest.NewHealth(0, 5)
@@ -238,6 +248,7 @@ func TestAnEmptiedProviderGetsAFewSpareCopiesToBeAuditedOn(t *testing.T) {
 }
 
 func TestNoItemRestsOnAnEmptiedProviderWhileOthersHaveRoom(t *testing.T) {
+	t.Parallel()
 	const files = trialCopies + 4
 	h := archivetest.NewHealth(0, 5, 0)
 	h.Providers[1].Unverified = true
@@ -256,6 +267,7 @@ func TestNoItemRestsOnAnEmptiedProviderWhileOthersHaveRoom(t *testing.T) {
 }
 
 func TestWithOneCopyOfEachItemTrialCopiesAreExtra(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(trialCopies + 4)
 	h := archivetest.NewHealth(0, 5)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAFileThatChangesAfterItsCheckCostsTheProviderNothing(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(maxStrikes + 1)
 	c := newCopier(f.Archive, f.How)
@@ -65,6 +66,7 @@ func TestAFileThatHangsIsReadFromItsHolder(t *testing.T) {
 }
 
 func TestAFileThatHangsCannotKeepACommandFromEnding(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.Write("a", nil)
 	hang(f, "a")

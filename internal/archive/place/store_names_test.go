@@ -126,6 +126,7 @@ func TestALostPartCostsOnlyItsOwnNames(t *testing.T) {
 }
 
 func TestTheNamesNeverGetFewerCopiesThanTheyHad(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
 	f.ImportFiles(1)
 	must(PlaceWithNames(t.Context(), f.Archive, 3, f.How))
@@ -136,6 +137,7 @@ func TestTheNamesNeverGetFewerCopiesThanTheyHad(t *testing.T) {
 }
 
 func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(3)
 	placeTwoCopies(f)
@@ -149,6 +151,7 @@ func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
 }
 
 func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("lookalike", sealed.Key{}.SealHead(nil))
 	placeTwoCopies(f)
@@ -158,6 +161,7 @@ func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
 }
 
 func TestAFolderLearnsThatItIsOutOfDate(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	must(deliver.Submit(t.Context(), f.Archive))
 	behind, rival := archivetest.BackUp(t, f.Archive), archivetest.BackUp(t, f.Archive)

@@ -35,6 +35,7 @@ func wantAfter(f *archivetest.Fixture, got *Copied, made, released, failed int, 
 }
 
 func TestByALateVerdictCopiesAreAddedOnceAndReleasedLater(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		run    func(*archivetest.Fixture, *health.Health) (*Copied, error)
 		failed int
@@ -65,6 +66,7 @@ func TestByALateVerdictCopiesAreAddedOnceAndReleasedLater(t *testing.T) {
 }
 
 func TestASupersededCopyStaysIfUnseenVerdictsFailedItsReplacement(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	must(Repair(t.Context(), f.Archive, late(archivetest.NewHealth(9, 0, 0, 0)), health.Policy{}, f.How))
 	wantAfter(f, must(Repair(t.Context(), f.Archive, archivetest.NewHealth(0, 1, 0, 0), health.Policy{}, f.How)), 0, 0, 0, id, 0, 1)
@@ -77,6 +79,7 @@ func TestASupersededCopyStaysIfUnseenVerdictsFailedItsReplacement(t *testing.T) 
 }
 
 func TestByALateVerdictAReplacementThatIsGoneIsReplaced(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	must(Repair(t.Context(), f.Archive, late(archivetest.NewHealth(9, 0, 0, 0)), health.Policy{}, f.How))
 	wantAfter(f, must(Place(t.Context(), f.Archive, 1, by(f, late(archivetest.NewHealth(9, 9, 0, 0))))), 1, 0, 0, id, 0, 1, 2)
@@ -84,6 +87,7 @@ func TestByALateVerdictAReplacementThatIsGoneIsReplaced(t *testing.T) {
 }
 
 func TestADamagedNoteOfSupersededCopiesCostsOnlyACopy(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	must(Repair(t.Context(), f.Archive, late(archivetest.NewHealth(9, 0, 0, 0)), health.Policy{}, f.How))
 	check(t, os.WriteFile(f.Path(supersededFile), []byte("[{"), 0o600))
@@ -96,6 +100,7 @@ func TestADamagedNoteOfSupersededCopiesCostsOnlyACopy(t *testing.T) {
 // provider that the verdict did not verify. The old holder keeps its bytes.
 // To avoid it: Move while `verdict` exits with 0.
 func TestKnownBugMoveReleasesAnOnlyCopyByAThinVerdict(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	thin := archivetest.NewHealth(0, 0, 0, 0)
 	thin.Thin = true
@@ -113,6 +118,7 @@ func TestKnownBugMoveReleasesAnOnlyCopyByAThinVerdict(t *testing.T) {
 // verdict has the new holder unproven.
 // To avoid it: `release` the old copy.
 func TestKnownBugALateMoveToAnUnprovenProviderDoesNotFinish(t *testing.T) {
+	t.Parallel()
 	f, id := withOneCopy(t)
 	f.How.Targets = func(p mesh.ProviderID) bool { return p == 1 }
 	must(Move(t.Context(), f.Archive, "p0", nil, by(f, late(archivetest.NewHealth(0, 0, 0, 0)))))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestReleaseCountsOnNoAssignmentThatTheVerdictHasNotAdopted(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 1, f.How))

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
+	t.Parallel()
 	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
 	for _, c := range []struct {
@@ -32,6 +33,7 @@ func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
 
 // A provider that has only unavailable copies is asked nothing, so no verdict verifies it.
 func TestAnUnavailableCopyIsSparedOnlyByAThinVerdictThatMissedItsProvider(t *testing.T) {
+	t.Parallel()
 	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
 	for _, standing := range []verdict.Standing{verdict.Passing, verdict.Unproven, verdict.FailedRate} {
@@ -49,6 +51,7 @@ func TestAnUnavailableCopyIsSparedOnlyByAThinVerdictThatMissedItsProvider(t *tes
 }
 
 func TestNoCopyIsGivenUpForAnUnavailableOne(t *testing.T) {
+	t.Parallel()
 	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
 	if health.NewHealth(10, archivetest.NewHealth(1, 0).Providers, findings, nil).CanSpare(it, 0) {
@@ -57,6 +60,7 @@ func TestNoCopyIsGivenUpForAnUnavailableOne(t *testing.T) {
 }
 
 func TestRepairOverwritesAnUnavailableCopyWhenNobodyElseHasRoom(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.ImportFiles(1)[0]
 	must(Place(t.Context(), f.Archive, 2, f.How))

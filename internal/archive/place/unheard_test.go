@@ -18,6 +18,7 @@ func lapse(h *health.Health, p mesh.ProviderID) *health.Health {
 }
 
 func TestNoCopyIsGivenUpForOneThatAuditorsCannotAskFor(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.ImportFiles(1)[0]
 	must(Place(t.Context(), f.Archive, 2, f.How))
@@ -36,6 +37,7 @@ func TestNoCopyIsGivenUpForOneThatAuditorsCannotAskFor(t *testing.T) {
 }
 
 func TestAProviderWhosePassHasLapsedGetsOnlySpareCopies(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.ImportFiles(1)[0]
 	f.How.Targets = func(p mesh.ProviderID) bool { return p == 0 }
@@ -50,6 +52,7 @@ func TestAProviderWhosePassHasLapsedGetsOnlySpareCopies(t *testing.T) {
 }
 
 func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	id := f.ImportFiles(1)[0]
 	f.How.Targets = func(p mesh.ProviderID) bool { return p == 0 }
@@ -70,6 +73,7 @@ func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
 }
 
 func TestAThinVerdictVouchesOnlyForTheProvidersThatItVerified(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 2, f.How))

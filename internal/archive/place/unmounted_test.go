@@ -14,6 +14,7 @@ import (
 )
 
 func TestAnEmptyFolderGetsNoUploadsInThePlaceOfAStoreWithCopies(t *testing.T) {
+	t.Parallel()
 	f, key, disk := archivetest.NewFixture(t, 0), meshtest.Key("p"), t.TempDir()
 	var daemon atomic.Pointer[provider.Server]
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { daemon.Load().ServeHTTP(w, r) }))

@@ -30,6 +30,7 @@ func editedUnderVersion1(f *archivetest.Fixture) (ids []mesh.ItemID, only func(v
 }
 
 func TestABackupOfVersion1DoesNotBringADroppedPathBack(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	_, only := editedUnderVersion1(f)
 	must(names.Drop(f.Archive, f.DataPath("a")))
@@ -41,6 +42,7 @@ func TestABackupOfVersion1DoesNotBringADroppedPathBack(t *testing.T) {
 }
 
 func TestDroppingWhatABackupOfVersion1HadKeepsTheCurrentVersion(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		f := archivetest.NewFixture(t, 2)
 		ids, only := editedUnderVersion1(f)

@@ -29,6 +29,7 @@ func flip(f *archivetest.Fixture, kind string, seq uint64) {
 }
 
 func TestRecoverMendsTheCatalogAndKeepsAChangeThatWasNotSent(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(f *archivetest.Fixture, sent uint64){
 		"an old change rots":     func(f *archivetest.Fixture, _ uint64) { flip(f, "changes", 1) },
 		"the newest tree rots":   func(f *archivetest.Fixture, sent uint64) { flip(f, "trees", sent+1) },
@@ -54,6 +55,7 @@ func TestRecoverMendsTheCatalogAndKeepsAChangeThatWasNotSent(t *testing.T) {
 }
 
 func TestRecoverSaysSoIfAChangeThatWasNotSentIsGone(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(3)
 	must(deliver.Submit(t.Context(), f.Archive))
@@ -66,6 +68,7 @@ func TestRecoverSaysSoIfAChangeThatWasNotSentIsGone(t *testing.T) {
 }
 
 func TestNoMeshIsFoundedOnADamagedChange(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(3)
 	flip(f, "changes", 2)
@@ -74,6 +77,7 @@ func TestNoMeshIsFoundedOnADamagedChange(t *testing.T) {
 }
 
 func TestScheduledParametersOutlastAFoundingAnew(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	check(t, f.SetParams(map[string]uint64{"rerun_percent": 33}, 100))
 	g := must(founding.Found(f.Archive, founding.Founding{Name: "m", Anew: true, Params: map[string]uint64{"cheat_epochs": 77}}))
@@ -84,6 +88,7 @@ func TestScheduledParametersOutlastAFoundingAnew(t *testing.T) {
 }
 
 func TestABackupFromBeforeAFoundingAnewIsRecoveredOnlyIntoTheNewMesh(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	old := f.Genesis
 	anew := must(founding.Found(f.Archive, founding.Founding{Name: "m", Anew: true}))
@@ -103,6 +108,7 @@ func TestABackupFromBeforeAFoundingAnewIsRecoveredOnlyIntoTheNewMesh(t *testing.
 }
 
 func TestRecoverLeavesAnotherArchiveOfTheSameNameAlone(t *testing.T) {
+	t.Parallel()
 	f, other := archivetest.NewFounded(t), archivetest.NewFounded(t)
 	namesake := must(founding.Found(other.Archive, founding.Founding{Name: f.Genesis.Name, Anew: true}))
 	_, err := f.RecoverInPlace(namesake)
@@ -113,6 +119,7 @@ func TestRecoverLeavesAnotherArchiveOfTheSameNameAlone(t *testing.T) {
 }
 
 func TestImportSaysWhichNamesAFileHasDisplaced(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	f.Write("2019/a", []byte("a"))
 	f.Reimport()
@@ -126,6 +133,7 @@ func TestImportSaysWhichNamesAFileHasDisplaced(t *testing.T) {
 }
 
 func TestImportTakesAwayTheNamesThatTheFirstReleaseDropped(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	kept, dropped := f.Write("kept", []byte("one")), f.Write("dropped", []byte("two"))
 	f.Reimport()
@@ -145,6 +153,7 @@ func TestImportTakesAwayTheNamesThatTheFirstReleaseDropped(t *testing.T) {
 }
 
 func TestARestoreBeginsThoughItsCatalogWasPrunedSinceTheFolderWasOpened(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	for i := range 3 {
 		f.ImportFiles(30 * (i + 1))

@@ -23,6 +23,7 @@ import (
 )
 
 func TestPlaceFailsWhileARetiredKeyReadsTheNames(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
 	must(place.PlaceWithNames(t.Context(), f.Archive, len(f.Hosts), f.How))
@@ -39,6 +40,7 @@ func TestPlaceFailsWhileARetiredKeyReadsTheNames(t *testing.T) {
 }
 
 func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.Write("a", []byte("first"))
 	placeTwoCopies(f)
@@ -73,6 +75,7 @@ func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
 }
 
 func TestAFolderThatLostItsManifestDoesNotReplaceTheMeshsNames(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.Write("old", []byte("old"))
 	placeTwoCopies(f)
@@ -90,6 +93,7 @@ func TestAFolderThatLostItsManifestDoesNotReplaceTheMeshsNames(t *testing.T) {
 }
 
 func TestNamesThatCannotBeStoredOrReadLeaveTheOldOnesInPlace(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.Write("a", []byte("a"))
 	placeTwoCopies(f)
@@ -136,6 +140,7 @@ func TestASmallImportStoresLittle(t *testing.T) {
 }
 
 func TestRecoverCatchesABackupUpAndSetsItsRivalsAside(t *testing.T) {
+	t.Parallel()
 	f := archivetest.NewFounded(t)
 	must(deliver.Submit(t.Context(), f.Archive))
 	behind, rival := archivetest.BackUp(t, f.Archive), archivetest.BackUp(t, f.Archive)
@@ -156,6 +161,7 @@ func TestRecoverCatchesABackupUpAndSetsItsRivalsAside(t *testing.T) {
 }
 
 func TestABackupFollowsAMeshThatWasFoundedAnewUnderALaterKey(t *testing.T) {
+	t.Parallel()
 	f, stranger := archivetest.NewFounded(t), archivetest.NewFounded(t)
 	backup := archivetest.BackUp(t, f.Archive)
 	check(t, backup.Close())
