@@ -10,6 +10,9 @@ import (
 
 const module = "github.com/auditmesh/auditmesh/"
 
+// archiveFixture runs provider daemons beside an archive, so only tests may import it.
+const archiveFixture = module + "internal/archive/archivetest"
+
 // layers lists the top folders from the bottom up. A package may import its own
 // folder and those of lower layers.
 var layers = [][]string{
@@ -43,7 +46,13 @@ func TestImportsRunDownwards(t *testing.T) {
 		if layer(pkg) < 0 && pkg != module+"internal" {
 			t.Errorf("%s is in no layer", pkg)
 		}
+		if pkg == archiveFixture {
+			continue
+		}
 		for imported := range strings.FieldsSeq(imports) {
+			if imported == archiveFixture {
+				t.Errorf("%s imports a fixture for tests", pkg)
+			}
 			if strings.HasPrefix(imported, module) && folder(imported) != folder(pkg) && layer(imported) >= layer(pkg) {
 				t.Errorf("%s imports %s, which is not below it", pkg, imported)
 			}
