@@ -12,7 +12,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 DIST ?= dist
 
-.PHONY: build release page quick test unit web evidence e2e scenarios bench soak known-bugs lint tidy tools
+.PHONY: build release page quick test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
@@ -29,29 +29,38 @@ quick:
 	go vet -trimpath -tags e2e ./...
 	scripts/test-units.sh -trimpath -short
 
-# What has no clock runs side by side. The rest follows in turn.
+# First the stages that have no clock run side by side, with any in ALSO. Those
+# that keep real time follow, since they fail on a machine with no idle time.
 test: tools $(NODE_MODULES)
-	$(MAKE) -j $(LANES) web evidence
-	$(MAKE) unit
-	$(MAKE) e2e
-	$(MAKE) scenarios
+	$(MAKE) -j $(LANES) $(ALSO) timed-unit timed-evidence timed-web
+	$(MAKE) -j $(LANES) timed-e2e timed-real-time
+	$(MAKE) timed-scenarios
+
+# timed-STAGE runs a stage, and prints how long it took.
+timed-%:
+	@began=$$(date +%s); $(MAKE) $*; status=$$?; \
+	echo "Stage $*: $$(($$(date +%s) - began)) s, exit status $$status"; exit $$status
 
 unit:
-	scripts/test-units.sh -count 1 -race
+	scripts/test-units.sh -count 1 -race -skip '^TestInRealTime$$'
+
+# A mesh in real time takes up to three cores.
+real-time:
+	$(GO_TEST) -race -parallel $$((($(LANES) + 1) / 2)) -run '^TestInRealTime$$' ./internal/auditor
 
 web: $(NODE_MODULES)
-	cd web && npm test
+	cd web && nice npm test
 
 # The simulation's 2,000 seeds, and the model check.
 evidence: tools
-	$(GO_TEST) -tags e2e -v ./e2e/evidence
+	nice $(GO_TEST) -tags e2e -v ./e2e/evidence
 
 e2e: tools $(NODE_MODULES)
 	$(GO_TEST) -tags e2e -p $(LANES) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios)$$')
 
-# These keep real time and need the machine to themselves.
+# These keep real time. Small ones run side by side, as far as pace.Reserve finds cores for them.
 scenarios: tools
-	$(GO_TEST) -tags e2e -p 1 -v ./e2e/scenarios ./e2e/history
+	$(GO_TEST) -tags e2e -p $(LANES) -v ./e2e/scenarios ./e2e/history
 
 bench:
 	go test -tags e2e -count 1 -v ./bench
@@ -69,7 +78,7 @@ tools:
 lint: $(LINTER) $(NODE_MODULES)
 	go mod tidy -diff
 	go vet -tags e2e ./...
-	$(LINTER) run
+	nice $(LINTER) run
 	cd web && npm run lint
 
 tidy:

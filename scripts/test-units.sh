@@ -6,28 +6,30 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-slow=(internal/auditor internal/archive internal/challenge/audit)
-parts=4
+slow=(./internal/auditor ./internal/archive ./internal/challenge/audit ./client)
+cores=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
+parts=$((cores > 10 ? 6 : (cores + 1) / 2))
 
-# Runs every parts-th test of a package, beginning with the given one.
-test_part() {
-	local package=./$1 part=$2 names
-	shift 2
-	names=$(go test "$@" -list . "$package") || { echo "$names"; return 1; }
-	names=$(awk -v part="$part" -v parts=$parts '/^(Test|Fuzz|Example)/ && n++ % parts == part' <<<"$names" | paste -sd '|' -)
-	go test "$@" -timeout 40m -run "^($names)\$" "$package"
+# Prints a pattern for -run that matches one part of a package's tests.
+pattern() {
+	local package=$1 part=$2
+	grep -Eho '^func (Test|Fuzz|Example)[^(]*' "$package"/*_test.go |
+		awk -v part="$part" -v parts=$parts 'NR % parts == part { names = names "|" $2 } END { print "^(" names ")$" }'
 }
+
+# Compile once. Otherwise every process would compile the same packages.
+go test "$@" -run '^$' "${slow[@]}" >&2
 
 running=()
 for package in "${slow[@]}"; do
 	for ((part = 0; part < parts; part++)); do
-		test_part "$package" $part "$@" &
+		go test "$@" -timeout 40m -run "$(pattern "$package" $part)" "$package" &
 		running+=($!)
 	done
 done
 
 status=0
-others=$(go list ./... | grep -Ev "/($(IFS='|'; echo "${slow[*]}"))\$")
+others=$(go list ./... | grep -Fvx "$(go list "${slow[@]}")")
 go test "$@" -timeout 40m $others || status=1
 for process in "${running[@]}"; do
 	wait "$process" || status=1

@@ -27,6 +27,7 @@ func run(t *testing.T, program string, args ...string) string {
 // play runs a scenario that needs some cores, and returns the report unless a rule broke.
 func play(t *testing.T, scenario string, cores int) string {
 	t.Helper()
+	pace.Reserve(t, cores)
 	dir, err := os.MkdirTemp("", "history")
 	if err != nil {
 		t.Fatal(err)

@@ -5,9 +5,11 @@ package scenarios
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/e2e/pace"
@@ -15,13 +17,20 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/grade"
 )
 
+// Scenarios run side by side, so each gets a range of ports of its own.
+const portsPerRun = 1000
+
+var runs atomic.Int32
+
 // run runs a scenario, and fails the test if a promise broke. With fewer than
 // the given cores, which is about twice what it keeps busy, it runs slower.
 func run(t *testing.T, name string, cores int) grade.Report {
 	t.Helper()
+	pace.Reserve(t, cores)
 	dir := t.TempDir()
+	port := fmt.Sprint("--port=", 10_000+portsPerRun*runs.Add(1))
 	meshlab := stage.Build(t, "meshlab")
-	output, err := exec.Command(meshlab, "run", filepath.Join("../../scenarios", name), "--out", dir, pace.Flag(cores)).CombinedOutput()
+	output, err := exec.Command(meshlab, "run", filepath.Join("../../scenarios", name), "--out", dir, port, pace.Flag(cores)).CombinedOutput()
 	if t.Logf("%s", output); err != nil {
 		t.Fatal(err)
 	}

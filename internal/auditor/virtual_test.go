@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +14,13 @@ var inVirtualTime atomic.Bool
 
 // virtual runs a test of a cluster in virtual time, on a network in memory. The
 // machine's load then changes how long the test takes, but not its result.
+// Under TestInRealTime it runs the test as it is.
 func virtual(t *testing.T, test func(*testing.T)) {
+	if strings.HasPrefix(t.Name(), "TestInRealTime/") {
+		t.Parallel()
+		test(t)
+		return
+	}
 	inVirtualTime.Store(true)
 	defer inVirtualTime.Store(false)
 	skipped := false
@@ -29,14 +36,14 @@ func virtual(t *testing.T, test func(*testing.T)) {
 	}
 }
 
-// virtualAndReal also runs the test in real time, on sockets. Only that can show
+// TestInRealTime repeats a few tests in real time, on sockets. Only that can show
 // a fault in the use of sockets, or a daemon too slow for its clock.
-func virtualAndReal(t *testing.T, test func(*testing.T)) {
-	t.Run("virtual", func(t *testing.T) { virtual(t, test) })
-	t.Run("real", func(t *testing.T) {
-		if testing.Short() {
-			t.Skip("real time needs an idle machine")
-		}
-		test(t)
-	})
+func TestInRealTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("real time needs an idle machine")
+	}
+	t.Run("a stop of the whole mesh", TestAcknowledgedMeansIncludedAcrossAStopOfTheWholeMesh)
+	t.Run("an empty disk", TestAnEmptyDiskCatchesUpAndThenServesHistory)
+	t.Run("a change of roster", TestTheRosterChangesWhileTheMeshRuns)
+	t.Run("a full uplink", TestAFullUplinkBlamesNoProvider)
 }
