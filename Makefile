@@ -33,7 +33,8 @@ quick:
 # that keep real time follow, since they fail on a machine with no idle time.
 test: tools $(NODE_MODULES)
 	$(MAKE) -j $(LANES) $(ALSO) timed-unit timed-evidence timed-web
-	$(MAKE) -j $(LANES) timed-e2e timed-real-time
+	$(MAKE) timed-real-time
+	$(MAKE) timed-e2e
 	$(MAKE) timed-scenarios
 
 # timed-STAGE runs a stage, and prints how long it took.
@@ -46,7 +47,7 @@ unit:
 
 # A mesh in real time takes up to three cores.
 real-time:
-	$(GO_TEST) -race -parallel $$((($(LANES) + 1) / 2)) -run '^TestInRealTime$$' ./internal/auditor
+	$(GO_TEST) -race -parallel $$((2 * $(LANES))) -run '^TestInRealTime$$' ./internal/auditor
 
 web: $(NODE_MODULES)
 	cd web && nice npm test

@@ -248,6 +248,9 @@ func TestAJobRunsOnAPassingHolderAndACheatsResultsCanBeListed(t *testing.T) {
 }
 
 func TestAJobDoesNotWaitForAFrozenAuditor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("real time needs an idle machine")
+	}
 	w := newWorld(t)
 	w.pass(1)
 	c, order := w.open(client.Options{}), client.Job{Module: job.WordCount, Input: content.ID(w.small)}

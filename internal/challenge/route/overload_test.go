@@ -98,6 +98,9 @@ func TestAStallOfThreeSecondsBehindABusyUplinkFailsNoRead(t *testing.T) {
 }
 
 func TestAnOverloadEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const slot, endsBy = 6 * time.Second, calmFrom
 	for _, stall := range []time.Duration{4 * time.Second, 20 * time.Second} {
 		eachRoom(t, func(t *testing.T, room time.Duration) {

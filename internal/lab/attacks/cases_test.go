@@ -13,6 +13,9 @@ import (
 )
 
 func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	rows, err := Cases(CaseOptions{Auditors: 31, Liars: 10, Epochs: 12, LostAtOnce: 1000, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
