@@ -57,7 +57,8 @@ func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) 
 // Release finds those of a provider's stored items that the mesh no longer needs
 // from it. The catalog does not place them on it, in the verdict's epoch or the
 // next two. Each has a passing copy elsewhere or has been dropped. No change that
-// the auditors hold beyond the verdict's concerns it.
+// the auditors hold beyond the verdict's concerns it. No held job has it
+// as its input, since only a re-run on that input frees the job's pay.
 //
 // It refuses a verdict that may not be the latest, downloads the catalog, and
 // needs a quorum of the auditors to answer.
@@ -72,6 +73,7 @@ func (v *Verdict) Release(ctx context.Context, id ProviderID, stored []ItemID) (
 	if int(id) >= len(table.Providers) {
 		return nil, v.notFound(fmt.Sprint("provider ", id))
 	}
+	stored = slices.DeleteFunc(slices.Clone(stored), func(id ItemID) bool { return table.heldInputs[id] })
 	r, newest := &Release{client: v.client, edited: map[ItemID]bool{}}, v.head.After.Catalog
 	err = v.client.withCatalog(ctx, newest, func(store *catalog.Store) error {
 		spare, unlisted, err := v.spare(store, table, id, stored)

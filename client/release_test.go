@@ -8,9 +8,13 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
 // released returns a world in which provider 0 need not keep data, which was
@@ -96,4 +100,29 @@ func TestKnownBugAnUploadThatNamesNoChangeIsFreedByADropThatTheDaemonHadNotSeen(
 		t.Fatal("the known bug did not show")
 	}
 	t.Skip("known bug: the copy may be deleted, though it may have been uploaded after the drop was signed")
+}
+
+func TestNobodyMayDeleteTheInputOfAHeldJob(t *testing.T) {
+	for _, ranAt := range []client.ProviderID{0, 1} {
+		w := newWorld(t)
+		input := content.ID(w.data)
+		order := job.NewProgram(w.Genesis.Charter.Archive, job.WordCount, w.Genesis.Charter.Params).On(1, ranAt, input, uint64(len(w.data)))
+		record := job.Sign(catalogtest.ProviderKey(ranAt), w.Genesis.ID(), order, job.Digest{1})
+		must(0, record.Countersign(w.Archive, w.Genesis.ID(), 1))
+		confirm := func(kind batch.ClaimKind) {
+			w.Close(publishtest.Epoch{Confirmed: []batch.Claim{batch.ClaimOnJob(kind, &record)}})
+		}
+		free := func() []client.ItemID { return must(w.latest().Released(t.Context(), 0, []client.ItemID{input})) }
+
+		confirm(batch.Unserved)
+		w.Change(t, catalog.Draft{Drop: []client.ItemID{input}})
+		w.pass(5)
+		if got := free(); len(got) > 0 {
+			t.Errorf("while provider %d's job is held, provider 0 may delete %v", ranAt, got)
+		}
+		confirm(batch.RightJob)
+		if got := free(); len(got) != 1 {
+			t.Errorf("after the hold has ended, provider 0 may delete %v", got)
+		}
+	}
 }

@@ -166,6 +166,8 @@ type Table struct {
 	JobPay JobPays `json:"job_pay,omitempty"`
 	// Postponed has the due epochs that are later than the catalog lists them.
 	Postponed Postponed `json:"postponed,omitempty"`
+
+	heldInputs map[ItemID]bool // of the jobs that are held
 }
 
 // Table downloads and checks the whole verdict, about 200 bytes a provider.
@@ -181,6 +183,10 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 	t := &Table{
 		Summary: v.Summary, Unallocated: whole.Unallocated, Postponed: state.Postponed,
 		Findings: append([]Finding{}, state.Placements...), WrongJobs: append([]WrongJob{}, state.WrongJobs...),
+	}
+	t.heldInputs = map[ItemID]bool{}
+	for _, hold := range state.Holds {
+		t.heldInputs[hold.Record.Input] = true
 	}
 	if t.Providers, err = whole.ProviderRows(); err != nil {
 		return nil, err

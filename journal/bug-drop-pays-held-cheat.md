@@ -14,5 +14,6 @@
 
 **Tests.** `TestOnlyARerunFreesAProviderThatWithheldItsOwnCopy`. The old test of a drop let the input's own holder go free, and is now `TestAHoldEndsInPayOnceTheArchiveDropsAnInputThatWasAnothersToHold` and `TestAJobWhoseInputIsAlreadyDroppedIsNotHeld`.
 
-**Open.** A test of the fix, by a model, showed that a plain `provider prune` deletes such an input with no warning. An honest provider that was down then forfeited all its job pay, also for later jobs.
-`prune` should keep the inputs of its provider's holds; that was not tried. The fix stays, since paying a cheat was worse. `TestKnownBugAHoldOutlastsTheListingOfItsInput` shows the cause.
+**Fixed later.** A test of the fix, by a model, showed that a plain `provider prune` deletes such an input with no warning. An honest provider that was down then forfeited all its job pay, also for later jobs.
+`Verdict.Release` now leaves out the input of every hold. The first idea was to free no dropped item while the provider has held pay. That keeps too much, and also too little:
+after a move, the last copy is at a provider whose own pay is not held. `TestNobodyMayDeleteTheInputOfAHeldJob` shows both providers.
