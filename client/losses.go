@@ -136,3 +136,20 @@ func (c *Client) FoundingPlacements(ctx context.Context, key *Key, visit func(Pl
 	})
 	return id, err
 }
+
+// FoundingURL returns a provider's address in the founding catalog, which it downloads.
+func (c *Client) FoundingURL(ctx context.Context, id ProviderID) (url string, err error) {
+	err = c.withCatalog(ctx, c.genesis.Catalog, func(store *catalog.Store) error {
+		version, err := store.At(c.genesis.Catalog.Seq)
+		if err != nil {
+			return err
+		}
+		providers := version.Providers()
+		if int(id) >= len(providers) {
+			return errors.New("the founding catalog has no such provider")
+		}
+		url = providers[id].URL
+		return nil
+	})
+	return url, err
+}

@@ -39,3 +39,5 @@ With one such disk absent and the other in its place, the absent one's copies we
 If three such disks each moved up a place, and had equal file names, the third had a file of that name and the rule missed it. It now goes by content: `TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing`.
 That also matched a shared file that had been edited in its place, and hid the other disk's real losses, as a test of the fix showed. So none of that folder's files may be in place: `TestEditingAFileThatTwoDisksShareHidesNoLoss`.
 One more file that the other two disks share then counts as in place, and the absent disk's copies are admitted again, as the next test showed. That is open: `TestKnownBugASecondSharedFileHidesThatDisksHaveMovedUpAPlace`.
+
+**Superseded** in part by [Only proof marks a copy lost](proof-of-loss.md), which keeps the stamps and removed the proofs by other files.

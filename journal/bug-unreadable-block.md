@@ -20,3 +20,5 @@ bring back the small rotten file that is never admitted, which is worse than a n
 **Cost.** None for sound reads. A file whose end and three-quarters are cached below such a layer can still be taken for damaged: `TestKnownBugAFileThatALayerHasCachedButForOneBlockIsDamage`. A copy with little that is readable, which on FUSE, NFS or ZFS can be a small file with one bad block, or one whose last block is bad, is left to the auditors, whose challenges of it fail. So are all read errors on macOS, which cannot drop a file from its cache.
 
 **Test.** `TestOnlyABlockThatAResponsiveDiskFailsAgainIsDamage`.
+
+**Superseded** by [Only proof marks a copy lost](proof-of-loss.md), which removed these probes.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
@@ -18,6 +19,7 @@ type ownVerdicts struct {
 
 	current *ownVerdict // nil before the first verdict
 	id      client.ProviderID
+	reader  *fetch.Fetcher
 	duty    provider.Duty
 }
 
@@ -37,7 +39,7 @@ func (o *ownVerdicts) Latest(ctx context.Context) (provider.Duty, bool) {
 	case v.row == nil || batch.VersionUnder(v.Charter()) < batch.V2:
 		return provider.Duty{}, false
 	case v != o.current:
-		duty := provider.Duty{Epoch: v.Epoch, Catalog: v.CatalogVersion(), Copies: o.duty.Copies, Lost: v.row.Lost}
+		duty := provider.Duty{Epoch: v.Epoch, Catalog: v.CatalogVersion(), Copies: o.duty.Copies, Lost: v.row.Lost, Withdrawals: v.Charter().Params.Revised()}
 		if o.current == nil || duty.Catalog != o.duty.Catalog {
 			account, err := v.Account(ctx, v.row.ID)
 			if err != nil || account == nil {
@@ -68,19 +70,19 @@ func (o *ownVerdicts) Placements(ctx context.Context) (placements []client.Place
 	return placements, err
 }
 
-func (o *ownVerdicts) Marked(ctx context.Context) (items, withdrawable []client.ItemID, err error) {
+func (o *ownVerdicts) Marked(ctx context.Context) (items, admitted []client.ItemID, err error) {
 	table, err := o.current.Table(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, f := range table.Findings {
 		if f.Provider == o.id && f.Lost {
-			if items = append(items, f.Item); f.Confirmers == 0 && o.current.Charter().Params.Revised() {
-				withdrawable = append(withdrawable, f.Item)
+			if items = append(items, f.Item); f.Confirmers == 0 {
+				admitted = append(admitted, f.Item)
 			}
 		}
 	}
-	return items, withdrawable, nil
+	return items, admitted, nil
 }
 
 func (o *ownVerdicts) Withdraw(ctx context.Context, items []client.ItemID) error {
@@ -93,4 +95,22 @@ func (o *ownVerdicts) Admit(ctx context.Context, items []client.ItemID) error {
 		latest = o.current.Verdict
 	}
 	return o.client.Admit(ctx, latest, o.key, o.id, items)
+}
+
+func (o *ownVerdicts) Report(ctx context.Context, item client.ItemID, offset uint64) error {
+	if o.current == nil {
+		return nil // a report needs a verdict, and is made again
+	}
+	return o.current.ReportDamage(ctx, o.id, item, offset)
+}
+
+func (o *ownVerdicts) ReadAtAddress(ctx context.Context, item client.ItemID) (err error) {
+	var address string
+	if o.current != nil {
+		address = o.current.row.URL
+	} else if address, err = o.client.FoundingURL(ctx, o.id); err != nil {
+		return err
+	}
+	_, _, err = o.reader.Challenge(ctx, fetch.Source{URL: address}, item, 1, 0, 1)
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -36,7 +37,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	if err := f.note(provider.MeshUser(c.Genesis().Name)); err != nil {
 		return err
 	}
-	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret}
+	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
 	own := ownRow{key: f.config.Secret.Public().Sign}
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
 		v, err := c.Latest(ctx)

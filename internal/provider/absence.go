@@ -63,7 +63,7 @@ func (f *Folder) visit(ctx context.Context, path string, call func() error) erro
 // checkLinks looks at the item whose disk was last found absent, and at a few others.
 func (f *Folder) checkLinks(ctx context.Context) error {
 	if away := f.away.Load(); away != nil {
-		if err := f.provePlace(ctx, *away); err != nil {
+		if err := f.checkReach(ctx, *away); err != nil {
 			return err
 		}
 		f.away.CompareAndSwap(away, nil)

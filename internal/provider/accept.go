@@ -11,13 +11,14 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // AcceptLoss records that a disk is gone for good, so that its copies count as lost. It
 // deletes no data, and returns how many links it removed.
 //
 // Each of gone is a folder that the store links into, or one above it: the links into it
-// are removed if their disk is absent. The store's own folder stands for a store that
+// are removed if their disk is absent, unless their files are there and right. The store's own folder stands for a store that
 // takes the place of another. With none it does both, but refuses if several disks are
 // absent, since some may only be unmounted.
 func (f *Folder) AcceptLoss(ctx context.Context, gone ...string) (links int, err error) {
@@ -76,16 +77,18 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 			return nil, err
 		}
 	}
-	s, err := f.newSurvey(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, ids := range s.links {
+	fans, err := f.fans(itemsDir)
+	for i := 0; i < len(fans) && err == nil; i++ {
+		var ids []mesh.ItemID
+		ids, err = itemsIn(fans[i], -1)
 		for _, id := range ids {
-			if err := note(f.path(content.ItemPath(id)), f.proveSource(ctx, id)); err != nil {
-				return nil, err
+			if link := f.path(content.ItemPath(id)); err == nil && errors.As(f.proveSource(ctx, id), new(absentDisk)) {
+				err = note(link, f.checkReach(ctx, id))
 			}
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	if _, err := f.identity(ctx); err != nil && !isMissing(err) && !leadsNowhere(f.path(itemsDir)) && !leadsNowhere(f.path(treesDir)) {
 		absent[f.root] = nil

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"maps"
@@ -36,12 +37,16 @@ type Verdicts interface {
 	Latest(ctx context.Context) (Duty, bool)
 	// Placements returns all that the provider should hold.
 	Placements(ctx context.Context) ([]catalog.Placement, error)
-	// Marked returns the provider's copies that are listed as lost, and those of them that its word can clear.
-	Marked(ctx context.Context) (lost, withdrawable []mesh.ItemID, err error)
+	// Marked returns the provider's copies that are listed as lost, and those of them that no auditor confirmed.
+	Marked(ctx context.Context) (lost, admitted []mesh.ItemID, err error)
 	// Admit hands auditors the provider's signed word that it has lost copies.
 	Admit(ctx context.Context, items []mesh.ItemID) error
 	// Withdraw hands them its word that it has copies again.
 	Withdraw(ctx context.Context, items []mesh.ItemID) error
+	// Report asks auditors to read a copy at an offset, and to judge it themselves.
+	Report(ctx context.Context, item mesh.ItemID, offset uint64) error
+	// ReadAtAddress asks the provider's address in the catalog for an item, as a client would.
+	ReadAtAddress(ctx context.Context, item mesh.ItemID) error
 }
 
 // Duty sums up what a verdict expects of a provider.
@@ -50,6 +55,8 @@ type Duty struct {
 	Catalog uint64     // the newest version that it adopts
 	Copies  uint64     // placed on the provider
 	Lost    uint32     // of those, listed as lost
+	// Withdrawals is whether the mesh's rules take them.
+	Withdrawals bool
 	// Postponed is the latest epoch to which the verdict puts off any provider's assigned copies.
 	Postponed mesh.Epoch
 }
@@ -71,11 +78,13 @@ type admitter struct {
 	markedIn mesh.Epoch // the verdict that marked is from
 	tries    map[mesh.ItemID]try
 
-	nextLook     time.Time                  // for lost copies that are back
-	withdrawable []mesh.ItemID              // of marked
-	whole        map[mesh.ItemID]mesh.Epoch // of those, read and found right; the epoch of the last withdrawal, or 0
-	proved       map[mesh.ItemID]uint64     // of the others, how much has been found right so far
-	unsure       map[mesh.ItemID]mesh.Epoch // read in that epoch, and not found right
+	nextReport time.Time
+
+	nextLook    time.Time                  // for lost copies that are back
+	ownWord     map[mesh.ItemID]bool       // of marked, those that no auditor confirmed
+	withdrawnIn map[mesh.ItemID]mesh.Epoch // the epoch of the last withdrawal
+	proved      map[mesh.ItemID]uint64     // how much of a withheld copy has been found right so far
+	retryAt     map[mesh.ItemID]time.Time  // for a withheld copy whose reading failed
 }
 
 // try is the latest handing over of a copy's admission.
@@ -89,6 +98,7 @@ type try struct {
 // what is lost. Auditors then stop asking for those copies, and the provider is
 // judged on the rest. It checks once an epoch, and at once if a read finds a loss.
 // A copy on a disk that is missing or hung is never admitted: see Lost.
+// Nor does a daemon admit anything unless the catalog's address leads to it: see proveAddress.
 func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) {
 	a := s.newAdmitter(verdicts, schedule, log)
 	for ctx.Err() == nil {
@@ -108,11 +118,12 @@ func (a *admitter) pause() time.Duration {
 func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) *admitter {
 	return &admitter{
 		server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{},
-		whole: map[mesh.ItemID]mesh.Epoch{}, proved: map[mesh.ItemID]uint64{}, unsure: map[mesh.ItemID]mesh.Epoch{},
+		withdrawnIn: map[mesh.ItemID]mesh.Epoch{}, proved: map[mesh.ItemID]uint64{}, retryAt: map[mesh.ItemID]time.Time{},
 	}
 }
 
 func (a *admitter) step(ctx context.Context) error {
+	unread := a.readReturns(ctx) // this needs no auditor
 	epoch, _, begun := a.schedule.At(time.Now())
 	duty, ok := a.verdicts.Latest(ctx)
 	if !begun && duty.Epoch == 0 || !ok {
@@ -127,7 +138,7 @@ func (a *admitter) step(ctx context.Context) error {
 	// Only a verdict shows that a copy is due. The clock may be fast, and a late verdict postpones it.
 	dueBy := max(duty.Epoch+1, a.schedule.First)
 	if a.placed == nil || a.lastDue > 0 && duty.Postponed > a.listed.Postponed || duty.Catalog != a.listed.Catalog &&
-		(unknown || len(a.lost) > 0 || duty.Lost > leftToVotes || a.lastDue > dueBy || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
+		(unknown || len(a.lost) > 0 || duty.Lost > 0 || len(a.server.suspects.unservedRanges()) > 0 || a.lastDue > dueBy || duty.Copies != a.listed.Copies || time.Since(a.listedAt) > relistAfter) {
 		if err := a.list(ctx, duty); err != nil {
 			return err
 		}
@@ -141,16 +152,17 @@ func (a *admitter) step(ctx context.Context) error {
 		a.nextScan = began.Add(max(a.schedule.EpochLength(), scanRest*time.Since(began)))
 	}
 	a.lookForReturns(ctx, dueBy)
-	if len(a.lost) == 0 && duty.Lost <= leftToVotes || duty.Catalog != a.listed.Catalog { // it may have been released; the next step lists anew
+	if duty.Catalog != a.listed.Catalog { // a copy may have been released; a step that finds a loss lists anew
 		return nil
 	}
 	if err := a.learnMarked(ctx, duty); err != nil {
 		return err
 	}
-	if err := a.admit(ctx, epoch, dueBy); err != nil {
-		return err
+	err := errors.Join(a.admit(ctx, epoch, dueBy), a.reportUnserved(ctx, dueBy))
+	if duty.Withdrawals {
+		err = errors.Join(err, a.withdraw(ctx, epoch, unread))
 	}
-	return a.withdraw(ctx, epoch)
+	return err
 }
 
 func (a *admitter) list(ctx context.Context, duty Duty) error {
@@ -165,6 +177,7 @@ func (a *admitter) list(ctx context.Context, duty Duty) error {
 	}
 	placed := func(id mesh.ItemID) bool { _, listed := a.placed[id]; return listed }
 	a.server.suspects.keepOnly(placed)
+	a.server.withheld.forget(func(id mesh.ItemID, _ bool) bool { return !placed(id) })
 	maps.DeleteFunc(a.lost, func(id mesh.ItemID, _ bool) bool { return !placed(id) })
 	maps.DeleteFunc(a.tries, func(id mesh.ItemID, _ try) bool { return !a.lost[id] })
 	return nil
@@ -196,6 +209,9 @@ func (a *admitter) check(ctx context.Context, items iter.Seq[mesh.ItemID], epoch
 		}
 		if lost, _ := a.server.Lost(ctx, id, p.Size); lost { // false if there is no telling
 			fresh, a.lost[id] = fresh || !a.lost[id], true
+			a.server.withheld.foundLost(id, p.Size)
+			delete(a.proved, id)
+			delete(a.retryAt, id)
 		} else {
 			delete(a.lost, id)
 		}
@@ -203,32 +219,34 @@ func (a *admitter) check(ctx context.Context, items iter.Seq[mesh.ItemID], epoch
 	return fresh
 }
 
-// learnMarked finds out which losses the verdict lists, unless its count shows that nothing has changed.
-func (a *admitter) learnMarked(ctx context.Context, duty Duty) error {
-	if duty.Lost == 0 {
-		a.marked = nil
-	}
-	if a.markedIn == duty.Epoch || duty.Lost == 0 || int(duty.Lost) == len(a.marked) && len(a.unmarked()) == 0 {
+// learnMarked finds out which losses the verdict lists, and withholds those copies.
+func (a *admitter) learnMarked(ctx context.Context, duty Duty) (err error) {
+	if a.markedIn == duty.Epoch {
 		return nil
 	}
-	marked, withdrawable, err := a.verdicts.Marked(ctx)
-	if err != nil {
-		return err
+	var marked, admitted []mesh.ItemID
+	if duty.Lost > 0 {
+		if marked, admitted, err = a.verdicts.Marked(ctx); err != nil {
+			return err
+		}
 	}
-	a.marked, a.withdrawable, a.markedIn = map[mesh.ItemID]bool{}, withdrawable, duty.Epoch
+	a.marked, a.ownWord, a.markedIn = map[mesh.ItemID]bool{}, map[mesh.ItemID]bool{}, duty.Epoch
+	for _, id := range admitted {
+		a.ownWord[id] = true
+	}
 	for _, id := range marked {
 		a.marked[id] = true
+		if p, placed := a.placed[id]; placed {
+			a.server.withheld.listedLost(id, p.Size)
+		}
 	}
+	a.server.withheld.forget(func(id mesh.ItemID, whole bool) bool { return whole && !a.marked[id] })
+	maps.DeleteFunc(a.withdrawnIn, func(id mesh.ItemID, _ mesh.Epoch) bool { return !a.marked[id] })
 	return nil
 }
 
-// unmarked returns the losses that the verdict lacks.
-func (a *admitter) unmarked() []mesh.ItemID {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(a.lost)), func(id mesh.ItemID) bool { return a.marked[id] })
-}
-
-// admit hands over the losses that the verdict lacks. A damaged copy is admitted
-// in every epoch, or auditors would take its sound parts for a repair.
+// admit hands over the losses that the verdict lacks. A damaged copy is admitted in
+// every epoch, which overrules any vote that restored it before the damage was found.
 func (a *admitter) admit(ctx context.Context, epoch, dueBy mesh.Epoch) error {
 	var due []mesh.ItemID
 	for id := range a.lost {
@@ -253,9 +271,16 @@ func (a *admitter) admit(ctx context.Context, epoch, dueBy mesh.Epoch) error {
 		}
 		a.tries[id] = try{epoch, last.count + 1, time.Now()}
 	}
+	a.server.saveDamage() // so that no crash takes an admission back
+	a.server.saveWithheld()
+	switch err := a.proveAddress(ctx); {
+	case errors.Is(err, errAnotherDaemon):
+		return err
+	case err != nil:
+		return errors.Join(err, a.reportLost(ctx, due))
+	}
 	if first > 0 {
 		a.log.Warn("copies are lost; telling the auditors, so that only those are repaired", "copies", first, "epoch", epoch)
 	}
-	a.server.saveDamage() // so that no crash takes an admission back
 	return a.verdicts.Admit(ctx, due)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -21,12 +22,28 @@ type fakeVerdicts struct {
 	placed           []catalog.Placement
 	marked, admitted []mesh.ItemID
 	withdrawn        []mesh.ItemID
+	reported         map[mesh.ItemID]uint64
 	listings         int
+	confirmed        bool   // auditors have confirmed the marked losses
+	address          string // in the catalog
 }
 
 func (f *fakeVerdicts) Latest(context.Context) (Duty, bool) { return f.Duty, true }
-func (f *fakeVerdicts) Marked(context.Context) (lost, withdrawable []mesh.ItemID, err error) {
+func (f *fakeVerdicts) Marked(context.Context) (lost, admitted []mesh.ItemID, err error) {
+	if f.confirmed {
+		return f.marked, nil, nil
+	}
 	return f.marked, f.marked, nil
+}
+
+func (f *fakeVerdicts) Report(_ context.Context, item mesh.ItemID, offset uint64) error {
+	f.reported[item] = offset
+	return nil
+}
+
+func (f *fakeVerdicts) ReadAtAddress(ctx context.Context, item mesh.ItemID) error {
+	_, _, err := fetcher.Challenge(ctx, fetch.Source{URL: f.address}, item, 1, 0, 1)
+	return err
 }
 
 func (f *fakeVerdicts) Withdraw(_ context.Context, items []mesh.ItemID) error {
@@ -53,7 +70,8 @@ type owning struct {
 }
 
 func startOwning(t *testing.T) *owning {
-	o := &owning{daemon: start(t, func(c *Config) { c.Notes = t.TempDir() }), fakeVerdicts: &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1}}}
+	o := &owning{daemon: start(t, func(c *Config) { c.Notes = t.TempDir() }), fakeVerdicts: &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1, Withdrawals: true}}}
+	o.address, o.reported = o.source.URL, map[mesh.ItemID]uint64{}
 	for i := range byte(4) {
 		o.data = append(o.data, randomBytes(i, 50_000))
 		o.placed = append(o.placed, catalog.Placement{Item: o.add(o.data[i]).ID, Size: 50_000})
@@ -144,10 +162,10 @@ func TestOnlyAVerdictMakesAnAssignedCopyDue(t *testing.T) {
 	o.expectAdmitted("once it is due", o.id(0))
 }
 
-// startOwningMany is startOwning with too many copies to leave to the votes.
+// startOwningMany is startOwning with twenty copies.
 func startOwningMany(t *testing.T) (o *owning, all []mesh.ItemID) {
 	o = startOwning(t)
-	for i := range byte(leftToVotes) {
+	for i := range byte(16) {
 		o.data = append(o.data, randomBytes(4+i, 50_000))
 		o.placed = append(o.placed, catalog.Placement{Item: o.add(o.data[4+i]).ID, Size: 50_000})
 	}
@@ -169,16 +187,16 @@ func TestCopiesThatAreBackAreNoticedBeforeTheNextScan(t *testing.T) {
 		o.add(data)
 	}
 	o.admitter.nextLook = time.Time{}
-	if o.expectAdmitted("with all of them back"); !slices.Equal(o.withdrawn, all) {
+	if o.expectAdmitted("with all of them back"); !sameIDs(o.withdrawn, all) {
 		t.Errorf("%d of %d copies are withdrawn", len(o.withdrawn), len(all))
 	}
 }
 
 func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
 	o, all := startOwningMany(t)
-	o.nextEpoch(all[:leftToVotes]...)
-	if o.expectAdmitted("with a few back"); len(o.withdrawn) > 0 {
-		t.Errorf("%d copies are not left to the votes", len(o.withdrawn))
+	o.nextEpoch(all[2])
+	if o.expectAdmitted("with one back"); !sameIDs(o.withdrawn, all[2:3]) {
+		t.Errorf("%d copies are withdrawn, want 1", len(o.withdrawn))
 	}
 
 	o.remove(0)
@@ -188,7 +206,7 @@ func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
 	for range 2 { // until a verdict has them
 		o.nextEpoch(all...)
 		o.withdrawn = nil
-		if o.expectAdmitted("with one back damaged", o.id(1)); !slices.Equal(o.withdrawn, all[2:]) {
+		if o.expectAdmitted("with one back damaged", o.id(1)); !sameIDs(o.withdrawn, all[2:]) {
 			t.Errorf("%d copies are withdrawn, want %d", len(o.withdrawn), len(all)-2)
 		}
 	}
@@ -196,9 +214,11 @@ func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
 
 // crash puts a new daemon, on the same store and notes, in the old one's place.
 func (o *owning) crash() {
-	next := NewServer(o.config)
-	o.t.Cleanup(next.Close)
-	o.admitter = next.newAdmitter(o.fakeVerdicts, o.admitter.schedule, o.admitter.log)
+	o.stop()
+	folder, config := o.folder, o.config
+	o.daemon = start(o.t, func(c *Config) { *c = config })
+	o.folder, o.address = folder, o.source.URL
+	o.admitter = o.newAdmitter(o.fakeVerdicts, o.admitter.schedule, o.admitter.log)
 }
 
 func TestDamageIsAdmittedAcrossRestartsUntilItIsMendedOrReleased(t *testing.T) {
@@ -252,12 +272,16 @@ func TestReadingALargeCopyThatIsBackHoldsNoAdmissionUp(t *testing.T) {
 	a := o.admitter
 	check(t, errors.Join(a.list(t.Context(), o.Duty), a.learnMarked(t.Context(), o.Duty)))
 	for piece := range 3 { // each call is out of time from its start
-		if _, whole := a.whole[large.ID]; whole {
+		if o.withheld.isWhole(large.ID) {
 			t.Fatalf("it was read whole in %d calls", piece)
 		}
-		a.readOn(t.Context(), large.ID, 1, time.Time{})
+		a.readOn(t.Context(), large.ID, large.Size, time.Time{})
 	}
-	if _, whole := a.whole[large.ID]; !whole {
+	if !o.withheld.isWhole(large.ID) {
 		t.Error("the reading does not go on where it stopped")
 	}
+}
+
+func sameIDs(a, b []mesh.ItemID) bool {
+	return slices.Equal(slices.SortedFunc(slices.Values(a), catalog.CompareIDs), slices.SortedFunc(slices.Values(b), catalog.CompareIDs))
 }

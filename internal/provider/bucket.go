@@ -176,15 +176,26 @@ func (b *Bucket) openProven(ctx context.Context, id mesh.ItemID, r content.Range
 	return b.openBy(ctx, id, r, b.list, b.list)
 }
 
-// openBy opens an item with one describer for its data, and one for its link and tree file.
-func (b *Bucket) openBy(ctx context.Context, id mesh.ItemID, r content.Range, ofData, ofOthers describer) (content.Item, func(), error) {
+func (b *Bucket) describe(ctx context.Context, id mesh.ItemID) (original, error) {
+	data, err := b.findData(ctx, id, b.list, b.list)
+	return original{data.key, uint64(data.size), data.etag}, err
+}
+
+// findData returns the store's own object for an item, or else the one that its link names.
+func (b *Bucket) findData(ctx context.Context, id mesh.ItemID, ofData, ofLink describer) (object, error) {
 	data, err := ofData(ctx, b.prefix+content.ItemPath(id))
 	if isMissing(err) {
 		var key string
-		if key, err = b.readLink(ctx, id, ofOthers); err == nil {
+		if key, err = b.readLink(ctx, id, ofLink); err == nil {
 			data, err = ofData(ctx, key)
 		}
 	}
+	return data, err
+}
+
+// openBy opens an item with one describer for its data, and one for its link and tree file.
+func (b *Bucket) openBy(ctx context.Context, id mesh.ItemID, r content.Range, ofData, ofOthers describer) (content.Item, func(), error) {
+	data, err := b.findData(ctx, id, ofData, ofOthers)
 	var tree object
 	if err == nil && content.TreeSize(uint64(data.size)) > 0 {
 		tree, err = ofOthers(ctx, b.prefix+content.TreePath(id))

@@ -96,7 +96,10 @@ func (o object) tooShort() error {
 
 // explain gives a missing object the error of a missing file.
 func (o object) explain(err error) error {
-	switch code := minio.ToErrorResponse(err).Code; {
+	answer := minio.ToErrorResponse(err)
+	switch code := answer.Code; {
+	case answer.StatusCode == http.StatusForbidden: // as for an object in an archive class
+		return unreadable{err}
 	case code != minio.NoSuchKey && code != "InvalidRange":
 		return err
 	case o.listed:

@@ -22,25 +22,22 @@ const (
 
 // suspects is what reads have found wrong.
 type suspects struct {
-	store Store
-
 	mu      sync.Mutex
 	damaged map[mesh.ItemID]content.Range // where it showed
 	missed  map[mesh.ItemID]struct{}      // since the last call to Suspects
+	// unserved has the ranges that could not be served, with no proof of a loss.
+	unserved map[mesh.ItemID]content.Range
 
 	saving sync.Mutex
 	saved  map[mesh.ItemID]content.Range // what damageNote holds
 }
 
-func newSuspects(store Store) *suspects {
-	return &suspects{store: store, damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}}
+func newSuspects() *suspects {
+	return &suspects{damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}, unserved: map[mesh.ItemID]content.Range{}}
 }
 
 // note takes the error from reading r of an item.
 func (s *suspects) note(id mesh.ItemID, r content.Range, err error) {
-	if folder, ok := s.store.(*Folder); ok {
-		folder.trees.forgetPages(id)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if errors.Is(err, content.ErrMismatch) && len(s.damaged) < maxDamaged {
@@ -67,7 +64,9 @@ func (s *suspects) clear(id mesh.ItemID) {
 func (s *suspects) keepOnly(wanted func(mesh.ItemID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.damaged, func(id mesh.ItemID, _ content.Range) bool { return !wanted(id) })
+	unwanted := func(id mesh.ItemID, _ content.Range) bool { return !wanted(id) }
+	maps.DeleteFunc(s.damaged, unwanted)
+	maps.DeleteFunc(s.unserved, unwanted)
 }
 
 // recallDamage starts from the damage that the last run saved. Lost checks each again.

@@ -42,6 +42,9 @@ func openFile(path string, cached bool) (_ file, size uint64, err error) {
 	} else if errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.ENOTDIR) {
 		err = errNoFile // a socket, a link to itself, or a file in a folder's place
 	}
+	if !isLoss(err) {
+		err = unreadable{err}
+	}
 	return noFile, 0, &fs.PathError{Op: "open", Path: path, Err: err}
 }
 
@@ -49,7 +52,7 @@ func (f file) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
 		more, err := uninterrupted(func() (int, error) { return f.pread(p[n:], offset+int64(n)) })
 		if err != nil {
-			return n, err
+			return n, unreadable{err}
 		} else if more == 0 {
 			return n, io.EOF
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,17 +31,6 @@ func (f file) pread(p []byte, offset int64) (int, error) {
 }
 
 func (f file) readAhead() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_NORMAL) }
-
-func (f file) forget() error {
-	return cmp.Or(unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM), unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED))
-}
-
-func (f file) onItsDevice() bool {
-	var system unix.Statfs_t
-	return unix.Fstatfs(f.fd, &system) == nil && slices.Contains([]int64{
-		unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.MSDOS_SUPER_MAGIC,
-	}, system.Type)
-}
 
 // folderStamp tells a folder from any other that may come to have its path.
 func folderStamp(dir string) (string, error) {

@@ -21,10 +21,6 @@ func (f file) pread(p []byte, offset int64) (int, error) { return unix.Pread(f.f
 
 func (file) readAhead() {} // it was never turned off
 
-func (file) forget() error { return errors.ErrUnsupported }
-
-func (file) onItsDevice() bool { return false }
-
 // folderStamp tells a folder from any other that may come to have its path.
 func folderStamp(dir string) (string, error) {
 	var stat unix.Stat_t

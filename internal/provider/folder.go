@@ -17,7 +17,6 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -32,9 +31,7 @@ type Folder struct {
 	disks *disks
 	trees trees
 	// away is an item whose disk was absent, if one has been met.
-	away      atomic.Pointer[mesh.ItemID]
-	survey    atomic.Pointer[survey]
-	surveying singleflight.Group
+	away atomic.Pointer[mesh.ItemID]
 	// fromMemory is held by the one read that goes through no lane. Even memory can wait
 	// for a disk, as when opening asks a server. Others then take the lanes.
 	fromMemory sync.Mutex
@@ -105,7 +102,7 @@ func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (con
 		files.close()
 		return content.Item{}, nil, err
 	}
-	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), rotting{files.data}}, Tree: queuedFile{ctx, treeDisk.laneFor(r), rotting{files.tree}}, Top: files.top}
+	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), files.data}, Tree: queuedFile{ctx, treeDisk.laneFor(r), files.tree}, Top: files.top}
 	if !isDownload(r) {
 		return item, files.close, nil
 	}
@@ -123,6 +120,18 @@ func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, r content.Ra
 		return nil, err
 	}
 	return holder, holder.laneToOpen(r).do(ctx, func() error { return f.explainAbsence(id, open(path)) })
+}
+
+func (f *Folder) describe(ctx context.Context, id mesh.ItemID) (data original, err error) {
+	_, err = f.openOnItsDisk(ctx, id, content.Range{}, content.ItemPath(id), func(path string) error {
+		opened, _, err := openFile(path, false)
+		if err == nil {
+			opened.close()
+			data, err = describe(path, func() (fs.FileInfo, error) { return os.Stat(path) })
+		}
+		return err
+	})
+	return data, err
 }
 
 // hungUnder returns an error if an item or its tree file is on a disk that is hung.
@@ -204,14 +213,14 @@ func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 				return cmp.Or(ctx.Err(), f.setMark(originalMark, id, o.name))
 			}
 		case o.name:
-			return f.noteSource(id, o.name, false)
+			return f.noteSource(id, o.name)
 		}
 		err = renameio.Symlink(o.name, path)
 	}
 	if err != nil {
 		return err
 	}
-	return f.noteSource(id, o.name, true)
+	return f.noteSource(id, o.name)
 }
 
 func isIntact(ctx context.Context, path string, id mesh.ItemID) bool {

@@ -198,7 +198,6 @@ func TestAHashedDiskMustProveItself(t *testing.T) {
 		hash := func() {
 			_, err := Hash(t.Context(), config)
 			check(t, err)
-			d.folder.survey.Store(nil)
 		}
 		if hash(); upgraded {
 			check(t, os.RemoveAll(d.folder.path(sourcesDir)))
@@ -224,11 +223,12 @@ func TestAHashedDiskMustProveItself(t *testing.T) {
 
 		unmount(t, disk)
 		writeFiles(t, disk, map[string][]byte{"b": b, "c": c})
-		d.folder.survey.Store(nil)
-		d.expect("a copy of the disk lacks a file", a, mesh.BadData, "lost", true)
+		d.expect("a copy of the disk lacks a file", a, mesh.NoAnswer, "unknown", false)
 		hash()
+		d.acceptLoss()
+		d.expect("that is accepted", a, mesh.BadData, "lost", true)
+		d.expect("that is accepted", b, mesh.Pass, "intact", true)
 		check(t, errors.Join(os.Remove(disk+"/b"), os.WriteFile(disk+"/c", a, 0o644)))
-		d.folder.survey.Store(nil)
 		d.expect("no file is left as it was", b, mesh.BadData, "lost", true)
 		if d.serves(c) != mesh.BadData || d.lost(c) != "lost" {
 			t.Error("an edited file is not a loss")
@@ -244,7 +244,6 @@ func TestSwappedDisksAreNotProvedByAFileThatBothHave(t *testing.T) {
 	}
 	d.hash(root, HashTotals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
 	swap(t, root+"/one", root+"/two")
-	d.folder.survey.Store(nil)
 	for _, film := range films {
 		d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
 	}

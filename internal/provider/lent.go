@@ -24,6 +24,11 @@ func (l Lent) openProven(ctx context.Context, id mesh.ItemID, r content.Range) (
 	return l.open(ctx, id, r)
 }
 
+func (l Lent) describe(_ context.Context, id mesh.ItemID) (original, error) {
+	item, err := l(id)
+	return original{size: item.Size}, err
+}
+
 func (Lent) String() string { return "memory" }
 
 func (Lent) identity(context.Context) (identity, error) { return identity{ID: "lent"}, nil }

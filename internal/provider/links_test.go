@@ -80,22 +80,37 @@ func TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems(t *testing.T) {
 	}
 }
 
-func TestAnEditedFileThatAnEarlierReleaseHashedAloneInItsFolderIsLost(t *testing.T) {
-	d, disk, data := start(t, nil), t.TempDir(), randomBytes(1, 3000)
-	writeFiles(t, disk, map[string][]byte{"a/film": data, "b/film": randomBytes(2, 3000)})
-	_, err := Hash(t.Context(), d.hashConfig(disk))
-	check(t, errors.Join(err, os.RemoveAll(d.folder.path(sourcesDir))))
-	writeFiles(t, disk, map[string][]byte{"a/film": randomBytes(3, 3000)})
-	check(t, d.folder.proveSource(t.Context(), content.ID(data)))
+func TestAFolderWithoutAStampProvesNoLossUntilThatIsAccepted(t *testing.T) {
+	for _, note := range []string{"", noStamp, noStamp + " " + noStamp} {
+		d, disk := start(t, nil), t.TempDir()
+		edited, deleted, sound := randomBytes(1, 3000), randomBytes(2, 50_000), randomBytes(3, 50_000)
+		writeFiles(t, disk, map[string][]byte{"edited": edited, "deleted": deleted, "sound": sound})
+		_, err := Hash(t.Context(), d.hashConfig(disk))
+		for _, hashed := range [][]byte{edited, deleted, sound} {
+			check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(note), 0o644)))
+		}
+		check(t, os.Rename(disk+"/deleted", disk+"/away"))
+		d.expect("a file is away", deleted, mesh.NoAnswer, "unknown", false)
+		check(t, os.Rename(disk+"/away", disk+"/deleted"))
+		d.expect("it is back", deleted, mesh.Pass, "intact", true)
+
+		check(t, errors.Join(os.Remove(disk+"/deleted"), os.WriteFile(disk+"/edited", randomBytes(4, 3000), 0o644)))
+		if d.serves(edited) != mesh.NoAnswer || d.lost(edited) == "lost" {
+			t.Errorf("with the note %q, other bytes count as a loss", note)
+		}
+		if links := d.acceptLoss(); links != 2 {
+			t.Errorf("accepting the loss removed %d links, want 2", links)
+		}
+		d.expect("accepted", deleted, mesh.BadData, "lost", true)
+		d.expect("accepted", edited, mesh.BadData, "lost", true)
+		d.expect("accepted", sound, mesh.Pass, "intact", true)
+	}
 }
 
-func TestAnEditedFileAloneInAFolderWithNoStampIsLost(t *testing.T) {
-	d, disk, data, other := start(t, nil), t.TempDir(), randomBytes(1, 3000), randomBytes(2, 3000)
-	writeFiles(t, disk, map[string][]byte{"a/film": data, "b/film": other})
-	_, err := Hash(t.Context(), d.hashConfig(disk))
-	for _, hashed := range [][]byte{data, other} {
-		check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(noStamp+" "+noStamp), 0o644)))
-	}
-	writeFiles(t, disk, map[string][]byte{"a/film": randomBytes(3, 3000)})
-	check(t, d.folder.proveSource(t.Context(), content.ID(data)))
+func TestTheFolderNotesOfEarlierReleasesStillProveALoss(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 3000)
+	path := d.hashBeside(data)
+	stamp, err := folderStamp(filepath.Dir(path))
+	check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(data)), []byte("first "+stamp), 0o644), os.Remove(path)))
+	d.expect("deleted", data, mesh.BadData, "lost", true)
 }

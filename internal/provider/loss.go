@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -13,6 +14,7 @@ import (
 // Right bytes prove themselves, so a read that succeeds asks nothing of the store. One that
 // finds a copy missing, damaged or short is believed only if a second look finds the same,
 // after the store and the copy's disk or bucket have proved themselves.
+// Only the copy's own bytes count: a tree file that is missing or wrong is built again.
 
 type opener func(context.Context, mesh.ItemID, content.Range) (content.Item, func(), error)
 
@@ -38,16 +40,42 @@ func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range)
 		}
 		return 0, doubt
 	}
-	return look(ctx, s.config.Store.openProven, id, r)
+	size, err = look(ctx, s.config.Store.openProven, id, r)
+	if errors.As(err, new(absentDisk)) { // that proves no loss, but right bytes in the folder still get their tree file
+		if _, unproved := look(ctx, s.config.Store.open, id, r); mayBeItsTree(unproved) {
+			_, _ = s.rebuildTree(ctx, id)
+		}
+	}
+	if !mayBeItsTree(err) {
+		return size, err
+	}
+	if size, err = s.rebuildTree(ctx, id); err != nil {
+		return size, err
+	}
+	if size, err = look(ctx, s.config.Store.openProven, id, r); mayBeItsTree(err) {
+		err = unavailable("item %v is whole, and yet: %v", id, err)
+	}
+	return size, err
+}
+
+// mayBeItsTree reports whether an item's tree file can be the cause of a loss. Verifying goes from
+// the ID down, so when it fails inside one group, the tree's hash for that group was right.
+func mayBeItsTree(err error) bool {
+	damage, located := errors.AsType[content.Damage](err)
+	return isLoss(err) && (!located || damage.End-damage.Start > content.GroupSize)
 }
 
 // noteTrouble takes the error, if any, from reading r of an item, and returns what may be
-// said of it. It remembers a loss that it can confirm.
+// said of it. It remembers a loss that it can confirm, and a range that it could not serve.
 func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Range, err error) error {
+	if errors.As(err, new(unreadable)) {
+		s.suspects.noteUnserved(id, r)
+	}
 	if !isLoss(err) {
 		return err
 	}
-	if damage, ok := errors.AsType[content.Damage](err); ok {
+	damage, located := errors.AsType[content.Damage](err)
+	if located {
 		r = content.Range{Offset: damage.Start}
 	}
 	r.Length = max(r.Length, 1)
@@ -57,6 +85,9 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 	if _, again := s.lookAgain(ctx, id, r); again == nil {
 		return unavailable("item %v is there at a second look, after: %v", id, err)
 	} else if !isLoss(again) {
+		if located {
+			s.suspects.noteUnserved(id, r)
+		}
 		return again
 	}
 	s.suspects.note(id, r, err)
@@ -82,28 +113,39 @@ func (s *Server) confirmSize(ctx context.Context, id mesh.ItemID, size uint64) e
 func (s *Server) Lost(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallLimit)
 	defer cancel()
-	return orGiveUp(ctx, func() (bool, error) { return s.checkCopy(ctx, id, size) })
+	_, err := orGiveUp(ctx, func() (any, error) { return nil, s.checkCopy(ctx, id, size) })
+	if isLoss(err) {
+		return true, nil
+	}
+	return false, err
 }
 
-func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
-	if folder, ok := s.config.Store.(*Folder); ok {
-		if err := folder.hungUnder(ctx, id); err != nil {
-			return false, err
-		}
+// checkCopy makes the checks of Lost. The error for a lost copy satisfies isLoss.
+func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) error {
+	if err := s.hungUnder(ctx, id); err != nil {
+		return err
 	}
-	judge := func(found uint64, err error) (lost bool, _ error) {
-		if isLoss(err) {
-			return true, nil
+	checkSize := func(found uint64, err error) error {
+		if (err == nil || errors.Is(err, errNoTree)) && found != size {
+			return fmt.Errorf("%w: the copy has %d bytes, want %d", content.ErrMismatch, found, size)
 		}
-		return err == nil && found != size, err
+		return err
 	}
 	damage, _ := s.suspects.damage(id)
-	lost, err := judge(look(ctx, s.config.Store.open, id, damage))
-	if lost {
-		lost, err = judge(s.lookAgain(ctx, id, damage))
+	err := checkSize(look(ctx, s.config.Store.open, id, damage))
+	if isLoss(err) {
+		err = checkSize(s.lookAgain(ctx, id, damage))
 	}
-	if !lost && err == nil {
+	if err == nil {
 		s.suspects.clear(id)
 	}
-	return lost, err
+	return err
+}
+
+// hungUnder returns an error if a copy is on a disk that is known to be hung.
+func (s *Server) hungUnder(ctx context.Context, id mesh.ItemID) error {
+	if folder, ok := s.config.Store.(*Folder); ok {
+		return folder.hungUnder(ctx, id)
+	}
+	return nil
 }

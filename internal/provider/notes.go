@@ -42,4 +42,5 @@ func (s *Server) saveNotes() {
 	s.saveTraffic()
 	s.saveJobInputs()
 	s.saveDamage()
+	s.saveWithheld()
 }

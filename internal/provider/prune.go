@@ -168,7 +168,7 @@ func (f *Folder) linkOriginal(id mesh.ItemID) error {
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(f.noteSource(id, name, true), durable.SyncDir(filepath.Dir(path)))
+	return errors.Join(f.noteSource(id, name), durable.SyncDir(filepath.Dir(path)))
 }
 
 // putBack returns a copy to service, unless an upload has taken its place.

@@ -33,6 +33,13 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refusal{http.StatusBadRequest, err}
 	}
+	if s.isProbe(id) {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	if err := s.refuseWithheld(r.Context(), id, want); err != nil {
+		return err
+	}
 	if r.Method == http.MethodGet && s.readFromMemory(w, id, want) {
 		return nil
 	}

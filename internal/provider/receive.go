@@ -56,6 +56,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 		return err // the disk was changed meanwhile
 	}
 	s.suspects.clear(id)
+	s.withheld.foundWhole(id)
 	s.metrics.stored.Add(float64(size))
 	w.WriteHeader(http.StatusNoContent)
 	return nil

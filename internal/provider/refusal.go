@@ -33,6 +33,12 @@ type noStore struct{ error }
 
 func (e noStore) Unwrap() []error { return []error{e.error, content.ErrNoStore} }
 
+// unreadable is the store's failure to give a copy's bytes, such as an I/O error. It proves
+// no loss, since a bad block and a disk that has only dropped off its bus look alike.
+type unreadable struct{ error }
+
+func (e unreadable) Unwrap() []error { return []error{e.error, errUnavailable} }
+
 // errCutOff marks an answer that failed after its status had gone out.
 var errCutOff = errors.New("answer cut off")
 

@@ -76,8 +76,8 @@ func TestWhatIsNoFileIsALostCopyAndHangsNothing(t *testing.T) {
 				path = d.folder.path(content.TreePath(content.ID(data)))
 			}
 			check(t, errors.Join(os.Remove(path), put(path)))
-			if d.lost(data) != "lost" || d.serves(data) != mesh.BadData {
-				t.Fatalf("%s at %s is not a loss", name, path)
+			if lost := d.lost(data) == "lost"; lost == tree || (d.serves(data) == mesh.BadData) != lost {
+				t.Fatalf("with %s at %s the copy is %s", name, path, d.lost(data))
 			}
 		}
 	}

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -71,6 +73,9 @@ type Server struct {
 	traffic   *traffic
 	jobInputs jobInputs
 	suspects  *suspects
+	withheld  withheld
+	rebuilds  rebuilds
+	probe     atomic.Pointer[probe]
 	checking  singleflight.Group // of health
 	own       ownStore
 }
@@ -88,7 +93,7 @@ func NewServer(config Config) *Server {
 
 		uplink:   newUplink(config.DownloadRate),
 		traffic:  &traffic{limit: config.MonthlyDownloads},
-		suspects: newSuspects(config.Store),
+		suspects: newSuspects(),
 	}
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	s.recallStore()
@@ -96,6 +101,7 @@ func NewServer(config Config) *Server {
 	s.recallJobInputs()
 	s.recallRequests()
 	s.recallDamage()
+	s.recallWithheld()
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
@@ -151,11 +157,16 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	return err
 }
 
+// noCaching is on every answer. An error must not outlive its cause, and a slice's
+// status goes out before the daemon knows whether the slice ends in damage.
+var noCaching = []string{"no-store"}
+
 // route adds a handler, and counts, logs and answers its errors.
 func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *http.Request) error) {
 	succeeded, seconds := s.metrics.requests.WithLabelValues(kind, "ok"), s.metrics.seconds.WithLabelValues(kind)
 	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
+		w.Header()["Cache-Control"] = noCaching
 		err := handle(w, r)
 		seconds.Observe(time.Since(start).Seconds())
 		if err == nil {
@@ -169,6 +180,9 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit))
 		if errors.Is(err, content.ErrNoStore) {
 			w.Header().Set(content.NoStoreHeader, "1")
+		}
+		if slices.Contains([]int{http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable}, status) {
+			w.Header().Set(content.MissingHeader, r.PathValue("id"))
 		}
 		http.Error(w, message, status)
 	})

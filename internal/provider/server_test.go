@@ -169,13 +169,16 @@ func TestABadUploadLosesNothingAndAGoodOneRepairs(t *testing.T) {
 		t.Fatalf("the item was harmed, or %v was left", left)
 	}
 	for name, damage := range map[string]func(){
-		"item":        func() { d.overwrite(content.ItemPath(item.ID), 150_000) },
-		"tree":        func() { d.overwrite(content.TreePath(item.ID), 100) },
-		"length":      func() { check(t, os.Truncate(d.folder.path(content.ItemPath(item.ID)), 199_999)) },
-		"tree length": func() { check(t, os.Truncate(d.folder.path(content.TreePath(item.ID)), 100)) },
-		"no tree":     func() { check(t, os.Remove(d.folder.path(content.TreePath(item.ID)))) },
+		"item":   func() { d.overwrite(content.ItemPath(item.ID), 150_000) },
+		"length": func() { check(t, os.Truncate(d.folder.path(content.ItemPath(item.ID)), 199_999)) },
+		"item, and no tree": func() {
+			d.overwrite(content.ItemPath(item.ID), 150_000)
+			check(t, os.Remove(d.folder.path(content.TreePath(item.ID))))
+		},
 	} {
-		if damage(); d.serves(data) != mesh.BadData {
+		damage()
+		d.settle(data)
+		if d.serves(data) != mesh.BadData {
 			t.Errorf("%s: the damage gave %v", name, d.serves(data))
 		}
 		if d.add(data); d.serves(data) != mesh.Pass {

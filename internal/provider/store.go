@@ -26,6 +26,9 @@ type Store interface {
 	// openProven is a dearer open, whose size, bytes and absence are known to be those of
 	// the stored copy, provided that the store is the right one.
 	openProven(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
+	// describe returns the file or object that has an item's bytes, whatever the state of its tree
+	// file. It finds one missing as openProven does, but does not prove a hashed folder.
+	describe(ctx context.Context, id mesh.ItemID) (original, error)
 	// scratch returns a local folder for files that are about to be installed.
 	scratch() string
 	// install durably puts a finished scratch file at a path in the store.

@@ -68,12 +68,3 @@ func (t trees) keepPage(item content.Item, id mesh.ItemID, chunk uint64) error {
 	}
 	return err
 }
-
-// forgetPages makes an item's chunk proofs go by its tree file again, so that
-// challenges meet what other reads have found wrong with it.
-func (t trees) forgetPages(id mesh.ItemID) {
-	top := t.tops.get(id)
-	for chunk := uint64(0); top != nil && chunk*content.ChunkSize < top.Size(); chunk += content.ChunksPerPage {
-		t.pages.drop(pageOver(id, chunk))
-	}
-}

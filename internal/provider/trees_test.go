@@ -21,14 +21,6 @@ func TestAChunkFromMemoryIsNeverServedFromAnItemThatIsGoneOrChanged(t *testing.T
 		"deleted":     func() { check(t, os.Remove(path)) },
 		"cut short":   func() { check(t, os.Truncate(path, 2<<20)) },
 		"overwritten": func() { d.overwrite(content.ItemPath(id), 5000) },
-		"no tree, as a download finds": func() {
-			check(t, os.Remove(d.folder.path(content.TreePath(id))))
-			d.serves(data)
-		},
-		"a wrong tree, as a download finds": func() {
-			d.overwrite(content.TreePath(id), int64(content.TreeSize(3<<20))-3*2048+32) // the hash of the next group
-			d.serves(data)
-		},
 	} {
 		check(t, errors.Join(read(), read()))
 		if d.folder.trees.pages.get(pageOver(id, 4)) == nil && !d.folder.mustWait.Load() {

@@ -13,8 +13,9 @@ import (
 var (
 	// ErrMissing means that the provider says it lacks the item or the range.
 	ErrMissing = errors.New("provider does not have the item")
-	// errDenied is a 403, which a bucket that cannot be listed also gives for what it lacks. It proves no loss.
-	errDenied = errors.New("status 403 Forbidden")
+	// errDenied is a refusal that may mean "missing": a 403, which a bucket that cannot be listed
+	// gives for what it lacks, or a 404 from a daemon's address without content.MissingHeader.
+	errDenied = errors.New("which proves no loss")
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")

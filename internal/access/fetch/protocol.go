@@ -53,7 +53,7 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 		return err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return refusal(resp, http.StatusOK)
+		return refusal(resp, http.StatusOK, resp.Header.Get(content.MissingHeader) == id.String())
 	}
 	body := s.body(resp, content.SliceSize(size, r))
 	var stated [8]byte
@@ -140,7 +140,7 @@ func (f *stockFile) ask() error {
 	case resp.StatusCode == http.StatusOK && f.end-f.at == f.size: // servers differ on a range that is the whole
 		f.unsized = resp.ContentLength < 0
 	default:
-		return refusal(resp, http.StatusPartialContent)
+		return refusal(resp, http.StatusPartialContent, true) // a stock server has no other way to say it
 	}
 	if resp.ContentLength >= 0 && uint64(resp.ContentLength) != f.partEnd-f.at {
 		return fmt.Errorf("%w: it has %d bytes, want %d", errOtherPage, resp.ContentLength, f.partEnd-f.at)
@@ -167,17 +167,21 @@ func (f *stockFile) endOf(header http.Header) (uint64, error) {
 	return last + 1, nil
 }
 
-// refusal returns the error for a status other than the one wanted.
-func refusal(resp *http.Response, want int) error {
+// refusal returns the error for a status other than the one wanted. A status that
+// means "missing" is ErrMissing only if the answer counts as the provider's own.
+func refusal(resp *http.Response, want int, own bool) error {
 	status := resp.StatusCode
 	if status == http.StatusServiceUnavailable && resp.Header.Get(content.NoStoreHeader) != "" {
 		return fmt.Errorf("%w (status %d)", content.ErrNoStore, status)
 	}
 	switch status {
 	case http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable:
-		return fmt.Errorf("%w (status %d)", ErrMissing, status)
+		if own {
+			return fmt.Errorf("%w (status %d)", ErrMissing, status)
+		}
+		return fmt.Errorf("status %d without the daemon's header, %w", status, errDenied)
 	case http.StatusForbidden:
-		return fmt.Errorf("%w, want %d", errDenied, want)
+		return fmt.Errorf("status 403 Forbidden, %w", errDenied)
 	}
 	return fmt.Errorf("status %d %s, want %d", status, http.StatusText(status), want)
 }

@@ -8,3 +8,7 @@ var ErrNoStore = errors.New("the daemon's store is wiped or not mounted")
 
 // NoStoreHeader, with status 503, is how a daemon says so over a connection.
 const NoStoreHeader = "Auditmesh-No-Store"
+
+// MissingHeader holds an item's ID. With status 404, 410 or 416 it is a daemon's own word that its copy
+// is missing, damaged or too short. Without it, that status may come from a tunnel or a proxy.
+const MissingHeader = "Auditmesh-Missing"

@@ -72,6 +72,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "":
 		d.daemon.ServeHTTP(w, r)
 	case scenario.Missing:
+		w.Header().Set(content.MissingHeader, item.String())
 		http.NotFound(w, r)
 	case scenario.Wrong:
 		_ = twin.WriteSlice(w, want) // the caller may have left

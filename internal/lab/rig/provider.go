@@ -99,6 +99,9 @@ func (f *farm) runProxy(ctx context.Context, id int) error {
 		f.count(id, from, func(a *record.Answers) {
 			f.note(a, item, began, status == http.StatusOK, status == http.StatusNotFound || status == http.StatusGone)
 		})
+		if status == http.StatusNotFound || status == http.StatusGone || status == http.StatusRequestedRangeNotSatisfiable {
+			w.Header().Set("Auditmesh-Missing", item) // the proxy speaks for the daemon
+		}
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
 		_, _ = w.Write(body) // a reader that has gone is no fault of the provider

@@ -1,0 +1,135 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// maxRebuilds bounds the tree files that wait to be built, and the failures that are remembered.
+	maxRebuilds = 4096
+	// rebuildPatience is how long a read waits for a tree file, if no other is being built.
+	rebuildPatience = 2 * time.Second
+)
+
+// errNoTree means that a copy's bytes are there, and cannot be judged until its tree file is.
+var errNoTree = unavailable("the copy's tree file is missing or wrong")
+
+// rebuilds makes tree files again from their items, one at a time. The zero value is ready for use.
+type rebuilds struct {
+	reading sync.Mutex
+
+	mu      sync.Mutex
+	pending map[mesh.ItemID]*rebuild
+	failed  map[mesh.ItemID]*rebuild
+}
+
+// rebuild is one attempt. Its err and retryAt are set before done is closed.
+type rebuild struct {
+	data    original
+	done    chan struct{}
+	err     error
+	retryAt time.Time
+}
+
+// rebuildTree reads a copy whole, stores its tree file, and returns its size. The error is that of a loss if the
+// bytes are missing or not the item's, and errNoTree if there is no result yet. The work then goes on.
+func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, err error) {
+	data, err := s.config.Store.describe(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	attempt, alone := s.startRebuild(context.WithoutCancel(ctx), id, data)
+	if attempt == nil {
+		return data.size, errNoTree
+	}
+	if alone {
+		select {
+		case <-attempt.done:
+		case <-ctx.Done():
+		case <-time.After(rebuildPatience):
+		}
+	}
+	select {
+	case <-attempt.done:
+		if attempt.data == data {
+			return data.size, attempt.err
+		}
+	default:
+	}
+	return data.size, fmt.Errorf("%w, and is being built again", errNoTree)
+}
+
+// startRebuild returns the attempt that counts for a copy, or nil if too many wait.
+// Bytes that were found wrong are not read again until their file changes.
+func (s *Server) startRebuild(ctx context.Context, id mesh.ItemID, data original) (_ *rebuild, alone bool) {
+	r := &s.rebuilds
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if last := r.failed[id]; last != nil && last.data == data && (isLoss(last.err) || time.Now().Before(last.retryAt)) {
+		return last, true
+	}
+	if r.pending == nil || len(r.failed) >= maxRebuilds {
+		r.failed = map[mesh.ItemID]*rebuild{}
+	}
+	if r.pending == nil {
+		r.pending = map[mesh.ItemID]*rebuild{}
+	}
+	if r.pending[id] == nil && len(r.pending) < maxRebuilds {
+		attempt := &rebuild{data: data, done: make(chan struct{})}
+		r.pending[id] = attempt
+		go s.runRebuild(ctx, id, attempt)
+	}
+	return r.pending[id], len(r.pending) == 1
+}
+
+func (s *Server) runRebuild(ctx context.Context, id mesh.ItemID, attempt *rebuild) {
+	r := &s.rebuilds
+	r.reading.Lock()
+	began := time.Now()
+	err := s.buildTree(ctx, id, attempt.data)
+	r.reading.Unlock()
+	attempt.err, attempt.retryAt = err, time.Now().Add(scanRest*time.Since(began))
+	if err == nil && s.logRate.Allow() {
+		s.config.Log.Warn("built a tree file again, which was missing or wrong", "item", id)
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.pending, id)
+	delete(r.failed, id)
+	if err != nil {
+		r.failed[id] = attempt
+	}
+	close(attempt.done)
+}
+
+func (s *Server) buildTree(ctx context.Context, id mesh.ItemID, data original) error {
+	store := s.config.Store
+	failure := func(err error) error { return fmt.Errorf("%w, and cannot be built again: %s", errNoTree, err.Error()) }
+	if err := s.identify(ctx); err != nil { // the disk may have changed while this waited
+		return failure(err)
+	}
+	in, err := store.read(ctx, data)
+	if err != nil {
+		return failure(err)
+	}
+	found, tree, err := hashToScratch(store, in, data.size)
+	defer tree.discard()
+	if err = errors.Join(err, in.Close()); err != nil {
+		return failure(err)
+	}
+	if found != id {
+		return fmt.Errorf("%w: the copy hashes to %v", content.ErrMismatch, found)
+	}
+	if err := installTree(ctx, store, id, data.size, tree); err != nil {
+		return failure(err)
+	}
+	return nil
+}
