@@ -54,7 +54,7 @@ func endChaos(a *adversary) {
 }
 
 func TestOneValueIsDecidedDespiteLiarsLossAndCrashes(t *testing.T) {
-	for seed := range uint64(600) {
+	for seed := range seeds(600) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runChaos(t, seed)
@@ -65,7 +65,7 @@ func TestOneValueIsDecidedDespiteLiarsLossAndCrashes(t *testing.T) {
 // The rules for choosing a value keep most runs from ever needing the lock. Here
 // honest seats choose another value in each round until the calm, so that nothing but the lock holds them.
 func TestOneValueIsDecidedHoweverPrevotesAreChosen(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range seeds(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			a := startChaos(t, seed)

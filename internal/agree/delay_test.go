@@ -354,7 +354,7 @@ func TestLiarsCannotKeepFailingRoundsThatTheyLose(t *testing.T) {
 	for _, s := range sieges {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(6) {
+			for seed := range seeds(6) {
 				w := s.mount(t, seed, 31)
 				w.finish(time.Minute)
 				if got, latest := w.nodes[w.liars].in.decision.round, w.honestWin(1); got > latest {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -14,12 +13,6 @@ const (
 	// half a second each, so it is a month of uninterrupted failures away.
 	maxRound = 1 << 24
 )
-
-// MaxMessage returns the size that no message, record or Show exceeds in a
-// roster of n.
-func MaxMessage(n int) int {
-	return 512 + max(mesh.Quorum(n)*(len(keys.Signature{})+2), (maxHeld+maxAvailable)*len(mesh.Hash{}))
-}
 
 // A message is a *status, a *proposal, a *bundle, an ask or a *holding.
 type message interface{ write(*wire.Writer) }

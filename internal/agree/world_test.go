@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
@@ -138,7 +139,7 @@ func (w *world) apply(seat int, fx Effects) {
 
 func (w *world) inspect(seat int, data []byte) {
 	m, err := decodeMessage(data, len(w.nodes))
-	if err != nil || len(data) > MaxMessage(len(w.nodes)) {
+	if err != nil || len(data) > maxMessage(len(w.nodes)) {
 		w.t.Fatalf("seat %d sent a bad message of %d bytes: %v", seat, len(data), err)
 	}
 	if s, ok := m.(*status); ok {
@@ -286,4 +287,18 @@ func (q *events) Pop() any {
 	e := (*q)[len(*q)-1]
 	*q = (*q)[:len(*q)-1]
 	return e
+}
+
+// maxMessage returns the size that no message, record or Show exceeds in a
+// roster of n.
+func maxMessage(n int) int {
+	return 512 + max(mesh.Quorum(n)*(len(keys.Signature{})+2), (maxHeld+maxAvailable)*len(mesh.Hash{}))
+}
+
+// seeds returns how many of a test's seeds to run: all, or a sixth under -short.
+func seeds(all uint64) uint64 {
+	if testing.Short() {
+		return all / 6
+	}
+	return all
 }

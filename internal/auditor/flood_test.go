@@ -67,6 +67,9 @@ func liveBytes() int {
 const waitRequest = "GET /v1/latest?after=9 HTTP/1.1\r\nHost: x\r\n"
 
 func TestHeldRequestsTakeBoundedMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var lines, fields strings.Builder
 	for i := range 1200 {
 		fmt.Fprintf(&lines, "%x:\r\n", i)

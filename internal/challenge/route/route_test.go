@@ -125,7 +125,7 @@ func all(outcome mesh.Outcome) func(int) mesh.Outcome {
 	return func(int) mesh.Outcome { return outcome }
 }
 
-func TestAProviderWithoutUDPPassesEveryReadThatItAnswersInTime(t *testing.T) {
+func TestAProviderPassesEveryReadThatItAnswersInTime(t *testing.T) {
 	for _, lag := range []time.Duration{0, 1300 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4 * time.Second, 4800 * time.Millisecond} {
 		withSite(t, func(t *testing.T, s *site) {
 			s.conduct = func(uint64) (time.Duration, string) { return lag, "" }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -31,4 +32,15 @@ func Resign(h Header, body []byte, signer *keys.Secret) []byte {
 	h.Body, h.Signer = sha256.Sum256(body), signer.Public().Sign
 	h.Signature = signer.Sign(h.digest())
 	return append(h.encode(), body...)
+}
+
+// VerifyProvider is VerifyItem for a provider's record.
+func VerifyProvider(root mesh.Hash, id mesh.ProviderID, proof []byte) (p Provider, found bool, err error) {
+	key := providerKey(min(id, MaxProviders))
+	value, err := verify(root, key, proof, rootOf)
+	if value == nil {
+		return Provider{}, false, err
+	}
+	p, err = decodeProvider(key, value)
+	return p, err == nil, err
 }

@@ -118,17 +118,6 @@ func ClaimedItem(id mesh.ItemID, proof []byte) (it Item, found bool, err error) 
 	return it, err == nil, err
 }
 
-// VerifyProvider is VerifyItem for a provider's record.
-func VerifyProvider(root mesh.Hash, id mesh.ProviderID, proof []byte) (p Provider, found bool, err error) {
-	key := providerKey(min(id, MaxProviders))
-	value, err := verify(root, key, proof, rootOf)
-	if value == nil {
-		return Provider{}, false, err
-	}
-	p, err = decodeProvider(key, value)
-	return p, err == nil, err
-}
-
 func verify(root mesh.Hash, key *trie.Key, proof []byte, join func(digest, proved, other mesh.Hash) mesh.Hash) ([]byte, error) {
 	if len(proof) < proofPrefix || len(proof) > MaxProof {
 		return nil, fmt.Errorf("%w: it has %d bytes", ErrBadProof, len(proof))
