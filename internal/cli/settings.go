@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -76,15 +78,26 @@ func readSettings(root *cobra.Command, path string) (file map[string]setting, er
 	if err != nil {
 		return nil, err
 	}
-	if err := yaml.Unmarshal(data, &file); err != nil {
-		return nil, fmt.Errorf("each line must be a flag's name, a colon, a space and a value: %w", err)
-	}
-	for _, key := range slices.Sorted(maps.Keys(file)) {
-		if !hasFlag(root, key) {
-			return nil, fmt.Errorf("no command has a flag named %q", key)
+	// A file that was joined from pieces has several YAML documents, and all of them count.
+	file = map[string]setting{}
+	for documents := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		var piece map[string]setting
+		err := documents.Decode(&piece)
+		if errors.Is(err, io.EOF) {
+			return file, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("each line must be a flag's name, a colon, a space and a value: %w", err)
+		}
+		for _, key := range slices.Sorted(maps.Keys(piece)) {
+			if !hasFlag(root, key) {
+				return nil, fmt.Errorf("no command has a flag named %q", key)
+			}
+			if _, twice := file[key]; twice {
+				return nil, fmt.Errorf("%s is already defined, before a line of three dashes", key)
+			}
+			file[key] = piece[key]
 		}
 	}
-	return file, nil
 }
 
 func hasFlag(cmd *cobra.Command, name string) bool {

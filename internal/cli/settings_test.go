@@ -32,6 +32,9 @@ func TestASettingMeansWhatItWouldAsAFlag(t *testing.T) {
 		{"allow: 10.0.0.0/8 127.0.0.0/8", "auditor", "allow", "[10.0.0.0/8,127.0.0.0/8]"},
 		{"listen:\nbudget: 1", "provider serve", "listen", ":7500"},
 		{"", "provider serve", "listen", ":7500"},
+		{"---\nname: attic\n---\npayee: Trust\n---\n", "keys provider", "payee", "Trust"},
+		{"keep: 1h30m", "mirror", "keep", "1h30m"},
+		{"capacity: 20mb", "keys provider", "capacity", "20000000"},
 		{"keep: 30d", "auditor", "keep", "30d"},
 		{"keep: 720h", "mirror", "keep", "30d"},
 		{"keep: 30d", "provider prune", "keep", "30d"},
@@ -54,13 +57,16 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 
 func TestDoubtfulSettingsAreRefusedWithTheCause(t *testing.T) {
 	for config, want := range map[string]string{
-		"capacity: 4,5TB":      "no comma",
-		"capacity: 4,500GB":    "no comma",
-		"payee: [a, b]":        "not a list",
-		"payee: {a: b}":        "line 1",
-		"payee=a":              "a colon",
-		"payee: a\npayee: b":   "already defined",
-		"payee: a\ndata_dir: ": `named "data_dir"`,
+		"capacity: 4,5TB":         "no comma",
+		"capacity: 4,500GB":       "no comma",
+		"payee: [a, b]":           "not a list",
+		"payee: {a: b}":           "line 1",
+		"payee: a\n---\npayee: b": "already defined",
+		"---\n---\ndata_dir: a":   `named "data_dir"`,
+		"capacity: 20Mb":          "bits",
+		"payee=a":                 "a colon",
+		"payee: a\npayee: b":      "already defined",
+		"payee: a\ndata_dir: ":    `named "data_dir"`,
 	} {
 		if _, err := settled(t, config, "keys provider", "payee"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", config, err, want)
@@ -83,5 +89,16 @@ func TestASettingMayNameAPathInTheHomeFolder(t *testing.T) {
 	t.Setenv("HOME", "/home/auditor")
 	if got, err := settled(t, "data-dir: ~/x", "auditor", "data-dir"); got != "/home/auditor/x" || err != nil {
 		t.Errorf("it gives %q, %v", got, err)
+	}
+}
+
+// Backup programs read 1m as a month.
+func TestAKeepThatCouldBeMinutesOrMonthsIsRefused(t *testing.T) {
+	for _, command := range []string{"mirror", "auditor", "provider prune"} {
+		for config, line := range map[string]string{"": command + " --keep 1m", "keep: 12m": command, "keep: 1y6m": command} {
+			if _, err := settled(t, config, line, "keep"); err == nil || !strings.Contains(err.Error(), "minutes or months") {
+				t.Errorf("%q with %q gives %v", line, config, err)
+			}
+		}
 	}
 }

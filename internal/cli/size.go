@@ -3,10 +3,14 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 )
+
+// bitUnit matches sizes such as 20Mb, which is how the speed of a line is written.
+var bitUnit = regexp.MustCompile(`[KMGTPE]i?b\s*$`)
 
 // byteCount is a flag such as 500GB or 1.5TiB.
 type byteCount uint64
@@ -19,6 +23,9 @@ func (b *byteCount) Set(text string) error {
 	n, err := humanize.ParseBigBytes(text)                          // ParseBytes rounds, and makes 8.2MB a byte short
 	if err != nil || !n.IsUint64() || strings.Contains(text, ",") { // the library would read 4,5TB as 45TB
 		return errors.New("give a size such as 500GB or 1.5TiB, with no comma")
+	}
+	if bitUnit.MatchString(text) {
+		return errors.New("a small b means bits, and this is in bytes; write a unit such as MB")
 	}
 	*b = byteCount(n.Uint64())
 	return nil

@@ -36,6 +36,8 @@ const preparedFile = "prepared/inputs"
 // Dir is a folder of published verdicts. One process may write it at a time.
 // Its methods are safe for concurrent use.
 type Dir struct {
+	deleted atomic.Int64 // see TakeDeleted
+
 	root    string
 	keep    mesh.Epoch    // how many verdicts stay recomputable
 	present atomic.Uint64 // see SetPresent

@@ -64,7 +64,11 @@ func (d *Dir) prune() (failure error) {
 		if e >= horizon {
 			return false
 		}
+		hadTable := d.Has(layout.Table(e)) // a head that hands over the charter stays, and is met again
 		err := d.drop(e)
+		if err == nil && hadTable {
+			d.deleted.Add(1)
+		}
 		if err != nil && failure == nil {
 			failure = fmt.Errorf("dropping verdict %d: %w", e, err)
 		}
@@ -72,6 +76,9 @@ func (d *Dir) prune() (failure error) {
 	})
 	return failure
 }
+
+// TakeDeleted returns how many verdicts were deleted for their age since the last call, or since Open.
+func (d *Dir) TakeDeleted() int { return int(d.deleted.Swap(0)) }
 
 // drop deletes an epoch's files, apart from a head that hands over the charter,
 // or that cannot be read and so may do that.

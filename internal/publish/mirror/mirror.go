@@ -75,6 +75,8 @@ func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (
 type Result struct {
 	Latest mesh.Epoch `json:"latest"`
 	Copied int        `json:"copied"`
+	// Deleted counts the verdicts that were older than the mirror keeps.
+	Deleted int `json:"deleted"`
 	// Mended counts the verdicts and catalog files that were damaged or incomplete, and are now whole.
 	Mended int `json:"mended"`
 	// Missing lists the epochs that the mirror does not have in full, newest first, back
@@ -95,6 +97,7 @@ func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
 	m.trusted = head
 	m.scrub.begin(m.Gradual)
 	err := p.run(ctx, head)
+	p.Deleted = m.dir.TakeDeleted()
 	return p.Result, cmp.Or(err, p.unserved)
 }
 

@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 )
@@ -12,5 +13,8 @@ func StateHome() (string, error) {
 		return filepath.Join(base, "auditmesh"), nil
 	}
 	home, err := os.UserHomeDir()
-	return filepath.Join(home, ".local", "state", "auditmesh"), err
+	if err != nil {
+		return "", fmt.Errorf("no folder to keep state in: %w; give --state, or set XDG_STATE_HOME", err)
+	}
+	return filepath.Join(home, ".local", "state", "auditmesh"), nil
 }
