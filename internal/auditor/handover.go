@@ -34,8 +34,6 @@ const (
 	// An auditor has a key and a former one, and lists the unreachable of three rosters.
 	maxKeys        = 2
 	maxUnreachable = 3 * mesh.MaxAuditors
-	// unstatedRules is what an auditor knows that shows its keys and not its newest rules.
-	unstatedRules = 3
 )
 
 // probedAuditors has what the last round of probes saw of each record.
@@ -201,7 +199,7 @@ func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sight
 		return s, errors.New("gives a status that cannot be true")
 	}
 	s = sighting{
-		keys: status.Keys, rules: cmp.Or(status.NewestRules, unstatedRules), followsMoves: status.NewestRules != 0,
+		keys: status.Keys, rules: status.NewestRules,
 		hasHistory: !status.FetchingHistory || latest.certificate == nil,
 		behind:     status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq,
 		stopped:    status.Phase == Stopped, wrongClock: status.ClockOffset.Abs() > max(n.schedule.SlotLength(), minClockSlack),

@@ -81,22 +81,17 @@ func TestACallOffThatComesAfterTheRaiseIsAdoptedLowersNoRules(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-called-off-raise-freezes.md.
-//
-// Known issue (delay): Rules that fall due while more than `f` auditors lack them hold up every later change, even
-// one that calls them off. `params` refuses them, unless they are scheduled, signed with `--no-submit`, or those
-// auditors are down.
-// To avoid it: Postpone them before they are due, or upgrade.
-func TestKnownBugUnknownRulesThatFellDueCannotBeCalledOff(t *testing.T) {
+// A seal that named the call-off would also cover the unknown rules, and a liar could have those adopted.
+// So the archive signs no rules that a quorum lacks.
+func TestNoChangeIsNamedPastUnknownRulesThatAreDue(t *testing.T) {
 	old, raised := &mesh.Charter{Params: mesh.Params{Rules: 3}}, &mesh.Charter{Params: mesh.Params{Rules: 4}}
 	p := pendingChanges{base: old, changes: []pendingChange{
 		{ref: mesh.CatalogRef{Seq: 4}, charter: raised, notBefore: 20, unsupported: true},
 		{ref: mesh.CatalogRef{Seq: 5}, charter: old},
 	}}
 	if early, due := p.named(19, false), p.named(20, false); early != 5 || due != 0 {
-		t.Fatalf("the known bug did not show: it names changes %d and %d", early, due)
+		t.Errorf("it names changes %d and %d", early, due)
 	}
-	t.Skip("known bug: the call-off waits behind the rules that it undoes")
 }
 
 func TestAChangeThatVerdictsPassOverIsAProblem(t *testing.T) {

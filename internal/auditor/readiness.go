@@ -24,8 +24,6 @@ type sighting struct {
 	behind     bool // it lacks the verdict before the latest, or a change that is in force
 	stopped    bool // by its disk
 	wrongClock bool // by over a slot, so that it would seal at the wrong time
-	// followsMoves is false for the releases that dial only a seat's newest address.
-	followsMoves bool
 	// connectedAs is the key that it goes by among peers, or zero if it is not connected to us.
 	connectedAs keys.SignKey
 	unreached   []keys.SignKey // the peers that it is not connected to
@@ -38,7 +36,7 @@ func (s sighting) obstacle(a mesh.Auditor, rules uint64) error {
 	switch {
 	case s.trouble != nil:
 		return s.trouble
-	case s.rules == 0:
+	case len(s.keys) == 0:
 		return errors.New("has yet to be asked")
 	case !slices.Contains(s.keys, a.Keys.Sign):
 		return errors.New("does not run with the key in its record")
@@ -134,7 +132,7 @@ func (seen sightings) holdUp(old, next *mesh.Charter) error {
 	if margin := min(before.spare(), (next.Roster.Faulty()+1)/2); bringsAbsent && after.spare() < margin {
 		return after.shortOf(next.Roster.Quorum()+margin, "its")
 	}
-	return before.lastEpochHoldUp(after)
+	return nil
 }
 
 // holder finds the process that has a record's key. It may have moved to its next record's URL.
@@ -169,37 +167,4 @@ func (m *muster) requireHistory(old mesh.Roster) {
 		}
 		return nil
 	})
-}
-
-// lastEpochHoldUp checks that the old roster can sign its last epoch although some of
-// its keys are not at their seats' newest addresses. Programs that dial only those
-// lose such seats, so it takes a quorum without the seats, or one without the programs.
-func (m *muster) lastEpochHoldUp(after *muster) error {
-	stranded, inPlace := false, 0
-	for _, was := range m.roster {
-		if _, ready := m.ready[was]; !ready {
-			continue
-		}
-		if slices.ContainsFunc(after.roster, func(a mesh.Auditor) bool {
-			follows := a.ID == was.ID || a.Keys.Sign == was.Keys.Sign
-			return follows && a.Peer != was.Peer && (a.Keys.Sign != was.Keys.Sign || after.unready[a] != nil)
-		}) {
-			stranded = true
-		} else {
-			inPlace++
-		}
-	}
-	if !stranded || inPlace >= m.roster.Quorum() {
-		return nil
-	}
-	m.exclude(func(_ mesh.Auditor, s sighting) error {
-		if !s.followsMoves {
-			return errors.New("must upgrade before so many can move")
-		}
-		return nil
-	})
-	if m.spare() < 0 {
-		return m.shortOf(m.roster.Quorum(), "the present")
-	}
-	return nil
 }

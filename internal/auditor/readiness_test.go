@@ -52,7 +52,6 @@ func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 		otherKey  = func(s *sighting) { s.keys = []keys.SignKey{{1}} }
 		oldRules  = func(s *sighting) { s.rules = 2 }
 		behind    = func(s *sighting) { s.behind = true }
-		released  = func(s *sighting) { s.followsMoves = false }
 		noHistory = func(s *sighting) { s.hasHistory = false }
 		cutOff    = func(s *sighting) {
 			s.unreached = []keys.SignKey{testAuditor(0).Keys.Sign, testAuditor(1).Keys.Sign}
@@ -76,12 +75,10 @@ func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 		"the last with history leave":     {recordsOf(0, 8), recordsOf(4, 8), noHistory, recordsOf(5, 8), "auditor-5 is fetching history"},
 		"over f with history stay":        {recordsOf(0, 8), recordsOf(4, 8), noHistory, recordsOf(6, 8), ""},
 		"nobody leaves":                   {recordsOf(0, 4), recordsOf(0, 8), noHistory, recordsOf(0, 8), ""},
-		"one moves among older programs":  {recordsOf(0, 4), newMachines(recordsOf(0, 4), 1), released, recordsOf(0, 4), ""},
-		"two move among older programs":   {recordsOf(0, 4), newMachines(recordsOf(0, 4), 2), released, recordsOf(2, 4), "auditor-2 must upgrade"},
-		"two move beside one older":       {recordsOf(0, 4), newMachines(recordsOf(0, 4), 2), released, recordsOf(3, 4), ""},
+		"two move":                        {recordsOf(0, 4), newMachines(recordsOf(0, 4), 2), down, nil, ""},
 	} {
 		h := handover{charterOf(tc.old...), charterOf(tc.next...), sightings{}}
-		h.edit(slices.Concat(tc.old, tc.next), func(s *sighting) { s.rules, s.followsMoves, s.hasHistory = 3, true, true })
+		h.edit(slices.Concat(tc.old, tc.next), func(s *sighting) { s.rules, s.hasHistory = 3, true })
 		for a, s := range h.seen {
 			s.keys, s.connectedAs = []keys.SignKey{a.Keys.Sign}, a.Keys.Sign
 			h.seen[a] = s
@@ -101,21 +98,4 @@ func TestNewRulesWaitForTheRosterThatWillApplyThem(t *testing.T) {
 	if named := p.adoptable(p.adopted, 9, false, 9, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
 		t.Errorf("change %d is named", named.Seq)
 	}
-}
-
-// The second release lets no second machine of a seat in, so nothing shows that the new one can reach it.
-//
-// Known issue (delay): A move with a new key waits while more than `f` auditors run the second version.
-// To avoid it: Upgrade them; it then goes ahead.
-func TestKnownBugAMoveWithANewKeyWaitsWhileOverFRunTheSecondRelease(t *testing.T) {
-	h := handover{charterOf(recordsOf(0, 4)...), charterOf(newMachines(recordsOf(0, 4), 1)...), sightings{}}
-	for _, a := range slices.Concat(h.old.Roster, h.next.Roster) {
-		h.seen[a] = sighting{keys: []keys.SignKey{a.Keys.Sign}, connectedAs: a.Keys.Sign, rules: 3, followsMoves: true, hasHistory: true}
-	}
-	h.edit(recordsOf(1, 3), func(s *sighting) { s.followsMoves = false })
-	h.edit(h.next.Roster[:1], func(s *sighting) { s.unreached = []keys.SignKey{testAuditor(1).Keys.Sign, testAuditor(2).Keys.Sign} })
-	if err := h.seen.holdUp(h.old, h.next); !strings.Contains(fmt.Sprint(err), "is not connected to a quorum") {
-		t.Fatalf("the known bug did not show: %v", err)
-	}
-	t.Skip("known bug: the move waits, though a quorum stays in place")
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
@@ -44,10 +43,9 @@ type raisedRules struct {
 
 // SeatStatus is the part of an auditor's status that concerns the rules.
 type SeatStatus struct {
-	Genesis     mesh.Hash      `json:"genesis"`
-	NewestRules uint64         `json:"newest_rules"`
-	Adopted     uint64         `json:"adopted_change"`
-	Keys        []keys.SignKey `json:"keys"` // the first release shows none
+	Genesis     mesh.Hash `json:"genesis"`
+	NewestRules uint64    `json:"newest_rules"`
+	Adopted     uint64    `json:"adopted_change"`
 }
 
 // A Raise is an attempt to move the mesh to the newest rules. They are signed unless some auditors lag, or they are held.

@@ -14,15 +14,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
-const (
-	// firstReleaseRules are the newest under which an auditor of the first release follows verdicts.
-	firstReleaseRules = 2
-	// secondReleaseRules are the newest that an auditor knows that shows its keys and not its rules.
-	secondReleaseRules = 3
-)
-
 // ChooseParams is SetParams at the operator's word. It refuses rules below those that the mesh
-// has adopted, or that a seat cannot follow. A choice of older rules than the newest keeps RaiseRules from acting.
+// has adopted, or that no quorum knows. A choice of older rules than the newest keeps RaiseRules from acting.
 // unsent says that the change is not about to be submitted.
 func ChooseParams(ctx context.Context, a *archive.Archive, values map[string]uint64, from mesh.Epoch, unsent bool) error {
 	if err := a.Begin(); err != nil {
@@ -31,8 +24,8 @@ func ChooseParams(ctx context.Context, a *archive.Archive, values map[string]uin
 	if rules, set := values["rules"]; set && a.Genesis != nil {
 		waits := from != 0 || unsent
 		err := checkLowering(ctx, a, rules, waits)
-		if err == nil && !waits {
-			err = checkFollowed(ctx, a, rules)
+		if err == nil {
+			err = checkKnown(ctx, a, rules)
 		}
 		if err != nil {
 			return err
@@ -128,33 +121,26 @@ func RecallChosen(a *archive.Archive) error {
 	return NoteChosen(a, rules)
 }
 
-// checkFollowed refuses to raise the rules to a version under which a seat would stop following verdicts,
-// or that no quorum knows. Auditors name no change past one whose rules they lack, so that could not be called off.
-func checkFollowed(ctx context.Context, a *archive.Archive, rules uint64) error {
+// checkKnown refuses to raise the rules, now or by schedule, unless a quorum of auditors say that they know them.
+// Auditors name no change past one whose rules they lack, so that one could not even be called off.
+func checkKnown(ctx context.Context, a *archive.Archive, rules uint64) error {
 	o, err := a.Outlook()
-	if err != nil || rules <= max(o.Charter.Params.Rules, firstReleaseRules) {
+	if err != nil || rules <= o.Charter.Params.Rules {
 		return err
 	}
-	var names, lacking []string
-	statuses := statuses(ctx, a, o.Charter.Roster)
-	for _, auditor := range o.Charter.Roster {
-		switch status, answered := statuses[auditor.URL]; {
-		case !answered:
-		case status.NewestRules == 0 && len(status.Keys) == 0:
-			names = append(names, auditor.Name)
-		case cmp.Or(status.NewestRules, secondReleaseRules) < rules:
+	var lacking []string
+	roster := o.Charter.Roster
+	reported := statuses(ctx, a, roster)
+	for _, auditor := range roster {
+		if reported[auditor.URL].NewestRules < rules {
 			lacking = append(lacking, auditor.Name)
 		}
 	}
-	if len(names) > 0 {
-		return fmt.Errorf("auditors of the first release would stop following verdicts under rules %d: %.300s; "+
-			"have them upgraded, remove them, or give them time with --from-epoch", rules, strings.Join(names, ", "))
+	if len(roster)-len(lacking) < roster.Quorum() {
+		return cmp.Or(ctx.Err(), fmt.Errorf("too many auditors lack rules %d or do not answer, and no later change could be adopted: %.300s; "+
+			"have them upgraded first", rules, strings.Join(lacking, ", ")))
 	}
-	if len(o.Charter.Roster)-len(lacking) < o.Charter.Roster.Quorum() {
-		return fmt.Errorf("too many auditors lack rules %d, and no later change could be adopted, not even one that calls them off: %.300s; "+
-			"have them upgraded first", rules, strings.Join(lacking, ", "))
-	}
-	return ctx.Err()
+	return nil
 }
 
 // checkLowering lets rules be lowered only to call off a raise that no verdict has adopted.

@@ -16,7 +16,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
@@ -53,7 +52,7 @@ func (m *agedMesh) report(lagging ...int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := range m.statuses {
-		if m.statuses[i] = (deliver.SeatStatus{Genesis: m.Genesis.ID(), NewestRules: score.NewestRules, Adopted: m.Version.Ref().Seq, Keys: []keys.SignKey{{1}}}); slices.Contains(lagging, i) {
+		if m.statuses[i] = (deliver.SeatStatus{Genesis: m.Genesis.ID(), NewestRules: score.NewestRules, Adopted: m.Version.Ref().Seq}); slices.Contains(lagging, i) {
 			m.statuses[i].NewestRules = 0
 		}
 	}
@@ -275,43 +274,22 @@ func TestAChoiceOfRulesThatLowersNothingIsFoundAgainInTheChain(t *testing.T) {
 	}
 }
 
-func asFirstRelease(s *deliver.SeatStatus) { s.NewestRules, s.Keys = 0, nil }
-
-func TestRulesThatASeatCannotFollowAreRefused(t *testing.T) {
+func TestRulesThatNoQuorumKnowsAreRefusedHoweverTheyAreSigned(t *testing.T) {
 	t.Parallel()
 	m := newAgedMesh(t)
-	m.report(1, 2)
-	m.edit(2, asFirstRelease)
-	wantError(t, m.choose(3), "rules 3: "+m.records[2].Name+";")
-	check(t, m.choose(2))
-	m.report(2) // The second release follows verdicts under any rules.
-	check(t, m.choose(4))
-}
-
-func TestRulesThatNoQuorumKnowsAreRefused(t *testing.T) {
-	t.Parallel()
-	m := newAgedMesh(t)
-	m.report(1, 2)
-	head := m.Store.Head()
-	if wantError(t, m.choose(4), "too many auditors lack rules 4"); m.Store.Head() != head {
+	head, newest := m.Store.Head(), map[string]uint64{"rules": score.NewestRules}
+	for _, second := range []deliver.SeatStatus{{Genesis: m.Genesis.ID(), NewestRules: score.NewestRules - 1}, {}} { // older, or silent
+		m.report(1)
+		m.edit(2, func(s *deliver.SeatStatus) { *s = second })
+		wantError(t, deliver.ChooseParams(t.Context(), m.Archive, newest, 0, false), "too many auditors lack rules")
+		wantError(t, deliver.ChooseParams(t.Context(), m.Archive, newest, 900, false), "too many auditors lack rules")
+		wantError(t, deliver.ChooseParams(t.Context(), m.Archive, newest, 0, true), "too many auditors lack rules")
+	}
+	if m.Store.Head() != head {
 		t.Fatal("they were signed")
 	}
-	check(t, m.choose(3))
-}
-
-// Only that program could mend this, and the archive cannot tell that its operator will not upgrade in time.
-//
-// Known issue (delay): An auditor of the first release freezes under rules 3 or later that were scheduled, signed
-// with `--no-submit`, or set while it was down.
-// To avoid it: Upgrade it; it then catches up.
-func TestKnownBugScheduledRulesLeaveAnAuditorOfTheFirstReleaseBehind(t *testing.T) {
-	t.Parallel()
-	m := newAgedMesh(t)
-	m.edit(2, asFirstRelease)
-	if err := deliver.ChooseParams(t.Context(), m.Archive, map[string]uint64{"rules": 3}, 900, false); err != nil || m.Version.Charter().Params.Rules != 3 {
-		t.Fatalf("the known bug did not show: %v", err)
-	}
-	t.Skip("known bug: rules are signed under which a seat will stop following verdicts")
+	m.report(1)
+	check(t, m.choose(score.NewestRules))
 }
 
 func TestACrashWhileARaiseIsSignedAgainLeavesItOwed(t *testing.T) {
