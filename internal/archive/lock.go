@@ -8,6 +8,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -66,6 +67,9 @@ func (a *Archive) LockManifest() (*flock.Flock, error) {
 func (a *Archive) Begin() error {
 	if a.lock == nil {
 		err := a.Exclude()
+		if err == nil {
+			err = a.Resume()
+		}
 		if err == nil && a.Version != nil {
 			err = a.Guard(a.Version.Charter().Roster)
 		}
@@ -80,6 +84,19 @@ func (a *Archive) Begin() error {
 		return err
 	}
 	return a.finishResizing()
+}
+
+// Resume takes up the changes that were signed in this folder and not committed, as after a
+// crash or in a backup that was taken while they were signed. The caller holds the folder.
+func (a *Archive) Resume() error {
+	if !a.Store.Unfinished() {
+		return nil
+	}
+	err := a.Store.Resume()
+	if errors.Is(err, catalog.ErrStranded) {
+		err = fmt.Errorf("%w; run 'auditmesh archive recover', and if the mesh lacks that change too, move the file away and repeat the command that signed it", err)
+	}
+	return errors.Join(err, a.Reload())
 }
 
 // Ready returns the reason, if any, why a change could not be signed after long work.

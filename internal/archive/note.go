@@ -32,9 +32,18 @@ func (a *Archive) ReadNote(name string, note any) (found bool, err error) {
 	return true, nil
 }
 
-// FinishNoted signs what any note still asks for, so that no first change is sent without
-// its second. Only then does it need the key.
+// FinishNoted finishes what an interrupted command began, so that no signed change stays unsent, and
+// no first change is sent without its second. It needs the key only if a note asks for a change.
 func (a *Archive) FinishNoted() error {
+	if a.lock == nil && a.Store.Unfinished() {
+		err := a.Exclude()
+		if err == nil {
+			err = a.Resume()
+		}
+		if err := errors.Join(err, a.Close()); err != nil {
+			return err
+		}
+	}
 	for _, name := range []string{owedFile, resizedFile} {
 		if _, err := os.Stat(a.Path(name)); errors.Is(err, fs.ErrNotExist) {
 			continue

@@ -162,7 +162,10 @@ func Entries(a *archive.Archive) (all []names.File) {
 func (f *Fixture) Obstruct(seq uint64) (unblock func()) {
 	obstacle := filepath.Join(f.Path(archive.CatalogDir), "trees", fmt.Sprint(seq))
 	check(f.T, os.Mkdir(obstacle, 0o755))
-	return func() { check(f.T, errors.Join(f.Close(), os.Remove(obstacle))) }
+	return func() {
+		signed := filepath.Join(f.Path(archive.CatalogDir), "changes", fmt.Sprint(seq)) // the next command would commit it
+		check(f.T, errors.Join(f.Close(), os.Remove(obstacle), os.RemoveAll(signed)))
+	}
 }
 
 // NewHealth has a provider for each count of epochs that it has failed in a row.

@@ -129,6 +129,9 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	if err := a.Exclude(); err != nil {
 		return nil, err
 	}
+	if err := a.Resume(); err != nil && !errors.Is(err, catalog.ErrStranded) { // the mesh may have what is missing
+		return nil, errors.Join(err, a.Close())
+	}
 	if _, err := a.Salvage(ctx); err != nil { // first, since no auditor may answer
 		return nil, errors.Join(err, a.Close())
 	}

@@ -183,21 +183,3 @@ func TestACopyThatTookTheIndexesBeforeSeveralChangesImportsThemAgain(t *testing.
 		t.Errorf("it has %v", v.Ref())
 	}
 }
-
-// See journal/bug-indexes-copied-first.md.
-//
-// Known issue (harm): A copy of the archive's folder whose `catalog/index` is older than the rest counts as a backup
-// of that date. Commands sign over its later changes in silence, and those that were never submitted are lost.
-// To avoid it: Copy the folder while no command runs, and `recover` first.
-func TestKnownBugACopyThatLacksTheIndexesOfItsChangesSignsOverThem(t *testing.T) {
-	m, items := small(t)
-	for _, item := range items[:2] {
-		m.Change(t, catalog.Draft{Drop: []mesh.ItemID{item.ID}})
-	}
-	dir := linkedCopy(t, m.Dir)
-	check(t, errors.Join(os.Remove(filepath.Join(dir, "index", "2")), os.Remove(filepath.Join(dir, "index", "3"))))
-	if v, err := must(catalog.Open(dir)).Commit(m.Archive, catalog.Draft{Drop: []mesh.ItemID{items[2].ID}}); err != nil || v.Ref().Seq != 2 {
-		t.Fatalf("the known bug did not show: %v", err)
-	}
-	t.Skip("known bug: the change 2 that it had is gone, with no warning")
-}

@@ -94,8 +94,8 @@ func (st *staging) discard() {
 }
 
 // commit moves the files into place, each durably before the next. A crash
-// before the index is in place leaves files that the store ignores and that
-// the next import replaces. The caller holds the lock.
+// before the index is in place leaves files that the store ignores, until Resume
+// commits them or an import replaces them. The caller holds the lock.
 func (st *staging) commit(h *Header) error {
 	s := st.store
 	for _, move := range []struct {
