@@ -155,11 +155,24 @@ func (a *Archive) Epoch() mesh.Epoch {
 	if a.Genesis == nil {
 		return 0
 	}
-	epoch, _, _ := a.Genesis.Schedule.At(a.Now().Add(time.Duration(a.Skew.Load())))
+	epoch, _, _ := a.Genesis.Schedule.At(a.meshTime())
 	return epoch
 }
 
-// Earliest returns the first epoch that can run under a change signed now: the
+// Soonest returns the first epoch that can run under a change that is delivered now. In the
+// grace after an epoch its verdict is still open, so this can be one less than Earliest.
+func (a *Archive) Soonest() mesh.Epoch {
+	earliest := a.Earliest()
+	if a.Genesis != nil && a.Epoch() > a.Genesis.Schedule.First && a.meshTime().Before(a.Genesis.Schedule.Cutoff(a.Epoch()-1)) {
+		return earliest - 1
+	}
+	return earliest
+}
+
+// meshTime is the present by the auditors' clocks, once they have been asked.
+func (a *Archive) meshTime() time.Time { return a.Now().Add(time.Duration(a.Skew.Load())) }
+
+// Earliest returns the first epoch that a change signed now can be planned for: the
 // verdict of this epoch adopts it, and that fixes the terms two epochs on.
 func (a *Archive) Earliest() mesh.Epoch {
 	if a.Genesis == nil {

@@ -93,13 +93,67 @@ func (m *members) put(records []Record, replace bool) error {
 		case r.Role == RoleArchive:
 			return fmt.Errorf("%q is an archive's record, and a mesh has one archive", r.Name)
 		case known && !replace:
-			return fmt.Errorf("there already is one %s named %q; `archive update` replaces its record", r.Role, r.Name)
+			return m.nameTaken(r)
 		case !known && replace:
 			return fmt.Errorf("there is no %s named %q; `archive add` adds one", r.Role, r.Name)
 		}
 		m.putOne(r)
 	}
+	return m.checkAddresses()
+}
+
+// nameTaken explains why a record cannot be added under a member's name. Only the same key shows
+// that it is the same party: an update would give anyone else the member's copies and pay.
+func (m *members) nameTaken(r Record) error {
+	var key keys.SignKey
+	switch r.Role {
+	case RoleAuditor:
+		key = m.charter.Roster[m.seat(r.Name)].Keys.Sign
+	case RoleClient:
+		key = m.charter.Clients[m.client(r.Name)].Key
+	default:
+		key = m.provider(m.providerIDs[r.Name]).Key
+	}
+	if key == r.Keys.Sign && key != (keys.SignKey{}) {
+		return fmt.Errorf("there already is one %s named %q, with this key; `archive update` changes its record", r.Role, r.Name)
+	}
+	return fmt.Errorf("there already is one %s named %q, and this record does not have its key; ask the sender for a record with another name", r.Role, r.Name)
+}
+
+// checkAddresses refuses to put a provider at another's address, where it would be paid for that one's copies.
+func (m *members) checkAddresses() error {
+	if len(m.edited) == 0 {
+		return nil
+	}
+	users := map[string]catalog.Provider{}
+	for id := range mesh.ProviderID(len(m.providerIDs)) {
+		p := m.provider(id)
+		if p.Retired {
+			continue
+		}
+		address := addressOf(p.URL)
+		if other, taken := users[address]; taken && (m.arrives(p) || m.arrives(other)) {
+			return fmt.Errorf("providers %q and %q would both be at %s, and each needs an address of its own", other.Name, p.Name, p.URL)
+		}
+		users[address] = p
+	}
 	return nil
+}
+
+// arrives reports whether this change puts a provider into service at its address.
+func (m *members) arrives(p catalog.Provider) bool {
+	return int(p.ID) >= len(m.providers) || m.providers[p.ID].URL != p.URL || m.providers[p.ID].Retired
+}
+
+// provider returns a provider as this change leaves it so far. A new one has only its ID.
+func (m *members) provider(id mesh.ProviderID) catalog.Provider {
+	if p, ok := m.edited[id]; ok {
+		return p
+	}
+	if int(id) < len(m.providers) {
+		return m.providers[id]
+	}
+	return catalog.Provider{ID: id}
 }
 
 func (m *members) putOne(r Record) {
@@ -122,13 +176,15 @@ func (m *members) putOne(r Record) {
 		if _, known := m.providerIDs[r.Name]; !known {
 			m.providerIDs[r.Name] = mesh.ProviderID(len(m.providerIDs))
 		}
-		m.setProvider(r.provider(m.providerIDs[r.Name]))
+		m.setProvider(r.applyTo(m.provider(m.providerIDs[r.Name])))
 	}
 }
 
 func (m *members) setProvider(p catalog.Provider) {
 	if int(p.ID) >= len(m.providers) || m.providers[p.ID] != p {
 		m.edited[p.ID] = p
+	} else {
+		delete(m.edited, p.ID)
 	}
 }
 
@@ -137,9 +193,9 @@ func (a *Archive) Add(records ...Record) error {
 	return a.editMembers(func(m *members) error { return m.put(records, false) })
 }
 
-// Update replaces the records of members with the same roles and names: new
-// keys, addresses or offers. They keep their IDs, and with them their history.
-// A retired provider comes back into service.
+// Update gives members with the same roles and names the keys, addresses and terms that the
+// records state. They keep their IDs, and with them their history. A retired provider comes
+// back into service.
 func (a *Archive) Update(records ...Record) error {
 	return a.editMembers(func(m *members) error { return m.put(records, true) })
 }
@@ -165,14 +221,21 @@ func (a *Archive) Remove(role Role, names ...string) error {
 func (a *Archive) EditProvider(name string, edit func(*catalog.Provider)) error {
 	return a.editMembers(func(m *members) error {
 		p, err := a.Provider(name)
-		if err == nil {
-			edit(&p)
-			m.setProvider(p)
+		if err != nil {
+			return err
 		}
-		return err
+		edit(&p)
+		if m.arrives(p) && !p.Retired {
+			if err := cmp.Or(p.Check(), checkProviderURL(p.URL)); err != nil {
+				return err
+			}
+		}
+		m.setProvider(p)
+		return m.checkAddresses()
 	})
 }
 
+// SetParams gives parameters the values that the operator named.
 func SetParams(p *mesh.Params, values map[string]uint64) error {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if err := p.Set(name, values[name]); err != nil {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"net/http/httptest"
 	"os"
+	"reflect"
 	"testing"
 	"time"
 
@@ -211,7 +212,7 @@ func FuzzRecord(f *testing.F) {
 	f.Add(archivetest.AuditorRecord(0).Encode())
 	f.Add(archive.Record{Role: archive.RoleProvider, Name: "p", URL: "http://p.invalid", Kind: catalog.Stock}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := archive.ParseRecord(data); err == nil && must(archive.ParseRecord(r.Encode())) != r {
+		if r, err := archive.ParseRecord(data); err == nil && !reflect.DeepEqual(must(archive.ParseRecord(r.Encode())), r) {
 			t.Errorf("%+v does not survive encoding", r)
 		}
 	})

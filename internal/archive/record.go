@@ -7,9 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
-	"strconv"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -42,11 +39,11 @@ type Record struct {
 	URL     string `json:"url,omitempty"`  // of an auditor or provider
 	Peer    string `json:"peer,omitempty"` // of an auditor
 
-	// A provider's offer.
+	// A provider's offer. A term that is nil is not stated, and an update leaves it as it is.
 	Kind     catalog.Kind `json:"kind,omitzero"`
-	RunsJobs bool         `json:"runs_jobs,omitempty"`
-	Payee    string       `json:"payee,omitempty"`
-	Capacity uint64       `json:"capacity,omitempty"`
+	RunsJobs *bool        `json:"runs_jobs,omitempty"`
+	Payee    *string      `json:"payee,omitempty"`
+	Capacity *uint64      `json:"capacity,omitempty"`
 
 	Keys keys.Public `json:"keys,omitzero"` // a stock provider has none
 }
@@ -82,45 +79,25 @@ func (r Record) Check() error {
 	case RoleAuditor:
 		return cmp.Or(r.Auditor(0).Check(), checkDialable(r.Peer), checkDialableURL(r.URL), r.Keys.Check())
 	case RoleProvider:
-		return cmp.Or(r.provider(0).Check(), checkDialableURL(r.URL))
+		return cmp.Or(r.applyTo(catalog.Provider{}).Check(), checkProviderURL(r.URL))
 	case RoleArchive, RoleClient:
 		return mesh.CheckName(r.Name)
 	}
 	return fmt.Errorf("role %.40q is not archive, auditor, provider or client", r.Role)
 }
 
-// checkDialable refuses an address to listen on, given where others need one to dial.
-func checkDialable(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return err
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%q names no machine; give the name or address at which others reach it", address)
-	}
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-		return fmt.Errorf("the port of %q must be a number from 1 to 65535", address)
-	}
-	return nil
-}
-
-func checkDialableURL(text string) error {
-	u, err := url.Parse(text)
-	if err != nil {
-		return err
-	}
-	return checkDialable(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")))
-}
-
+// Auditor returns the record as an entry of the roster.
 func (r Record) Auditor(id mesh.AuditorID) mesh.Auditor {
 	return mesh.Auditor{ID: id, Name: r.Name, Peer: r.Peer, URL: r.URL, Keys: r.Keys}
 }
 
-func (r Record) provider(id mesh.ProviderID) catalog.Provider {
-	return catalog.Provider{
-		ID: id, Name: r.Name, URL: r.URL, Key: r.Keys.Sign,
-		Kind: r.Kind, RunsJobs: r.RunsJobs, Payee: r.Payee, Capacity: r.Capacity,
-	}
+// applyTo returns p with what the record states. The rest stays, but for what the record's kind rules out.
+func (r Record) applyTo(p catalog.Provider) catalog.Provider {
+	p.Name, p.URL, p.Key, p.Kind, p.Retired = r.Name, r.URL, r.Keys.Sign, r.Kind, false
+	p.RunsJobs = *cmp.Or(r.RunsJobs, new(p.RunsJobs && r.Kind == catalog.Daemon))
+	p.Payee = *cmp.Or(r.Payee, &p.Payee)
+	p.Capacity = *cmp.Or(r.Capacity, &p.Capacity)
+	return p
 }
 
 // ParseRecord decodes and checks a record's file.

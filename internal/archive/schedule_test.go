@@ -95,3 +95,17 @@ func TestScheduledParametersSurviveAFailureBetweenTheTwoChanges(t *testing.T) {
 		t.Error("they came back after being called off")
 	}
 }
+
+func TestTheSoonestEpochFollowsTheFirstCutoffThatHasNotPassed(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	s := f.Genesis.Schedule
+	for now, want := range map[time.Time]mesh.Epoch{
+		s.Start(1).Add(-time.Hour): 3, s.Start(1): 3, s.Start(4).Add(s.Grace()): 6, s.Start(5): 6, s.Cutoff(4).Add(-time.Millisecond): 6, s.Cutoff(4): 7,
+	} {
+		f.Now = func() time.Time { return now }
+		if got := f.Soonest(); got != want {
+			t.Errorf("%v after the first epoch began it is %d, want %d", now.Sub(s.Start(1)), got, want)
+		}
+	}
+}

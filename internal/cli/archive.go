@@ -219,7 +219,7 @@ func printDelivery(w io.Writer, a *archive.Archive, d *deliver.Delivery) {
 	printProblems(w, "not delivered to", archive.Listing[archive.Problem]{Count: len(d.Failed), First: d.Failed})
 	fmt.Fprintf(w, "%d auditors hold change %d.\n", d.Accepted, d.Change)
 	if d.Enough && d.Change > a.Genesis.Catalog.Seq {
-		fmt.Fprintf(w, "A change delivered now takes force in epoch %d at the earliest.\n", a.Earliest())
+		fmt.Fprintf(w, "A change delivered now takes force in epoch %d at the earliest.\n", a.Soonest())
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +23,11 @@ func (f *archiveFlags) addCommand() *cobra.Command {
 
 func (f *archiveFlags) updateCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "update RECORD...",
-		Short:   "Re-key or re-address members, by new records under their old names",
-		Long:    "Whoever sent a record takes over the member that it names, so confirm its fingerprint first.",
+		Use:   "update RECORD...",
+		Short: "Re-key or re-address members, by new records under their old names",
+		Long: `Whoever sent a record takes over the member that it names, so confirm its
+fingerprint first. A payee, capacity or offer of jobs that the record does not
+state stays as it is. Every field that changes is printed.`,
 		Example: "  auditmesh archive update north.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    f.withRecords((*archive.Archive).Update),
@@ -32,30 +35,76 @@ func (f *archiveFlags) updateCommand() *cobra.Command {
 }
 
 func (f *archiveFlags) withRecords(change func(*archive.Archive, ...archive.Record) error) func(*cobra.Command, []string) error {
-	return f.changing(func(_ *cobra.Command, a *archive.Archive, paths []string) (outcome, error) {
+	return f.changing(func(cmd *cobra.Command, a *archive.Archive, paths []string) (outcome, error) {
 		records, err := archive.LoadRecords(paths...)
 		if err != nil {
 			return outcome{}, err
 		}
-		return recordsOutcome(records), change(a, records...)
+		return changeMembers(cmd, a, records, func() error { return change(a, records...) })
 	})
 }
 
-func recordsOutcome(records []archive.Record) outcome {
-	type line struct {
-		Role        archive.Role `json:"role"`
-		Name        string       `json:"name"`
-		Fingerprint string       `json:"fingerprint"`
+// changeMembers runs change, and reports what it did to the members that the records name.
+func changeMembers(cmd *cobra.Command, a *archive.Archive, records []archive.Record, change func() error) (outcome, error) {
+	if err := a.Begin(); err != nil { // so that no other command's change is reported as this one's
+		return outcome{}, err
 	}
-	lines := make([]line, len(records))
+	before := a.Members()
+	err := change()
+	lines, after := memberLines(records), a.Members()
 	for i, r := range records {
-		lines[i] = line{r.Role, r.Name, r.Fingerprint()}
+		lines[i].Changes = after.Since(before, r.Role, r.Name)
 	}
+	if err == nil {
+		warnOfPrivateAddresses(cmd, records)
+	}
+	return membersOutcome(lines), err
+}
+
+type memberLine struct {
+	Role        archive.Role         `json:"role"`
+	Name        string               `json:"name"`
+	Fingerprint string               `json:"fingerprint,omitempty"`
+	Changes     []archive.Difference `json:"changes,omitempty"`
+}
+
+func memberLines(records []archive.Record) []memberLine {
+	lines := make([]memberLine, len(records))
+	for i, r := range records {
+		lines[i] = memberLine{Role: r.Role, Name: r.Name}
+		if r.Version > 0 { // it came from a file
+			lines[i].Fingerprint = r.Fingerprint()
+		}
+	}
+	return lines
+}
+
+func membersOutcome(lines []memberLine) outcome {
 	return outcome{details: lines, text: func(w io.Writer) {
 		for _, l := range lines {
 			fmt.Fprintf(w, "%s\t%s\t%s\n", l.Role, l.Name, l.Fingerprint)
+			for _, d := range l.Changes {
+				fmt.Fprintf(w, "  %s: %s -> %s\n", d.Field, printable(d.From), printable(d.To))
+			}
 		}
 	}}
+}
+
+// warnOfPrivateAddresses names the providers that only a mesh on the same private network can use.
+func warnOfPrivateAddresses(cmd *cobra.Command, records []archive.Record) {
+	var private []string
+	for _, r := range records {
+		if r.Role == archive.RoleProvider && archive.IsPrivateURL(r.URL) {
+			private = append(private, fmt.Sprintf("%s (%s)", r.Name, r.URL))
+		}
+	}
+	if len(private) == 0 {
+		return
+	}
+	if more := len(private) - problemsShown; more > 0 {
+		private = append(private[:problemsShown], fmt.Sprintf("and %d more", more))
+	}
+	cmd.PrintErrf("warning: providers with private addresses fail, unless auditors and clients share their network and give --allow: %s\n", strings.Join(private, ", "))
 }
 
 func (f *archiveFlags) removeCommand() *cobra.Command {
@@ -89,8 +138,8 @@ func (f *archiveFlags) editProviderCommand() *cobra.Command {
 	flags.Var((*byteCount)(&next.Capacity), "capacity", "space offered, such as 4TB; 0 for no limit")
 	flags.BoolVar(&next.RunsJobs, "runs-jobs", false, "whether it runs jobs")
 	cmd.MarkFlagsOneRequired("url", "payee", "capacity", "runs-jobs")
-	cmd.RunE = f.simply(func(a *archive.Archive, args []string) error {
-		return a.EditProvider(args[0], func(p *catalog.Provider) {
+	cmd.RunE = f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		edit := func(p *catalog.Provider) {
 			for name, set := range map[string]func(){
 				"url":       func() { p.URL = next.URL },
 				"payee":     func() { p.Payee = next.Payee },
@@ -101,7 +150,9 @@ func (f *archiveFlags) editProviderCommand() *cobra.Command {
 					set()
 				}
 			}
-		})
+		}
+		named := []archive.Record{{Role: archive.RoleProvider, Name: args[0], URL: next.URL}}
+		return changeMembers(cmd, a, named, func() error { return a.EditProvider(args[0], edit) })
 	})
 	return cmd
 }

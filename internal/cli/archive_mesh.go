@@ -35,7 +35,8 @@ func (f *archiveFlags) initCommand() *cobra.Command {
 				return err
 			}
 			defer a.Close()
-			out := recordsOutcome(records)
+			warnOfPrivateAddresses(cmd, records)
+			out := membersOutcome(memberLines(records))
 			list := out.text
 			out.text = func(w io.Writer) {
 				list(w)
@@ -178,8 +179,9 @@ scheduled, and other changes go ahead meanwhile. To call them off, set the
 present values again. 'archive show --json' lists the parameters.
 
 The rules rise by themselves once every auditor knows newer ones, unless older
-ones were chosen here. They never go below those that the mesh has adopted.`,
-		Example: "  auditmesh archive params rerun_percent=20\n  auditmesh archive params rules=4 --from-epoch 900",
+ones were chosen here. They never go below those that the mesh has adopted, and
+are raised here only if a quorum of auditors answer that they know them.`,
+		Example: "  auditmesh archive params rerun_percent=20\n  auditmesh archive params cheat_epochs=48 --from-epoch 900",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			values, err := parseParams(args)

@@ -62,11 +62,23 @@ func newProviderKeysCommand() *cobra.Command {
 	cmd.Flags().StringVar(&record.URL, "url", "", "`URL` at which auditors and clients read items")
 	cmd.Flags().TextVar(&record.Kind, "kind", catalog.Daemon, "daemon, or stock for a plain web server or bucket (it needs no key)")
 	offer(cmd, "kind", "daemon", "stock")
-	cmd.Flags().BoolVar(&record.RunsJobs, "runs-jobs", false, "offer to run jobs")
-	cmd.Flags().StringVar(&record.Payee, "payee", "", "`account` that rewards go to (default: the name)")
-	cmd.Flags().Var((*byteCount)(&record.Capacity), "capacity", "space offered, such as 4TB (default: no limit)")
+	runsJobs := cmd.Flags().Bool("runs-jobs", false, "offer to run jobs")
+	payee := cmd.Flags().String("payee", "", "`account` that rewards go to (default: the name)")
+	capacity := new(uint64)
+	cmd.Flags().Var((*byteCount)(capacity), "capacity", "space offered, such as 4TB (default: no limit)")
+	cmd.Long = "A record states only the terms that are given. When the archive updates a provider by it, the others stay as they are."
+	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
+		record.RunsJobs, record.Payee, record.Capacity = ifGiven(cmd, "runs-jobs", runsJobs), ifGiven(cmd, "payee", payee), ifGiven(cmd, "capacity", capacity)
+	}
 	_ = cmd.MarkFlagRequired("url")
 	return cmd
+}
+
+func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
 }
 
 func newClientKeysCommand() *cobra.Command {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -92,17 +91,4 @@ func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T)
 		t.Fatal("the known bug did not show:", err)
 	}
 	t.Skip("known bug: the name is back")
-}
-
-// Known issue (harm): A change that is delivered in the grace before a cutoff can take force an epoch before the
-// printed "at the earliest".
-func TestKnownBugTheEarliestEpochIsOneTooLateJustBeforeACutoff(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFounded(t)
-	const unsealed = 4 // its verdict can still adopt the change
-	f.Now = func() time.Time { return f.Genesis.Schedule.Cutoff(unsealed).Add(-f.Genesis.Schedule.Grace() / 2) }
-	if f.Earliest() <= unsealed+2 {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: the change can take force an epoch before the one that is printed")
 }

@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+)
+
+// checkDialable refuses an address to listen on, given where others need one to dial.
+func checkDialable(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%q names no machine; give the name or address at which others reach it", address)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return fmt.Errorf("the port of %q must be a number from 1 to 65535", address)
+	}
+	return nil
+}
+
+func checkDialableURL(text string) error {
+	u, err := url.Parse(text)
+	if err != nil {
+		return err
+	}
+	return checkDialable(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")))
+}
+
+// checkProviderURL refuses an address at which auditors could not read. They use only IPv4.
+func checkProviderURL(text string) error {
+	if ip, ok := literalHost(text); ok && !ip.Unmap().Is4() && !ip.IsUnspecified() {
+		return fmt.Errorf("%s is an IPv6 address, and a provider must be reachable over IPv4; give an IPv4 address, or a name that has one", ip)
+	}
+	return checkDialableURL(text)
+}
+
+func literalHost(text string) (netip.Addr, bool) {
+	u, err := url.Parse(text)
+	if err != nil {
+		return netip.Addr{}, false
+	}
+	ip, err := netip.ParseAddr(u.Hostname())
+	return ip, err == nil
+}
+
+// IsPrivateURL reports whether a URL plainly leads to a machine that the Internet cannot reach. It looks up no name.
+func IsPrivateURL(text string) bool {
+	if ip, ok := literalHost(text); ok {
+		return !fetch.Permitted(ip, nil)
+	}
+	u, err := url.Parse(text)
+	if err != nil || u.Host == "" {
+		return false
+	}
+	labels := strings.Split(hostOf(u), ".")
+	top := labels[len(labels)-1]
+	return len(labels) == 1 || slices.Contains([]string{"arpa", "localhost", "local", "internal", "lan"}, top)
+}
+
+func hostOf(u *url.URL) string { return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".") }
+
+// addressOf gives the same text for all spellings of one provider's URL.
+func addressOf(text string) string {
+	u, err := url.Parse(text)
+	if err != nil {
+		return text
+	}
+	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
+	return net.JoinHostPort(hostOf(u), port) + path.Clean("/"+u.Path)
+}
