@@ -32,9 +32,13 @@ type Params struct {
 	JobModuleBytes   uint64 `json:"job_module_bytes"`
 }
 
-// Revised reports whether the rules are of version 4 or later, which mends version 3
-// in scoring, in the docket and in the settling of pay. docs/scoring.md lists how.
+// Revised reports whether the rules are of version 4 or later. docs/old-rules.md
+// lists how version 3 differs.
 func (p *Params) Revised() bool { return p.Rules >= 4 }
+
+// NeedsWholeReads reports whether only a whole read clears a lost copy, as from rules 5 on.
+// Under earlier rules, votes on a few ranges do.
+func (p *Params) NeedsWholeReads() bool { return p.Rules >= 5 }
 
 // MayFollow reports whether a mesh that has adopted some rules may go on to p's.
 // From version 4 on they never fall. Programs that know only older ones allow it.
@@ -52,7 +56,7 @@ type param struct {
 // table lists the parameters in their encoded order.
 func (p *Params) table() []param {
 	return []param{
-		{"rules", &p.Rules, 4, 1, 1 << 16},
+		{"rules", &p.Rules, 5, 1, 1 << 16},
 		{"answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
 		{"min_runs", &p.MinRuns, 300, 1, 10_000},
 		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},

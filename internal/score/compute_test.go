@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/day"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
 )
 
 // A chain closes one epoch after another on a real catalog.
@@ -226,7 +227,7 @@ func TestRulesChangeAtTheEpochThatTheCharterDoes(t *testing.T) {
 	c.finish(nil)
 	c.finish(nil)
 	row := c.finish(c.audit(c.last.Next.Catalog.Seq, always, everyone...))[0]
-	if uint64(row.Score) != approach(score, unit, 4) || must(verdict.FindCoverage(c.last)).Verified != 4 {
+	if uint64(row.Score) != arith.Approach(score, unit, 4) || must(verdict.FindCoverage(c.last)).Verified != 4 {
 		t.Fatalf("the first row under rules 3 is %+v", row)
 	}
 
@@ -268,10 +269,10 @@ func TestExplainAddsUpToTheRow(t *testing.T) {
 		var believed Tally
 		for _, w := range b.Witnesses {
 			if !w.Disbelieved {
-				believed = Tally{believed.Challenges + w.Tally().Challenges, believed.Failures + w.Tally().Failures}
+				believed = Tally{Challenges: believed.Challenges + w.Tally().Challenges, Failures: believed.Failures + w.Tally().Failures}
 			}
 		}
-		if !b.Exact || believed != (Tally{int64(row.HarshChallenges), int64(row.HarshFailures)}) || b.Slots[0].Tally().Challenges != 6*43 {
+		if !b.Exact || believed != (Tally{Challenges: int64(row.HarshChallenges), Failures: int64(row.HarshFailures)}) || b.Slots[0].Tally().Challenges != 6*43 {
 			t.Errorf("the row %+v is explained as %+v", row, b)
 		}
 	}

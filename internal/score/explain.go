@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
 
 // Seen counts the outcomes of challenges to one provider.
@@ -18,7 +19,9 @@ type Seen struct {
 }
 
 // Tally returns the counts as rule 1 takes them.
-func (s Seen) Tally() Tally { return Tally{s.Passes + s.Silences + s.BadData, s.Silences + s.BadData} }
+func (s Seen) Tally() Tally {
+	return Tally{Challenges: s.Passes + s.Silences + s.BadData, Failures: s.Silences + s.BadData}
+}
 
 func (s *Seen) add(other Seen) {
 	*s = Seen{s.Passes + other.Passes, s.Silences + other.Silences, s.BadData + other.BadData}
@@ -68,13 +71,13 @@ func Explain(set *inputs.Set, h *verdict.Header, row *verdict.ProviderRow, audit
 		out.add(w.Seen)
 	}
 
-	slices.SortStableFunc(order, func(a, b *Witness) int { return cmp.Compare(a.Tally().mark(), b.Tally().mark()) })
+	slices.SortStableFunc(order, func(a, b *Witness) int { return cmp.Compare(a.Tally().Mark(), b.Tally().Mark()) })
 	tallies := make([]Tally, len(order))
 	for i, w := range order {
 		tallies[i] = w.Tally()
 		w.Disbelieved = i < mesh.Faulty(len(order)) && tallies[i].Excess() < 0
 	}
-	out.Harsh = Harshest(tallies, mesh.Faulty(len(tallies)))
+	out.Harsh = tally.Harshest(tallies, mesh.Faulty(len(tallies)))
 	out.Exact = uint64(out.Tally().Challenges) == row.Challenges && uint64(out.Silences) == row.Silences &&
 		uint64(out.BadData) == row.BadData && -out.Harsh.Excess() == row.Margin()
 	return out

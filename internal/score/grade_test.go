@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
 
 // slowCount is what one auditor saw of a provider, challenge by challenge.
@@ -16,7 +17,7 @@ type slowCount struct {
 	ended, missed int64
 }
 
-func countSlowly(rules Rules, s said, first, count int, excused func(run, attempt int) bool) (c slowCount) {
+func countSlowly(rules int, s said, first, count int, excused func(run, attempt int) bool) (c slowCount) {
 	for run := first; run < first+count; run++ {
 		passes := 0
 		for slot, results := range s {
@@ -33,7 +34,7 @@ func countSlowly(rules Rules, s said, first, count int, excused func(run, attemp
 				planned := func(results []batch.Result) bool {
 					return run < len(results) && results[run].End.Failed() && results[run].Passes == 0
 				}
-				if rules.Waits && slices.ContainsFunc(s[slot:], planned) || !rules.Waits && (slot < slots-1 || res.Passes == 0) {
+				if rules >= 3 && slices.ContainsFunc(s[slot:], planned) || rules < 3 && (slot < slots-1 || res.Passes == 0) {
 					c.ended++
 				}
 			}
@@ -48,23 +49,23 @@ func countSlowly(rules Rules, s said, first, count int, excused func(run, attemp
 func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 	const providers = 50
 	demoted := 0
-	for seed := range uint64(600) {
-		r, rules := rand.New(rand.NewPCG(seed/2, 4)), versions[1+seed%2*2]
+	for seed := range uint64(900) {
+		r, rules := rand.New(rand.NewPCG(seed/3, 4)), []int{1, 3, NewestRules}[seed%3]
 		var layouts [2]Layout
 		for i := range layouts {
-			layouts[i] = NewLayout(providers, func(mesh.ProviderID) int { return r.IntN(5) })
+			layouts[i] = tally.NewLayout(providers, func(mesh.ProviderID) int { return r.IntN(5) })
 		}
 		n := 4 + r.IntN(1<<r.IntN(7))
-		hearing, counts := rules.NewHearing(layouts[0], n, slots, extra), make([][providers]slowCount, n)
+		hearing, counts := newHearing(rules, layouts[0], n), make([][providers]slowCount, n)
 		for p := mesh.ProviderID(0); p < providers; p += 2 {
 			hearing.MayExcuse(p)
 		}
-		released := func(run, attempt int) bool { return !rules.Waits && (run+attempt)%3 == 0 }
-		ignored := func(p mesh.ProviderID) bool { return rules.Waits && p%3 == 0 }
+		released := func(run, attempt int) bool { return rules < 3 && (run+attempt)%3 == 0 }
+		ignored := func(p mesh.ProviderID) bool { return rules >= 3 && p%3 == 0 }
 		for seat := range n {
 			seq := uint64(r.IntN(4) / 3)
 			s := honest(r, layouts[seq], func(p int) float64 { return float64(p%5) / 50 })
-			if r.IntN(5) < int(seed/2%4) {
+			if r.IntN(5) < int(seed/3%4) {
 				s = anything(r, layouts[seq])
 			}
 			reports := reportsOf(s)
@@ -84,7 +85,7 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 			}
 		}
 		rows := freshRows(n, providers)
-		rules.Grade(hearing, rows, make([]Finding, providers), 20)
+		gradeHearing(rules, hearing, rows, make([]Finding, providers))
 		made := int64(n * slots * layouts[0].Total())
 		for p, got := range rows.Providers {
 			var seen []slowCount
@@ -98,12 +99,12 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 			if want := slowRow(rules, got, seen, rows.Auditors); got != want {
 				t.Fatalf("seed %d, provider %d:\n got %+v\nwant %+v", seed, p, got, want)
 			}
-			if counted := hearing.attended(mesh.ProviderID(p)); got.Runs > 0 && counted != attended {
+			if counted := hearing.Attended(mesh.ProviderID(p)); got.Runs > 0 && counted != attended {
 				t.Fatalf("seed %d, provider %d: %d auditors attended, want %d", seed, p, counted, attended)
 			}
 		}
-		if hearing.made != uint64(made) {
-			t.Fatalf("seed %d: %d planned challenges were made, want %d", seed, hearing.made, made)
+		if hearing.Made() != uint64(made) {
+			t.Fatalf("seed %d: %d planned challenges were made, want %d", seed, hearing.Made(), made)
 		}
 		for _, a := range rows.Auditors {
 			if a.Weight < unit {
@@ -111,13 +112,13 @@ func TestRowsAndScoresMatchASlowCount(t *testing.T) {
 			}
 		}
 	}
-	if demoted < 300 {
+	if demoted < 450 {
 		t.Fatalf("only %d auditors were demoted, so the test proves little", demoted)
 	}
 }
 
 // slowRow returns a new provider's row with its counts and score worked out again.
-func slowRow(rules Rules, row verdict.ProviderRow, seen []slowCount, auditors []verdict.AuditorRow) verdict.ProviderRow {
+func slowRow(rules int, row verdict.ProviderRow, seen []slowCount, auditors []verdict.AuditorRow) verdict.ProviderRow {
 	f, planned := mesh.Faulty(len(seen)), slots*int64(row.Runs)
 	var all slowCount
 	var reporters, accusers, contesters int64
@@ -153,7 +154,7 @@ func slowRow(rules Rules, row verdict.ProviderRow, seen []slowCount, auditors []
 		weight := int64(auditors[seat].Weight)
 		passes, failures = passes+weight*c.Passes, failures+weight*c.Tally().Failures
 	}
-	if row.Score = 0; !row.Unverified && (!rules.Waits || !row.Disputed) && passes > 0 {
+	if row.Score = 0; !row.Unverified && (rules < 3 || !row.Disputed) && passes > 0 {
 		row.Score = uint32(passes * unit / (passes + failures))
 	}
 	return row

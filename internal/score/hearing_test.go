@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
 
 // The reports follow two plans, have any number of runs, and some that others
@@ -15,10 +16,10 @@ func TestTheHearingHoldsWhatASeriesReads(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 3))
 		var layouts [2]Layout
 		for i := range layouts {
-			layouts[i] = NewLayout(60+r.IntN(9), func(mesh.ProviderID) int { return r.IntN(6) })
+			layouts[i] = tally.NewLayout(60+r.IntN(9), func(mesh.ProviderID) int { return r.IntN(6) })
 		}
 		own, providers := layouts[0], layouts[0].Providers()
-		hearing, want := versions[1].NewHearing(own, 5, slots, extra), make([]said, 5)
+		hearing, want := newHearing(1, own, 5), make([]said, 5)
 		for seat := range want {
 			var reports []Report
 			var written, read batch.Series
@@ -48,20 +49,18 @@ func TestTheHearingHoldsWhatASeriesReads(t *testing.T) {
 				tally, _ := slowTally(s, run, 1)
 				work += uint64(min(tally.Challenges+slots*tally.Failures, slots))
 			}
-			if hearing.work[seat] != work {
-				t.Fatalf("seed %d, seat %d: the work is %d, want %d", seed, seat, hearing.work[seat], work)
+			if hearing.Work()[seat] != work {
+				t.Fatalf("seed %d, seat %d: the work is %d, want %d", seed, seat, hearing.Work()[seat], work)
 			}
 		}
-		all := hearing.scan(nil)
+		all := hearing.Scan(nil)
 		for p := range mesh.ProviderID(providers) {
 			first, count := own.Span(p)
-			for seat, m := range all.read(first, count) {
-				if tally, _ := slowTally(want[seat], first, count); m.tally() != tally {
-					t.Fatalf("seed %d, seat %d, provider %d: got %+v, want %+v", seed, seat, p, m.tally(), tally)
+			for seat, m := range all.Read(first, count) {
+				if tally, _ := slowTally(want[seat], first, count); m != tally.Mark() {
+					t.Fatalf("seed %d, seat %d, provider %d: got %d passes and %d failures, want %+v", seed, seat, p, m.Passes(), m.Failures(), tally)
 				}
 			}
 		}
 	}
 }
-
-func (m mark) tally() Tally { return Tally{mesh.FailLine*m.failures() - int64(m>>32), m.failures()} }

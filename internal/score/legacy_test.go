@@ -88,7 +88,7 @@ func TestReleasesAreStillExcusedAmidAFloodOfFailures(t *testing.T) {
 	c.Change(t, catalog.Draft{Drop: slices.Collect(maps.Keys(released))})
 	// Every provider deletes its released half, and the last also the rest.
 	rows := c.finish(c.audit(1, func(target batch.Target) bool { return !released[target.Item] && target.Provider != 99 }, everyone...))
-	if 99*rows[0].PlannedRuns*9/10 <= examineAllUpTo {
+	if 99*rows[0].PlannedRuns*9/10 <= 20_000 {
 		t.Fatal("there are too few failures to be a flood")
 	}
 	for p, row := range rows {

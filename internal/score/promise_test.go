@@ -10,11 +10,23 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+	"github.com/auditmesh/auditmesh/internal/score/v1to4"
+	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 const (
 	slots = 10
 	extra = 20
+	unit  = verdict.Unit
+)
+
+type (
+	Layout  = tally.Layout
+	Report  = tally.Report
+	Rows    = epoch.Rows
+	Finding = epoch.Finding
 )
 
 // said is everything that one auditor reported: a result for each slot and run,
@@ -42,11 +54,27 @@ func reportsOf(s said) (reports []Report) {
 
 // grade closes one epoch on rows, in which every provider holds 1,000 bytes.
 func grade(rows *Rows, layout Layout, all []said) *Rows {
-	return gradeUnder(versions[NewestRules], rows, layout, all)
+	return gradeUnder(NewestRules, rows, layout, all)
 }
 
-func gradeUnder(rules Rules, rows *Rows, layout Layout, all []said) *Rows {
-	hearing := rules.NewHearing(layout, len(all), slots, extra)
+func newHearing(rules int, layout Layout, seats int) *tally.Hearing {
+	setup := tally.Setup{Layout: layout, Seats: seats, Slots: slots, Extra: extra}
+	if rules <= v1to4.Last {
+		return v1to4.Versions[rules].NewHearing(setup)
+	}
+	return tally.NewHearing(setup)
+}
+
+func gradeHearing(rules int, hearing *tally.Hearing, rows *Rows, findings []Finding) {
+	if rules <= v1to4.Last {
+		v1to4.Versions[rules].Grade(hearing, rows, findings, 20)
+	} else {
+		v5.Hourly().Grade(hearing, rows, findings, 20)
+	}
+}
+
+func gradeUnder(rules int, rows *Rows, layout Layout, all []said) *Rows {
+	hearing := newHearing(rules, layout, len(all))
 	for seat, s := range all {
 		hearing.Record(seat, reportsOf(s))
 		rows.Auditors[seat].Doubt = verdict.NoDoubt
@@ -55,14 +83,14 @@ func gradeUnder(rules Rules, rows *Rows, layout Layout, all []said) *Rows {
 	for p := range findings {
 		findings[p].IntactBytes = 1000
 	}
-	rules.Grade(hearing, rows, findings, 20)
+	gradeHearing(rules, hearing, rows, findings)
 	return rows
 }
 
 // slowTally walks one auditor's runs of a provider challenge by challenge. It
 // also counts the runs that rule 2 sees as ended.
 func slowTally(s said, first, count int) (t Tally, ended int64) {
-	c := countSlowly(versions[NewestRules], s, first, count, func(int, int) bool { return false })
+	c := countSlowly(NewestRules, s, first, count, func(int, int) bool { return false })
 	return c.Tally(), c.ended
 }
 
@@ -131,7 +159,7 @@ func smallMesh(seed uint64) (layout Layout, all []said, liars int) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	n := 4 + r.IntN(8)
 	liars = max(mesh.Faulty(n)-r.IntN(3)/2, 0)
-	layout = NewLayout(8, func(mesh.ProviderID) int { return 1 + r.IntN(3) })
+	layout = tally.NewLayout(8, func(mesh.ProviderID) int { return 1 + r.IntN(3) })
 	for seat := range n {
 		if seat < liars {
 			all = append(all, anything(r, layout))
@@ -308,7 +336,7 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 			}
 		}
 		faulty := mesh.Faulty(len(all))
-		rows, released := grade(freshRows(len(all), 8), layout, all), gradeUnder(versions[3], freshRows(len(all), 8), layout, all)
+		rows, released := grade(freshRows(len(all), 8), layout, all), gradeUnder(3, freshRows(len(all), 8), layout, all)
 		cutOff := slowCutOff(layout, all)
 		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want || len(released.Coverage.CutOff) != want {
 			t.Fatalf("%d auditors are cut off, and %d under rules 3, want %d", len(rows.Coverage.CutOff), len(released.Coverage.CutOff), want)
@@ -391,12 +419,12 @@ func TestOnlyContestFailuresEscapeRule2(t *testing.T) {
 
 type grader func(*Rows, Layout, []said) *Rows
 
-// fromRules3 runs a test under the rules of the last release, and all later ones.
+// fromRules3 runs a test under rules 3 and all later ones.
 func fromRules3(t *testing.T, test func(*testing.T, grader)) {
 	for version := 3; version <= NewestRules; version++ {
 		t.Run(fmt.Sprint("rules ", version), func(t *testing.T) {
 			test(t, func(rows *Rows, layout Layout, all []said) *Rows {
-				return gradeUnder(versions[version], rows, layout, all)
+				return gradeUnder(version, rows, layout, all)
 			})
 		})
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+	"github.com/auditmesh/auditmesh/internal/score/v1to4"
+	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 // steady is a report in which the given providers never answer, and the rest always do.
@@ -24,7 +27,7 @@ func steady(layout Layout, silent ...int) said {
 
 // evenly lays out providers with the same number of runs.
 func evenly(providers, runs int) Layout {
-	return NewLayout(providers, func(mesh.ProviderID) int { return runs })
+	return tally.NewLayout(providers, func(mesh.ProviderID) int { return runs })
 }
 
 // established returns the rows after an epoch in which all was well.
@@ -221,7 +224,7 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 		}
 		failed := 0
 		revised := grade(&Rows{Providers: slices.Clone(rows.Providers), Auditors: slices.Clone(rows.Auditors)}, layout, all).Providers
-		for p, row := range gradeUnder(versions[3], rows, layout, all).Providers {
+		for p, row := range gradeUnder(3, rows, layout, all).Providers {
 			if row.Standing.Failed() {
 				// From rules 4 on it need not be widespread, for a provider that passed before.
 				if failed++; row.Disputed != c.disputed || revised[p].Disputed != (!c.noBreak && p >= c.failedBefore) {
@@ -243,15 +246,6 @@ func TestADisputedNewcomerStartsWithItsOwnScore(t *testing.T) {
 	}
 	if row := grade(rows, layout, slices.Repeat([]said{steady(layout)}, 7)).Providers[0]; row.Score != unit || !row.Verified() {
 		t.Errorf("an epoch later the row is %+v", row)
-	}
-}
-
-func TestReportsOfAShutOutNeedAsManyAccusers(t *testing.T) {
-	for accusers, want := range map[int]verdict.Standing{0: verdict.Passing, 2: verdict.Passing, 3: verdict.FailedShutOut} {
-		row := verdict.ProviderRow{Runs: 1, PlannedRuns: 7, Reporters: 7, Accusers: uint32(accusers), HarshChallenges: 100}
-		if versions[NewestRules].judge(&row, Finding{ShutOut: true}, 7, 7); row.Standing != want {
-			t.Errorf("with %d accusers it is %v", accusers, row.Standing)
-		}
 	}
 }
 
@@ -364,7 +358,10 @@ func TestPromise6ALateChangeOfRunsCostsASlanderedProviderNothing(t *testing.T) {
 func TestScoresAndTrustFollowTheClock(t *testing.T) {
 	for epoch, memory := range map[time.Duration]uint64{2 * time.Hour: 4, time.Hour: 4, 5 * time.Minute: 48, time.Minute: 240} {
 		g := &mesh.Genesis{Schedule: mesh.NewSchedule(time.Unix(0, 0), epoch)}
-		if r := versions[3].Paced(g); r.ScoreMemory != memory || r.TrustReturn != unit/2/memory || versions[1].Paced(g).ScoreMemory != 4 {
+		if r := v5.For(g); r.ScoreMemory != memory || r.Trust.Return != unit/2/memory {
+			t.Errorf("epochs of %v have the rules %+v", epoch, r)
+		}
+		if r := v1to4.Versions[3].Paced(g); r.ScoreMemory != memory || r.Trust.Return != unit/2/memory || v1to4.Versions[1].Paced(g).ScoreMemory != 4 {
 			t.Errorf("epochs of %v have the rules %+v", epoch, r)
 		}
 	}

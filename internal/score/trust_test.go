@@ -1,8 +1,6 @@
 package score
 
 import (
-	"math"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,31 +8,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
-
-// Both cases are from the documentation of Karma3Labs/go-eigentrust.
-func TestEigenTrustMatchesKnownAnswers(t *testing.T) {
-	for _, c := range []struct {
-		local [][]uint64
-		pre   []uint64
-		a     uint64
-		want  []float64
-	}{
-		{[][]uint64{{0, 100, 75}, {0, 0, 0}, {0, 100, 0}}, []uint64{50, 0, 100}, unit / 2, []float64{28.0 / 129, 39.0 / 129, 62.0 / 129}},
-		{[][]uint64{{0, 1, 3}, {0, 0, 1}, {1, 0, 0}}, []uint64{2, 8, 0}, unit / 10, []float64{0.40332937, 0.17074911, 0.42592152}},
-	} {
-		for i, got := range EigenTrust(c.local, c.pre, c.a) {
-			if math.Abs(float64(got)/Mass-c.want[i]) > 5e-8 {
-				t.Errorf("a = %d: peer %d has %.9f, want %.9f", c.a, i, float64(got)/Mass, c.want[i])
-			}
-		}
-	}
-}
 
 // thirtyOne has 31 auditors report on 2,000 providers, of which a twentieth
 // drop 2% and a twentieth are dead. The first ten report drop(p) instead.
 func thirtyOne(r *rand.Rand, drop func(p int, truth float64) float64) (Layout, []said) {
-	layout := NewLayout(2000, func(mesh.ProviderID) int { return 1 })
+	layout := tally.NewLayout(2000, func(mesh.ProviderID) int { return 1 })
 	truth := func(p int) float64 { return map[int]float64{1: 0.02, 2: 1}[p%20] }
 	all := make([]said, 31)
 	for seat := range all {
@@ -123,75 +103,9 @@ func TestLiarsCannotPadAScoreWithMadeUpPasses(t *testing.T) {
 	}
 }
 
-func TestSharesSumToExactlyOne(t *testing.T) {
-	for seed := range uint64(500) {
-		r := rand.New(rand.NewPCG(seed, 4))
-		providers := make([]verdict.ProviderRow, r.IntN(20))
-		for i := range providers {
-			if p := &providers[i]; r.IntN(3) > 0 && seed%5 > 0 {
-				p.Standing, p.Score, p.PassingBytes = verdict.Passing, r.Uint32N(unit+1), r.Uint64()>>r.IntN(64)
-			}
-			providers[i].Jobs = r.Uint32N(3)
-		}
-		rows := &Rows{Providers: providers}
-		versions[NewestRules].reward(rows, make([]Finding, len(rows.Providers)), r.Uint64N(101))
-		storage, jobs := rows.StorageShare, rows.JobShare
-		sum := verdict.Whole - storage - jobs
-		if storage+jobs > verdict.Whole {
-			t.Fatalf("seed %d: %d and %d are paid", seed, storage, jobs)
-		}
-		if seed%5 == 0 && sum != verdict.Whole {
-			t.Fatalf("seed %d: nobody passes, yet %d is unallocated", seed, sum)
-		}
-		for _, p := range providers {
-			if sum += p.Share; p.Share > verdict.Whole || p.Share > 0 && !p.Standing.Passes() {
-				t.Fatalf("seed %d: a provider has the row %+v", seed, p)
-			}
-		}
-		if sum != verdict.Whole {
-			t.Fatalf("seed %d: shares sum to %d", seed, sum)
-		}
-	}
-}
-
-func TestApportionIsWithinOneOfExact(t *testing.T) {
-	r := rand.New(rand.NewPCG(5, 5))
-	for range 500 {
-		total, claims, all := r.Uint64()>>r.IntN(64), make([]uint64, 1+r.IntN(9)), new(big.Int)
-		for i := range claims {
-			claims[i] = 1 + r.Uint64()>>(5+r.IntN(59))
-			all.Add(all, new(big.Int).SetUint64(claims[i]))
-		}
-		var sum uint64
-		for i, part := range Apportion(total, claims) {
-			exact := new(big.Int).SetUint64(total)
-			floor := exact.Div(exact.Mul(exact, new(big.Int).SetUint64(claims[i])), all).Uint64()
-			if sum += part; part != floor && part != floor+1 {
-				t.Fatalf("%d split by %v gives %d at %d", total, claims, part, i)
-			}
-		}
-		if sum != total {
-			t.Fatalf("%d split by %v sums to %d", total, claims, sum)
-		}
-	}
-}
-
-func TestSplittingGainsNothing(t *testing.T) {
-	const pieces = 100
-	providers := make([]verdict.ProviderRow, 1+pieces)
-	for i := range providers {
-		providers[i] = verdict.ProviderRow{Standing: verdict.Passing, Score: 987_654, PassingBytes: 1_234_567, Jobs: 3}
-	}
-	providers[0].PassingBytes, providers[0].Jobs = pieces*1_234_567, pieces*3
-	versions[NewestRules].reward(&Rows{Providers: providers}, make([]Finding, len(providers)), 20)
-	if whole := providers[0].Share; whole < verdict.Whole/2-pieces {
-		t.Errorf("one provider gets %d, and its equal in %d pieces gets the rest", whole, pieces)
-	}
-}
-
 // flakyMesh has 60 auditors report on 1,300 providers. The first 1,000 drop 2%.
 func flakyMesh(r *rand.Rand) (Layout, []said) {
-	layout, all := NewLayout(1300, func(mesh.ProviderID) int { return 1 }), make([]said, 60)
+	layout, all := tally.NewLayout(1300, func(mesh.ProviderID) int { return 1 }), make([]said, 60)
 	for seat := range all {
 		all[seat] = honest(r, layout, func(p int) float64 { return float64(1-p/1000) * 0.02 })
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -41,7 +40,7 @@ func TestAFalseWithdrawalIsFoundBeforeItIsPaid(t *testing.T) {
 		if hand(2, batch.Withdrawal); len(r.lostItems()) > 8 {
 			r.t.Fatalf("%d copies are still lost", len(r.lostItems()))
 		}
-		for range docket.TrialEpochs + 1 {
+		for range 3 {
 			if r.verdict(); r.rows[0].PassingBytes > rest {
 				r.t.Errorf("verdict %d pays for copies that were withdrawn with a missing one", r.table.Epoch)
 			}

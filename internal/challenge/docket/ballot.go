@@ -6,31 +6,31 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 )
 
-// ballot is a filing with the votes that one epoch's batches cast on it. Votes
+// Ballot is a filing with the votes that one epoch's batches cast on it. Votes
 // are not carried over: auditors repeat them while a claim stays open, so a
 // change of roster needs no care.
-type ballot struct {
+type Ballot struct {
 	Filing
-	confirmers, refuters [batch.MaxClaims]int // by open claim; those that did both only confirm
-	silent               [batch.MaxClaims]int // of the confirmers
+	Confirmers, Refuters [batch.MaxClaims]int // by open claim; those that did both only confirm
+	Silent               [batch.MaxClaims]int // of the confirmers
 }
 
 // hold returns the filings that are open in the epoch, oldest first, with their votes.
-func hold(in Input, authors [][]*batch.Batch) []*ballot {
-	var ballots []*ballot
+func hold(in Input, authors [][]*batch.Batch) []*Ballot {
+	var ballots []*Ballot
 	for _, f := range in.Prev.Filings {
-		ballots = append(ballots, &ballot{Filing: f})
+		ballots = append(ballots, &Ballot{Filing: f})
 	}
 	for _, batches := range authors {
 		account := NewAccount(len(authors))
 		for _, b := range batches {
 			if f, ok := account.File(in.Drawn[b.Catalog], b); ok {
 				f.Open &^= in.Prev.Untimely(&f, in.Charter)
-				ballots = append(ballots, &ballot{Filing: f})
+				ballots = append(ballots, &Ballot{Filing: f})
 			}
 		}
 	}
-	slices.SortFunc(ballots, func(a, b *ballot) int { return a.Compare(b.Origin) })
+	slices.SortFunc(ballots, func(a, b *Ballot) int { return a.Compare(b.Origin) })
 	box := newBallotBox(ballots, in.Tags)
 	for _, batches := range authors {
 		for _, b := range batches {
@@ -44,7 +44,7 @@ func hold(in Input, authors [][]*batch.Batch) []*ballot {
 
 // A ballotBox counts an epoch's votes, one auditor at a time.
 type ballotBox struct {
-	ballots []*ballot // by origin, as are the next two
+	ballots []*Ballot // by origin, as are the next two
 	origins []batch.Origin
 	tallies []tally
 	tags    *Tags
@@ -60,7 +60,7 @@ type tally struct {
 	tagsKnown            bool
 }
 
-func newBallotBox(ballots []*ballot, tags *Tags) *ballotBox {
+func newBallotBox(ballots []*Ballot, tags *Tags) *ballotBox {
 	box := &ballotBox{ballots: ballots, tags: tags}
 	for _, b := range ballots {
 		box.origins, box.tallies = append(box.origins, b.Origin), append(box.tallies, tally{open: b.Open, tagsKnown: tags.knows(&b.Filing)})
@@ -99,7 +99,7 @@ func (box *ballotBox) count() {
 		t := &box.tallies[i]
 		confirmed, refuted := t.confirmed&t.open, t.refuted&t.open&^t.confirmed
 		for claim := range Members(t.silent & confirmed) {
-			box.ballots[i].silent[claim]++
+			box.ballots[i].Silent[claim]++
 		}
 		switch t.confirmed, t.refuted, t.silent = 0, 0, 0; {
 		case confirmed|refuted == 0:
@@ -120,12 +120,12 @@ func (box *ballotBox) finish() {
 }
 
 // add gives some claims so many more confirmers, and some so many more refuters.
-func (b *ballot) add(confirmed, refuted uint32, confirmers, refuters int) {
+func (b *Ballot) add(confirmed, refuted uint32, confirmers, refuters int) {
 	for i := range Members(confirmed) {
-		b.confirmers[i] += confirmers
+		b.Confirmers[i] += confirmers
 	}
 	for i := range Members(refuted) {
-		b.refuters[i] += refuters
+		b.Refuters[i] += refuters
 	}
 }
 

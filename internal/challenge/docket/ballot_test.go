@@ -42,8 +42,8 @@ func TestVotesAreCountedAsOneByOneWithTagsOrWithout(t *testing.T) {
 		authors := byAuthor(in.Charter.Roster, in.Batches)
 		for _, in.Tags = range []*Tags{nil, tags} {
 			for _, got := range hold(in, authors) {
-				if want := countSlowly(got.Filing, authors); got.confirmers != want.confirmers || got.refuters != want.refuters {
-					t.Fatalf("got %v and %v, want %v and %v", got.confirmers, got.refuters, want.confirmers, want.refuters)
+				if want := countSlowly(got.Filing, authors); got.Confirmers != want.Confirmers || got.Refuters != want.Refuters {
+					t.Fatalf("got %v and %v, want %v and %v", got.Confirmers, got.Refuters, want.Confirmers, want.Refuters)
 				}
 			}
 		}
@@ -51,7 +51,7 @@ func TestVotesAreCountedAsOneByOneWithTagsOrWithout(t *testing.T) {
 	}
 }
 
-func countSlowly(f Filing, authors [][]*batch.Batch) (b ballot) {
+func countSlowly(f Filing, authors [][]*batch.Batch) (b Ballot) {
 	for _, batches := range authors {
 		var confirmed, refuted uint32
 		for _, by := range batches {
@@ -62,8 +62,8 @@ func countSlowly(f Filing, authors [][]*batch.Batch) (b ballot) {
 			}
 		}
 		for i := range Members(f.Open) {
-			b.confirmers[i] += int(confirmed >> i & 1)
-			b.refuters[i] += int(refuted &^ confirmed >> i & 1)
+			b.Confirmers[i] += int(confirmed >> i & 1)
+			b.Refuters[i] += int(refuted &^ confirmed >> i & 1)
 		}
 	}
 	return b

@@ -20,6 +20,9 @@ const (
 	testProviders = 8
 )
 
+// Settle is score.Settle. See rules_test.go.
+var Settle func(Input) (*Findings, error)
+
 // court collects an epoch's batches and settles them.
 type court struct {
 	*catalogtest.Mesh

@@ -1,12 +1,15 @@
-// Package docket decides what single reports cannot: which copies are lost,
+// Package docket is about what single reports cannot decide: which copies are lost,
 // which job results are wrong, which providers shut auditors out, and which
 // auditors do no work.
 //
 // A copy is seen too rarely for honest reports to outvote liars. So a report is
 // only a claim. Every auditor rechecks it and votes, and it stands once more
 // than f confirm it, since one of those is honest. A provider's own
-// admission needs no votes. These are the rules that all auditors share, and
-// Settle applies them for the verdict. Package agenda is one auditor's side.
+// admission needs no votes.
+//
+// This package has what all auditors and all versions of the rules share: the state that
+// verdicts carry, the caps, and the counting of votes. The rules under package score
+// decide what follows from the counts. Package agenda is one auditor's side.
 package docket
 
 import (
@@ -23,9 +26,9 @@ const (
 	// Lifetime is the number of epochs, its own included, in which a claim can
 	// be decided. One that nobody could recheck by then expires.
 	Lifetime = 4
-	// copyLifetime replaces it for claims about copies, where batches are V2.
+	// CopyLifetime replaces it for claims about copies, where batches are V2.
 	// Every open one is a row of each verdict, and can be made again at little cost.
-	copyLifetime = 2
+	CopyLifetime = 2
 	// NewcomerJobs is how many jobs a provider must have on record before its
 	// results are re-run at the ordinary rate.
 	NewcomerJobs = 10
@@ -63,12 +66,12 @@ func ClaimOn(kind batch.ClaimKind, t batch.Target) batch.Claim {
 // if the provider does not owe that range: the copy is not in the catalog, is
 // still being copied or has been released. It fails only on a damaged catalog.
 func Locate(plan *challenge.Plan, c *batch.Claim) (t batch.Target, owed bool, err error) {
-	err = locateAll(plan, []batch.Claim{*c}, func(_ int, found batch.Target) { t, owed = found, true })
+	err = LocateAll(plan, []batch.Claim{*c}, func(_ int, found batch.Target) { t, owed = found, true })
 	return t, owed, err
 }
 
-// locateAll is Locate for many claims, whose look-ups overlap. It calls owed in order.
-func locateAll(plan *challenge.Plan, claims []batch.Claim, owed func(i int, t batch.Target)) error {
+// LocateAll is Locate for many claims, whose look-ups overlap. It calls owed in order.
+func LocateAll(plan *challenge.Plan, claims []batch.Claim, owed func(i int, t batch.Target)) error {
 	ids := make([]mesh.ItemID, len(claims))
 	for i := range claims {
 		ids[i] = claims[i].Item

@@ -13,7 +13,7 @@ import (
 
 func newRevisedCourt(t *testing.T) *court {
 	c := newCourt(t)
-	c.Genesis.Charter.Params.Rules = 4
+	c.Genesis.Charter.Params.Rules = mesh.DefaultParams().Rules
 	return c
 }
 

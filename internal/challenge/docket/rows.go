@@ -38,7 +38,7 @@ func decodeFiling(value []byte) (f Filing, err error) {
 	return f, r.Close()
 }
 
-// comparePlacements orders copies as their keys are ordered.
-func comparePlacements(a, b *batch.Target) int {
+// ComparePlacements orders copies as their keys are ordered.
+func ComparePlacements(a, b *batch.Target) int {
 	return cmp.Or(bytes.Compare(a.Item[:], b.Item[:]), cmp.Compare(a.Provider, b.Provider))
 }

@@ -49,7 +49,7 @@ const usualPlacementBytes = 56
 // Loss returns the row of a copy that is confirmed lost or unavailable, or nil.
 func (s *State) Loss(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
 	want := batch.Target{Provider: p, Item: item}
-	i, found := sort.Find(len(s.Placements), func(i int) int { return comparePlacements(&want, &s.Placements[i].Target) })
+	i, found := sort.Find(len(s.Placements), func(i int) int { return ComparePlacements(&want, &s.Placements[i].Target) })
 	if !found || !s.Placements[i].Fails() {
 		return nil
 	}
@@ -173,9 +173,14 @@ func (s *State) addCase(key, value []byte) error {
 	case len(key) > 0 && key[0] == holdRow:
 		s.readHold(r)
 	case len(key) == 5 && key[0] == heldJobsRow:
-		s.holdJobs(mesh.ProviderID(binary.BigEndian.Uint32(key[1:])), r.Uint32())
+		s.SetHeldJobs(mesh.ProviderID(binary.BigEndian.Uint32(key[1:])), r.Uint32())
 	default:
 		r.Failf("key %x is unknown or out of place", key)
 	}
 	return r.Close()
+}
+
+// Unpaid returns the rows of the copies that earn nothing: those lost or unavailable, and those on trial.
+func (s *State) Unpaid() []verdict.PlacementRow {
+	return slices.DeleteFunc(slices.Concat(s.Placements, s.Trials), func(row verdict.PlacementRow) bool { return !row.Fails() })
 }

@@ -15,6 +15,9 @@ const (
 	CopiesSection SectionName = "copies" // Account.Copies
 )
 
+// PassedSection is such a section too, from rules 5 on. See Table.PassedEpochs.
+const PassedSection SectionName = "passed"
+
 // Account is what a verdict says of a provider beside its row.
 type Account struct {
 	// Held is what an unverified or disputed provider would have earned in this
@@ -27,7 +30,7 @@ type Account struct {
 	JobPay *JobPay `json:"job_pay,omitempty"`
 }
 
-// NumberSection returns a HeldSection or CopiesSection of numbers by provider ID.
+// NumberSection returns a section of numbers by provider ID.
 func NumberSection(numbers []uint64) *merkle.Map {
 	var b merkle.Builder
 	var w wire.Writer
@@ -50,21 +53,28 @@ func decodeNumber(value []byte) (uint64, error) {
 }
 
 // HeldShares returns every provider's held share, by ID.
-func (t *Table) HeldShares() ([]uint64, error) {
-	shares := make([]uint64, t.Section(Providers).Len())
-	for key, value := range t.Section(HeldSection).All() {
+func (t *Table) HeldShares() ([]uint64, error) { return t.numbers(HeldSection) }
+
+// PassedEpochs returns, by provider ID, for how many epochs it has been seen to pass. A verified
+// pass adds one, and a verified failure takes one off. The count begins with rules 5.
+func (t *Table) PassedEpochs() ([]uint64, error) { return t.numbers(PassedSection) }
+
+// numbers is the inverse of NumberSection.
+func (t *Table) numbers(name SectionName) ([]uint64, error) {
+	numbers := make([]uint64, t.Section(Providers).Len())
+	for key, value := range t.Section(name).All() {
 		id, err := decodeProviderKey(key)
 		if err != nil {
 			return nil, err
 		}
-		if int(id) >= len(shares) {
-			return nil, fmt.Errorf("%w verdict: a share is held for provider %d, which has no row", wire.ErrMalformed, id)
+		if int(id) >= len(numbers) {
+			return nil, fmt.Errorf("%w verdict: section %q has a number for provider %d, which has no row", wire.ErrMalformed, name, id)
 		}
-		if shares[id], err = decodeNumber(value); err != nil {
+		if numbers[id], err = decodeNumber(value); err != nil {
 			return nil, err
 		}
 	}
-	return shares, nil
+	return numbers, nil
 }
 
 // AccountQueries returns the queries for a provider's account.

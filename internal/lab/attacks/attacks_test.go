@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/score"
+	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 func TestTheGeneratorFailsAsManyChallengesAsPlanned(t *testing.T) {
@@ -58,14 +58,11 @@ func TestTheSearchFindsAnAttackWhereThereIsOne(t *testing.T) {
 
 // With -v this prints the comparison in journal/trust-measure.md.
 func TestTheMeasureOfAgreementBeatsItsSimplerForms(t *testing.T) {
-	shipped, err := score.RulesOf(score.NewestRules)
-	if err != nil {
-		t.Fatal(err)
-	}
-	variants := []score.Rules{shipped, shipped, shipped, shipped}
-	variants[1].Squarings = 2
-	variants[2].Bands = []int64{2}
-	variants[3].Bands, variants[3].Squarings = []int64{2}, 2
+	shipped := v5.Hourly()
+	variants := []v5.Rules{shipped, shipped, shipped, shipped}
+	variants[1].Trust.Squarings = 2
+	variants[2].Trust.Bands = []int64{2}
+	variants[3].Trust.Bands, variants[3].Trust.Squarings = []int64{2}, 2
 	worst := make([]float64, len(variants))
 	for _, liars := range []int{60, faulty} {
 		for _, drop := range []float64{0, 0.02} {
@@ -75,7 +72,7 @@ func TestTheMeasureOfAgreementBeatsItsSimplerForms(t *testing.T) {
 				return campaign{world: w}.sway(1, 2, false).later[ours]
 			})
 			for i, h := range held {
-				t.Logf("%d liars, victims drop %s, bands %v, %d squarings: %s", liars, percent(drop), variants[i].Bands, variants[i].Squarings, percent(h))
+				t.Logf("%d liars, victims drop %s, bands %v, %d squarings: %s", liars, percent(drop), variants[i].Trust.Bands, variants[i].Trust.Squarings, percent(h))
 				worst[i] = max(worst[i], h)
 			}
 		}

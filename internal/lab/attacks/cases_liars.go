@@ -44,7 +44,7 @@ func (m *caseMesh) lie(plan *challenge.Plan, slot mesh.Slot, batches []*batch.Ba
 		if slot == 0 {
 			body.ShutOut, body.Idle = batch.NewSet(m.liars.framed), batch.NewSet(honestSeats)
 		}
-		header := batch.Header{Version: plan.Version(), Epoch: m.epoch, Slot: slot, Author: mesh.AuditorID(seat), Catalog: m.Genesis.Catalog.Seq}
+		header := batch.Header{Version: plan.Version(), Epoch: m.epoch, Slot: slot, Author: mesh.AuditorID(seat), Catalog: m.Version.Ref().Seq}
 		batches[seat] = batch.Sign(m.Auditors[seat], m.id, header, body)
 	}
 }

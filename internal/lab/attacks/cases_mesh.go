@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -26,6 +27,9 @@ import (
 )
 
 const (
+	// foundingRules are in the genesis, whose hash seeds every draw. They are fixed so that a
+	// seed draws the same challenges whatever the newest rules are, which every epoch runs under.
+	foundingRules = 4
 	// caseSteps is how often in a slot an auditor is asked for its next reads.
 	caseSteps = 6
 	// leastPlacementsPerRun is the least that a charter may have.
@@ -75,6 +79,7 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	m := &caseMesh{rand: rand.New(rand.NewPCG(o.Seed, uint64(len(providers)))), providers: providers, name: name, progress: o.Progress}
 	test := meshtest.New(o.Auditors)
 	test.Genesis.Name = fmt.Sprintf("cases %d", o.Seed)
+	test.Genesis.Charter.Params.Rules = foundingRules
 	if o.OneRun {
 		test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
 	} else { // each provider gets the runs that it would from a full roster, and so the same cap on its load
@@ -88,7 +93,10 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 		return nil, err
 	}
 	m.id, m.table, m.state = m.Genesis.ID(), verdict.Origin(m.Genesis), new(docket.State)
-	view := audit.View{Catalog: m.Version, Charter: m.Genesis.Charter}
+	if err := m.beginUnderNewestRules(); err != nil {
+		return nil, err
+	}
+	view := audit.View{Catalog: m.Version, Charter: m.Version.Charter()}
 	for seat := range o.Auditors - o.Liars {
 		m.honest = append(m.honest, &caseAuditor{
 			m: m, seat: seat, rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)),
@@ -99,6 +107,18 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 		})
 	}
 	return m, nil
+}
+
+// beginUnderNewestRules puts a change of the rules in force from the first epoch.
+func (m *caseMesh) beginUnderNewestRules() (err error) {
+	charter := *m.Genesis.Charter
+	charter.Params.Rules = score.NewestRules
+	if m.Version, err = m.Store.Commit(m.Archive, catalog.Draft{Charter: &charter}); err != nil {
+		return err
+	}
+	m.table.Next.Catalog, m.table.Next.Charter = m.Version.Ref(), m.Version.CharterHash()
+	m.table.After = m.table.Next
+	return nil
 }
 
 // play runs the next epoch to its verdict. It calls before ahead of each slot.

@@ -9,7 +9,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 // A mask has a bit for each slot whose planned challenge fails, or is said to,
@@ -25,38 +27,34 @@ type trial struct {
 	world
 	rand     *rand.Rand
 	params   mesh.Params
-	layout   score.Layout
+	layout   tally.Layout
 	cohortOf []*cohort // by provider
-	findings []score.Finding
+	findings []epoch.Finding
 
 	epoch  int // the one last played
-	rows   score.Rows
+	rows   epoch.Rows
 	masks  [auditors][]mask // by run
 	slips  [auditors][]slip // by run
 	extras [][slots]uint8   // by provider: the extra challenges that its clean runs make
 	// honest is what honest auditors really saw of each provider. It is counted
 	// here, so that it does not depend on the code under test.
-	honest []score.Tally
+	honest []tally.Tally
 }
 
 func newTrial(w world, seed uint64) *trial {
 	t := &trial{world: w, rand: rand.New(rand.NewPCG(seed, 0)), params: mesh.DefaultParams(), epoch: -1}
 	if t.rules == nil {
-		rules, err := score.RulesOf(t.params.Rules)
-		if err != nil {
-			panic(err) // The default version is always built in.
-		}
-		t.rules = &rules
+		t.rules = new(v5.Hourly())
 	}
 	for i := range w.cohorts {
 		for c := &w.cohorts[i]; len(t.cohortOf) < t.firstOf(i+1); {
 			t.cohortOf = append(t.cohortOf, c)
-			t.findings = append(t.findings, score.Finding{IntactBytes: uint64(max(c.runs, 1)) << 36})
+			t.findings = append(t.findings, epoch.Finding{IntactBytes: uint64(max(c.runs, 1)) << 36})
 		}
 	}
-	t.layout = score.NewLayout(len(t.cohortOf), func(p mesh.ProviderID) int { return max(t.cohortOf[p].runs, 1) })
-	t.rows = score.Rows{Providers: make([]verdict.ProviderRow, len(t.cohortOf)), Auditors: make([]verdict.AuditorRow, auditors)}
-	t.honest, t.extras = make([]score.Tally, len(t.cohortOf)), make([][slots]uint8, len(t.cohortOf))
+	t.layout = tally.NewLayout(len(t.cohortOf), func(p mesh.ProviderID) int { return max(t.cohortOf[p].runs, 1) })
+	t.rows = epoch.Rows{Providers: make([]verdict.ProviderRow, len(t.cohortOf)), Auditors: make([]verdict.AuditorRow, auditors)}
+	t.honest, t.extras = make([]tally.Tally, len(t.cohortOf)), make([][slots]uint8, len(t.cohortOf))
 	for seat := range t.masks {
 		t.masks[seat], t.slips[seat] = make([]mask, t.layout.Total()), make([]slip, t.layout.Total())
 		t.rows.Auditors[seat].Trust = verdict.Unit
@@ -94,7 +92,7 @@ func (t *trial) play() {
 	for p := range t.cohortOf {
 		t.challenge(p)
 	}
-	hearing := t.rules.NewHearing(t.layout, auditors, slots, int(t.params.ContestExtra))
+	hearing := tally.NewHearing(tally.Setup{Layout: t.layout, Seats: auditors, Slots: slots, Extra: int(t.params.ContestExtra)})
 	for seat := range auditors {
 		if t.rows.Auditors[seat].Doubt = verdict.NoDoubt; t.reports(seat) {
 			hearing.Record(seat, t.write(seat))
@@ -196,7 +194,7 @@ func (t *trial) say(c *cohort, o *odds, seat, liar int) mask {
 
 // write returns a seat's reports. To save time, runs that have ended are left at
 // the usual result: scoring reads no pass after a failure.
-func (t *trial) write(seat int) []score.Report {
+func (t *trial) write(seat int) []tally.Report {
 	var listed [slots]map[batch.Result][]int
 	list := func(slot, run int, r batch.Result) {
 		if listed[slot] == nil {
@@ -232,7 +230,7 @@ func (t *trial) write(seat int) []score.Report {
 			}
 		}
 	}
-	reports := make([]score.Report, slots)
+	reports := make([]tally.Report, slots)
 	for slot := range reports {
 		var groups []batch.Group
 		for r, runs := range listed[slot] {
@@ -242,7 +240,7 @@ func (t *trial) write(seat int) []score.Report {
 			return cmp.Or(cmp.Compare(a.Result.Passes, b.Result.Passes), cmp.Compare(a.Result.End, b.Result.End))
 		})
 		results := batch.Results{Runs: t.layout.Total(), Usual: batch.Passed, Groups: batch.NewGroupList(groups...)}
-		reports[slot] = score.Report{Slot: mesh.Slot(slot), Results: &results}
+		reports[slot] = tally.Report{Slot: mesh.Slot(slot), Results: &results}
 	}
 	return reports
 }

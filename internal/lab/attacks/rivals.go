@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
-	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/score/trust"
 )
 
 // The ways to combine reports, as columns of the tables.
@@ -143,7 +143,7 @@ func (t *trial) declaredTrust(seats []int, apart [][]float64, credibility func(a
 		}
 	}
 	var weights []float64
-	for _, trust := range score.EigenTrust(local, slices.Repeat([]uint64{1}, len(seats)), verdict.Unit*15/100) {
+	for _, trust := range trust.EigenTrust(local, slices.Repeat([]uint64{1}, len(seats)), verdict.Unit*15/100) {
 		weights = append(weights, float64(trust))
 	}
 	return weights

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/score"
 )
 
 // The tests have 10 auditors, so f is 3, and 8 providers with one run each.
@@ -98,7 +99,7 @@ func (c *court) raise(a *Agenda) []batch.Claim {
 
 func (c *court) settle() {
 	plan := c.plan()
-	found, err := docket.Settle(docket.Input{
+	found, err := score.Settle(docket.Input{
 		Mesh: c.Genesis.ID(), Charter: c.Genesis.Charter, Plan: plan, Drawn: map[uint64]*challenge.Plan{0: plan}, Prev: c.state, Batches: c.batches,
 	})
 	if err != nil {

@@ -6,8 +6,8 @@ var bugs = []bug{
 	{
 		name: "liars-alone-judge-after-a-split", audit: true,
 		edits: []edit{
-			{"internal/score/standing.go", "case int(row.Reporters) <= f:", "case row.Reporters == 0:"},
-			{"internal/score/reach.go", "row.Disputed = accusers <= ", "row.Disputed = false && accusers <= "},
+			{"internal/score/v5/standing.go", "case int(row.Reporters) <= f:", "case row.Reporters == 0:"},
+			{"internal/score/v5/reach.go", "row.Disputed = accusers <= ", "row.Disputed = false && accusers <= "},
 		},
 		symptom: "promise 6",
 	},
@@ -18,7 +18,11 @@ var bugs = []bug{
 	},
 	{
 		name: "failures-excused-and-passes-kept", audit: true,
-		edits:   []edit{{"internal/score/epoch.go", "if !e.rules.Waits {", "if true {"}},
+		edits: []edit{
+			{"internal/score/score.go", "if version <= v1to4.Last {", "if true {"},
+			{"internal/score/v1to4/compute.go", "Versions[opened.Charter.Params.Rules]", "Versions[Last]"},
+			{"internal/score/v1to4/epoch.go", "if !e.rules.Waits {", "if true {"},
+		},
 		symptom: "promise 4",
 	},
 	{
@@ -155,7 +159,7 @@ var bugs = []bug{
 	},
 	{
 		name:    "covering-liars-believed",
-		edits:   []edit{{"internal/score/summary.go", "disbelieve(scratch[:better])", "f--; disbelieve(scratch[:better])"}},
+		edits:   []edit{{"internal/score/tally/summary.go", "disbelieve(scratch[:better])", "f--; disbelieve(scratch[:better])"}},
 		tests:   []string{"./internal/score", "-run=Promise4"},
 		symptom: "honest challenges, yet has",
 	},

@@ -1,0 +1,74 @@
+package epoch
+
+import (
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+)
+
+// A Draft reads an epoch's batches as they arrive, so that little is left to do at
+// cutoff, whichever input set wins. What it works out depends on one author at a
+// time, and Compute redoes that only for authors of whom the set lacks a batch that
+// the draft has read. So a draft changes the time taken, and never the verdict.
+//
+// It holds a testimony for each auditor, and a byte for each vote. It is safe
+// for concurrent use: Hear and Compute take turns.
+type Draft struct {
+	prev  *verdict.Table
+	plan  *challenge.Plan // under the epoch's terms, which is nearly always the usual one
+	state *docket.State   // of prev
+
+	mu     sync.Mutex
+	counts *tally.Draft
+	tags   *docket.Tags
+	early  [][mesh.MaxSlots]*batch.Batch // by seat: batches that came before those of earlier slots
+}
+
+// NewDraft returns an empty draft of the verdict after prev, whose epoch has the given terms.
+func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version) (d *Draft, err error) {
+	d = &Draft{prev: prev, early: make([][mesh.MaxSlots]*batch.Batch, len(terms.Charter().Roster))}
+	if d.plan, err = challenge.NewPlan(terms, prev.Epoch+1); err != nil {
+		return nil, err
+	}
+	if d.state, err = docket.Load(prev); err != nil {
+		return nil, err
+	}
+	d.counts, d.tags = tally.NewDraft(setupOf(g, prev, terms.Charter(), d.plan)), docket.NewTags(d.state)
+	return d, nil
+}
+
+// Follows reports whether d is a draft of the verdict after prev. It may be nil.
+func (d *Draft) Follows(prev *verdict.Table) bool { return d != nil && d.prev == prev }
+
+// Hear reads a valid batch, which may come in any order or more than once. It
+// ignores one of another epoch or plan, and all but the first version of a slot.
+func (d *Draft) Hear(b *batch.Batch) {
+	seat, seated := d.plan.Catalog.Charter().Roster.Seat(b.Author)
+	if !seated || b.Epoch != d.plan.Epoch || d.misfit(reportOf(b)) {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	early := &d.early[seat]
+	if int(b.Slot) < d.counts.Next(seat) || early[b.Slot] != nil {
+		return
+	}
+	d.tags.Hear(b)
+	early[b.Slot] = b
+	for slot := d.counts.Next(seat); slot < len(early) && early[slot] != nil; slot++ {
+		d.counts.Add(seat, new(reportOf(early[slot])))
+		early[slot] = nil
+	}
+}
+
+// misfit reports whether r does not follow the draft's plan. Reading such a report takes
+// a bit for each run that it claims, which liars could make megabytes for each author.
+func (d *Draft) misfit(r tally.Report) bool {
+	return r.Catalog != d.plan.Catalog.Ref().Seq || r.Results.Runs != d.plan.Runs()
+}

@@ -1,0 +1,122 @@
+package tally
+
+import (
+	"math/bits"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+)
+
+// absence follows one auditor through its breaks. A break is a slot without a batch,
+// or one in which over one run in missedLine was not asked. The auditor is away from
+// then until the end of a slot that is no break and has a pass: only that shows that
+// it has the providers back, as well as its peers.
+type absence struct {
+	away, beganAway bool
+	skipped         bool  // a slot before its last batch
+	mostUnasked     int   // runs, in any one slot
+	silent          plane // the runs that ended in silence while it was away
+}
+
+// broke reports whether t's breaks were its auditor's own. A provider that has lost
+// every copy is not asked either, so runs that were never asked prove nothing,
+// unless they are most.
+func (s *Hearing) broke(t *testimony) bool {
+	never, runs := s.neverAsked(t), s.Layout.Total()
+	return t.skipped || t.next < s.Slots || missedLine*(t.mostUnasked-never) > runs || 2*never > runs
+}
+
+// neverAsked counts the runs that t's auditor asked in no slot.
+func (s *Hearing) neverAsked(t *testimony) (never int) {
+	for tile := range s.tiles {
+		unpassed, _ := t.passes.compare(tile, 0)
+		never += bits.OnesCount64(unpassed & s.Layout.runsIn(tile) &^ t.closed.at(tile))
+	}
+	return never
+}
+
+// MostlySilentAway reports whether over half of the failures that an auditor met at
+// provider p were silence while the auditor was away.
+func (s *Hearing) MostlySilentAway(seat, p int) bool {
+	t, first, end := s.testimonies[seat], s.Layout[p], s.Layout[p+1]
+	silent, failed := 0, 0
+	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
+		runs := runsBelow(tile, end) &^ runsBelow(tile, first)
+		silent, failed = silent+bits.OnesCount64(t.silent.at(tile)&runs), failed+bits.OnesCount64(t.failed(tile)&runs)
+	}
+	return 2*silent > failed
+}
+
+// slotSum counts one report's open runs.
+type slotSum struct{ unasked, passed int }
+
+func (s *slotSum) add(runs []batch.Word, res batch.Result) {
+	count := 0
+	for _, w := range runs {
+		count += bits.OnesCount64(w.Bits)
+	}
+	if res.Passes > 0 {
+		s.passed += count
+	} else if res.Challenges() == 0 {
+		s.unasked += count
+	}
+}
+
+// follow takes a slot of a plan with so many runs, with those that ended in silence
+// there, and whether the batch before it is missing.
+func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, tiles int) {
+	isBreak := missedLine*slot.unasked > runs
+	a.skipped, a.mostUnasked = a.skipped || skipped, max(a.mostUnasked, slot.unasked)
+	if a.away = a.away || isBreak || skipped; !a.away {
+		return
+	}
+	for _, w := range silent {
+		a.silent.set(tiles, w)
+	}
+	a.away = isBreak || slot.passed == 0
+}
+
+// SilentOnReturn counts the providers that were silent to a seat while it was away,
+// among those that counts accepts.
+func (s *Hearing) SilentOnReturn(seat int, counts []bool) (providers int) {
+	p, t := 0, s.testimonies[seat]
+	if !s.Returned(seat) {
+		return 0
+	}
+	for tile, word := range t.silent {
+		for run := range (batch.Word{Index: tile, Bits: word}).All() {
+			if run < s.Layout[p] {
+				continue // Its provider has been counted.
+			}
+			for run >= s.Layout[p+1] {
+				p++
+			}
+			if counts[p] {
+				providers++
+			}
+			p++
+		}
+	}
+	return providers
+}
+
+// EndsAway reports whether an auditor begins the next epoch away. One that began this
+// epoch away and has had no break since does not, or a provider that is really gone
+// would never be more than disputed.
+func (s *Hearing) EndsAway(seat int) bool {
+	t := s.testimonies[seat]
+	return t.next < s.Slots || t.away && s.broke(t)
+}
+
+// Returned reports whether an auditor was away in the epoch, by a break of its own.
+func (s *Hearing) Returned(seat int) bool {
+	t := s.testimonies[seat]
+	return t.beganAway || s.broke(t)
+}
+
+// AskedHalf reports whether an auditor asked at least half of the runs, in any slot.
+func (s *Hearing) AskedHalf(seat int) bool {
+	return 2*s.neverAsked(s.testimonies[seat]) <= s.Layout.Total()
+}
+
+// SilentRuns counts the runs that ended in silence while an auditor was away.
+func (s *Hearing) SilentRuns(seat int) int { return s.testimonies[seat].silent.count() }

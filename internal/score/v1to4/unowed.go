@@ -1,0 +1,70 @@
+package v1to4
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// dropUnowed removes the findings that the newest version alone would keep, though they
+// say nothing of what a provider owes now.
+func (d *decider) dropUnowed() error {
+	rows := d.next.Placements
+	void := make([]bool, len(rows))
+	if err := d.findReplaced(void); err != nil {
+		return err
+	}
+	if len(d.Postponed) > 0 {
+		ids := make([]mesh.ItemID, len(rows))
+		for i := range rows {
+			ids[i] = rows[i].Item
+		}
+		if err := d.Plan.Catalog.Find(ids, func(i int, item catalog.Item) {
+			holder, _ := item.Holder(rows[i].Provider)
+			void[i] = void[i] || d.Postponed.Due(holder.Due) > d.Plan.Epoch
+		}); err != nil {
+			return err
+		}
+	}
+	d.next.Placements = rows[:0]
+	for i, row := range rows {
+		if !void[i] {
+			d.next.Placements = append(d.next.Placements, row)
+		}
+	}
+	return nil
+}
+
+// findReplaced marks the losses whose copies were released and placed again by the changes that
+// this verdict adopts. Even this epoch's evidence may be of the copy that was released.
+// It opens only the versions around a release by a provider that has a loss.
+func (d *decider) findReplaced(void []bool) error {
+	rows, since := d.next.Placements, max(d.Prev.Catalog, d.InForce.Ref().Seq)
+	if !slices.ContainsFunc(rows, func(row verdict.PlacementRow) bool {
+		return row.Fails() && d.Plan.Catalog.ReleasedSince(row.Provider, since)
+	}) {
+		return nil
+	}
+	for seq := d.Plan.Catalog.Ref().Seq - 1; seq > since; seq-- {
+		v, err := d.Versions.At(seq)
+		if err != nil {
+			return err
+		}
+		next := since
+		for i := range rows {
+			row := &rows[i]
+			if last := v.LastRelease(row.Provider); !row.Fails() || void[i] {
+				continue
+			} else if next = max(next, last); last == seq {
+				held, err := v.Holds(row.Provider, row.Item, catalog.Eventually)
+				if void[i] = !held; err != nil {
+					return err
+				}
+			}
+		}
+		seq = min(seq, next+1)
+	}
+	return nil
+}

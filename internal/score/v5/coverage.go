@@ -1,0 +1,46 @@
+package v5
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+)
+
+// coverage sums up what judged rows rest on, apart from the pay that is held.
+//
+// A provider with nothing to draw goes unverified whatever the auditors do. If it made a
+// verdict thin, it would hold up the very repair that ends that. So it is left out, unless
+// no provider is verified: nothing then shows that the auditors were at work.
+func coverage(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cutOff []int) verdict.Coverage {
+	c := verdict.Coverage{Planned: uint64(s.Layout.Total() * s.Seats * s.Slots), Made: s.Made()}
+	var undrawn uint64
+	for p := range rows.Providers {
+		if row := &rows.Providers[p]; row.Runs > 0 && row.Standing != verdict.Retired {
+			if c.Providers++; row.Verified() {
+				c.Verified++
+			} else if findings[p].Undrawn {
+				undrawn++
+			}
+		}
+	}
+	if c.Verified > 0 {
+		c.Providers -= undrawn
+	}
+	for _, seat := range cutOff {
+		c.CutOff = append(c.CutOff, rows.Auditors[seat].ID)
+	}
+	return c
+}
+
+// awaySection lists the auditors that begin the next epoch away.
+func awaySection(s *tally.Hearing, roster mesh.Roster) *merkle.Map {
+	var b merkle.Builder
+	for seat := range roster {
+		if s.EndsAway(seat) {
+			b.Add(verdict.AuditorKey(roster[seat].ID), nil)
+		}
+	}
+	return b.Map()
+}

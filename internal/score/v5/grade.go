@@ -1,0 +1,90 @@
+package v5
+
+import (
+	"math"
+
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+	"github.com/auditmesh/auditmesh/internal/score/trust"
+)
+
+// Grade decides who passes, then trust, scores and reward shares, in that
+// order: trust depends on who passed, and never the other way round. There is
+// one finding for each provider's row.
+func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
+	conduct, reach, lapses := trust.NewConduct(r.Trust, s), newReach(s, rows), lapses{seats: s.Seats}
+	all := s.Scan(nil)
+	carriesScore, surpluses := make([]bool, len(rows.Providers)), make([]tally.Surplus, len(rows.Providers))
+	for p := range rows.Providers {
+		row, id := &rows.Providers[p], mesh.ProviderID(p)
+		carriesScore[p] = hasScore(row)
+		lastBand := r.Trust.Band(row)
+		surpluses[p] = all.Count(row, id)
+		lapses.add(row)
+		judge(row, findings[p], s.Seats, s.Attended(id))
+		reach.add(p, row, all.Accusers())
+		conduct.Add(row, lastBand, all.Marks(), all.Accusers())
+	}
+	cutOff := reach.dispute()
+	for p := range rows.Providers {
+		conclude(&rows.Providers[p], findings[p])
+	}
+	rows.Coverage = coverage(s, rows, findings, cutOff)
+	lapses.apply(&rows.Coverage)
+
+	conduct.Update(rows.Auditors, rows.Coverage.Thin())
+	r.moveScores(s, rows, carriesScore, surpluses)
+	reward(rows, findings, jobPercent)
+}
+
+// moveScores moves the score of each verified provider towards its rate in this epoch.
+func (r Rules) moveScores(s *tally.Hearing, rows *epoch.Rows, carriesScore []bool, surpluses []tally.Surplus) {
+	demoted := s.Scan(func(seat int) bool { return rows.Auditors[seat].Weight < unit })
+	var discounts []uint64
+	for _, seat := range demoted.Seated() {
+		discounts = append(discounts, unit-uint64(rows.Auditors[seat].Weight))
+	}
+	for p := range rows.Providers {
+		row := &rows.Providers[p]
+		if !row.Verified() || row.Standing == verdict.Retired {
+			continue
+		}
+		now := uint64(unit)
+		if row.Accusers > 0 || row.Challenges == 0 {
+			now = passRate(row, surpluses[p], demoted, discounts)
+		}
+		if carriesScore[p] {
+			now = arith.Approach(uint64(row.Score), now, r.ScoreMemory)
+		}
+		row.Score = uint32(now)
+	}
+}
+
+// hasScore reports whether any epoch has given the provider a score.
+func hasScore(row *verdict.ProviderRow) bool { return row.Score > 0 || row.FailedEpochs > 0 }
+
+// passRate returns weighted passes over weighted challenges, of unit. Passes
+// beyond the planned number count only if more than f auditors claim some,
+// because otherwise no honest auditor need have held a contest, and liars could
+// pad a friend's score with passes that they made up.
+//
+// All but f auditors weigh the same, so it starts from the row's totals, and
+// takes each demoted auditor's discount off them.
+func passRate(row *verdict.ProviderRow, over tally.Surplus, demoted *tally.Scanner, discounts []uint64) uint64 {
+	failures := unit * (row.Silences + row.BadData)
+	passes, most := unit*row.Challenges-failures, int64(math.MaxInt64)
+	if over.Auditors <= mesh.Faulty(demoted.Seats) {
+		passes, most = passes-unit*uint64(over.Passes), int64(demoted.Slots)*int64(row.Runs)
+	}
+	for i, m := range demoted.Read(int(row.FirstRun), int(row.Runs))[:len(discounts)] {
+		passes -= discounts[i] * uint64(min(m.Passes(), most))
+		failures -= discounts[i] * uint64(m.Failures())
+	}
+	if passes == 0 {
+		return 0
+	}
+	return arith.MulDiv(passes, unit, passes+failures)
+}

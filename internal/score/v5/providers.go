@@ -1,0 +1,69 @@
+package v5
+
+import (
+	"cmp"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+)
+
+// providerRows returns the last verdict's rows, brought up to date with the newest catalog and
+// the docket, and what else those say about each provider. AuditedLost is auditedLosses.bytes.
+func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) ([]verdict.ProviderRow, []epoch.Finding, error) {
+	rows, err := e.Prev.ProviderRows()
+	if err != nil {
+		return nil, nil, err
+	}
+	adoptedBefore, err := epoch.VersionAt(e.Catalogs, e.Prev.After.Catalog)
+	if err != nil {
+		return nil, nil, err
+	}
+	providers := e.Newest.Catalog.Providers()
+	rows = append(rows, make([]verdict.ProviderRow, len(providers)-len(rows))...) // IDs are never taken back.
+	findings := make([]epoch.Finding, len(providers))
+	for i := range providers {
+		p, row, found := &providers[i], &rows[i], &settled.Providers[i]
+		row.ID, row.Name, row.URL, row.Payee, row.Key = p.ID, p.Name, p.URL, p.Payee, p.Key
+		row.Stock, row.RunsJobs = p.Kind == catalog.Stock, p.RunsJobs
+		row.Jobs, row.BarredUntil = found.Jobs, found.OutUntil
+		row.Lost, row.Suspect, row.ShutOutBy = found.Lost, found.Suspect, found.ShutOutBy
+
+		due, errDue := owed(e.Newest, settled.State.Postponed, p.ID)
+		audited, errAudited := owed(e.usual, settled.State.Postponed, p.ID)
+		emptied, errEmptied := e.emptied(adoptedBefore, p.ID)
+		if err := cmp.Or(errDue, errAudited, errEmptied); err != nil {
+			return nil, nil, err
+		}
+		// Bytes that the newest version adds were not audited yet, so are not paid.
+		intact := min(less(due.Bytes, found.LostBytes), audited.Bytes)
+		// Those that it releases are paid while they are still audited. A release
+		// also clears a loss, so that never comes to more than in the last epoch.
+		intact = max(intact, min(row.PassingBytes, less(audited.Bytes, found.LostBytes)))
+		// New bytes do not make up for lost ones.
+		intact = min(intact, less(audited.Bytes, auditedLost[i]))
+		findings[i] = epoch.Finding{
+			Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay,
+			Undrawn: due.Placements > 0 && uint64(found.Lost)+uint64(found.Unavailable) >= due.Placements,
+		}
+	}
+	return rows, findings, nil
+}
+
+// less subtracts, and stops at 0.
+func less(from, amount uint64) uint64 { return from - min(amount, from) }
+
+// emptied reports whether nothing is due from p, both now and in the version that the last
+// verdict adopted. So a release excuses no read that came before its adoption.
+func (e *scoring) emptied(adoptedBefore *catalog.Version, p mesh.ProviderID) (bool, error) {
+	if e.Newest.RunsOf(p) > 0 {
+		return false, nil
+	}
+	if int(p) >= len(adoptedBefore.Providers()) {
+		return true, nil
+	}
+	held, err := adoptedBefore.Holdings(p, e.Header.Epoch)
+	return held.Placements == 0, err
+}

@@ -1,0 +1,51 @@
+package v5
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+)
+
+// reward sets every provider's share. A claim is in proportion to bytes or jobs
+// and rounds down, so a provider gains nothing by splitting into many. A part that
+// nobody qualifies for stays unallocated, so that pay for storage does not depend
+// on there being jobs.
+//
+// A provider that is unverified or disputed claims as if it
+// had passed, and its share is held. So no other share depends on how that ends.
+// So it is with jobs whose pay is held: they claim in the epoch that counts them.
+func reward(rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
+	providers := rows.Providers
+	storage, jobs := make([]uint64, len(providers)), make([]uint64, len(providers))
+	for i := range providers {
+		p := &providers[i]
+		score := uint64(p.Score)
+		if !p.Verified() && !hasScore(p) {
+			score = unit
+		}
+		storage[i] = arith.MulDiv(p.PassingBytes, score, unit)
+		if (p.Standing.Passes() || p.Disputed) && p.BarredUntil == 0 {
+			jobs[i] = uint64(p.Jobs) * score
+		}
+	}
+	forJobs := verdict.Whole / 100 * jobPercent
+	storage, jobs = arith.Apportion(verdict.Whole-forJobs, storage), arith.Apportion(forJobs, jobs)
+	rows.StorageShare, rows.JobShare, rows.Held = 0, 0, make([]uint64, len(providers))
+	rows.JobPays = verdict.JobPays{}
+	for i := range providers {
+		if findings[i].JobPay != nil {
+			pay := *findings[i].JobPay
+			pay.Share, jobs[i] = jobs[i], 0
+			rows.JobPays[mesh.ProviderID(i)] = pay
+		}
+		if p := &providers[i]; !p.Verified() {
+			p.Share, rows.Held[i] = 0, storage[i]+jobs[i]
+			rows.Coverage.Held += rows.Held[i]
+		} else {
+			p.Share = storage[i] + jobs[i]
+			rows.StorageShare, rows.JobShare = rows.StorageShare+storage[i], rows.JobShare+jobs[i]
+		}
+	}
+	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
+}
