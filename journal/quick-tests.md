@@ -21,6 +21,7 @@ All figures below are from a shared machine of 32 threads under a load of 40 to 
 
 Before the last change, the short tests took 127 s on eight busy cores with no cached results, and 725 s of processor time.
 That leaves out `go vet`, and the build cache was warm.
+After it, all of `make quick` took 228 s on four busy cores with no cached results, and 761 s of processor time, which includes some compiling.
 
 We did not add `t.Parallel` to the fixtures. `bubble.Test` cannot be parallel under the race detector, and some tests change
 package variables. Splitting by process needs no change to any test. Its cost is one more link of the test program for each part.
