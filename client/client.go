@@ -32,6 +32,8 @@ var (
 	ErrNoVerdict = errors.New("no verdict is available")
 	// ErrTwoHistories means that servers prove different changes of roster. Retired keys have signed one.
 	ErrTwoHistories = remote.ErrTwoHistories
+	// ErrState means that the state folder is damaged, unusable or of another mesh, so asking again will not help.
+	ErrState = errors.New("recording the highest epoch")
 	// ErrNoHolder means that the verdict passes no provider that could do the work.
 	ErrNoHolder = errors.New("no passing holder")
 )
@@ -212,7 +214,7 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 	defer c.mu.Unlock()
 	mark, err := c.state.advance(found)
 	if err != nil {
-		return nil, fmt.Errorf("recording the highest epoch: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrState, err)
 	}
 	if mark == nil {
 		return nil, nil
@@ -221,8 +223,8 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 		if found == nil {
 			return nil, nil
 		}
-		return nil, fmt.Errorf("refusing verdict %d: %s has seen epoch %d, under another genesis (%s), and epochs never go back; "+
-			"if that mesh is unrelated, use another state folder", found.Head.Epoch, c.state.dir, mark.head.Epoch, mark.head.Mesh.Short())
+		return nil, fmt.Errorf("%w: refusing verdict %d: %s has seen epoch %d, under another genesis (%s), and epochs never go back; "+
+			"if that mesh is unrelated, use another state folder", ErrState, found.Head.Epoch, c.state.dir, mark.head.Epoch, mark.head.Mesh.Short())
 	}
 	if c.newest == nil || c.newest.head != mark.head {
 		if c.newest == nil || c.newest.head.Terms.Charter != mark.head.Terms.Charter || len(announced(mark.head)) > 0 {

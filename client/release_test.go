@@ -88,20 +88,6 @@ func TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-known2-dropped-again.md.
-//
-// Known issue (delay): `prune` deletes the only copy of an item that an earlier release dropped and uploaded again
-// before the daemon saw the drop, if the change that lists it stays unsent for longer than `--keep`.
-// To avoid it: Upgrade the archive's program first, and submit.
-func TestKnownBugAnUploadThatNamesNoChangeIsFreedByADropThatTheDaemonHadNotSeen(t *testing.T) {
-	w, stored, _ := released(t)
-	v, known := w.latest(), client.Basis{Chain: w.Genesis.ID(), Seq: w.Version.Ref().Seq - 1}
-	if must(v.Release(t.Context(), 0, stored)).Check(t.Context(), v, stored[len(stored)-1], known) != nil {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: the copy may be deleted, though it may have been uploaded after the drop was signed")
-}
-
 func TestNobodyMayDeleteTheInputOfAHeldJob(t *testing.T) {
 	for _, ranAt := range []client.ProviderID{0, 1} {
 		w := newWorld(t)

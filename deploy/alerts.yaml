@@ -70,7 +70,24 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The provider's disk is hung or not mounted, or its bucket does not answer. /readyz says which.
+          summary: The provider cannot read its store, take uploads or follow the mesh. /readyz says which.
+      - alert: ProviderJobMisnamed
+        expr: auditmesh_provider_ready{job!="auditmesh-provider"}
+        labels: {severity: warning}
+        annotations:
+          summary: Name this scrape job auditmesh-provider, or ProviderDown can never fire.
+      - alert: ProviderBehind
+        expr: auditmesh_provider_verdict_epochs_behind > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The provider's latest verdict is old, so the alerts about its standing are too. Its log says why.
+      - alert: ProviderDiskLow
+        expr: auditmesh_provider_disk_free_bytes < 256 * 1024 * 1024 and auditmesh_provider_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The provider's disk is nearly full. Uploads leave 1 GiB by default, so something else may be filling it.
       - alert: ProviderFailed
         expr: auditmesh_provider_failed == 1
         labels: {severity: critical}

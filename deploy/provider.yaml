@@ -4,8 +4,8 @@ genesis: /etc/auditmesh/genesis.json
 listen: ":7500"
 metrics: 127.0.0.1:7502
 
-# The store: a folder, or in its place a bucket, whose keys go in provider.env.
-dir: /var/lib/auditmesh-provider
+# The store: a folder that the user auditmesh-provider owns, or in its place a bucket, whose keys go in provider.env.
+dir: /srv/items
 # bucket: https://s3.example.org/items
 
 # Jobs at once, if your record says --runs-jobs.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -24,5 +25,25 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		if out, err := exec.Command("systemd-analyze", "verify", unit).CombinedOutput(); err != nil || len(out) > 0 {
 			t.Errorf("%s: %v\n%s", name, err, out)
 		}
+	}
+}
+
+func TestTheProvidersUnitServesTheFolderThatTheManualFills(t *testing.T) {
+	find := func(file, pattern string) string {
+		text, err := os.ReadFile(filepath.Join(checkout, file))
+		check(t, err)
+		match := regexp.MustCompile(pattern).FindSubmatch(text)
+		if match == nil {
+			t.Fatalf("%s lacks %s", file, pattern)
+		}
+		return string(match[1])
+	}
+	const unit = "deploy/auditmesh-provider.service"
+	store, user := find("deploy/provider.yaml", `(?m)^dir: (.*)`), find(unit, `(?m)^User=(.*)`)
+	if filled, owned := find("docs/provider.md", `provider serve --dir (\S+)`), find("docs/provider.md", `chown -R `+user+`: (\S+)`); filled != store || owned != store {
+		t.Errorf("the unit serves %s, and the manual fills %s and gives its user %s", store, filled, owned)
+	}
+	if state := "/var/lib" + find(unit, `--state %S(\S+)`); strings.HasPrefix(state, store+"/") || find(unit, `(?m)^ProtectHome=(.*)`) != "read-only" {
+		t.Errorf("the state, %s, is inside the store, or /home is hidden", state)
 	}
 }

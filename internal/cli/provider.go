@@ -38,7 +38,7 @@ type providerStoreFlags struct {
 func (f *providerStoreFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.dir, "dir", "", "`folder` that holds the store")
 	cmd.Flags().StringVar(&f.bucket.URL, "bucket", "",
-		"S3 store, as `https://HOST/BUCKET[/PREFIX]`; keys come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN")
+		"S3 store, as `https://HOST/BUCKET[/PREFIX]`; keys come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, or from AWS_SHARED_CREDENTIALS_FILE")
 	cmd.Flags().StringVar(&f.bucket.Region, "region", "", "the bucket's `region` (default: ask the server)")
 	cmd.MarkFlagsOneRequired("dir", "bucket")
 	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
@@ -54,6 +54,9 @@ func (f *providerStoreFlags) open(ctx context.Context) (provider.Store, error) {
 func (f *providerStoreFlags) openBucket(ctx context.Context) (*provider.Bucket, error) {
 	f.bucket.AccessKey, f.bucket.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	f.bucket.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
+	if f.bucket.AccessKey == "" {
+		f.bucket.CredentialsFile = os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	}
 	return provider.OpenBucket(ctx, f.bucket)
 }
 
@@ -101,6 +104,7 @@ genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
 	flags.IntVar(&f.config.Connections, "max-connections", provider.DefaultConnections, "most connections open at once")
 	f.config.MinFree = provider.DefaultMinFree
 	flags.Var((*byteCount)(&f.config.MinFree), "min-free", "disk space that uploads must leave")
+	flags.Var((*byteCount)(&f.config.Capacity), "capacity", "most bytes of uploads to hold, whoever sends them (default: the capacity in the archive's catalog)")
 	flags.Var((*byteCount)(&f.config.DownloadRate), "download-rate", "most bytes a second for all downloads together, such as 2MB (default: what the link has to spare)")
 	flags.Var((*byteCount)(&f.config.MonthlyDownloads), "monthly-downloads", "refuse downloads after this many bytes in a calendar month (default: no limit)")
 	cmd.MarkFlagsMutuallyExclusive("genesis", "archive-key")
@@ -117,6 +121,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	f.config.Log = log
 	if f.config.Store, err = f.store.open(ctx); err != nil {
 		return err
+	}
+	if f.store.bucket.SessionToken != "" {
+		log.Warn("the daemon cannot renew AWS_SESSION_TOKEN; give temporary keys in AWS_SHARED_CREDENTIALS_FILE instead")
 	}
 	if err := f.authorize(cmd); err != nil {
 		return err

@@ -33,7 +33,8 @@ that it also tests your firewall and your link.
 
 Given a NAME, the address and the items come from the mesh's catalog, and
 auditors are told of missing and damaged items, so that they get repaired. Before
-joining a mesh, give --url and --inventory instead. Exits with 3 on any finding.`,
+joining a mesh, give --url instead, with --inventory if you hold items. With no
+item to read, it tests that the provider answers. Exits with 3 on any finding.`,
 		Example: `  auditmesh provider check north --genesis genesis.json
   auditmesh provider check --url http://north.example.org:7500 --inventory inventory.csv --full`,
 		Args: cobra.MaximumNArgs(1),
@@ -59,7 +60,9 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 	if f.config.Source.URL != "" {
 		reads.Allow = fetch.Anywhere // the user typed it
 	}
-	if f.config.Source.URL == "" || f.inventory == "" {
+	if f.name == "" && f.inventory == "" && f.config.Source.URL != "" {
+		items = func(context.Context, func(provider.Listed) error) error { return nil }
+	} else if f.config.Source.URL == "" || f.inventory == "" {
 		placed, err := f.lookUp(cmd, &reads)
 		if err != nil {
 			return err
@@ -75,8 +78,13 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := show(cmd, report, func(w io.Writer) { printCheckReport(w, report) }); err != nil || len(report.Findings) == 0 {
+	if err := show(cmd, report, func(w io.Writer) { printCheckReport(w, report) }); err != nil {
 		return err
+	}
+	if report.Unreachable != "" {
+		return negative(errors.New("auditors cannot reach this provider"))
+	} else if len(report.Findings) == 0 {
+		return nil
 	}
 	f.reportDamage(cmd, report.Findings)
 	err = fmt.Errorf("%d of %d items have problems", len(report.Findings), report.Checked)
@@ -103,7 +111,7 @@ func (f *providerCheckFlags) reportDamage(cmd *cobra.Command, findings []provide
 // that the provider must hold by now.
 func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (provider.Listing, error) {
 	if f.name == "" {
-		return nil, usageError(errors.New("give the provider's NAME, or both --url and --inventory"))
+		return nil, usageError(errors.New("give the provider's NAME, or --url"))
 	}
 	c, err := f.mesh.open(cmd)
 	if err != nil {
@@ -160,9 +168,14 @@ func printCheckReport(w io.Writer, report provider.CheckReport) {
 	for _, finding := range report.Findings {
 		fmt.Fprintf(w, "%s\t%v\t%s\n", finding.Problem, finding.ID, printable(finding.Detail))
 	}
-	if report.GaveUp {
+	switch {
+	case report.Unreachable != "":
+		fmt.Fprintf(w, "unreachable\t%s\n", printable(report.Unreachable))
+	case report.GaveUp:
 		fmt.Fprintln(w, "Stopped early: the provider does not answer.")
-	} else if len(report.Findings) == 0 {
+	case report.Checked == 0:
+		fmt.Fprintln(w, "The provider answers. There is no item to read.")
+	case len(report.Findings) == 0:
 		fmt.Fprintf(w, "No problems in %d items.\n", report.Checked)
 	}
 }

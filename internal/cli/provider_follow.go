@@ -41,6 +41,9 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	own := ownRow{key: f.config.Secret.Public().Sign}
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
 		v, err := c.Latest(ctx)
+		if errors.Is(err, client.ErrState) {
+			err = fmt.Errorf("%w: %w", provider.ErrState, err)
+		}
 		if err != nil {
 			return nil, own.Standing, err
 		}

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -54,6 +57,17 @@ func (f *Folder) health(ctx context.Context) error {
 	return err
 }
 
+// checkAccess returns an error if the system would refuse to write an upload's files. It writes nothing.
+func (f *Folder) checkAccess(ctx context.Context) error {
+	for _, dir := range []string{scratchDir, itemsDir, treesDir, "v1/state"} {
+		path := f.path(dir)
+		if err := f.visit(ctx, path, func() error { return ignoreMissing(unix.Access(path, unix.W_OK)) }); err != nil {
+			return &fs.PathError{Op: "write to", Path: path, Err: err}
+		}
+	}
+	return nil
+}
+
 // visit is disks.do that returns when ctx ends, even if the call hangs.
 func (f *Folder) visit(ctx context.Context, path string, call func() error) error {
 	_, err := orGiveUp(ctx, func() (any, error) { return nil, f.disks.do(ctx, path, call) })
@@ -93,11 +107,23 @@ func (f *Folder) checkSample(ctx context.Context, fan string) error {
 	if err != nil || len(ids) == 0 {
 		return err
 	}
-	if err = f.checkLink(ctx, f.path(content.ItemPath(ids[0]))); !errors.As(err, new(absentDisk)) {
+	path := f.path(content.ItemPath(ids[0]))
+	if err = f.checkLink(ctx, path); err == nil {
+		return f.disks.do(ctx, path, func() error { return checkOpens(path) })
+	} else if !errors.As(err, new(absentDisk)) {
 		return err
 	}
 	if err = f.provePlace(ctx, ids[0]); errors.As(err, new(absentDisk)) {
 		f.away.Store(&ids[0])
+	}
+	return err
+}
+
+// checkOpens returns an error if the daemon may not read a file. That it is lost is no error here.
+func checkOpens(path string) error {
+	opened, _, err := openFile(path, false)
+	if opened.close(); isLoss(err) {
+		return nil
 	}
 	return err
 }

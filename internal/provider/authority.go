@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -23,7 +24,11 @@ type Authority struct {
 	meshID   mesh.Hash
 	charter  atomic.Pointer[mesh.Charters]
 	standing atomic.Pointer[Standing]
+	stuck    atomic.Pointer[error] // why it cannot follow the mesh, if that is an ErrState
 }
+
+// ErrState marks an error of following the mesh that lies in the daemon's own state, and not with the auditors.
+var ErrState = errors.New("the daemon has stopped following the mesh's verdicts")
 
 // Standing is what a verdict says of this provider.
 type Standing struct {
@@ -55,6 +60,11 @@ func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest
 		for ctx.Err() == nil {
 			charters, standing, err := latest(ctx) // it gives up on servers that stall, and a long history takes long
 			pause := max(schedule.SlotLength(), time.Second)
+			if errors.Is(err, ErrState) {
+				a.stuck.Store(&err)
+			} else {
+				a.stuck.Store(nil)
+			}
 			if charters != nil {
 				if err == nil {
 					a.standing.Store(&standing)
@@ -81,6 +91,20 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 
 // Update replaces the charter with a later one that has been verified.
 func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(mesh.Unchanging(charter)) }
+
+var errNoCharter = refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
+
+// health returns why the daemon cannot tell who is authorized, if it needs to and cannot.
+func (a *Authority) health() error {
+	if a == nil {
+		return nil
+	} else if err := a.stuck.Load(); err != nil {
+		return *err
+	} else if a.charter.Load() == nil {
+		return errNoCharter
+	}
+	return nil
+}
 
 // basis is for an upload that names none: the archive has signed at least what the
 // last verdict adopts. The mesh's ID stands for the chain. It is zero if no verdict is known.
@@ -113,7 +137,7 @@ func (a *Authority) admit(key keys.SignKey) (*mesh.Params, error) {
 	}
 	charters := a.charter.Load()
 	if charters == nil {
-		return nil, refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
+		return nil, errNoCharter
 	}
 	var running mesh.Epoch
 	if a.genesis != nil {

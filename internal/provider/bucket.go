@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"net/url"
 	"os"
@@ -41,6 +41,9 @@ type BucketConfig struct {
 	// AccessKey and SecretKey are empty for anonymous access. Temporary keys
 	// come with a SessionToken.
 	AccessKey, SecretKey, SessionToken string
+	// CredentialsFile, if set, replaces those keys. It is in the format of AWS's tools, and
+	// is read again as keys expire or change.
+	CredentialsFile string
 	// Copy makes Hash copy objects into the store. A bucket that is read
 	// with no daemon needs this, since S3 has no links.
 	Copy bool
@@ -71,9 +74,13 @@ func OpenBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bucket: %w", err)
 	}
+	keys := credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken)
+	if config.CredentialsFile != "" {
+		keys = credentials.NewFileAWSCredentials(config.CredentialsFile, "")
+	}
 	s3, err := minio.NewCore(u.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
-		Transport:  newBucketTransport(transport),
+		Creds:      keys,
+		Transport:  patientTransport{newBucketTransport(transport)},
 		Secure:     u.Scheme == "https",
 		Region:     config.Region,
 		MaxRetries: 3,
@@ -86,12 +93,9 @@ func OpenBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 	return b, b.health(ctx)
 }
 
+// health lists under the store's prefix, since the keys may allow nothing outside it.
 func (b *Bucket) health(ctx context.Context) error {
-	exists, err := b.s3.BucketExists(ctx, b.name)
-	if err == nil && !exists {
-		err = fs.ErrNotExist
-	}
-	if err != nil {
+	if _, err := b.first(ctx, b.identityKey()); err != nil {
 		return fmt.Errorf("bucket %s: %w", b.name, err)
 	}
 	return nil
@@ -151,7 +155,7 @@ func (b *Bucket) abortUploads(ctx context.Context, under string, useless func(be
 }
 
 func (b *Bucket) owns(key string) bool {
-	return slices.ContainsFunc([]string{itemsDir, treesDir, linksDir}, func(dir string) bool { return strings.HasPrefix(key, b.prefix+dir+"/") })
+	return slices.ContainsFunc([]string{itemsDir, treesDir, linksDir, scratchDir}, func(dir string) bool { return strings.HasPrefix(key, b.prefix+dir+"/") })
 }
 
 func (b *Bucket) scratch() string { return os.TempDir() }
@@ -178,7 +182,7 @@ func (b *Bucket) openProven(ctx context.Context, id mesh.ItemID, r content.Range
 
 func (b *Bucket) describe(ctx context.Context, id mesh.ItemID) (original, error) {
 	data, err := b.findData(ctx, id, b.list, b.list)
-	return original{data.key, uint64(data.size), data.etag}, err
+	return data.original(), err
 }
 
 // findData returns the store's own object for an item, or else the one that its link names.
@@ -244,7 +248,7 @@ func (o *objectReads) release() {
 }
 
 func (b *Bucket) install(ctx context.Context, path string, file *os.File, size uint64) error {
-	return b.write(ctx, b.prefix+path, io.NewSectionReader(file, 0, int64(size)), int64(size))
+	return b.write(ctx, b.prefix+path, file, int64(size))
 }
 
 func (b *Bucket) link(ctx context.Context, id mesh.ItemID, o original) error {
@@ -281,7 +285,7 @@ func (b *Bucket) existing(ctx context.Context, under string) iter.Seq2[original,
 			if isFolder := strings.HasSuffix(object.Key, "/") && object.Size == 0; isFolder || b.owns(object.Key) || object.Err == nil && !isUnder(object.Key, under) {
 				continue
 			}
-			if !yield(original{object.Key, uint64(object.Size), object.ETag}, object.Err) {
+			if !yield(listedObject(object).original(), object.Err) {
 				return
 			}
 		}
@@ -296,5 +300,44 @@ func isUnder(key, prefix string) bool {
 }
 
 func (b *Bucket) read(ctx context.Context, o original) (io.ReadCloser, error) {
-	return b.get(ctx, object{o.name, int64(o.size), o.stamp, true}, 0, int64(o.size))
+	body, err := b.getWhole(ctx, object{key: o.name, size: int64(o.size), etag: o.etag, listed: true})
+	if err != nil || o.etag != "" {
+		return body, err
+	}
+	return unchangedObject{body, func() error { // without an ETag, only a listing shows a change
+		if now, err := b.list(ctx, o.name); err != nil || now.original() == o {
+			return err
+		}
+		return errChanged
+	}}, nil
+}
+
+// unchangedObject makes a check when it is closed.
+type unchangedObject struct {
+	io.ReadCloser
+	check func() error
+}
+
+func (u unchangedObject) Close() error { return errors.Join(u.ReadCloser.Close(), u.check()) }
+
+func (b *Bucket) usage(ctx context.Context) (total uint64, err error) {
+	for _, dir := range []string{itemsDir, treesDir} {
+		for o := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + dir + "/", Recursive: true}) {
+			if o.Err != nil {
+				return 0, unavailable("cannot list %s: %v", dir, o.Err)
+			}
+			if o.Key != b.identityKey() {
+				total += uint64(o.Size)
+			}
+		}
+	}
+	return total, ctx.Err()
+}
+
+func (b *Bucket) ownSize(ctx context.Context, id mesh.ItemID) uint64 {
+	o, err := b.list(ctx, b.prefix+content.ItemPath(id))
+	if err != nil {
+		return 0
+	}
+	return uint64(o.size)
 }

@@ -77,6 +77,21 @@ type object struct {
 	etag string // may be empty
 	// listed means that a listing has just shown it, so no answer may call it missing.
 	listed bool
+	// modified and class are known only from a listing.
+	modified time.Time
+	class    string
+}
+
+func listedObject(o minio.ObjectInfo) object {
+	return object{key: o.Key, size: o.Size, etag: o.ETag, listed: true, modified: o.LastModified, class: o.StorageClass}
+}
+
+// original describes a listed object. Its stamp has the time, since some servers list no ETags.
+func (o object) original() original {
+	return original{
+		name: o.key, size: uint64(o.size), etag: o.etag, stamp: fmt.Sprint(o.etag, " ", o.modified.UnixNano()),
+		mayBeOffline: o.class != "" && o.class != "STANDARD",
+	}
 }
 
 func unseen(key string) object { return object{key: key, size: unknownSize} }
@@ -116,7 +131,7 @@ func (b *Bucket) first(ctx context.Context, prefix string) (object, error) {
 		if o.Err != nil {
 			return object{}, unavailable("cannot list %s: %v", prefix, o.Err)
 		}
-		return object{o.Key, o.Size, o.ETag, true}, nil
+		return listedObject(o), nil
 	}
 	return object{}, ctx.Err()
 }
@@ -140,8 +155,15 @@ func (b *Bucket) head(ctx context.Context, key string) (object, error) {
 }
 
 // write returns nil once a listing shows the object that was written.
-func (b *Bucket) write(ctx context.Context, key string, data io.Reader, size int64) error {
-	info, err := b.s3.Client.PutObject(ctx, b.name, key, data, size, minio.PutObjectOptions{})
+func (b *Bucket) write(ctx context.Context, key string, data io.ReaderAt, size int64) error {
+	var info minio.UploadInfo
+	var err error
+	whileThrottled(ctx, func() bool {
+		// A bucket with Object Lock takes no upload without a checksum.
+		info, err = b.s3.Client.PutObject(ctx, b.name, key, io.NewSectionReader(data, 0, size), size, minio.PutObjectOptions{SendContentMd5: true})
+		answer := minio.ToErrorResponse(err)
+		return isThrottling(answer.StatusCode, answer.Code)
+	})
 	if err != nil {
 		return err
 	}
@@ -172,7 +194,7 @@ func (b *Bucket) request(ctx context.Context, o object, offset, length int64) (_
 		return nil, o, o.explain(err)
 	}
 	var start, last int64
-	seen = object{o.key, info.Size, info.ETag, o.listed}
+	seen = object{key: o.key, size: info.Size, etag: info.ETag, listed: o.listed}
 	if stated := header.Get("Content-Range"); stated != "" {
 		seen.size = unknownSize // the total may be "*"
 		if fields, _ := fmt.Sscanf(stated, "bytes %d-%d/%d", &start, &last, &seen.size); fields < 2 || start < 0 || start > offset {
@@ -216,21 +238,42 @@ func (b *Bucket) get(ctx context.Context, o object, offset, length int64) (io.Re
 		return nil, err
 	}
 	o.etag = cmp.Or(o.etag, seen.etag)
-	return &objectBody{ReadCloser: body, left: length, rest: func(left int64) (io.ReadCloser, error) {
+	return b.resuming(ctx, o, body, offset, length), nil
+}
+
+// getWhole reads a listed object to the end of the bucket's answer. That may lie
+// past the listed size, as when the server unpacks the object on the way.
+func (b *Bucket) getWhole(ctx context.Context, o object) (io.ReadCloser, error) {
+	answer, seen, err := b.request(ctx, o, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	o.etag = cmp.Or(o.etag, seen.etag)
+	body := b.resuming(ctx, o, answer, 0, o.size)
+	body.toEnd = true
+	return body, nil
+}
+
+// resuming reads a range of an object from answer, and asks for the rest if that stops short.
+func (b *Bucket) resuming(ctx context.Context, o object, answer io.ReadCloser, offset, length int64) *objectBody {
+	return &objectBody{ReadCloser: answer, left: length, rest: func(left int64) (io.ReadCloser, error) {
 		body, _, err := b.request(ctx, o, offset+length-left, left)
 		return body, err
-	}}, nil
+	}}
 }
 
 type objectBody struct {
 	io.ReadCloser
-	left int64
-	rest func(left int64) (io.ReadCloser, error)
+	left  int64
+	toEnd bool // whatever follows the range is read too
+	rest  func(left int64) (io.ReadCloser, error)
 }
 
 // Read gives up when a second answer in a row brings nothing.
 func (o *objectBody) Read(p []byte) (int, error) {
-	if o.left == 0 {
+	if o.left == 0 && o.toEnd {
+		return o.ReadCloser.Read(p)
+	} else if o.left == 0 {
 		return 0, io.EOF
 	}
 	p = p[:min(int64(len(p)), o.left)]

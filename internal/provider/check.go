@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,6 +61,8 @@ type CheckReport struct {
 	Findings []Finding `json:"findings"`
 	// GaveUp means that the provider stopped answering, so items were left out.
 	GaveUp bool `json:"gave_up"`
+	// Unreachable says why auditors could not reach the provider, where no finding shows that.
+	Unreachable string `json:"unreachable,omitempty"`
 }
 
 // Check reads items as an auditor would. Nothing that it finds is scored. An
@@ -75,7 +79,40 @@ func Check(ctx context.Context, config CheckConfig, items Listing) (CheckReport,
 	if c.report.GaveUp = errors.Is(err, errGaveUp); c.report.GaveUp {
 		err = nil
 	}
+	if err == nil && c.report.Checked == 0 {
+		if err = c.reach(ctx); fetch.OutcomeOf(err).Failed() && ctx.Err() == nil && !errors.Is(err, fetch.ErrForbidden) {
+			c.report.Unreachable, err = err.Error(), nil
+		}
+	}
 	return c.report, err
+}
+
+// reach tests a provider that has no item to read. A stock server must call an item missing, and
+// a daemon must answer its health check, since a tunnel or another server may answer in its place.
+func (c *checker) reach(ctx context.Context) error {
+	if c.Source.Stock {
+		if _, _, err := c.Fetcher.Challenge(ctx, c.Source, mesh.ItemID{}, 1, 0, 1); !errors.Is(err, fetch.ErrMissing) {
+			return err
+		}
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*fetch.DefaultTimeout) // to connect, and to answer
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(c.Source.URL, "/")+healthPath, nil)
+	if err != nil {
+		return err
+	}
+	client := c.Fetcher.HTTPClient()
+	defer client.CloseIdleConnections()
+	answer, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if body, _ := io.ReadAll(io.LimitReader(answer.Body, 100)); answer.StatusCode != http.StatusOK || string(body) != healthAnswer {
+		return fmt.Errorf("something other than a daemon answers %s, with status %d", request.URL, answer.StatusCode)
+	}
+	return nil
 }
 
 var errGaveUp = errors.New("the provider does not answer")

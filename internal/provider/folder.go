@@ -43,8 +43,12 @@ type Folder struct {
 const (
 	itemsDir   = "v1/items"
 	treesDir   = "v1/trees"
+	scratchDir = "v1/scratch"
 	sourcesDir = "v1/sources" // for each link, what its folder was when it was hashed
-	asideDir   = "v1/aside"   // copies that prune has taken out of service
+	// asideDir has the copies that prune has taken out of service. It is on their file system, even if v1/items is a mount.
+	asideDir = "v1/items/aside"
+	// pruneLockDir is locked by prune. Earlier releases set copies aside in it.
+	pruneLockDir = "v1/aside"
 )
 
 // OpenFolder opens the store in dir, creating it if need be.
@@ -61,7 +65,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	}
 	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees()}
 	sweepScratch(f)
-	_ = makeFolder(f.path(asideDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
+	_ = makeFolder(f.path(pruneLockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
 }
 
@@ -84,7 +88,7 @@ func (f *Folder) path(name string) string { return f.root + "/" + name }
 // StateDir returns a folder in the store for the daemon's view of the mesh.
 func (f *Folder) StateDir() string { return f.path("v1/state") }
 
-func (f *Folder) scratch() string { return f.path("v1/scratch") }
+func (f *Folder) scratch() string { return f.path(scratchDir) }
 
 // lock is shared while a file is installed, and held alone while one is pruned.
 func (f *Folder) lock() *flock.Flock { return flock.New(f.scratch(), flock.SetFlag(os.O_RDONLY)) }
@@ -165,7 +169,7 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 		}
 	}
 	path = f.path(path)
-	if err := errors.Join(file.Chmod(0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
+	if err := errors.Join(durable.Chmod(file, 0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
 		return err
 	}
 	err := f.beside(func() error { return rename(file.Name(), path) })
@@ -193,7 +197,7 @@ func (f *Folder) copyInto(path string, file *os.File) error {
 	if _, err := io.Copy(draft, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
 		return err
 	}
-	if err := errors.Join(draft.Chmod(0o644), draft.Sync()); err != nil {
+	if err := errors.Join(durable.Chmod(draft, 0o644), draft.Sync()); err != nil {
 		return err
 	}
 	return f.beside(func() error { return rename(draft.Name(), path) })
@@ -268,7 +272,7 @@ func (f *Folder) existing(_ context.Context, under string) iter.Seq2[original, e
 			yield(original{name: under}, err)
 			return
 		}
-		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(sourcesDir): true, f.path(asideDir): true, f.scratch(): true, f.StateDir(): true}
+		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(sourcesDir): true, f.path(pruneLockDir): true, f.scratch(): true, f.StateDir(): true}
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			o := original{name: path}
 			switch {
@@ -293,7 +297,7 @@ func describe(path string, stat func() (fs.FileInfo, error)) (original, error) {
 	if err != nil {
 		return original{name: path}, err
 	}
-	return original{path, uint64(info.Size()), stamp.Of(info)}, nil
+	return original{name: path, size: uint64(info.Size()), stamp: stamp.Of(info)}, nil
 }
 
 func (f *Folder) read(_ context.Context, o original) (io.ReadCloser, error) {
@@ -304,6 +308,8 @@ func (f *Folder) read(_ context.Context, o original) (io.ReadCloser, error) {
 	return unchangedFile{file, o}, nil
 }
 
+var errChanged = errors.New("it changed while it was being hashed")
+
 type unchangedFile struct {
 	*os.File
 	was original
@@ -312,7 +318,7 @@ type unchangedFile struct {
 func (u unchangedFile) Close() error {
 	now, err := describe(u.was.name, u.Stat)
 	if err == nil && now != u.was {
-		err = errors.New("it changed while it was being hashed")
+		err = errChanged
 	}
 	return errors.Join(err, u.File.Close())
 }

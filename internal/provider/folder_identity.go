@@ -95,7 +95,7 @@ func readStart(path string, limit int64) ([]byte, error) {
 func (f *Folder) writeIdentity(dir string, i identity) error {
 	return durable.Replace(f.path(dir+"/"+identityFile), 0o644, func(file *os.File) error {
 		_, err := file.Write(i.encode())
-		return errors.Join(err, file.Chmod(0o644)) // whatever the umask of root, the daemon must read it
+		return errors.Join(err, durable.Chmod(file, 0o644)) // whatever the umask of root, the daemon must read it
 	})
 }
 

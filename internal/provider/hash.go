@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +12,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // HashConfig describes one run of Hash.
@@ -106,12 +105,12 @@ type hasher struct {
 // trouble writing the store ends the run.
 func (h *hasher) file(ctx context.Context, o original) error {
 	id, known := h.progress.find(o)
-	if known && h.treeIsRight(ctx, id, o.size) {
+	if known && h.isReadable(ctx, o) && h.treeIsRight(ctx, id, o.size) {
 		return h.serve(ctx, id, o, 0)
 	}
 	id, tree, err := h.hash(ctx, o)
 	defer tree.discard()
-	if errors.Is(err, errSecretKey) {
+	if errors.Is(err, intake.ErrSecretKey) {
 		return h.withhold(ctx, id, o)
 	} else if err != nil {
 		if ctx.Err() == nil {
@@ -149,25 +148,18 @@ func (h *hasher) hash(ctx context.Context, o original) (mesh.ItemID, scratchFile
 	if err != nil {
 		return mesh.ItemID{}, scratchFile{}, err
 	}
-	var small bytes.Buffer // holds the very bytes that are hashed
-	in := io.Reader(interruptible{ctx, data})
-	if o.mayBeKey() {
-		in = io.TeeReader(in, &small)
-	}
-	id, tree, err := hashToScratch(h.Store, in, o.size)
-	if err = errors.Join(err, data.Close()); err != nil {
-		return id, tree, err
-	}
-	secret, err := keys.HoldsSecret(bytes.NewReader(small.Bytes()), int64(small.Len()))
-	if secret {
-		err = errSecretKey
-	}
-	return id, tree, err
+	id, tree, err := hashToScratch(h.Store, intake.Hash, interruptible{ctx, data}, o.size)
+	return id, tree, errors.Join(err, data.Close())
 }
 
-var errSecretKey = errors.New("it holds a secret key; if an earlier inventory listed it, replace that key")
-
-func (o original) mayBeKey() bool { return o.size <= keys.MaxFileBytes }
+// isReadable reports whether an original that an earlier run hashed still gives its bytes.
+func (h *hasher) isReadable(ctx context.Context, o original) bool {
+	if !o.mayBeOffline {
+		return true
+	}
+	data, err := h.Store.read(ctx, o)
+	return err == nil && data.Close() == nil
+}
 
 // withhold leaves a secret key out, and takes it out of service if an earlier release hashed it.
 func (h *hasher) withhold(ctx context.Context, id mesh.ItemID, o original) error {
@@ -177,7 +169,7 @@ func (h *hasher) withhold(ctx context.Context, id mesh.ItemID, o original) error
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.totals.SecretKeys++
-	h.Failed(o.name, errSecretKey)
+	h.Failed(o.name, fmt.Errorf("%w; if an earlier inventory listed it, replace that key", intake.ErrSecretKey))
 	return nil
 }
 
@@ -216,7 +208,7 @@ func (h *hasher) isCopied(ctx context.Context, id mesh.ItemID) bool {
 	if err != nil {
 		return false
 	}
-	copied := original{listed.key, uint64(listed.size), listed.etag}
+	copied := listed.original()
 	if known, _ := h.progress.find(copied); known == id {
 		return true
 	}

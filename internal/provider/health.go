@@ -1,8 +1,11 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -17,6 +20,16 @@ const (
 	healthLimit = 5 * time.Second
 )
 
+// probePath is what the daemon writes to see whether its store takes uploads.
+const probePath = scratchDir + "/probe"
+
+// readiness is what health checks carry from one to the next.
+type readiness struct {
+	doubtsWrites atomic.Bool // an upload has failed, and no probe has been written since
+	unread       error       // from the last check of the ranges that could not be served
+	rereadAt     time.Time
+}
+
 // health returns why the daemon is not ready, if it is not. It returns in time
 // even if the store hangs.
 func (s *Server) health(ctx context.Context) error {
@@ -29,10 +42,10 @@ func (s *Server) health(ctx context.Context) error {
 		if free, err := durable.FreeBytes(s.config.Store.scratch()); err == nil {
 			s.metrics.free.Set(float64(free))
 		}
-		if err := s.identify(ctx); !errors.Is(err, errNewStore) {
+		if err := s.identify(ctx); err != nil && !errors.Is(err, errNewStore) { // a new one is ready for its first upload
 			return nil, err
 		}
-		return nil, nil // it is ready for its first upload
+		return nil, cmp.Or(s.config.Authority.health(), s.checkWrites(ctx), s.checkReads(ctx))
 	})
 	select {
 	case r := <-result:
@@ -42,6 +55,58 @@ func (s *Server) health(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// checkWrites returns an error if the daemon should take uploads, and its store cannot.
+func (s *Server) checkWrites(ctx context.Context) (err error) {
+	if s.config.Authority == nil {
+		return nil
+	}
+	if folder, ok := s.config.Store.(*Folder); ok {
+		err = folder.checkAccess(ctx)
+	}
+	if err == nil && s.readiness.doubtsWrites.Swap(false) {
+		if _, err = orGiveUp(ctx, func() (any, error) { return nil, s.writeProbe(ctx) }); err != nil {
+			s.readiness.doubtsWrites.Store(true)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the store takes no uploads: %w", err)
+	}
+	return nil
+}
+
+func (s *Server) writeProbe(ctx context.Context) error {
+	probe, err := newScratch(s.config.Store)
+	if err != nil {
+		return err
+	}
+	defer probe.discard()
+	size, err := probe.WriteString("The daemon wrote this to test the store.\n")
+	if err != nil {
+		return err
+	}
+	return s.config.Store.install(ctx, probePath, probe.File, uint64(size))
+}
+
+// checkReads returns an error while some range that a read failed on still cannot be served.
+// A disk takes seconds over a bad sector, so a slow failure is not tried again at once.
+func (s *Server) checkReads(ctx context.Context) error {
+	r, ranges := &s.readiness, s.suspects.unservedRanges()
+	if len(ranges) > 0 && time.Now().Before(r.rereadAt) {
+		return r.unread
+	}
+	for id, failed := range ranges {
+		began := time.Now()
+		if _, r.unread = s.retryUnserved(context.WithoutCancel(ctx), id, failed); r.unread == nil {
+			continue
+		}
+		if took := time.Since(began); took > time.Second {
+			r.rereadAt = time.Now().Add(scanRest * took)
+		}
+		return r.unread
+	}
+	return nil
 }
 
 // watch logs each change in the daemon's health and does its chores, until ctx ends.

@@ -65,15 +65,15 @@ func TestAStoreOnAnUnmountedDiskIsNotReadyAndHasLostNothing(t *testing.T) {
 		if d.send(d.Archive, content.ID(data), len(data), bytes.NewReader(data)) == nil {
 			t.Errorf("%s, and an upload went to the wrong disk", name)
 		}
-		link := d.folder.path(itemsDir)
+		link, knowsCharter := d.folder.path(itemsDir), name != "no verdict has been seen"
 		check(t, os.Symlink(mounted.folder.path(itemsDir), link))
 		check(t, os.Symlink(mounted.folder.path(treesDir), d.folder.path(treesDir)))
-		d.expect(name+", and it is mounted", data, mesh.Pass, "intact", true)
+		d.expect(name+", and it is mounted", data, mesh.Pass, "intact", knowsCharter)
 		check(t, os.Remove(link))
 		d.expect(name+", and it is unmounted again", data, mesh.NoAnswer, "unknown", false)
 		_, err := d.folder.AcceptLoss(t.Context())
 		check(t, err)
-		d.expect(name+", and the loss is accepted", data, mesh.BadData, "lost", true)
+		d.expect(name+", and the loss is accepted", data, mesh.BadData, "lost", knowsCharter)
 	}
 }
 

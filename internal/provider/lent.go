@@ -43,9 +43,11 @@ func (l Lent) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof [
 	return proof, item.Size, err
 }
 
-func (Lent) health(context.Context) error       { return nil }
-func (Lent) used(context.Context) (bool, error) { return true, nil }
-func (Lent) scratch() string                    { return os.TempDir() }
+func (Lent) health(context.Context) error                { return nil }
+func (Lent) used(context.Context) (bool, error)          { return true, nil }
+func (Lent) usage(context.Context) (uint64, error)       { return 0, nil }
+func (Lent) ownSize(context.Context, mesh.ItemID) uint64 { return 0 }
+func (Lent) scratch() string                             { return os.TempDir() }
 
 func (Lent) install(context.Context, string, *os.File, uint64) error { return errors.ErrUnsupported }
 func (Lent) link(context.Context, mesh.ItemID, original) error       { return errors.ErrUnsupported }

@@ -42,7 +42,7 @@ func newMetrics(authority *Authority, downloads *traffic) *metrics {
 		sent:   add.NewCounter(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Bytes of slices sent."}),
 		stored: add.NewCounter(prometheus.CounterOpts{Name: "stored_bytes_total", Help: "Bytes of items uploaded."}),
 		free:   add.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the disk that takes uploads."}),
-		ready:  add.NewGauge(prometheus.GaugeOpts{Name: "ready", Help: "1 while the store is mounted and answers."}),
+		ready:  add.NewGauge(prometheus.GaugeOpts{Name: "ready", Help: "1 while /readyz answers 200."}),
 	}
 	return m
 }
@@ -60,6 +60,7 @@ type standingMetrics struct{ authority *Authority }
 
 var (
 	standingMetric = prometheus.NewDesc("standing", "1 for this provider's standing in the latest verdict.", []string{"standing"}, nil)
+	behindMetric   = gauge("verdict_epochs_behind", "The running epoch less that of the latest verdict seen.")
 	rowMetrics     = map[*prometheus.Desc]func(*Standing) float64{
 		gauge("failed", "1 if the latest verdict fails this provider."):    func(s *Standing) float64 { return oneIf(s.Row.Standing.Failed()) },
 		gauge("score", "This provider's score, from 0 to 1."):              func(s *Standing) float64 { return float64(s.Row.Score) / verdict.Unit },
@@ -72,6 +73,7 @@ func gauge(name, help string) *prometheus.Desc { return prometheus.NewDesc(name,
 
 func (standingMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- standingMetric
+	out <- behindMetric
 	for desc := range rowMetrics {
 		out <- desc
 	}
@@ -83,6 +85,10 @@ func (m standingMetrics) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	out <- prometheus.MustNewConstMetric(standingMetric, prometheus.GaugeValue, 1, standing.Row.Standing.String())
+	if genesis := m.authority.genesis; genesis != nil {
+		running, _, _ := genesis.Schedule.At(time.Now())
+		out <- prometheus.MustNewConstMetric(behindMetric, prometheus.GaugeValue, float64(running)-float64(standing.Epoch))
+	}
 	for desc, value := range rowMetrics {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value(standing))
 	}

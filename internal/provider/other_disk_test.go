@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
@@ -38,15 +39,23 @@ func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
 	}
 }
 
-// Tests have one file system, so this shows only that prune renames a copy out of v1/items.
-//
-// Known issue (delay): `prune` fails, and frees nothing, if a store's `v1/items` is a mount of its own.
-// To avoid it: Keep a store on one file system.
-func TestKnownBugPruneSetsCopiesAsideOnAnotherFileSystem(t *testing.T) {
-	f, err := OpenFolder(t.TempDir())
-	check(t, err)
-	if within, err := filepath.Rel(f.path(itemsDir), f.asidePath(content.ID(nil))); err != nil || filepath.IsLocal(within) {
-		t.Fatalf("the known bug did not show: %v", err)
-	}
-	t.Skip("known bug: if v1/items is a mount of its own, that rename fails")
+// Tests have one file system, so this shows only that a copy never leaves v1/items, which may be a mount.
+func TestPruneSetsCopiesAsideWithinTheirFileSystem(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 100)
+	id := d.add(data).ID
+	d.prune(data, func() bool {
+		if found, _ := filepath.Glob(d.folder.path(itemsDir + "/*/" + id.String())); len(found) != 1 || d.passesChallenge(data) {
+			t.Errorf("while it is set aside the copy is served, or is at %q", found)
+		}
+		return false
+	})
+	d.expect("put back", data, mesh.Pass, "intact", true)
+}
+
+func TestACopyThatAnEarlierReleaseLeftAsideIsPutBack(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 100)
+	id := d.add(data).ID
+	check(t, os.Rename(d.folder.path(content.ItemPath(id)), d.folder.path("v1/aside/"+id.String())))
+	check(t, d.folder.health(t.Context()))
+	d.expect("put back", data, mesh.Pass, "intact", true)
 }

@@ -28,11 +28,16 @@ const (
 // A progressKey stands for an original's name, size and stamp.
 type progressKey [16]byte
 
-func (o original) key() progressKey {
-	purpose := "hashed original"
-	if o.mayBeKey() {
-		purpose = "hashed original, no secret key" // earlier releases recorded it without looking
-	}
+// key has another purpose than in earlier releases, whose records therefore count as nothing.
+// They neither looked for a file's real end nor searched all of it for secret keys.
+func (o original) key() progressKey { return o.keyFor("hashed original, read to its end and searched") }
+
+// storeKey stands for a store that a run has filled.
+func storeKey(store Store) progressKey {
+	return original{stamp: "store at " + store.String()}.keyFor("hashed original, no secret key")
+}
+
+func (o original) keyFor(purpose string) progressKey {
 	sum := mesh.Sum(purpose, fmt.Appendf(nil, "%q %d %q", o.name, o.size, o.stamp))
 	return progressKey(sum[:])
 }
@@ -86,15 +91,14 @@ func isProgress(start []byte) bool {
 // claim returns the identity of the store that a run fills. An empty store is not taken for
 // a new one if an earlier run filled one there: it is the folder that an unmounted disk leaves.
 func (p *progress) claim(ctx context.Context, store Store) (identity, error) {
-	place := original{stamp: "store at " + store.String()}
-	_, filled := p.find(place)
+	_, filled := p.known[storeKey(store)]
 	found, err := claim(ctx, store, !filled)
 	if errors.Is(err, errNewStore) {
 		return found, fmt.Errorf("%w, and an earlier run filled it: %s", err, acceptHint)
 	} else if err != nil || filled {
 		return found, err
 	}
-	return found, p.add(place, mesh.ItemID{})
+	return found, p.append(storeKey(store), mesh.ItemID{})
 }
 
 func (p *progress) load(in io.Reader) {
@@ -133,10 +137,12 @@ func (p *progress) find(o original) (mesh.ItemID, bool) {
 	return id, found
 }
 
-func (p *progress) add(o original, id mesh.ItemID) error {
+func (p *progress) add(o original, id mesh.ItemID) error { return p.append(o.key(), id) }
+
+func (p *progress) append(key progressKey, id mesh.ItemID) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if _, err := p.file.Write(encodeRecord(o.key(), id)); err != nil {
+	if _, err := p.file.Write(encodeRecord(key, id)); err != nil {
 		return fmt.Errorf("saving progress: %w", err)
 	}
 	return nil

@@ -36,9 +36,11 @@ const DefaultKeep = 7 * 24 * time.Hour
 // Copies returns the items that the store has files of its own for, last
 // written before the given time. Links to the operator's data are left out.
 func (f *Folder) Copies(before time.Time) (ids []mesh.ItemID, err error) {
-	err = filepath.WalkDir(f.path(itemsDir)+"/", func(_ string, entry fs.DirEntry, err error) error {
+	err = filepath.WalkDir(f.path(itemsDir)+"/", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return ignoreMissing(err)
+		} else if path == f.path(asideDir) {
+			return fs.SkipDir
 		}
 		if id, err := mesh.ParseItemID(entry.Name()); err == nil {
 			if _, old := f.oldCopy(id, before); old {
@@ -73,14 +75,14 @@ type Pruner struct {
 }
 
 func (f *Folder) newPruner() *Pruner {
-	return &Pruner{f, flock.New(f.path(asideDir), flock.SetFlag(os.O_RDONLY))}
+	return &Pruner{f, flock.New(f.path(pruneLockDir), flock.SetFlag(os.O_RDONLY))}
 }
 
 // Pruner waits for any other to end, and puts back what a crash left aside.
 // The result must be closed.
 func (f *Folder) Pruner(ctx context.Context) (*Pruner, error) {
 	const retry = 100 * time.Millisecond
-	if err := durable.MkdirAll(f.path(asideDir)); err != nil {
+	if err := durable.MkdirAll(f.path(pruneLockDir)); err != nil {
 		return nil, err
 	}
 	p := f.newPruner()
@@ -98,7 +100,7 @@ func (p *Pruner) Close() error { return p.lock.Unlock() }
 
 // recoverPrune puts back what a crash left aside, unless a Pruner is at work.
 func (f *Folder) recoverPrune() error {
-	if names, err := someNames(f.path(asideDir), 1); len(names) == 0 {
+	if paths, err := f.setAside(); len(paths) == 0 {
 		return err
 	}
 	p := f.newPruner()
@@ -108,12 +110,23 @@ func (f *Folder) recoverPrune() error {
 	return errors.Join(p.putAllBack(), p.Close())
 }
 
-func (p *Pruner) putAllBack() error {
-	names, err := someNames(p.folder.path(asideDir), -1)
-	for _, name := range names {
-		if id, notID := mesh.ParseItemID(name); notID == nil {
-			err = errors.Join(err, p.putBack(id))
+// setAside returns the paths of the copies that are out of service.
+func (f *Folder) setAside() (paths map[string]mesh.ItemID, err error) {
+	paths = map[string]mesh.ItemID{}
+	for _, dir := range []string{asideDir, pruneLockDir} {
+		ids, unread := itemsIn(f.path(dir), -1)
+		for _, id := range ids {
+			paths[f.path(dir+"/"+id.String())] = id
 		}
+		err = errors.Join(err, unread)
+	}
+	return paths, err
+}
+
+func (p *Pruner) putAllBack() error {
+	paths, err := p.folder.setAside()
+	for aside, id := range paths {
+		err = errors.Join(err, p.putBack(id, aside))
 	}
 	return err
 }
@@ -130,16 +143,19 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 		if basis, err = f.readMark(basisMark, id); err != nil {
 			return err
 		}
+		if err := makeFolder(f.path(asideDir)); err != nil {
+			return err
+		}
 		return os.Rename(f.path(content.ItemPath(id)), f.asidePath(id))
 	})
 	if err != nil || !old {
 		return 0, false, err
 	}
 	if !elsewhere() {
-		return 0, false, p.putBack(id)
+		return 0, false, p.putBack(id, f.asidePath(id))
 	}
 	if err := f.linkOriginal(id); err != nil {
-		return 0, false, errors.Join(err, p.putBack(id))
+		return 0, false, errors.Join(err, p.putBack(id, f.asidePath(id)))
 	}
 	if err := os.Remove(f.asidePath(id)); err != nil {
 		return 0, false, err
@@ -172,7 +188,7 @@ func (f *Folder) linkOriginal(id mesh.ItemID) error {
 }
 
 // putBack returns a copy to service, unless an upload has taken its place.
-func (p *Pruner) putBack(id mesh.ItemID) error {
+func (p *Pruner) putBack(id mesh.ItemID, aside string) error {
 	f := p.folder
 	return f.alone(func() error {
 		path := f.path(content.ItemPath(id))
@@ -180,14 +196,14 @@ func (p *Pruner) putBack(id mesh.ItemID) error {
 			if err := durable.SyncDir(filepath.Dir(path)); err != nil { // the upload may not have yet
 				return err
 			}
-			return os.Remove(f.asidePath(id))
+			return os.Remove(aside)
 		}
 		if name, err := os.Readlink(path); err == nil { // it was hashed meanwhile
 			if err := f.setMark(originalMark, id, name); err != nil {
 				return err
 			}
 		}
-		return os.Rename(f.asidePath(id), path)
+		return os.Rename(aside, path)
 	})
 }
 

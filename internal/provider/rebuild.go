@@ -120,7 +120,7 @@ func (s *Server) buildTree(ctx context.Context, id mesh.ItemID, data original) e
 	if err != nil {
 		return failure(err)
 	}
-	found, tree, err := hashToScratch(store, in, data.size)
+	found, tree, err := hashToScratch(store, content.Hash, in, data.size)
 	defer tree.discard()
 	if err = errors.Join(err, in.Close()); err != nil {
 		return failure(err)

@@ -3,13 +3,11 @@ package provider
 import (
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // upload stores an item that an authorized party sends.
@@ -25,20 +23,31 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkPermit(r.Header.Get(upload.Header), id, size); err != nil {
 		return err
 	}
+	err = s.receive(w, r, id, size)
+	if err != nil && !errors.As(err, new(refusal)) && r.Context().Err() == nil {
+		s.readiness.doubtsWrites.Store(true)
+	}
+	return err
+}
+
+// receive stores the body of an upload that is permitted.
+func (s *Server) receive(w http.ResponseWriter, r *http.Request, id mesh.ItemID, size uint64) error {
 	if err := s.identifyForUpload(r.Context(), r.Header.Get(upload.HoldsHeader) != ""); err != nil {
 		return err // an upload would land on the wrong disk
 	}
-	if folder, ok := s.config.Store.(*Folder); ok { // cleaners of temporary files remove empty folders
-		if err := makeFolder(folder.scratch()); err != nil {
-			return unavailable("the store has no folder for uploads: %v", err)
-		}
-	}
-	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
-	need := size + content.TreeSize(size)
-	if err := s.uploads.begin(s.config.Store.scratch(), need, s.config.MinFree); err != nil {
+	if err := s.makeScratch(); err != nil {
 		return err
 	}
-	defer s.uploads.end(need)
+	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
+	capacity, err := s.capacityFor(r.Header.Get(upload.CapacityHeader))
+	if err != nil {
+		return err
+	}
+	room, err := s.reserve(r.Context(), id, size, capacity)
+	if err != nil {
+		return err
+	}
+	defer s.uploads.end(room)
 
 	if err := s.noteBasis(id, r.Header.Get(upload.BasisHeader)); err != nil {
 		return err
@@ -52,6 +61,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return err
 	}
+	room.filled = true
 	if err := s.identify(r.Context()); err != nil {
 		return err // the disk was changed meanwhile
 	}
@@ -99,34 +109,12 @@ func (s *Server) checkPermit(header string, id mesh.ItemID, size uint64) error {
 	return nil
 }
 
-// uploads counts the uploads in flight and the disk that they were promised.
-type uploads struct {
-	mu       sync.Mutex
-	running  int
-	promised uint64
-}
-
-func (u *uploads) begin(dir string, need, minFree uint64) error {
-	free, err := durable.FreeBytes(dir)
-	if err != nil {
-		return err
+// makeScratch makes a folder's v1/scratch again, since cleaners of temporary files remove empty folders.
+func (s *Server) makeScratch() error {
+	if folder, ok := s.config.Store.(*Folder); ok {
+		if err := makeFolder(folder.scratch()); err != nil {
+			return unavailable("the store has no folder for uploads: %v", err)
+		}
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.running == upload.MaxAtOnce {
-		return refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
-	}
-	if free < minFree || free-minFree < u.promised+need {
-		return refuse(http.StatusInsufficientStorage, "no room for %d more bytes", need)
-	}
-	u.running++
-	u.promised += need
 	return nil
-}
-
-func (u *uploads) end(need uint64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.running--
-	u.promised -= need
 }

@@ -32,6 +32,8 @@ const (
 	stallLimit    = 30 * time.Second // for a request or answer that makes no progress
 	headerLimit   = 5 * time.Second  // for a request's header, or an idle connection
 	shutdownLimit = 15 * time.Second // for requests in flight
+
+	healthPath, healthAnswer = "/healthz", "ok\n"
 )
 
 // Config sets up a Server.
@@ -46,6 +48,8 @@ type Config struct {
 	Jobs int
 	// MinFree is the local disk space that uploads must leave.
 	MinFree uint64
+	// Capacity bounds the bytes of the store's own files, beside any bound that an upload names. Zero means none.
+	Capacity uint64
 	// Connections caps open connections. Zero means DefaultConnections.
 	Connections int
 	// DownloadRate caps all downloads together, in bytes a second, and
@@ -77,6 +81,7 @@ type Server struct {
 	rebuilds  rebuilds
 	probe     atomic.Pointer[probe]
 	checking  singleflight.Group // of health
+	readiness readiness
 	own       ownStore
 }
 
@@ -96,6 +101,8 @@ func NewServer(config Config) *Server {
 		suspects: newSuspects(),
 	}
 	s.metrics = newMetrics(config.Authority, s.traffic)
+	_, remote := config.Store.(*Bucket)
+	s.readiness.doubtsWrites.Store(remote) // only a write shows whether its keys allow one
 	s.recallStore()
 	s.recallTraffic()
 	s.recallJobInputs()
@@ -105,7 +112,10 @@ func NewServer(config Config) *Server {
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
-	s.routes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	s.routes.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header()["Cache-Control"] = noCaching
+		fmt.Fprint(w, healthAnswer)
+	})
 	return s
 }
 

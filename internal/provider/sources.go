@@ -2,7 +2,6 @@ package provider
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // A hashed file that is absent or wrong may be lost, or its disk may be unmounted or swapped.
@@ -44,7 +44,12 @@ func (f *Folder) noteSource(id mesh.ItemID, target string) error {
 	if err := errors.Join(makeFolder(f.path(sourcesDir)), makeFolder(filepath.Dir(path)), ignoreMissing(os.Remove(path))); err != nil {
 		return err
 	}
-	return cmp.Or(os.WriteFile(path, []byte(now), 0o644), os.Chmod(path, 0o644))
+	note, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = note.WriteString(now)
+	return errors.Join(err, durable.Chmod(note, 0o644), note.Close())
 }
 
 // absentDisk is an errUnavailable that names the folder which has not proved itself.

@@ -39,6 +39,10 @@ type Store interface {
 	health(ctx context.Context) error
 	// used reports whether the store holds items.
 	used(ctx context.Context) (bool, error)
+	// usage returns the bytes of the store's own items and tree files. It lists them all.
+	usage(ctx context.Context) (uint64, error)
+	// ownSize returns the size of the store's own file for an item, or 0 if it finds none.
+	ownSize(ctx context.Context, id mesh.ItemID) uint64
 	// identity returns the store's identity, or fs.ErrNotExist if it has none.
 	identity(ctx context.Context) (identity, error)
 	// mark gives the store an identity. Without replace it keeps any that it has.
@@ -48,7 +52,7 @@ type Store interface {
 	// or the objects under a prefix. It leaves out the store's own files. An
 	// error with no name means that there is no telling what else was missed.
 	existing(ctx context.Context, under string) iter.Seq2[original, error]
-	// read opens an original. Reading or closing fails if it has changed.
+	// read opens an original, to be read to its real end. Reading or closing fails if it has changed.
 	read(ctx context.Context, o original) (io.ReadCloser, error)
 	// link serves id from an original, unless the store has a copy of its own.
 	link(ctx context.Context, id mesh.ItemID, o original) error
@@ -61,6 +65,9 @@ type original struct {
 	name  string
 	size  uint64
 	stamp string // changes when the content may have
+	etag  string // of an object; it may be empty
+	// mayBeOffline marks an object of a storage class that can be listed and yet not read.
+	mayBeOffline bool
 }
 
 // Put stores size bytes of data as item id, replacing any earlier copy. Bytes that hash
@@ -80,7 +87,7 @@ func put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.
 		return err
 	}
 	defer item.discard()
-	got, tree, err := hashToScratch(store, io.TeeReader(data, item), size)
+	got, tree, err := hashToScratch(store, content.Hash, io.TeeReader(data, item), size)
 	if err != nil {
 		return err
 	}
@@ -119,16 +126,19 @@ func (s scratchFile) discard() {
 	}
 }
 
-// hashToScratch returns the ID of data, and its tree file if it needs one.
-func hashToScratch(store Store, data io.Reader, size uint64) (id mesh.ItemID, tree scratchFile, err error) {
+// A hashFunc is content.Hash or intake.Hash.
+type hashFunc func(data io.Reader, size uint64, tree io.WriterAt) (mesh.ItemID, error)
+
+// hashToScratch returns what hash does, and the tree file of data if it needs one.
+func hashToScratch(store Store, hash hashFunc, data io.Reader, size uint64) (id mesh.ItemID, tree scratchFile, err error) {
 	if size <= content.GroupSize {
-		id, err = content.Hash(data, size, nil)
+		id, err = hash(data, size, nil)
 		return id, tree, err
 	}
 	if tree, err = newScratch(store); err != nil {
 		return id, tree, err
 	}
-	if id, err = content.Hash(data, size, tree); err != nil {
+	if id, err = hash(data, size, tree); err != nil {
 		tree.discard()
 		return id, scratchFile{}, err
 	}

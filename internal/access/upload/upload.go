@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	MaxAtOnce = 16
 	// Header is the request header that carries the permit.
 	Header = "Auditmesh-Upload"
+	// CapacityHeader has the bytes that the provider offers, by the catalog.
+	CapacityHeader = "Auditmesh-Capacity"
 	// HoldsHeader says that the catalog lists copies at the provider.
 	HoldsHeader   = "Auditmesh-Holds"
 	permitVersion = 1
@@ -82,6 +85,9 @@ type Uploader struct {
 	// Holds tells the provider that the catalog lists copies there. It then does not
 	// take an empty folder, such as an unmounted disk leaves, for a new store.
 	Holds bool
+	// Capacity is what the catalog says that the provider offers, or 0 for no limit. The provider
+	// refuses an upload that would take its store over that. Only it knows what released copies still take.
+	Capacity uint64
 }
 
 // Upload sends size bytes of data to the provider with the given address and
@@ -101,6 +107,9 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	put.Header.Set(Header, p.Encode())
 	if u.Basis != (Basis{}) {
 		put.Header.Set(BasisHeader, u.Basis.String())
+	}
+	if u.Capacity > 0 {
+		put.Header.Set(CapacityHeader, strconv.FormatUint(u.Capacity, 10))
 	}
 	if u.Holds {
 		put.Header.Set(HoldsHeader, "1")

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -41,11 +42,21 @@ func Ensure(path string, data []byte) error {
 // exists. If write fails, the old file stays. A new file gets perm.
 func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
 	dir := filepath.Dir(path)
-	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(perm), renameio.WithExistingPermissions())
+	old, absent := os.Lstat(path)
+	keepsPerm := absent == nil && old.Mode().IsRegular()
+	if keepsPerm {
+		perm = old.Mode().Perm()
+	}
+	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(perm))
 	if err != nil {
 		return err
 	}
 	defer f.Cleanup() //nolint:errcheck // only a temporary file is at stake
+	if keepsPerm {    // whatever the umask
+		if err := Chmod(f.File, perm); err != nil {
+			return err
+		}
+	}
 	if err := write(f.File); err != nil {
 		return err
 	}
@@ -107,11 +118,28 @@ func mkdirAll(dir string) error {
 	return SyncDir(parent)
 }
 
-// SyncDir makes the names in a folder durable.
+// SyncDir makes the names in a folder durable. A file system that has no such
+// call, as some SMB shares have not, is left to keep them in its own way.
 func SyncDir(dir string) error {
 	f, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	if err = f.Sync(); isUnsupported(err) {
+		err = nil
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Chmod sets the permissions of a file that this process has made, unless its file system
+// refuses that, as many shares do. So it may only widen them: create a private file as private.
+func Chmod(f *os.File, perm os.FileMode) error {
+	if err := f.Chmod(perm); !isUnsupported(err) && !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+func isUnsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL)
 }

@@ -6,5 +6,5 @@ import "golang.org/x/sys/unix"
 func FreeBytes(dir string) (uint64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(dir, &stat)
-	return stat.Bavail * uint64(stat.Bsize), err
+	return stat.Bavail * blockSize(&stat), err
 }

@@ -1,0 +1,183 @@
+package provider
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// The catalog does not show what released copies and unlisted uploads still take. So the daemon
+// counts its own files, and refuses an upload that would take them over the capacity.
+
+// countFor is how long a count of the store is used, with uploads added to it. Other programs change the store too.
+const countFor = time.Hour
+
+// uploads counts the uploads in flight and the room that they were promised.
+type uploads struct {
+	counting singleflight.Group
+
+	mu       sync.Mutex
+	running  int
+	promised uint64 // on the disk of the scratch files
+	growth   uint64 // of the store, if all succeed
+
+	used      uint64 // by the store; uploads that ended during the count may be in it twice
+	added     uint64 // by all uploads so far
+	countedAt time.Time
+	recountAt time.Time // the earliest, for an upload that does not fit
+}
+
+// room is what one upload was promised.
+type room struct {
+	need, growth uint64
+	filled       bool // the upload was stored
+}
+
+// footprint returns the bytes that an item takes, with its tree file.
+func footprint(size uint64) uint64 { return size + content.TreeSize(size) }
+
+// capacityFor returns the lesser of the daemon's own bound and the one in an upload's header, or 0 for none.
+func (s *Server) capacityFor(header string) (uint64, error) {
+	if header == "" {
+		return s.config.Capacity, nil
+	}
+	listed, err := strconv.ParseUint(header, 10, 64)
+	if err != nil {
+		return 0, refuse(http.StatusBadRequest, "header %s: %w", upload.CapacityHeader, err)
+	}
+	if own := s.config.Capacity; listed == 0 || own > 0 && own < listed {
+		return own, nil
+	}
+	return listed, nil
+}
+
+// reserve promises an upload its room, which uploads.end must take back.
+// Replacing a copy takes no more of the capacity, so a full provider can be repaired.
+func (s *Server) reserve(ctx context.Context, id mesh.ItemID, size, capacity uint64) (*room, error) {
+	store, u := s.config.Store, &s.uploads
+	if _, remote := store.(*Bucket); remote {
+		if _, _, _, err := minio.OptimalPartInfo(int64(size), 0); err != nil {
+			return nil, refuse(http.StatusInsufficientStorage, "a bucket takes no object of %d bytes", size)
+		}
+	}
+	r := &room{need: footprint(size), growth: footprint(size)}
+	if capacity > 0 {
+		r.growth -= min(r.growth, footprint(store.ownSize(ctx, id)))
+		if u.needsCount(r, capacity) {
+			if err := u.count(ctx, store); err != nil {
+				return nil, err
+			}
+		}
+	}
+	free, err := durable.FreeBytes(store.scratch())
+	if err != nil {
+		return nil, err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case u.running == upload.MaxAtOnce:
+		return nil, refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
+	case free < s.config.MinFree || free-s.config.MinFree < u.promised+r.need:
+		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes", r.need)
+	case capacity > 0 && !u.fits(r, capacity):
+		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth)
+	}
+	u.running++
+	u.promised += r.need
+	u.growth += r.growth
+	return r, nil
+}
+
+func (u *uploads) fits(r *room, capacity uint64) bool {
+	return r.growth == 0 || u.used+u.growth+r.growth <= capacity
+}
+
+// needsCount reports whether the count is old, or would refuse an upload that prune may have made room for.
+func (u *uploads) needsCount(r *room, capacity uint64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return time.Since(u.countedAt) > countFor || !u.fits(r, capacity) && time.Now().After(u.recountAt)
+}
+
+// count measures the store. That may take long, so it goes on if ctx ends, for the next upload.
+func (u *uploads) count(ctx context.Context, store Store) error {
+	counted := u.counting.DoChan("", func() (any, error) {
+		u.mu.Lock()
+		began, before := time.Now(), u.added
+		u.mu.Unlock()
+		used, err := store.usage(context.WithoutCancel(ctx))
+		if err != nil {
+			return nil, unavailable("cannot count what the store holds: %v", err)
+		}
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.used, u.countedAt, u.recountAt = used+u.added-before, time.Now(), time.Now().Add(scanRest*time.Since(began))
+		return nil, nil
+	})
+	select {
+	case r := <-counted:
+		return r.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (u *uploads) end(r *room) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.running--
+	u.promised -= r.need
+	u.growth -= r.growth
+	if r.filled {
+		u.used += r.growth
+		u.added += r.growth
+	}
+}
+
+// usage leaves out links, whose files are the operator's own.
+func (f *Folder) usage(ctx context.Context) (total uint64, err error) {
+	items, err := f.fans(itemsDir)
+	if err != nil {
+		return 0, err
+	}
+	trees, err := f.fans(treesDir)
+	for _, fan := range append(append(items, f.path(asideDir)), trees...) {
+		var ids []mesh.ItemID
+		if err == nil {
+			err = f.disks.do(ctx, fan, func() (err error) { ids, err = itemsIn(fan, -1); return err })
+		}
+		for _, id := range ids {
+			total += f.regularSize(ctx, fan, fan+"/"+id.String())
+		}
+	}
+	return total, err
+}
+
+func (f *Folder) ownSize(ctx context.Context, id mesh.ItemID) uint64 {
+	path := f.path(content.ItemPath(id))
+	return f.regularSize(ctx, filepath.Dir(path), path)
+}
+
+// regularSize returns the size of a file in dir, or 0 if it is no regular file.
+func (f *Folder) regularSize(ctx context.Context, dir, path string) (size uint64) {
+	_ = f.disks.do(ctx, dir, func() error { // it fails only if the disk hangs, which then takes no upload either
+		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+			size = uint64(info.Size())
+		}
+		return nil
+	})
+	return size
+}
