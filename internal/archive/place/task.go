@@ -172,7 +172,7 @@ func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider)
 	c.mu.Lock()
 	uploader := c.uploader
 	c.mu.Unlock()
-	uploader.Holds = c.pool.holding[to.ID]
+	uploader.Holds, uploader.Capacity = c.pool.holding[to.ID], to.Capacity
 	err := uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
 	if errors.Is(err, fetch.ErrForbidden) {
 		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)
