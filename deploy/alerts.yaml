@@ -60,7 +60,7 @@ groups:
   - name: auditmesh-provider
     rules:
       - alert: ProviderDown
-        expr: up{job="auditmesh-provider"} == 0
+        expr: up{job="auditmesh-provider"} == 0 or on (job, instance) (max_over_time(auditmesh_provider_ready[1d]) unless auditmesh_provider_ready)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -71,11 +71,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The provider cannot read its store, take uploads or follow the mesh. /readyz says which.
-      - alert: ProviderJobMisnamed
-        expr: auditmesh_provider_ready{job!="auditmesh-provider"}
-        labels: {severity: warning}
-        annotations:
-          summary: Name this scrape job auditmesh-provider, or ProviderDown can never fire.
       - alert: ProviderBehind
         expr: auditmesh_provider_verdict_epochs_behind > 3
         for: 5m

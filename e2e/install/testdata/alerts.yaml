@@ -36,7 +36,7 @@ tests:
       - {series: 'auditmesh_provider_lost_copies{job="auditmesh-provider", instance="healthy"}', values: 0x30}
       - {series: 'auditmesh_provider_verdict_epochs_behind{job="auditmesh-provider", instance="healthy"}', values: 2x30}
       - {series: 'auditmesh_provider_disk_free_bytes{job="auditmesh-provider", instance="healthy"}', values: 1e9x30}
-      - {series: 'auditmesh_provider_ready{job="other", instance="ProviderJobMisnamed"}', values: 1x30}
+      - {series: 'auditmesh_provider_ready{job="other", instance="provider under another job"}', values: 1x5 stale}
       - {series: 'auditmesh_provider_verdict_epochs_behind{job="auditmesh-provider", instance="ProviderBehind"}', values: 4x30}
       - {series: 'auditmesh_provider_ready{job="auditmesh-provider", instance="ProviderDiskLow"}', values: 1x30}
       - {series: 'auditmesh_provider_disk_free_bytes{job="auditmesh-provider", instance="ProviderDiskLow"}', values: 1e6x30}
@@ -59,7 +59,7 @@ tests:
           - {labels: '{alertname="DiskFailing", instance="damaged at start"}', value: 1}
           - {labels: '{alertname="ProviderDown", instance="ProviderDown"}', value: 1}
           - {labels: '{alertname="ProviderNotReady", instance="ProviderNotReady"}', value: 1}
-          - {labels: '{alertname="ProviderJobMisnamed", instance="ProviderJobMisnamed"}', value: 1}
+          - {labels: '{alertname="ProviderDown", instance="provider under another job"}', value: 1}
           - {labels: '{alertname="ProviderBehind", instance="ProviderBehind"}', value: 1}
           - {labels: '{alertname="ProviderDiskLow", instance="ProviderDiskLow"}', value: 1}
           - {labels: '{alertname="ProviderFailed", instance="ProviderFailed"}', value: 1}
