@@ -215,6 +215,7 @@ func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
 // crash puts a new daemon, on the same store and notes, in the old one's place.
 func (o *owning) crash() {
 	o.stop()
+	o.Server.Close()
 	folder, config := o.folder, o.config
 	o.daemon = start(o.t, func(c *Config) { *c = config })
 	o.folder, o.address = folder, o.source.URL

@@ -21,13 +21,32 @@ const (
 // errNoTree means that a copy's bytes are there, and cannot be judged until its tree file is.
 var errNoTree = unavailable("the copy's tree file is missing or wrong")
 
-// rebuilds makes tree files again from their items, one at a time. The zero value is ready for use.
+// rebuilds makes tree files again from their items, one at a time.
 type rebuilds struct {
+	ctx     context.Context // ends when the server is closed
+	cancel  context.CancelFunc
+	running sync.WaitGroup
 	reading sync.Mutex
 
 	mu      sync.Mutex
 	pending map[mesh.ItemID]*rebuild
 	failed  map[mesh.ItemID]*rebuild
+}
+
+func newRebuilds() *rebuilds {
+	r := &rebuilds{pending: map[mesh.ItemID]*rebuild{}, failed: map[mesh.ItemID]*rebuild{}}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+// close ends the attempts, and waits for them unless a disk hangs.
+func (r *rebuilds) close() {
+	r.mu.Lock()
+	r.cancel()
+	r.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), healthLimit)
+	defer cancel()
+	_, _ = orGiveUp(ctx, func() (any, error) { r.running.Wait(); return nil, nil })
 }
 
 // rebuild is one attempt. Its err and retryAt are set before done is closed.
@@ -45,7 +64,7 @@ func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, 
 	if err != nil {
 		return 0, err
 	}
-	attempt, alone := s.startRebuild(context.WithoutCancel(ctx), id, data)
+	attempt, alone := s.startRebuild(id, data)
 	if attempt == nil {
 		return data.size, errNoTree
 	}
@@ -68,29 +87,26 @@ func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, 
 
 // startRebuild returns the attempt that counts for a copy, or nil if too many wait.
 // Bytes that were found wrong are not read again until their file changes.
-func (s *Server) startRebuild(ctx context.Context, id mesh.ItemID, data original) (_ *rebuild, alone bool) {
-	r := &s.rebuilds
+func (s *Server) startRebuild(id mesh.ItemID, data original) (_ *rebuild, alone bool) {
+	r := s.rebuilds
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if last := r.failed[id]; last != nil && last.data == data && (isLoss(last.err) || time.Now().Before(last.retryAt)) {
 		return last, true
 	}
-	if r.pending == nil || len(r.failed) >= maxRebuilds {
-		r.failed = map[mesh.ItemID]*rebuild{}
+	if len(r.failed) >= maxRebuilds {
+		clear(r.failed)
 	}
-	if r.pending == nil {
-		r.pending = map[mesh.ItemID]*rebuild{}
-	}
-	if r.pending[id] == nil && len(r.pending) < maxRebuilds {
+	if r.pending[id] == nil && len(r.pending) < maxRebuilds && r.ctx.Err() == nil {
 		attempt := &rebuild{data: data, done: make(chan struct{})}
 		r.pending[id] = attempt
-		go s.runRebuild(ctx, id, attempt)
+		r.running.Go(func() { s.runRebuild(r.ctx, id, attempt) })
 	}
 	return r.pending[id], len(r.pending) == 1
 }
 
 func (s *Server) runRebuild(ctx context.Context, id mesh.ItemID, attempt *rebuild) {
-	r := &s.rebuilds
+	r := s.rebuilds
 	r.reading.Lock()
 	began := time.Now()
 	err := s.buildTree(ctx, id, attempt.data)
@@ -120,7 +136,7 @@ func (s *Server) buildTree(ctx context.Context, id mesh.ItemID, data original) e
 	if err != nil {
 		return failure(err)
 	}
-	found, tree, err := hashToScratch(store, content.Hash, in, data.size)
+	found, tree, err := hashToScratch(store, content.Hash, interruptible{ctx, in}, data.size)
 	defer tree.discard()
 	if err = errors.Join(err, in.Close()); err != nil {
 		return failure(err)

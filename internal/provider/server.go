@@ -78,7 +78,7 @@ type Server struct {
 	jobInputs jobInputs
 	suspects  *suspects
 	withheld  withheld
-	rebuilds  rebuilds
+	rebuilds  *rebuilds
 	probe     atomic.Pointer[probe]
 	checking  singleflight.Group // of health
 	readiness readiness
@@ -99,6 +99,7 @@ func NewServer(config Config) *Server {
 		uplink:   newUplink(config.DownloadRate),
 		traffic:  &traffic{limit: config.MonthlyDownloads},
 		suspects: newSuspects(),
+		rebuilds: newRebuilds(),
 	}
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	_, remote := config.Store.(*Bucket)
@@ -119,8 +120,11 @@ func NewServer(config Config) *Server {
 	return s
 }
 
-// Close ends the processes that were kept for further jobs.
-func (s *Server) Close() { s.sandbox.Close() }
+// Close ends the processes that were kept for further jobs, and the building of tree files.
+func (s *Server) Close() {
+	s.sandbox.Close()
+	s.rebuilds.close()
+}
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.ServeHTTP(w, r) }
 
