@@ -128,7 +128,7 @@ func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (pr
 	}
 	reads.Timeout = v.Charter().Params.AnswerTime()
 	if f.config.Source.URL == "" {
-		f.config.Source, reads.Allow = fetch.Source{URL: row.URL, Stock: row.Stock}, c.Allowed()
+		f.config.Source, reads.Allow = fetch.Source{URL: row.URL, Stock: row.Stock, Key: row.Key}, c.Allowed()
 		f.report = func(ctx context.Context, found provider.Finding) error {
 			return v.ReportDamage(ctx, row.ID, found.ID, found.Offset)
 		}

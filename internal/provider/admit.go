@@ -234,11 +234,15 @@ func (a *admitter) learnMarked(ctx context.Context, duty Duty) (err error) {
 	for _, id := range admitted {
 		a.ownWord[id] = true
 	}
+	foreign := 0
 	for _, id := range marked {
 		a.marked[id] = true
-		if p, placed := a.placed[id]; placed {
-			a.server.withheld.listedLost(id, p.Size)
+		if p, placed := a.placed[id]; placed && a.server.withheld.listedLost(id, p.Size) && a.ownWord[id] {
+			foreign++
 		}
+	}
+	if foreign > 0 {
+		a.log.Warn("the verdict has admissions that this daemon does not recall; if an old machine still runs with this key, stop it", "copies", foreign)
 	}
 	a.server.withheld.forget(func(id mesh.ItemID, whole bool) bool { return whole && !a.marked[id] })
 	maps.DeleteFunc(a.withdrawnIn, func(id mesh.ItemID, _ mesh.Epoch) bool { return !a.marked[id] })

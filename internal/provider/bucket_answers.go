@@ -157,14 +157,18 @@ func (b *Bucket) head(ctx context.Context, key string) (object, error) {
 // write returns nil once a listing shows the object that was written.
 func (b *Bucket) write(ctx context.Context, key string, data io.ReaderAt, size int64) error {
 	var info minio.UploadInfo
+	var throttled bool
 	var err error
 	whileThrottled(ctx, func() bool {
 		// A bucket with Object Lock takes no upload without a checksum.
 		info, err = b.s3.Client.PutObject(ctx, b.name, key, io.NewSectionReader(data, 0, size), size, minio.PutObjectOptions{SendContentMd5: true})
 		answer := minio.ToErrorResponse(err)
-		return isThrottling(answer.StatusCode, answer.Code)
+		throttled = isThrottling(answer.StatusCode, answer.Code)
+		return throttled
 	})
-	if err != nil {
+	if throttled {
+		return unavailable("the bucket is still busy: %v", err)
+	} else if err != nil {
 		return err
 	}
 	// The ETag tells it from an earlier copy. Servers disagree on that of an upload in parts,

@@ -43,7 +43,9 @@ func (d *daemon) admin(path string) *httptest.ResponseRecorder {
 func (d *daemon) expect(when string, data []byte, read mesh.Outcome, lost string, ready bool) {
 	d.t.Helper()
 	chunk, err := d.challenge(data, 0)
-	got, readiness := d.serves(data), d.admin("/readyz")
+	got := d.serves(data)
+	d.admin("/readyz") // it may share a check that began earlier
+	readiness := d.admin("/readyz")
 	if got != read || (chunk == mesh.BadData) != (read == mesh.BadData) || d.lost(data) != lost || (readiness.Code == http.StatusOK) != ready {
 		d.t.Errorf("%s: a read gives %v, a chunk %v, the copy is %s, and /readyz says %q", when, got, err, d.lost(data), readiness.Body)
 	}

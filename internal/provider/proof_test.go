@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // settle has a read meet any trouble with data, and waits for the tree files that are then built.
@@ -325,6 +327,16 @@ func TestADaemonsAnswersSayWhoseTheyAreAndAreNotCached(t *testing.T) {
 		_ = answer.Body.Close()
 		if answer.Header.Get(content.MissingHeader) != want || answer.Header.Get("Cache-Control") != "no-store" {
 			t.Errorf("%s: %s, with %v", target, answer.Status, answer.Header)
+		}
+	}
+}
+
+func TestAnotherProvidersDaemonCannotCallACopyMissing(t *testing.T) {
+	d := start(t, nil)
+	d.add([]byte("its own"))
+	for provider, want := range map[*keys.Secret]mesh.Outcome{own: mesh.BadData, stranger: mesh.NoAnswer} {
+		if _, got, err := fetcher.Challenge(t.Context(), fetch.Source{URL: d.source.URL, Key: provider.Public().Sign}, mesh.ItemID{1}, 1, 0, 1); got != want {
+			t.Errorf("got %v (%v), want %v", got, err, want)
 		}
 	}
 }

@@ -111,13 +111,15 @@ func (s *Server) runRebuild(ctx context.Context, id mesh.ItemID, attempt *rebuil
 	began := time.Now()
 	err := s.buildTree(ctx, id, attempt.data)
 	r.reading.Unlock()
-	attempt.err, attempt.retryAt = err, time.Now().Add(scanRest*time.Since(began))
 	if err == nil && s.logRate.Allow() {
 		s.config.Log.Warn("built a tree file again, which was missing or wrong", "item", id)
 	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if attempt.err = err; r.failed[id] != nil { // one failure is tried again at once
+		attempt.retryAt = time.Now().Add(scanRest * time.Since(began))
+	}
 	delete(r.pending, id)
 	delete(r.failed, id)
 	if err != nil {

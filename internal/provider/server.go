@@ -63,14 +63,15 @@ type Config struct {
 
 // Server answers reads, uploads and jobs. It is an http.Handler.
 type Server struct {
-	config  Config
-	routes  *http.ServeMux
-	metrics *metrics
-	logRate *rate.Limiter
-	uploads uploads
-	sweeps  rate.Sometimes // of scratch files, which are too new to go at a prompt restart
-	turns   *turns
-	sandbox sandbox.Pool
+	config    Config
+	publicKey string // in hex, or empty
+	routes    *http.ServeMux
+	metrics   *metrics
+	logRate   *rate.Limiter
+	uploads   uploads
+	sweeps    rate.Sometimes // of scratch files, which are too new to go at a prompt restart
+	turns     *turns
+	sandbox   sandbox.Pool
 
 	uplink    *uplink
 	downlink  downlink
@@ -104,6 +105,9 @@ func NewServer(config Config) *Server {
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	_, remote := config.Store.(*Bucket)
 	s.readiness.doubtsWrites.Store(remote) // only a write shows whether its keys allow one
+	if config.Secret != nil {
+		s.publicKey = fmt.Sprintf("%x", config.Secret.Public().Sign)
+	}
 	s.recallStore()
 	s.recallTraffic()
 	s.recallJobInputs()
@@ -197,6 +201,9 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 		}
 		if slices.Contains([]int{http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable}, status) {
 			w.Header().Set(content.MissingHeader, r.PathValue("id"))
+			if s.publicKey != "" {
+				w.Header().Set(content.KeyHeader, s.publicKey)
+			}
 		}
 		http.Error(w, message, status)
 	})

@@ -35,12 +35,15 @@ func (w *withheld) foundLost(id mesh.ItemID, size uint64) {
 }
 
 // listedLost withholds a copy that a verdict lists as lost, unless it has since been read whole.
-func (w *withheld) listedLost(id mesh.ItemID, size uint64) {
+// It reports whether that loss is news.
+func (w *withheld) listedLost(id mesh.ItemID, size uint64) (news bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.whole[id] {
-		w.add(id, size)
+	if _, known := w.sizes[id]; known || w.whole[id] {
+		return false
 	}
+	w.add(id, size)
+	return true
 }
 
 func (w *withheld) add(id mesh.ItemID, size uint64) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // DefaultTimeout stands for a zero Config.Timeout.
@@ -60,6 +61,8 @@ type Source struct {
 	URL string
 	// Stock marks a plain web server or bucket, read with Range requests.
 	Stock bool
+	// Key is the provider's, if it is known. A daemon with another key cannot call its copy missing.
+	Key keys.SignKey
 	// Else is the former place of a provider that is moving. moving.go says when it is read.
 	Else *Source
 }
@@ -163,6 +166,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 			return err
 		}
 	}
+	s.key = from.Key
 	defer s.hangUp()
 	s.resume(from.URL)
 	if s.salvage = download; download || r.Length > content.GroupSize {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // downloadBuffer is how much of a long answer is taken from the system at once.
@@ -53,7 +55,7 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 		return err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return refusal(resp, http.StatusOK, resp.Header.Get(content.MissingHeader) == id.String())
+		return refusal(resp, http.StatusOK, s.speaksFor(resp.Header, id))
 	}
 	body := s.body(resp, content.SliceSize(size, r))
 	var stated [8]byte
@@ -70,6 +72,12 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 		slice = bufio.NewReaderSize(slice, downloadBuffer)
 	}
 	return content.ReadSlice(w, slice, id, size, r)
+}
+
+// speaksFor reports whether a daemon's refusal is about the item, and is not known to be another provider's.
+func (s *session) speaksFor(header http.Header, id mesh.ItemID) bool {
+	key := header.Get(content.KeyHeader)
+	return header.Get(content.MissingHeader) == id.String() && (key == "" || s.key == keys.SignKey{} || key == hex.EncodeToString(s.key[:]))
 }
 
 // readStock reads from a plain web server, and builds the proof on this side.
@@ -179,7 +187,7 @@ func refusal(resp *http.Response, want int, own bool) error {
 		if own {
 			return fmt.Errorf("%w (status %d)", ErrMissing, status)
 		}
-		return fmt.Errorf("status %d without the daemon's header, %w", status, errDenied)
+		return fmt.Errorf("status %d that is not from the provider's own daemon, %w", status, errDenied)
 	case http.StatusForbidden:
 		return fmt.Errorf("status 403 Forbidden, %w", errDenied)
 	}

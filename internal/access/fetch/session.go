@@ -19,6 +19,8 @@ import (
 	"unicode"
 
 	"golang.org/x/net/idna"
+
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // maxHeaderBytes bounds an answer's headers. Its body is bounded by the range.
@@ -33,6 +35,7 @@ type session struct {
 	ctx      context.Context
 	fetcher  *Fetcher
 	base     *url.URL
+	key      keys.SignKey // the provider's, or zero
 	deadline time.Time
 	detour   detour
 	salvage  bool // a stock copy of another size gives what it has of the item

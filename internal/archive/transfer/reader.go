@@ -53,7 +53,7 @@ func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(downl
 		} else if _, poor := r.poor.Load(p.Name); poor {
 			tier = download.Backup
 		}
-		from.Holders = append(from.Holders, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name, Tier: tier})
+		from.Holders = append(from.Holders, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock, Key: p.Key}, Name: p.Name, Tier: tier})
 	}
 	shares, err := run(from)
 	for _, s := range shares {

@@ -36,7 +36,7 @@ func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
 // source returns where and how a provider is read. One that is moving has its newest address first.
 func source(view *audit.View, p mesh.ProviderID) fetch.Source {
 	at := func(listed *catalog.Provider) fetch.Source {
-		return fetch.Source{URL: listed.URL, Stock: listed.Kind == catalog.Stock}
+		return fetch.Source{URL: listed.URL, Stock: listed.Kind == catalog.Stock, Key: listed.Key}
 	}
 	provider := &view.Catalog.Providers()[p]
 	from := at(provider)

@@ -12,3 +12,7 @@ const NoStoreHeader = "Auditmesh-No-Store"
 // MissingHeader holds an item's ID. With status 404, 410 or 416 it is a daemon's own word that its copy
 // is missing, damaged or too short. Without it, that status may come from a tunnel or a proxy.
 const MissingHeader = "Auditmesh-Missing"
+
+// KeyHeader, beside MissingHeader, holds the daemon's public signing key in hex, if it has a key.
+// An address can lead to another provider's daemon, which truly lacks the item.
+const KeyHeader = "Auditmesh-Key"
