@@ -57,7 +57,8 @@ func TestThePageShowsTheTruthOrRefuses(t *testing.T) {
 	vectors := serve(t, withPage(http.FileServer(http.Dir("../../testdata/vectors/site"))))
 	browse(t, "pages", append(env, "VECTORS="+vectors)...)
 	browse(t, "lies", env...)
-	browse(t, "mishaps", append(env, "LAGGING="+serve(t, withPage(laggingMesh(t).Handler())))...)
+	env = append(env, "LAGGING="+serve(t, withPage(laggingMesh(t).Handler())), "SETTLING="+serve(t, withPage(settlingMesh(t).Handler())))
+	browse(t, "mishaps", env...)
 }
 
 func TestThePageAtFullScale(t *testing.T) {

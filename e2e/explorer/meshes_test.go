@@ -99,6 +99,35 @@ func laggingMesh(t *testing.T) *publishtest.Mesh {
 	return m
 }
 
+// settlingMesh has seven epochs. Too few report in the second, so its pay is held.
+// Provider 0 is dead from the third on, and is emptied.
+func settlingMesh(t *testing.T) *publishtest.Mesh {
+	items := catalogtest.Items(100, 10, 3)
+	m := publishtest.New(t, catalogtest.Found(t, onSchedule(7, 7), catalogtest.Providers(10), items))
+	for e := 1; e <= 7; e++ {
+		epoch := publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
+			if e >= 3 && target.Provider == 0 {
+				return mesh.NoAnswer
+			}
+			return mesh.Pass
+		}}
+		switch e {
+		case 2:
+			epoch.Silent = []mesh.AuditorID{0, 1, 2, 3, 4}
+		case 4:
+			var drop []mesh.ItemID
+			for _, it := range items {
+				if _, holds := it.Holder(0); holds {
+					drop = append(drop, it.ID)
+				}
+			}
+			m.Change(t, catalog.Draft{Drop: drop})
+		}
+		m.Close(epoch)
+	}
+	return m
+}
+
 // fullMesh has 300 auditors and 40,000 providers, with one run each. 60
 // auditors cover for the first 200 providers, and the rest drop 1% of challenges.
 // The page downloads the first epoch's input set unasked. The second's is too large.

@@ -34,7 +34,8 @@ func ParseFormat(name string) (Format, error) {
 // Write writes rows in a format, with the same columns in each.
 func Write[Row Provider | Auditor | Finding](w io.Writer, format Format, rows []Row) error {
 	if format == Parquet {
-		return parquet.Write(w, rows, parquet.Compression(&parquet.Snappy))
+		// The library's own choice for text is an encoding that older readers lack.
+		return parquet.Write(w, rows, parquet.Compression(&parquet.Snappy), parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain))
 	}
 	out := bufio.NewWriter(w) // keeps the first error for Flush
 	if format == CSV {

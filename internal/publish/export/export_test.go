@@ -118,3 +118,18 @@ func TestAFailedWriteIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestParquetUsesOnlyEncodingsThatEveryReaderHas(t *testing.T) {
+	data := written(t, Parquet, []Provider{{Name: "attic"}})
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, column := range file.Metadata().RowGroups[0].Columns {
+		for _, encoding := range column.MetaData.Encoding {
+			if name := encoding.String(); name != "PLAIN" && name != "RLE" {
+				t.Errorf("%v is %s", column.MetaData.PathInSchema, name)
+			}
+		}
+	}
+}

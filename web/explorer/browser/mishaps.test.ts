@@ -44,6 +44,99 @@ test("a mistyped hash takes the last item's result away", async (t) => {
   await page.getByRole("button", { name: "Look up" }).click();
   await sees(page, "not 64 hex digits");
   assert.equal(await card(page, "Holders").count(), 0);
+  await card(page, "Lost and suspect copies").getByRole("row").nth(1).waitFor();
+});
+
+test("the list of lost copies can be filtered", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}#/items`);
+  const list = card(page, "Lost and suspect copies");
+  const lost = list.locator(`a[href$="${setting("LOST")}"]`);
+  for (const match of [setting("LOST").slice(0, 9).toUpperCase(), "onerror"]) {
+    await list.getByRole("searchbox").fill("no such thing");
+    await sees(page, /None of the \d+ matches/);
+    await list.getByRole("searchbox").fill(match);
+    await lost.waitFor();
+  }
+  await list.getByRole("button", { name: "Suspect" }).click();
+  await lost.waitFor({ state: "detached" });
+});
+
+test("Back and Forward check the fingerprint of the address that they lead to", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${PAGE}?mesh=${WRONG}#/`);
+  await page.evaluate(() => history.pushState(null, "", "#")); // another spelling of the same page
+  await page.getByRole("textbox").fill(setting("MESH"));
+  await page.getByRole("button", { name: "Pin", exact: true }).click();
+  await page.locator("main h1").waitFor();
+  await page.goBack();
+  assert.match(page.url(), new RegExp(WRONG));
+  await sees(page, "This is not the pinned mesh");
+  await page.goForward();
+  await page.locator("main h1").waitFor();
+});
+
+test("a pin that another tab replaces is checked again", async (t) => {
+  const page = await visitor(t);
+  await page.goto(PAGE);
+  await page.locator("main h1").waitFor();
+  const other = await page.context().newPage();
+  await other.goto(`${PAGE}#/fingerprint`);
+  await other.getByRole("textbox").fill(WRONG);
+  await other.getByRole("button", { name: "Pin", exact: true }).click();
+  await other.getByRole("button", { name: "Pin it anyway" }).click();
+  await sees(page, "This is not the pinned mesh");
+});
+
+test("a provider's page stays whole while the next verdict's figures arrive", async (t) => {
+  const page = await visitor(t);
+  const next = new EventEmitter();
+  const [published, asked, released] = [once(next, "published"), once(next, "asked"), once(next, "released")];
+  await page.context().route(/v1\/latest/, async (request) => {
+    if (!request.request().url().includes("after=")) {
+      const response = await request.fetch({ url: `${LIVE}v1/epochs/11/head` });
+      return request.fulfill({ response });
+    }
+    await published;
+    await request.continue();
+  });
+  await page.goto(`${PAGE}#/providers/2`);
+  await sees(page, /in epoch 11\./);
+  await settled(page);
+  await page.context().route("**/v1/epochs/12/proof*", async (request) => {
+    next.emit("asked");
+    await released;
+    await request.continue();
+  });
+  await page.evaluate(`new MutationObserver(() => {
+    if (document.querySelector(".waiting, [aria-busy=true]")) document.body.dataset.blanked = "yes";
+  }).observe(document.body, { subtree: true, childList: true, attributeFilter: ["aria-busy"] })`);
+  next.emit("published");
+  await asked;
+  assert.match(await page.locator("main").innerText(), /in epoch 11\./);
+  next.emit("released");
+  await sees(page, /in epoch 12\. It failed/);
+  assert.equal(await page.locator("body").getAttribute("data-blanked"), null);
+});
+
+test("held pay is shown as held, and as paid once a verdict settles it", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${setting("SETTLING")}explorer/#/providers/1?epoch=2`);
+  await sees(page, "held until it is verified");
+  const held = await figure(page, "Reward");
+  assert.notEqual(held, "0%");
+  await card(page, "History").getByRole("columnheader", { name: "Still held" }).waitFor();
+  await page.getByRole("link", { name: "Follow the latest" }).click();
+  await sees(page, "Over 7 epochs");
+  assert.deepEqual(await card(page, "History").getByRole("columnheader").allInnerTexts(), ["Epoch", "Paid"]);
+  assert.deepEqual(await card(page, "History").getByRole("cell").allInnerTexts(), ["2", held]);
+});
+
+test("an emptied provider's page still says why it failed", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${setting("SETTLING")}explorer/#/providers/0`);
+  await sees(page, "It failed when it was last challenged");
+  await sees(page, /challenges failed\. The line is 10%/);
 });
 
 test("a mistyped epoch is not taken for the latest", async (t) => {

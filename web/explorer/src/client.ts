@@ -51,6 +51,31 @@ export function call<M extends Method>(method: M, ...args: Parameters<Service[M]
   });
 }
 
+/** An input set larger than this is downloaded only on request. */
+export const AUTOMATIC_BYTES = 4e6;
+const NEEDS_INPUT_SET: Method[] = ["grid", "observation"];
+
+/** The calls whose results are on the page, and the results that `prepare` has fetched for the next verdict. */
+const shown = new Set<{ method: Method; args: unknown[] }>();
+let prepared = new Map<string, Outcome<unknown>>();
+
+const keyOf = (method: Method, args: unknown[]) => JSON.stringify([method, args]);
+
+/** Checks, under the verdict with root `next`, all that the page shows under `root`, so that it can change at once. */
+export async function prepare(root: string, next: string): Promise<void> {
+  const results = (prepared = new Map<string, Outcome<unknown>>());
+  const fits = async () => ((await call("reportsSize", next)).done?.value ?? Infinity) <= AUTOMATIC_BYTES;
+  const wanted = [...shown].filter(({ args }) => args[0] === root);
+  await Promise.all(
+    wanted.map(async ({ method, args }) => {
+      if (NEEDS_INPUT_SET.includes(method) && !(await fits())) return;
+      const again = args.with(0, next) as Parameters<Service[Method]>;
+      const outcome = await call(method, ...again);
+      if (outcome.done) results.set(keyOf(method, again), outcome);
+    }),
+  );
+}
+
 const FIRST_RETRY_MS = 1000;
 const LONGEST_RETRY_MS = 30_000;
 
@@ -59,22 +84,28 @@ const LONGEST_RETRY_MS = 30_000;
  * in between, give the component a key.
  */
 export function useCall<M extends Method>(method: M, ...args: Parameters<Service[M]>): Outcome<Result<M>> {
-  const key = JSON.stringify([method, args]);
+  const key = keyOf(method, args);
+  const ready = prepared.get(key) as Outcome<Result<M>> | undefined;
   const [last, setLast] = useState<{ key: string; outcome: Outcome<Result<M>> }>();
   // A plain effect would wait for a frame first, at each level of calls that depend on one another.
   useLayoutEffect(() => {
     let wanted = true;
     async function attempt(pause: number) {
-      const outcome = await call(method, ...args);
+      const outcome = ready ?? (await call(method, ...args));
       if (!wanted) return;
       setLast({ key, outcome });
       if (outcome.failure?.status !== undefined)
         setTimeout(() => wanted && void attempt(Math.min(2 * pause, LONGEST_RETRY_MS)), pause);
     }
+    const onPage = { method, args };
+    shown.add(onPage);
     void attempt(FIRST_RETRY_MS);
-    return () => (wanted = false);
+    return () => {
+      wanted = false;
+      shown.delete(onPage);
+    };
   }, [key]);
-  return last?.key === key ? last.outcome : { done: last?.outcome.done, stale: true };
+  return last?.key === key ? last.outcome : (ready ?? { done: last?.outcome.done, stale: true });
 }
 
 /** The bytes that have arrived since the component appeared. */

@@ -1,7 +1,7 @@
 // Keeps the newest verdict, and the time, current.
 
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { call } from "./client.js";
+import { call, prepare } from "./client.js";
 import type { Failure, Result } from "./messages.js";
 
 export type Mesh = Result<"mesh">;
@@ -16,6 +16,9 @@ export interface Shown {
 /** A static mirror answers at once, so requests for the next verdict are at least this far apart. */
 const POLL_MS = 3000;
 
+/** How long a verdict stays on the page while the figures of the next are checked. */
+const PREPARE_MS = 20_000;
+
 /** A failure does not displace the last verdict: that one is still the newest known. */
 export function useLatest(): { view?: View; failure?: Failure } {
   const [state, setState] = useState<ReturnType<typeof useLatest>>({});
@@ -25,6 +28,8 @@ export function useLatest(): { view?: View; failure?: Failure } {
       const asked = performance.now();
       const { done, failure } = await call("latest", known?.epoch);
       const view = done && done.value.root !== known?.root ? done.value : known;
+      if (known && view && view !== known)
+        await Promise.race([prepare(known.root, view.root), new Promise((end) => setTimeout(end, PREPARE_MS))]);
       setState({ view, failure });
       if (wanted) setTimeout(() => void poll(view), asked + POLL_MS - performance.now());
     }

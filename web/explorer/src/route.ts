@@ -44,13 +44,19 @@ export function link(change: Partial<Route>): string {
   return `#/${page}${subject ? `/${subject}` : ""}${epoch === undefined ? "" : `?epoch=${epoch}`}`;
 }
 
+/**
+ * Each of these makes a new route, against which the pin is checked again. Back and Forward can change the address
+ * before the # alone, or bring a frozen page back, and another tab can change the stored pin.
+ */
+const ROUTE_EVENTS = ["hashchange", "popstate", "pageshow", "storage"];
+
 export function useRoute(): Route {
   const [route, setRoute] = useState(current);
   useEffect(() => {
     const update = () => setRoute(current());
-    addEventListener("hashchange", update);
+    for (const name of ROUTE_EVENTS) addEventListener(name, update);
     update();
-    return () => removeEventListener("hashchange", update);
+    return () => ROUTE_EVENTS.forEach((name) => removeEventListener(name, update));
   }, []);
   useEffect(() => scrollTo(0, 0), [route.page, route.subject]);
   return route;

@@ -3,6 +3,7 @@
 import { browserMemory } from "../../verifier/src/browser.js";
 import {
   type Certified,
+  type Finding,
   parseGenesis,
   type ProviderRow,
   Site,
@@ -11,6 +12,7 @@ import {
   Verifier,
 } from "../../verifier/src/index.js";
 import { toColumns } from "./columns.js";
+import { type FindingState, stateOf } from "./finding.js";
 import { Recent } from "./recent.js";
 
 /** How many epochs a history shows. */
@@ -41,6 +43,18 @@ const auditorsOf = perVerdict((verdict) => verdict.auditors());
 const columnsOf = lastVerdict(async (verdict) => toColumns(await verdict.providers()));
 const findingsOf = lastVerdict((verdict) => verdict.findings());
 const reportsOf = lastVerdict((verdict) => verdict.reports());
+
+/** A provider's row, with the pay that the verdict holds for it. */
+async function earningOf(verdict: Verdict, id: number) {
+  const row = await verdict.provider(id);
+  if (!row) return undefined;
+  const mayHold =
+    row.unverified ||
+    row.disputed ||
+    verdict.header.sections.some(({ name, count }) => name === "job pay" && count > 0);
+  const account = mayHold ? (await verdict.ask({ kind: "account", id })).account : undefined;
+  return { ...row, held: account?.held ?? 0, jobPay: account?.jobPay };
+}
 
 export type Service = Awaited<ReturnType<typeof openService>>;
 
@@ -113,19 +127,28 @@ export async function openService(server: string, onBytes: (count: number) => vo
 
     providers: (root: string) => columnsOf(under(root)),
     provider: (root: string, id: number) => under(root).provider(id),
-    providerHistory: (root: string, id: number) => overTime(root, (verdict) => verdict.provider(id)),
-    async findings(root: string, limit: number, provider?: number) {
-      const findings = (await findingsOf(under(root))).filter(
+    providerHistory: (root: string, id: number) => overTime(root, (verdict) => earningOf(verdict, id)),
+    /** `search` is the start of an item's hash, part of a provider's name, or a provider's ID. */
+    async findings(
+      root: string,
+      limit: number,
+      provider: number | undefined,
+      search: string,
+      state: FindingState | "all",
+    ) {
+      const verdict = under(root);
+      const all = (await findingsOf(verdict)).filter(
         (finding) => provider === undefined || finding.provider === provider,
       );
-      return { count: findings.length, first: findings.slice(0, limit) };
+      const wanted = search.trim().toLowerCase();
+      const names = wanted && provider === undefined ? (await columnsOf(verdict)).names : [];
+      const matches = ({ item, provider: id }: Finding) =>
+        item.startsWith(wanted) || String(id) === wanted || names[id]?.toLowerCase().includes(wanted);
+      const found = all.filter((finding) => (state === "all" || stateOf(finding) === state) && matches(finding));
+      return { total: all.length, count: found.length, first: found.slice(0, limit) };
     },
     wrongJobs: async (root: string, id: number) => (await under(root).ask({ kind: "wrong-jobs", id })).wrongJobs ?? [],
-    async jobPay(root: string, id: number) {
-      const verdict = under(root);
-      if (!verdict.header.sections.some(({ name }) => name === "job pay")) return undefined;
-      return (await verdict.ask({ kind: "account", id })).account?.jobPay;
-    },
+    earning: (root: string, id: number) => earningOf(under(root), id),
     item: (root: string, id: string) => under(root).item(id),
 
     reportsSize: (root: string) => under(root).reportsSize(),

@@ -156,7 +156,7 @@ export class Site implements PathSource {
     } catch (error) {
       if (error instanceof Refused || error instanceof Unavailable) throw error;
       throw new Unavailable(
-        `the server did not deliver ${path}: ${stalled.signal.aborted ? "it stalled" : String(error)}`,
+        `the server did not deliver ${path}: ${stalled.signal.aborted ? "it stalled" : error instanceof Error ? error.message : String(error)}`,
       );
     } finally {
       clearTimeout(timer);

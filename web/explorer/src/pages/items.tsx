@@ -20,7 +20,7 @@ export function ItemsPage({ view, subject }: Shown & { subject?: string }) {
     <>
       <Heading title="Items">Look up who holds an item in epoch {view.epoch}, and whether each copy passes.</Heading>
       <HashForm label="The item's BLAKE3 hash" action="Look up" initial={subject} onSubmit={lookUp} />
-      {malformed ? null : id ? (
+      {id && !malformed ? (
         <Lookup root={view.root} id={id} />
       ) : (
         <Card title="Lost and suspect copies">

@@ -1,22 +1,25 @@
-import { hasFailed, type ProviderRow, UNIT, WHOLE } from "../../../verifier/src/rows.js";
+import { hasFailed, type JobPay, type ProviderRow, UNIT, WHOLE } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
 import { bytes, count, percent, plural, short } from "../format.js";
 import { Bars, epochAxis, Legend } from "../parts/charts.js";
 import { Findings } from "../parts/findings.js";
 import { Grid } from "../parts/grid.js";
+import { PayHistory } from "../parts/pay.js";
 import { Badge, Card, Checked, Facts, Heading, Notice, Stat, Table, toneOf } from "../parts/ui.js";
+import type { Earning } from "../pay.js";
 import { reason } from "../reason.js";
 import { link } from "../route.js";
 
 export function ProviderPage({ view, id }: Shown & { id: number }) {
   return (
-    <Checked outcome={useCall("provider", view.root, id)}>
+    <Checked outcome={useCall("earning", view.root, id)}>
       {(row) =>
         row ? (
           <>
             <Summary row={row} view={view} />
-            <HeldJobPay root={view.root} id={id} />
+            {row.runs === 0 && <LastFailure view={view} id={id} />}
+            {row.jobPay && <HeldJobPay pay={row.jobPay} />}
             <Card title="Auditors by slots" note="time runs downwards">
               <Grid root={view.root} provider={id} />
             </Card>
@@ -41,7 +44,7 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
   );
 }
 
-function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow; view: Shown["view"] }) {
+function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow & Earning; view: Shown["view"] }) {
   const badges = (
     <>
       <Badge status={row.standing} />
@@ -61,8 +64,8 @@ function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow; view: S
             ? `failed for ${plural(row.failedEpochs, "epoch")}`
             : "a moving average of its pass rate"}
         </Stat>
-        <Stat label="Reward" value={percent(row.share, WHOLE)}>
-          {row.share === 0 && row.passingBytes > 0 && (row.unverified || row.disputed) && "held until it is verified, "}
+        <Stat label="Reward" value={percent(row.share + row.held, WHOLE)} tone={row.held > 0 ? "warn" : "plain"}>
+          {row.held > 0 && "held until it is verified, "}
           for {bytes(row.passingBytes)} and {plural(row.jobs, "job")}
         </Stat>
         <Stat label="Challenges" value={count(row.challenges)}>
@@ -76,27 +79,33 @@ function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow; view: S
   );
 }
 
-function HeldJobPay({ root, id }: { root: string; id: number }) {
-  const outcome = useCall("jobPay", root, id);
-  if (!outcome.failure && !outcome.done?.value) return null;
+/** A provider that was emptied is not challenged, so the reason for its failure is in an earlier verdict. */
+function LastFailure({ view, id }: Pick<Shown, "view"> & { id: number }) {
+  const { done, stale } = useCall("providerHistory", view.root, id);
+  const last = done?.value.findLast(({ value }) => value.runs > 0 && !value.unverified);
+  if (stale || !last || !hasFailed(last.value.standing)) return null;
   return (
-    <Checked outcome={outcome}>
-      {(pay) => (
-        <>
-          {pay?.forfeits && (
-            <Notice tone="bad" title="Its held pay for jobs is forfeited">
-              Auditors did not find those jobs right.
-            </Notice>
-          )}
-          {pay && !(pay.forfeits && pay.jobs === 0) && (
-            <Notice tone="warn" title="Its pay for jobs is held">
-              No holder served the input of one to the auditors. Pay for {plural(pay.jobs, "job")} waits until they have
-              re-run it and found it right. Those of this epoch earned {percent(pay.share, WHOLE)} of the reward.
-            </Notice>
-          )}
-        </>
+    <Notice tone="bad" title={`It failed when it was last challenged, in epoch ${last.epoch}`}>
+      {reason(last.value, view.auditors)} <a href={link({ epoch: last.epoch })}>See that epoch</a>
+    </Notice>
+  );
+}
+
+function HeldJobPay({ pay }: { pay: JobPay }) {
+  return (
+    <>
+      {pay.forfeits && (
+        <Notice tone="bad" title="Its held pay for jobs is forfeited">
+          Auditors did not find those jobs right.
+        </Notice>
       )}
-    </Checked>
+      {!(pay.forfeits && pay.jobs === 0) && (
+        <Notice tone="warn" title="Its pay for jobs is held">
+          No holder served the input of one to the auditors. Pay for {plural(pay.jobs, "job")} waits until they have
+          re-run it and found it right. Those of this epoch earned {percent(pay.share, WHOLE)} of the reward.
+        </Notice>
+      )}
+    </>
   );
 }
 
@@ -112,11 +121,12 @@ function History({ root, id }: { root: string; id: number }) {
                 height: Math.max(0.02, value.score / UNIT),
                 tone: toneOf(value.standing),
                 label: history.length <= 8 ? percent(value.score, UNIT) : undefined,
-                title: `Epoch ${epoch}: ${value.standing}, score ${percent(value.score, UNIT)}, reward ${percent(value.share, WHOLE)}`,
+                title: `Epoch ${epoch}: ${value.standing}, score ${percent(value.score, UNIT)}, reward ${percent(value.share + value.held, WHOLE)}${value.held > 0 ? ", held" : ""}`,
                 href: link({ epoch }),
               }))}
             />
             <Legend keys={{ passing: "good", failed: "bad" }} />
+            <PayHistory history={history} />
           </>
         )}
       </Checked>

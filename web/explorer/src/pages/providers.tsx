@@ -91,6 +91,6 @@ function Cells({ columns: { names, standings, doubts, values }, id }: { columns:
     percent(value("failures"), 1),
     count(value("lost")),
     bytes(value("bytes")),
-    percent(value("share"), WHOLE),
+    doubts[id] && value("share") === 0 && value("bytes") > 0 ? "held" : percent(value("share"), WHOLE),
   ].map((cell) => <span role="cell">{cell}</span>);
 }

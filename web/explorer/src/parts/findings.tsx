@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import { useCall } from "../client.js";
+import { stateOf } from "../finding.js";
 import { bytes, count, short } from "../format.js";
 import { link } from "../route.js";
 import { Badge, Checked, Table } from "./ui.js";
@@ -14,35 +15,61 @@ function ProviderLink({ root, id }: { root: string; id: number }) {
   );
 }
 
+const STATES = { all: "All", lost: "Lost", unavailable: "Unavailable", suspect: "Suspect" };
+
 /** The copies that are lost or suspect, at one provider or at all. */
 export function Findings({ root, provider }: { root: string; provider?: number }) {
   const [limit, setLimit] = useState(PAGE);
+  const [search, setSearch] = useState("");
+  const [state, setState] = useState<keyof typeof STATES>("all");
+  const outcome = useCall("findings", root, limit, provider, search, state);
+  const label = provider === undefined ? "Filter by item or provider" : "Filter by item";
   return (
-    <Checked outcome={useCall("findings", root, limit, provider)}>
-      {({ count: total, first }) =>
-        total === 0 ? (
-          <p>No copy is lost or suspect.</p>
-        ) : (
-          <>
-            <Table
-              columns={["Item", "Status", "Provider", "Size", "Since epoch", "Confirmed by"]}
-              rows={first.map((finding) => [
-                <a href={link({ page: "items", subject: finding.item })}>
-                  <code>{short(finding.item)}</code>
-                </a>,
-                <Badge status={finding.lost ? "lost" : finding.unavailable ? "unavailable" : "suspect"} />,
-                <ProviderLink key={finding.provider} root={root} id={finding.provider} />,
-                bytes(finding.size),
-                finding.since,
-                finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers,
-              ])}
-            />
-            {total > first.length && (
-              <button onClick={() => setLimit(4 * limit)}>Show more of the {count(total)}</button>
-            )}
-          </>
-        )
-      }
-    </Checked>
+    <>
+      {outcome.done?.value.total !== 0 && (
+        <div class="controls">
+          <input
+            type="search"
+            placeholder={label}
+            aria-label={label}
+            value={search}
+            onInput={(event) => setSearch(event.currentTarget.value)}
+          />
+          <div class="choice">
+            {(Object.keys(STATES) as (keyof typeof STATES)[]).map((key) => (
+              <button aria-pressed={key === state} onClick={() => setState(key)}>
+                {STATES[key]}
+              </button>
+            ))}
+          </div>
+        </div>
+      )}
+      <Checked outcome={outcome}>
+        {({ total, count: matching, first }) =>
+          matching === 0 ? (
+            <p>{total === 0 ? "No copy is lost or suspect." : `None of the ${count(total)} matches.`}</p>
+          ) : (
+            <>
+              <Table
+                columns={["Item", "Status", "Provider", "Size", "Since epoch", "Confirmed by"]}
+                rows={first.map((finding) => [
+                  <a href={link({ page: "items", subject: finding.item })}>
+                    <code>{short(finding.item)}</code>
+                  </a>,
+                  <Badge status={stateOf(finding)} />,
+                  <ProviderLink key={finding.provider} root={root} id={finding.provider} />,
+                  bytes(finding.size),
+                  finding.since,
+                  finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers,
+                ])}
+              />
+              {matching > first.length && (
+                <button onClick={() => setLimit(4 * limit)}>Show more of the {count(matching)}</button>
+              )}
+            </>
+          )
+        }
+      </Checked>
+    </>
   );
 }

@@ -2,16 +2,13 @@
 
 import { useState } from "preact/hooks";
 import type { Cell, Report } from "../../../verifier/src/index.js";
-import { useCall } from "../client.js";
+import { AUTOMATIC_BYTES, useCall } from "../client.js";
 import { bytes, count, plural, short } from "../format.js";
 import type { Result } from "../messages.js";
 import { isDistrusted, type Pattern, readPattern } from "../pattern.js";
 import { link } from "../route.js";
 import { Axis, Legend } from "./charts.js";
 import { Checked, Notice, type Tone } from "./ui.js";
-
-/** An input set larger than this is downloaded only on request. */
-const AUTOMATIC_BYTES = 4e6;
 
 const PATTERNS: Record<Pattern, [Tone, string, string]> = {
   unseen: ["plain", "Not challenged", "No auditor reported on it in this epoch."],

@@ -20,6 +20,15 @@ export function Notice({ tone, title, children }: Parent & { tone: Tone; title: 
   );
 }
 
+function advice(status: Failure["status"]): string {
+  if (status === undefined) return "The page could not check this. Reloading it may help.";
+  if (status === 0) return "The server cannot be reached. The page keeps trying.";
+  if (status === 403 || status === 404)
+    return "This server does not have it. It may be older than the server keeps, or not be published yet.";
+  if (status === 200) return "Something between you and the server, such as a sign-in page, answered in its place.";
+  return "The server is busy or in trouble. The page keeps trying.";
+}
+
 export function Problem({ failure }: { failure: Failure }) {
   return failure.refused ? (
     <Notice tone="bad" title="Verification failed">
@@ -27,7 +36,7 @@ export function Problem({ failure }: { failure: Failure }) {
     </Notice>
   ) : (
     <Notice tone="warn" title="Not available">
-      This could not be checked: {failure.message}.
+      {advice(failure.status)} <small>Details: {failure.message}.</small>
     </Notice>
   );
 }

@@ -1,0 +1,55 @@
+// What became of a provider's pay in a run of verdicts. `auditmesh rewards` is the authority, and
+// testdata/pay.json holds both to the same sums.
+
+import type { JobPay, ProviderRow } from "../../verifier/src/rows.js";
+
+export type Earning = Pick<ProviderRow, "standing" | "unverified" | "disputed" | "runs" | "share"> & {
+  /** The share that waits for a verdict that verifies the provider. */
+  held: number;
+  jobPay?: JobPay | undefined;
+};
+
+export interface Point {
+  epoch: number;
+  value: Earning;
+}
+
+/** "unknown" means that the provider's own rows do not tell. */
+export type Fate = "paid" | "held" | "refused" | "unknown";
+
+export type Pay = Record<Fate, number>;
+
+/** A held share is settled by the first verified row. For a provider with nothing to audit, the whole table decides. */
+function fateOfShare(from: Earning[]): Fate {
+  for (const row of from) {
+    if (row.standing === "retired") return "unknown";
+    if (!row.unverified && !row.disputed) return row.standing === "passing" ? "paid" : "refused";
+    if (row.runs === 0) return "unknown";
+  }
+  return "held";
+}
+
+/** Pay for jobs is freed by the first verdict that no longer lists it. */
+function fateOfHold(later: Earning[]): Fate {
+  const end = later.find(({ jobPay }) => !jobPay || jobPay.forfeits);
+  return !end ? "held" : end.jobPay ? "refused" : "paid";
+}
+
+const WORST_FIRST: Fate[] = ["refused", "unknown", "held", "paid"];
+
+/** Splits each epoch's share by what the later verdicts in `history`, which is oldest first, made of it. */
+export function settle(history: Point[]): (Pay & { epoch: number })[] {
+  return history.map(({ epoch, value: { share, held, jobPay } }, i) => {
+    const from = history.slice(i).filter((point, steps) => point.epoch === epoch + steps);
+    const rows = from.map(({ value }) => value);
+    // A verdict that the server lacks may have settled what is open here.
+    const known = (fate: Fate) => (fate === "held" && i + from.length < history.length ? "unknown" : fate);
+    const [ofShare, ofHold] = [known(fateOfShare(rows)), known(fateOfHold(rows.slice(1)))];
+    const pay = { epoch, paid: share, held: 0, refused: 0, unknown: 0 };
+    pay[ofShare] += held;
+    pay[WORST_FIRST.find((fate) => fate === ofShare || fate === ofHold) ?? "paid"] += jobPay?.share ?? 0;
+    return pay;
+  });
+}
+
+export const total = (pays: Pay[], fate: Fate): number => pays.reduce((sum, pay) => sum + pay[fate], 0);
