@@ -11,6 +11,6 @@
 **Cause.** Each value went to a library's parser, which chose one of two readings.
 
 **Options for `--keep`.** Refusing everything under a day would also refuse `12h` on a full disk, and the seconds that test meshes use. Reading `m` as months would change old command lines in silence.
-Only an `m` with no hours before it or seconds after it has two readings, so only that is refused.
+Only an `m` with no hours before it or seconds after it has two readings, so only that is refused. At first it was refused everywhere, which stopped a test mesh that kept five minutes of one-second epochs. Nobody keeps months of those.
 
 **Tests.** `internal/cli/settings_test.go`.

@@ -38,6 +38,9 @@ the data folder may start empty. It logs JSON lines to standard error.`,
 			if err := f.load(); err != nil {
 				return err
 			}
+			if err := checkKeep(cmd, f.config.Genesis); err != nil {
+				return err
+			}
 			log, flush := startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, &slog.HandlerOptions{Level: f.level, ReplaceAttr: readableDurations})
 			defer flush()
 			f.config.Log = log

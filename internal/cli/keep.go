@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"time"
@@ -9,6 +8,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // leastSetting annotates a --keep that a setting may lengthen, and only the flag may shorten. Other
@@ -18,34 +19,43 @@ const leastSetting = "least-setting"
 // shortens reports whether a setting must be passed over for that reason.
 func shortens(f *pflag.Flag, value string) bool {
 	_, guarded := f.Annotations[leastSetting]
-	var set keepTime
-	return guarded && set.Set(value) == nil && set < *f.Value.(*keepTime)
+	set, err := model.ParseDuration(value)
+	return guarded && err == nil && time.Duration(set) < *f.Value.(*keepFlag).keep
 }
 
-// keepTime is a flag such as 90d. Whatever is older gets deleted, so a value that has two readings is refused.
-type keepTime time.Duration
+// keepFlag is a time such as 90d.
+type keepFlag struct {
+	keep  *time.Duration
+	typed string
+}
 
-// bareMinutes matches an m with no hours before it or seconds after it. Backup programs read that as months.
-var bareMinutes = regexp.MustCompile(`^[^h]*m$`)
+func (k *keepFlag) Type() string { return "duration" }
 
-func (k *keepTime) Type() string { return "duration" }
+func (k *keepFlag) String() string { return model.Duration(*k.keep).String() }
 
-func (k *keepTime) String() string { return model.Duration(*k).String() }
-
-func (k *keepTime) Set(text string) error {
+func (k *keepFlag) Set(text string) error {
 	d, err := model.ParseDuration(text)
 	if err != nil {
 		return fmt.Errorf("give a time such as 12h, 30d, 8w or 1y: %w", err)
 	}
-	if bareMinutes.MatchString(text) {
-		return errors.New("m could mean minutes or months; write a month as 30d, and a minute as 60s")
-	}
-	*k = keepTime(d)
+	*k.keep, k.typed = time.Duration(d), text
 	return nil
 }
 
 // addKeepFlag adds --keep, which unlike a plain duration takes days and weeks.
+// The command must call checkKeep before it deletes anything.
 func addKeepFlag(cmd *cobra.Command, keep *time.Duration, byDefault time.Duration, usage string) {
 	*keep = byDefault
-	cmd.Flags().Var((*keepTime)(keep), "keep", usage)
+	cmd.Flags().Var(&keepFlag{keep: keep}, "keep", usage)
+}
+
+// bareMinutes matches an m with no hours before it or seconds after it. Backup programs read that as months.
+var bareMinutes = regexp.MustCompile(`^[^h]*m$`)
+
+// checkKeep refuses a --keep that has two readings. A test mesh's epochs take seconds, so there it means minutes.
+func checkKeep(cmd *cobra.Command, g *mesh.Genesis) error {
+	if typed := cmd.Flag("keep").Value.(*keepFlag).typed; bareMinutes.MatchString(typed) && !g.Test {
+		return usageError(fmt.Errorf("--keep %s could mean minutes or months; write a month as 30d, and a minute as 60s", typed))
+	}
+	return nil
 }

@@ -36,6 +36,9 @@ do not keep it, and 3 if the next verdict is late.`,
 			if err != nil {
 				return err
 			}
+			if err := checkKeep(cmd, c.Genesis()); err != nil {
+				return err
+			}
 			if follow {
 				outliveReaders()
 				options.Follow = func(result client.MirrorResult, err error) {

@@ -93,6 +93,9 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
+	if err := checkKeep(cmd, c.Genesis()); err != nil {
+		return err
+	}
 	row, err := v.ProviderNamed(cmd.Context(), name)
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // settled returns the value that a command's flag gets, given a config file.
@@ -94,11 +96,16 @@ func TestASettingMayNameAPathInTheHomeFolder(t *testing.T) {
 
 // Backup programs read 1m as a month.
 func TestAKeepThatCouldBeMinutesOrMonthsIsRefused(t *testing.T) {
-	for _, command := range []string{"mirror", "auditor", "provider prune"} {
-		for config, line := range map[string]string{"": command + " --keep 1m", "keep: 12m": command, "keep: 1y6m": command} {
-			if _, err := settled(t, config, line, "keep"); err == nil || !strings.Contains(err.Error(), "minutes or months") {
-				t.Errorf("%q with %q gives %v", line, config, err)
-			}
+	for keep, refused := range map[string]bool{"1m": true, "12m": true, "1y6m": true, "1h30m": false, "60s": false, "5ms": false, "30d": false} {
+		cmd := newMirrorCommand()
+		if err := cmd.Flags().Set("keep", keep); err != nil {
+			t.Fatal(err)
+		}
+		if err := checkKeep(cmd, new(mesh.Genesis)); (err != nil) != refused {
+			t.Errorf("%s gives %v", keep, err)
+		}
+		if err := checkKeep(cmd, &mesh.Genesis{Test: true}); err != nil {
+			t.Errorf("in a test mesh %s gives %v", keep, err)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func TestTheExplorersExamplesOfPayAreTheLedgers(t *testing.T) {
 			if err := ledger.Add(1+epoch, auditors, []verdict.ProviderRow{row}, []uint64{held}, jobs, verdict.Whole-row.Share); err != nil {
 				t.Fatal(err)
 			}
-			e := earning{row.Standing.String(), row.Unverified, row.Disputed, uint32(row.Runs), row.Share, held, nil}
+			e := earning{row.Standing.String(), row.Unverified, row.Disputed, row.Runs, row.Share, held, nil}
 			if pay, listed := jobs[0]; listed {
 				e.JobPay = &jobEarning{pay.Share, pay.Forfeits}
 			}
