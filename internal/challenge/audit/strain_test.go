@@ -29,3 +29,16 @@ func TestMakeUpsDoNotOverloadAProviderThatServesItsPlan(t *testing.T) {
 		r.expectNoFailures(1)
 	})
 }
+
+func TestASlowFirstPassPausesExtraChallenges(t *testing.T) {
+	const patience = 5 * time.Second
+	began := time.Unix(1000, 0)
+	for took, want := range map[time.Duration]bool{patience / 10: false, patience / 2: true} {
+		var s strain
+		now := began.Add(took)
+		s.note(now, &flight{Read: Read{Patience: patience}, began: began}, time.Hour)
+		if s.behind(now, 0) != want || s.behind(now.Add(restAnswers*patience), 0) {
+			t.Errorf("after a first pass in %v, the provider is behind: want %v, and only for a while", took, want)
+		}
+	}
+}
