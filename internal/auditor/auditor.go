@@ -31,6 +31,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/challenge/route"
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
@@ -121,14 +122,15 @@ type node struct {
 	providers  *route.Network
 	router     *route.Router
 
-	runner   *audit.Runner
-	replayed chan struct{} // closed once the runner has the stored batches
-	own      chan *batch.Batch
-	deferred *batch.Batch // taken from own by a session, and not yet submitted
-	clock    clockGuard   // only the runner's goroutine touches it
-	vouchers docket.Vouchers
-	tips     exam.Tips
-	modules  modules
+	runner    *audit.Runner
+	replayed  chan struct{} // closed once the runner has the stored batches
+	own       chan *batch.Batch
+	deferred  *batch.Batch // taken from own by a session, and not yet submitted
+	clock     clockGuard   // only the runner's goroutine touches it
+	vouchers  docket.Vouchers
+	tips      exam.Tips
+	modules   modules
+	jobInputs *cache.Cache
 
 	records     *carry.Book
 	recordFiles recordFiles
@@ -174,6 +176,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.network.Close()
+	n.openJobInputs()
 	n.openRunner()
 	n.report("some providers cannot be read from this machine", fetch.Config{Sources: n.cfg.Sources}.Check())
 	n.advance(base)
@@ -199,7 +202,7 @@ func (n *node) run(ctx context.Context) error {
 	wait.Signal(n.gaps)
 	for _, task := range []func(context.Context){
 		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention,
-		n.keepReceipts, n.probeAuditors,
+		n.keepReceipts, n.expireJobInputs, n.probeAuditors,
 	} {
 		start(task)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -32,6 +33,7 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
 	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)
+	mux.Handle("GET "+cache.Path+"/", n.jobInputs)
 	mux.HandleFunc("PUT /v1/modules/{hash}", func(w http.ResponseWriter, r *http.Request) {
 		if hash, ok := moduleHash(w, r); ok {
 			n.takeModule(w, r, hash, modules)

@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -64,6 +65,8 @@ type Setup struct {
 	Vouchers *docket.Vouchers
 	// Records holds the job records to carry. If it is nil, there are none.
 	Records *carry.Book
+	// RunsNoJobs says that this machine cannot run jobs. The auditor then neither claims nor votes on any.
+	RunsNoJobs bool
 	// ExtraPerSecond caps contests and make-up challenges. 0 means the default.
 	ExtraPerSecond int
 	// MaxInFlight caps the reads that await an answer. 0 means the default.
@@ -116,9 +119,7 @@ type Desk struct {
 
 	agenda   *agenda.Agenda
 	exams    *exam.Examiner
-	reruns   jobQueue
-	holds    holds
-	rotas    rotas
+	reruns   *rerun.Machine
 	reaching bool                    // most runs passed in the slot that was last closed
 	idle     map[mesh.AuditorID]bool // found, and not yet reported
 }
@@ -134,6 +135,7 @@ func NewDesk(setup Setup) *Desk {
 		verdict: verdict.Origin(setup.Genesis).Header,
 		idle:    map[mesh.AuditorID]bool{},
 	}
+	d.reruns = rerun.New(setup.Genesis.Schedule, rerunHost{d})
 	d.agenda.Carry = func(a batch.Admission) bool {
 		return a.Epoch == d.now.plan.Epoch && d.Tips.Admit(a, len(d.now.Charter.Roster)) == nil
 	}
@@ -187,13 +189,12 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	d.exams.Enter(d.slotOf(t, origin))
 	d.openNewest(epoch)
 	d.recallReleased()
+	d.beginReruns()
 	d.hearEarly()
 	if d.signed[origin] != nil {
 		return nil, ErrSigned
 	}
 
-	d.retryHolds()
-	d.tendRotas()
 	contests := t.tally.contests(slot, int(t.Charter.Params.ContestExtra))
 	for i, c := range contests {
 		if d.exams.Wanted(c.provider) { // finding its losses needs the room more

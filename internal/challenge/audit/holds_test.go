@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/reward"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -54,7 +55,7 @@ func (r *payroll) jobPay(p mesh.ProviderID) bool { return r.paid[p]-r.before[p] 
 // jobOnItem returns a record that is due in the running epoch, of a job on one of the provider's items.
 func (r *rig) jobOnItem(p mesh.ProviderID, n int, result job.Digest) job.Record {
 	j := r.record(p, n, result, 1).Job
-	j.Input, j.Epoch = r.items[p].ID, r.table.Epoch+1
+	j.Input, j.InputSize, j.Epoch = r.items[p].ID, r.inputSize, r.table.Epoch+1
 	rec := job.Sign(catalogtest.ProviderKey(p), r.Genesis.ID(), j, result)
 	must(0, rec.Countersign(r.Archive, r.Genesis.ID(), j.Epoch))
 	return rec
@@ -70,25 +71,14 @@ func withLongRig(t *testing.T, test func(*rig)) {
 	onRig(t, rigged{catalogtest.Found(t, m, catalogtest.WithJobs(catalogtest.Providers(4)), items), items}, test)
 }
 
-// narrowLine is a holder's, which can feed one re-run at a time.
-type narrowLine struct{ reading, began atomic.Int32 }
-
-func (l *narrowLine) rerun(ctx context.Context) (job.Digest, error) {
-	crowded, began := l.reading.Add(1) > 1, l.began.Add(1)
-	defer l.reading.Add(-1)
-	if wait.For(ctx, 20*time.Second); crowded || l.began.Load() != began {
-		return job.Digest{}, ErrSlowInput
-	}
-	return job.Digest{1}, nil
-}
-
 func TestACrowdOfRerunsCostsASlowHolderNoPay(t *testing.T) {
 	withLongRig(t, func(rig *rig) {
 		r := &payroll{rig: rig}
-		var line narrowLine
+		line := narrowLine()
+		r.inputSize = 5 << 20
 		right := r.jobOnItem(0, 0, job.Digest{1})
 		r.adjust = func(seat int, c *Config) {
-			c.Rerun = func(ctx context.Context, _ View, _ *job.Record) (job.Digest, error) { return line.rerun(ctx) }
+			c.FetchInput = line.fetchAt(seat)
 			if seat > 4 {
 				c.Edit = func(_ batch.Origin, _ *challenge.Plan, body *batch.Body) {
 					body.Claims = []batch.Claim{batch.ClaimOnJob(batch.Unserved, &right)}
@@ -112,9 +102,10 @@ func TestACrowdOfRerunsCostsASlowHolderNoPay(t *testing.T) {
 
 func TestACheatWhoseLineFeedsOneRerunAtATimeIsBarred(t *testing.T) {
 	withLongRig(t, func(r *rig) {
-		var line narrowLine
-		r.adjust = func(_ int, c *Config) {
-			c.Rerun = func(ctx context.Context, _ View, _ *job.Record) (job.Digest, error) { return line.rerun(ctx) }
+		line := narrowLine()
+		r.inputSize = 5 << 20
+		r.adjust = func(seat int, c *Config) {
+			c.FetchInput = line.fetchAt(seat)
 		}
 		r.startAll()
 		r.until(1, 0.5)
@@ -130,9 +121,8 @@ func TestACheatWhoseLineFeedsOneRerunAtATimeIsBarred(t *testing.T) {
 
 func TestAnInputThatAlwaysDripsHoldsItsProvidersPay(t *testing.T) {
 	withLongRig(t, func(r *rig) {
-		r.adjust = func(_ int, c *Config) {
-			c.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) { return job.Digest{}, ErrSlowInput }
-		}
+		line := drip()
+		r.adjust = func(seat int, c *Config) { c.FetchInput = line.fetchAt(seat) }
 		r.startAll()
 		r.until(1, 0.5)
 		for n := range 5 {
@@ -151,14 +141,14 @@ func TestAHeldJobThatIsSlowToFetchDelaysNoOtherRerun(t *testing.T) {
 	withRig(t, 4, 5, 2, func(r *rig) {
 		var back atomic.Bool
 		r.adjust = func(_ int, c *Config) {
-			c.Rerun = func(ctx context.Context, _ View, rec *job.Record) (job.Digest, error) {
+			c.FetchInput = func(ctx context.Context, _ View, rec *job.Record, _ *rerun.Fetch) rerun.Outcome {
 				if rec.Provider == 1 {
-					return job.Digest{1}, nil
+					return rerun.Outcome{}
 				} else if !back.Load() {
-					return job.Digest{}, ErrUnserved
+					return rerun.Outcome{Err: rerun.ErrRefused}
 				}
 				wait.For(ctx, 2*time.Minute)
-				return job.Digest{}, ErrSlowInput
+				return rerun.Outcome{Err: rerun.ErrIncomplete}
 			}
 		}
 		r.startAll()
@@ -192,12 +182,7 @@ func TestJobPayWaitsWhileNoHolderServesAnInput(t *testing.T) {
 		var serving atomic.Bool
 		right := r.jobOnItem(slandered, 0, job.Digest{1})
 		r.adjust = func(seat int, c *Config) {
-			c.Rerun = func(_ context.Context, _ View, rec *job.Record) (job.Digest, error) {
-				if rec.Provider != slandered && (!serving.Load() || seat == 0) {
-					return job.Digest{}, ErrUnserved
-				}
-				return job.Digest{1}, nil
-			}
+			c.FetchInput = refusing(func(rec *job.Record) bool { return rec.Provider != slandered && (!serving.Load() || seat == 0) })
 			if seat > 4 {
 				c.Edit = func(_ batch.Origin, _ *challenge.Plan, body *batch.Body) {
 					body.Claims = []batch.Claim{batch.ClaimOnJob(batch.Unserved, &right)}
@@ -245,12 +230,7 @@ func TestJobsThatWereHeldAndAreRightEarnWhatOthersDid(t *testing.T) {
 				return outcomeIf(down.Load() && t.Provider < 2, mesh.NoAnswer)
 			}
 			r.adjust = func(_ int, c *Config) {
-				c.Rerun = func(_ context.Context, _ View, rec *job.Record) (job.Digest, error) {
-					if rec.Provider == held && rec.Epoch == 1 && !serving.Load() {
-						return job.Digest{}, ErrUnserved
-					}
-					return job.Digest{1}, nil
-				}
+				c.FetchInput = refusing(func(rec *job.Record) bool { return rec.Provider == held && rec.Epoch == 1 && !serving.Load() })
 			}
 			r.startAll()
 			for epoch := range mesh.Epoch(4) {
@@ -282,12 +262,7 @@ func TestAnOutageOfTheAuditorsRunsOutNoHold(t *testing.T) {
 			r := &payroll{rig: rig}
 			var serving atomic.Bool
 			r.adjust = func(_ int, c *Config) {
-				c.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) {
-					if !serving.Load() {
-						return job.Digest{}, ErrUnserved
-					}
-					return job.Digest{1}, nil
-				}
+				c.FetchInput = refusing(func(*job.Record) bool { return !serving.Load() })
 			}
 			r.startAll()
 			r.until(1, 0.5)
@@ -314,6 +289,54 @@ func TestAnOutageOfTheAuditorsRunsOutNoHold(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHeldJobThatIsTooSlowForAuditorsIsFreedUnlessOthersFindItWrong(t *testing.T) {
+	for _, c := range []struct {
+		fastSeats int
+		result    job.Digest
+	}{{0, job.Digest{1}}, {3, job.Digest{2}}} {
+		withRig(t, 4, 5, 2, func(rig *rig) {
+			r := &payroll{rig: rig}
+			var serving atomic.Bool
+			r.adjust = func(seat int, config *Config) {
+				config.FetchInput = refusing(func(*job.Record) bool { return !serving.Load() })
+				if seat >= c.fastSeats {
+					config.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) { return job.Digest{}, rerun.ErrEndless }
+				}
+			}
+			r.startAll()
+			r.until(1, 0.5)
+			r.carry(r.jobOnItem(0, 0, c.result), 1)
+			if r.verdict(); !isHeld(rig) {
+				r.t.Fatal("the job is not held")
+			}
+			serving.Store(true)
+			for range docket.Lifetime {
+				r.verdict()
+			}
+			if cheat := c.fastSeats > 0; isHeld(rig) || isBarred(rig) != cheat || r.paid[0] > 190_000 == cheat {
+				r.t.Errorf("%+v: held: %v; barred: %v; paid %d", c, isHeld(rig), isBarred(rig), r.paid[0])
+			}
+		})
+	}
+}
+
+func TestAuditorsThatRunNoJobsAccuseNobody(t *testing.T) {
+	withRig(t, 4, 5, 2, func(r *rig) {
+		r.adjust = func(_ int, c *Config) {
+			c.RunsNoJobs, c.FetchInput = true, refusing(func(*job.Record) bool { return true })
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		for n := range 5 {
+			r.carry(r.jobOnItem(0, n, job.Digest{1}), 1)
+		}
+		r.verdict()
+		if accusers := r.batches(func(b *batch.Batch) bool { return len(b.Claims) > 0 }); len(accusers) > 0 || r.rows[0].Jobs != 5 {
+			r.t.Errorf("%d batches make claims, and %d jobs count", len(accusers), r.rows[0].Jobs)
+		}
+	})
 }
 
 func TestPromise7ARecordWhoseAuditorsMissManyVerdictsIsPaidOnceAndRerun(t *testing.T) {

@@ -15,9 +15,6 @@ const (
 	establishedTenths = 9
 )
 
-// rerunTries is how often a sampled job is tried while it gives no result.
-const rerunTries = 3
-
 // recordsFor returns the records for a slot's batch, within room bytes.
 func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
 	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[docket.ShortID(id)] })
@@ -53,8 +50,17 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 		}
 		t.jobs[id] = true
 		t.jobsBy[rec.Provider]++
-		if d.rand.IntN(1000*t.Charter.Roster.Quorum()) < tenths*int(t.Charter.Params.RerunPercent) {
-			d.schedule(&Inquiry{term: t, record: new(*rec), tries: rerunTries}) // a copy lets the batch's other records go
+		// A draw of under 1000 comes once for each job, among a quorum.
+		if draw := d.rand.IntN(1000 * t.Charter.Roster.Quorum()); draw < tenths*int(t.Charter.Params.RerunPercent) {
+			d.reruns.Sample(rec, draw*d.jobsInAnEpoch(t, rec.Provider) < 1000)
 		}
 	}
+}
+
+// jobsInAnEpoch returns about how many jobs a provider has in one: as many as in t so far, or in the epoch before.
+func (d *Desk) jobsInAnEpoch(t *term, p mesh.ProviderID) int {
+	if d.before == nil {
+		return t.jobsBy[p]
+	}
+	return max(t.jobsBy[p], d.before.jobsBy[p])
 }

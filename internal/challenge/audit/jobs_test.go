@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
@@ -67,25 +66,4 @@ func TestABacklogOfSamplesDelaysNoConviction(t *testing.T) {
 			r.t.Errorf("the cheat is not barred, and %d filings are open", len(r.state.Filings))
 		}
 	})
-}
-
-func TestClaimsAndSamplesShareTheTimeForReruns(t *testing.T) {
-	now := time.Unix(0, 0)
-	schedule := mesh.NewSchedule(now, time.Hour)
-	for _, takes := range []map[bool]time.Duration{{true: time.Minute, false: time.Second}, {true: time.Second, false: time.Minute}} {
-		var queue jobQueue
-		for range 1000 {
-			queue.claims.Add(&Inquiry{claim: new(agenda.Case)})
-			queue.own.Add(new(Inquiry))
-		}
-		spent := map[bool]time.Duration{}
-		for range 500 {
-			queue.last, queue.began = queue.take(now, schedule), now
-			claim := queue.last.claim != nil
-			now, spent[claim] = now.Add(takes[claim]), spent[claim]+takes[claim]
-		}
-		if (spent[true] - spent[false]).Abs() > time.Minute {
-			t.Errorf("claims had %v, and samples %v", spent[true], spent[false])
-		}
-	}
 }

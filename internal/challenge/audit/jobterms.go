@@ -2,45 +2,46 @@ package audit
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// errUnsigned means that a record lacks its client's or its provider's signature.
-var errUnsigned = errors.New("the job's record is not properly signed")
 
 // jobTerms finds the keys, limits and catalog that a job is judged by: any that its client
 // could rightly have used. The plan's are no guide. A client goes by the newest version
 // that its verdict adopts, which is ahead of the plan, and a claim is heard epochs later.
 type jobTerms struct {
 	mesh   mesh.Hash
-	term   *term          // in which the job came up
+	term   *term          // the running epoch's
 	latest verdict.Header // when the re-run begins
 	view   func(epoch mesh.Epoch, seq uint64) (View, error)
 	header func(mesh.Epoch) (*verdict.Header, error) // of an earlier verdict; may be nil
 	first  mesh.Epoch                                // the first that has a verdict
 }
 
-// viewFor returns what to re-run a record under. It returns errUnsigned only if it had
+func (d *Desk) jobTerms() jobTerms {
+	return jobTerms{mesh: d.mesh, term: d.now, latest: d.verdict, view: d.View, first: d.Genesis.Schedule.First}
+}
+
+// viewFor returns what to re-run a record under. It returns rerun.ErrUnsigned only if it had
 // every version at hand under which the record could have been signed.
 func (t *jobTerms) viewFor(rec *job.Record) (View, error) {
 	counting, unseen := t.versions(rec.Due, rec.Due)
 	vouched := func(c challenge.Catalog) bool { return rec.VerifyClient(t.mesh, job.ClientsOf(c.Charter())) }
 	if !rec.VerifyClient(t.mesh, t.term.clients) && !slices.ContainsFunc(counting, vouched) {
-		return View{}, cmp.Or(unseen, t.awaits(rec.Due, adoptionLag), errUnsigned)
+		return View{}, cmp.Or(unseen, t.awaits(rec.Due, adoptionLag), rerun.ErrUnsigned)
 	}
 	// The client had the verdict before its job's epoch or, just after a cutoff, the one before that.
 	ordered, unseen := t.versions(max(rec.Epoch, 2)-2, max(rec.Epoch, 1)-1)
 	unseen = cmp.Or(unseen, t.awaits(rec.Epoch, 1))
 	ordered = slices.DeleteFunc(ordered, func(c challenge.Catalog) bool { return int(rec.Provider) >= len(c.Providers()) })
 	if !slices.ContainsFunc(ordered, func(c challenge.Catalog) bool { return rec.VerifyProvider(t.mesh, c.Providers()[rec.Provider].Key) }) {
-		return View{}, cmp.Or(unseen, errUnsigned)
+		return View{}, cmp.Or(unseen, rerun.ErrUnsigned)
 	}
 	charter := *t.term.Charter
 	for _, c := range ordered {

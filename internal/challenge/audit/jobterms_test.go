@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -18,17 +18,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
-// exacting needs of a view what a real re-run does, and finds every result wrong.
-type exacting struct{}
-
-func (exacting) Rerun(view View, rec *job.Record) (job.Digest, error) {
+// exacting needs of a view what a real re-run does.
+func exacting(view View, rec *job.Record) error {
 	if _, found, _ := view.Catalog.Item(rec.Input); !found {
-		return job.Digest{}, errors.New("no such item")
+		return errors.New("no such item")
 	}
-	return job.Digest{1}, rec.Check(view.Charter.Params)
+	return rec.Check(view.Charter.Params)
 }
 
 func TestAJobIsJudgedByWhatItsClientCouldRightlyHaveUsed(t *testing.T) {
+	const runs, undecided, dismissed = "run", "left undecided", "dismissed"
 	items := catalogtest.Items(3, 1, 1)
 	dropped, kept, placed := items[0], items[1], items[2]
 	oldClient, newClient, oldKey, newKey := meshtest.Key("old client"), meshtest.Key("new client"), catalogtest.ProviderKey(0), meshtest.Key("new")
@@ -53,17 +52,17 @@ func TestAJobIsJudgedByWhatItsClientCouldRightlyHaveUsed(t *testing.T) {
 		output           uint64
 		ran, now, final  mesh.Epoch
 		forgotten        bool
-		want             agenda.Vote
+		want             string
 	}{
-		"a key that is adopted and not yet planned": {oldClient, newKey, kept, high, 3, 3, 2, false, agenda.Confirm},
-		"an item that is not yet planned":           {oldClient, oldKey, placed, high, 3, 3, 2, false, agenda.Confirm},
-		"a limit that has just been lowered":        {newClient, newKey, kept, high, 4, 4, 3, false, agenda.Confirm},
-		"keys, limit and item that have since gone": {oldClient, oldKey, dropped, high, 2, 5, 4, false, agenda.Confirm},
-		"a verdict that this auditor awaits":        {oldClient, newKey, kept, high, 3, 3, 1, false, agenda.NoResult},
-		"a verdict that it does not have":           {oldClient, oldKey, kept, high, 2, 5, 4, true, agenda.NoResult},
-		"a provider's key that was long retired":    {newClient, oldKey, kept, high / 2, 8, 8, 7, false, agenda.Dismiss},
-		"a client's key that was long retired":      {oldClient, newKey, kept, high / 2, 8, 8, 7, false, agenda.Dismiss},
-		"a limit that was lowered long before":      {newClient, newKey, kept, high, 8, 8, 7, false, agenda.NoResult},
+		"a key that is adopted and not yet planned": {oldClient, newKey, kept, high, 3, 3, 2, false, runs},
+		"an item that is not yet planned":           {oldClient, oldKey, placed, high, 3, 3, 2, false, runs},
+		"a limit that has just been lowered":        {newClient, newKey, kept, high, 4, 4, 3, false, runs},
+		"keys, limit and item that have since gone": {oldClient, oldKey, dropped, high, 2, 5, 4, false, runs},
+		"a verdict that this auditor awaits":        {oldClient, newKey, kept, high, 3, 3, 1, false, undecided},
+		"a verdict that it does not have":           {oldClient, oldKey, kept, high, 2, 5, 4, true, undecided},
+		"a provider's key that was long retired":    {newClient, oldKey, kept, high / 2, 8, 8, 7, false, dismissed},
+		"a client's key that was long retired":      {oldClient, newKey, kept, high / 2, 8, 8, 7, false, dismissed},
+		"a limit that was lowered long before":      {newClient, newKey, kept, high, 8, 8, 7, false, undecided},
 	} {
 		config := setup(m, 0)
 		config.View = func(e mesh.Epoch, seq uint64) (View, error) {
@@ -79,16 +78,19 @@ func TestAJobIsJudgedByWhatItsClientCouldRightlyHaveUsed(t *testing.T) {
 		program := job.Program{Client: job.Tag(tc.client.Public().Sign), OutputBytes: tc.output}
 		rec := job.Sign(tc.provider, m.Genesis.ID(), program.On(tc.ran, 0, tc.input.ID, tc.input.Size), job.Digest{2})
 		must(0, rec.Countersign(tc.client, m.Genesis.ID(), tc.ran))
-		d.schedule(&Inquiry{term: d.now, record: &rec, tries: 1})
-		q := d.NextInquiry(m.Genesis.Schedule.Start(tc.now))
-		q.terms.header = func(e mesh.Epoch) (*verdict.Header, error) {
+		terms := d.jobTerms()
+		terms.header = func(e mesh.Epoch) (*verdict.Header, error) {
 			if tc.forgotten || e > tc.final {
 				return nil, fmt.Errorf("head %d: %w", e, fs.ErrNotExist)
 			}
 			return &headers[e], nil
 		}
-		if q.Run(exacting{}); q.vote != tc.want {
-			t.Errorf("%s: the vote is %d, not %d (%v)", name, q.vote, tc.want, q.err)
+		view, err := terms.viewFor(&rec)
+		if err == nil {
+			err = exacting(view, &rec)
+		}
+		if (err == nil) != (tc.want == runs) || errors.Is(err, rerun.ErrUnsigned) != (tc.want == dismissed) {
+			t.Errorf("%s: the job is not %s: %v", name, tc.want, err)
 		}
 	}
 }

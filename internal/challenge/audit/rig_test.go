@@ -46,10 +46,11 @@ type rig struct {
 	t        *testing.T
 	schedule mesh.Schedule
 	// answer decides each read. Silence takes the whole time to answer.
-	answer func(seat int, t batch.Target) mesh.Outcome
-	adjust func(seat int, c *Config)
-	offset atomic.Int64 // of every clock
-	cut    atomic.Bool  // too few peers are in reach
+	answer    func(seat int, t batch.Target) mesh.Outcome
+	adjust    func(seat int, c *Config)
+	inputSize uint64       // that jobOnItem states
+	offset    atomic.Int64 // of every clock
+	cut       atomic.Bool  // too few peers are in reach
 
 	mu        sync.Mutex
 	runners   []*Runner

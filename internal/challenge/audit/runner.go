@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -33,6 +34,8 @@ type Config struct {
 	Peers   Pinger
 	// Transport makes the reads.
 	Transport Transport
+	// FetchInput adds to a job's input on disk. It may be nil if Rerun needs none.
+	FetchInput func(context.Context, View, *job.Record, *rerun.Fetch) rerun.Outcome
 	// Rerun runs a job again.
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
 	// Header, if not nil, returns that of an earlier verdict, for re-runs. It may block.
@@ -275,7 +278,12 @@ type rerunner struct {
 	config *Config
 }
 
-func (rerunner) Read(View, batch.Target) ([]byte, mesh.Outcome) { return nil, mesh.NotAsked }
+func (w rerunner) FetchInput(view View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
+	if w.config.FetchInput == nil {
+		return rerun.Outcome{}
+	}
+	return w.config.FetchInput(w.ctx, view, rec, order)
+}
 
 func (w rerunner) Rerun(view View, rec *job.Record) (job.Digest, error) {
 	return w.config.Rerun(w.ctx, view, rec)

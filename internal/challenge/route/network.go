@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -18,6 +19,9 @@ type Network struct {
 	Fetch fetch.Config
 	// Module returns the module with the given hash, of at most limit bytes, from anywhere: it is checked.
 	Module func(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error)
+	// Inputs keeps the inputs of jobs, and Auditors reads those that other auditors keep.
+	Inputs   *cache.Cache
+	Auditors *fetch.Fetcher
 
 	fetchers sync.Map // by time to answer, which the archive may change
 }

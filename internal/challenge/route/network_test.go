@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -41,6 +45,7 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	n := &Network{
 		Fetch:  fetch.Config{Allow: fetch.Loopback},
 		Module: func(context.Context, mesh.Hash, uint64) ([]byte, error) { return module, nil },
+		Inputs: cache.Open(t.TempDir(), func() uint64 { return 1 << 30 }),
 	}
 
 	challenge := func(view audit.View, c batch.Target) ([]byte, mesh.Outcome, error) {
@@ -80,18 +85,42 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	params := m.Genesis.Charter.Params
 	rec := job.Record{Job: job.NewProgram(m.Genesis.Charter.Archive, module, params).On(1, 0, item.ID, item.Size)}
 	want := must(sandbox.New(sandbox.Native).Run(t.Context(), params, rec.Job, module, bytes.NewReader(data))).Digest()
+	fromHolders := &rerun.Fetch{Holders: true, Turn: time.Minute}
+	if _, err := n.Rerun(t.Context(), view, &rec); !errors.Is(err, rerun.ErrOwnTrouble) {
+		t.Fatalf("a job whose input is not on disk gave %v", err)
+	}
+	if out := n.FetchInput(t.Context(), view, &rec, fromHolders); out.Err != nil {
+		t.Fatal(out.Err)
+	}
 	if got, err := n.Rerun(t.Context(), view, &rec); err != nil || got != want {
 		t.Fatalf("the re-run gave %x, %v; want %x", got, err, want)
 	}
 	module = slices.Concat(module, []byte{0, 1, 0})
-	if _, err := n.Rerun(t.Context(), view, &rec); err == nil || errors.Is(err, audit.ErrUnserved) {
+	if err := n.FetchInput(t.Context(), view, &rec, fromHolders).Err; err == nil || errors.Is(err, rerun.ErrRefused) {
 		t.Fatalf("another module gave %v", err)
 	}
 
 	// An input that breaks off must give no result, or it would accuse the provider.
 	module, item.Holders, rec.Provider = job.WordCount, item.Holders[1:], 1
 	view.Catalog = m.Change(t, catalog.Draft{Items: slices.Values([]catalog.Item{item})})
-	if _, err := n.Rerun(t.Context(), view, &rec); !errors.Is(err, audit.ErrUnserved) {
+	peer := httptest.NewServer(n.Inputs)
+	defer peer.Close()
+	n.Inputs, n.Auditors = cache.Open(t.TempDir(), func() uint64 { return 1 << 30 }), fetch.New(n.Fetch)
+	if err := n.FetchInput(t.Context(), view, &rec, fromHolders).Err; !errors.Is(err, rerun.ErrRefused) {
 		t.Fatalf("a job without its input gave %v", err)
+	}
+
+	// An auditor that has the input stands in for its holders, also beside one that sends other bytes.
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, len(data))))
+	}))
+	defer liar.Close()
+	view.Charter.Roster[1].URL, view.Charter.Roster[2].URL = liar.URL, peer.URL
+	if err := n.FetchInput(t.Context(), view, &rec, &rerun.Fetch{Peers: []mesh.AuditorID{1}, Turn: time.Minute}).Err; !errors.Is(err, rerun.ErrIncomplete) {
+		t.Fatalf("a liar's bytes gave %v", err)
+	}
+	out := n.FetchInput(t.Context(), view, &rec, &rerun.Fetch{Peers: []mesh.AuditorID{1, 2}, Turn: time.Minute})
+	if got, err := n.Rerun(t.Context(), view, &rec); err != nil || got != want || !slices.Equal(out.Givers, []mesh.AuditorID{2}) {
+		t.Fatalf("the fetch from a peer gave %+v, and the re-run %x, %v", out, got, err)
 	}
 }

@@ -7,113 +7,173 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Rerun runs a job on its input, streamed from the input's holders. It suits audit.Config.Rerun.
-func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (_ job.Digest, err error) {
+// FetchInput adds to a job's input on disk. It suits audit.Config.FetchInput.
+//
+// It gets the job's module first, so that a job which could not be run anyway holds no pay.
+func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
 	params := view.Charter.Params
-	if err := rec.Check(params); err != nil {
-		return job.Digest{}, err
+	if _, err := n.module(ctx, params, rec); err != nil {
+		return rerun.Outcome{Err: err}
 	}
-	module, err := n.Module(ctx, rec.Module, params.JobModuleBytes)
-	if err != nil {
-		return job.Digest{}, fmt.Errorf("getting module %s: %w", rec.Module.Short(), err)
-	}
-	if err := rec.CheckModule(module, params); err != nil {
-		return job.Digest{}, err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var feeding sync.WaitGroup
-	var lack atomic.Pointer[error]
-	var crash atomic.Pointer[audit.Crash]
-	defer func() {
-		if feeding.Wait(); crash.Load() != nil {
-			panic(crash.Load()) // on the caller's goroutine
-		}
-		if why := lack.Load(); err != nil && why != nil {
-			err = fmt.Errorf("%w: %w", *why, err)
-		}
-	}()
-	defer cancel()
-	holders := guardedReader{n.fetcher(params.AnswerTime()), &crash}
-	return sandbox.Rerun(ctx, params, rec, module, func() io.ReadCloser {
-		input, feed := io.Pipe()
-		feeding.Go(func() {
-			if c := audit.Guard(func() { feed.CloseWithError(stream(ctx, holders, view, rec, feed, &lack)) }); c != nil {
-				crash.Store(c)
-				feed.CloseWithError(c)
-			}
-		})
-		return input
-	})
+	return fetchInput(ctx, n.Inputs, n.Auditors, n.fetcher(params.AnswerTime()), view, rec, order)
 }
 
-// stream writes a job's verified input to w. The job's own provider is asked only if the others
-// fail or are slow: a cheat would stall, since a re-run that times out accuses nobody.
-// If the holders all fail, or take half of the job's time, it stores which in lack.
-func stream(ctx context.Context, from download.Reader, view audit.View, rec *job.Record, w io.Writer, lack *atomic.Pointer[error]) error {
+func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers download.Reader, view audit.View, rec *job.Record, order *rerun.Fetch) (out rerun.Outcome) {
+	from, err := sourcesOf(view, rec, order)
+	if err != nil {
+		return rerun.Outcome{Err: err}
+	}
+	from.auditors, from.providers = auditors, providers
+	ctx, stop := context.WithTimeout(ctx, order.Turn)
+	defer stop()
+	var shares []download.Share
+	var ended error
+	err = inputs.Fill(rec.Input, rec.InputSize, func(w io.Writer, offset uint64) error {
+		if order.Probe {
+			w = stopAfterWrite{w, stop}
+		}
+		shares, ended = download.Range(ctx, from, from.item, offset, rec.InputSize-offset, w)
+		return ended
+	})
+	if crash := from.crash.Load(); crash != nil {
+		panic(crash) // on the caller's goroutine
+	}
+	switch out.Givers = from.givers(shares); {
+	case err == nil:
+	case ended == nil || !errors.Is(err, ended):
+		out.Err = fmt.Errorf("%w: %w", rerun.ErrOwnTrouble, err)
+	default:
+		out.Err = fmt.Errorf("%w: %w", from.blame(shares, ended), ended)
+	}
+	return out
+}
+
+// sources is where one fetch gets an input. It is a download.Reader.
+type sources struct {
+	item                download.Item // its first holders are the peers
+	peers               []mesh.AuditorID
+	auditors, providers download.Reader
+	crash               atomic.Pointer[audit.Crash]
+}
+
+// sourcesOf lists the peers first. The job's own provider is asked only if the others fail or are slow, since a cheat would stall.
+func sourcesOf(view audit.View, rec *job.Record, order *rerun.Fetch) (*sources, error) {
 	item, found, err := view.Catalog.Item(rec.Input)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !found || item.Size != rec.InputSize {
-		return fmt.Errorf("the catalog has no item %s of %d bytes", rec.Input, rec.InputSize)
+		return nil, fmt.Errorf("the catalog has no item %s of %d bytes", rec.Input, rec.InputSize)
 	}
-	input := download.Item{ID: item.ID, Size: item.Size}
-	for _, i := range rand.Perm(len(item.Holders)) {
-		if p := item.Holders[i].Provider; p != rec.Provider {
-			input.Holders = append(input.Holders, download.Holder{Source: source(&view, p), Name: fmt.Sprint("provider ", p)})
+	s := &sources{item: download.Item{ID: item.ID, Size: item.Size}}
+	add := func(h download.Holder) { s.item.Holders = append(s.item.Holders, h) }
+	for _, id := range order.Peers {
+		if seat, ok := view.Charter.Roster.Seat(id); ok {
+			peer := view.Charter.Roster[seat]
+			add(download.Holder{Source: fetch.Source{URL: strings.TrimRight(peer.URL, "/") + cache.Path, Stock: true}, Name: fmt.Sprint("auditor ", id)})
+			s.peers = append(s.peers, id)
 		}
 	}
-	input.Holders = append(input.Holders, download.Holder{Source: source(&view, rec.Provider), Name: "the job's provider", Tier: download.Backup})
-	began, out := time.Now(), &timedWriter{w: w}
-	shares, err := download.Range(ctx, from, input, 0, item.Size, out)
-	if err == nil {
-		return nil
+	if !order.Holders {
+		return s, nil
 	}
-	ownTrouble := slices.ContainsFunc(shares, func(s download.Share) bool { return fetch.OutcomeOf(s.Err) == mesh.NotAsked })
-	timedOut := slices.ContainsFunc(shares, func(s download.Share) bool { return line.TimedOut(s.Err) })
-	switch allFailed := errors.Is(err, download.ErrUnreadable) && !ownTrouble; {
-	case allFailed && timedOut, time.Since(began)-out.spent >= rec.Patience(view.Charter.Params)/2:
-		lack.Store(&audit.ErrSlowInput)
-	case allFailed:
-		lack.Store(&audit.ErrUnserved)
+	for _, i := range rand.Perm(len(item.Holders)) {
+		if p := item.Holders[i].Provider; p != rec.Provider {
+			add(download.Holder{Source: source(&view, p), Name: fmt.Sprint("provider ", p)})
+		}
 	}
-	return fmt.Errorf("reading item %s: %w", item.ID, err)
+	add(download.Holder{Source: source(&view, rec.Provider), Name: "the job's provider", Tier: download.Backup})
+	return s, nil
 }
 
-// guardedReader keeps a panic in one of a download's goroutines for the re-run's own.
-type guardedReader struct {
-	download.Reader
-	crash *atomic.Pointer[audit.Crash]
-}
-
-func (g guardedReader) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (n uint64, err error) {
-	if c := audit.Guard(func() { n, err = g.Reader.Read(ctx, w, from, id, size, offset, length) }); c != nil {
-		g.crash.Store(c)
-		return 0, c
+// Read keeps a panic in one of a download's goroutines for the fetch's own.
+func (s *sources) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (n uint64, err error) {
+	reader := s.providers
+	if slices.ContainsFunc(s.item.Holders[:len(s.peers)], func(h download.Holder) bool { return h.URL == from.URL }) {
+		reader = s.auditors
+	}
+	if crash := audit.Guard(func() { n, err = reader.Read(ctx, w, from, id, size, offset, length) }); crash != nil {
+		s.crash.Store(crash)
+		return 0, crash
 	}
 	return n, err
 }
 
-// timedWriter adds up the time that its writes take.
-type timedWriter struct {
-	w     io.Writer
-	spent time.Duration
+// givers returns the peers that gave any bytes, best first.
+func (s *sources) givers(shares []download.Share) (peers []mesh.AuditorID) {
+	for _, share := range slices.SortedFunc(slices.Values(shares), func(a, b download.Share) int { return int(b.Bytes) - int(a.Bytes) }) {
+		if share.Holder < len(s.peers) && share.Bytes > 0 {
+			peers = append(peers, s.peers[share.Holder])
+		}
+	}
+	return peers
 }
 
-func (t *timedWriter) Write(p []byte) (int, error) {
-	defer func(began time.Time) { t.spent += time.Since(began) }(time.Now())
-	return t.w.Write(p)
+// blame says why a download has ended short. How peers fail says nothing, since they may lie.
+func (s *sources) blame(shares []download.Share, ended error) error {
+	ofHolders := slices.DeleteFunc(slices.Clone(shares), func(share download.Share) bool { return share.Holder < len(s.peers) })
+	switch {
+	case slices.ContainsFunc(ofHolders, func(share download.Share) bool { return fetch.OutcomeOf(share.Err) == mesh.NotAsked }):
+		return rerun.ErrOwnTrouble
+	case len(ofHolders) == 0 || !errors.Is(ended, download.ErrUnreadable),
+		slices.ContainsFunc(ofHolders, func(share download.Share) bool { return line.TimedOut(share.Err) }):
+		return rerun.ErrIncomplete
+	}
+	return rerun.ErrRefused
+}
+
+// stopAfterWrite ends a download once it has brought any bytes.
+type stopAfterWrite struct {
+	io.Writer
+	stop func()
+}
+
+func (w stopAfterWrite) Write(p []byte) (int, error) {
+	defer w.stop()
+	return w.Writer.Write(p)
+}
+
+// Rerun runs a job on the input that FetchInput has put on disk. It suits audit.Config.Rerun.
+func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (digest job.Digest, err error) {
+	params := view.Charter.Params
+	module, err := n.module(ctx, params, rec)
+	if err != nil {
+		return job.Digest{}, err
+	}
+	gone := n.Inputs.Use(rec.Input, rec.InputSize, func(input io.ReaderAt) {
+		digest, err = sandbox.Rerun(ctx, params, rec, module, input)
+	})
+	switch {
+	case gone != nil:
+		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrOwnTrouble, gone)
+	case sandbox.OverLimit(err) || errors.Is(err, sandbox.ErrModule):
+		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrEndless, err)
+	}
+	return digest, err
+}
+
+// module returns a job's module, if the job is within the limits.
+func (n *Network) module(ctx context.Context, params mesh.Params, rec *job.Record) ([]byte, error) {
+	if err := rec.Check(params); err != nil {
+		return nil, err
+	}
+	module, err := n.Module(ctx, rec.Module, params.JobModuleBytes)
+	if err != nil {
+		return nil, fmt.Errorf("getting module %s: %w", rec.Module.Short(), err)
+	}
+	return module, rec.CheckModule(module, params)
 }

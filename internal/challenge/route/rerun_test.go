@@ -2,13 +2,15 @@ package route
 
 import (
 	"context"
+	"errors"
 	"io"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -33,20 +35,67 @@ func (r rates) Read(ctx context.Context, w io.Writer, from fetch.Source, _ mesh.
 	return sent, err
 }
 
-func TestASlowHolderKeepsAnInputFromARerunOnlyIfAllAreSlow(t *testing.T) {
-	const slow, fast = 100 << 10, 10 << 20
-	item, providers := catalog.Item{ID: mesh.ItemID{1}, Size: 12 << 20, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}, catalogtest.Providers(2)
+// onZeros is a job at provider 0, on an item of zeros that provider 1 holds too.
+type onZeros struct {
+	view      audit.View
+	rec       *job.Record
+	providers []catalog.Provider
+}
+
+func newOnZeros(t *testing.T) onZeros {
+	const size = 12 << 20
+	item, providers := catalog.Item{ID: content.ID(make([]byte, size)), Size: size, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}, catalogtest.Providers(2)
 	m := catalogtest.New(t, 4, providers, []catalog.Item{item})
-	view, rec := audit.View{Catalog: m.Version, Charter: m.Genesis.Charter}, &job.Record{Job: job.Job{Input: item.ID, InputSize: item.Size}}
+	return onZeros{audit.View{Catalog: m.Version, Charter: m.Genesis.Charter}, &job.Record{Job: job.Job{Input: item.ID, InputSize: size}}, providers}
+}
+
+// fetch has the job's provider and the other send at the given rates.
+func (z onZeros) fetch(ctx context.Context, inputs *cache.Cache, own, other uint64, order rerun.Fetch) error {
+	order.Holders, order.Turn = true, 90*time.Second
+	return fetchInput(ctx, inputs, nil, rates{z.providers[0].URL: own, z.providers[1].URL: other}, z.view, z.rec, &order).Err
+}
+
+func cacheOf(t *testing.T, bytes uint64) *cache.Cache {
+	return cache.Open(t.TempDir(), func() uint64 { return bytes })
+}
+
+const slow, fast = 100 << 10, 10 << 20
+
+func TestASlowHolderDelaysAnInputOnlyIfAllAreSlowAndTheNextFetchResumes(t *testing.T) {
+	z := newOnZeros(t)
 	for _, c := range []struct{ own, other uint64 }{{fast, slow}, {slow, fast}, {slow / 2, slow / 2}} {
 		bubble.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), rec.Patience(view.Charter.Params))
-			defer cancel()
-			var lack atomic.Pointer[error]
-			err := stream(ctx, rates{providers[0].URL: c.own, providers[1].URL: c.other}, view, rec, io.Discard, &lack)
-			if allSlow := c.own == c.other; (err != nil) != allSlow || (lack.Load() == &audit.ErrSlowInput) != allSlow {
+			inputs := cacheOf(t, 1<<30)
+			err := z.fetch(t.Context(), inputs, c.own, c.other, rerun.Fetch{})
+			if allSlow := c.own == c.other; (err != nil) != allSlow || errors.Is(err, rerun.ErrIncomplete) != allSlow {
 				t.Errorf("%+v: %v", c, err)
+			}
+			for range 2 {
+				err = z.fetch(t.Context(), inputs, c.own, c.other, rerun.Fetch{})
+			}
+			if err != nil {
+				t.Errorf("%+v, after two more turns: %v", c, err)
 			}
 		})
 	}
+}
+
+func TestAProbeEndsAtItsFirstBytes(t *testing.T) {
+	z := newOnZeros(t)
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := z.fetch(t.Context(), cacheOf(t, 1<<30), slow, slow, rerun.Fetch{Probe: true})
+		if took := time.Since(began); !errors.Is(err, rerun.ErrIncomplete) || took > time.Second/2 {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
+func TestAFullDiskIsNotHeldAgainstTheHolders(t *testing.T) {
+	z := newOnZeros(t)
+	bubble.Test(t, func(t *testing.T) {
+		if err := z.fetch(t.Context(), cacheOf(t, 1<<20), fast, fast, rerun.Fetch{}); !errors.Is(err, rerun.ErrOwnTrouble) {
+			t.Error(err)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"errors"
 	"io"
 	"runtime"
 
@@ -36,12 +35,10 @@ func (e Engine) config() wazero.RuntimeConfig {
 }
 
 // Rerun runs a record's job in child processes, and returns the digest of the
-// record's own result if either engine gives it. Each call of open yields the input anew.
-func Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []byte, open func() io.ReadCloser) (job.Digest, error) {
+// record's own result if either engine gives it.
+func Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []byte, input io.ReaderAt) (job.Digest, error) {
 	return judge(rec.Result, params, func(engine Engine, params mesh.Params) (job.Result, error) {
-		input := open()
-		defer input.Close()
-		return (&Pool{Engine: engine, closed: true}).Run(ctx, params, rec.Job, module, input)
+		return (&Pool{Engine: engine, closed: true}).Run(ctx, params, rec.Job, module, io.NewSectionReader(input, 0, int64(rec.InputSize)))
 	})
 }
 
@@ -52,7 +49,7 @@ func judge(signed job.Digest, params mesh.Params, run func(Engine, mesh.Params) 
 		return first.Digest(), err
 	}
 	second, err := run(Interpreter, params)
-	if errors.Is(err, ErrTimeout) || errors.Is(err, ErrStack) || errors.Is(err, ErrMemory) {
+	if OverLimit(err) {
 		return first.Digest(), nil // so the provider cannot have interpreted it either
 	}
 	return second.Digest(), err

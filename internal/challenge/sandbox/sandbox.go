@@ -32,6 +32,11 @@ var (
 	ErrMemory = errors.New("job is too large")
 )
 
+// OverLimit reports whether err means that a job needed more time, stack or memory than it had.
+func OverLimit(err error) bool {
+	return errors.Is(err, ErrTimeout) || errors.Is(err, ErrStack) || errors.Is(err, ErrMemory)
+}
+
 // Sandbox runs jobs, and keeps the last few modules compiled. It is safe for
 // concurrent use; callers limit how many jobs run at once.
 type Sandbox struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -216,6 +217,11 @@ func (a *caseAuditor) inquire(now time.Time) {
 		q.Run(a)
 		a.desk.Finish(q)
 	}
+}
+
+// FetchInput implements audit.World. Items have no bytes here.
+func (*caseAuditor) FetchInput(audit.View, *job.Record, *rerun.Fetch) rerun.Outcome {
+	return rerun.Outcome{}
 }
 
 // Rerun implements audit.World.

@@ -39,6 +39,12 @@ type Case struct {
 // Epoch returns the epoch in which the claim was made.
 func (c Case) Epoch() mesh.Epoch { return c.entry.Epoch }
 
+// Origin returns that of the batch which made the claim.
+func (c Case) Origin() batch.Origin { return c.entry.Origin }
+
+// Fallen reports whether the votes heard refute the claim.
+func (c Case) Fallen() bool { return c.entry.falls&c.bit != 0 }
+
 // Decided reports whether the votes heard since the case was handed out decide it.
 func (c Case) Decided() bool { return (c.entry.undecided()|c.entry.shaky)&c.bit == 0 }
 

@@ -50,11 +50,6 @@ func (a *Agenda) Suspect(c batch.Claim, epoch mesh.Epoch) {
 	}
 }
 
-// Suspects reports whether the auditor has an unraised suspicion of a provider's jobs.
-func (a *Agenda) Suspects(p mesh.ProviderID) bool {
-	return a.suspicions[subject{kind: batch.WrongJob, provider: p}] != nil
-}
-
 // Forget drops the suspicion that a copy is lost, if it has not been raised, and reports whether there was one.
 func (a *Agenda) Forget(t batch.Target) bool {
 	s := subject{batch.Lost, t.Provider, t.Item}

@@ -1,0 +1,36 @@
+package auditor
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// jobInputsDir holds the inputs of the jobs that are being re-run, or lately were.
+	jobInputsDir = "job-inputs"
+	// cachedInputs is how many inputs of the largest size fit there.
+	cachedInputs = 4
+	// leastCacheBytes leaves room for jobs that were ordered before job_input_bytes was lowered.
+	leastCacheBytes = 4 << 30
+	// inputEpochs is how long an unused input is kept: until a claim about its job is made and decided.
+	inputEpochs = 2 * docket.Lifetime
+)
+
+func (n *node) openJobInputs() {
+	n.jobInputs = cache.Open(filepath.Join(n.cfg.DataDir, jobInputsDir), func() uint64 {
+		latest := n.latest.Load()
+		return max(leastCacheBytes, cachedInputs*max(latest.next.Params.JobInputBytes, latest.after.Params.JobInputBytes))
+	})
+}
+
+// expireJobInputs deletes old inputs once in each epoch, so that an auditor does not keep what the archive has dropped.
+func (n *node) expireJobInputs(ctx context.Context) {
+	for epoch := n.schedule.EpochLength(); wait.For(ctx, epoch); {
+		n.jobInputs.Expire(time.Now().Add(-inputEpochs * epoch))
+	}
+}

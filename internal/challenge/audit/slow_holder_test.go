@@ -1,0 +1,227 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// holderLine is the uplink of the only holder of jobs' inputs. Each job has an input of its own.
+type holderLine struct {
+	seconds   float64 // that an input takes with all of the line
+	oneReader bool    // it serves one reader at a time; otherwise they share it equally
+
+	mu      sync.Mutex
+	readers []heldInput
+	got     map[heldInput]float64 // in seconds of the line
+}
+
+// heldInput is a job's input at an auditor.
+type heldInput struct {
+	seat int
+	job  mesh.Hash
+}
+
+func narrowLine() *holderLine { return &holderLine{seconds: 20, oneReader: true} }
+func sharedLine() *holderLine { return &holderLine{seconds: 60} }
+func drip() *holderLine       { return &holderLine{seconds: math.Inf(1)} }
+
+// fetchAt returns a seat's FetchInput.
+func (l *holderLine) fetchAt(seat int) fetchFunc {
+	return func(ctx context.Context, _ View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
+		own, turn := heldInput{seat, rec.ID()}, order.Turn
+		if order.Probe {
+			turn = time.Second
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.got == nil {
+			l.got = map[heldInput]float64{}
+		}
+		if slices.ContainsFunc(order.Peers, func(id mesh.AuditorID) bool { return l.got[heldInput{int(id), own.job}] >= l.seconds }) {
+			l.got[own] = l.seconds
+		}
+		l.readers = append(l.readers, own)
+		for ; order.Holders && turn > 0 && l.got[own] < l.seconds && ctx.Err() == nil; turn -= time.Second {
+			l.mu.Unlock()
+			wait.For(ctx, time.Second)
+			if l.mu.Lock(); !l.oneReader {
+				l.got[own] += 1 / float64(len(l.readers))
+			} else if l.readers[0] == own {
+				l.got[own]++
+			}
+		}
+		l.readers = slices.DeleteFunc(l.readers, func(reader heldInput) bool { return reader == own })
+		if l.got[own] < l.seconds {
+			return rerun.Outcome{Err: rerun.ErrIncomplete}
+		}
+		return rerun.Outcome{}
+	}
+}
+
+type fetchFunc = func(context.Context, View, *job.Record, *rerun.Fetch) rerun.Outcome
+
+// refusing returns a FetchInput that gets nothing from anyone while refuses says so, and otherwise everything at once.
+func refusing(refuses func(*job.Record) bool) fetchFunc {
+	return func(_ context.Context, _ View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
+		switch {
+		case !refuses(rec):
+			return rerun.Outcome{}
+		case order.Holders:
+			return rerun.Outcome{Err: rerun.ErrRefused}
+		}
+		return rerun.Outcome{Err: rerun.ErrIncomplete}
+	}
+}
+
+// steadyJobs is 20 jobs an epoch at provider 0, of which each auditor samples three or four.
+type steadyJobs struct {
+	epoch  time.Duration
+	result job.Digest
+	line   *holderLine
+	// lie, if not nil, is the claim that two auditors make of each epoch's first job.
+	lie func(*job.Record) batch.Claim
+}
+
+// reaches reports whether one of so many verdicts is as wanted.
+func (s steadyJobs) reaches(t *testing.T, verdicts int, wanted func(*rig) bool) (reached bool) {
+	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 4, 5, 2, func(g *mesh.Genesis) {
+		g.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), s.epoch)
+		g.Charter.Params.AnswerMillis = 2000
+	})
+	onRig(t, m, func(r *rig) {
+		r.inputSize = 15 << 20 // a minute of a slow uplink
+		var first atomic.Pointer[job.Record]
+		r.adjust = func(seat int, c *Config) {
+			c.FetchInput = s.line.fetchAt(seat)
+			if seat > 4 && s.lie != nil {
+				c.Edit = func(_ batch.Origin, _ *challenge.Plan, body *batch.Body) {
+					if rec := first.Load(); rec != nil {
+						body.Claims = []batch.Claim{s.lie(rec)}
+					}
+				}
+			}
+		}
+		r.startAll()
+		for ; verdicts > 0 && !reached; verdicts-- {
+			r.until(r.table.Epoch+1, 0.5)
+			for n := range 20 {
+				r.carry(r.jobOnItem(0, n, s.result), n%7)
+			}
+			first.Store(new(r.jobOnItem(0, 0, s.result)))
+			r.verdict()
+			reached = wanted(r)
+		}
+	})
+	return reached
+}
+
+func isBarred(r *rig) bool { return r.rows[0].BarredUntil != 0 }
+func isHeld(r *rig) bool   { return len(r.state.Holds) > 0 }
+func forfeits(r *rig) bool { return must(r.table.JobPays())[0].Forfeits }
+
+func callUnserved(rec *job.Record) batch.Claim { return batch.ClaimOnJob(batch.Unserved, rec) }
+
+func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
+	for name, s := range map[string]steadyJobs{
+		"it feeds one at a time": {line: narrowLine()},
+		"epochs are shorter":     {line: narrowLine(), epoch: 80 * time.Second},
+		"it is shared":           {line: sharedLine()},
+		"liars call it unserved": {line: sharedLine(), lie: callUnserved},
+	} {
+		s.epoch, s.result = cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if s.reaches(t, 40, func(r *rig) bool { return forfeits(r) || isBarred(r) }) {
+				t.Error("the provider loses its pay")
+			}
+		})
+	}
+}
+
+func TestACheatWhoseLineSteadyJobsSwampIsBarred(t *testing.T) {
+	for name, s := range map[string]steadyJobs{
+		"short epochs": {epoch: 90 * time.Second},
+		"long epochs":  {epoch: 5 * time.Minute},
+		"with liars":   {epoch: 5 * time.Minute, lie: callUnserved},
+	} {
+		s.result, s.line = job.Digest{2}, sharedLine()
+		if !s.reaches(t, 2*docket.Lifetime, isBarred) {
+			t.Errorf("%s: it is not barred", name)
+		}
+	}
+}
+
+func TestSteadyJobsWhoseInputsAlwaysDripAreHeld(t *testing.T) {
+	for _, epoch := range []time.Duration{time.Minute, 90 * time.Second} {
+		if !(steadyJobs{epoch: epoch, result: job.Digest{2}, line: drip()}).reaches(t, docket.Lifetime, isHeld) {
+			t.Errorf("with epochs of %v nothing is held", epoch)
+		}
+	}
+}
+
+func TestOneStalledFetchDelaysNoConvictionByAVerdict(t *testing.T) {
+	withLongRig(t, func(r *rig) {
+		r.adjust = func(_ int, c *Config) { c.FetchInput = stallingFirst(1, 15*time.Second) }
+		r.startAll()
+		r.until(1, 0.5)
+		for n := range 20 {
+			r.carry(r.jobOnItem(0, n, job.Digest{2}), n%7)
+		}
+		if r.verdict(); !isBarred(r) {
+			r.t.Error("the cheat is not barred")
+		}
+	})
+}
+
+// stallingFirst returns a FetchInput whose first calls take long and bring nothing.
+func stallingFirst(calls int, stall time.Duration) fetchFunc {
+	var made atomic.Int32
+	return func(ctx context.Context, _ View, _ *job.Record, _ *rerun.Fetch) rerun.Outcome {
+		if int(made.Add(1)) > calls {
+			return rerun.Outcome{}
+		}
+		wait.For(ctx, stall)
+		return rerun.Outcome{Err: rerun.ErrIncomplete}
+	}
+}
+
+func TestStallingEachAuditorOnceSparesNoJobItsSample(t *testing.T) {
+	const jobs = 100
+	var reruns [2]atomic.Int32 // without the stall, and with it
+	for stalls := range reruns {
+		withLongRig(t, func(r *rig) {
+			r.adjust = func(_ int, c *Config) {
+				c.FetchInput = stallingFirst(stalls, 90*time.Second)
+				c.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) {
+					reruns[stalls].Add(1)
+					return job.Digest{1}, nil
+				}
+			}
+			r.startAll()
+			r.until(1, 0.5)
+			for n := range jobs {
+				r.carry(r.jobOnItem(0, n, job.Digest{1}), n%7)
+			}
+			for range docket.Lifetime {
+				r.verdict()
+			}
+		})
+	}
+	if without, with := reruns[0].Load(), reruns[1].Load(); without < jobs || with < without*3/4 {
+		t.Errorf("there were %d re-runs without the stall, and %d with it", without, with)
+	}
+}

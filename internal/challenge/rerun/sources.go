@@ -1,0 +1,311 @@
+package rerun
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// This file rations the holders' uplink.
+//
+// Each provider's jobs wait in three lines: held, claimed and sampled. Only the first of a line
+// is fetched from the holders. Auditors order the first two lines alike, and only a few of them
+// fetch from the holders. All ask their peers, so an input that reaches one honest auditor reaches all.
+//
+// An input is unserved if its holders refuse it, or if it has been first in its line for most of an
+// epoch. It stays first until the verdict, so however many jobs are claimed, a provider gains about one hold in an epoch.
+// While an input of a held job is awaited, the provider's other lines stand still in most epochs.
+// Holds then end faster than they begin, even if the line carries little more than one input in an epoch.
+
+const (
+	// peersAsked is how many peers one fetch asks. They are chosen at random, so the auditors
+	// that have an input multiply by about this much in each round, and none is swamped.
+	peersAsked = 8
+	// roundsPerSlot is how often, on average, an input that has not come is asked for.
+	roundsPerSlot = 4
+	// slowUplink is the bytes a second that a holder is expected to have at least.
+	slowUplink = 256 << 10
+	// patiencePercent of an epoch is how long an input may take. The votes on it then fit into that epoch.
+	patiencePercent = 80
+	// One in openEpochs, at random, lets other jobs be fetched beside a held one.
+	openEpochs = 4
+	// probesPerRound is about how many auditors probe the holders of an input in a round.
+	probesPerRound = 32
+)
+
+// progress is how the fetching of a job's input stands.
+type progress struct {
+	waited    time.Duration // as the first of a line
+	lastRound time.Time     // when the last fetch ended, if its time counted
+	fetcher   bool          // this auditor has asked the holders for all of it
+	probed    bool
+	unserved  bool
+	givers    []mesh.AuditorID // of the last fetch
+}
+
+type lineKind uint8
+
+const (
+	heldLine lineKind = iota
+	claimedLine
+	sampledLine
+)
+
+type line struct {
+	provider mesh.ProviderID
+	kind     lineKind
+}
+
+func (e *entry) line() line {
+	switch {
+	case e.held != 0:
+		return line{e.record.Provider, heldLine}
+	case len(e.claims) > 0:
+		return line{e.record.Provider, claimedLine}
+	}
+	return line{e.record.Provider, sampledLine}
+}
+
+// compare orders two jobs of one line. Of equal samples, the older goes first.
+func (m *Machine) compare(a, b *entry) int {
+	switch a.line().kind {
+	case heldLine:
+		return cmp.Or(cmp.Compare(a.held, b.held), bytes.Compare(a.key[:], b.key[:]))
+	case claimedLine:
+		return cmp.Or(last(a.doubted, b.doubted), cmp.Compare(m.rank(a), m.rank(b)), a.firstClaim().Compare(b.firstClaim()), bytes.Compare(a.key[:], b.key[:]))
+	}
+	return cmp.Or(last(a.state != fetching, b.state != fetching), last(!a.urgent, !b.urgent), cmp.Compare(a.tries, b.tries))
+}
+
+// last orders true after false.
+func last(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+func (e *entry) firstClaim() batch.Origin {
+	return slices.MinFunc(e.claims, func(a, b *Claim) int { return a.Origin.Compare(b.Origin) }).Origin
+}
+
+// rank puts the jobs that were claimed before the latest verdict first, in an order that the verdict
+// draws. Otherwise liars could keep right jobs at the front, for a cheat to serve slowly.
+func (m *Machine) rank(e *entry) uint64 {
+	if e.firstClaim().Epoch > m.slot.Final {
+		return math.MaxUint64
+	}
+	return rand.NewPCG(m.slot.Beacon, binary.BigEndian.Uint64(e.key[:])).Uint64()
+}
+
+// lines is a look at the queue.
+type lines struct {
+	first map[line]*entry
+	// reserved has the inputs that are being fetched, as true, and those of the first contested jobs.
+	// A job that is not first in its line leaves all of these alone.
+	reserved map[mesh.ItemID]bool
+	tasks    map[bool]int // that are under way or ready, by whether their jobs are contested
+	due      []*entry     // longest due first
+}
+
+func (m *Machine) lines() *lines {
+	ls := &lines{first: map[line]*entry{}, reserved: map[mesh.ItemID]bool{}, tasks: map[bool]int{}}
+	for _, e := range m.queue {
+		if e.state == fetching {
+			ls.reserved[e.record.Input] = true
+		}
+		if e.state == judged || !e.sampled && !e.contested() {
+			continue
+		}
+		if e.state != lacking {
+			ls.tasks[e.contested()]++
+		} else if m.mayBegin(e) {
+			ls.due = append(ls.due, e)
+		}
+		if head := ls.first[e.line()]; e.state <= fetching && (head == nil || m.compare(e, head) < 0) {
+			ls.first[e.line()] = e
+		}
+	}
+	maps.DeleteFunc(ls.first, func(l line, _ *entry) bool {
+		return l.kind != heldLine && ls.first[line{l.provider, heldLine}] != nil && !m.isOpen(l.provider)
+	})
+	for _, e := range ls.first {
+		if _, taken := ls.reserved[e.record.Input]; e.contested() && !taken {
+			ls.reserved[e.record.Input] = false
+		}
+	}
+	slices.SortStableFunc(ls.due, func(a, b *entry) int {
+		return cmp.Or(last(a.contested() && a.doubted, b.contested() && b.doubted), a.next.Compare(b.next))
+	})
+	return ls
+}
+
+// isOpen reports whether, under the latest verdict, a provider's other jobs are fetched beside
+// its held ones. Auditors agree on that, and a cheat cannot know it when it signs a result.
+func (m *Machine) isOpen(p mesh.ProviderID) bool {
+	return rand.NewPCG(m.slot.Beacon, uint64(p)).Uint64()%openEpochs == 0
+}
+
+// mayFetch reports whether a job that is due has its turn.
+func (ls *lines) mayFetch(e *entry) bool {
+	p, isFirst := e.record.Provider, ls.first[e.line()] == e
+	switch inUse, reserved := ls.reserved[e.record.Input]; {
+	case inUse || ls.tasks[e.contested()] >= maxTasks:
+		return false
+	case e.contested():
+		// The accuser of a result says that it has the input, so peers are asked at once.
+		return isFirst || !reserved && (e.claimed(batch.WrongJob) || e.claimed(batch.RightJob))
+	}
+	return isFirst && (e.urgent || ls.first[line{p, heldLine}] == nil && ls.first[line{p, claimedLine}] == nil)
+}
+
+// nextFetch begins the fetch that has been due for longest.
+func (m *Machine) nextFetch() *Task {
+	for {
+		ls := m.lines()
+		i := slices.IndexFunc(ls.due, ls.mayFetch)
+		if i < 0 {
+			return nil
+		}
+		e := ls.due[i]
+		if was := e.line(); m.stillWanted(e) && e.line() == was {
+			task := m.begin(e, fetching)
+			task.awaited = ls.first[was] == e
+			task.Fetch = m.sources(e, task.awaited)
+			return task
+		}
+	}
+}
+
+// sources says whom to ask for a job's input.
+func (m *Machine) sources(e *entry, isFirst bool) *Fetch {
+	f := &Fetch{Turn: m.turn()}
+	switch {
+	case !e.contested():
+		f.Holders = true
+	case isFirst && (e.input.fetcher || m.joins(e)):
+		f.Holders, f.Peers = true, m.peers(e)
+	case isFirst && m.probes(e):
+		f.Holders, f.Probe = true, true
+	default:
+		f.Peers = m.peers(e)
+	}
+	return f
+}
+
+// joins reports whether this auditor's time has come to fetch a contested input from its holders.
+//
+// The auditor in place k joins after k² steps. So the first has the line alone for a while, and
+// later ones make up for liars. Four have joined before a claim is confirmed. A held job
+// has more time, and its steps are longer. Places go by the provider and the job's due
+// epoch, which leaves liars few orders to choose from.
+func (m *Machine) joins(e *entry) bool {
+	longest := m.schedule.EpochLength() / 16
+	if e.held != 0 {
+		longest = m.schedule.EpochLength() / 4
+	}
+	step := min(longest, time.Duration(e.record.InputSize/(slowUplink/1000))*time.Millisecond)
+	order := rand.New(rand.NewPCG(uint64(e.record.Provider), uint64(e.record.Due))).Perm(len(m.slot.Charter.Roster))
+	place := time.Duration(order[m.slot.Seat])
+	return e.input.waited >= step*place*place
+}
+
+// probes reports whether to test, in this round, a claim that the holders do not serve an input.
+func (m *Machine) probes(e *entry) bool {
+	return e.claimed(batch.Unserved) && !e.input.probed && m.host.Reaching() && m.slot.Rand.IntN(len(m.slot.Charter.Roster)) < probesPerRound
+}
+
+// peers returns those that gave the most last time, and others at random.
+func (m *Machine) peers(e *entry) []mesh.AuditorID {
+	roster := m.slot.Charter.Roster
+	peers := slices.Clone(e.input.givers[:min(len(e.input.givers), peersAsked/4)])
+	for len(peers) < min(peersAsked, len(roster)-1) {
+		if seat := m.slot.Rand.IntN(len(roster)); seat != m.slot.Seat && !slices.Contains(peers, roster[seat].ID) {
+			peers = append(peers, roster[seat].ID)
+		}
+	}
+	return peers
+}
+
+// turn returns how long one fetch may go on before others get a chance. It is long enough for holders to time out.
+func (m *Machine) turn() time.Duration {
+	return max(m.schedule.SlotLength()/2, 3*m.slot.Charter.Params.AnswerTime())
+}
+
+// pause returns a time to wait between two fetches of an input.
+func (m *Machine) pause() time.Duration {
+	mean := m.schedule.SlotLength() / roundsPerSlot
+	return mean/2 + time.Duration(m.slot.Rand.Int64N(int64(mean)))
+}
+
+func (m *Machine) finishFetch(t *Task, o Outcome) {
+	e, in := t.entry, &t.entry.input
+	refused := errors.Is(o.Err, ErrRefused)
+	switch {
+	case o.Err == nil:
+		e.state, e.next, e.input = ready, m.now, progress{}
+		return
+	case !refused && !errors.Is(o.Err, ErrIncomplete) && !errors.Is(o.Err, ErrOwnTrouble):
+		m.fail(e)
+		return
+	}
+	e.state, e.next = lacking, m.now
+	if !t.Fetch.Probe && m.now.Sub(t.began) < t.Fetch.Turn/2 { // so nothing was flowing
+		e.next = m.now.Add(m.pause())
+	}
+	if t.Fetch.Probe {
+		in.probed = true
+	} else {
+		in.givers, in.fetcher = o.Givers, in.fetcher || t.Fetch.Holders
+	}
+	if !t.awaited || !m.host.Reaching() || errors.Is(o.Err, ErrOwnTrouble) {
+		in.lastRound = time.Time{}
+		return
+	}
+	m.countWait(t)
+	if refused || in.waited >= m.schedule.EpochLength()*patiencePercent/100 {
+		m.noteUnserved(t, refused)
+	}
+}
+
+// countWait adds a fetch and the pause before it to the time that an input has been waited for.
+// It leaves out any further time for which this auditor was busy with other inputs.
+func (m *Machine) countWait(t *Task) {
+	in := &t.entry.input
+	in.waited += min(max(m.now.Sub(t.began), 0), 2*t.Fetch.Turn)
+	if !in.lastRound.IsZero() {
+		in.waited += min(max(t.began.Sub(in.lastRound), 0), m.schedule.SlotLength()/2)
+	}
+	in.lastRound = m.now
+}
+
+// noteUnserved confirms the claims that an input is unserved. If there is none, an
+// auditor that has itself asked the holders makes one.
+func (m *Machine) noteUnserved(t *Task, refused bool) {
+	e := t.entry
+	if e.input.fetcher && e.held == 0 && !e.claimed(batch.Unserved) && m.slot.Charter.Params.Revised() {
+		m.host.Accuse(batch.Unserved, &e.record)
+	}
+	if t.contested {
+		e.input.unserved = true
+		m.vote(e)
+		return
+	}
+	// The wait begins anew with the claim, so that this auditor keeps step with the others.
+	e.input.waited, e.next = 0, m.now.Add(m.schedule.SlotLength())
+	if e.tries++; !refused || e.tries >= maxTries {
+		m.endSample(e)
+	}
+}
