@@ -168,7 +168,8 @@ func (s *sim) beginSlot(now time.Time) {
 			Vote: func(v agenda.Vote) {
 				if v == agenda.Confirm {
 					c.yes++
-				} else if v == agenda.Refute {
+				}
+				if v == agenda.Refute {
 					c.no, s.doubted[c.origin.Author] = c.no+1, true
 				}
 			},

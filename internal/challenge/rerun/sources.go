@@ -117,11 +117,12 @@ type lines struct {
 	// A job that is not first in its line leaves all of these alone.
 	reserved map[mesh.ItemID]bool
 	tasks    map[bool]int // that are under way or ready, by whether their jobs are contested
-	due      []*entry     // longest due first
+	patience time.Duration
+	due      []*entry // longest due first
 }
 
 func (m *Machine) lines() *lines {
-	ls := &lines{first: map[line]*entry{}, reserved: map[mesh.ItemID]bool{}, tasks: map[bool]int{}}
+	ls := &lines{first: map[line]*entry{}, reserved: map[mesh.ItemID]bool{}, tasks: map[bool]int{}, patience: m.patience()}
 	for _, e := range m.queue {
 		if e.state == fetching {
 			ls.reserved[e.record.Input] = true
@@ -168,7 +169,10 @@ func (ls *lines) mayFetch(e *entry) bool {
 		// The accuser of a result says that it has the input, so peers are asked at once.
 		return isFirst || !reserved && (e.claimed(batch.WrongJob) || e.claimed(batch.RightJob))
 	}
-	return isFirst && (e.urgent || ls.first[line{p, heldLine}] == nil && ls.first[line{p, claimedLine}] == nil)
+	// Samples make way for a contested input only once that is slow to come. Otherwise liars' claims would stop them.
+	claimed := ls.first[line{p, claimedLine}]
+	makesWay := ls.first[line{p, heldLine}] != nil || claimed != nil && claimed.input.waited > ls.patience/4
+	return isFirst && (e.urgent || !makesWay)
 }
 
 // nextFetch begins the fetch that has been due for longest.
@@ -239,6 +243,9 @@ func (m *Machine) peers(e *entry) []mesh.AuditorID {
 	return peers
 }
 
+// patience returns how long an input may be first in its line before it is unserved.
+func (m *Machine) patience() time.Duration { return m.schedule.EpochLength() * patiencePercent / 100 }
+
 // turn returns how long one fetch may go on before others get a chance. It is long enough for holders to time out.
 func (m *Machine) turn() time.Duration {
 	return max(m.schedule.SlotLength()/2, 3*m.slot.Charter.Params.AnswerTime())
@@ -275,7 +282,7 @@ func (m *Machine) finishFetch(t *Task, o Outcome) {
 		return
 	}
 	m.countWait(t)
-	if refused || in.waited >= m.schedule.EpochLength()*patiencePercent/100 {
+	if refused || in.waited >= m.patience() {
 		m.noteUnserved(t, refused)
 	}
 }
