@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/gofrs/flock"
@@ -22,42 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
-
-// readItemList returns the IDs that begin a file's lines, each once. It passes
-// over empty lines, comments, and the header that "archive export" writes.
-func readItemList(ctx context.Context, path string) (ids []client.ItemID, err error) {
-	file, err := openInput(ctx, path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	lines, listed, number := bufio.NewScanner(userfile.Text(file)), map[client.ItemID]bool{}, 1
-	for ; lines.Scan(); number++ {
-		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
-			return nil, fmt.Errorf("%s: its lines end in a carriage return alone; save it with line feeds", path)
-		}
-		fields := strings.FieldsFunc(lines.Text(), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
-		if len(fields) == 0 || fields[0][0] == '#' || len(ids) == 0 && strings.EqualFold(fields[0], "hash") {
-			continue
-		}
-		id, err := client.ParseItemID(fields[0])
-		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
-		}
-		if !listed[id] {
-			ids, listed[id] = append(ids, id), true
-		}
-	}
-	if err := lines.Err(); err != nil {
-		return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
-	}
-	if len(ids) == 0 {
-		return nil, fmt.Errorf("%s lists no item", path)
-	}
-	return ids, nil
-}
 
 // jobLine is one line of a batch's results. It has Status or Error.
 type jobLine struct {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -148,6 +149,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	defer server.Close()
 	if f.verdicts != nil {
 		go server.OwnUp(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
+	}
+	if err := sandbox.Available(); err != nil && f.config.Jobs > 0 {
+		log.Warn("this provider serves its items, and refuses every job", "error", err)
 	}
 	log.Info("serving", "address", public.Addr().String(), "uploads", f.config.Authority != nil, "jobs", f.config.Jobs)
 	defer log.Info("stopped")

@@ -85,6 +85,9 @@ func (s *Server) admitJob(header string) (asked job.Job, params mesh.Params, err
 	if s.config.Jobs <= 0 || authority == nil || authority.genesis == nil {
 		return asked, params, refuse(http.StatusForbidden, "this provider runs no jobs")
 	}
+	if err := sandbox.Available(); err != nil {
+		return asked, params, refuse(http.StatusForbidden, "this provider runs no jobs: %w", err)
+	}
 	req, err := job.DecodeRequest(header)
 	if err != nil {
 		return asked, params, refuse(http.StatusUnauthorized, "header %s: %w", job.Header, err)
@@ -132,6 +135,8 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 	result, err := s.sandbox.Run(ctx, params, asked, module, input)
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
 	switch {
+	case errors.Is(err, sandbox.ErrUnconfined):
+		err = refusal{http.StatusForbidden, err}
 	case tooLong && s.sandbox.Engine.Interprets():
 		err = refuse(http.StatusServiceUnavailable, "%w in this provider's interpreter", err)
 	case tooLong || errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrMemory):

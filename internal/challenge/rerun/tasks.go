@@ -22,8 +22,8 @@ var (
 	ErrIncomplete = errors.New("the job's input has not all come yet")
 	// ErrRefused means that every holder was asked, and failed by other than slowness.
 	ErrRefused = errors.New("no holder served the job's input")
-	// ErrOwnTrouble means that this auditor's own disk or network failed the task.
-	ErrOwnTrouble = errors.New("this auditor cannot fetch or keep the job's input")
+	// ErrOwnTrouble means that this auditor's own machine or network failed the task.
+	ErrOwnTrouble = errors.New("the trouble is this auditor's own")
 	// ErrEndless means that the job, with its input on disk, ran out of time, stack or memory, or is no valid module.
 	ErrEndless = errors.New("the job gives no result here")
 )
@@ -155,7 +155,7 @@ func (m *Machine) finishRun(t *Task, o Outcome) {
 		m.judge(e, right)
 	case o.Err == nil:
 		m.judge(e, wrong)
-	case errors.Is(o.Err, ErrOwnTrouble): // the input has gone from the disk
+	case errors.Is(o.Err, ErrOwnTrouble): // as when the input has gone from the disk
 		e.state, e.next = lacking, m.now.Add(m.pause())
 	case errors.Is(o.Err, ErrEndless):
 		// The tries are a slot apart. By the last, the load may have passed, and faster auditors have judged the job.

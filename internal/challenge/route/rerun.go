@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,8 +159,8 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 		digest, err = sandbox.Rerun(ctx, params, rec, module, input)
 	})
 	switch {
-	case gone != nil:
-		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrOwnTrouble, gone)
+	case gone != nil || errors.Is(err, sandbox.ErrUnconfined):
+		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrOwnTrouble, cmp.Or(gone, err))
 	case sandbox.OverLimit(err) || errors.Is(err, sandbox.ErrModule):
 		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrEndless, err)
 	}

@@ -44,7 +44,7 @@ type report struct {
 }
 
 // exitCodes carry to the parent the errors that callers act on.
-var exitCodes = map[int]error{10: ErrModule, 11: ErrTimeout, 12: ErrStack, 13: ErrMemory}
+var exitCodes = map[int]error{10: ErrModule, 11: ErrTimeout, 12: ErrStack, 13: ErrMemory, 14: ErrUnconfined}
 
 func init() {
 	if os.Getenv(childMark) != "" {
@@ -68,7 +68,7 @@ func serveParent() error {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	signal.Ignore(syscall.SIGTERM) // systemd sends it to a whole service, which still finishes its jobs
 	if err := confine(); err != nil {
-		return fmt.Errorf("confining the job's process: %w", err)
+		return fmt.Errorf("%w: %w", ErrUnconfined, err)
 	}
 	stdin := bufio.NewReaderSize(os.Stdin, 64<<10)
 	parent := &parent{pid: os.Getppid(), send: gob.NewEncoder(os.Stdout), receive: gob.NewDecoder(stdin), piece: io.LimitedReader{R: stdin}}

@@ -4,6 +4,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"unsafe"
@@ -18,23 +19,39 @@ import (
 var allowedCalls = []string{
 	"read", "write", "close", "epoll_create1", "epoll_ctl", "epoll_pwait", "eventfd2",
 	"mmap", "munmap", "mremap", "mprotect", "madvise", "brk",
-	"clone", "clone3", "set_robust_list", "rseq", "futex", "sched_yield", "sched_getaffinity", "exit", "exit_group",
+	"set_robust_list", "rseq", "futex", "sched_yield", "sched_getaffinity", "exit", "exit_group",
 	"rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack", "restart_syscall",
 	"nanosleep", "clock_nanosleep", "clock_gettime", "gettimeofday", "getpid", "getppid", "gettid", "getrandom",
 }
 
-// confine makes every other system call fail, in all threads and for good. So a module
-// that escapes the engine can read no key and reach no network. It does nothing where
-// there is no seccomp, as under an emulator.
-func confine() error {
-	if _, err := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); errors.Is(err, unix.EINVAL) {
-		return nil
+// newNamespaces are the flags of clone that would take a thread out of the process's namespaces.
+const newNamespaces = unix.CLONE_NEWNS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET
+
+// Available returns ErrUnconfined if this machine cannot run jobs.
+func Available() error {
+	if _, err := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); err != nil {
+		return fmt.Errorf("%w: this kernel or emulator has no seccomp: %w", ErrUnconfined, err)
 	}
+	return nil
+}
+
+// confine makes every other system call fail, in all threads and for good. So a module that
+// escapes the engine can read no key and reach no network. It can start threads but no
+// process, so nothing of it outlives the one process that the parent kills.
+func confine() error {
 	ownThreads := seccomp.ArgumentConditions{{Argument: 0, Operation: seccomp.Equal, Value: uint64(os.Getpid())}}
-	policy := seccomp.Policy{DefaultAction: seccomp.ActionErrno, Syscalls: []seccomp.SyscallGroup{{
-		Action: seccomp.ActionAllow, Names: allowedCalls,
-		NamesWithCondtions: []seccomp.NameWithConditions{{Name: "tgkill", Conditions: ownThreads}},
-	}}}
+	newThread := seccomp.ArgumentConditions{
+		{Argument: 0, Operation: seccomp.BitsSet, Value: unix.CLONE_THREAD},
+		{Argument: 0, Operation: seccomp.BitsNotSet, Value: newNamespaces},
+	}
+	policy := seccomp.Policy{DefaultAction: seccomp.ActionErrno, Syscalls: []seccomp.SyscallGroup{
+		// A filter cannot read the flags of clone3. On ENOSYS, C libraries use clone instead.
+		{Action: seccomp.ActionErrno | seccomp.Action(unix.ENOSYS), Names: []string{"clone3"}},
+		{
+			Action: seccomp.ActionAllow, Names: allowedCalls,
+			NamesWithCondtions: []seccomp.NameWithConditions{{Name: "tgkill", Conditions: ownThreads}, {Name: "clone", Conditions: newThread}},
+		},
+	}}
 	if err := loadByPrctl(&policy); !errors.Is(err, syscall.ENOTSUP) {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
@@ -47,8 +49,13 @@ func init() {
 func tryToEscape(key string) {
 	_, read := os.ReadFile(key)
 	_, socket := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	// Without arguments, a clone3 that the filter lets through gives EINVAL.
+	if _, _, errno := syscall.RawSyscall(unix.SYS_CLONE3, 0, 0, 0); errno != syscall.ENOSYS {
+		fmt.Printf("clone3 gave %v\n", errno)
+	}
 	for what, err := range map[string]error{
 		"reading a key": read, "opening a socket": socket, "running a program": syscall.Exec(key, nil, nil),
+		"starting a process":    fork(),
 		"signalling the parent": syscall.Kill(os.Getppid(), 0), "signalling its thread": syscall.Tgkill(os.Getppid(), os.Getppid(), 0),
 	} {
 		if !errors.Is(err, syscall.EPERM) {
@@ -57,7 +64,19 @@ func tryToEscape(key string) {
 	}
 }
 
-func TestAConfinedProcessCanReadNoKeyAndOpenNoSocket(t *testing.T) {
+// fork makes a process that exits at once.
+func fork() error {
+	pid, _, errno := syscall.RawSyscall(syscall.SYS_CLONE, uintptr(syscall.SIGCHLD), 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	if pid == 0 {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_EXIT_GROUP, 0, 0, 0)
+	}
+	return nil
+}
+
+func TestAConfinedProcessCanReadNoKeyOpenNoSocketAndStartNoProcess(t *testing.T) {
 	key := filepath.Join(t.TempDir(), "key")
 	self, err := os.Executable()
 	if err := errors.Join(err, os.WriteFile(key, []byte("secret"), 0o600)); err != nil {

@@ -2,5 +2,12 @@
 
 package sandbox
 
-// confine does nothing here: only the engine stands between a module and its host.
-func confine() error { return nil }
+import (
+	"errors"
+	"fmt"
+)
+
+// Available returns ErrUnconfined, since this machine cannot run jobs.
+func Available() error { return fmt.Errorf("%w: %w", ErrUnconfined, confine()) }
+
+func confine() error { return errors.New("that needs Linux on amd64 or arm64") }

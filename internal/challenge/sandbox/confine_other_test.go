@@ -1,23 +1,20 @@
-//go:build !linux
+//go:build !linux || !(amd64 || arm64)
 
 package sandbox
 
 import (
-	"os"
+	"errors"
+	"strings"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
-// This test is expected to fail, and is skipped when it does.
-//
-// Known issue (harm): On macOS a job's process is not confined, so an escape from the WebAssembly engine could read
-// the key of the auditor or daemon that runs it.
-// To avoid it: Run those on Linux.
-func TestKnownBugOutsideLinuxAJobsProcessIsNotConfined(t *testing.T) {
-	if err := confine(); err != nil {
-		t.Fatal(err)
+func TestAJobIsRefusedWhereItsProcessCannotBeConfined(t *testing.T) {
+	var pool Pool
+	defer pool.Close()
+	_, err := pool.Run(t.Context(), patient(), jobOf(patient(), job.WordCount, 1), job.WordCount, strings.NewReader("a"))
+	if !errors.Is(err, ErrUnconfined) || !errors.Is(Available(), ErrUnconfined) {
+		t.Errorf("the job gave %v", err)
 	}
-	if _, err := os.ReadFile("confine_other.go"); err != nil {
-		t.Fatal("the known bug did not show:", err)
-	}
-	t.Skip("known bug: the process still reads files")
 }

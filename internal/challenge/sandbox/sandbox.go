@@ -30,6 +30,8 @@ var (
 	ErrStack = errors.New("job overflowed its call stack")
 	// ErrMemory means that a job's process outgrew its limit, most likely in compiling.
 	ErrMemory = errors.New("job is too large")
+	// ErrUnconfined means that a job was not run, since an escape from the engine could have read this machine's keys.
+	ErrUnconfined = errors.New("a job's process cannot be confined here")
 )
 
 // OverLimit reports whether err means that a job needed more time, stack or memory than it had.

@@ -119,7 +119,7 @@ func TestAJobSeesNothingOfItsHost(t *testing.T) {
 	module, _ := os.ReadFile(path)
 	j := jobOf(patient(), module, 10, "-x")
 	first, err := shared.Run(t.Context(), patient(), j, module, strings.NewReader("0123456789"))
-	if want := "[job -x] [] 4 6 true 1970-01-01T01 AAAA\n7ff8000000000000\n"; err != nil || !strings.HasPrefix(string(first.Output), want) {
+	if want := "[job -x] [] 4 6 true 1970-01-01T01 AAAA\n7ff8000000000000\ncpu clock 28, sleep until 58, poll output 58, years moved 292\n"; err != nil || !strings.HasPrefix(string(first.Output), want) {
 		t.Fatalf("got %q, %v", first.Output, err)
 	}
 	again, err := shared.Run(t.Context(), patient(), j, module, iotest.OneByteReader(strings.NewReader("0123456789")))

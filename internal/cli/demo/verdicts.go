@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -89,6 +90,10 @@ func (d *demo) use() error {
 }
 
 func (d *demo) runJob() error {
+	if err := sandbox.Available(); err != nil {
+		d.say("\nNo job is run: %v.", err)
+		return nil
+	}
 	limit := mesh.DefaultParams().JobInputBytes
 	fits := slices.DeleteFunc(slices.Clone(d.files), func(f names.File) bool { return f.Size == 0 || f.Size > limit })
 	if len(fits) == 0 {

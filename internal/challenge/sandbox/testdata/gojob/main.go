@@ -18,6 +18,7 @@ func main() {
 	time.Sleep(time.Hour)
 	fmt.Println(os.Args, os.Environ(), n, len(rest), dirErr != nil, time.Now().UTC().Format("2006-01-02T15"), rand.Text()[:4])
 	fmt.Printf("%x\n", math.Float64bits(math.Sqrt(-float64(n))))
+	fmt.Println(clocks())
 	order := map[int]bool{}
 	for i := range 20 {
 		order[i] = true

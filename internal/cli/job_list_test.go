@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/client"
+)
+
+func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
+	want := []client.ItemID{{1}, {2}}
+	for form, cause := range map[string]string{
+		"hash,size\n%s,1\n%s,2\n":                "",
+		"hash,size\r%s,1\r%s,2\r":                "",
+		"sep=;\r\nhash;size\r\n%s;1\r\n%s;2":     "",
+		"Items of May\nhash,size\n%s,1\n%s,2\n":  `"Items of May" is a title`,
+		"size,hash\n1,%s\n2,%s\n":                "line 1: it begins with \"size\", and has the item's ID in a later column",
+		"1,%s\n2,%s\n":                           "a later column",
+		"hash,size\r\n%s,1\r\n%s,2\r\ntotal,3\n": "line 4: ",
+	} {
+		path := filepath.Join(t.TempDir(), "list")
+		if err := os.WriteFile(path, fmt.Appendf(nil, form, want[0], want[1]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		got, err := readItemList(t.Context(), path)
+		if cause == "" && !slices.Equal(got, want) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
+			t.Errorf("%q gave %v, %v", form, got, err)
+		}
+	}
+}
