@@ -27,6 +27,8 @@ const (
 	// jobRounds is how often a holder is tried that is busy or out of reach. The pause between rounds doubles.
 	jobRounds     = 4
 	firstJobPause = 250 * time.Millisecond
+	// verdictPause is the time between two looks for a verdict that jobs wait for.
+	verdictPause = 2 * time.Second
 	// uploadRate, in bytes a second, is the least at which a module goes to no further auditor.
 	uploadRate = 100 << 10
 )
@@ -38,9 +40,9 @@ var handOverPace = remote.Pace{Hedge: 600 * time.Millisecond, Width: remote.Smal
 // will re-run it, and its provider will not be paid.
 var ErrUnaudited = errors.New("no auditor took the job's record")
 
-// ErrFull comes with ErrUnaudited if auditors have no more room for records in
-// any epoch that they take them for. Jobs can go on when the next epoch begins.
-var ErrFull = errors.New("auditors have no more room for job records")
+// ErrFull means that auditors take no more records until the next verdict: the epochs whose
+// charters are fixed are full, or over. It comes with ErrUnaudited if the job has run.
+var ErrFull = errors.New("auditors have no room for job records until the next verdict")
 
 // ErrUnrunnable means that the module is invalid, or needs too much time, stack or memory.
 var ErrUnrunnable = job.ErrUnrunnable
@@ -85,13 +87,24 @@ func (c *Client) Run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	}
 }
 
-// JobsResume returns when auditors will have room for job records again. That
-// is in the past, unless Run has given ErrFull.
+// JobsResume returns when to try Run again. That is in the past, unless Run would give ErrFull.
 func (c *Client) JobsResume() time.Time {
-	if first := Epoch(c.fullThrough.Load()) + 1; first > c.epochIn(0)+job.MaxAhead {
-		return c.genesis.Schedule.Start(first - job.MaxAhead)
+	c.mu.Lock()
+	newest := c.newest
+	c.mu.Unlock()
+	if newest == nil || c.hasRoom(&Charters{Epoch: newest.Epoch}) {
+		return time.Time{}
 	}
-	return time.Time{}
+	s := c.genesis.Schedule
+	if cutoff := s.Cutoff(newest.Epoch + 1); cutoff.After(c.options.Now()) {
+		return cutoff
+	}
+	return c.options.Now().Add(min(s.SlotLength(), verdictPause))
+}
+
+// hasRoom reports whether auditors would take the record of a job that begins now.
+func (c *Client) hasRoom(charters *Charters) bool {
+	return max(c.epochIn(1), Epoch(c.fullThrough.Load())+1) <= charters.LastFixed()
 }
 
 func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
@@ -103,8 +116,11 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !c.hasRoom(charters) {
+		return nil, ErrFull
+	}
 	// Providers go by the running epoch, and auditors by the one in which the record is due.
-	for _, epoch := range [...]Epoch{c.epochIn(0), c.dueEpoch()} {
+	for _, epoch := range [...]Epoch{c.epochIn(0), c.dueEpoch(charters)} {
 		if !charters.For(epoch).Authorizes(key.Public().Sign) {
 			return nil, fmt.Errorf("%w: the archive has not authorized this key to submit jobs, as of epoch %d", ErrJobRefused, epoch)
 		}
@@ -132,7 +148,8 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 			order = order.Program.On(c.epochIn(0), p.ID, item.ID, item.Size, j.Args...) // A provider takes an order once.
 			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params)
 			if run.Attempts = append(run.Attempts, attempt(p, uint64(len(run.Result.Output)), err)); err == nil {
-				return run, c.handOver(ctx, key, run, j.Module, charters)
+				run.Witnesses, err = c.handOver(ctx, key, &run.Record, j.Module, c.renewed(ctx, charters))
+				return run, err
 			}
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
@@ -170,30 +187,41 @@ func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Jo
 	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module)
 }
 
-// dueEpoch returns the epoch that is to count a record that is handed over now.
-func (c *Client) dueEpoch() Epoch {
-	return min(max(c.epochIn(leadSlots), Epoch(c.fullThrough.Load())+1), c.epochIn(0)+job.MaxAhead)
+// dueEpoch returns the epoch that is to count a record that is handed over now. Its charter is
+// fixed, so no change can remove the record's client or auditors before then.
+func (c *Client) dueEpoch(charters *Charters) Epoch {
+	return min(max(c.epochIn(leadSlots), Epoch(c.fullThrough.Load())+1), charters.LastFixed())
 }
 
-// handOver countersigns the record and gives it to auditors of its due epoch, chosen at random.
-// One that refuses is replaced, and one that is silent is joined by others.
-func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []byte, charters *Charters) error {
-	due := c.dueEpoch()
+// renewed returns the newest verdict's charters, since a job can outlast those that it began with.
+// If there are none to be had, it returns the old ones.
+func (c *Client) renewed(ctx context.Context, old *Charters) *Charters {
+	if v, err := c.recent(ctx); err == nil && v.Epoch > old.Epoch {
+		if charters, err := v.Charters(ctx); err == nil {
+			return charters
+		}
+	}
+	return old
+}
+
+// handOver countersigns a record and gives it to auditors of its due epoch, chosen at random. One that
+// refuses is replaced, and one that is silent is joined by others. It returns how many took it.
+func (c *Client) handOver(ctx context.Context, key *Key, rec *JobRecord, module []byte, charters *Charters) (int, error) {
+	due := c.dueEpoch(charters)
 	roster := charters.For(due).Roster
-	if err := run.Record.Countersign(key, c.pool.Origin().Mesh, due); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnaudited, err)
+	if err := rec.Countersign(key, c.pool.Origin().Mesh, due); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
 	auditors, ids := c.shuffled(roster), map[string]AuditorID{}
 	for _, a := range roster {
 		ids[baseURL(a)] = a.ID
 	}
-	signed := run.Record // attempts may outlast this call
-	record, moduleName := run.Record.Encode(), "v1/modules/"+run.Record.Module.String()
+	signed := *rec // attempts may outlast this call
+	record, moduleName := rec.Encode(), "v1/modules/"+rec.Module.String()
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var full atomic.Int32
-	var err error
-	run.Witnesses, err = remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
+	taken, err := remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
 		signature := job.Witness{Auditor: ids[to.URL], Rank: to.Rank}.Sign(key, c.pool.Origin().Mesh, &signed)
 		status, err := to.Send(ctx, http.MethodPost, fmt.Sprintf("v1/jobs?rank=%d&signature=%x", to.Rank, signature[:]), record)
 		if refusal, ok := errors.AsType[*remote.StatusError](err); ok && refusal.Code == http.StatusTooManyRequests && full.Add(1) == fullAuditors {
@@ -206,7 +234,7 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 		return err
 	})
 	// Backups are refused first, so most records move on before any is refused altogether.
-	if refused := int(full.Load()); run.Witnesses < witnesses && refused >= min(fullAuditors, roster.Faulty()+1) {
+	if refused := int(full.Load()); taken < witnesses && refused >= min(fullAuditors, roster.Faulty()+1) {
 		for old := c.fullThrough.Load(); old < uint64(due) && !c.fullThrough.CompareAndSwap(old, uint64(due)); old = c.fullThrough.Load() {
 		}
 		if err != nil {
@@ -214,7 +242,7 @@ func (c *Client) handOver(ctx context.Context, key *Key, run *JobRun, module []b
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnaudited, err)
+		return taken, fmt.Errorf("%w: %w", ErrUnaudited, err)
 	}
-	return nil
+	return taken, nil
 }

@@ -41,7 +41,17 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
+	var signature keys.Signature
+	if signature.UnmarshalText([]byte(r.URL.Query().Get("signature"))) != nil {
+		answer(w, http.StatusBadRequest, "signature must be the client's signature on its choice of this auditor and rank, in hex")
+		return
+	}
 	latest := n.latest.Load()
+	// A later charter could lack the record's client or this auditor, and the record would never be paid.
+	if record.Due > latest.charters().LastFixed() {
+		busy(w, fmt.Sprint("no verdict here has fixed the charter of epoch ", record.Due))
+		return
+	}
 	charter := latest.charterFor(record.Due)
 	if !record.VerifyClient(n.mesh, job.ClientsOf(charter)) {
 		answer(w, http.StatusUnprocessableEntity, "no authorized client has countersigned the job record")
@@ -52,17 +62,11 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		busy(w, fmt.Sprint("this auditor is not on the roster of epoch ", record.Due))
 		return
 	}
-	accept := n.records.AcceptUnaddressed
-	if text := r.URL.Query().Get("signature"); text != "" {
-		witness := job.Witness{Auditor: charter.Roster[seat].ID, Rank: int(rank)}
-		var signature keys.Signature
-		if signature.UnmarshalText([]byte(text)) != nil || !witness.Verify(n.mesh, job.ClientsOf(charter), &record, signature) {
-			answer(w, http.StatusUnprocessableEntity, "the client has not chosen this auditor for the job record, at this rank")
-			return
-		}
-		accept = n.records.Accept
+	if !(job.Witness{Auditor: charter.Roster[seat].ID, Rank: int(rank)}).Verify(n.mesh, job.ClientsOf(charter), &record, signature) {
+		answer(w, http.StatusUnprocessableEntity, "the client has not chosen this auditor for the job record, at this rank")
+		return
 	}
-	switch err := accept(record, int(rank), charter, n.seams.Now()); {
+	switch err := n.records.Accept(record, int(rank), charter, n.seams.Now()); {
 	case errors.Is(err, carry.ErrFull):
 		answer(w, http.StatusTooManyRequests, err.Error())
 	case err != nil:
@@ -79,8 +83,10 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 }
 
 // charterFor returns the charter of an epoch after h's, or the newest known.
-func (h *held) charterFor(e mesh.Epoch) *mesh.Charter {
-	return (&mesh.Charters{Epoch: h.table.Epoch, Next: h.next, After: h.after}).For(e)
+func (h *held) charterFor(e mesh.Epoch) *mesh.Charter { return h.charters().For(e) }
+
+func (h *held) charters() *mesh.Charters {
+	return &mesh.Charters{Epoch: h.table.Epoch, Next: h.next, After: h.after}
 }
 
 // restoreRecords takes up the records that were accepted before this start. Those that

@@ -90,6 +90,8 @@ type jobBatch struct {
 	total, succeeded, failed, unrun int
 	// unexplained are those of unrun whose item was not plainly the cause.
 	unexplained int
+	// handedOver are the records that auditors have taken since remind last looked.
+	handedOver []client.JobRecord
 }
 
 func (b *jobBatch) summary() string {
@@ -108,6 +110,11 @@ func (b *jobBatch) runAll(ctx context.Context, inputs []client.ItemID) error {
 	// Items that gave no result go last, so that they never keep the others from their turn.
 	slices.SortStableFunc(todo, func(x, y client.ItemID) int { return cmp.Compare(b.results.misses[x], b.results.misses[y]) })
 	b.total = len(inputs)
+	reminding, stop := context.WithCancel(ctx)
+	var reminder sync.WaitGroup
+	defer reminder.Wait()
+	defer stop()
+	reminder.Go(func() { b.remind(reminding) })
 	jobs, running := errgroup.WithContext(ctx)
 	jobs.SetLimit(b.parallel)
 	for _, id := range todo {
@@ -125,13 +132,32 @@ func (b *jobBatch) runAll(ctx context.Context, inputs []client.ItemID) error {
 	return errors.Join(jobs.Wait(), ctx.Err())
 }
 
+// remind follows the batch's records until a verdict counts each, or ctx ends.
+func (b *jobBatch) remind(ctx context.Context) {
+	var uncounted []client.JobRecord
+	var seen client.Epoch
+	for wait.For(ctx, b.client.Genesis().Schedule.SlotLength()) {
+		v, err := b.client.Latest(ctx)
+		if err != nil || v.Epoch == seen {
+			continue
+		}
+		b.mu.Lock()
+		uncounted, b.handedOver = append(uncounted, b.handedOver...), nil
+		b.mu.Unlock()
+		if uncounted, err = v.Remind(ctx, b.key, b.job.Module, uncounted); err != nil && ctx.Err() == nil {
+			b.progress(fmt.Sprint("cannot hand uncounted job records to other auditors yet: ", err))
+		}
+		seen = v.Epoch
+	}
+}
+
 // run tries one job until it has a result that auditors will hear of.
 func (b *jobBatch) run(ctx context.Context, input client.ItemID) (*client.JobRun, error) {
 	j := b.job
 	j.Input = input
 	for tries, pause := uint8(0), firstRetryPause; ; {
 		if delay := time.Until(b.client.JobsResume()); delay > 0 {
-			b.progress("auditors have no room for more job records until " + b.client.JobsResume().Format(time.TimeOnly))
+			b.progress(client.ErrFull.Error())
 			wait.For(ctx, delay)
 		}
 		run, err := b.client.Run(ctx, b.key, j)
@@ -161,6 +187,7 @@ func (b *jobBatch) record(input client.ItemID, run *client.JobRun, cause error) 
 	}
 	if cause == nil {
 		b.count(run.Result.Failed())
+		b.handedOver = append(b.handedOver, run.Record)
 	} else if b.unrun++; !errors.Is(cause, client.ErrInputTooLarge) && !errors.Is(cause, client.ErrNotFound) {
 		if b.unexplained++; b.unexplained == hopelessJobs && b.succeeded+b.failed == 0 {
 			return fmt.Errorf("stopping, since none of the first %d jobs gave a result: %w", b.unrun, cause)

@@ -10,6 +10,9 @@ type Charters struct {
 // Unchanging returns charters that are all c.
 func Unchanging(c *Charter) *Charters { return &Charters{Own: c, Next: c, After: c} }
 
+// LastFixed returns the last epoch whose charter the verdict has fixed.
+func (c *Charters) LastFixed() Epoch { return c.Epoch + 2 }
+
 // For returns the charter of an epoch after the verdict's, or the newest known.
 // A clock that gives an earlier epoch is slow.
 func (c *Charters) For(e Epoch) *Charter {

@@ -18,7 +18,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -35,8 +34,6 @@ const (
 	// backupPercent is how full an epoch may be and still take backups, so that
 	// they never crowd out the only copy of a record.
 	backupPercent = 90
-	// unaddressedPercent is the part of an epoch's room for records that anyone may have replayed.
-	unaddressedPercent = 10
 	// leastWeight is about the size of a usual record in a list. A record weighs
 	// its bytes but no less, so that weight bounds their number too.
 	leastWeight = 192
@@ -44,21 +41,18 @@ const (
 
 // Reasons for Accept to refuse a record.
 var (
-	ErrFull   = errors.New("this auditor's batches have no more room for job records")
-	ErrNotDue = errors.New("the job record is due too early or too late")
+	ErrFull    = errors.New("this auditor's batches have no more room for job records")
+	ErrOverdue = errors.New("the job record's epoch is over")
 )
 
 // A Book is safe for concurrent use.
 type Book struct {
 	schedule mesh.Schedule
 
-	mu       sync.Mutex
-	held     map[key]*entry
-	reserved map[mesh.Epoch]int // weight
-	// unaddressed is the weight that AcceptUnaddressed has capped, by due epoch.
-	unaddressed  map[mesh.Epoch]int
-	addressing   map[job.ClientTag]bool // clients that have been seen to name their witnesses
-	final        mesh.Epoch             // of the last verdict learnt
+	mu           sync.Mutex
+	held         map[key]*entry
+	reserved     map[mesh.Epoch]int // weight
+	final        mesh.Epoch         // of the last verdict learnt
 	counts       Counts
 	told         uint64 // of counts.Missed, by Take
 	toldUntraced uint64 // of counts.Untraced, by Untraced
@@ -92,10 +86,7 @@ type entry struct {
 
 // New returns an empty book.
 func New(schedule mesh.Schedule) *Book {
-	return &Book{
-		schedule: schedule, held: map[key]*entry{}, reserved: map[mesh.Epoch]int{},
-		unaddressed: map[mesh.Epoch]int{}, addressing: map[job.ClientTag]bool{},
-	}
+	return &Book{schedule: schedule, held: map[key]*entry{}, reserved: map[mesh.Epoch]int{}}
 }
 
 // usable returns the weight that one batch can be counted on to carry: two
@@ -106,35 +97,19 @@ func usable(c *mesh.Charter) int {
 }
 
 // Accept promises to carry a record whose countersignature the caller has
-// verified under charter c, as it has the client's choice of this auditor and rank.
+// verified, as it has the client's choice of this auditor and rank. A verdict must have
+// fixed c as the charter of the record's due epoch.
 // It leaves one slot spare, unless only one is left.
 func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) error {
-	return b.accept(rec, rank, true, c, now)
-}
-
-// AcceptUnaddressed is Accept for a record that came without its client's choice of
-// witness. If that client is known to sign its choices, this is likely a replay, and
-// such records share a small part of the room.
-func (b *Book) AcceptUnaddressed(rec job.Record, rank int, c *mesh.Charter, now time.Time) error {
-	return b.accept(rec, rank, false, c, now)
-}
-
-func (b *Book) accept(rec job.Record, rank int, addressed bool, c *mesh.Charter, now time.Time) error {
 	epoch, slot, _ := b.schedule.At(now)
-	if rec.Due < epoch || rec.Due > epoch+job.MaxAhead {
-		return fmt.Errorf("%w: in epoch %d, and this is epoch %d", ErrNotDue, rec.Due, epoch)
+	if rec.Due < epoch {
+		return fmt.Errorf("%w: it was due in epoch %d, and this is epoch %d", ErrOverdue, rec.Due, epoch)
 	}
 	e := b.newEntry(rec, rank, c, now)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if addressed {
-		b.addressing[rec.Client] = true
-	}
-	doubted := !addressed && b.addressing[rec.Client]
 	if old := b.held[e.key]; old != nil {
-		if !doubted {
-			old.ripe = min(old.ripe, e.ripe)
-		}
+		old.ripe = min(old.ripe, e.ripe)
 		return nil
 	}
 	fits := func(in mesh.Epoch) bool {
@@ -151,13 +126,11 @@ func (b *Book) accept(rec job.Record, rank int, addressed bool, c *mesh.Charter,
 	for e.roomIn > rec.Due && !fits(e.roomIn) {
 		e.roomIn--
 	}
-	if !fits(rec.Due) || doubted && b.unaddressed[rec.Due]+e.weight > b.schedule.Slots*usable(c)*unaddressedPercent/100 {
+	if !fits(rec.Due) {
 		b.counts.Refused++
 		return fmt.Errorf("%w in epoch %d", ErrFull, rec.Due)
 	}
-	if b.counts.Accepted++; doubted {
-		b.unaddressed[rec.Due] += e.weight
-	}
+	b.counts.Accepted++
 	b.add(e)
 	return nil
 }
@@ -230,7 +203,6 @@ func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.final = final
-	maps.DeleteFunc(b.unaddressed, func(due mesh.Epoch, _ int) bool { return due <= final })
 	for _, e := range b.held {
 		if final <= e.unpaid+max(job.LateEpochs, e.last-e.due) {
 			e.unpaid = max(e.unpaid, final+1)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -100,10 +99,8 @@ func TestRecordsThatMissTheirEpochAreCounted(t *testing.T) {
 	if got, missed := book.Take(2, 0, c, batch.Limit(c), never); len(got) != 0 || missed != 1 {
 		t.Errorf("epoch 2 carries %d records of epoch 1, and missed %d", len(got), missed)
 	}
-	for _, due := range []mesh.Epoch{1, 3 + job.MaxAhead} {
-		if err := book.Accept(record(2, 0, due), 0, c, schedule.Start(2)); !errors.Is(err, ErrNotDue) {
-			t.Errorf("in epoch 2, a record due in %d gave %v", due, err)
-		}
+	if err := book.Accept(record(2, 0, 1), 0, c, schedule.Start(2)); !errors.Is(err, ErrOverdue) {
+		t.Errorf("in epoch 2, a record due in 1 gave %v", err)
 	}
 }
 
@@ -177,19 +174,6 @@ func TestARecordThatNoVerdictCountsIsReported(t *testing.T) {
 	}
 }
 
-// Known issue (harm): A job's record is never paid if all of its auditors are cut off for over 34 epochs.
-func TestKnownBugARecordIsLostIfItsAuditorsAreCutOffForOver34Epochs(t *testing.T) {
-	book, c, back := New(schedule), charter(4), mesh.Epoch(2+job.CountedWithin)
-	if err := book.Accept(record(1, 0, 1), 0, c, schedule.Start(1)); err != nil {
-		t.Fatal(err)
-	}
-	book.Learn(back-1, never)
-	if got, _ := book.Take(back, 0, c, batch.Limit(c), never); len(got) == 0 {
-		t.Skip("known bug: the record is given up")
-	}
-	t.Error("the record is carried: make this a test, and remove the known issue")
-}
-
 // A bad day brings each of 300 auditors 210 first copies an epoch, and twice as many backups.
 func TestABadDayHasRoomWithAThirdOfTheAuditorsDown(t *testing.T) {
 	underBothRules(t, func(t *testing.T, charter func(int) *mesh.Charter) {
@@ -226,27 +210,6 @@ func TestABadDayHasRoomWithAThirdOfTheAuditorsDown(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestReplaysTakeLittleOfTheRoom(t *testing.T) {
-	c := charter(300)
-	fill := func(accept func(job.Record, int, *mesh.Charter, time.Time) error, from int) (taken int) {
-		for accept(record(from+taken, 0, 1), 0, c, schedule.Start(1)) == nil {
-			taken++
-		}
-		return taken
-	}
-	room := fill(New(schedule).Accept, 0)
-	if got := fill(New(schedule).AcceptUnaddressed, 0); got != room {
-		t.Errorf("a client that names no witnesses has room for %d records of %d", got, room)
-	}
-	book := New(schedule)
-	if err := book.Accept(record(-1, 0, 1), 0, c, schedule.Start(1)); err != nil {
-		t.Fatal(err)
-	}
-	if replayed, own := fill(book.AcceptUnaddressed, 0), fill(book.Accept, room); replayed == 0 || own < room*85/100 {
-		t.Errorf("after %d replays there was room for %d records of %d", replayed, own, room)
-	}
 }
 
 func TestARecordIsMissedOnlyIfEveryVerdictThatCouldCountItWasSeen(t *testing.T) {

@@ -86,27 +86,6 @@ func TestAJobIsPaidOnceHoweverOftenItIsCountersigned(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-records-accepted-ahead.md.
-//
-// Known issue (harm): When epochs are full, records are accepted for later ones. They are never paid if their
-// client, or all their auditors, are removed by then.
-// To avoid it: Let `job batch` end four epochs before such a change.
-func TestKnownBugARecordThatWasAcceptedAheadIsUnpaidOnceItsClientIsRemoved(t *testing.T) {
-	c := newRevisedCourt(t)
-	rec := c.record(1, "a")
-	if err := rec.Countersign(c.Archive, c.id, c.epoch+job.MaxAhead); err != nil {
-		t.Fatal(err)
-	}
-	for c.epoch < rec.Due {
-		c.settle()
-	}
-	c.Genesis.Charter.Archive[0]++ // a change that was signed after the record was accepted
-	if c.carryJobs(0, rec); c.settle().Providers[1].Jobs > 0 {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: the job ran while its client was authorized, and does not count")
-}
-
 // Rules 3 are released, so their tables cannot change. See journal/bug-old-clients-and-rules-3.md.
 //
 // Known issue (delay): Clients of the first release cannot read whole tables of rules 3.

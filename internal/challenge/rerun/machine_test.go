@@ -73,7 +73,7 @@ func TestAnHonestProviderWithASlowLineIsPaidAt300Auditors(t *testing.T) {
 		"liars call all wrong":        {uplink: 2 * mbit, jobs: 10, liars: 99, lie: batch.WrongJob},
 		"it is down, and liars go on": {uplink: 2 * mbit, jobs: 20, liars: 99, lie: batch.Unserved, downUntil: 4},
 		"it is down, with many jobs":  {uplink: 2 * mbit, jobs: 360, downUntil: 4},
-	}, func(s *sim) bool { return s.barred+s.forfeited == 0 })
+	}, func(s *sim) bool { return s.barred+s.forfeited == 0 && s.longestWait <= holdEpochs })
 }
 
 // lone is the host of a single machine.

@@ -88,9 +88,11 @@ type sim struct {
 
 	// What came of it.
 	barred, firstHeld, forfeited mesh.Epoch
-	heldEpochs, mostHolds        int
-	holderBytes                  float64
-	runs                         int
+	// waiting counts the verdicts for which pay has waited. It is paid by the second verdict without a hold.
+	waiting, longestWait  int
+	heldEpochs, mostHolds int
+	holderBytes           float64
+	runs                  int
 }
 
 func newSim(seed uint64, sc scenario) *sim {
@@ -285,6 +287,7 @@ func (s *sim) advance(t transfer, now time.Time, sources []int, readers map[int]
 func (s *sim) verdict() {
 	f := mesh.Faulty(simAuditors)
 	s.beacon = s.rand.Uint64()
+	wasHeld := len(s.holds) > 0
 	s.open = slices.DeleteFunc(s.open, func(c *simClaim) bool {
 		if c.yes <= f || c.yes <= c.no {
 			return c.no > f || s.epoch+1 >= c.origin.Epoch+docket.Lifetime
@@ -299,7 +302,10 @@ func (s *sim) verdict() {
 		}
 		return true
 	})
-	if len(s.holds) == 0 {
+	if s.waiting++; !wasHeld && len(s.holds) == 0 {
+		s.waiting = 0
+	}
+	if s.longestWait = max(s.longestWait, s.waiting); len(s.holds) == 0 {
 		return
 	}
 	s.heldEpochs, s.mostHolds = s.heldEpochs+1, max(s.mostHolds, len(s.holds))
@@ -313,6 +319,6 @@ func (s *sim) verdict() {
 
 func (s *sim) String() string {
 	epochs := float64(s.epoch - 1)
-	return fmt.Sprintf("barred in %d, first held in %d, forfeits in %d; held in %d of %.0f epochs, by up to %d holds; %.1f inputs sent and %.0f runs an epoch",
-		s.barred, s.firstHeld, s.forfeited, s.heldEpochs, epochs, s.mostHolds, s.holderBytes/inputBytes/epochs, float64(s.runs)/epochs)
+	return fmt.Sprintf("barred in %d, first held in %d, forfeits in %d; held in %d of %.0f epochs, by up to %d holds; pay waits up to %d; %.1f inputs sent and %.0f runs an epoch",
+		s.barred, s.firstHeld, s.forfeited, s.heldEpochs, epochs, s.mostHolds, s.longestWait, s.holderBytes/inputBytes/epochs, float64(s.runs)/epochs)
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// MaxDelay is how many epochs after its job a record may be due.
 	MaxDelay = 32
-	// MaxAhead is how many epochs before it is due that auditors take a record.
-	MaxAhead = 4
 	// LateEpochs is how many epochs after it was due a record may still count, if
 	// no verdict has counted it. That needs rules 3.
 	LateEpochs = 2
