@@ -116,9 +116,6 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !c.hasRoom(charters) {
-		return nil, ErrFull
-	}
 	// Providers go by the running epoch, and auditors by the one in which the record is due.
 	for _, epoch := range [...]Epoch{c.epochIn(0), c.dueEpoch(charters)} {
 		if !charters.For(epoch).Authorizes(key.Public().Sign) {
@@ -132,6 +129,9 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 			err = fmt.Errorf("%w: %w", ErrInputTooLarge, err)
 		}
 		return nil, fmt.Errorf("%w: %w", ErrJobRefused, err)
+	}
+	if !c.hasRoom(charters) {
+		return nil, ErrFull
 	}
 	run := &JobRun{Epoch: v.Epoch}
 	holders := slices.DeleteFunc(c.ranked(item.Passing()), func(h Holder) bool { return !h.Provider.TakesJobs() })

@@ -174,9 +174,9 @@ paths:
           schema: {type: integer, minimum: 0, maximum: 15, default: 0}
         - name: signature
           in: query
+          required: true
           description: >-
             The client's signature, in hex, on Sum("job witness", what it signed in the record ‖ this auditor's ID uint ‖ rank uint).
-            Once a client has sent one, its records that come without share about a tenth of this auditor's room.
           schema: {type: string}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
@@ -186,7 +186,7 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Refused"}
         "429": {description: "This auditor has no room left in the record's epoch. Ask another, or countersign for a later epoch."}
-        "503": {$ref: "#/components/responses/Busy"}
+        "503": {description: "This auditor cannot take the record now, as when no verdict here has fixed the charter of its due epoch. Ask another."}
   /v1/admissions:
     post:
       tags: [intake]
@@ -230,6 +230,16 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Busy"}
+  /v1/job-inputs/v1/{kind}/{prefix}/{hash}:
+    parameters:
+      - {name: kind, in: path, required: true, schema: {type: string, enum: [items, trees]}}
+      - {name: prefix, in: path, required: true, description: The first two digits of the item's ID., schema: {type: string}}
+      - {$ref: "#/components/parameters/Hash"}
+    get:
+      tags: [live]
+      operationId: getJobInput
+      summary: The input of a job that this auditor has lately re-run, or its tree file, laid out as on a stock provider.
+      responses: *file
   /v1/status:
     get:
       tags: [live]

@@ -1,5 +1,7 @@
 # Holding job pay hurt honest providers, and starved other re-runs
 
+**Superseded in part by [job-inputs.md](job-inputs.md).** The waits after a slow input are gone.
+
 **Found by** an independent test of [that fix](bug-cheat-withholds-input.md), by a model. All three were regressions.
 
 | how it showed | cause | fix | test |

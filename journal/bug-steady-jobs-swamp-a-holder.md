@@ -1,5 +1,7 @@
 # Steady jobs on a slow sole holder swamp its line with re-runs
 
+**Superseded by [job-inputs.md](job-inputs.md),** which closes what is open below. The turns and their tests are gone.
+
 **Fixed for up to 16 auditors, and otherwise open. Found by** an independent check of a recorded load, by a model.
 
 **How it showed.** The only holder of 3 MiB items served 100 KB a second, and took a job a second. Epochs were 90 s. As a cheat it was neither held nor barred in 19 verdicts. As an honest provider, in one run of two, it was held and never freed.
