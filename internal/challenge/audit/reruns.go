@@ -4,12 +4,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // This file connects a desk to its rerun.Machine.
@@ -108,5 +111,10 @@ func (h rerunHost) Claimable(rec *job.Record) bool {
 }
 
 func (h rerunHost) Holding(rec *job.Record) bool { return h.agenda.State().Holding(rec) }
+
+func (h rerunHost) PayWaits(p mesh.ProviderID) bool {
+	state := h.agenda.State()
+	return state.HeldJobs[p] > 0 || slices.ContainsFunc(state.Holds, func(hold docket.Hold) bool { return hold.Record.Provider == p })
+}
 
 func (h rerunHost) Reaching() bool { return h.reaching }

@@ -41,6 +41,8 @@ type Host interface {
 	Claimable(*job.Record) bool
 	// Holding reports whether the latest verdict holds a job.
 	Holding(*job.Record) bool
+	// PayWaits reports whether the latest verdict holds a provider's pay for jobs. It does so until the second verdict without a hold.
+	PayWaits(mesh.ProviderID) bool
 	// Reaching reports whether the auditor reaches most providers. If not, a missing input may be its own network's fault.
 	Reaching() bool
 }

@@ -86,6 +86,7 @@ type lone struct {
 func (l *lone) Accuse(kind batch.ClaimKind, _ *job.Record) { l.accused = append(l.accused, kind) }
 func (l *lone) Claimable(*job.Record) bool                 { return true }
 func (l *lone) Holding(*job.Record) bool                   { return false }
+func (l *lone) PayWaits(mesh.ProviderID) bool              { return false }
 func (l *lone) Reaching() bool                             { return !l.cutOff }
 
 func newLone() *lone {
@@ -126,7 +127,7 @@ func TestClaimsAndSamplesShareTheTimeToRun(t *testing.T) {
 			l.Next(now)
 			l.Finish(run, Outcome{})
 		}
-		if (spent[true] - spent[false]).Abs() > 2*time.Minute {
+		if (spent[true] - spent[false]).Abs() > time.Minute {
 			t.Errorf("claims had %v, and samples %v", spent[true], spent[false])
 		}
 	}

@@ -117,6 +117,8 @@ func newSim(seed uint64, sc scenario) *sim {
 func (a *simAuditor) Accuse(kind batch.ClaimKind, rec *job.Record) { a.sim.raise(kind, rec, a.id) }
 func (a *simAuditor) Reaching() bool                               { return true }
 
+func (a *simAuditor) PayWaits(mesh.ProviderID) bool { return a.sim.waiting > 0 }
+
 func (a *simAuditor) Holding(rec *job.Record) bool { return a.sim.holding(rec) }
 
 func (a *simAuditor) Claimable(rec *job.Record) bool {

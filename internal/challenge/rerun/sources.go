@@ -23,8 +23,8 @@ import (
 //
 // An input is unserved if its holders refuse it, or if it has been first in its line for most of an
 // epoch. It stays first until the verdict, so however many jobs are claimed, a provider gains about one hold in an epoch.
-// While an input of a held job is awaited, the provider's other lines stand still in most epochs.
-// Holds then end faster than they begin, even if the line carries little more than one input in an epoch.
+// While its pay is held, its other lines stand still in most epochs. Holds then end faster than
+// they begin, and the pay is freed, even if the line carries little more than one input in an epoch.
 
 const (
 	// peersAsked is how many peers one fetch asks. They are chosen at random, so the auditors
@@ -36,7 +36,7 @@ const (
 	slowUplink = 256 << 10
 	// patiencePercent of an epoch is how long an input may take. The votes on it then fit into that epoch.
 	patiencePercent = 80
-	// One in openEpochs, at random, lets other jobs be fetched beside a held one.
+	// One in openEpochs, at random, lets other jobs be fetched while a provider's pay is held.
 	openEpochs = 4
 	// probesPerRound is about how many auditors probe the holders of an input in a round.
 	probesPerRound = 32
@@ -140,7 +140,7 @@ func (m *Machine) lines() *lines {
 		}
 	}
 	maps.DeleteFunc(ls.first, func(l line, _ *entry) bool {
-		return l.kind != heldLine && ls.first[line{l.provider, heldLine}] != nil && !m.isOpen(l.provider)
+		return l.kind != heldLine && m.host.PayWaits(l.provider) && !m.isOpen(l.provider)
 	})
 	for _, e := range ls.first {
 		if _, taken := ls.reserved[e.record.Input]; e.contested() && !taken {
@@ -153,8 +153,8 @@ func (m *Machine) lines() *lines {
 	return ls
 }
 
-// isOpen reports whether, under the latest verdict, a provider's other jobs are fetched beside
-// its held ones. Auditors agree on that, and a cheat cannot know it when it signs a result.
+// isOpen reports whether, under the latest verdict, a provider's other jobs are fetched although
+// its pay is held. Auditors agree on that, and a cheat cannot know it when it signs a result.
 func (m *Machine) isOpen(p mesh.ProviderID) bool {
 	return rand.NewPCG(m.slot.Beacon, uint64(p)).Uint64()%openEpochs == 0
 }
