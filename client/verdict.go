@@ -162,6 +162,8 @@ type Table struct {
 	Unallocated uint64     `json:"unallocated"` // of Whole: the reward that nobody has earned yet
 	// Held is, by provider ID, the part of Unallocated that waits for a later verdict.
 	Held []uint64 `json:"held"`
+	// Passed is, by provider ID, for how many epochs it has been seen to pass. It is 0 before rules 5.
+	Passed []uint64 `json:"passed"`
 	// JobPay is a further part of it: the pay for jobs that waits until an input is served.
 	JobPay JobPays `json:"job_pay,omitempty"`
 	// Postponed has the due epochs that are later than the catalog lists them.
@@ -192,6 +194,9 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 		return nil, err
 	}
 	if t.Held, err = whole.HeldShares(); err != nil {
+		return nil, err
+	}
+	if t.Passed, err = whole.PassedEpochs(); err != nil {
 		return nil, err
 	}
 	if t.JobPay, err = whole.JobPays(); err != nil {

@@ -53,6 +53,7 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 		s.kill("p3")
 		s.until("p3 has failed for three epochs", func(_ *client.Verdict, table *client.Table) bool { return table.Providers[3].FailedEpochs >= 3 })
 		s.run("repair")
+		s.run("archive", "release", "p3", "--all") // an absent provider's copies stay listed
 		s.run("archive", "retire", "p3")
 		s.until("p3 is retired", func(_ *client.Verdict, table *client.Table) bool {
 			return table.Providers[3].Standing == client.Retired

@@ -9,6 +9,9 @@
 //	genesis.json    once the mesh is founded
 //	manifest.jsonl  which path held which item
 //	manifest-stored.json  which manifests in the mesh that one includes; it can be made anew
+//	copies.json     how many copies of each item to keep
+//	patience.json   the patience of the last repair
+//	clearing.json   briefly, restored copies that are still to be listed again
 //	owed.json       briefly, parameters that are still to be scheduled again
 //	resized.json    briefly, items that are still to be listed with their true sizes
 package archive

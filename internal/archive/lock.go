@@ -83,7 +83,10 @@ func (a *Archive) Begin() error {
 	if err := a.Settle(); err != nil {
 		return err
 	}
-	return a.finishResizing()
+	if err := a.finishResizing(); err != nil {
+		return err
+	}
+	return a.finishClearing()
 }
 
 // Resume takes up the changes that were signed in this folder and not committed, as after a

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -94,6 +95,8 @@ func (m *members) put(records []Record, replace bool) error {
 			return fmt.Errorf("%q is an archive's record, and a mesh has one archive", r.Name)
 		case known && !replace:
 			return m.nameTaken(r)
+		case !known && r.Role == RoleProvider && strings.TrimSpace(r.Name) != r.Name:
+			return fmt.Errorf("provider %q has a space at the start or end of its name, so no inventory could name it", r.Name)
 		case !known && replace:
 			return fmt.Errorf("there is no %s named %q; `archive add` adds one", r.Role, r.Name)
 		}

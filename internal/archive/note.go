@@ -44,7 +44,7 @@ func (a *Archive) FinishNoted() error {
 			return err
 		}
 	}
-	for _, name := range []string{owedFile, resizedFile} {
+	for _, name := range []string{owedFile, resizedFile, clearingFile} {
 		if _, err := os.Stat(a.Path(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

@@ -3,9 +3,12 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/netip"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,12 +21,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+const copiesHelp = "raise the archive's number of copies to this, or state it if the folder has none"
+
 // copyFlags are shared by the commands that upload.
 type copyFlags struct {
 	transfer.Copying
 	mesh meshFlags
 	// whole means that the command answers even for what --max-bytes leaves.
 	whole bool
+	// orElse continues the message about items that are short of copies.
+	orElse string
 }
 
 func (f *copyFlags) add(cmd *cobra.Command) {
@@ -33,21 +40,37 @@ func (f *copyFlags) add(cmd *cobra.Command) {
 	f.mesh.add(cmd)
 }
 
-// avoidFailed makes copying go by the latest verdict, if there is one. A command that
-// outlasts an epoch asks again.
-func (f *copyFlags) avoidFailed(cmd *cobra.Command, a *archive.Archive) {
-	state, asked := f.mesh.healthOrLate(cmd, a, nil), a.Epoch()
-	f.Verdict = func() *health.Health {
-		if now := a.Epoch(); now != asked {
-			state, asked = f.mesh.healthOrLate(cmd, a, state), now
+// followVerdicts makes copying go by the newest verdict, if there is one.
+func (f *copyFlags) followVerdicts(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
+	watch := f.mesh.watch(cmd, a)
+	f.Verdict = watch.latestOrLate
+	return watch
+}
+
+// moveVerdicts is for how many verdicts a move waits. A new provider is verified by the third or fourth.
+const moveVerdicts = 6
+
+// awaitVerdicts lets a move send its change, and wait for verdicts that verify the new holders.
+func (f *copyFlags) awaitVerdicts(cmd *cobra.Command, watch *verdictWatch) {
+	waited := 0
+	f.AwaitVerdict = func(items int) bool {
+		if waited++; waited > moveVerdicts {
+			return false
 		}
-		return state
+		f.Listed()
+		if waited == 1 {
+			cmd.PrintErrf("%d old copies stay listed until a verdict verifies the other holders. Waiting for up to %d epochs; it is safe to interrupt, and to run the command again later.\n", items, moveVerdicts)
+		}
+		return watch.awaitNext()
 	}
 }
 
 func (f *copyFlags) prepare(cmd *cobra.Command, a *archive.Archive) (err error) {
 	if cmd.Flags().Changed("max-bytes") && f.MaxBytes == 0 {
 		return usageError(errors.New("--max-bytes must be above 0; --dry-run copies nothing"))
+	}
+	f.Lookup = func(ctx context.Context, host string) ([]netip.Addr, error) {
+		return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	}
 	f.Fetcher, err = f.mesh.fetcher(a)
 	return err
@@ -72,7 +95,7 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 		}
 		out := outcome{details: got, text: func(w io.Writer) { f.print(w, got) }}
 		if got.Failed.Count > 0 {
-			out.shortfall = fmt.Errorf("%d items are still short of copies", got.Failed.Count)
+			out.shortfall = fmt.Errorf("%d items are still short of copies%s", got.Failed.Count, f.orElse)
 		} else if got.Deferred > 0 && f.whole && !f.DryRun && got.NamesFailed == "" {
 			out.shortfall = negative(fmt.Errorf("%d items are still short of copies, because of --max-bytes", got.Deferred))
 		}
@@ -99,6 +122,9 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 	} else if got.Relisted > 0 {
 		fmt.Fprintf(w, "Listed %d imported files that the catalog lacked, or had with a wrong size.\n", got.Relisted)
 	}
+	if got.Restored > 0 {
+		fmt.Fprintf(w, "Read the lost copies of %d items whole, and listed them again.\n", got.Restored)
+	}
 	if got.Outdated > 0 {
 		fmt.Fprintf(w, "%d earlier versions of files were replaced before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
 	}
@@ -107,23 +133,64 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 	}
 }
 
+// warnOfSpread says how many items lie worse than they would in a large and settled mesh.
+func warnOfSpread(cmd *cobra.Command, got *place.Copied) {
+	if got.Shared > 0 {
+		cmd.PrintErrf("warning: %d items have copies that share a payee or a network, and could be lost together; 'place' and 'repair' move them once other providers have room\n", got.Shared)
+	}
+	if got.AtNewcomers > 0 {
+		cmd.PrintErrf("warning: %d items have several copies at providers that have passed for under %.0f days, since too few have passed longer\n", got.AtNewcomers, health.Probation.Hours()/24)
+	}
+}
+
+// chooseCopies returns how many copies place is to make. With fewer, it lowers the archive's number to that.
+func chooseCopies(cmd *cobra.Command, a *archive.Archive, copies int, fewer, dryRun bool) (int, error) {
+	switch given := cmd.Flags().Changed("copies"); {
+	case fewer && (!given || dryRun):
+		return 0, usageError(errors.New("--fewer needs --copies, and cannot be a dry run"))
+	case fewer:
+		return copies, place.SetCopies(a, copies)
+	case given:
+		return copies, nil
+	}
+	stored, err := place.StoredCopies(a)
+	if stored.Inferred || stored.Copies == 0 {
+		return max(stored.Copies, place.DefaultCopies), err
+	}
+	return stored.Copies, nil
+}
+
 func (f *archiveFlags) placeCommand() *cobra.Command {
 	how := copyFlags{whole: true}
 	var copies int
+	var fewer bool
 	cmd := &cobra.Command{
 		Use:   "place",
 		Short: "Upload items until each has enough copies",
-		Long: `Each copy goes to the provider daemon that holds least and has room, under another
-payee if there is one. It is listed only once the provider has confirmed it.
+		Long: `Each copy goes to a provider daemon that has room, chosen at random, apart from the
+item's other copies. It is listed only once the provider has confirmed it.
 The manifest is stored too, encrypted, so that 'archive recover' can get it back.
 Copies that the latest verdict knows to be gone do not count. It exits with 0 only
 if the signed catalog has all the copies, and with 3 if --max-bytes left some out.
-Run the command again to go on after an interruption.`,
+Run the command again to go on after an interruption.
+
+The archive remembers the highest --copies. 'repair' and 'move' keep every item at
+that number, and only --fewer lowers it.`,
 		Example: "  auditmesh archive place --copies 3",
 		Args:    cobra.NoArgs,
 		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
-			how.avoidFailed(cmd, a)
+			copies, err := chooseCopies(cmd, a, copies, fewer, how.DryRun)
+			if err != nil {
+				return nil, err
+			}
+			how.followVerdicts(cmd, a)
 			got, err := place.PlaceWithNames(cmd.Context(), a, copies, how.Copying)
+			if err == nil {
+				warnOfSpread(cmd, got)
+			}
+			if stored, _ := place.StoredCopies(a); stored.Copies > copies && err == nil {
+				cmd.PrintErrf("warning: the archive keeps %d copies of each item, so 'repair' will add the rest; --fewer lowers that number\n", stored.Copies)
+			}
 			if err == nil && a.Version.Totals().Items+got.Relisted == 0 {
 				cmd.PrintErrln("warning: the catalog has no items; 'archive import' lists files")
 			}
@@ -131,34 +198,45 @@ Run the command again to go on after an interruption.`,
 		}),
 	}
 	how.add(cmd)
-	cmd.Flags().IntVar(&copies, "copies", 3, "copies of each item")
+	cmd.Flags().IntVar(&copies, "copies", 0, "copies of each item (default: the archive's number, or 3)")
+	cmd.Flags().BoolVar(&fewer, "fewer", false, "lower the archive's number to --copies; no copy is released for that")
 	return cmd
 }
 
 func (f *archiveFlags) moveCommand() *cobra.Command {
-	var how copyFlags
+	how := copyFlags{orElse: ", or wait for a verdict; run the command again to go on"}
 	var to string
+	var noWait bool
+	var copies int
 	cmd := takeProviderAndItems(&cobra.Command{
-		Use:     "move PROVIDER ITEM...|--all",
-		Short:   "Copy items from a provider to others, then release the old copies",
-		Long:    itemsHelp,
+		Use:   "move PROVIDER ITEM...|--all",
+		Short: "Copy items from a provider to others, then release the old copies",
+		Long: `An old copy is released once the item has the archive's number of others, at providers
+that the newest verdict has verified. A new provider is verified about three epochs
+after its first copy, and the command waits for that.
+` + itemsHelp,
 		Example: "  auditmesh archive move attic --all\n  auditmesh archive move attic /data/films/trailer.mkv --to cellar",
 		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error) {
 			ids, err := names.Resolve(a, args[1:]...)
 			if err != nil {
 				return nil, err
 			}
-			if how.avoidFailed(cmd, a); to != "" {
+			if watch := how.followVerdicts(cmd, a); !noWait && how.Listed != nil {
+				how.awaitVerdicts(cmd, watch)
+			}
+			if to != "" {
 				target, err := a.Provider(to)
 				if err != nil {
 					return nil, err
 				}
-				how.EvenFailing, how.Targets = true, func(p mesh.ProviderID) bool { return p == target.ID }
+				how.Insist, how.Targets = true, func(p mesh.ProviderID) bool { return p == target.ID }
 			}
-			return place.Move(cmd.Context(), a, args[0], ids, how.Copying)
+			return place.Move(cmd.Context(), a, args[0], ids, copies, how.Copying)
 		}),
 	})
 	how.add(cmd)
-	cmd.Flags().StringVar(&to, "to", "", "the `provider` to move them to (default: those that hold least)")
+	cmd.Flags().StringVar(&to, "to", "", "the `provider` to move them to (default: any that have room)")
+	cmd.Flags().IntVar(&copies, "copies", 0, copiesHelp)
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "do not wait for a verdict; a later run releases the old copies")
 	return cmd
 }

@@ -16,9 +16,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
-	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -261,7 +261,8 @@ func (f *archiveFlags) releaseCommand() *cobra.Command {
 		Use:   "release PROVIDER ITEM...|--all",
 		Short: "Free a provider of copies, without replacing them",
 		Long: `The provider may delete them once the change has taken force. Each item must keep a
-copy that is good by the latest verdict.
+copy at a provider that the latest verdict has verified. Unless that copy has been
+audited for a week, it is first read whole.
 ` + itemsHelp,
 		Example: "  auditmesh archive release attic /data/films/trailer.mkv",
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
@@ -269,15 +270,22 @@ copy that is good by the latest verdict.
 			if err != nil {
 				return outcome{}, err
 			}
-			var health *health.Health
-			if !force {
-				if health, err = reach.healthIfDue(cmd, a); errors.Is(err, deliver.ErrStale) {
+			if force {
+				return outcome{}, place.ForceRelease(a, args[0], ids)
+			}
+			watch := reach.watch(cmd, a)
+			if place.VerdictIsDue(a) {
+				if _, err = watch.latest(); errors.Is(err, deliver.ErrStale) {
 					return outcome{}, err
 				} else if err != nil {
 					return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
 				}
 			}
-			return outcome{}, place.Release(a, args[0], ids, health, force)
+			fetcher, err := reach.fetcher(a)
+			if err != nil {
+				return outcome{}, err
+			}
+			return outcome{}, place.Release(cmd.Context(), a, args[0], ids, transfer.Copying{Fetcher: fetcher, Verdict: watch.latestOrLate})
 		}),
 	})
 	reach.add(cmd)

@@ -43,7 +43,7 @@ func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept names.N
 	keeps, err := names.KeepsNames(a)
 	if keeps {
 		if !k.archive.noSubmit {
-			k.copies.avoidFailed(cmd, a)
+			k.copies.followVerdicts(cmd, a)
 		}
 		kept.NamesStored, err = place.UpdateNames(cmd.Context(), a, k.copies.Copying)
 	}

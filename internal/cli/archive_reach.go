@@ -13,8 +13,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
-	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -66,70 +64,7 @@ func someSuccessors(founders, now mesh.Roster) (urls []string) {
 	return urls
 }
 
-// health returns what the latest verdict says of copies.
-func (f *meshFlags) health(cmd *cobra.Command, a *archive.Archive) (*health.Health, error) {
-	c, err := f.client(cmd, a)
-	if err != nil {
-		return nil, err
-	}
-	v, err := f.choose(cmd, c)
-	if err != nil {
-		return nil, err
-	}
-	return healthBy(cmd, a, v)
-}
-
 // checkAdopted returns archive.ErrStale if the folder is behind a verdict, or on a rival chain.
 func checkAdopted(a *archive.Archive, v *client.Verdict) error {
 	return deliver.CheckAdopted(a, mesh.CatalogRef{Seq: v.CatalogVersion(), Root: v.CatalogRoot()})
-}
-
-func healthBy(cmd *cobra.Command, a *archive.Archive, v *client.Verdict) (*health.Health, error) {
-	if err := checkAdopted(a, v); err != nil {
-		return nil, err
-	}
-	table, err := v.Table(cmd.Context())
-	if err != nil {
-		return nil, err
-	}
-	postponed, err := place.WithUnadopted(a, table.Postponed, table.Epoch, v.CatalogVersion())
-	if err != nil {
-		return nil, err
-	}
-	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, postponed)
-	h.Thin, h.Late = v.Thin, v.Overdue() || v.Unconfirmed != nil
-	return h, nil
-}
-
-// healthIfDue is health, or nil if the mesh cannot have had a verdict yet.
-func (f *meshFlags) healthIfDue(cmd *cobra.Command, a *archive.Archive) (*health.Health, error) {
-	if a.Genesis == nil || a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First)) {
-		return nil, nil
-	}
-	return f.health(cmd, a)
-}
-
-// healthIfAny is health for work that must go on while the mesh is down. It may be nil.
-func (f *meshFlags) healthIfAny(cmd *cobra.Command, a *archive.Archive) *health.Health {
-	health, err := f.healthIfDue(cmd, a)
-	warnOfNoHealth(cmd, err)
-	return health
-}
-
-// healthOrLate is healthIfAny for copying. If a verdict is due and none can be had, it
-// returns what was known before, which may be nothing, as late.
-func (f *meshFlags) healthOrLate(cmd *cobra.Command, a *archive.Archive, before *health.Health) *health.Health {
-	state, err := f.healthIfDue(cmd, a)
-	if warnOfNoHealth(cmd, err); err == nil {
-		return state
-	}
-	late := *cmp.Or(before, &health.Health{Epoch: a.Epoch()})
-	late.Late = true
-	return &late
-}
-
-func warnOfNoHealth(cmd *cobra.Command, why error) {
-	if why != nil {
-		cmd.PrintErrf("warning: choosing among all providers, failing or not, because %v\n", why)
-	}
 }

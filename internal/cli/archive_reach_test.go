@@ -43,7 +43,7 @@ func TestTheArchiveAsksTheAuditorsThatItHasSeatedForVerdicts(t *testing.T) {
 	cmd.SetContext(t.Context())
 	cmd.SetErr(io.Discard)
 	f.options.StateDir, f.allow = filepath.Join(t.TempDir(), "state"), []string{"127.0.0.0/8"}
-	if _, err := f.health(cmd, a); err == nil || !asked.Load() {
+	if _, err := f.watch(cmd, a).latest(); err == nil || !asked.Load() {
 		t.Errorf("the newcomer was asked: %v, %v", asked.Load(), err)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -30,19 +31,22 @@ func newRepairCommand() *cobra.Command {
 		Short: "Copy the items that have too few good copies, and update the catalog",
 		Long: `A copy is gone if the latest verdict confirms it lost, or if its provider has failed
 for several epochs in a row. Worst items first, each is read from a holder,
-verified, and uploaded to a provider that has room and does not fail. Only then
-is the old copy released. The command is safe to interrupt and to repeat.
+verified, and uploaded to a provider that has room and does not fail. A lost copy
+is released once others cover it. An absent provider's copies stay listed for three
+weeks, and count again if it returns. The command is safe to interrupt and to repeat.
 
 With --follow it does this after every verdict, and other commands can change the
 archive meanwhile. With --dry-run as well it needs no key, and only keeps --metrics.`,
 		Example: "  auditmesh repair list\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
 		RunE: f.copies.copying(&f.archive, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
-			health, err := f.copies.mesh.health(cmd, a)
+			watch := f.watch(cmd, a)
+			h, err := watch.latest()
 			if err != nil {
 				return nil, err
 			}
-			return place.Repair(cmd.Context(), a, health, f.policy, f.copies.Copying)
+			f.copies.Verdict = watch.latestOrLate
+			return place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
 		}),
 	}
 	once := cmd.RunE
@@ -56,7 +60,7 @@ archive meanwhile. With --dry-run as well it needs no key, and only keeps --metr
 	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
-	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, "also raise every item to this many copies (default: as many as the catalog lists)")
+	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)
 	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", health.DefaultPatience, "`epochs` in a row that a provider must fail before its copies count as gone")
 	cmd.AddCommand(&cobra.Command{
 		Use:     "list",
@@ -76,16 +80,37 @@ func (f *repairFlags) check(*cobra.Command, []string) error {
 	return nil
 }
 
+func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
+	w := f.copies.mesh.watch(cmd, a)
+	w.patience = f.policy.Patience
+	return w
+}
+
+// policyToJudge returns the policy with the archive's number of copies, for a look that changes
+// nothing. If the folder has no number, the one that most items list will do for that.
+func (f *repairFlags) policyToJudge(a *archive.Archive) (health.Policy, error) {
+	policy := f.policy
+	wanted, err := place.WantedCopies(a, policy.Copies)
+	if policy.Copies = wanted.Copies; errors.Is(err, place.ErrCopiesUnknown) {
+		return policy, nil
+	}
+	return policy, err
+}
+
 func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	a, err := f.archive.open(cmd)
 	if err != nil {
 		return err
 	}
-	state, err := f.copies.mesh.health(cmd, a)
+	state, err := f.watch(cmd, a).latest()
 	if err != nil {
 		return err
 	}
-	needs, err := health.RepairList(a.Version, state, f.policy)
+	policy, err := f.policyToJudge(a)
+	if err != nil {
+		return err
+	}
+	needs, err := health.RepairList(a.Version, state, policy)
 	if err != nil {
 		return err
 	}

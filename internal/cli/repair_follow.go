@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,8 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 		err = f.copies.prepare(cmd, a)
 	}
 	if err == nil && !f.copies.DryRun {
-		err = a.Ready()
+		_, err = place.WantedCopies(a, f.policy.Copies)
+		err = cmp.Or(err, a.Ready())
 	}
 	if err != nil {
 		return err
@@ -81,7 +83,7 @@ func (r *repairFollower) run(ctx context.Context, c *client.Client) {
 		waiting, stop := context.WithCancel(ctx)
 		if v != nil {
 			after = v.Epoch
-			if err := r.repair(ctx, v); err != nil && ctx.Err() == nil {
+			if err := r.repair(ctx, c, v); err != nil && ctx.Err() == nil {
 				r.log.Error("repair is incomplete", "epoch", v.Epoch, "error", err)
 				time.AfterFunc(repairRetry, stop)
 			}
@@ -97,24 +99,23 @@ func (r *repairFollower) run(ctx context.Context, c *client.Client) {
 }
 
 // repair makes one pass. It opens the folder anew, since other commands change it.
-func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err error) {
+func (r *repairFollower) repair(ctx context.Context, c *client.Client, v *client.Verdict) (err error) {
 	defer func() { r.metrics.incomplete.Store(err != nil) }()
 	a, err := r.archive.open(r.cmd)
 	if err != nil {
 		return err
 	}
 	defer a.Close()
-	health, err := healthBy(r.cmd, a, v)
+	watch := r.watch(r.cmd, a)
+	watch.client = c
+	h, err := watch.by(v)
 	if err != nil {
 		return err
 	}
-	census, err := r.count(a, health)
-	if err != nil || r.copies.DryRun {
+	if err = r.count(a, h); err != nil || r.copies.DryRun {
 		return err
 	}
-	if place.NotePolicy(a, r.policy); census.ToRepair > 0 {
-		err = r.copy(ctx, a, health)
-	}
+	err = r.copy(ctx, a, h, watch)
 	if news := r.archive.raiseRules(ctx, a); news != "" {
 		r.log.Info("rules", "news", news)
 	}
@@ -126,27 +127,34 @@ func (r *repairFollower) repair(ctx context.Context, v *client.Verdict) (err err
 	return err
 }
 
-func (r *repairFollower) copy(ctx context.Context, a *archive.Archive, health *health.Health) error {
+func (r *repairFollower) copy(ctx context.Context, a *archive.Archive, health *health.Health, watch *verdictWatch) error {
 	how := r.copies.Copying
+	how.Verdict = watch.latestOrLate
 	how.Made, how.Listed = func(transfer.Copy) { r.metrics.copies.Inc() }, r.archive.submitting(r.cmd, a)
 	got, err := place.Repair(ctx, a, health, r.policy, how)
 	if got == nil {
+		return err
+	}
+	if got.Copies.Count+got.Failed.Count == 0 && got.Released+got.Deferred+got.Restored == 0 {
 		return err
 	}
 	r.log.Info("repaired", "epoch", health.Epoch, "copies", got.Copies.Count, "bytes", got.Bytes, "released", got.Released, "left_for_later", got.Deferred)
 	if failed := got.Failed; failed.Count > 0 {
 		err = errors.Join(err, fmt.Errorf("%d items are still short of copies, such as %s: %s", failed.Count, failed.First[0].What, failed.First[0].Why))
 	}
-	_, uncounted := r.count(a, health)
-	return errors.Join(err, uncounted)
+	return errors.Join(err, r.count(a, health))
 }
 
-func (r *repairFollower) count(a *archive.Archive, health *health.Health) (*health.Census, error) {
-	census, err := health.Census(a.Version, r.policy)
+func (r *repairFollower) count(a *archive.Archive, health *health.Health) error {
+	policy, err := r.policyToJudge(a)
+	if err != nil {
+		return err
+	}
+	census, err := health.Census(a.Version, policy)
 	if err == nil {
 		r.metrics.set(health.Epoch, census)
 	}
-	return census, err
+	return err
 }
 
 type repairMetrics struct {

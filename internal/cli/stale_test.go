@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -32,7 +34,14 @@ type servedMesh struct {
 // serveMesh returns a mesh that began the given number of epochs ago.
 func serveMesh(t *testing.T, epochs float64) *servedMesh {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	m, founders, items := &servedMesh{t: t}, meshtest.New(4), catalogtest.Items(1, 2, 2)
+	data, providers := []byte("the item"), catalogtest.Providers(2)
+	items := []catalog.Item{{ID: content.ID(data), Size: uint64(len(data)), Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}}
+	holder := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}))
+	t.Cleanup(holder.Close)
+	providers[1].Kind, providers[1].URL = catalog.Stock, holder.URL
+	m, founders := &servedMesh{t: t}, meshtest.New(4)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.StripPrefix(r.URL.Path[:len("/a0")], m.Handler()).ServeHTTP(w, r)
 	}))
@@ -42,7 +51,7 @@ func serveMesh(t *testing.T, epochs float64) *servedMesh {
 		g.Charter.Roster[i].URL = fmt.Sprint(server.URL, "/a", i)
 	}
 	g.Test, g.Schedule.StartMillis = true, time.Now().Add(-time.Duration(epochs*float64(g.Schedule.EpochLength()))).UnixMilli()
-	m.Mesh, m.item = publishtest.New(t, catalogtest.Found(t, founders, catalogtest.Providers(2), items)), items[0].ID
+	m.Mesh, m.item = publishtest.New(t, catalogtest.Found(t, founders, providers, items)), items[0].ID
 	m.Close(publishtest.Epoch{})
 	return m
 }

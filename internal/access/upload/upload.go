@@ -37,6 +37,12 @@ const (
 // ErrIncomplete means that the provider could not read the request, as when it tires of waiting for the rest.
 var ErrIncomplete = errors.New("the upload did not arrive whole")
 
+// ErrBusy means that the provider takes no upload just now, and may in a few seconds.
+var ErrBusy = errors.New("the provider is busy")
+
+// ErrNoRoom means that the item does not fit on the provider's disk, or within its capacity.
+var ErrNoRoom = errors.New("the provider has no room")
+
 // Permit is a signed order to one provider to store one item. It names no
 // mesh, because an archive places its first copies before it has a genesis.
 type Permit struct {
@@ -125,8 +131,13 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	if resp.StatusCode != http.StatusNoContent {
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
 		err := fmt.Errorf("provider refused item %v (status %d): %q", id, resp.StatusCode, bytes.TrimSpace(reason))
-		if resp.StatusCode == http.StatusBadRequest || resp.StatusCode == http.StatusRequestTimeout {
+		switch resp.StatusCode {
+		case http.StatusBadRequest, http.StatusRequestTimeout:
 			return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+			return fmt.Errorf("%w: %w", ErrBusy, err)
+		case http.StatusInsufficientStorage:
+			return fmt.Errorf("%w: %w", ErrNoRoom, err)
 		}
 		return err
 	}

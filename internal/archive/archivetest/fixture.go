@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -44,6 +45,11 @@ type Fixture struct {
 	How   transfer.Copying
 }
 
+// inTurn is a source of no randomness. With it, providers get copies in turn, starting with p0.
+type inTurn struct{}
+
+func (inTurn) Uint64() uint64 { return math.MaxUint64 }
+
 type host struct {
 	dir       string
 	Down      atomic.Bool
@@ -52,7 +58,7 @@ type host struct {
 }
 
 func NewFixture(t *testing.T, providers int) *Fixture {
-	f := &Fixture{T: t, Data: t.TempDir(), How: transfer.Copying{Fetcher: fetch.New(fetch.Config{Allow: fetch.Loopback})}}
+	f := &Fixture{T: t, Data: t.TempDir(), How: transfer.Copying{Fetcher: fetch.New(fetch.Config{Allow: fetch.Loopback}), Random: inTurn{}}}
 	f.Archive = must(archive.Init(t.TempDir(), "", AuditorRecords(4)...))
 	t.Cleanup(func() { f.Close() })
 	for i := range providers {

@@ -22,7 +22,7 @@ type Census struct {
 func (h *Health) Census(v *catalog.Version, policy Policy) (*Census, error) {
 	c := &Census{Failing: map[string]uint32{}}
 	for _, p := range v.Providers() {
-		if row := h.row(p.ID); row.ProvenFailed() {
+		if row := h.Row(p.ID); row.ProvenFailed() {
 			held, err := v.Holdings(p.ID, catalog.Eventually)
 			if err != nil {
 				return nil, err

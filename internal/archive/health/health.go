@@ -2,35 +2,63 @@ package health
 
 import (
 	"cmp"
-	"slices"
+	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A Rank says how soon an item is wanted. The least comes first.
-type Rank [3]int
+const (
+	// DefaultPatience is how many epochs in a row a copy must go unserved before it is
+	// replaced. A reboot across the end of an epoch fails two.
+	DefaultPatience = 3
+	// DefaultGiveUp is how long a copy must go unserved before it is released.
+	DefaultGiveUp = 21 * 24 * time.Hour
+	// Probation is how long a provider must have passed to be established.
+	// It is also how long a copy must have been audited to need no reading.
+	Probation = 7 * 24 * time.Hour
+)
 
-func (r Rank) Compare(other Rank) int { return slices.Compare(r[:], other[:]) }
+// Policy is what an archive wants for its copies. Zero values take the defaults.
+type Policy struct {
+	// Copies is the wanted number of copies of each item.
+	Copies int
+	// Patience replaces DefaultPatience.
+	Patience uint32
+	// GiveUp replaces DefaultGiveUp.
+	GiveUp time.Duration
+}
 
-// DefaultPatience is how many epochs in a row a provider must fail before its
-// copies count as gone. A reboot across the end of an epoch fails two.
-const DefaultPatience = 3
+// Placed names one copy.
+type Placed struct {
+	Item     mesh.ItemID
+	Provider mesh.ProviderID
+}
 
 // Health is what a verified verdict says about copies.
 type Health struct {
-	Epoch     mesh.Epoch
-	Providers []verdict.ProviderRow // by ID
-	Lost      map[Placed]bool       // confirmed losses
-	Postponed verdict.Postponed
+	Epoch       mesh.Epoch
+	EpochLength time.Duration         // an hour if it is 0
+	Providers   []verdict.ProviderRow // by ID
+	// PassedEpochs says, by provider ID, for how many epochs each has passed. It may be short or nil.
+	PassedEpochs []uint64
+	Lost         map[Placed]bool // confirmed losses
+	Postponed    verdict.Postponed
 	// Unavailable has the copies that are not served and may be intact, with the first verdict that said so.
 	Unavailable map[Placed]mesh.Epoch
+	// Unreachable has the providers that verdicts have disputed for the whole patience,
+	// and that the archive cannot read from either.
+	Unreachable map[mesh.ProviderID]bool
+	// Settled is the newest change of the catalog that was adopted a Probation ago, or 0.
+	Settled uint64
 	// Thin means that the auditors verified under half of the providers, and Late that
 	// there may be newer verdicts.
 	Thin, Late bool
+	// Unaudited means that the mesh cannot have had a verdict yet. A finished copy is then
+	// good, though only reading it can prove it.
+	Unaudited bool
 }
 
 // NewHealth takes a verdict's rows. A copy that is only suspect is not lost.
@@ -46,140 +74,101 @@ func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []ver
 	return h
 }
 
-// Unaudited is the health of a mesh that has had no verdict.
-func Unaudited(a *archive.Archive) *Health { return &Health{Epoch: a.Epoch()} }
+// newcomer is the row of a provider that was added after the verdict.
+var newcomer = verdict.ProviderRow{Standing: verdict.Unproven, Unverified: true}
 
-// Placed names one copy.
-type Placed struct {
-	Item     mesh.ItemID
-	Provider mesh.ProviderID
-}
-
-// row returns a provider's row. One added since the verdict is unproven.
-func (h *Health) row(p mesh.ProviderID) *verdict.ProviderRow {
+// Row returns a provider's row, which callers must not modify.
+func (h *Health) Row(p mesh.ProviderID) *verdict.ProviderRow {
 	if int(p) >= len(h.Providers) {
-		return &verdict.ProviderRow{Standing: verdict.Unproven}
+		return &newcomer
 	}
 	return &h.Providers[p]
 }
 
-// Usable reports whether a provider may be read from and given copies: it
-// passes, or it is new. One that holds nothing has had no chance to pass.
-func (h *Health) Usable(p mesh.ProviderID) bool { return !h.row(p).Standing.Failed() }
+// Epochs returns how many of the mesh's epochs cover a span of time.
+func (h *Health) Epochs(span time.Duration) uint32 {
+	length := cmp.Or(h.EpochLength, time.Hour)
+	return uint32((span + length - 1) / length)
+}
+
+// Usable reports whether a provider passes or is new. One that holds nothing has had no chance to pass.
+func (h *Health) Usable(p mesh.ProviderID) bool { return !h.Row(p).Standing.Failed() }
 
 // Untested reports whether a provider's failure is only remembered. One that has been emptied,
 // or has lost everything, cannot be audited, so it would never pass again unless it got copies.
-func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.row(p).Unverified }
+func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.Row(p).Unverified }
+
+// TakesCopies reports whether a provider may be given copies that an item relies on.
+func (h *Health) TakesCopies(p mesh.ProviderID) bool { return h.Usable(p) && !lapsed(h.Row(p)) }
+
+// Passed returns for how many epochs verdicts have verified that a provider passes.
+// Before rules 5 a verdict shows only whether any has, which counts as one epoch.
+func (h *Health) Passed(p mesh.ProviderID) uint32 {
+	var passed uint64
+	if int(p) < len(h.PassedEpochs) {
+		passed = h.PassedEpochs[p]
+	}
+	return uint32(max(passed, min(uint64(h.Row(p).Score), 1)))
+}
+
+// Established reports whether a provider has passed for the whole probation.
+func (h *Health) Established(p mesh.ProviderID) bool { return h.Passed(p) >= h.Epochs(Probation) }
 
 // Finished reports whether a copy's time for copying is over.
 func (h *Health) Finished(holder catalog.Holder) bool { return h.Postponed.Due(holder.Due) <= h.Epoch }
 
-// gone reports whether a provider has failed for so long that its copies should be
-// made anew. A standing that is disputed, or that this verdict did not verify, may
-// be the auditors' fault.
-func (h *Health) gone(p mesh.ProviderID, policy Policy) bool {
-	row := h.row(p)
-	return row.ProvenFailed() && !row.Unverified && row.FailedEpochs >= cmp.Or(policy.Patience, DefaultPatience)
-}
-
 // Serves reports whether a copy that is not lost may be read.
 func (h *Health) Serves(c Placed) bool { return h.Usable(c.Provider) && h.Unavailable[c] == 0 }
 
-// Missed reports whether a provider went unverified while most did, which may be the auditors'
-// fault. Alone it may stay so for good, as when its only copies are unavailable and so not drawn.
-func (h *Health) Missed(p mesh.ProviderID) bool { return h.Thin && h.row(p).Unverified }
-
-// away reports whether a copy has been unavailable for so long that it should be made anew.
-func (h *Health) away(c Placed, policy Policy) bool {
-	since := h.Unavailable[c]
-	return since != 0 && !h.Missed(c.Provider) && h.Epoch+1 >= since+mesh.Epoch(cmp.Or(policy.Patience, DefaultPatience))
+// lapsed reports whether a provider that has had a score, and has copies to answer
+// for, has neither passed nor failed. It may be dead where the auditors cannot ask.
+func lapsed(row *verdict.ProviderRow) bool {
+	return row.Standing == verdict.Unproven && row.Runs > 0 && row.Score > 0
 }
 
-// Policy says which items need repair. Zero values take the defaults.
-type Policy struct {
-	// Copies is the least number of copies of any item. Whatever it is, an item
-	// is restored to as many as the catalog lists.
-	Copies int
-	// Patience replaces DefaultPatience.
-	Patience uint32
-}
-
-// Need is an item with too few good copies.
-type Need struct {
-	Item catalog.Item `json:"item"`
-	// Good counts finished copies that are not gone, and Readable those of them
-	// that do not fail just now.
-	Good     int `json:"good"`
-	Readable int `json:"readable"`
-	// Missing is how many copies to make. Those still being copied are not.
-	Missing int `json:"missing"`
-	// The copies that are gone: by a confirmed loss, or by having failed for too long,
-	// alone or with their provider.
-	Lost   []mesh.ProviderID `json:"lost"`
-	Failed []mesh.ProviderID `json:"failed"`
-	// Lapsed are the holders whose pass has lapsed. Their copies are neither good nor gone.
-	Lapsed []mesh.ProviderID `json:"lapsed,omitempty"`
-}
-
-// RepairList returns the items of v with too few good copies, worst first: by
-// fewest good copies, then fewest readable, then most missing. v may be newer
-// than the verdict, so that what has been repaired is not listed again.
-func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
-	needs := []Need{}
-	err := v.Items(func(it catalog.Item) error {
-		if need := h.Assess(it, policy); need.Missing > 0 {
-			need.Item.Holders = slices.Clone(it.Holders)
-			needs = append(needs, need)
-		}
-		return nil
-	})
-	slices.SortStableFunc(needs, func(x, y Need) int { return x.Rank().Compare(y.Rank()) })
-	return needs, err
-}
-
-func (n Need) Rank() Rank { return Rank{n.Good, n.Readable, -n.Missing} }
-
-// Assess is the one judgement of which copies are good, for every command.
-func (h *Health) Assess(it catalog.Item, policy Policy) Need {
-	need := Need{Item: it}
-	if !sealed.IsNote(it) {
-		need.Missing = max(policy.Copies-len(it.Holders), 0)
+// Copies returns an item's copies with their states. None is leaving or proved.
+func (h *Health) Copies(it catalog.Item, policy Policy) []plan.Copy {
+	copies := make([]plan.Copy, len(it.Holders))
+	for i, holder := range it.Holders {
+		copies[i] = plan.Copy{Provider: holder.Provider, State: h.State(it.ID, holder, policy)}
 	}
-	for _, holder := range it.Holders {
-		switch p := holder.Provider; {
-		case h.gone(p, policy) || h.away(Placed{it.ID, p}, policy):
-			need.Failed = append(need.Failed, p)
-			need.Missing++
-		case len(h.Lost) > 0 && h.Lost[Placed{it.ID, p}]:
-			need.Lost = append(need.Lost, p)
-			need.Missing++
-		case h.Finished(holder) && h.lapsed(p):
-			need.Lapsed = append(need.Lapsed, p)
-		case h.Finished(holder):
-			need.Good++
-			if h.Serves(Placed{it.ID, p}) && !h.unheard(p) {
-				need.Readable++
-			}
-		}
-	}
-	if n := len(need.Lapsed); n > 0 && n == len(it.Holders) && n < catalog.MaxHolders {
-		need.Missing = max(need.Missing, 1) // no item may rest only on copies that nobody audits
-	}
-	return need
+	return copies
 }
 
-// CanSpare reports whether an item keeps a good copy without those at some providers,
-// and a readable one if it has one now. An unavailable copy is neither, nor is one of
-// whose provider nothing recent is known, which by a late verdict is every one.
-func (h *Health) CanSpare(it catalog.Item, providers ...mesh.ProviderID) bool {
-	if h.Late {
-		return false
+// State classifies one copy. No other code judges a copy by a verdict.
+func (h *Health) State(id mesh.ItemID, holder catalog.Holder, policy Policy) plan.State {
+	placed, row := Placed{id, holder.Provider}, h.Row(holder.Provider)
+	unserved, patience := h.unserved(placed), cmp.Or(policy.Patience, DefaultPatience)
+	switch {
+	case h.Lost[placed]:
+		return plan.Lost
+	case unserved >= patience && unserved >= h.Epochs(cmp.Or(policy.GiveUp, DefaultGiveUp)):
+		return plan.Abandoned
+	case unserved >= patience || h.Unreachable[holder.Provider]:
+		return plan.Absent
+	case !h.Finished(holder):
+		return plan.Assigned
+	case !h.Serves(placed):
+		return plan.Failing
+	case lapsed(row):
+		return plan.Lapsed
+	case h.Unaudited || row.Standing.Passes() && row.Verified() && !h.Late:
+		return plan.Good
 	}
-	before := h.Assess(it, Policy{})
-	it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), func(holder catalog.Holder) bool {
-		p := holder.Provider
-		return slices.Contains(providers, p) || h.unheard(p) || h.Missed(p) || h.Unavailable[Placed{it.ID, p}] != 0
-	})
-	after := h.Assess(it, Policy{})
-	return after.Readable > 0 || after.Good > 0 && before.Readable == 0
+	return plan.Unverified
+}
+
+// unserved returns for how many epochs in a row a copy is known not to have been served.
+// What may be the auditors' own fault does not count: a failure that is disputed or
+// unverified, and an unavailable copy whose holder a thin verdict missed.
+func (h *Health) unserved(c Placed) (epochs uint32) {
+	row := h.Row(c.Provider)
+	if row.ProvenFailed() && !row.Unverified {
+		epochs = row.FailedEpochs
+	}
+	missed := h.Thin && row.Unverified
+	if since := h.Unavailable[c]; since != 0 && since <= h.Epoch && !missed {
+		epochs = max(epochs, uint32(h.Epoch-since)+1)
+	}
+	return epochs
 }

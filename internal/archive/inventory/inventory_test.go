@@ -276,14 +276,3 @@ func TestAQuoteBeforeTheHashSwallowsNoRow(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
-
-// Known issue (delay): An inventory cannot name a provider whose name begins or ends with a space.
-// To avoid it: Use no such name.
-func TestKnownBugAnInventoryCannotNameAProviderWithOuterSpaces(t *testing.T) {
-	const name = "attic "
-	got, err := readAll(hashes.Replace("hash,size,provider\nHA,3,\"" + name + "\"\n"))
-	if mesh.CheckName(name) != nil || err != nil || len(got) != 1 || strings.HasSuffix(got[0], name) {
-		t.Fatalf("the known bug did not show: %q, %v", got, err)
-	}
-	t.Skip("known bug: the name is read without its space")
-}

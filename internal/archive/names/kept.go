@@ -39,3 +39,12 @@ func Holders(a *archive.Archive, id mesh.ItemID) int {
 	it, _ := a.Listed(id)
 	return len(it.Holders)
 }
+
+// CopiesOfOwnNames is CopiesOfNames for the archive's newest version.
+func CopiesOfOwnNames(a *archive.Archive) (int, error) {
+	found, s, err := findNames(a)
+	if err != nil {
+		return 0, err
+	}
+	return CopiesOfNames(a, found, s), nil
+}

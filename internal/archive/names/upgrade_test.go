@@ -11,7 +11,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
-	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -59,27 +58,6 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 		_, err := f.Listed(ids[1])
 		wantError(t, err, "not in the catalog")
 	}
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/bug-start-again-phantom-copies.md.
-//
-// Known issue (harm): Starting again lists assigned copies as finished, so before the new mesh's first verdict
-// `release` can give up an item's only real copy. Its bytes stay on the disk.
-// To avoid it: Release nothing until verdicts have judged those copies.
-func TestKnownBugStartingAgainFinishesCopiesThatWereOnlyAssigned(t *testing.T) {
-	t.Parallel()
-	old, again := archivetest.NewFixture(t, 2), archivetest.NewFixture(t, 2)
-	must(founding.Found(old.Archive, founding.Founding{Name: "m"}))
-	id := mesh.ItemID{1}
-	must(old.ImportInventory(t.Context(), strings.NewReader(id.String()+",5,p0\n"), archive.Inventory{}))
-	must(old.ImportInventory(t.Context(), strings.NewReader(id.String()+",5,p1\n"), archive.Inventory{Copying: true}))
-	var out strings.Builder
-	check(t, old.ExportInventory(&out, false))
-	must(again.ImportInventory(t.Context(), strings.NewReader(out.String()), archive.Inventory{}))
-	if holder, listed := again.Item(id).Holder(1); !listed || holder.Due != 0 {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: the assigned copy counts as made")
 }
 
 // folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.

@@ -20,6 +20,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -90,9 +92,9 @@ func TestItemsAtASilentHolderGoAfterTheOthers(t *testing.T) {
 	var tasks []task
 	for i := range 20 {
 		data := bytes.Repeat([]byte{byte(i)}, 100)
-		tasks = append(tasks, task{need: 1, item: catalog.Item{ID: content.ID(data), Size: 100, Holders: []catalog.Holder{{Provider: 0}}}})
+		tasks = append(tasks, task{aim: aim{policy: health.Policy{Copies: 1}}, step: plan.Step{Add: 1}, owed: true, item: catalog.Item{ID: content.ID(data), Size: 100, Holders: []catalog.Holder{{Provider: 0}}}})
 	}
-	tasks = append(tasks, task{need: 1, item: f.Item(f.ImportFiles(1)[0])})
+	tasks = append(tasks, task{aim: aim{policy: health.Policy{Copies: 1}}, step: plan.Step{Add: 1}, owed: true, item: f.Item(f.ImportFiles(1)[0])})
 	var items []catalog.Item
 	for _, unreadable := range tasks[:20] {
 		items = append(items, unreadable.item)
@@ -111,7 +113,7 @@ func TestItemsAtASilentHolderGoAfterTheOthers(t *testing.T) {
 	f.How.Parallel, f.How.Listed = 1, func() { before.Store(dials.Load()) }
 	f.How.Targets = func(p mesh.ProviderID) bool { return p != 0 }
 	c := newCopier(f.Archive, f.How)
-	check(t, c.refresh())
+	check(t, c.refresh(t.Context()))
 	check(t, c.round(t.Context(), tasks))
 	if f.WantCopies(1, tasks[20].item.ID); before.Load() != 1 || c.report.Failed.Count != 20 {
 		t.Errorf("the readable item was listed after %d of %d timeouts; %d items failed", before.Load(), dials.Load(), c.report.Failed.Count)

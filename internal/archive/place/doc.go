@@ -1,2 +1,7 @@
 // Package place adds copies of items and gives them up, for place, move, repair and release.
+//
+// Package plan makes the decisions, and this one carries them out. A command states an
+// aim for each item (aim.go), and makes passes over the catalog until all are met (goal.go).
+// For each item it uploads (task.go) and reads what a release must rely on (prove.go).
+// It then takes the folder's lock, asks for the newest verdict, decides again, and signs (sign.go).
 package place

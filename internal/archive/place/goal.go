@@ -2,13 +2,12 @@ package place
 
 import (
 	"context"
-	"errors"
-	"maps"
+	"math"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -22,48 +21,55 @@ type goal struct {
 	prepare func() error
 	// each visits the items of the archive's version that the command answers for.
 	each func(visit func(catalog.Item) error) error
-	// plan returns what an item lacks. It is as asked if the task needs no copy.
-	plan func(*health.Health, catalog.Item) task
+	aim  aim
+	// mend lets the command move copies that could lie better than they do.
+	mend bool
 }
 
-// reach makes copies until the newest signed version is as a goal asks, and signs what
+// reach works until the newest signed version is as a goal asks, and signs what
 // succeeded even if ctx ends. Other commands sign meanwhile, so that an upload proves
 // nothing: each pass is followed by a new look at the catalog. Whatever is still short
 // at the last look is in the report, as failed, deferred or outdated.
-func reach(ctx context.Context, a *archive.Archive, g goal, how transfer.Copying) (*Copied, error) {
-	c := newCopier(a, how)
+func (c *copier) reach(ctx context.Context, g goal) error {
 	for pass := 0; ; pass++ {
 		if g.prepare != nil {
 			if err := g.prepare(); err != nil {
-				return &c.report, err
+				return err
 			}
 		}
 		if again, err := c.pass(ctx, g, pass == maxPasses); err != nil || !again {
-			return &c.report, err
+			return err
 		}
 	}
 }
 
-// pass lists the items that are short, and works on them. It reports whether that
+// pass lists the items that need work, and works on them. It reports whether that
 // has changed anything, so that they must be listed again.
 func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err error) {
-	if err := c.refresh(); err != nil {
+	if err := c.refresh(ctx); err != nil {
 		return false, err
 	}
-	plan, err := c.planner(g)
+	stored, err := StoredCopies(c.archive) // another command may have raised it
 	if err != nil {
 		return false, err
 	}
-	todo, short := newBacklog(c.archive.Dir), 0
+	g.aim.policy.Copies = max(g.aim.policy.Copies, stored.Copies)
+	todo, short, r := newBacklog(c.archive.Dir), 0, &c.report
 	defer todo.close()
+	r.Shared, r.AtNewcomers = 0, 0
 	err = g.each(func(it catalog.Item) error {
-		if t := plan(it); t.need > 0 {
+		t := c.taskFor(g, it)
+		if g.mend {
+			r.countSpread(c.pool.spread(holdersWith(t.copies, plan.Copy.Stays)))
+		}
+		if t.owed {
 			short++
-			return todo.add(it.ID, t.rank)
+		}
+		if t.owed || t.hasWork() && !giveUp {
+			return todo.add(it.ID, t.rank())
 		}
 		return nil
 	})
-	r := &c.report
 	if err != nil || r.Failed.Count > 0 && short == r.Failed.Count+int(r.Deferred+r.Outdated) {
 		return false, err // what the last pass failed at is not tried twice
 	}
@@ -74,45 +80,36 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 			return nil
 		})
 	}
-	before := c.uploads
-	err = c.work(ctx, todo, plan)
-	return c.uploads > before && !c.DryRun, err
+	c.changed, c.awaiting = false, 0
+	err = c.work(ctx, todo, g)
+	return c.changed && !c.DryRun, err
 }
 
-// planner returns a goal's plan for this pass. Unless the verdict is late, it first
-// finishes what late ones left undone.
-func (c *copier) planner(g goal) (func(catalog.Item) task, error) {
-	s := loadSuperseded(c.archive)
-	if len(s) > 0 && !c.health.Late && !c.DryRun {
-		if err := errors.Join(c.releaseSuperseded(g), c.archive.Close()); err != nil {
-			return nil, err
-		}
-		if err := c.refresh(); err != nil {
-			return nil, err
-		}
-		s = loadSuperseded(c.archive)
-	}
-	return func(it catalog.Item) task {
-		t := g.plan(c.health, it)
-		if c.health.Late || slices.ContainsFunc(t.replace, func(p mesh.ProviderID) bool { return s.unjudged(c.health, it, p) }) {
-			t = s.addOnly(t)
-		}
+// taskFor returns the work that a goal has for an item, which may be none.
+func (c *copier) taskFor(g goal, it catalog.Item) task {
+	t := c.newTask(g.aim, it)
+	if !g.mend || t.hasWork() || slices.ContainsFunc(t.copies, func(c plan.Copy) bool { return c.Stays() && c.State != plan.Good }) {
 		return t
-	}, nil
+	}
+	request := plan.Request{Size: it.Size, Staying: holdersWith(t.copies, plan.Copy.Stays), Barred: archive.HolderIDs(it)}
+	old, misplaced := c.pool.misplaced(request, g.aim.policy.Copies)
+	if !misplaced {
+		return t
+	}
+	t = c.newTask(aim{policy: g.aim.policy, leaving: []mesh.ProviderID{old}, optional: true}, it)
+	t.mending = true
+	return t
 }
 
-// latestHealth returns what is known of copies now. With no verdict, none is known to be bad.
-func (c *copier) latestHealth() *health.Health {
-	var h *health.Health
-	if c.Verdict != nil {
-		h = c.Verdict()
+// rank puts the items with fewest good copies first, and upkeep last.
+func (t task) rank() health.Rank {
+	if !t.owed {
+		return health.Rank{math.MaxInt}
 	}
-	if h == nil {
-		return health.Unaudited(c.archive)
-	}
-	now := *h
-	now.Lost, now.Unavailable = maps.Clone(h.Lost), maps.Clone(h.Unavailable)
-	maps.DeleteFunc(now.Unavailable, func(p health.Placed, _ mesh.Epoch) bool { return c.mended[p] })
-	maps.DeleteFunc(now.Lost, func(p health.Placed, _ bool) bool { return c.mended[p] })
-	return &now
+	return health.NeedOf(t.item, t.copies, t.step.Add).Rank()
+}
+
+// eachItem returns a function that visits the items of whichever version is then the newest.
+func eachItem(a *archive.Archive) func(visit func(catalog.Item) error) error {
+	return func(visit func(catalog.Item) error) error { return a.Version.Items(visit) }
 }

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,7 +51,7 @@ func TestCopiesSentToAProviderThatIsRetiredMeanwhileAreMadeAgain(t *testing.T) {
 			return Place(t.Context(), f.Archive, 2, how)
 		},
 		"move": func(f *archivetest.Fixture, how transfer.Copying) (*Copied, error) {
-			return Move(t.Context(), f.Archive, "p0", nil, how)
+			return Move(t.Context(), f.Archive, "p0", nil, 0, how)
 		},
 		"repair": func(f *archivetest.Fixture, how transfer.Copying) (*Copied, error) {
 			return Repair(t.Context(), f.Archive, archivetest.NewHealth(9, 0, 0), health.Policy{}, how)
@@ -86,8 +85,8 @@ func TestPlaceBesideAMoveToTheSameProviderStillAddsACopy(t *testing.T) {
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 1, f.How))
-	got := must(Place(t.Context(), f.Archive, 2, beside(f, func(other *archive.Archive) { must(Move(t.Context(), other, "p0", nil, f.How)) })))
-	if f.WantCopies(2, ids...); got.Copies.Count != 1 || got.Failed.Count != 0 || held(f, 0) != 0 {
+	got := must(Place(t.Context(), f.Archive, 2, beside(f, func(other *archive.Archive) { must(Move(t.Context(), other, "p0", nil, 0, f.How)) })))
+	if f.WantCopies(2, ids...); got.Failed.Count != 0 || held(f, 0) != 0 {
 		t.Errorf("the provider that was emptied holds %d after %+v", held(f, 0), got)
 	}
 }
@@ -163,14 +162,15 @@ func TestReleaseKeepsAGoodCopyUnlessForced(t *testing.T) {
 		{"the other fails just now", archivetest.NewHealth(0, 1), false},
 		{"both are good", lost(), true},
 		{"its own is lost", lost(0), true},
-		{"its own is gone, and the other reboots", archivetest.NewHealth(3, 1), true},
+		{"its own is gone, and the other reboots", archivetest.NewHealth(3, 1), false},
+		{"its own is gone", archivetest.NewHealth(3, 0), true},
 	} {
-		if err := Release(f.Archive, "p0", nil, c.h, false); (err == nil) != c.allowed {
+		if err := tryRelease(f, "p0", nil, c.h); (err == nil) != c.allowed {
 			t.Errorf("%s: %v", c.what, err)
 		}
 		must(Place(t.Context(), f.Archive, 2, f.How))
 	}
-	check(t, Release(f.Archive, "p0", nil, lost(1), true))
+	check(t, ForceRelease(f.Archive, "p0", nil))
 }
 
 func TestReleaseKeepsAnOnlyCopyBeforeANewMeshStarts(t *testing.T) {
@@ -181,23 +181,16 @@ func TestReleaseKeepsAnOnlyCopyBeforeANewMeshStarts(t *testing.T) {
 	due := must(f.Assign("p0", ids))
 	f.Now = func() time.Time { return g.Schedule.Start(due) }
 	must(founding.Found(f.Archive, founding.Founding{Name: "m", Anew: true, Start: f.Now().Add(time.Minute)}))
-	wantError(t, Release(f.Archive, "p0", ids, nil, false), "only finished copy")
+	wantError(t, tryRelease(f, "p0", ids, nil), "only finished copy")
 }
 
-func TestMoveGivesAFailingProviderOnlySpareCopies(t *testing.T) {
+func TestNoCopyIsGivenUpForOneAtAFailingProvider(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
-	ids := f.ImportFiles(2)
-	f.How.Targets = func(p mesh.ProviderID) bool { return p != 2 }
+	id := f.ImportFiles(1)[0]
 	must(Place(t.Context(), f.Archive, 2, f.How))
-	h := archivetest.NewHealth(0, 0, 5)
-	h.Lost[health.Placed{Item: ids[0], Provider: 1}] = true
-	how := by(f, h)
-	how.EvenFailing, how.Targets = true, func(p mesh.ProviderID) bool { return p == 2 }
-	got := must(Move(t.Context(), f.Archive, "p0", nil, how))
-	if got.Failed.Count != 1 || !slices.Equal(archive.HolderIDs(f.Item(ids[0])), []mesh.ProviderID{0, 1}) || held(f, 2) != 1 {
-		t.Errorf("%+v", got)
-	}
+	wantAfter(f, move(f, "p0", only(by(f, archivetest.NewHealth(0, 0, 2)), 2)), 1, 0, 1, id, 0, 1, 2)
+	wantAfter(f, move(f, "p0", only(by(f, archivetest.NewHealth(0, 0, 0)), 2)), 0, 1, 0, id, 1, 2)
 }
 
 func TestIdleProvidersThatAreSilentAreGivenUpOnTogether(t *testing.T) {

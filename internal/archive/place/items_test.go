@@ -219,14 +219,14 @@ func TestMoveReleasesACopyOnlyOnceItsReplacementIsStored(t *testing.T) {
 	ids := f.ImportFiles(4)
 	must(Place(t.Context(), f.Archive, 1, f.How))
 	check(t, os.RemoveAll(f.Data))
-	wantError(t, Release(f.Archive, "p0", nil, nil, false), "only finished copy")
+	wantError(t, tryRelease(f, "p0", nil, nil), "only finished copy")
 
 	f.Hosts[1].Down.Store(true)
-	if got := must(Move(t.Context(), f.Archive, "p0", nil, f.How)); got.Released != 0 || held(f, 0) != 2 {
+	if got := must(Move(t.Context(), f.Archive, "p0", nil, 0, f.How)); got.Released != 0 || held(f, 0) != 2 {
 		t.Errorf("with nowhere to go: %+v", got)
 	}
 	f.Hosts[1].Down.Store(false)
-	must(Move(t.Context(), f.Archive, "p0", nil, f.How))
+	must(Move(t.Context(), f.Archive, "p0", nil, 0, f.How))
 	check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.Retired = true }))
 	f.WantCopies(1, ids...)
 }
@@ -411,7 +411,10 @@ func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
 	}
 	f.How.Targets = func(p mesh.ProviderID) bool { return p != 2 }
 	must(Place(t.Context(), f.Archive, 1, f.How))
-	f.WantCopies(2, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return id == dropped })...)
+	f.WantCopies(1, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return id == dropped })...)
+	if held(f, 2) != 3 {
+		t.Errorf("of the other command's copies, %d are left", held(f, 2))
+	}
 	if f.Version.Totals().Items != 3 || f.Version.Providers()[0].Payee != "new" {
 		t.Errorf("the other command's changes were undone: %+v", f.Version.Totals())
 	}
@@ -423,7 +426,15 @@ func TestTwoMovesToOneProviderDoNotMakeTwoCopiesOne(t *testing.T) {
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 2, f.How))
 	plain := f.How
-	f.How.Made = func(transfer.Copy) { must(Move(t.Context(), must(archive.Open(f.Dir, "")), "p1", nil, plain)) }
-	must(Move(t.Context(), f.Archive, "p0", nil, f.How))
+	f.How.Made = func(transfer.Copy) { must(Move(t.Context(), must(archive.Open(f.Dir, "")), "p1", nil, 0, plain)) }
+	must(Move(t.Context(), f.Archive, "p0", nil, 0, f.How))
 	f.WantCopies(2, ids...)
+}
+
+func TestNoProviderIsAddedThatAnInventoryCouldNotName(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	for _, name := range []string{"attic ", " attic", "attic\u00a0"} {
+		wantError(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: name, URL: "http://p.invalid", Kind: catalog.Stock}), "no inventory could name it")
+	}
 }

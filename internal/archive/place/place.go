@@ -3,7 +3,7 @@ package place
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
@@ -13,8 +13,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Place uploads items until each has the given number of copies that are not known
-// to be gone, from the imported files or else from other holders.
+// Place uploads items until each has the given number of copies that are not known to be
+// gone, from the imported files or else from other holders. If that is more than the
+// archive's number of copies, it becomes the number.
 func Place(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying) (*Copied, error) {
 	return placeAll(ctx, a, copies, how, nil)
 }
@@ -23,27 +24,23 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 	if err := checkCopies(copies); err != nil {
 		return nil, err
 	}
-	if err := beginCopying(a, how); err != nil {
-		return nil, err
-	}
-	patience, err := lastPatience(a)
+	policy, err := beginWithLastPolicy(a, copies, how.DryRun)
 	if err != nil {
 		return nil, err
 	}
-	return reach(ctx, a, goal{prepare, eachItem(a), func(h *health.Health, it catalog.Item) task {
-		need := h.Assess(it, health.Policy{Copies: copies, Patience: patience})
-		t := repairTask(h, need, a.Version.Providers())
-		t.surplus = max(len(it.Holders)-copies, 0) // more copies than were asked for are left to repair
-		t.need -= t.surplus
-		// An emptied provider needs copies to pass again, but no item should rest on it until it has.
-		t.offerTrial = copies < catalog.MaxHolders && how.MaxBytes == 0
-		return t
-	}}, how)
+	c := newCopier(a, how)
+	if err = c.reach(ctx, goal{prepare: prepare, each: eachItem(a), aim: aim{policy: policy, upTo: copies}, mend: true}); err == nil {
+		err = c.offerTrials(ctx, policy, func(mesh.ProviderID) bool { return true })
+	}
+	return &c.report, err
 }
 
-// eachItem returns a function that visits the items of whichever version is then the newest.
-func eachItem(a *archive.Archive) func(visit func(catalog.Item) error) error {
-	return func(visit func(catalog.Item) error) error { return a.Version.Items(visit) }
+// beginWithLastPolicy is beginCopying for a command that has no patience of its own.
+func beginWithLastPolicy(a *archive.Archive, asked int, dryRun bool) (policy health.Policy, err error) {
+	if policy.Copies, err = beginCopying(a, asked, dryRun); err == nil {
+		policy.Patience, err = lastPatience(a)
+	}
+	return policy, err
 }
 
 // PlaceWithNames is Place for all that the manifest has: it first stores the names, and
@@ -80,18 +77,12 @@ func PlaceWithNames(ctx context.Context, a *archive.Archive, copies int, how tra
 	return got, cmp.Or(err, ctx.Err())
 }
 
-func checkCopies(copies int) error {
-	if copies < 1 || copies > catalog.MaxHolders {
-		return fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
-	}
-	return nil
-}
-
-// Move copies items from a provider to others, and releases each old copy once
-// the new one is stored, unless the verdict is late. With no IDs it moves all that
-// the provider holds.
-func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemID, how transfer.Copying) (*Copied, error) {
-	if err := beginCopying(a, how); err != nil {
+// Move takes items off a provider, or all that it holds if there are no IDs. It adds copies
+// until the archive's number stay without the old one, and releases that once they cover it.
+// copies is 0, or raises the number as for Place.
+func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemID, copies int, how transfer.Copying) (*Copied, error) {
+	policy, err := beginWithLastPolicy(a, copies, how.DryRun)
+	if err != nil {
 		return nil, err
 	}
 	p, err := a.Provider(from)
@@ -106,9 +97,9 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 			_, err := a.EachHeld(from, nil, visit)
 			return err
 		}
-		for _, id := range ids { // one that has been dropped since has no holders
+		for _, id := range ids {
 			it, _, err := a.Version.Item(id)
-			if err == nil {
+			if _, holds := it.Holder(p.ID); err == nil && holds {
 				err = visit(it)
 			}
 			if err != nil {
@@ -117,11 +108,16 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 		}
 		return nil
 	}
-	return reach(ctx, a, goal{each: each, plan: func(_ *health.Health, it catalog.Item) task {
-		if _, holds := it.Holder(p.ID); !holds {
-			return task{}
+	g := goal{each: each, aim: aim{policy: policy, leaving: []mesh.ProviderID{p.ID}}}
+	if how.Insist {
+		g.aim.at = how.Targets
+	}
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), func(x, y mesh.ItemID) int { return slices.Compare(x[:], y[:]) })) // two paths may name one item
+	c := newCopier(a, how)
+	for {
+		if err := c.reach(ctx, g); err != nil || c.awaiting == 0 || how.AwaitVerdict == nil || !how.AwaitVerdict(c.awaiting) {
+			return &c.report, cmp.Or(err, ctx.Err())
 		}
-		// The provider that is leaving is the likeliest to be down, so it is asked last.
-		return task{item: it, need: 1, doubtful: []mesh.ProviderID{p.ID}, replace: []mesh.ProviderID{p.ID}}
-	}}, how)
+		c.report.Failed = archive.Listing[archive.Problem]{}
+	}
 }

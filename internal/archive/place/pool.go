@@ -2,197 +2,143 @@ package place
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
 	"errors"
-	"math"
-	"slices"
+	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
-	// lookForOtherPayee bounds the search for a provider under another owner.
-	lookForOtherPayee = 64
 	// maxStrikes is how many uploads in a row may fail before a provider is left alone.
 	maxStrikes = 3
-	// trialCopies is how many copies a provider on trial gets: enough to be audited
-	// again, and few to make anew if it fails.
-	trialCopies = 16
+	// busyPatience is how long a provider may say that it is busy before that counts as a failure.
+	busyPatience = 30 * time.Second
 	// uploadsEach is how many uploads one provider gets at once. It refuses more
 	// than its limit, which others may be using too.
 	uploadsEach = upload.MaxAtOnce / 2
 )
 
-// A pool chooses providers for new copies: the one that holds least among
-// those with room, and if it can, one whose payee has no copy of the item yet.
-// It is safe for concurrent use.
+// A pool chooses providers for a command's new copies, and keeps track of how their
+// uploads go. It is safe for concurrent use, except for fill.
 type pool struct {
-	mu        sync.Mutex
+	insist       bool // on providers that fail
+	busyPatience time.Duration
+
+	// These change only in fill.
 	providers []catalog.Provider
-	// Seats that were too full for some item wait apart until a smaller one
-	// comes, or every choice would first step over all the small, full providers.
-	open, full queue
-	seats      map[mesh.ProviderID]*seat
-	onTrial    []*seat
-	holding    []bool // by provider: whether it has copies that are known to be complete; never changed
-	uploading  map[mesh.ProviderID]chan struct{}
-	health     *health.Health
-	out        map[mesh.ProviderID]bool         // the providers that were given up on
-	struck     archive.Listing[archive.Problem] // the same, and why
+	holding   []bool            // by provider: whether it has copies that are known to be complete
+	idle      []mesh.ProviderID // open, and holding nothing
+	inUse     []mesh.ProviderID // open, and holding something
+	onTrial   []mesh.ProviderID // failed, and holding nothing
+
+	mu      sync.Mutex
+	chooser *plan.Chooser
+	records map[mesh.ProviderID]*record
+	struck  archive.Listing[archive.Problem] // the providers that were given up on, and why
 }
 
-type seat struct {
-	*catalog.Provider
-	used    uint64
-	strikes int
-	trial   bool
-	drained bool   // see avoidDrained
-	given   int    // copies reserved
-	in      *queue // nil once struck out
-	index   int
+// A record is how the uploads to one provider have gone.
+type record struct {
+	turns     chan struct{}
+	strikes   int
+	busySince time.Time // zero unless it has been busy since its last success
+	out       bool
 }
 
-func (s *seat) room() uint64 {
-	if s.Capacity == 0 {
-		return math.MaxUint64
-	}
-	return s.Capacity - min(s.used, s.Capacity)
-}
-
-// newPool takes the providers that can accept uploads and that allow admits, or
-// that hold nothing and trial admits.
-func newPool(v *catalog.Version, allow, trial func(mesh.ProviderID) bool) (*pool, error) {
-	p := &pool{providers: v.Providers(), seats: map[mesh.ProviderID]*seat{}, uploading: map[mesh.ProviderID]chan struct{}{}}
-	p.health, p.out = new(health.Health), map[mesh.ProviderID]bool{}
-	p.open.less = func(a, b *seat) bool {
-		if a.trial != b.trial {
-			return b.trial
-		}
-		if a.drained != b.drained {
-			return b.drained
-		}
-		return cmp.Or(cmp.Compare(a.used, b.used), cmp.Compare(a.ID, b.ID)) < 0
-	}
-	p.full.less = func(a, b *seat) bool { return a.room() > b.room() }
+// fillPool offers the providers of the newest version. Those that were given up on stay so.
+func (c *copier) fillPool(h *health.Health) error {
+	p, v := c.pool, c.archive.Version
+	p.providers, p.idle, p.inUse, p.onTrial = v.Providers(), nil, nil, nil
 	p.holding = make([]bool, len(p.providers))
-	for i := range p.providers {
-		host := &p.providers[i]
+	offers := make([]plan.Provider, len(p.providers))
+	for id, host := range p.providers {
+		offer := &offers[id]
+		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Network: c.networks[hostOf(host.URL)], Passed: h.Passed(host.ID)}
 		if host.Retired || host.Kind != catalog.Daemon {
 			continue
 		}
-		held, err := v.Holdings(host.ID, catalog.Eventually)
-		if err != nil {
-			return nil, err
+		held, errHeld := v.Holdings(host.ID, catalog.Eventually)
+		complete, errComplete := v.Holdings(host.ID, 0)
+		if err := cmp.Or(errHeld, errComplete); err != nil {
+			return err
 		}
-		complete, err := v.Holdings(host.ID, 0)
-		if err != nil {
-			return nil, err
-		}
-		p.holding[i] = complete.Placements > 0
-		allowed := allow == nil || allow(host.ID)
-		onTrial := trial != nil && held.Placements == 0 && trial(host.ID)
-		if !allowed && !onTrial {
+		p.holding[id] = complete.Placements > 0
+		if c.Targets != nil && !c.Targets(host.ID) || p.struckOut(host.ID) {
 			continue
 		}
-		p.seats[host.ID] = &seat{Provider: host, used: held.Bytes, trial: !allowed}
-		heap.Push(&p.open, p.seats[host.ID])
-		if !allowed {
-			p.onTrial = append(p.onTrial, p.seats[host.ID])
+		offer.Open, offer.Room = p.insist || h.TakesCopies(host.ID), plan.Unlimited
+		if host.Capacity > 0 {
+			offer.Room = host.Capacity - min(held.Bytes, host.Capacity)
+		}
+		// Otherwise it would get back just what a move has taken off it.
+		offer.Draining = v.ReleasedSince(host.ID, c.began)
+		switch {
+		case offer.Open && held.Placements == 0:
+			p.idle = append(p.idle, host.ID)
+		case offer.Open:
+			p.inUse = append(p.inUse, host.ID)
+		case held.Placements == 0 && h.Untested(host.ID):
+			p.onTrial = append(p.onTrial, host.ID)
 		}
 	}
-	return p, nil
-}
-
-// avoidDrained puts last the providers that have had copies released since a change.
-// Being emptiest, they would get back just what a move has taken off them.
-func (p *pool) avoidDrained(v *catalog.Version, since uint64) {
-	for id, s := range p.seats {
-		s.drained = v.ReleasedSince(id, since)
+	source := c.Random
+	if source == nil {
+		source = rand.NewChaCha8(v.Ref().Root)
 	}
-	heap.Init(&p.open)
-}
-
-// reserve picks a provider for a copy of it, other than its holders and those
-// tried, and counts the bytes against it. It returns nil if there is none.
-// Only a spare copy may go to a provider that fails or has lapsed, and to one on trial only if no other can take it.
-func (p *pool) reserve(it catalog.Item, tried []mesh.ProviderID, spare bool) *catalog.Provider {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for p.full.Len() > 0 && p.full.seats[0].room() >= it.Size {
-		heap.Push(&p.open, heap.Pop(&p.full))
-	}
-	var best *seat
-	var seen []*seat
-	for p.open.Len() > 0 && (best == nil || len(seen) < lookForOtherPayee && !p.open.seats[0].trial) {
-		s := heap.Pop(&p.open).(*seat)
-		if s.trial && s.given == trialCopies {
-			continue // and stays out
-		}
-		if s.room() < it.Size {
-			heap.Push(&p.full, s)
-			continue
-		}
-		seen = append(seen, s)
-		if _, holds := it.Holder(s.ID); holds || slices.Contains(tried, s.ID) || !spare && !p.health.Trusted(s.ID) {
-			continue
-		}
-		samePayee := func(h catalog.Holder) bool { return payee(&p.providers[h.Provider]) == payee(s.Provider) }
-		if !slices.ContainsFunc(it.Holders, samePayee) {
-			best = s
-			break
-		}
-		best = cmp.Or(best, s)
-	}
-	if best != nil {
-		best.used, best.given = best.used+it.Size, best.given+1
-	}
-	for _, s := range seen {
-		heap.Push(&p.open, s)
-	}
-	if best == nil {
-		return nil
-	}
-	return best.Provider
-}
-
-// reserveTrial is reserve among the providers on trial alone, for a copy beyond those needed.
-func (p *pool) reserveTrial(it catalog.Item) *catalog.Provider {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, s := range p.onTrial {
-		if _, holds := it.Holder(s.ID); !holds && s.in != nil && s.given < trialCopies && s.room() >= it.Size {
-			s.used, s.given = s.used+it.Size, s.given+1
-			heap.Fix(s.in, s.index)
-			return s.Provider
-		}
-	}
+	p.chooser = plan.NewChooser(offers, h.Epochs(health.Probation), rand.New(source))
 	return nil
 }
 
-// cancel gives back the bytes of a reservation that was not used.
-func (p *pool) cancel(id mesh.ProviderID, size uint64) {
+// reserve picks a provider for a copy, and counts the bytes against it.
+func (p *pool) reserve(r plan.Request) (mesh.ProviderID, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.seats[id]
-	if s.used -= size; s.in != nil {
-		heap.Fix(s.in, s.index)
+	return p.chooser.Choose(r)
+}
+
+// cancel gives back the bytes of a reservation that was not used, unless the provider said that it is full.
+// Only it knows what else is on its disk, such as released copies.
+func (p *pool) cancel(id mesh.ProviderID, size uint64, why error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.chooser.GiveBack(id, size); errors.Is(why, upload.ErrNoRoom) {
+		p.chooser.Refused(id, size)
 	}
+}
+
+func (p *pool) spread(staying []mesh.ProviderID) plan.Spread {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.chooser.Spread(staying)
+}
+
+func (p *pool) misplaced(r plan.Request, wanted int) (mesh.ProviderID, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.chooser.Misplaced(r, wanted)
+}
+
+// recordOf returns a provider's record. The caller holds the lock.
+func (p *pool) recordOf(id mesh.ProviderID) *record {
+	if p.records[id] == nil {
+		p.records[id] = &record{turns: make(chan struct{}, uploadsEach)}
+	}
+	return p.records[id]
 }
 
 // takeTurn waits until a provider may be sent another upload. The caller must
 // then tell end why it was not stored, or nil.
 func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failure error), err error) {
 	p.mu.Lock()
-	if p.uploading[id] == nil {
-		p.uploading[id] = make(chan struct{}, uploadsEach)
-	}
-	turns := p.uploading[id]
+	turns := p.recordOf(id).turns
 	p.mu.Unlock()
 	select {
 	case turns <- struct{}{}:
@@ -214,74 +160,46 @@ func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failu
 func (p *pool) struckOut(id mesh.ProviderID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.out[id]
+	return p.records[id] != nil && p.records[id].out
 }
 
-// judge records whether a provider stored an upload. One that only has a lost
-// copy overwritten may have had no seat, and gets one that is in no queue.
+// judge records whether a provider stored an upload.
 func (p *pool) judge(id mesh.ProviderID, failure error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.seats[id]
-	if s == nil {
-		s = &seat{Provider: &p.providers[id]}
-		p.seats[id] = s
-	}
-	if s.strikes++; failure == nil {
-		s.strikes = 0
-	}
-	if s.strikes >= maxStrikes {
-		p.strikeOut(s, failure)
+	switch r := p.recordOf(id); {
+	case failure == nil:
+		r.strikes, r.busySince = 0, time.Time{}
+	case errors.Is(failure, upload.ErrNoRoom): // a smaller item may fit
+	case !errors.Is(failure, upload.ErrBusy):
+		if r.strikes++; r.strikes >= maxStrikes {
+			p.strikeOut(id, failure)
+		}
+	case r.busySince.IsZero():
+		r.busySince = time.Now()
+	case time.Since(r.busySince) > p.busyPatience:
+		p.strikeOut(id, failure)
 	}
 }
 
 // strikeOut gives up on a provider. The caller holds the lock.
-func (p *pool) strikeOut(s *seat, why error) {
-	if s.in != nil {
-		heap.Remove(s.in, s.index)
-	}
-	if !p.out[s.ID] {
-		p.out[s.ID] = true
-		p.struck.Add(archive.Problem{What: s.Name, Why: why.Error()})
+func (p *pool) strikeOut(id mesh.ProviderID, why error) {
+	p.chooser.Close(id)
+	if r := p.recordOf(id); !r.out {
+		r.out = true
+		p.struck.Add(archive.Problem{What: p.providers[id].Name, Why: why.Error()})
 	}
 }
 
-// unseatRetired gives up on the providers that a later version has retired.
-func (p *pool) unseatRetired(providers []catalog.Provider) {
+// closeUnfit stops choosing the providers that a later version has retired, or a later verdict has failed.
+func (p *pool) closeUnfit(now []catalog.Provider, h *health.Health) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for id, s := range p.seats {
-		if providers[id].Retired {
-			p.strikeOut(s, errors.New("it was retired meanwhile"))
+	for _, was := range p.providers {
+		if now[was.ID].Retired && !was.Retired {
+			p.strikeOut(was.ID, errors.New("it was retired meanwhile"))
+		} else if !p.insist && !h.TakesCopies(was.ID) {
+			p.chooser.Close(was.ID)
 		}
 	}
-}
-
-func payee(p *catalog.Provider) string { return cmp.Or(p.Payee, p.Name) }
-
-// queue is a heap of seats.
-type queue struct {
-	seats []*seat
-	less  func(a, b *seat) bool
-}
-
-func (q *queue) Len() int { return len(q.seats) }
-
-func (q *queue) Less(i, j int) bool { return q.less(q.seats[i], q.seats[j]) }
-
-func (q *queue) Swap(i, j int) {
-	q.seats[i], q.seats[j] = q.seats[j], q.seats[i]
-	q.seats[i].index, q.seats[j].index = i, j
-}
-
-func (q *queue) Push(x any) {
-	s := x.(*seat)
-	s.in, s.index = q, len(q.seats)
-	q.seats = append(q.seats, s)
-}
-
-func (q *queue) Pop() any {
-	s := q.seats[len(q.seats)-1]
-	q.seats, s.in = q.seats[:len(q.seats)-1], nil
-	return s
 }

@@ -1,40 +1,121 @@
 package place
 
 import (
-	"math/rand/v2"
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-func TestThePoolPicksTheEmptiestProviderWithRoom(t *testing.T) {
+// refuse makes a provider answer its first uploads with a status.
+func refuse(f *archivetest.Fixture, name string, status int, uploads int64) {
+	var seen atomic.Int64
+	front(f, name, func(w http.ResponseWriter, r *http.Request) bool {
+		refused := r.Method == http.MethodPut && seen.Add(1) <= uploads
+		if refused {
+			w.WriteHeader(status)
+		}
+		return refused
+	})
+}
+
+func TestPlaceWaitsForAProviderThatIsBusyForAWhile(t *testing.T) {
 	t.Parallel()
-	r, providers := rand.New(rand.NewPCG(1, 1)), catalogtest.Providers(50)
-	for i := range providers {
-		providers[i].Capacity = 1 + r.Uint64N(20_000)
+	f := archivetest.NewFixture(t, 1)
+	ids := f.ImportFiles(10)
+	refuse(f, "p0", http.StatusServiceUnavailable, 15)
+	if got := must(Place(t.Context(), f.Archive, 1, f.How)); got.Failed.Count+got.StruckOut.Count > 0 {
+		t.Errorf("%+v", got)
 	}
-	p := must(newPool(catalogtest.New(t, 4, providers, nil).Version, nil, nil))
-	used, refused := make([]uint64, len(providers)), 0
-	for range 5000 {
-		size, want := 1+r.Uint64N(1<<r.IntN(13)), -1
-		for i, provider := range providers {
-			if used[i]+size <= provider.Capacity && (want < 0 || used[i] < used[want]) {
-				want = i
-			}
-		}
-		switch got := p.reserve(catalog.Item{Size: size}, nil, true); {
-		case got == nil && want < 0:
-			refused++
-		case got == nil || int(got.ID) != want:
-			t.Fatalf("%d bytes went to %v, want provider %d", size, got, want)
-		case r.IntN(5) == 0:
-			p.cancel(got.ID, size)
-		default:
-			used[want] += size
-		}
+	f.WantCopies(1, ids...)
+}
+
+func TestPlaceGivesUpOnAProviderThatStaysBusy(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	f.ImportFiles(3)
+	refuse(f, "p0", http.StatusTooManyRequests, 1<<30)
+	f.How.Stall = time.Second
+	if got := must(Place(t.Context(), f.Archive, 1, f.How)); got.Failed.Count != 3 || got.StruckOut.Count != 1 {
+		t.Errorf("%+v", got)
 	}
-	if refused == 0 {
-		t.Error("the providers never filled up")
+}
+
+func TestAProviderThatIsFullIsPassedOverAndStillGetsSmallerItems(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	small := f.Write("small", []byte("small"))
+	f.ImportFiles(8)
+	front(f, "p0", func(w http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength > 100 {
+			w.WriteHeader(http.StatusInsufficientStorage)
+		}
+		return r.ContentLength > 100
+	})
+	f.How.Parallel = 1
+	if got := must(Place(t.Context(), f.Archive, 1, f.How)); got.Failed.Count != 8 || got.StruckOut.Count > 0 {
+		t.Errorf("%+v", got)
+	}
+	f.WantCopies(1, small)
+}
+
+func TestNamesWithOneAddressShareANetwork(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	f.How.Lookup = func(_ context.Context, host string) ([]netip.Addr, error) {
+		if strings.HasPrefix(host, "home") {
+			return []netip.Addr{netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("192.0.2.7")}, nil
+		}
+		return nil, fmt.Errorf("no such host %s", host)
+	}
+	c := newCopier(f.Archive, f.How)
+	c.findNetworks(t.Context(), []catalog.Provider{{URL: "http://home1.example:1"}, {URL: "https://HOME2.example./x"}, {URL: "http://192.0.2.200"}, {URL: "http://gone.example"}})
+	if got := fmt.Sprint(c.networks); got != "map[192.0.2.200:192.0.2.0/24 gone.example:gone.example home1.example:192.0.2.0/24 home2.example:192.0.2.0/24]" {
+		t.Error(got)
+	}
+}
+
+func TestCopiesThatShareANetworkAreMovedApartOnceThatIsPossible(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 3)
+	id := f.ImportFiles(1)[0]
+	if got := must(Place(t.Context(), f.Archive, 2, f.How)); got.Shared != 1 || got.Failed.Count > 0 {
+		t.Errorf("%+v", got)
+	}
+	wantAfter(f, repair(f, calm()), 0, 0, 0, id, 0, 1)
+	// With no Lookup, a name is a network of its own.
+	check(t, f.EditProvider("p2", func(p *catalog.Provider) { p.URL = strings.Replace(p.URL, "127.0.0.1", "localhost", 1) }))
+	unproven := calm()
+	unproven.Providers[2].Unverified = true
+	wantAfter(f, repair(f, unproven), 1, 0, 0, id, 0, 1, 2)
+	wantAfter(f, repair(f, unproven), 0, 0, 0, id, 0, 1, 2)
+	got := repair(f, calm())
+	if wantAfter(f, got, 0, 1, 0, id, 1, 2); got.Shared != 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAnItemHasAtMostOneCopyAtProvidersThatNeverPassed(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 6)
+	ids, h := f.ImportFiles(30), archivetest.NewHealth(0, 0, 0)
+	for p := range h.Providers {
+		h.Providers[p].Score = 1
+	}
+	f.How.Random = nil
+	must(Place(t.Context(), f.Archive, 3, by(f, h)))
+	for _, id := range ids {
+		if holders := archive.HolderIDs(f.Item(id)); len(holders) != 3 || holders[1] >= mesh.ProviderID(len(h.Providers)) {
+			t.Errorf("an item is at %v", holders)
+		}
 	}
 }

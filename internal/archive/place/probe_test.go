@@ -53,11 +53,11 @@ func TestTheProbeOfIdleProvidersGivesUpOnNoSoundOneOverAThinLine(t *testing.T) {
 	}
 	check(t, f.Add(records...))
 	c := newCopier(f.Archive, f.How)
-	check(t, c.refresh())
-	c.health = &health.Health{Providers: make([]verdict.ProviderRow, 1)}
+	check(t, c.refresh(t.Context()))
+	c.health.Store(&health.Health{Providers: make([]verdict.ProviderRow, 1)})
 	c.uploader.HTTP = &http.Client{Transport: new(thinLine)}
 	bubble.Test(t, func(t *testing.T) { c.probeIdle(t.Context()) })
-	for _, s := range c.pool.seats {
+	for _, s := range c.pool.providers {
 		if c.pool.struckOut(s.ID) != strings.HasPrefix(s.Name, "dead") {
 			t.Errorf("%s: struck out is %v", s.Name, c.pool.struckOut(s.ID))
 		}

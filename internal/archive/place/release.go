@@ -1,43 +1,126 @@
 package place
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Release frees a provider of items, or of all that it holds if there are no IDs.
-// Unless forced, it gives up a finished copy only if the item has another that is
-// good by h, which is nil if the mesh has had no verdict.
-func Release(a *archive.Archive, provider string, ids []mesh.ItemID, h *health.Health, force bool) error {
+// Release frees a provider of items, or of all that it holds if there are no IDs. Each item
+// must keep one other copy that passes plan.Covered, or nothing is released. It may read
+// those copies whole, and does not hold the folder meanwhile.
+func Release(ctx context.Context, a *archive.Archive, provider string, ids []mesh.ItemID, how transfer.Copying) error {
+	if err := a.Ready(); err != nil {
+		return err
+	}
+	r := &release{copier: newCopier(a, how), proved: map[mesh.ItemID][]mesh.ProviderID{}}
+	if err := r.gatherProofs(ctx, provider, ids); err != nil {
+		return err
+	}
+	p, items, err := a.HeldBy(provider, ids) // which takes the folder
+	if err != nil {
+		return err
+	}
+	h := r.askVerdict()
+	for _, it := range items {
+		if copies, _ := r.aim.step(h, &r.own, it, r.proved[it.ID]); !r.onlyAssigned(h, it) && !plan.Covered(copies, 1) {
+			return r.refusal(it, r.whyKept(h, copies, 1))
+		}
+	}
+	return takeOff(a, p, items)
+}
+
+// ForceRelease is Release with no test. It can give up an item's last copy.
+func ForceRelease(a *archive.Archive, provider string, ids []mesh.ItemID) error {
 	p, items, err := a.HeldBy(provider, ids)
 	if err != nil {
 		return err
 	}
-	if h == nil {
-		h = health.Unaudited(a)
-	}
-	now := max(a.Epoch(), h.Epoch)
-	if a.Genesis != nil { // a mesh that is founded anew has had epochs before its start
-		now = max(now, a.Genesis.Schedule.First-1)
-	}
-	for _, it := range items {
-		if own, _ := it.Holder(p); !force && own.Due <= now && !h.CanSpare(it, p) {
-			if h.Late {
-				return fmt.Errorf("verdict %d may not be the latest, so it cannot tell whether the other copies are good; wait for the next, or release with --force", h.Epoch)
-			}
-			if slices.ContainsFunc(archive.HolderIDs(it), func(other mesh.ProviderID) bool { return other != p && h.Missed(other) && h.Usable(other) }) {
-				return fmt.Errorf("verdict %d is thin, so it cannot tell whether %q has the only finished copy of item %s; wait for the next, or release with --force", h.Epoch, provider, it.ID)
-			}
-			return fmt.Errorf("%q has the only finished copy of item %s that may be good; move it, or release it with --force", provider, it.ID)
-		}
-	}
+	return takeOff(a, p, items)
+}
+
+func takeOff(a *archive.Archive, p mesh.ProviderID, items []catalog.Item) error {
 	return a.EditItems(0, items, func(it *catalog.Item) bool {
 		it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return h.Provider == p })
 		return true
 	})
+}
+
+// A release is one run of Release.
+type release struct {
+	*copier
+	from   catalog.Provider
+	aim    aim
+	proved map[mesh.ItemID][]mesh.ProviderID
+}
+
+// gatherProofs proves one other copy of each item. It reads nothing if the verdict already rules some item out.
+func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.ItemID) (err error) {
+	h := r.askVerdict()
+	if err := r.readNewest(); err != nil {
+		return err
+	}
+	if r.from, err = r.archive.Provider(provider); err != nil {
+		return err
+	}
+	r.aim = aim{policy: health.Policy{Copies: 1}, leaving: []mesh.ProviderID{r.from.ID}}
+	var tasks []task
+	_, err = r.archive.EachHeld(provider, ids, func(it catalog.Item) error {
+		if r.onlyAssigned(h, it) {
+			return nil
+		}
+		t := r.newTask(r.aim, it)
+		if tasks = append(tasks, t); t.step.Prove == 0 {
+			return r.refusal(it, r.whyKept(h, t.copies, 1))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.findSettled(tasks); err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(transfer.LargeAtOnce)
+	for _, t := range tasks {
+		readers.Go(func() error {
+			proved, err := r.prove(ctx, r.aim, t.item, nil)
+			if _, step := r.aim.step(h, &r.own, t.item, proved); err != nil && len(step.Release) == 0 && ctx.Err() == nil {
+				return r.refusal(t.item, err.Error())
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			r.proved[t.item.ID] = proved
+			return ctx.Err()
+		})
+	}
+	return readers.Wait()
+}
+
+// onlyAssigned reports whether the provider still has time to get its copy. Releasing
+// that takes back an assignment, and gives up no copy.
+func (r *release) onlyAssigned(h *health.Health, it catalog.Item) bool {
+	a := r.archive
+	now := max(a.Epoch(), h.Epoch)
+	if a.Genesis != nil { // a mesh that is founded anew has had epochs before its start
+		now = max(now, a.Genesis.Schedule.First-1)
+	}
+	own, _ := it.Holder(r.from.ID)
+	return own.Due > now
+}
+
+func (r *release) refusal(it catalog.Item, why string) error {
+	return fmt.Errorf("%q must keep item %s: %s (--force releases it all the same)", r.from.Name, it.ID, why)
 }

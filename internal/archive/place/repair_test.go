@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -37,10 +39,11 @@ func TestTheRepairListIsWorstFirstAndARebootIsNotALoss(t *testing.T) {
 	}
 	v := catalogtest.New(t, 4, catalogtest.Providers(6), items).Version
 	for policy, want := range map[health.Policy][]byte{
-		{}:            {5, 6, 4, 3, 2},
-		{Copies: 2}:   {5, 6, 1, 4, 3, 2},
-		{Patience: 2}: {4, 5, 1, 6, 3, 2},
-		{Patience: 4}: {4, 5, 3},
+		{Copies: 1}:              {5},
+		{Copies: 2}:              {5, 6, 1, 4, 3},
+		{Copies: 3}:              {5, 6, 1, 4, 3, 0, 2},
+		{Copies: 2, Patience: 2}: {1, 4, 5, 6, 3},
+		{Copies: 2, Patience: 4}: {1, 4, 5, 3},
 	} {
 		var got []byte
 		for _, need := range must(health.RepairList(v, h, policy)) {
@@ -72,9 +75,12 @@ func TestRepairRestoresCopiesFromHoldersWithinTheCap(t *testing.T) {
 		t.Errorf("under a cap: %+v", got)
 	}
 	must(Repair(t.Context(), f.Archive, h, health.Policy{}, f.How))
-	f.WantCopies(2, ids...)
-	if left := must(health.RepairList(f.Version, h, health.Policy{})); len(left) != 0 || held(f, 0) != 0 || held(f, 1) != rebooting {
-		t.Errorf("%d items are left; the dead provider holds %d, and the failing one %d for %d", len(left), held(f, 0), held(f, 1), rebooting)
+	if left := must(health.RepairList(f.Version, h, health.Policy{Copies: 2})); len(left) != 0 || held(f, 0) != gone || held(f, 1) != rebooting {
+		t.Errorf("%d items are left; the absent provider holds %d, and the failing one %d for %d", len(left), held(f, 0), held(f, 1), rebooting)
+	}
+	repair(f, archivetest.NewHealth(forWeeks, 0, 0, 0))
+	if f.WantCopies(2, ids...); held(f, 0) != 0 {
+		t.Errorf("weeks later, the dead provider holds %d", held(f, 0))
 	}
 }
 
@@ -134,10 +140,10 @@ func TestRepairRefillsAProviderThatHasLostEverything(t *testing.T) {
 func TestAPostponedCopyIsNotYetGood(t *testing.T) {
 	t.Parallel()
 	h, it := archivetest.NewHealth(0, 0), catalog.Item{Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1, Due: 9}}}
-	if !h.CanSpare(it, 0) {
+	if !canSpare(h, it, 0) {
 		t.Error("a copy that is due is not good")
 	}
-	if h.Postponed = (verdict.Postponed{9: h.Epoch + 1}); h.CanSpare(it, 0) {
+	if h.Postponed = (verdict.Postponed{9: h.Epoch + 1}); canSpare(h, it, 0) {
 		t.Error("the only finished copy may be released")
 	}
 }
@@ -164,13 +170,14 @@ func TestItemsThatCannotBeReadTakeNoneOfTheCap(t *testing.T) {
 	f.How.Targets = func(p mesh.ProviderID) bool { return p == 1 }
 	f.How.MaxBytes = 2 * 40_000
 	must(Place(t.Context(), f.Archive, 2, f.How))
+	f.How.Targets = nil
 	check(t, os.RemoveAll(f.Data))
 	// Four items were only on the dead provider, and they come first.
 	f.Hosts[0].Down.Store(true)
 	if got := must(Repair(t.Context(), f.Archive, archivetest.NewHealth(3, 0, 0), health.Policy{}, f.How)); got.Copies.Count != 2 || got.Failed.Count != 4 || got.Deferred != 0 {
 		t.Errorf("%+v", got)
 	}
-	f.WantCopies(2, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return len(f.Item(id).Holders) == 1 })...)
+	f.WantCopies(3, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return len(f.Item(id).Holders) == 1 })...)
 }
 
 func TestRepairPiecesAnItemTogetherFromCopiesThatAreAllDamaged(t *testing.T) {
@@ -228,52 +235,62 @@ func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
 	items := []catalog.Item{{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}, {Provider: 2}}}}
 	h := archivetest.NewHealth(9, 9, 9)
 	h.Providers[0].Disputed, h.Providers[1].Unverified = true, true
-	needs := must(health.RepairList(catalogtest.New(t, 4, catalogtest.Providers(3), items).Version, h, health.Policy{}))
+	needs := must(health.RepairList(catalogtest.New(t, 4, catalogtest.Providers(3), items).Version, h, health.Policy{Copies: 3}))
 	if len(needs) != 1 || needs[0].Missing != 1 || !slices.Equal(needs[0].Failed, []mesh.ProviderID{2}) {
 		t.Errorf("%+v", needs)
 	}
 }
 
-func TestAnEmptiedProviderGetsAFewSpareCopiesToBeAuditedOn(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 2)
-	f.ImportFiles(trialCopies + 4)
-	h := archivetest.NewHealth(0, 5)
-	h.Providers[1].Unverified = true
-	for copies, want := range []uint64{0, 0, trialCopies, trialCopies} {
-		if must(Repair(t.Context(), f.Archive, h, health.Policy{Copies: min(copies, 2)}, f.How)); held(f, 1) != want {
-			t.Errorf("step %d: it holds %d, want %d", copies, held(f, 1), want)
-		}
-	}
+// canSpare reports whether a verdict would let release give up a copy, if the others are whole.
+func canSpare(h *health.Health, it catalog.Item, p mesh.ProviderID) bool {
+	copies, _ := aim{leaving: []mesh.ProviderID{p}}.step(h, new(ownFindings), it, archive.HolderIDs(it))
+	return plan.Covered(copies, 1)
 }
 
-func TestNoItemRestsOnAnEmptiedProviderWhileOthersHaveRoom(t *testing.T) {
+// emptied is a verdict by which p1 has failed, and has nothing left to be audited on.
+func emptied(epoch mesh.Epoch) *health.Health {
+	h := archivetest.NewHealth(0, 5, 0)
+	h.Epoch, h.Providers[1].Unverified = epoch, true
+	return h
+}
+
+func TestAnEmptiedProviderThatAnswersGetsAFewCopiesOnWhichNoItemRests(t *testing.T) {
 	t.Parallel()
 	const files = trialCopies + 4
-	h := archivetest.NewHealth(0, 5, 0)
-	h.Providers[1].Unverified = true
-	for name, extra := range map[string]uint64{"place": trialCopies, "repair": 0} {
+	for _, copies := range []int{1, 2} {
 		f := archivetest.NewFixture(t, 3)
 		f.ImportFiles(files)
-		if f.How.Verdict = func() *health.Health { return h }; name == "place" {
-			must(Place(t.Context(), f.Archive, 2, f.How))
-		} else {
-			must(Repair(t.Context(), f.Archive, h, health.Policy{Copies: 2}, f.How))
-		}
-		if held(f, 0) != files || held(f, 2) != files || held(f, 1) != extra {
-			t.Errorf("after %s the sound providers hold %d and %d, and the emptied one %d", name, held(f, 0), held(f, 2), held(f, 1))
+		f.SetDown(true, 1)
+		for _, want := range []uint64{0, trialCopies, trialCopies} {
+			got := must(Place(t.Context(), f.Archive, copies, by(f, emptied(10))))
+			if f.SetDown(false, 1); got.Failed.Count+got.StruckOut.Count > 0 || held(f, 0)+held(f, 2) != files*uint64(copies) || held(f, 1) != want {
+				t.Errorf("the sound providers hold %d and %d, and the emptied one %d, after %+v", held(f, 0), held(f, 2), held(f, 1), got)
+			}
 		}
 	}
 }
 
-func TestWithOneCopyOfEachItemTrialCopiesAreExtra(t *testing.T) {
+func TestRepairOffersTrialCopiesNowAndThen(t *testing.T) {
 	t.Parallel()
-	f := archivetest.NewFixture(t, 2)
-	f.ImportFiles(trialCopies + 4)
-	h := archivetest.NewHealth(0, 5)
-	h.Providers[1].Unverified = true
-	f.How.Verdict = func() *health.Health { return h }
-	if got := must(Place(t.Context(), f.Archive, 1, f.How)); got.Failed.Count > 0 || held(f, 0) != trialCopies+4 || held(f, 1) != trialCopies {
-		t.Errorf("the sound provider holds %d and the emptied one %d, after %+v", held(f, 0), held(f, 1), got)
+	f := archivetest.NewFixture(t, 3)
+	f.ImportFiles(3)
+	must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
+	var offers int
+	for epoch := range mesh.Epoch(trialEvery) {
+		if repair(f, emptied(epoch)); held(f, 1) > 0 {
+			offers++
+			check(t, ForceRelease(f.Archive, "p1", nil))
+		}
 	}
+	if offers != 1 {
+		t.Errorf("it got copies %d times", offers)
+	}
+}
+
+func TestAnAbsentProviderKeepsItsCopiesAndTheyCountAgainWhenItReturns(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	wantAfter(f, repair(f, archivetest.NewHealth(forWeeks-1, 0, 0, 0)), 1, 0, 0, id, 0, 1)
+	wantAfter(f, repair(f, calm()), 0, 0, 0, id, 0, 1)
+	wantAfter(f, repair(f, archivetest.NewHealth(0, 9, 0, 0)), 0, 0, 0, id, 0, 1)
 }

@@ -77,7 +77,7 @@ func (s *source) download(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = s.copier.reader.Read(s.task.item.ID, s.task.doubtful, func(it download.Item) ([]download.Share, error) {
+	err = s.copier.reader.Read(s.task.item.ID, s.task.doubtful(), func(it download.Item) ([]download.Share, error) {
 		return download.Range(ctx, s.copier.reader.Fetcher, it, 0, it.Size, file)
 	})
 	if err != nil {

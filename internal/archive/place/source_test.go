@@ -21,7 +21,7 @@ func TestAFileThatChangesAfterItsCheckCostsTheProviderNothing(t *testing.T) {
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(maxStrikes + 1)
 	c := newCopier(f.Archive, f.How)
-	check(t, errors.Join(f.Close(), c.refresh()))
+	check(t, errors.Join(f.Close(), c.refresh(t.Context())))
 	var tasks []task
 	for _, id := range ids {
 		tasks = append(tasks, task{item: f.Item(id)})

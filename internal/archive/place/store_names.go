@@ -39,8 +39,8 @@ const (
 var LinesPerPart uint32 = 1 << 14
 
 // StoreNames keeps the manifest in the mesh, sealed, and reports whether there was
-// anything new to store. It gets so many copies, or as many as the manifest before
-// it had. One change lists all its items and drops the manifest before it, so the
+// anything new to store. It gets so many copies, or the archive's number if that
+// is more. One change lists all its items and drops the manifest before it, so the
 // catalog always has a whole one.
 //
 // If the mesh has names that cannot be read, it stores the others beside them, and fails.
@@ -63,7 +63,11 @@ func StoreNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	if st.Found, st.Stored, err = names.MergeNames(ctx, a, how.Fetcher); err != nil {
 		return false, err
 	}
-	st.Copies = max(copies, names.CopiesOfNames(a, st.Found, st.Stored))
+	wanted, err := StoredCopies(a)
+	if err != nil {
+		return false, err
+	}
+	st.Copies = max(copies, cmp.Or(wanted.Copies, names.CopiesOfNames(a, st.Found, st.Stored)))
 	defer os.RemoveAll(st.Dir)
 	if err := st.seal(ctx); err != nil {
 		return false, err
@@ -80,7 +84,7 @@ func StoreNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	return st.uploaded, names.UnreadError(st.Found.Unread...)
 }
 
-// UpdateNames is StoreNames after an edit, with as many copies as before. It passes
+// UpdateNames is StoreNames after an edit, with the archive's number of copies. It passes
 // over providers that hold nothing, since they may have been emptied in order to leave.
 // The edit's change waits for it, so it has little patience, and leaves the rest to place.
 func UpdateNames(ctx context.Context, a *archive.Archive, how transfer.Copying) (changed bool, err error) {
@@ -211,7 +215,7 @@ func (st *Storing) Upload(ctx context.Context) error {
 	how, made := st.How, map[mesh.ItemID]bool{}
 	how.MaxBytes, how.Made = 0, func(c transfer.Copy) { made[c.Item] = true }
 	c := newCopier(st.Archive, how)
-	if err := c.refresh(); err != nil {
+	if err := c.refresh(ctx); err != nil {
 		return err
 	}
 	c.files, c.holdBack = map[mesh.ItemID][]string{}, true
@@ -222,12 +226,12 @@ func (st *Storing) Upload(ctx context.Context) error {
 	for i, id := range ids {
 		path := filepath.Join(st.Dir, id.String())
 		c.files[id] = []string{path}
-		planners.Go(func() (err error) { tasks[i], err = st.plan(ctx, c.reader, id, path); return err })
+		planners.Go(func() (err error) { tasks[i], err = st.plan(ctx, c, id, path); return err })
 	}
 	if err := planners.Wait(); err != nil {
 		return err
 	}
-	tasks = slices.DeleteFunc(tasks, func(t task) bool { return t.need <= 0 })
+	tasks = slices.DeleteFunc(tasks, func(t task) bool { return t.step.Add == 0 })
 	if err := noteUploading(st.Archive, tasks); err != nil {
 		return err
 	}
@@ -235,7 +239,7 @@ func (st *Storing) Upload(ctx context.Context) error {
 		return err
 	}
 	for _, t := range tasks {
-		if noneGood := len(t.replace) == len(t.item.Holders); noneGood && !made[t.item.ID] {
+		if noneGood := len(t.aim.lost) == len(t.item.Holders); noneGood && !made[t.item.ID] {
 			return errors.New(c.report.Failed.First[0].Why)
 		}
 	}
@@ -253,23 +257,20 @@ func (st *Storing) Upload(ctx context.Context) error {
 
 // plan returns the task for the item in a file. Being listed proves nothing, so
 // the item is read, and if no holder has it, all its copies are made anew.
-func (st *Storing) plan(ctx context.Context, r *transfer.Reader, id mesh.ItemID, path string) (task, error) {
+func (st *Storing) plan(ctx context.Context, c *copier, id mesh.ItemID, path string) (task, error) {
+	r := c.reader
 	info, errStat := os.Stat(path)
 	it, _, errItem := r.Version.Item(id)
 	if err := cmp.Or(errStat, errItem); err != nil {
 		return task{}, err
 	}
 	it.ID, it.Size = id, uint64(info.Size())
-	if _, err := r.Whole(ctx, id); err == nil {
-		return task{item: it, need: st.Copies - len(it.Holders)}, nil
+	patience, err := lastPatience(st.Archive)
+	want := aim{policy: health.Policy{Copies: st.Copies, Patience: patience}}
+	if _, unread := r.Whole(ctx, id); unread != nil {
+		want.lost = archive.HolderIDs(it)
 	}
-	t := task{item: it, need: max(st.Copies, len(it.Holders)), replace: archive.HolderIDs(it)}
-	for _, p := range t.replace {
-		if r.Version.Providers()[p].Kind == catalog.Daemon {
-			t.rewrite = append(t.rewrite, p)
-		}
-	}
-	return t, nil
+	return c.newTask(want, it), err
 }
 
 // List signs the change that lists the new items, and drops those that they replace.
@@ -303,7 +304,7 @@ func (st *Storing) List() error {
 }
 
 // replaced returns the manifests that stay, and the items of the others. An older
-// one stays if it has more copies than the new one got. All stay while any is
+// one stays if the new one got too few copies, and it has more. All stay while any is
 // unread, since that may share their parts.
 func (st *Storing) replaced() (keep map[mesh.ItemID][]mesh.ItemID, drop []mesh.ItemID, err error) {
 	a, fresh := st.Archive, map[mesh.ItemID]int{}
@@ -316,7 +317,7 @@ func (st *Storing) replaced() (keep map[mesh.ItemID][]mesh.ItemID, drop []mesh.I
 	}
 	keep, goes := map[mesh.ItemID][]mesh.ItemID{st.Head: st.Parts}, map[mesh.ItemID]bool{}
 	for head, parts := range st.Stored.Merged {
-		if len(st.Found.Unread) > 0 || names.Holders(a, head) > fewest {
+		if len(st.Found.Unread) > 0 || min(names.Holders(a, head), st.Copies) > fewest {
 			keep[head] = parts
 		}
 		goes[head] = true

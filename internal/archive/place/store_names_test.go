@@ -92,7 +92,7 @@ func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 					if by == "place" {
 						placeTwoCopies(f)
 					} else {
-						h := &health.Health{Lost: map[health.Placed]bool{}}
+						h := calm()
 						for _, p := range archive.HolderIDs(f.Item(lost)) {
 							h.Lost[health.Placed{Item: lost, Provider: p}] = true
 						}
@@ -141,7 +141,7 @@ func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(3)
 	placeTwoCopies(f)
-	must(Move(t.Context(), f.Archive, "p0", nil, f.How))
+	must(Move(t.Context(), f.Archive, "p0", nil, 0, f.How))
 	f.ImportFiles(4)
 	if !must(UpdateNames(t.Context(), f.Archive, f.How)) || held(f, 0) != 0 {
 		t.Errorf("it holds %d items", held(f, 0))

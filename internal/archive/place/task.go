@@ -13,115 +13,181 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
+	// DefaultStall is how long an upload may make no progress.
 	DefaultStall = 2 * time.Minute
+	// A task that finds only busy providers tries them again after a pause, which doubles.
+	firstPause   = 250 * time.Millisecond
+	longestPause = 4 * time.Second
 	// A provider that has all of an item gets a further second for each storeRate
 	// bytes, to sync it or send it on to a bucket.
 	storeRate = 1 << 20
 )
 
-// A task asks for more copies of one item.
+// A task is the work on one item, as it was planned when its pass began.
 type task struct {
-	item catalog.Item
-	need int
-	rank health.Rank
-	// doubtful lists the holders that are read last, if no local file has it.
-	doubtful []mesh.ProviderID
-	// replace lists holders, one of which is released for each copy made. A copy
-	// is thus never given up before its replacement is on disk.
-	replace []mesh.ProviderID
-	// rewrite lists holders whose damaged copy may be overwritten, if no other
-	// provider can take one.
-	rewrite []mesh.ProviderID
-	// offerTrial lets a provider on trial have one more copy than is needed.
-	offerTrial bool
-	// surplus is how many copies the item has beyond those asked for. need allows for them.
-	surplus int
-	// keepOld notes the replaced copies as superseded, in place of releasing them.
-	// awaitsVerdict means that only their release is left to do.
-	keepOld, awaitsVerdict bool
+	item   catalog.Item
+	aim    aim
+	copies []plan.Copy
+	step   plan.Step
+	// owed means that the command falls short unless the task succeeds.
+	owed bool
+	// tries is how many of the step's copies may be made now.
+	tries int
+	// mending marks a task that moves a misplaced copy, and only to an ideal provider.
+	mending bool
+	// only, unless nil, has the providers of the new copies, in place of a choice.
+	only []mesh.ProviderID
 }
 
+func (c *copier) newTask(a aim, it catalog.Item) task {
+	copies, step := a.step(c.health.Load(), &c.own, it, nil)
+	return task{item: it, aim: a, copies: copies, step: step, owed: a.owes(copies, step)}
+}
+
+func (t task) hasWork() bool { return t.step.Add > 0 || t.step.Prove > 0 }
+
+// doubtful returns the holders that are read last. Every byte read is verified, so a failing
+// holder is worth a try when it is the last hope. So is a lost copy, which may lack only what
+// another has. A provider that is leaving is the likeliest to be down.
+func (t task) doubtful() []mesh.ProviderID {
+	return holdersWith(t.copies, func(c plan.Copy) bool { return c.Leaving || c.State > plan.Unverified })
+}
+
+// run makes a task's copies, and proves those that a release would rely on. It decides
+// nothing about the catalog: it leaves a result for sign.
 func (c *copier) run(ctx context.Context, t task) {
+	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t)}
+	need := max(t.tries-len(r.restored), 0)
 	source := &source{copier: c, task: t}
 	defer source.close()
-	it := t.item
-	it.Holders = slices.Clone(it.Holders)
-	added, err := c.addCopies(ctx, source, &it, t.need)
-	if t.offerTrial && len(added) == t.need && len(t.item.Holders) == 0 {
-		added = append(added, c.addTrialCopy(ctx, source, it)...)
-	}
-	released := t.replace[:min(len(added), len(t.replace))]
 	var rewritten []mesh.ProviderID
-	for _, id := range t.rewrite {
-		if len(added)+len(rewritten) < t.need && !slices.Contains(released, id) && c.upload(ctx, source, id) == nil {
-			rewritten = append(rewritten, id)
-		}
+	var failure error
+	if r.added, failure = c.addCopies(ctx, source, need, r.restored); len(r.added) < need {
+		rewritten = c.rewrite(ctx, source, need-len(r.added))
 	}
-	made := slices.Concat(added, rewritten)
-	c.count([]result{{item: it, added: rewritten}}) // they are listed already
+	made := slices.Concat(r.added, rewritten)
+	c.noteUploads(t, made)
+	c.count([]edit{{item: t.item, added: rewritten}}) // they are listed already
 
+	after := t.item
+	after.Holders = slices.Clone(after.Holders)
+	for _, p := range r.added {
+		after.Holders = append(after.Holders, catalog.Holder{Provider: p})
+	}
+	var unreadable error
+	r.proved, unreadable = c.prove(ctx, t.aim, after, r.added)
+	h := c.health.Load()
+	copies, step := t.aim.step(h, &c.own, after, r.proved)
+	useful := len(r.added)+len(r.restored)+len(step.Release) > 0
+
+	var why string
+	var awaiting bool
+	switch {
+	case !t.owed || ctx.Err() != nil:
+	case len(made) < need:
+		why = failure.Error()
+	case t.tries < t.step.Add || unreadable != nil:
+		// It is counted as deferred, or the next pass plans without the unreadable copy.
+	case t.aim.owes(copies, plan.Step{}) && len(step.Release) == 0 && !c.DryRun && !useful:
+		why = "the old copy stays listed: " + c.whyKept(h, copies, t.aim.policy.Copies)
+		awaiting = !h.Late && plan.CoveredOnceVerified(copies, t.aim.policy.Copies)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(added) > 0 {
-		c.done = append(c.done, result{t.item, added, slices.Clone(t.replace), t.keepOld})
+	if useful {
+		c.done = append(c.done, r)
 	}
+	c.changed = c.changed || useful || len(made) > 0 || unreadable != nil
+	if awaiting {
+		c.awaiting++
+	}
+	if why != "" {
+		c.report.Failed.Add(archive.Problem{What: t.item.ID.String(), Why: why})
+	}
+}
+
+// noteUploads reports a task's uploads, and gives back the bytes of those that it did not make.
+func (c *copier) noteUploads(t task, made []mesh.ProviderID) {
+	h := c.health.Load()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, id := range made {
-		if c.uploads, c.uploaded = c.uploads+1, c.uploaded+it.Size; c.Made != nil {
-			c.Made(transfer.Copy{Item: it.ID, Size: it.Size, Provider: c.known[id].Name})
+		if c.uploads, c.uploaded = c.uploads+1, c.uploaded+t.item.Size; c.Made != nil {
+			c.Made(transfer.Copy{Item: t.item.ID, Size: t.item.Size, Provider: c.known[id].Name})
 		}
-		if placed := (health.Placed{Item: it.ID, Provider: id}); c.health.Lost[placed] || c.health.Unavailable[placed] != 0 {
-			c.mended[placed] = true
+		placed := health.Placed{Item: t.item.ID, Provider: id}
+		if _, holds := t.item.Holder(id); holds || h.Lost[placed] || h.Unavailable[placed] != 0 {
+			c.own.note(placed, true)
 		}
 	}
-	c.left += uint64(max(t.need-len(made), 0)) * it.Size
-	if len(made) < t.need && ctx.Err() == nil {
-		c.report.Failed.Add(archive.Problem{What: it.ID.String(), Why: err.Error()})
-	}
+	c.left += uint64(max(t.tries-len(made), 0)) * t.item.Size
 	c.archive.Progress(c.uploads, c.uploaded)
 }
 
-// addCopies uploads to new providers, moving on from any that fails, and adds
-// them to its holders. The error says why there are fewer than need.
-func (c *copier) addCopies(ctx context.Context, source *source, it *catalog.Item, need int) (added []mesh.ProviderID, err error) {
-	var tried []mesh.ProviderID
-	why := errors.New("no other provider has room and takes uploads, of those that pass or are new; one that fails, or whose pass has lapsed, never gets an item's only good copy")
-	for len(added) < need {
-		target := c.pool.reserve(*it, tried, c.health.CanSpare(*it, source.task.replace...))
-		if target == nil {
-			return added, why
+var errNoTarget = errors.New("no other provider has room and takes uploads, of those that pass or are new")
+
+// addCopies uploads to new providers, moving on from any that fails. If only busy ones
+// are left, it waits for those. The error says why there are fewer than need.
+func (c *copier) addCopies(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (added []mesh.ProviderID, why error) {
+	t := source.task
+	if t.only != nil && need > 0 {
+		if why = c.upload(ctx, source, t.only[0]); why != nil {
+			return nil, why
 		}
-		tried = append(tried, target.ID)
-		err := c.upload(ctx, source, target.ID)
+		return t.only, nil
+	}
+	// A copy that is being mended counts as staying, so that the new one lies apart from it too.
+	staying := slices.Concat(restored, holdersWith(t.copies, func(c plan.Copy) bool { return c.Stays() || t.mending && c.Leaving }))
+	// A copy at a newcomer would hold up a release until a verdict has verified it.
+	releases := slices.ContainsFunc(t.copies, plan.Copy.Unwanted)
+	var failed, busy []mesh.ProviderID
+	for pause := firstPause; len(added) < need && source.err == nil && ctx.Err() == nil; {
+		target, found := c.pool.reserve(plan.Request{
+			Size: t.item.Size, Staying: slices.Concat(staying, added), Barred: slices.Concat(archive.HolderIDs(t.item), added, failed, busy),
+			AllowNewcomer: !releases && len(restored)+len(added) == t.step.Add-1, IdealOnly: t.mending,
+		})
+		if !found {
+			if busy = slices.DeleteFunc(busy, c.pool.struckOut); len(busy) == 0 || !t.owed || !wait.For(ctx, pause) {
+				break
+			}
+			busy, pause = nil, min(2*pause, longestPause)
+			continue
+		}
+		err := c.upload(ctx, source, target)
 		if err == nil {
-			added, it.Holders = append(added, target.ID), append(it.Holders, catalog.Holder{Provider: target.ID})
-		} else {
-			c.pool.cancel(target.ID, it.Size)
-			why = err
+			added = append(added, target)
+			continue
 		}
-		if source.err != nil || ctx.Err() != nil {
-			return added, why
+		c.pool.cancel(target, t.item.Size, err)
+		if why = err; errors.Is(err, upload.ErrBusy) {
+			busy = append(busy, target)
+		} else {
+			failed = append(failed, target)
 		}
 	}
-	return added, nil
+	return added, cmp.Or(why, errNoTarget)
 }
 
-// addTrialCopy returns the provider on trial that took a copy, if any did.
-func (c *copier) addTrialCopy(ctx context.Context, source *source, it catalog.Item) []mesh.ProviderID {
-	target := c.pool.reserveTrial(it)
-	if target == nil {
-		return nil
+// rewrite overwrites up to need copies that are gone, at daemons that may be up. That includes
+// one that has lost all its copies: it is asked nothing, so it cannot pass until it has some back.
+func (c *copier) rewrite(ctx context.Context, source *source, need int) (rewritten []mesh.ProviderID) {
+	h := c.health.Load()
+	for _, held := range source.task.copies {
+		p := held.Provider
+		up := (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
+		if len(rewritten) < need && held.State.Gone() && !held.Leaving && up && source.task.owed && c.upload(ctx, source, p) == nil {
+			rewritten = append(rewritten, p)
+		}
 	}
-	if c.upload(ctx, source, target.ID) != nil {
-		c.pool.cancel(target.ID, it.Size)
-		return nil
-	}
-	return []mesh.ProviderID{target.ID}
+	return rewritten
 }
 
 // errSpoiled means that an upload failed through no fault of the provider.

@@ -1,6 +1,8 @@
 package place
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,8 +21,10 @@ func TestReleaseCountsOnNoAssignmentThatTheVerdictHasNotAdopted(t *testing.T) {
 	due := must(f.Assign("p1", ids))
 	f.Now = func() time.Time { return g.Schedule.Start(due + 2) }
 	by := func(adopted uint64) *health.Health {
-		return health.NewHealth(due+1, nil, nil, must(WithUnadopted(f.Archive, nil, due+1, adopted)))
+		return health.NewHealth(due+1, calm().Providers, nil, must(WithUnadopted(f.Archive, nil, due+1, adopted)))
 	}
-	wantError(t, Release(f.Archive, "p0", ids, by(adopted), false), "only finished copy")
-	check(t, Release(f.Archive, "p0", ids, by(f.Store.Head().Seq), false))
+	wantError(t, tryRelease(f, "p0", ids, by(adopted)), "is assigned")
+	wantError(t, tryRelease(f, "p0", ids, by(f.Store.Head().Seq)), "cannot be read whole")
+	check(t, os.CopyFS(filepath.Join(filepath.Dir(f.CopyPath(1, ids[0])), "../.."), os.DirFS(filepath.Join(filepath.Dir(f.CopyPath(0, ids[0])), "../.."))))
+	check(t, tryRelease(f, "p0", ids, by(f.Store.Head().Seq)))
 }

@@ -22,10 +22,10 @@ func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
 		missing  int
 	}{{10, 0, 0}, {11, 0, 0}, {12, 0, 1}, {10, 1, 1}, {13, 5, 0}, {14, 5, 1}} {
 		h := health.NewHealth(c.epoch, archivetest.NewHealth(0, 0).Providers, findings, nil)
-		if need := h.Assess(it, health.Policy{Patience: c.patience}); need.Missing != c.missing || need.Readable != 1 || len(need.Lost) > 0 {
+		if need := h.Assess(it, health.Policy{Copies: 2, Patience: c.patience}); need.Missing != c.missing || need.Readable != 1 || len(need.Lost) > 0 {
 			t.Errorf("%+v: %+v", c, need)
 		}
-		if h.CanSpare(it, 0) {
+		if canSpare(h, it, 0) {
 			t.Errorf("%+v: the copy that is served can be spared", c)
 		}
 	}
@@ -43,7 +43,7 @@ func TestAnUnavailableCopyIsSparedOnlyByAThinVerdictThatMissedItsProvider(t *tes
 		}{{true, true, 0}, {true, false, 1}, {false, true, 1}} {
 			h := health.NewHealth(12, archivetest.NewHealth(0, 0).Providers, findings, nil)
 			h.Thin, h.Providers[1] = c.thin, verdict.ProviderRow{Standing: standing, Unverified: c.unverified, Runs: 1, Score: 1}
-			if need := h.Assess(it, health.Policy{}); need.Missing != c.missing {
+			if need := h.Assess(it, health.Policy{Copies: 2}); need.Missing != c.missing {
 				t.Errorf("%v, %+v: %+v", standing, c, need)
 			}
 		}
@@ -54,7 +54,7 @@ func TestNoCopyIsGivenUpForAnUnavailableOne(t *testing.T) {
 	t.Parallel()
 	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
-	if health.NewHealth(10, archivetest.NewHealth(1, 0).Providers, findings, nil).CanSpare(it, 0) {
+	if canSpare(health.NewHealth(10, archivetest.NewHealth(1, 0).Providers, findings, nil), it, 0) {
 		t.Error("the other copy can be spared once its holder has failed an epoch")
 	}
 }

@@ -25,18 +25,15 @@ func TestNoCopyIsGivenUpForOneThatAuditorsCannotAskFor(t *testing.T) {
 	neverPassed := lapse(archivetest.NewHealth(0, 0), 1)
 	neverPassed.Providers[1].Score = 0
 	for _, h := range []*health.Health{lapse(archivetest.NewHealth(0, 0), 1), lapse(archivetest.NewHealth(1, 0), 1), neverPassed} {
-		wantError(t, Release(f.Archive, "p0", nil, h, false), "only finished copy")
-		if need := h.Assess(f.Item(id), health.Policy{}); need.Missing != 0 {
+		wantError(t, tryRelease(f, "p0", nil, h), "must keep")
+		if need := h.Assess(f.Item(id), health.Policy{Copies: 2}); need.Missing != 0 {
 			t.Errorf("the item has the need %+v", need)
 		}
 	}
-	if need := neverPassed.Assess(f.Item(id), health.Policy{}); need.Readable != 1 {
-		t.Errorf("the item has the need %+v", need)
-	}
-	check(t, Release(f.Archive, "p1", nil, lapse(archivetest.NewHealth(0, 0), 1), false))
+	check(t, tryRelease(f, "p1", nil, lapse(archivetest.NewHealth(0, 0), 1)))
 }
 
-func TestAProviderWhosePassHasLapsedGetsOnlySpareCopies(t *testing.T) {
+func TestAProviderWhosePassHasLapsedGetsNoCopies(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.ImportFiles(1)[0]
@@ -44,11 +41,11 @@ func TestAProviderWhosePassHasLapsedGetsOnlySpareCopies(t *testing.T) {
 	must(Place(t.Context(), f.Archive, 1, f.How))
 	how := by(f, lapse(archivetest.NewHealth(0, 0), 1))
 	how.Targets = nil
-	if got := must(Move(t.Context(), f.Archive, "p0", nil, how)); got.Failed.Count != 1 || !slices.Equal(archive.HolderIDs(f.Item(id)), []mesh.ProviderID{0}) {
+	if got := must(Move(t.Context(), f.Archive, "p0", nil, 0, how)); got.Failed.Count != 1 || !slices.Equal(archive.HolderIDs(f.Item(id)), []mesh.ProviderID{0}) {
 		t.Errorf("the only copy is at %v, after %+v", archive.HolderIDs(f.Item(id)), got)
 	}
 	must(Place(t.Context(), f.Archive, 2, how))
-	f.WantCopies(2, id)
+	f.WantCopies(1, id)
 }
 
 func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
@@ -57,6 +54,7 @@ func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
 	id := f.ImportFiles(1)[0]
 	f.How.Targets = func(p mesh.ProviderID) bool { return p == 0 }
 	must(Place(t.Context(), f.Archive, 1, f.How))
+	f.How.Targets = nil
 	h := lapse(lapse(archivetest.NewHealth(0, 0, 0), 0), 1)
 	if needs := must(health.RepairList(f.Version, h, health.Policy{})); len(needs) != 1 || needs[0].Good != 0 || needs[0].Missing != 1 {
 		t.Errorf("the list is %+v", needs)
@@ -79,7 +77,7 @@ func TestAThinVerdictVouchesOnlyForTheProvidersThatItVerified(t *testing.T) {
 	must(Place(t.Context(), f.Archive, 2, f.How))
 	h := archivetest.NewHealth(0, 0)
 	h.Thin, h.Providers[1].Unverified = true, true
-	wantError(t, Release(f.Archive, "p0", nil, h, false), "only finished copy")
-	wantError(t, Release(f.Archive, "p0", nil, h, false), "wait for the next")
-	check(t, Release(f.Archive, "p1", nil, h, false))
+	wantError(t, tryRelease(f, "p0", nil, h), "must keep")
+	wantError(t, tryRelease(f, "p0", nil, h), "wait for one that does")
+	check(t, tryRelease(f, "p1", nil, h))
 }

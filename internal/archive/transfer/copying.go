@@ -2,6 +2,9 @@ package transfer
 
 import (
 	"cmp"
+	"context"
+	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -23,11 +26,21 @@ type Copying struct {
 	Fetcher *fetch.Fetcher
 	// Targets admits providers for new copies. Nil admits all.
 	Targets func(mesh.ProviderID) bool
-	// Verdict, unless it is nil or returns nil, says which copies are gone and which
-	// providers fail. Those get no copies, except a few spare ones once they hold nothing.
+	// Insist means that the user has named the Targets. A moved item then ends with a copy
+	// at one of them, and they get copies even while they fail.
+	Insist bool
+	// Verdict, unless it is nil or returns nil, returns what the newest verdict says of copies.
+	// It is asked again whenever a change is signed.
 	Verdict func() *health.Health
-	// EvenFailing lets providers that fail have any number of spare copies.
-	EvenFailing bool
+	// AwaitVerdict, unless nil, lets a move wait while only unverified holders keep it from releasing so many
+	// items. It returns once there is a newer verdict, or false to leave the rest to another run.
+	AwaitVerdict func(items int) bool
+	// Lookup finds the addresses of a provider's host, and so its network. If it is nil
+	// or fails, each name counts as a network of its own.
+	Lookup func(ctx context.Context, host string) ([]netip.Addr, error)
+	// Random, unless nil, drives the choice of providers. By default the catalog's
+	// newest change seeds it, so that a dry run makes the same choices each time.
+	Random rand.Source
 	// MaxBytes caps the bytes uploaded, unless it is 0. An item that does not fit
 	// is left for later, and smaller ones after it still go.
 	MaxBytes uint64

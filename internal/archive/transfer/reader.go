@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -71,4 +72,11 @@ func (r *Reader) Whole(ctx context.Context, id mesh.ItemID) ([]byte, error) {
 		return download.Range(ctx, r.Fetcher, it, 0, it.Size, &data)
 	})
 	return data.Bytes(), err
+}
+
+// Verify reads the first bytes of one provider's copy, and fails unless they are the item's.
+func (r *Reader) Verify(ctx context.Context, p *catalog.Provider, id mesh.ItemID, size, length uint64) error {
+	only := download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name}
+	_, err := download.Range(ctx, r.Fetcher, download.Item{ID: id, Size: size, Holders: []download.Holder{only}}, 0, length, io.Discard)
+	return err
 }

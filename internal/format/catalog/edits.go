@@ -31,6 +31,16 @@ func (s *Store) Dropped(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]uint64
 	return dropped, nil
 }
 
+// EditedSince calls visit for each item that a change after seq lists or drops, once for each such change.
+func (s *Store) EditedSince(seq uint64, visit func(mesh.ItemID)) error {
+	for seq++; seq <= s.Head().Seq; seq++ {
+		if err := s.edits(seq, func(id mesh.ItemID, _ bool) { visit(id) }); err != nil {
+			return fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
+		}
+	}
+	return nil
+}
+
 func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, drops bool)) error {
 	h, err := s.Header(seq)
 	if err != nil {

@@ -1,0 +1,88 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Need describes an item's copies, for the repair list.
+type Need struct {
+	Item catalog.Item `json:"item"`
+	// Good counts finished copies that are neither gone nor lapsed, and Readable those
+	// of them that do not fail just now.
+	Good     int `json:"good"`
+	Readable int `json:"readable"`
+	// Missing is how many copies to make. Those still being copied are not.
+	Missing int `json:"missing"`
+	// The copies that are gone: by a confirmed loss, or by having failed for too long,
+	// alone or with their provider.
+	Lost   []mesh.ProviderID `json:"lost"`
+	Failed []mesh.ProviderID `json:"failed"`
+	// Lapsed are the holders whose pass has lapsed. Their copies are neither good nor gone.
+	Lapsed []mesh.ProviderID `json:"lapsed,omitempty"`
+}
+
+// NeedOf counts an item's copies by their states.
+func NeedOf(it catalog.Item, copies []plan.Copy, missing int) Need {
+	need := Need{Item: it, Missing: missing}
+	for _, c := range copies {
+		switch c.State {
+		case plan.Good, plan.Unverified:
+			need.Good++
+			need.Readable++
+		case plan.Failing:
+			need.Good++
+		case plan.Lapsed:
+			need.Lapsed = append(need.Lapsed, c.Provider)
+		case plan.Absent, plan.Abandoned:
+			need.Failed = append(need.Failed, c.Provider)
+		case plan.Lost:
+			need.Lost = append(need.Lost, c.Provider)
+		case plan.Assigned:
+		}
+	}
+	return need
+}
+
+// Wanted returns how many copies an item should have, if the archive wants so many of each.
+// The note that a rotation of the key leaves has no bytes to copy.
+func Wanted(it catalog.Item, copies int) int {
+	if sealed.IsNote(it) {
+		return 0
+	}
+	return copies
+}
+
+// Assess returns what repair would find for an item.
+func (h *Health) Assess(it catalog.Item, policy Policy) Need {
+	copies := h.Copies(it, policy)
+	return NeedOf(it, copies, plan.Item(copies, Wanted(it, policy.Copies)).Add)
+}
+
+// A Rank says how soon an item is wanted. The least comes first.
+type Rank [3]int
+
+// Compare orders ranks.
+func (r Rank) Compare(other Rank) int { return slices.Compare(r[:], other[:]) }
+
+// Rank puts first the item with fewest good copies, then fewest readable, then most missing.
+func (n Need) Rank() Rank { return Rank{n.Good, n.Readable, -n.Missing} }
+
+// RepairList returns the items of v with too few good copies, by rank. v may be newer
+// than the verdict, so that what has been repaired is not listed again.
+func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
+	needs := []Need{}
+	err := v.Items(func(it catalog.Item) error {
+		if need := h.Assess(it, policy); need.Missing > 0 {
+			need.Item.Holders = slices.Clone(it.Holders)
+			needs = append(needs, need)
+		}
+		return nil
+	})
+	slices.SortStableFunc(needs, func(x, y Need) int { return x.Rank().Compare(y.Rank()) })
+	return needs, err
+}

@@ -1,0 +1,99 @@
+package place
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// An aim is what a command wants for one item. It says nothing of the item's present
+// copies, so it can be applied again to a newer version and a newer verdict.
+type aim struct {
+	// policy has the archive's number of copies. No release leaves fewer.
+	policy health.Policy
+	// upTo, unless it is 0, is a lower number at which the command stops adding.
+	upTo int
+	// leaving are holders that are to give up their copies.
+	leaving []mesh.ProviderID
+	// lost are holders that the archive itself has found to lack the item.
+	lost []mesh.ProviderID
+	// at, unless nil, admits the providers of which one must end with a copy.
+	at func(mesh.ProviderID) bool
+	// optional marks upkeep, which the command does last and does not answer for.
+	optional bool
+}
+
+// step returns an item's copies and what to do about them, given the holders whose copies are proved.
+func (a aim) step(h *health.Health, own *ownFindings, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {
+	copies := h.Copies(it, a.policy)
+	arrived := a.at == nil
+	for i := range copies {
+		c := &copies[i]
+		if slices.Contains(a.lost, c.Provider) {
+			c.State = plan.Lost
+		}
+		c.State = own.amend(health.Placed{Item: it.ID, Provider: c.Provider}, c.State)
+		c.Leaving, c.Proved = slices.Contains(a.leaving, c.Provider), slices.Contains(proved, c.Provider)
+		arrived = arrived || !c.Unwanted() && a.at(c.Provider)
+	}
+	step := plan.Item(copies, health.Wanted(it, a.policy.Copies))
+	if a.upTo > 0 && a.upTo < a.policy.Copies {
+		step.Add = plan.Item(copies, health.Wanted(it, a.upTo)).Add
+	}
+	if !arrived && len(copies) < catalog.MaxHolders {
+		step = plan.Step{Add: max(step.Add, 1)}
+	}
+	return copies, step
+}
+
+// owes reports whether a command would fall short if it left an item with these copies.
+func (a aim) owes(copies []plan.Copy, step plan.Step) bool {
+	return !a.optional && (step.Add > 0 || slices.ContainsFunc(copies, func(c plan.Copy) bool { return c.Leaving }))
+}
+
+// ownFindings is what a command has learnt about copies, and no verdict shows yet.
+// It is safe for concurrent use.
+type ownFindings struct {
+	mu sync.RWMutex
+	// whole is true for a copy that was gone, and that the command has written or read
+	// whole. It is false for one that the command could not read.
+	whole map[health.Placed]bool
+}
+
+func (f *ownFindings) note(c health.Placed, whole bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.whole == nil {
+		f.whole = map[health.Placed]bool{}
+	}
+	f.whole[c] = whole
+}
+
+// amend corrects the state that a verdict gives a copy. A failed read is no proof of
+// a loss, and a copy that is whole again is not good until a verdict agrees.
+func (f *ownFindings) amend(c health.Placed, state plan.State) plan.State {
+	f.mu.RLock()
+	whole, known := f.whole[c]
+	f.mu.RUnlock()
+	switch {
+	case known && whole && state > plan.Assigned:
+		return plan.Unverified
+	case known && !whole:
+		return max(state, plan.Failing)
+	}
+	return state
+}
+
+// holdersWith returns the providers of the copies that suit.
+func holdersWith(copies []plan.Copy, suits func(plan.Copy) bool) (holders []mesh.ProviderID) {
+	for _, c := range copies {
+		if suits(c) {
+			holders = append(holders, c.Provider)
+		}
+	}
+	return holders
+}

@@ -1,0 +1,106 @@
+package place
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// findSettled notes which of some tasks' items have been listed as they are for the whole
+// probation. It looks only at those that have a copy to give up.
+func (c *copier) findSettled(tasks []task) error {
+	c.settled = map[mesh.ItemID]bool{}
+	since := c.health.Load().Settled
+	for _, t := range tasks {
+		if since > 0 && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
+			c.settled[t.item.ID] = true
+		}
+	}
+	if len(c.settled) == 0 {
+		return nil
+	}
+	return c.archive.Store.EditedSince(since, func(id mesh.ItemID) { delete(c.settled, id) })
+}
+
+// prove returns the holders whose copies a release may rely on. A copy at an established
+// provider needs no reading if the command has just uploaded it, or if it has been audited
+// for the whole probation. Others are read whole, but only while that can lead to a release.
+//
+// The error is that of the last copy that could not be read.
+func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded []mesh.ProviderID) (proved []mesh.ProviderID, err error) {
+	h := c.health.Load()
+	for _, holder := range it.Holders {
+		longDue := holder.Due == 0 || h.Postponed.Due(holder.Due)+mesh.Epoch(h.Epochs(health.Probation)) <= h.Epoch
+		if h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || c.settled[it.ID] && longDue) {
+			proved = append(proved, holder.Provider)
+		}
+	}
+	for ctx.Err() == nil {
+		copies, step := a.step(h, &c.own, it, proved)
+		if step.Prove == 0 {
+			break
+		}
+		next := holdersWith(copies, func(c plan.Copy) bool { return c.CanCover() && !c.Proved })[0]
+		if failure := c.readWhole(ctx, it, next); failure == nil {
+			proved = append(proved, next)
+		} else {
+			err = failure
+		}
+	}
+	return proved, err
+}
+
+// readWhole reads all of one copy, and remembers a failure. A dry run takes every copy to be whole.
+func (c *copier) readWhole(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
+	if c.DryRun {
+		return nil
+	}
+	p := c.provider(holder)
+	err := c.reader.Verify(ctx, p, it.ID, it.Size, it.Size)
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() == nil {
+		c.own.note(health.Placed{Item: it.ID, Provider: holder}, false)
+	}
+	return fmt.Errorf("the copy at %q cannot be read whole: %w", p.Name, err)
+}
+
+// findRestored returns the holders whose lost copies are whole again, among those that cannot
+// say so themselves: only a daemon with a key withdraws a loss.
+func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.ProviderID) {
+	for _, held := range t.copies {
+		keyless := c.provider(held.Provider).Kind == catalog.Stock
+		if held.State != plan.Lost || held.Leaving || !keyless || c.DryRun || len(restored) == t.step.Add {
+			continue
+		}
+		if c.readWhole(ctx, t.item, held.Provider) == nil {
+			c.own.note(health.Placed{Item: t.item.ID, Provider: held.Provider}, true)
+			restored = append(restored, held.Provider)
+		}
+	}
+	return restored
+}
+
+// whyKept says why an item's leaving copy cannot be released yet.
+func (c *copier) whyKept(h *health.Health, copies []plan.Copy, wanted int) string {
+	if h.Late {
+		return "the verdict may not be the latest, so it cannot tell whether the other copies are good; wait for the next"
+	}
+	for _, other := range copies {
+		if !other.Stays() || other.State == plan.Good {
+			continue
+		}
+		name := c.provider(other.Provider).Name
+		if other.State == plan.Unverified {
+			return fmt.Sprintf("verdict %d has not verified %q, which has another copy; wait for one that does", h.Epoch, name)
+		}
+		return fmt.Sprintf("the copy at %q is %v, and too few others are good", name, other.State)
+	}
+	return fmt.Sprintf("it has the only finished copy that may be good, or the item would keep fewer than %d; add a copy first", max(wanted, 1))
+}

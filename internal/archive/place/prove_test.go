@@ -1,0 +1,157 @@
+package place
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+// front puts a proxy before a provider. answer sees each request first, and reports whether it has answered.
+func front(f *archivetest.Fixture, name string, answer func(http.ResponseWriter, *http.Request) bool) {
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(must(f.Provider(name)).URL)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !answer(w, r) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	f.T.Cleanup(server.Close)
+	check(f.T, f.EditProvider(name, func(p *catalog.Provider) { p.URL = server.URL }))
+}
+
+func countReads(f *archivetest.Fixture, name string) *atomic.Int64 {
+	reads := new(atomic.Int64)
+	front(f, name, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet {
+			reads.Add(1)
+		}
+		return false
+	})
+	return reads
+}
+
+// established is a verdict by which four providers have passed for long, and the catalog has long been as it is.
+func established(f *archivetest.Fixture) *health.Health {
+	h := calm()
+	h.PassedEpochs, h.Settled = []uint64{999, 999, 999, 999}, f.Store.Head().Seq
+	return h
+}
+
+func listAt(f *archivetest.Fixture, name string, id mesh.ItemID) {
+	must(f.ImportInventory(f.T.Context(), strings.NewReader(fmt.Sprintf("%s,40000,%s\n", id, name)), archive.Inventory{}))
+}
+
+func TestNoCopyIsGivenUpForOneThatOnlyAnInventoryLists(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	before := established(f)
+	listAt(f, "p1", id)
+	for _, h := range []*health.Health{nil, calm(), before} {
+		wantError(t, tryRelease(f, "p0", nil, h), `the copy at "p1" cannot be read whole`)
+	}
+	wantAfter(f, move(f, "p0", by(f, before)), 1, 1, 0, id, 1, 2)
+}
+
+func TestOnlyCopiesThatAuditsHaveNotProvedAreRead(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		edit        func(*health.Health)
+		kept, fresh bool // whether that copy is read
+	}{
+		"all is established":  {func(*health.Health) {}, false, false},
+		"the holders are new": {func(h *health.Health) { h.PassedEpochs = nil }, true, true},
+		"the copy is new":     {func(h *health.Health) { h.Settled = 1 }, true, false},
+	} {
+		f, id := withOneCopy(t)
+		must(Place(t.Context(), f.Archive, 2, f.How))
+		kept, fresh := countReads(f, "p1"), countReads(f, "p2")
+		h := established(f)
+		c.edit(h)
+		if wantAfter(f, move(f, "p0", by(f, h)), 1, 1, 0, id, 1, 2); (kept.Load() > 0) != c.kept || (fresh.Load() > 0) != c.fresh {
+			t.Errorf("%s: the copy that was kept got %d reads, and the new one %d", name, kept.Load(), fresh.Load())
+		}
+	}
+}
+
+func TestALostCopyAtAStockServerIsClearedOnlyByAWholeRead(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		f, id := withOneCopy(t)
+		root := filepath.Join(filepath.Dir(f.CopyPath(0, id)), "../../..")
+		server := httptest.NewServer(http.FileServer(http.Dir(root)))
+		defer server.Close()
+		check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.Kind, p.URL = catalog.Stock, server.URL }))
+		h, before := calm(), f.Store.Head().Seq
+		h.Lost[health.Placed{Item: id, Provider: 0}] = true
+		if damaged {
+			data := must(os.ReadFile(f.CopyPath(0, id)))
+			data[20_000] ^= 1
+			check(t, errors.Join(os.Remove(f.CopyPath(0, id)), os.WriteFile(f.CopyPath(0, id), data, 0o644)))
+			wantAfter(f, repair(f, h), 1, 1, 0, id, 1)
+			continue
+		}
+		got := repair(f, h)
+		if wantAfter(f, got, 0, 0, 0, id, 0); got.Restored != 1 || !f.Version.ReleasedSince(0, before) {
+			t.Errorf("no release has cleared the loss: %+v", got)
+		}
+	}
+}
+
+func TestACopyThatIsReleasedToClearItsLossIsListedAgainAfterACrash(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	check(t, f.Begin())
+	unblock := f.Obstruct(f.Store.Head().Seq + 2)
+	if err := f.ClearLosses([]archive.Restored{{Item: id, Holders: []mesh.ProviderID{0}}}); err == nil || len(f.Item(id).Holders) > 0 {
+		t.Fatalf("the second change was not stopped: %v", err)
+	}
+	unblock()
+	check(t, f.FinishNoted())
+	f.WantCopies(1, id)
+}
+
+func TestADisputedProviderIsUnreachableOnlyIfTheArchiveCannotReadItEither(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 4)
+	id := f.ImportFiles(1)[0]
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	f.SetDown(true, 1)
+	h := archivetest.NewHealth(1, 1, 0, 0)
+	h.Providers[0].Disputed, h.Providers[1].Disputed = true, true
+	h.Unreachable = must(Unreachable(t.Context(), f.Archive, f.How.Fetcher, []mesh.ProviderID{0, 1, 2}, h.Epoch))
+	if len(h.Unreachable) != 1 || !h.Unreachable[1] {
+		t.Fatalf("unreachable: %v", h.Unreachable)
+	}
+	wantAfter(f, repair(f, h), 1, 0, 0, id, 0, 1, 2)
+}
+
+func TestAfterStartingAgainNoCopyIsGivenUpForOneThatWasOnlyAssigned(t *testing.T) {
+	t.Parallel()
+	old, id := withOneCopy(t)
+	must(founding.Found(old.Archive, founding.Founding{Name: "m"}))
+	must(old.Assign("p1", []mesh.ItemID{id}))
+	var out strings.Builder
+	check(t, old.ExportInventory(&out, false))
+	again := archivetest.NewFixture(t, 0)
+	for _, p := range old.Version.Providers() {
+		check(t, again.Add(archive.Record{Role: archive.RoleProvider, Name: p.Name, URL: p.URL, Keys: meshtest.Key(p.Name).Public()}))
+	}
+	must(again.ImportInventory(t.Context(), strings.NewReader(out.String()), archive.Inventory{}))
+	wantError(t, tryRelease(again, "p0", nil, nil), `the copy at "p1" cannot be read whole`)
+	check(t, tryRelease(again, "p1", nil, nil))
+}

@@ -1,0 +1,162 @@
+package place
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// itemsPerChange and timePerChange bound the work that a crash can waste.
+	itemsPerChange = 20_000
+	timePerChange  = 10 * time.Minute
+	// Even once interrupted, a copier waits signPatience for another command to
+	// finish its change, trying every signRetry.
+	signPatience = 5 * time.Minute
+	signRetry    = 50 * time.Millisecond
+)
+
+// A result is what a task has done. It holds facts, and no decision: those are made at signing.
+type result struct {
+	item catalog.Item // as the task found it
+	aim  aim
+	// The providers that took a new copy, whose copies are proved, and whose lost copies are whole again.
+	added, proved, restored []mesh.ProviderID
+}
+
+// An edit is what a result changes in the newest version.
+type edit struct {
+	item            catalog.Item // as it is to be listed
+	added, released []mesh.ProviderID
+}
+
+func (c *copier) changeIsDue() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.done) >= itemsPerChange || c.archive.Now().Sub(c.signed) >= timePerChange
+}
+
+// sign lists the copies that are confirmed so far, and releases those that they cover.
+// Other tasks go on meanwhile.
+func (c *copier) sign() error {
+	c.mu.Lock()
+	done, a := c.done, c.archive
+	c.done, c.signed = nil, a.Now()
+	c.mu.Unlock()
+	if len(done) == 0 {
+		return nil
+	}
+	if c.DryRun {
+		return c.merge(done)
+	}
+	err := a.Begin()
+	for limit := time.Now().Add(signPatience); errors.Is(err, archive.ErrBusy) && time.Now().Before(limit); err = a.Begin() {
+		time.Sleep(signRetry)
+	}
+	if err == nil {
+		err = cmp.Or(c.merge(done), c.noteBasis())
+	}
+	return errors.Join(err, a.Close())
+}
+
+// merge signs results into the newest version, by the newest verdict and the folder's
+// present number of copies. The caller holds the folder.
+func (c *copier) merge(done []result) error {
+	a, h := c.archive, c.askVerdict()
+	stored, err := StoredCopies(a)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.known = a.Version.Providers()
+	c.mu.Unlock()
+	c.pool.closeUnfit(a.Version.Providers(), h)
+
+	var edits []edit
+	var items []catalog.Item
+	var restored []archive.Restored
+	for _, r := range done {
+		it, listed, err := a.Version.Item(r.item.ID)
+		if err != nil {
+			return err
+		} else if !listed {
+			continue
+		}
+		r.aim.policy.Copies = max(r.aim.policy.Copies, stored.Copies)
+		e := c.apply(h, it, r)
+		if len(e.added)+len(e.released) > 0 {
+			edits, items = append(edits, e), append(items, e.item)
+		}
+		gone := func(p mesh.ProviderID) bool { _, holds := e.item.Holder(p); return !holds }
+		if holders := slices.DeleteFunc(r.restored, gone); len(holders) > 0 {
+			restored = append(restored, archive.Restored{Item: it.ID, Holders: holders})
+		}
+	}
+	if len(items) > 0 && !c.DryRun {
+		if err := a.Commit(catalog.Draft{Items: catalog.Sorted(items...)}); err != nil {
+			return err
+		}
+	}
+	c.count(edits)
+	if err := a.ClearLosses(restored); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.Restored += uint64(len(restored))
+	return nil
+}
+
+// apply plans an item again, as it is now. It lists a new copy only while the item still lacks
+// one, so commands that overlap leave no surplus. It releases only what plan.Covered allows.
+func (c *copier) apply(h *health.Health, it catalog.Item, r result) edit {
+	e := edit{item: it}
+	_, step := r.aim.step(h, &c.own, e.item, r.proved)
+	for _, p := range r.added {
+		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && !c.provider(p).Retired {
+			e.item.Holders, e.added = append(e.item.Holders, catalog.Holder{Provider: p}), append(e.added, p)
+			_, step = r.aim.step(h, &c.own, e.item, r.proved)
+		}
+	}
+	e.released = step.Release
+	e.item.Holders = slices.DeleteFunc(e.item.Holders, func(h catalog.Holder) bool { return slices.Contains(e.released, h.Provider) })
+	return e
+}
+
+// count reports edits that the catalog lists.
+func (c *copier) count(edits []edit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range edits {
+		for _, p := range e.added {
+			c.report.Copies.Add(transfer.Copy{Item: e.item.ID, Size: e.item.Size, Provider: c.known[p].Name})
+			c.report.Bytes += e.item.Size
+		}
+		c.report.Released += uint64(len(e.released))
+	}
+}
+
+// askVerdict returns what the newest verdict says of copies, and keeps it for the tasks.
+func (c *copier) askVerdict() *health.Health {
+	var h *health.Health
+	if c.Verdict != nil {
+		h = c.Verdict()
+	}
+	if a := c.archive; h == nil {
+		h = &health.Health{Epoch: a.Epoch(), Late: VerdictIsDue(a), Unaudited: !VerdictIsDue(a)}
+	}
+	c.health.Store(h)
+	return h
+}
+
+// VerdictIsDue reports whether an archive's mesh can have had a verdict by now.
+func VerdictIsDue(a *archive.Archive) bool {
+	return a.Genesis != nil && !a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First))
+}

@@ -1,0 +1,84 @@
+package place
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func TestAFolderWithNoNumberOfCopiesTakesItFromTheCatalogOrAsks(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		holders     []int // of each item
+		asked, want int   // 0 if it must ask
+	}{
+		{[]int{3, 3, 3}, 0, 3},
+		{[]int{3, 3, 1}, 0, 3},
+		{[]int{1, 3}, 0, 3},
+		{[]int{1, 1, 3}, 0, 0},
+		{[]int{1, 1, 3}, 2, 2},
+		{[]int{3, 3, 3}, 1, 3},
+	} {
+		f := archivetest.NewFixture(t, 3)
+		var rows strings.Builder
+		for i, holders := range c.holders {
+			for p := range holders {
+				fmt.Fprintf(&rows, "%s,5,p%d\n", mesh.ItemID{byte(i + 1)}, p)
+			}
+		}
+		must(f.ImportInventory(t.Context(), strings.NewReader(rows.String()), archive.Inventory{}))
+		_, err := beginCopying(f.Archive, c.asked, false)
+		if got := must(StoredCopies(f.Archive)).Copies; got != c.want || errors.Is(err, ErrCopiesUnknown) != (c.want == 0) {
+			t.Errorf("%+v: stored %d, with %v", c, got, err)
+		}
+	}
+}
+
+func TestTheNumberOfCopiesOutlivesTheFolder(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 3)
+	f.ImportFiles(4)
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	for _, name := range []string{"p0", "p1", "p2"} { // one item with more holders does not raise it
+		listAt(f, name, mesh.ItemID{1})
+	}
+	check(t, os.Remove(f.Path(copiesFile)))
+	if got, err := WantedCopies(f.Archive, 0); got.Copies != 2 || err != nil {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestOnlySetCopiesLowersTheNumber(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 4)
+	id := f.ImportFiles(1)[0]
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	must(Place(t.Context(), f.Archive, 1, f.How))
+	must(Repair(t.Context(), f.Archive, calm(), health.Policy{Copies: 1}, f.How))
+	wantAfter(f, move(f, "p0", f.How), 1, 1, 0, id, 1, 2)
+	check(t, SetCopies(f.Archive, 1))
+	wantAfter(f, repair(f, calm()), 0, 0, 0, id, 1, 2)
+	wantAfter(f, move(f, "p1", f.How), 0, 1, 0, id, 2)
+}
+
+func TestAMoveGoesByANumberThatIsRaisedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	got := move(f, "p0", beside(f, func(other *archive.Archive) { check(t, SetCopies(other, 2)) }))
+	wantAfter(f, got, 2, 1, 0, id, 1, 2)
+}
+
+func TestPlaceBesideRepairLeavesNoCopyTooMany(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	h := archivetest.NewHealth(9, 0, 0, 0)
+	how := beside(f, func(other *archive.Archive) { must(Place(t.Context(), other, 1, only(by(f, h), 3))) })
+	wantAfter(f, must(Repair(t.Context(), f.Archive, h, health.Policy{}, how)), 0, 0, 0, id, 0, 3)
+}

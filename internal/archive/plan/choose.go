@@ -1,0 +1,222 @@
+package plan
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Unlimited is the room of a provider that states no capacity.
+const Unlimited = math.MaxUint64
+
+// glance is how many providers a Chooser looks at for an ideal one, before it compares them all.
+const glance = 64
+
+// A Provider is what a Chooser knows about one.
+type Provider struct {
+	// No two copies of an item should share either of these.
+	Payee, Network string
+	// Passed is for how many epochs it has passed.
+	Passed uint32
+	// Open means that it may be given copies, and Room is how many more bytes it offers.
+	Open bool
+	Room uint64
+	// Draining marks one that another command is emptying. Others are preferred.
+	Draining bool
+}
+
+// A Request asks for the provider of one new copy.
+type Request struct {
+	Size uint64
+	// Staying are the holders of the copies that the item keeps. The new one goes apart from those.
+	Staying []mesh.ProviderID
+	// Barred must not get the copy. It includes every holder.
+	Barred []mesh.ProviderID
+	// AllowNewcomer lets the copy go to a provider on probation, if no staying one is at such a provider.
+	AllowNewcomer bool
+	// IdealOnly asks for no provider at all, unless one meets every preference.
+	IdealOnly bool
+}
+
+// A Chooser picks providers for new copies. Among those with room it prefers, in this order:
+//
+//  1. those that share a payee or a network with the fewest staying copies;
+//  2. those that are not draining;
+//  3. those that have passed longest, unless the copy is the item's one at a newcomer.
+//
+// Among equals it picks at random, weighted by room. The weight is capped at the median,
+// because capacity is only a provider's word. It goes through the providers like a
+// shuffled deck, so that even a few copies are spread evenly.
+//
+// A choice takes constant time while ideal providers are common, and otherwise time
+// in proportion to their number. A Chooser is not safe for concurrent use.
+type Chooser struct {
+	random    *rand.Rand
+	seats     []seat // by provider ID
+	probation uint32
+	median    uint64
+	deck      []mesh.ProviderID
+	next      int // in deck
+}
+
+type seat struct {
+	Provider
+	payee, network int32 // numbered, to be quick to compare
+	// tier is 0 for those that have passed longest. It rises by one each time that span halves.
+	tier int
+}
+
+// NewChooser takes all the catalog's providers, by ID, and the probation in epochs.
+func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Chooser {
+	c := &Chooser{random: random, seats: make([]seat, len(providers)), probation: probation, median: 1}
+	payees, networks := map[string]int32{}, map[string]int32{}
+	var rooms []uint64
+	var longest uint32
+	for id, p := range providers {
+		c.seats[id] = seat{Provider: p, payee: number(payees, p.Payee), network: number(networks, p.Network)}
+		if !p.Open {
+			continue
+		}
+		c.deck = append(c.deck, mesh.ProviderID(id))
+		if p.Room > 0 {
+			longest = max(longest, p.Passed)
+		}
+		if p.Room > 0 && p.Room != Unlimited {
+			rooms = append(rooms, p.Room)
+		}
+	}
+	if slices.Sort(rooms); len(rooms) > 0 {
+		c.median = rooms[(len(rooms)-1)/2]
+	}
+	// In a young mesh the first tier is wide, or one provider that is an epoch ahead would get every item.
+	first := probation
+	if longest < probation {
+		first = (longest + 1) / 2
+	}
+	for id := range c.seats {
+		for bar := first; c.seats[id].Passed < bar; bar /= 2 {
+			c.seats[id].tier++
+		}
+	}
+	c.shuffle()
+	return c
+}
+
+func number(numbers map[string]int32, name string) int32 {
+	n, known := numbers[name]
+	if !known {
+		n = int32(len(numbers))
+		numbers[name] = n
+	}
+	return n
+}
+
+func (c *Chooser) shuffle() {
+	c.random.Shuffle(len(c.deck), func(i, j int) { c.deck[i], c.deck[j] = c.deck[j], c.deck[i] })
+	c.next = 0
+}
+
+// A flaw says how far a provider is from ideal for a request. Less is better, and 0 is ideal.
+type flaw uint32
+
+const (
+	flawDraining flaw = 1 << 8 // above any tier
+	flawShared   flaw = 1 << 9 // for each payee or network
+	unfit        flaw = math.MaxUint32
+)
+
+func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
+	s := &c.seats[id]
+	if !s.Open || s.Room < r.Size || slices.Contains(r.Barred, id) {
+		return unfit
+	}
+	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining))
+	if !r.AllowNewcomer {
+		f += flaw(s.tier)
+	}
+	return f
+}
+
+// shared counts the payees and networks that a provider has in common with others.
+func (c *Chooser) shared(id mesh.ProviderID, others []mesh.ProviderID) (n int) {
+	s := &c.seats[id]
+	for _, other := range others {
+		if other != id {
+			n += count(c.seats[other].payee == s.payee) + count(c.seats[other].network == s.network)
+		}
+	}
+	return n
+}
+
+func (c *Chooser) weight(id mesh.ProviderID) uint64 { return max(min(c.seats[id].Room, c.median), 1) }
+
+// Choose picks a provider, and takes the copy's size off its room. It reports false if none can take the copy.
+func (c *Chooser) Choose(r Request) (mesh.ProviderID, bool) {
+	r.AllowNewcomer = r.AllowNewcomer && !slices.ContainsFunc(r.Staying, func(p mesh.ProviderID) bool { return c.seats[p].tier > 0 })
+	least, heaviest := flaw(0), c.median
+	common := func(id mesh.ProviderID) bool { return c.weight(id) > c.median/4 && c.flawOf(id, &r) == 0 }
+	if !c.atAGlance(common) {
+		least, heaviest = c.best(&r)
+	}
+	if least == unfit || r.IdealOnly && least > 0 {
+		return 0, false
+	}
+	return c.draw(r.Size, heaviest, func(id mesh.ProviderID) bool { return c.flawOf(id, &r) == least }), true
+}
+
+// atAGlance reports whether one of the next few providers of the deck suits.
+func (c *Chooser) atAGlance(suits func(mesh.ProviderID) bool) bool {
+	for i := range min(glance, len(c.deck)) {
+		if suits(c.deck[(c.next+i)%len(c.deck)]) {
+			return true
+		}
+	}
+	return false
+}
+
+// best returns the least flaw of any provider, and the greatest weight among those that have it.
+func (c *Chooser) best(r *Request) (least flaw, heaviest uint64) {
+	least = unfit
+	for _, id := range c.deck {
+		if f := c.flawOf(id, r); f < least {
+			least, heaviest = f, c.weight(id)
+		} else if f == least {
+			heaviest = max(heaviest, c.weight(id))
+		}
+	}
+	return least, heaviest
+}
+
+// draw goes on through the deck, and takes each provider that suits with a chance of its
+// weight in heaviest. The caller has seen that one suits.
+func (c *Chooser) draw(size, heaviest uint64, suits func(mesh.ProviderID) bool) mesh.ProviderID {
+	for {
+		if c.next == len(c.deck) {
+			c.shuffle()
+		}
+		id := c.deck[c.next]
+		if c.next++; suits(id) && c.random.Uint64N(heaviest) >= heaviest-c.weight(id) {
+			if s := &c.seats[id]; s.Room != Unlimited {
+				s.Room -= size
+			}
+			return id
+		}
+	}
+}
+
+// GiveBack returns the room of a copy that was chosen and not made.
+func (c *Chooser) GiveBack(id mesh.ProviderID, size uint64) {
+	if s := &c.seats[id]; s.Room != Unlimited {
+		s.Room += size
+	}
+}
+
+// Refused records that a provider had no room for so many bytes, whatever it has offered.
+func (c *Chooser) Refused(id mesh.ProviderID, size uint64) {
+	c.seats[id].Room = min(c.seats[id].Room, max(size, 1)-1)
+}
+
+// Close stops a provider from being chosen.
+func (c *Chooser) Close(id mesh.ProviderID) { c.seats[id].Open = false }

@@ -1,0 +1,150 @@
+// Package plan decides which copies an archive adds, where they go, and which it may
+// give up. It has no sockets, disks or clocks, so a simulation can run it at any scale.
+//
+// There are three steps:
+//
+//   - Package health gives each copy of an item one [State], from a verdict.
+//   - [Item] says how many copies to add and which may go. Adding a copy needs no
+//     proof. Every release passes [Covered].
+//   - A [Chooser] picks the providers for the new copies.
+//
+// Nothing is remembered between runs but the wanted number of copies. So commands
+// that overlap, or are interrupted, all work towards the same state.
+package plan
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// State is what is known of one copy.
+type State uint8
+
+// The states, from best to worst.
+const (
+	// Good means that the newest verdict verified the holder as passing, and has nothing against the copy.
+	Good State = iota
+	// Unverified means that nothing is known against the copy, and nothing recent for it.
+	// Its holder is new, or the verdict is late or did not verify the holder.
+	Unverified
+	// Assigned means that the holder still has time to get the copy.
+	Assigned
+	// Failing means that the copy is not served just now, which may be a reboot.
+	Failing
+	// Lapsed means that the holder used to pass, and auditors can no longer ask it.
+	Lapsed
+	// Absent means that the copy has not been served for longer than a reboot takes. It is replaced.
+	// It also stays listed, and counts again if it returns.
+	Absent
+	// Abandoned means that the copy has not been served for weeks. It is released once replaced.
+	Abandoned
+	// Lost means that the copy is proved missing or damaged. It is released once replaced,
+	// and not before, because its sound parts may be the last.
+	Lost
+)
+
+var stateNames = [...]string{"good", "unverified", "assigned", "failing", "lapsed", "absent", "abandoned", "lost"}
+
+func (s State) String() string { return stateNames[s] }
+
+// Gone reports whether a copy in this state needs a replacement.
+func (s State) Gone() bool { return s >= Absent }
+
+// A Copy is one listed copy of an item.
+type Copy struct {
+	Provider mesh.ProviderID
+	State    State
+	// Leaving marks a copy that a command was asked to give up.
+	Leaving bool
+	// Proved means that the archive has just read the copy whole, or that it has been
+	// listed for the probation at a holder that has passed for as long. Audits alone
+	// are no proof at first: they sample, and a sample can be borrowed.
+	Proved bool
+}
+
+// Stays reports whether the copy counts towards the wanted number.
+func (c Copy) Stays() bool { return !c.Leaving && !c.State.Gone() }
+
+// Unwanted reports whether the copy is to be released once others cover it.
+func (c Copy) Unwanted() bool { return c.Leaving || c.State >= Abandoned }
+
+// CanCover reports whether the copy, once proved, may be relied on for a release.
+func (c Copy) CanCover() bool { return c.State == Good && !c.Leaving }
+
+// Covered is the one test for every release. It reports whether an item keeps the
+// wanted number of good, proved copies, and at least one, without its unwanted ones.
+// The states must come from the newest verdict at the moment of signing.
+func Covered(copies []Copy, wanted int) bool {
+	proved := 0
+	for _, c := range copies {
+		if c.CanCover() && c.Proved {
+			proved++
+		}
+	}
+	return proved >= max(wanted, 1)
+}
+
+// CoveredOnceVerified reports whether an item has enough copies for a release, if a verdict
+// verifies those that it has not yet. It permits nothing, and only says that waiting can help.
+func CoveredOnceVerified(copies []Copy, wanted int) bool {
+	hopeful := 0
+	for _, c := range copies {
+		hopeful += count(!c.Leaving && c.State <= Unverified)
+	}
+	return hopeful >= max(wanted, 1)
+}
+
+// A Step is what to do about one item now.
+type Step struct {
+	// Add is how many new copies it needs.
+	Add int
+	// Release lists the holders whose copies may be given up.
+	Release []mesh.ProviderID
+	// Prove is how many more copies must be read whole before the unwanted ones may go.
+	// It is 0 if too few copies are good, since reading would then not help.
+	Prove int
+}
+
+// Item returns the step that brings an item closer to the wanted number of copies.
+// A surplus of sound copies is left alone.
+func Item(copies []Copy, wanted int) Step {
+	var staying, doubtful, lapsed, good, proved int
+	var unwanted []mesh.ProviderID
+	leaving := false
+	for _, c := range copies {
+		leaving = leaving || c.Leaving
+		switch {
+		case c.Unwanted():
+			unwanted = append(unwanted, c.Provider)
+		case c.Stays():
+			staying++
+			doubtful += count(c.State == Failing || c.State == Lapsed)
+			lapsed += count(c.State == Lapsed)
+			good += count(c.CanCover())
+			proved += count(c.CanCover() && c.Proved)
+		}
+	}
+	if leaving { // a move could not finish on doubtful copies
+		staying -= doubtful
+	}
+	step := Step{Add: max(wanted-staying, 0)}
+	if lapsed > 0 && lapsed == staying && !leaving { // no item may rest only on copies that nobody audits
+		step.Add = max(step.Add, 1)
+	}
+	step.Add = min(step.Add, catalog.MaxHolders-len(copies))
+	switch needed := max(wanted, 1); {
+	case len(unwanted) == 0:
+	case Covered(copies, wanted):
+		step.Release = unwanted
+	case good >= needed:
+		step.Prove = needed - proved
+	}
+	return step
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
