@@ -31,6 +31,7 @@ func Release(ctx context.Context, a *archive.Archive, provider string, ids []mes
 	if err != nil {
 		return err
 	}
+	r.known = a.Version.Providers()
 	h := r.askVerdict()
 	for _, it := range items {
 		if copies, _ := r.aim.step(h, &r.own, it, r.proved[it.ID]); !r.onlyAssigned(h, it) && !plan.Covered(copies, 1) {
