@@ -221,7 +221,7 @@ after its first copy, and the command waits for that.
 			if err != nil {
 				return nil, err
 			}
-			if watch := how.followVerdicts(cmd, a); !noWait && how.Listed != nil {
+			if watch := how.followVerdicts(cmd, a); !noWait && !how.DryRun && how.Listed != nil {
 				how.awaitVerdicts(cmd, watch)
 			}
 			if to != "" {

@@ -30,6 +30,7 @@ type verdictWatch struct {
 	client *client.Client // opened when it is first needed
 	last   *health.Health // by the newest verdict so far
 	failed time.Time      // when it last got none
+	warned bool
 }
 
 func (f *meshFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
@@ -69,7 +70,8 @@ func (w *verdictWatch) latestOrLate() *health.Health {
 		if err == nil {
 			return h
 		}
-		if w.failed.IsZero() && w.last == nil && w.cmd.Context().Err() == nil {
+		if !w.warned && w.last == nil && w.cmd.Context().Err() == nil {
+			w.warned = true
 			warnOfNoHealth(w.cmd, err)
 		}
 		w.failed = time.Now()
@@ -79,11 +81,16 @@ func (w *verdictWatch) latestOrLate() *health.Health {
 	return &late
 }
 
-// awaitNext waits for a verdict after the newest so far. It reports false if that becomes late.
+// awaitNext waits for a verdict after the newest so far. It reports false if none comes for two epochs.
 func (w *verdictWatch) awaitNext() bool {
-	ctx, cancel := context.WithTimeout(w.cmd.Context(), 2*w.last.EpochLength+verdictRetry)
+	if w.client == nil {
+		return false
+	}
+	schedule := w.archive.Genesis.Schedule
+	ctx, cancel := context.WithTimeout(w.cmd.Context(), 2*schedule.EpochLength()+verdictRetry)
 	defer cancel()
-	_, err := w.client.Next(ctx, w.last.Epoch)
+	_, err := w.client.Next(ctx, cmp.Or(w.last, new(health.Health)).Epoch)
+	w.failed = time.Time{}
 	return err == nil
 }
 

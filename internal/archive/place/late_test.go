@@ -200,7 +200,7 @@ func TestALongMoveGoesByTheVerdictAtSigning(t *testing.T) {
 func TestAMoveWaitsOnlyForAVerdictThatCanHelp(t *testing.T) {
 	t.Parallel()
 	f, id := withOneCopy(t)
-	h, waits := late(calm()), 0
+	h, waits := archivetest.NewHealth(0, 1), 0
 	how := only(f.How, 1)
 	how.Verdict = func() *health.Health { return h }
 	how.AwaitVerdict = func(int) bool {
@@ -210,9 +210,7 @@ func TestAMoveWaitsOnlyForAVerdictThatCanHelp(t *testing.T) {
 		return true
 	}
 	wantAfter(f, move(f, "p0", how), 1, 0, 1, id, 0, 1)
-	h = archivetest.NewHealth(0, 1)
-	wantAfter(f, move(f, "p0", how), 0, 0, 1, id, 0, 1)
-	h = archivetest.NewHealth(0)
+	h = late(archivetest.NewHealth(0))
 	if wantAfter(f, move(f, "p0", how), 0, 1, 0, id, 1); waits != 2 {
 		t.Errorf("it waited %d times", waits)
 	}

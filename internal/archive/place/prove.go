@@ -71,12 +71,11 @@ func (c *copier) readWhole(ctx context.Context, it catalog.Item, holder mesh.Pro
 	return fmt.Errorf("the copy at %q cannot be read whole: %w", p.Name, err)
 }
 
-// findRestored returns the holders whose lost copies are whole again, among those that cannot
-// say so themselves: only a daemon with a key withdraws a loss.
+// findRestored returns the holders whose lost copies are whole again, among stock
+// servers. A daemon withdraws a loss by itself.
 func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.ProviderID) {
 	for _, held := range t.copies {
-		keyless := c.provider(held.Provider).Kind == catalog.Stock
-		if held.State != plan.Lost || held.Leaving || !keyless || c.DryRun || len(restored) == t.step.Add {
+		if held.State != plan.Lost || held.Leaving || c.provider(held.Provider).Kind != catalog.Stock || c.DryRun || len(restored) == t.step.Add {
 			continue
 		}
 		if c.readWhole(ctx, t.item, held.Provider) == nil {

@@ -98,7 +98,7 @@ func (c *copier) run(ctx context.Context, t task) {
 		// It is counted as deferred, or the next pass plans without the unreadable copy.
 	case t.aim.owes(copies, plan.Step{}) && len(step.Release) == 0 && !c.DryRun && !useful:
 		why = "the old copy stays listed: " + c.whyKept(h, copies, t.aim.policy.Copies)
-		awaiting = !h.Late && plan.CoveredOnceVerified(copies, t.aim.policy.Copies)
+		awaiting = plan.CoveredOnceVerified(copies, t.aim.policy.Copies)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
