@@ -1,5 +1,7 @@
 # Other commands between the two runs of a late `move` upset it
 
+**Superseded** by [One planner, and one test for every release](one-planner.md).
+
 **Found by** an independent test of [the fix for late verdicts](bug-move-by-late-verdict.md), by a model. All four came with that fix, and all are open, with no further fix tried.
 
 **How it showed.** A `move` ran while the auditors were down, and so released nothing. Then:

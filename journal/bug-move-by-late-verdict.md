@@ -1,5 +1,7 @@
 # `move` and `repair` gave up copies by a late verdict
 
+**Superseded** by [One planner, and one test for every release](one-planner.md).
+
 - **Found by** a reading of the fix to `release`, by a model.
 - **Showed:** with verdicts late or out of reach, `move` released an item's only copy for one at a provider that only unseen verdicts may fail. `repair` and `place` did the same with a copy that the late verdict called gone.
 - **Cause:** a confirmed upload was taken as reason enough to release the old copy.

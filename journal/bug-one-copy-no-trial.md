@@ -1,5 +1,7 @@
 # With one copy of each item, an emptied provider could never pass again
 
+**Superseded** by [Absence is not loss](absence.md).
+
 **Found by** an independent test of rules 4 and of their automatic raise, by a model.
 
 **How it showed.** After three runs of `place --copies 1`, a sound provider that repair had emptied still held nothing, and stayed failed.

@@ -1,5 +1,7 @@
 # `release` gave up the last good copy without `--force`
 
+**Superseded** by [One planner, and one test for every release](one-planner.md).
+
 **Found by** an independent test of the archive's commands, by a model.
 
 **How it showed.** The verdict had marked the other copy lost. `release` exited with 0, and neither `repair` nor `restore` could get the file.

@@ -1,5 +1,7 @@
 # Starting again turned assigned copies into finished ones
 
+**Superseded** by [One planner, and one test for every release](one-planner.md).
+
 **Found by** an independent test of the upgrade and the operator's procedures, by a model.
 
 **How it showed.** After `export` and `inventory`, and before the new mesh's first verdict, `release` gave up the only real copy without `--force`.

@@ -214,7 +214,7 @@ func looksUnchanged(ctx context.Context, f names.File) bool {
 // newCopier returns a copier that is ready once refresh has run.
 func newCopier(a *archive.Archive, how transfer.Copying) *copier {
 	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, left: how.MaxBytes, signed: a.Now(), networks: map[string]string{}}
-	c.pool = &pool{insist: how.Insist, busyPatience: min(busyPatience, cmp.Or(how.Stall, DefaultStall)), records: map[mesh.ProviderID]*record{}}
+	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
 	c.uploader.HTTP = how.Fetcher.HTTPClientFor(int(transfer.AtOnce(c.Parallel)))
 	return c
 }

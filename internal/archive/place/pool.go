@@ -19,8 +19,8 @@ import (
 const (
 	// maxStrikes is how many uploads in a row may fail before a provider is left alone.
 	maxStrikes = 3
-	// busyPatience is how long a provider may say that it is busy before that counts as a failure.
-	busyPatience = 30 * time.Second
+	// defaultBusy is how long a provider may say that it is busy before it is given up on.
+	defaultBusy = 30 * time.Second
 	// uploadsEach is how many uploads one provider gets at once. It refuses more
 	// than its limit, which others may be using too.
 	uploadsEach = upload.MaxAtOnce / 2

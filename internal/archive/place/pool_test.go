@@ -33,6 +33,7 @@ func TestPlaceWaitsForAProviderThatIsBusyForAWhile(t *testing.T) {
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(10)
 	refuse(f, "p0", http.StatusServiceUnavailable, 15)
+	f.How.Busy = time.Hour
 	if got := must(Place(t.Context(), f.Archive, 1, f.How)); got.Failed.Count+got.StruckOut.Count > 0 {
 		t.Errorf("%+v", got)
 	}
@@ -44,7 +45,7 @@ func TestPlaceGivesUpOnAProviderThatStaysBusy(t *testing.T) {
 	f := archivetest.NewFixture(t, 1)
 	f.ImportFiles(3)
 	refuse(f, "p0", http.StatusTooManyRequests, 1<<30)
-	f.How.Stall = time.Second
+	f.How.Busy = time.Nanosecond
 	if got := must(Place(t.Context(), f.Archive, 1, f.How)); got.Failed.Count != 3 || got.StruckOut.Count != 1 {
 		t.Errorf("%+v", got)
 	}

@@ -94,7 +94,7 @@ func UpdateNames(ctx context.Context, a *archive.Archive, how transfer.Copying) 
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, errUpdateSlow)
 	defer cancel()
-	how.Stall = cmp.Or(how.Stall, updateStall)
+	how.Stall, how.Busy = cmp.Or(how.Stall, updateStall), cmp.Or(how.Busy, updateStall)
 	admits := how.Targets
 	how.Targets = func(p mesh.ProviderID) bool {
 		held, err := a.Version.Holdings(p, catalog.Eventually)

@@ -21,7 +21,7 @@ func TestAnEmptyFolderGetsNoUploadsInThePlaceOfAStoreWithCopies(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { daemon.Load().ServeHTTP(w, r) }))
 	defer server.Close()
 	check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "p", URL: server.URL, Keys: key.Public()}))
-	f.How.Stall = 2 * time.Second // for which a provider may say that it is busy
+	f.How.Busy = time.Nanosecond
 	for i, dir := range []string{disk, t.TempDir(), disk} {
 		daemon.Store(provider.NewServer(provider.Config{ // with no notes, and no verdict
 			Store: must(provider.OpenFolder(dir)), Secret: key, Authority: provider.ArchiveOnly(f.Version.Charter().Archive), Log: slog.New(slog.DiscardHandler),

@@ -55,6 +55,8 @@ type Copying struct {
 	// Stall is how long an upload may make no progress before the provider is
 	// given up on. The default is two minutes.
 	Stall time.Duration
+	// Busy is how long a provider may say that it is busy before it is given up on. The default is 30 seconds.
+	Busy time.Duration
 }
 
 // Copy is one upload.
