@@ -89,7 +89,11 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 				fmt.Fprintf(plan, "%s  %8s  to %s\n", c.Item, humanize.IBytes(c.Size), c.Provider)
 			}
 		}
+		before, _ := place.StoredCopies(a) // the command reports a damaged file
 		got, err := run(cmd, a, args)
+		if now, _ := place.StoredCopies(a); now.Inferred && now != before {
+			cmd.PrintErrf("The archive's folder had no number of copies. It now keeps %d of each item, as the catalog suggests; 'archive place --copies' changes that.\n", now.Copies)
+		}
 		if err := cmp.Or(err, plan.Flush()); err != nil {
 			return outcome{}, err
 		}

@@ -162,6 +162,9 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				in = file
 			}
 			got, err := a.ImportInventory(cmd.Context(), in, how)
+			if err == nil && !how.DryRun {
+				err = place.ForgetInferredCopies(a)
+			}
 			if err != nil && !errors.Is(err, archive.ErrNoChange) {
 				return outcome{}, fmt.Errorf("%s: %w", args[0], err)
 			}

@@ -56,6 +56,15 @@ func SetCopies(a *archive.Archive, copies int) error {
 	return errors.Join(err, a.Close())
 }
 
+// ForgetInferredCopies removes a number that nobody stated, after an inventory has changed
+// what the catalog suggests. Otherwise the inventory's copies would not be replaced.
+func ForgetInferredCopies(a *archive.Archive) error {
+	if w, err := StoredCopies(a); err != nil || !w.Inferred {
+		return err
+	}
+	return a.RemoveNote(copiesFile)
+}
+
 // WantedCopies returns the number of copies to keep, once a command has asked for some, or
 // for 0 if it names no number. Asking never lowers the number.
 //

@@ -82,3 +82,17 @@ func TestPlaceBesideRepairLeavesNoCopyTooMany(t *testing.T) {
 	how := beside(f, func(other *archive.Archive) { must(Place(t.Context(), other, 1, only(by(f, h), 3))) })
 	wantAfter(f, must(Repair(t.Context(), f.Archive, h, health.Policy{}, how)), 0, 0, 0, id, 0, 3)
 }
+
+func TestAnInventoryCanChangeOnlyANumberThatNobodyStated(t *testing.T) {
+	t.Parallel()
+	for asked, want := range map[int]int{0: 2, 1: 1} {
+		f := archivetest.NewFixture(t, 2)
+		listAt(f, "p0", mesh.ItemID{1})
+		must(beginCopying(f.Archive, asked, false))
+		listAt(f, "p1", mesh.ItemID{1})
+		check(t, ForgetInferredCopies(f.Archive))
+		if got := must(beginCopying(f.Archive, 0, false)); got != want {
+			t.Errorf("after asking for %d, the number is %d", asked, got)
+		}
+	}
+}
