@@ -14,4 +14,4 @@ Renumbering any manifest that is ahead of its chain was rejected: once the new c
 **A regression,** suspected by an independent test of the fix, by a model. Edits between two changes got the same new revision, so merging two old manifests undid a drop.
 A line now keeps its former revision as `inherited`, which breaks the tie. Letting the drop win every tie would have lost a name that was imported again.
 
-**Tests.** `TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain`, `TestKnownBugAnImportLosesAfterStartingAgainWithTheSameKeyAndRecords`, `TestAnImportOutranksTheStoredNamesAfterStartingAgain`, `TestPlaceUndoesNoDropThatAnInheritedManifestLacks`.
+**Tests.** `TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain`, `TestAnImportOutranksOlderNamesAfterStartingAgainWithTheSameKeyAndRecords`, `TestAnImportOutranksTheStoredNamesAfterStartingAgain`, `TestPlaceUndoesNoDropThatAnInheritedManifestLacks`.

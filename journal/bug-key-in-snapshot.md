@@ -1,5 +1,7 @@
 # Importing a snapshot or a copy of the archive's folder published its secret key
 
+*Superseded by [bug-key-in-backup](bug-key-in-backup.md).*
+
 **Found by** an independent test of faults reported against similar systems, by a model.
 
 **How it showed.** `import` of a copy of a folder that held `archive/`, and then `place`, exited with 0. A client with no key could `get` the archive's key.

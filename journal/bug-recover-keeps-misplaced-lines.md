@@ -1,5 +1,7 @@
 # `recover` kept damaged lines that still decode
 
+*Superseded by [manifest-checksums](manifest-checksums.md).*
+
 - **Found by** an independent test of the fixes, by a model.
 - **Showed:** with a block of the manifest repeated in another place, `recover` exited 0, names were listed twice, and `restore` failed.
 - **Cause:** merging relies on rising paths, and nothing checked them.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,7 +40,9 @@ func (a *Archive) init(records []Record) error {
 	if err := m.put(records, false); err != nil {
 		return err
 	}
-	if _, err := os.Stat(a.KeyPath); errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(a.KeyPath)
+	newKey := errors.Is(err, fs.ErrNotExist)
+	if newKey {
 		if err := keys.Generate().Save(a.KeyPath); err != nil {
 			return err
 		}
@@ -48,7 +51,20 @@ func (a *Archive) init(records []Record) error {
 		return err
 	}
 	m.charter.Archive = a.Secret.Public().Sign
-	return a.Sign(catalog.Draft{Charter: m.charter, Providers: slices.Collect(maps.Values(m.edited))})
+	first := catalog.Draft{Charter: m.charter, Providers: slices.Collect(maps.Values(m.edited))}
+	if newKey {
+		return a.Sign(first)
+	}
+	// A manifest knows its chain by the first change. An earlier archive may have had the same
+	// key and records, so a random item makes that change unique, and the second drops it.
+	// If a crash leaves the item, its size makes it a sealed note, which is never placed.
+	nonce := catalog.Item{Size: catalog.MaxItemSize}
+	_, _ = rand.Read(nonce.ID[:]) // it never fails
+	first.Items = catalog.Sorted(nonce)
+	if err := a.Sign(first); err != nil {
+		return err
+	}
+	return a.Sign(catalog.Draft{Drop: []mesh.ItemID{nonce.ID}})
 }
 
 // SetGenesis makes the folder that of a mesh, and keeps any earlier genesis beside it.

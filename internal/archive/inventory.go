@@ -23,6 +23,8 @@ type Inventory struct {
 	Copying bool
 	// DryRun checks and counts, but signs nothing.
 	DryRun bool
+	// Known, unless nil, hears of each item that the catalog had already, by rising ID.
+	Known func(mesh.ItemID)
 }
 
 // Listed counts what an inventory adds.
@@ -62,9 +64,13 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	}
 	merge := func(add func(catalog.Item) error) error {
 		return sorter.Items(func(it catalog.Item, line int) error {
+			newItems := listed.NewItems
 			it, changed, err := a.mergeListed(it, listed)
 			if err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
+			}
+			if how.Known != nil && listed.NewItems == newItems {
+				how.Known(it.ID)
 			}
 			if changed {
 				err = add(it)

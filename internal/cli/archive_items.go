@@ -15,7 +15,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
-	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -23,46 +22,6 @@ import (
 )
 
 const itemsHelp = "An ITEM is an ID, or the path of an imported file."
-
-func (f *archiveFlags) importCommand() *cobra.Command {
-	names := nameKeeper{archive: f}
-	return names.add(&cobra.Command{
-		Use:   "import FOLDER",
-		Short: "Hash a folder's files and list them in the catalog",
-		Long: `Names stay in the archive's manifest; the catalog has only IDs and sizes. Run it
-again after an interruption or a change, and it reads only new and changed files.
-What a changed file held before stays, as an earlier version. 'archive place'
-then uploads the files and their names. Once it has, each import stores the new names.`,
-		Example: "  auditmesh archive import /data/films",
-		Args:    cobra.ExactArgs(1),
-		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			if err := names.prepare(cmd, a); err != nil {
-				return outcome{}, err
-			}
-			got, err := files.ImportFolder(cmd.Context(), a, args[0])
-			if err != nil {
-				return outcome{}, err
-			}
-			got.NamesKept = names.store(cmd, a)
-			out := outcome{details: got, text: func(w io.Writer) {
-				printProblems(w, "skipped", got.Skipped)
-				printProblems(w, "could not read", got.Unreadable)
-				fmt.Fprintf(w, "%d files (%s) gave %d new items.\n", got.Files, humanize.IBytes(got.Bytes), got.NewItems)
-				if got.Displaced.Count > 0 {
-					fmt.Fprintf(w, "%d names, such as %q, became earlier versions, since a file or link has taken a folder's name or the reverse. 'archive files --all' lists them.\n",
-						got.Displaced.Count, got.Displaced.First[0])
-				}
-				if got.Replaced.Count > 0 {
-					fmt.Fprintf(w, "%d had changed, such as %q. Their earlier versions are kept; 'archive files --all' lists them.\n", got.Replaced.Count, got.Replaced.First[0])
-				}
-			}}
-			if got.Unreadable.Count > 0 {
-				out.shortfall = fmt.Errorf("%d files or folders could not be read", got.Unreadable.Count)
-			}
-			return out, nil
-		}),
-	})
-}
 
 func (f *archiveFlags) filesCommand() *cobra.Command {
 	var all, stale bool
@@ -120,6 +79,8 @@ func describeFile(file names.File) string {
 	}
 	if file.Earlier {
 		name += "  (earlier version, modified " + file.ModTime().UTC().Format(time.RFC3339) + ")"
+	} else if file.Deleted != 0 {
+		name += "  (deleted by " + time.Unix(0, file.Deleted).UTC().Format(time.RFC3339) + ")"
 	}
 	return fmt.Sprintf("%64s  %12d  %s", id, file.Size, name)
 }
@@ -161,7 +122,7 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				defer file.Close()
 				in = file
 			}
-			got, err := a.ImportInventory(cmd.Context(), in, how)
+			got, err := names.ImportInventory(cmd.Context(), a, in, how)
 			if err == nil && !how.DryRun {
 				err = place.ForgetInferredCopies(a)
 			}
@@ -302,8 +263,8 @@ func (f *archiveFlags) dropCommand() *cobra.Command {
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",
 		Long: `The path of an imported file gives up that name. Its item goes too, unless another
-file has the same bytes. An ID gives up the item, with all its names. The names
-in the mesh are brought up to date.`,
+file has the same bytes or an inventory listed it. An ID gives up the item, with all
+its names. The names in the mesh are brought up to date; if that fails, the exit code is 3.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
@@ -319,9 +280,12 @@ in the mesh are brought up to date.`,
 			if got.Names.Count > 0 {
 				got.NamesKept = paths.store(cmd, a)
 			}
-			return outcome{details: got, text: func(w io.Writer) {
+			return outcome{details: got, shortfall: paths.shortfall(got.NamesKept), text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
 				printFirst(w, got.Kept, func(file names.File) string { return "kept " + describeFile(file) })
+				printFirst(w, got.Inventoried, func(id mesh.ItemID) string {
+					return fmt.Sprintf("kept %s, which an inventory listed; drop that ID to give it up", id)
+				})
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
 			}}, nil
 		}),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ func (f *archiveFlags) initCommand() *cobra.Command {
 			out.text = func(w io.Writer) {
 				list(w)
 				fmt.Fprintf(w, "The archive's public key is %x.\n", a.Version.Charter().Archive)
+				fmt.Fprintf(w, "Its secret key is %s, and whoever has it controls the mesh.\n", a.KeyPath)
+				fmt.Fprintf(w, "A backup of the folder %s holds that key, so keep such backups private, and do not import them.\n", filepath.Dir(a.KeyPath))
 			}
 			out.details = map[string]any{"records": out.details, "archive_key": a.Version.Charter().Archive}
 			return f.report(cmd, a, true, out)

@@ -54,6 +54,15 @@ func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept names.N
 	return kept
 }
 
+// shortfall returns the error, with exit code 3, of an edit whose names did not reach the mesh.
+// With --no-submit the user has asked for an edit of the folder alone.
+func (k *nameKeeper) shortfall(kept names.NamesKept) error {
+	if kept.NamesFailed == "" || k.archive.noSubmit {
+		return nil
+	}
+	return negative(errors.New("the edit is made, but only the archive's folder has its names; run 'archive place'"))
+}
+
 // checkCurrent is Archive.CheckCurrent, which says so if too few auditors answer.
 func checkCurrent(cmd *cobra.Command, a *archive.Archive, anyRival bool) error {
 	confirmed, err := deliver.CheckCurrent(cmd.Context(), a, anyRival)

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 )
@@ -42,6 +43,18 @@ func TestAFileThatIsTooLargeForAnItemIsNotRead(t *testing.T) {
 	check(t, file.Truncate(catalog.MaxItemSize+1))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // so that reading it would fail at once, for another reason
-	_, err := files.HashFile(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), catalog.MaxItemSize+1)
+	err := files.HashFile(ctx, &names.File{Path: fmt.Sprint("/proc/self/fd/", file.Fd()), Size: catalog.MaxItemSize + 1})
 	wantError(t, err, "over the limit")
+}
+
+// Linux states a size of 0 for the files in /proc.
+func TestAFileWhoseSizeIsStatedWrongIsImportedAndPlacedWhole(t *testing.T) {
+	t.Parallel()
+	const path = "/proc/version"
+	f, id := archivetest.NewFixture(t, 1), content.ID(must(os.ReadFile(path)))
+	if got := must(files.ImportFolder(t.Context(), f.Archive, path)); got.Files != 1 || got.Bytes == 0 {
+		t.Fatalf("%+v", got)
+	}
+	must(place.Place(t.Context(), f.Archive, 1, f.How))
+	f.WantCopies(1, id)
 }

@@ -32,6 +32,8 @@ type Restoring struct {
 	Health *health.Health
 	// Overwrite replaces files and links that differ. Otherwise they are left, and fail.
 	Overwrite bool
+	// Deleted restores also the files that an import found deleted.
+	Deleted bool
 	// Parallel is how many files are fetched at once. The default goes by their size.
 	Parallel int
 }
@@ -44,10 +46,18 @@ type Restored struct {
 	Bytes   uint64 `json:"bytes"`   // fetched
 	// Failed are the paths that were not restored.
 	Failed archive.Listing[archive.Problem] `json:"failed"`
+	// Incomplete are restored paths of which the target refused a time, permissions or an attribute.
+	Incomplete archive.Listing[archive.Problem] `json:"incomplete"`
+	// AttributesLeft are paths with extended attributes that the import could not keep.
+	AttributesLeft archive.Listing[archive.Problem] `json:"attributes_left"`
+	// Deleted are the paths that were left out, since an import found them deleted.
+	Deleted archive.Listing[string] `json:"deleted"`
 }
 
-// Restore makes the newest version of all that was imported under folder appear
-// under target, with its permissions and times. A file gets its name only once it
+// Restore makes folder appear under target as the last import found it, with its permissions,
+// times and extended attributes. If the folder itself has been deleted since, it appears
+// as the last import before that found it.
+// A file gets its name only once it
 // is whole, and one that is there already is hashed and kept, so it resumes.
 //
 // No write goes through a link, whether it leads out of target or not.
@@ -64,7 +74,18 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 		return nil, err
 	}
 	r.room = semaphore.NewWeighted(transfer.AtOnce(how.Parallel))
+	var folderDeleted int64
 	err = names.Tree(a, folder, func(f names.File) error {
+		if filepath.Clean(f.Path) == folder {
+			folderDeleted = f.Deleted
+		}
+		if f.Deleted != 0 && f.Deleted != folderDeleted && !how.Deleted {
+			r.report.Deleted.Add(f.Path)
+			return nil
+		}
+		if f.AttributesLeft != "" {
+			r.report.AttributesLeft.Add(archive.Problem{What: f.Path, Why: f.AttributesLeft})
+		}
 		name := cmp.Or(f.Path[len(folder):], filepath.Base(folder))
 		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
 	})
@@ -162,7 +183,8 @@ func (r *Restorer) makeFolder(w wanted) error {
 		return err
 	}
 	r.folders = append(r.folders, w)
-	return dir.Chmod(".", permWithoutACL(w.File)|0o700)
+	_ = dir.Chmod(".", permWithoutACL(w.File)|0o700) // if the disk refuses, finish reports it
+	return nil
 }
 
 // start restores a file in the background, as another name of first unless that is empty.
@@ -260,7 +282,7 @@ func (r *Restorer) link(w wanted) error {
 		}
 	}
 	r.report.Links++
-	return setTime(dir.Root, name, w.File)
+	return incomplete(setTime(dir.Root, name, w.File))
 }
 
 // note records a path's failure, unless it was only interrupted.
@@ -268,6 +290,10 @@ func (r *Restorer) note(ctx context.Context, w wanted, err error) {
 	if err != nil && ctx.Err() == nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.report.Failed.Add(archive.Problem{What: w.Path, Why: err.Error()})
+		list := &r.report.Failed
+		if errors.As(err, new(incompleteError)) {
+			list = &r.report.Incomplete
+		}
+		list.Add(archive.Problem{What: w.Path, Why: err.Error()})
 	}
 }

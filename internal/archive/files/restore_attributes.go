@@ -57,6 +57,9 @@ func hasAttributes(dir *os.Root, info fs.FileInfo, f names.File) bool {
 		return false
 	}
 	defer file.Close()
+	if lacked, err := lackedAttributes(file, f); err != nil || len(lacked) > 0 {
+		return false
+	}
 	acl := make([]byte, maxAttribute)
 	n, _ := unix.Fgetxattr(int(file.Fd()), AccessACL, acl) // it fails if there is none
 	return !recordsACLs(f) || hex.EncodeToString(acl[:max(n, 0)]) == f.ACL
@@ -65,24 +68,48 @@ func hasAttributes(dir *os.Root, info fs.FileInfo, f names.File) bool {
 // recordsACLs tells a file that had no list from one that an earlier release imported.
 func recordsACLs(f names.File) bool { return f.Revision > 0 || f.ACL != "" || f.DefaultACL != "" }
 
+// An incompleteError means that a file, link or folder is restored, but the target refused
+// some of its times, permissions or attributes.
+type incompleteError struct{ error }
+
+// incomplete marks an error as an incompleteError, unless it is nil.
+func incomplete(err error) error {
+	if err == nil {
+		return nil
+	}
+	return incompleteError{err}
+}
+
+// setAttributes sets all that it can. Any error is an incompleteError.
 func setAttributes(dir *os.Root, name string, f names.File) error {
-	if err := setTime(dir, name, f); err != nil || f.Mode == 0 {
-		return err
+	errTime := setTime(dir, name, f)
+	if f.Mode == 0 {
+		return incomplete(errTime)
 	}
 	file, err := dir.Open(name)
-	if err != nil {
-		return err
+	if err == nil {
+		defer file.Close()
+		err = errors.Join(writeAttributes(file, f), setPermissions(file, f))
 	}
-	defer file.Close()
+	return incomplete(errors.Join(errTime, err))
+}
+
+func setPermissions(file *os.File, f names.File) (errACL error) {
 	if recordsACLs(f) { // one that it has inherited goes, before the mode could widen it
-		if err = setACL(file, AccessACL, f.ACL); f.IsFolder() {
-			err = cmp.Or(err, setACL(file, DefaultACL, f.DefaultACL))
+		if errACL = setACL(file, AccessACL, f.ACL); f.IsFolder() {
+			errACL = cmp.Or(errACL, setACL(file, DefaultACL, f.DefaultACL))
 		}
 	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("it is restored without its access control list: %w", err), file.Chmod(permWithoutACL(f)))
+	perm := permOf(f)
+	if errACL != nil {
+		perm, errACL = permWithoutACL(f), fmt.Errorf("its access control list: %w", errACL)
 	}
-	return file.Chmod(permOf(f))
+	// Some disks refuse to set even the mode that a file has, and others ignore the call.
+	errMode := file.Chmod(perm)
+	if info, err := file.Stat(); err == nil && info.Mode()&(fs.ModePerm|fs.ModeSticky) == perm {
+		return errACL
+	}
+	return errors.Join(errACL, fmt.Errorf("its permissions, %v: %w", perm, cmp.Or(errMode, errors.New("the disk keeps others"))))
 }
 
 // setACL is the inverse of readACL.
@@ -111,5 +138,8 @@ func setTime(dir *os.Root, name string, f names.File) error {
 		return err
 	}
 	defer folder.Close()
-	return unix.UtimesNanoAt(int(folder.Fd()), name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW)
+	if err := unix.UtimesNanoAt(int(folder.Fd()), name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return fmt.Errorf("its time of modification: %w", err)
+	}
+	return nil
 }

@@ -48,7 +48,7 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 	default: // even if it is intact: its other names may be outside the target
 		err = r.fetch(ctx, dir.Root, w, old != nil)
 	}
-	if err != nil {
+	if err != nil && !errors.As(err, new(incompleteError)) {
 		return err
 	}
 	r.mu.Lock()
@@ -60,7 +60,7 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 		r.firsts[inodeOf(w.File)] = w.name
 	}
 	r.progress(r.report.Files, r.report.Bytes)
-	return nil
+	return err
 }
 
 // holds reports whether what is in dir has the bytes of f.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,32 +22,59 @@ import (
 // is not quite filepath.WalkDir's order: "a.txt" comes before "a/". It holds only
 // the names in the folders that it is inside.
 type walk struct {
-	private             []fs.FileInfo // the archive's folder and key, which must not be published
-	skipped, unreadable func(path, why string)
-	through             int             // see File.Through
-	inMemory            map[uint64]bool // by device
+	root, realRoot string        // the second has its links resolved, or is empty if that fails
+	private        []fs.FileInfo // the archive's folder and key, which must not be published
+	through        int           // see File.Through
+	assumeDeleted  bool          // see Importing
+	// skips hears of what is left out on purpose, and problems of what should have been found.
+	skips, problems func(path, why string)
+
+	inMemory  map[uint64]bool // by device
+	mounts    map[string]bool // the mount points
+	unseen    map[string]bool // paths at or under which the walk may have missed something
+	doubted   map[string]bool // folders that were reported as unmounted
+	lastShort string          // the last folder that lacked an entry
+}
+
+func newWalk(root string) *walk {
+	realRoot, _ := filepath.EvalSymlinks(root)
+	return &walk{
+		root: root, realRoot: realRoot, through: len(names.LastLink(root)),
+		inMemory: map[uint64]bool{}, unseen: map[string]bool{}, doubted: map[string]bool{},
+	}
+}
+
+func (w *walk) skipped(path, why string) {
+	w.unseen[path] = true
+	w.skips(path, why)
+}
+
+func (w *walk) unreadable(path, why string) {
+	w.unseen[filepath.Clean(path)] = true
+	w.problems(path, why)
 }
 
 // files yields path, and all under it. It reports whether to go on.
 func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool) bool {
 	stat := info.Sys().(*syscall.Stat_t)
-	f := names.File{Path: path, Mode: uint32(stat.Mode), Through: w.through} //nolint:unconvert // it is shorter on macOS
+	device := uint64(stat.Dev)                                                          //nolint:unconvert // it is shorter on macOS
+	if _, known := w.inMemory[device]; !known && info.Mode().Type() != fs.ModeSymlink { // InMemory would follow a link
+		w.inMemory[device] = InMemory(path)
+		w.mounts = mountPoints() // the walk may just have made an automounter mount the device
+	}
+	f := names.File{Path: path, Mode: uint32(stat.Mode), Mount: w.mountOf(path), Through: w.through} //nolint:unconvert // it is shorter on macOS
 	f.SetModTime(info.ModTime())
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skipped(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		device := uint64(stat.Dev) //nolint:unconvert // it is shorter on macOS
-		if _, known := w.inMemory[device]; !known {
-			w.inMemory[device] = InMemory(path)
-		}
 		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(info), w.inMemory[device]; stat.Nlink > 1 {
 			f.Linked, f.Device = true, device
 		}
-		return !w.readACLs(&f) || yield(f)
+		return !w.readExtras(&f) || yield(f)
 	case info.IsDir():
 		f.Path = strings.TrimSuffix(path, "/") + "/"
-		return (!w.readACLs(&f) || yield(f)) && w.folder(path, yield)
+		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)
 	case info.Mode().Type() == fs.ModeSymlink:
 		var err error
 		if f.Link, err = os.Readlink(path); err == nil {
@@ -67,15 +95,15 @@ const (
 	maxAttribute = 64 << 10
 )
 
-// readACLs gives f its access control lists, and reports whether it could.
-func (w *walk) readACLs(f *names.File) bool {
+// readExtras gives f its access control lists and extended attributes, and reports whether it could.
+func (w *walk) readExtras(f *names.File) bool {
 	var errAccess, errDefault error
 	if f.ACL, errAccess = ReadACL(f.Path, AccessACL); f.IsFolder() {
 		f.DefaultACL, errDefault = ReadACL(f.Path, DefaultACL)
 	}
-	err := cmp.Or(errAccess, errDefault)
+	err := cmp.Or(errAccess, errDefault, readAttributes(f))
 	if err != nil {
-		w.unreadable(f.Path, "its access control list: "+err.Error())
+		w.unreadable(f.Path, "its access control list or extended attributes: "+err.Error())
 	}
 	return err == nil
 }

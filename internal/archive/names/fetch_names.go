@@ -189,18 +189,16 @@ func mergeHead(ctx context.Context, a *archive.Archive, r *transfer.Reader, id m
 			}
 		}
 		if i == 0 && lines == nil { // every part is whole lines, and the first begins with the head line
-			err = WriteManifest(a, text, 0, func(func(File) error) error { return nil })
-		} else {
-			_, err = text.Write(lines)
+			lines = uncheckedHead(headOf(a, 0))
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
+		if _, err := text.Write(lines); err != nil || ctx.Err() != nil {
+			return nil, cmp.Or(err, ctx.Err())
 		}
 	}
-	// Lines may have been out of order when they were stored. None is left out, since there is no other copy.
+	// An earlier release may have stored lines out of order.
 	read, err := ordered(func(visit func(File) error) error {
 		return ReadManifest(a, "the stored manifest", fromStart(text), nil, visit)
-	}, slices.Clip)
+	})
 	if err == nil {
 		err = MergeManifest(a, read)
 	}

@@ -26,6 +26,10 @@ type File struct {
 	// ACL, the group's bits in Mode are its mask, and not what the group may do.
 	ACL        string `json:"acl,omitempty"`
 	DefaultACL string `json:"default_acl,omitempty"`
+	// Attributes are the other extended attributes that restore sets; see files.attributes.
+	// AttributesLeft names those that the file had and that are not kept.
+	Attributes     string `json:"attributes,omitempty"`
+	AttributesLeft string `json:"attributes_left,omitempty"`
 	// Modified and Imported are in nanoseconds since 1970. A modification before 1678
 	// or after 2262 does not fit, and has its seconds in ModifiedSeconds; see ModTime.
 	Modified        int64 `json:"modified"`
@@ -37,6 +41,11 @@ type File struct {
 	Unsettled bool   `json:"unsettled,omitempty"`
 	Linked    bool   `json:"hard_link,omitempty"`
 	Device    uint64 `json:"device,omitempty"`
+	// Searched marks a file that was read to its real end and holds no secret key.
+	// Releases before version 4 made neither check in full.
+	Searched bool `json:"searched,omitempty"`
+	// Mount is the mount point of the file system that held the path, if it is known.
+	Mount string `json:"mount,omitempty"`
 	// Through is the length of the start of Path that was a symbolic link, if the
 	// folder to import was named through one.
 	Through int `json:"through,omitempty"`
@@ -46,6 +55,12 @@ type File struct {
 	// Inherited is the revision that the line had before the archive started again.
 	// It orders the lines to which that has given the same Revision.
 	Inherited uint64 `json:"inherited,omitempty"`
+	// Inventoried is the newest change at the last time that an inventory listed the item,
+	// if it had this name by then. Such an item outlives its names; see Drop.
+	Inventoried uint64 `json:"inventoried,omitempty"`
+	// Deleted is the time of the first import that found the path gone, in nanoseconds since
+	// 1970. The version stays current, but restore leaves it out.
+	Deleted int64 `json:"deleted,omitempty"`
 	// Earlier marks a version that a later import found replaced.
 	Earlier bool `json:"earlier,omitempty"`
 	// Dropped marks the record of a drop, which keeps any older copy of the manifest
@@ -72,14 +87,9 @@ func (f *File) SetModTime(t time.Time) {
 
 func (f File) ModifiedNear(t time.Time) bool { return t.Sub(f.ModTime()).Abs() < SettleTime }
 
-// presumedUnsettled stands in for Unsettled in a line from before version 3.
-func (f File) presumedUnsettled() bool {
-	return f.Revision == 0 && f.IsRegular() && f.ModifiedNear(time.Unix(0, f.Imported))
-}
-
 // VouchesFor reports whether the file that was found must still have f's bytes.
 func (f File) VouchesFor(found File) bool {
-	return f.Stamp == found.Stamp && f.Size == found.Size && !f.Unsettled && !found.Unsettled && !f.presumedUnsettled()
+	return f.Searched && f.Stamp == found.Stamp && f.Size == found.Size && !f.Unsettled && !found.Unsettled
 }
 
 func (f File) SameContent(other File) bool { return f.ID == other.ID && f.Link == other.Link }
@@ -114,12 +124,19 @@ func newestFirst(a, b File) int {
 // newest line has it, or the first of those that tie. At most one is current, and
 // that comes first. Version 1 kept no line for content that was replaced, so the drop
 // of a path's last version also ends whichever one such a manifest has as current.
+//
+// Setting Deleted or Inventoried takes no new revision, so that an out-of-date folder
+// cannot outrank a later edit by it. Both marks therefore survive a tie.
 func MergeVersions(versions []File) (merged []File) {
 	versions = slices.Clone(versions)
-	slices.SortStableFunc(versions, func(a, b File) int { return cmp.Or(newestFirst(a, b), b.stage()-a.stage()) })
+	slices.SortStableFunc(versions, func(a, b File) int {
+		return cmp.Or(newestFirst(a, b), b.stage()-a.stage(), cmp.Compare(b.Deleted, a.Deleted))
+	})
 	ended := slices.ContainsFunc(versions, func(v File) bool { return v.Last })
 	for _, v := range versions {
-		if !slices.ContainsFunc(merged, v.SameContent) {
+		if i := slices.IndexFunc(merged, v.SameContent); i >= 0 {
+			merged[i].Inventoried = max(merged[i].Inventoried, v.Inventoried)
+		} else {
 			v.Earlier = v.Earlier || v.IsCurrent() && (ended && v.undated() || slices.ContainsFunc(merged, File.IsCurrent))
 			merged = append(merged, v)
 		}

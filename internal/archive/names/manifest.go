@@ -5,14 +5,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"os"
-	"unicode/utf8"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -24,21 +22,13 @@ import (
 // the archive: the catalog has no names. It has a line of JSON for each version
 // of each path, by rising path and then newest first, and is never held in
 // memory. Version 1 had only the newest, only files, and no mode or stamp. Version 2
-// had no revisions, and no record of drops.
+// had no revisions, and no record of drops. Version 3 had no checksums.
 const (
-	manifestVersion = 3
+	manifestVersion = 4
 	MaxManifestLine = 1 << 20
 	// revisionsPerChange is the room for revisions between two changes of the catalog.
 	revisionsPerChange = 1_000_000
 )
-
-// manifestLine is a File as stored. JSON cannot carry a name that is not UTF-8,
-// so the exact bytes of such a name are kept beside it.
-type manifestLine struct {
-	File
-	ExactPath []byte `json:"path_bytes,omitempty"`
-	ExactLink []byte `json:"link_bytes,omitempty"`
-}
 
 type manifestHead struct {
 	Version int `json:"manifest_version"`
@@ -72,6 +62,7 @@ func inherited(a *archive.Archive, head manifestHead) bool {
 // inherit renumbers a line of another chain to come before this chain's first change.
 // It keeps the order of the edits, and gives the same for every copy of a line.
 func (f *File) inherit() {
+	f.Inventoried = 0 // it numbers a change of the other chain
 	if f.Revision > 0 {
 		f.Inherited = cmp.Or(f.Inherited, f.Revision)
 		f.Revision = min(1+f.Revision/revisionsPerChange, revisionsPerChange-1)
@@ -136,22 +127,11 @@ func scanManifest(name string, r io.Reader) (lines *bufio.Scanner, head manifest
 	lines = bufio.NewScanner(userfile.Text(r))
 	lines.Buffer(make([]byte, MaxManifestLine), MaxManifestLine)
 	lines.Scan()
-	if err = cmp.Or(scanError(lines), decodeLine(lines.Bytes(), &head)); err == nil && head.Version < 1 {
-		err = fmt.Errorf("it has no format version: %w", errDamagedLine)
-	} else if err == nil && head.Version > manifestVersion {
-		err = fmt.Errorf("format version is %d, and this build reads versions 1 to %d", head.Version, manifestVersion)
-	}
-	if err != nil {
+	head, err = decodeHead(bytes.TrimSpace(lines.Bytes()))
+	if err = cmp.Or(scanError(lines), err); err != nil {
 		return nil, head, fmt.Errorf("%s: line 1: %w", name, err)
 	}
 	return lines, head, nil
-}
-
-func decodeLine(text []byte, into any) error {
-	if err := json.Unmarshal(text, into); err != nil {
-		return fmt.Errorf("%w: %w", err, errDamagedLine)
-	}
-	return nil
 }
 
 func scanError(lines *bufio.Scanner) error {
@@ -169,19 +149,24 @@ func ReadManifest(a *archive.Archive, name string, r io.Reader, wanted func(mesh
 	inherited := inherited(a, head)
 	for number := 2; lines.Scan(); number++ {
 		text := bytes.TrimSpace(lines.Bytes())
-		if id, found := glimpseID(text); len(text) == 0 || found && wanted != nil && !wanted(id) {
+		if len(text) == 0 {
 			continue
 		}
-		var line manifestLine
-		if err := decodeLine(text, &line); err != nil {
+		var line File
+		err := checkLine(text, head.Version >= firstWithChecksums)
+		if id, found := glimpseID(text); err == nil && found && wanted != nil && !wanted(id) {
+			continue
+		} else if err == nil {
+			line, err = decodeFile(text)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: line %d: %w", name, number, cmp.Or(scanError(lines), err)) // a failed read cuts a line too
 		}
-		line.Path, line.Link = cmp.Or(string(line.ExactPath), line.Path), cmp.Or(string(line.ExactLink), line.Link)
 		if inherited {
 			line.inherit()
 		}
 		if wanted == nil || wanted(line.ID) {
-			if err := visit(line.File); err != nil {
+			if err := visit(line); err != nil {
 				return err
 			}
 		}
@@ -289,26 +274,14 @@ func ReplaceManifest(a *archive.Archive, revision uint64, fill func(write func(F
 }
 
 func WriteManifest(a *archive.Archive, out io.Writer, revision uint64, fill func(write func(File) error) error) error {
-	w := bufio.NewWriterSize(out, 256<<10)
-	enc := json.NewEncoder(w)
-	enc.SetEscapeHTML(false)
-	if err := enc.Encode(headOf(a, revision)); err != nil {
+	w := newLineWriter(out)
+	if err := w.write(headOf(a, revision)); err != nil {
 		return err
 	}
-	err := fill(func(file File) error {
-		line := manifestLine{File: file}
-		if !utf8.ValidString(file.Path) {
-			line.ExactPath = []byte(file.Path)
-		}
-		if !utf8.ValidString(file.Link) {
-			line.ExactLink = []byte(file.Link)
-		}
-		return enc.Encode(line)
-	})
-	if err != nil {
+	if err := fill(w.writeFile); err != nil {
 		return err
 	}
-	return w.Flush()
+	return w.out.Flush()
 }
 
 // AllLines returns a function that visits every line of the manifest.

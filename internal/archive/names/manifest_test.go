@@ -208,8 +208,14 @@ func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
 	hashedAgain := func(after time.Duration) bool {
 		f.Now = func() time.Time { return modified.Add(after) }
 		f.Reimport()
-		text := strings.ReplaceAll(string(must(os.ReadFile(f.Path(archive.ManifestFile)))), id.String(), mesh.ItemID{byte(after / time.Second), 1}.String())
-		check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(text), 0o600))
+		check(t, names.ReplaceManifest(f.Archive, must(names.NextRevision(f.Archive)), func(write func(names.File) error) error {
+			return names.Entries(f.Archive, func(file names.File) error {
+				if file.ID == id {
+					file.ID = mesh.ItemID{byte(after / time.Second), 1}
+				}
+				return write(file)
+			})
+		}))
 		f.Now = func() time.Time { return modified.Add(time.Hour) }
 		f.Reimport()
 		return must(names.Resolve(f.Archive, f.DataPath("a")))[0] == id

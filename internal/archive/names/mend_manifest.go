@@ -2,9 +2,9 @@ package names
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -20,8 +20,8 @@ import (
 // errDamagedLine marks a line that was read, and is not one of a manifest.
 var errDamagedLine = errors.New("it is damaged, and 'auditmesh archive recover' mends the folder's manifest")
 
-// MendManifest leaves out the damaged lines of the local manifest, so that the mesh's names
-// can be merged into it. If there are any, it keeps the file as it was, and returns where.
+// MendManifest leaves out the damaged lines of the local manifest and sorts the others, so that the
+// mesh's names can be merged into it. If it changes anything, it keeps the file as it was, and returns where.
 // The caller holds the manifest's lock.
 func MendManifest(a *archive.Archive) (kept string, err error) {
 	if err := lines(a, func(File) error { return nil }); !errors.Is(err, errDamagedLine) {
@@ -42,10 +42,10 @@ func MendManifest(a *archive.Archive) (kept string, err error) {
 		return "", err
 	}
 	defer sound.Close()
-	if err := copySoundLines(sound, fromStart(damaged)); err != nil {
+	if err := copySoundLines(sound, damaged); err != nil {
 		return "", err
 	}
-	read, err := ordered(func(visit func(File) error) error { return ReadManifest(a, kept, fromStart(sound), nil, visit) }, withoutSeams)
+	read, err := ordered(func(visit func(File) error) error { return ReadManifest(a, kept, fromStart(sound), nil, visit) })
 	if err != nil {
 		return "", err
 	}
@@ -61,8 +61,8 @@ func MendManifest(a *archive.Archive) (kept string, err error) {
 }
 
 // ordered returns read if its paths rise. Otherwise it holds the lines in memory,
-// and returns a reader of those that choose returns, in order and each once.
-func ordered(read func(visit func(File) error) error, choose func([]File) []File) (func(visit func(File) error) error, error) {
+// and returns a reader that gives them in order, and each once.
+func ordered(read func(visit func(File) error) error) (func(visit func(File) error) error, error) {
 	if err := read(inOrder("", func(File) error { return nil })); !errors.Is(err, errDamagedLine) {
 		return read, err
 	}
@@ -70,7 +70,7 @@ func ordered(read func(visit func(File) error) error, choose func([]File) []File
 	if err := read(func(f File) error { lines = append(lines, f); return nil }); err != nil {
 		return nil, err
 	}
-	lines = choose(slices.DeleteFunc(lines, func(f File) bool { return f.Path == "" }))
+	lines = slices.DeleteFunc(lines, func(f File) bool { return f.Path == "" })
 	slices.SortStableFunc(lines, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return func(visit func(File) error) error {
 		for start, end := 0, 0; start < len(lines); start = end {
@@ -87,51 +87,42 @@ func ordered(read func(visit func(File) error) error, choose func([]File) []File
 	}, nil
 }
 
-// withoutSeams leaves out both lines wherever one does not follow the other by path. There
-// a misplaced block begins or ends, and may join the path of one line to the ID of another.
-func withoutSeams(lines []File) (sound []File) {
-	paths := make([]string, len(lines))
-	for i, f := range lines {
-		paths[i] = f.Path
-	}
-	slices.Sort(paths)
-	paths = slices.Compact(paths)
-	seamAfter := func(i int) bool {
-		if i < 0 || i+1 == len(lines) {
-			return false
+// copySoundLines copies a manifest without its damaged lines. It takes the head from any
+// line, since the lines may have been sorted, and makes one up if none is left.
+func copySoundLines(out io.Writer, in *os.File) error {
+	var head manifestHead
+	hasChecksums := false
+	err := eachLine(in, func(text []byte) {
+		hasChecksums = hasChecksums || checkLine(text, true) == nil
+		if head.Version == 0 {
+			head, _ = decodeHead(text) // it stays zero unless this line is one
 		}
-		this, _ := slices.BinarySearch(paths, lines[i].Path)
-		next, _ := slices.BinarySearch(paths, lines[i+1].Path)
-		return next != this && next != this+1
+	})
+	if err != nil {
+		return err
 	}
-	for i, f := range lines {
-		if !seamAfter(i-1) && !seamAfter(i) {
-			sound = append(sound, f)
+	w := bufio.NewWriter(out)
+	_, _ = w.Write(uncheckedHead(head)) // Flush reports the error
+	err = eachLine(in, func(text []byte) {
+		if f, err := decodeFile(text); err == nil && f.Path != "" && checkLine(text, hasChecksums) == nil {
+			_, _ = w.Write(append(text, '\n'))
 		}
-	}
-	return sound
+	})
+	return cmp.Or(err, w.Flush())
 }
 
-// copySoundLines copies a manifest without the lines that do not decode. It makes up a damaged head.
-func copySoundLines(out io.Writer, in io.Reader) error {
-	lines, w := bufio.NewReader(userfile.Text(in)), bufio.NewWriter(out)
-	text, err := lines.ReadBytes('\n')
-	var head manifestHead
-	if json.Unmarshal(text, &head) != nil || head.Version < 1 {
-		head = manifestHead{Version: manifestVersion}
-	}
-	_ = json.NewEncoder(w).Encode(head) // Flush reports the error
-	for ; len(text) > 0; text, err = lines.ReadBytes('\n') {
-		var line manifestLine
-		if len(text) < MaxManifestLine && json.Unmarshal(text, &line) == nil && line.Path != "" {
-			_, _ = w.Write(text)
+// eachLine visits the lines of a file that are not too long for a manifest.
+func eachLine(in *os.File, visit func(text []byte)) error {
+	lines := bufio.NewReader(userfile.Text(fromStart(in)))
+	for {
+		text, err := lines.ReadBytes('\n')
+		if len(text) < MaxManifestLine {
+			visit(bytes.TrimSpace(text))
 		}
-		if err != nil {
-			break
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return cmp.Or(err, w.Flush())
 }

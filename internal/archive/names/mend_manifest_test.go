@@ -2,6 +2,7 @@ package names_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,10 +97,7 @@ func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
 	f.WantNames("a b")
 }
 
-// Known issue (harm): A manifest's lines have no checksum, so `recover` keeps a changed line that still decodes and
-// is in order, as an extra name or version.
-// To avoid it: Drop that name.
-func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
+func TestRecoverReplacesADamagedLineThatIsInOrder(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(2)
@@ -108,27 +106,48 @@ func TestKnownBugRecoverKeepsADamagedLineThatIsInOrder(t *testing.T) {
 	damaged := bytes.Replace(must(os.ReadFile(f.Path(archive.ManifestFile))), []byte(`/1"`), []byte(`/3"`), 1)
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), damaged, 0o600))
 	_, err := f.RecoverInPlace(f.Genesis)
-	if check(t, err); f.Names() != "0 1 3" {
-		t.Fatal("the known bug did not show:", f.Names())
-	}
-	t.Skip("known bug: there is a name that was never imported")
+	check(t, err)
+	f.WantNames("0 1")
 }
 
-// Known issue (harm): `recover` takes a manifest that was sorted in another order for damaged, and leaves out most
-// names that the mesh lacks. It keeps the old file.
-// To avoid it: Do not edit the manifest, or import again.
-func TestKnownBugMendingAReorderedManifestLeavesOutSoundLines(t *testing.T) {
+func TestMendingKeepsExactlyTheSoundLinesWhateverTheirOrder(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
-	f.ImportFiles(5)
-	lines := slices.Collect(bytes.Lines(must(os.ReadFile(f.Path(archive.ManifestFile)))))
-	slices.Reverse(lines[1:])
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), bytes.Join(lines, nil), 0o600))
-	must(names.MendManifest(f.Archive))
-	files := 0
-	check(t, names.Files(f.Archive, func(names.File) error { files++; return nil }))
-	if files == 5 {
-		t.Fatal("the known bug did not show")
+	f.ImportFiles(12)
+	f.Write("3", []byte("a second version"))
+	f.Reimport()
+	path, all := f.Path(archive.ManifestFile), archivetest.Entries(f.Archive)
+	text := must(os.ReadFile(path))
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		lines := slices.Collect(bytes.Lines(bytes.Clone(text))) // the head, and then one for each entry
+		damaged, want := r.IntN(len(lines)), slices.Clone(all)
+		if seed%4 > 0 {
+			line := lines[damaged]
+			line[r.IntN(len(line)-1)] ^= 1 << r.IntN(8)
+			if damaged > 0 {
+				want = slices.Delete(want, damaged-1, damaged)
+			}
+		}
+		if seed%2 == 0 {
+			r.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		}
+		check(t, os.WriteFile(path, bytes.Join(lines, nil), 0o600))
+		if names.Entries(f.Archive, func(names.File) error { return nil }) == nil {
+			t.Fatalf("seed %d: the damage was not noticed", seed)
+		}
+		must(names.MendManifest(f.Archive))
+		if got := archivetest.Entries(f.Archive); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: got\n%+v\nwant\n%+v", seed, got, want)
+		}
 	}
-	t.Skipf("known bug: %d of 5 names are left", files)
+}
+
+func TestMendingAManifestWithoutChecksumsKeepsEveryLineThatDecodes(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	line := func(name string) string { return archivetest.FileLine("/"+name, name[0], `"mode":33188`) }
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(line("d"), line("b"), line("x")[:30], line("c"), line("a")), 0o600))
+	must(names.MendManifest(f.Archive))
+	f.WantNames("a b c d")
 }

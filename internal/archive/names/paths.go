@@ -59,7 +59,7 @@ func LastLink(path string) string {
 	return ""
 }
 
-// within reports whether path is folder, or lies under it.
-func within(path, folder string) bool {
+// Within reports whether path is folder, or lies under it.
+func Within(path, folder string) bool {
 	return path == folder || strings.HasPrefix(path, strings.TrimSuffix(folder, "/")+"/")
 }

@@ -89,10 +89,7 @@ func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
 	}
 }
 
-// Known issue (harm): After starting again with the same key and the same records, an import can lose to older
-// names.
-// To avoid it: Start again under a new key.
-func TestKnownBugAnImportLosesAfterStartingAgainWithTheSameKeyAndRecords(t *testing.T) {
+func TestAnImportOutranksOlderNamesAfterStartingAgainWithTheSameKeyAndRecords(t *testing.T) {
 	t.Parallel()
 	old, f := archivetest.NewFixture(t, 0), archivetest.NewFixture(t, 0)
 	check(t, f.Close())
@@ -106,8 +103,10 @@ func TestKnownBugAnImportLosesAfterStartingAgainWithTheSameKeyAndRecords(t *test
 	check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) error {
 		return names.ReadManifest(f.Archive, "the old one", bytes.NewReader(must(os.ReadFile(old.Path(archive.ManifestFile)))), nil, visit)
 	}))
-	if must(names.Resolve(f.Archive, f.DataPath("a")))[0] == edit {
-		t.Fatal("the known bug did not show")
+	if must(names.Resolve(f.Archive, f.DataPath("a")))[0] != edit {
+		t.Error("the old chain's revisions outrank the edit")
 	}
-	t.Skip("known bug: both chains have the same first change, so the old one's revisions outrank the edit")
+	if items := f.Version.Totals().Items; items != 1 {
+		t.Errorf("the catalog has %d items", items)
+	}
 }

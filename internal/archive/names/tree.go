@@ -97,7 +97,7 @@ func Tree(a *archive.Archive, path string, visit func(File) error) error {
 	var itself *File
 	err := Entries(a, func(f File) error {
 		switch {
-		case f.Earlier || !within(f.Path, path):
+		case f.Earlier || !Within(f.Path, path):
 		case f.Path == path && f.Link != "":
 			itself = &f
 		case !slices.ContainsFunc(seen.above(f), func(leaf File) bool { return leaf.Link != "" }):

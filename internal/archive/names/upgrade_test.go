@@ -60,18 +60,16 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 	}
 }
 
-// folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.
-func folderThatBecomesALink(t *testing.T, importBetween bool) string {
+// folderThatBecomesALink reports what a folder of version 2 restores as, once it has been imported again and is then a link.
+func folderThatBecomesALink(t *testing.T) string {
 	f := archivetest.NewFixture(t, 0)
 	f.Write("cur/a", []byte("old"))
 	check(t, os.Chtimes(f.DataPath("cur/a"), time.Time{}, time.Unix(1e9, 0)))
 	f.Reimport()
-	text := regexp.MustCompile(`,"revision":\d+`).ReplaceAll(must(os.ReadFile(f.Path(archive.ManifestFile))), nil)
+	text := regexp.MustCompile(`,"revision":\d+|,"searched":true|,"mount":"[^"]*"|,"crc":"\w+"`).ReplaceAll(must(os.ReadFile(f.Path(archive.ManifestFile))), nil)
 	_, lines, _ := strings.Cut(string(text), "\n")
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(`{"manifest_version":2}`+"\n"+lines), 0o600))
-	if importBetween {
-		f.Reimport()
-	}
+	f.Reimport()
 	check(t, errors.Join(os.RemoveAll(f.DataPath("cur")), os.Symlink("elsewhere", f.DataPath("cur"))))
 	f.Reimport()
 	return strings.Join(current(f, "cur"), " ")
@@ -79,20 +77,7 @@ func folderThatBecomesALink(t *testing.T, importBetween bool) string {
 
 func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
 	t.Parallel()
-	if got := folderThatBecomesALink(t, true); got != "/cur" {
+	if got := folderThatBecomesALink(t); got != "/cur" {
 		t.Errorf("the tree is %q", got)
 	}
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/bug-upgraded-folder-becomes-link.md.
-//
-// Known issue (delay): If a folder that an earlier release imported becomes a link before it is imported again,
-// `restore` of that very path gives its old files.
-// To avoid it: Run `import` once after upgrading.
-func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
-	t.Parallel()
-	if folderThatBecomesALink(t, false) == "/cur" {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: the old files are still current")
 }

@@ -1,10 +1,8 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -12,8 +10,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 )
 
 // An imported file may give no bytes for originalPatience before holders are asked
@@ -42,11 +39,12 @@ type Original struct {
 	Patience time.Duration
 }
 
-// Check returns nil if the file has its item's bytes.
+// Check returns nil if the file has its item's bytes, and they hold no secret key.
+// An earlier release may have listed the file without finding one.
 func (o Original) Check(ctx context.Context) error {
 	data := o.Open(ctx)
 	defer data.Close()
-	id, err := content.Hash(data, o.Item.Size, nil)
+	id, err := intake.Hash(data, o.Item.Size, nil)
 	if err == nil && id != o.Item.ID {
 		err = errChanged
 	}
@@ -72,14 +70,14 @@ func (o Original) Open(ctx context.Context) io.ReadCloser {
 func (o Original) copyTo(w *io.PipeWriter) error {
 	patiently := func(call func() error) error { return watched(o.Patience, func() { w.CloseWithError(errHung) }, call) }
 	var f *os.File
-	if err := patiently(func() (err error) { f, err = OpenPublic(o.Path, o.Item.Size); return err }); err != nil {
+	if err := patiently(func() (err error) { f, err = openOriginal(o.Path); return err }); err != nil {
 		return err
 	}
 	defer func() { go f.Close() }() // which may hang as well
 	buffer := make([]byte, min(o.Item.Size, originalStep))
 	for left := o.Item.Size; left > 0; {
 		step := buffer[:min(left, originalStep)]
-		if err := patiently(func() error { _, err := io.ReadFull(f, step); return err }); errors.Is(err, io.EOF) {
+		if err := patiently(func() error { _, err := io.ReadFull(f, step); return err }); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return errChanged
 		} else if err != nil {
 			return err
@@ -90,6 +88,18 @@ func (o Original) copyTo(w *io.PipeWriter) error {
 		left -= uint64(len(step))
 	}
 	return nil
+}
+
+// openOriginal does not compare sizes, since some file systems state wrong ones.
+func openOriginal(path string) (*os.File, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(errChanged, err, f.Close())
+	}
+	return f, nil
 }
 
 // watched makes a call on a disk, and runs hung if that outlasts patience.
@@ -121,33 +131,4 @@ func StatPatiently(ctx context.Context, path string) (fs.FileInfo, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-var ErrSecret = errors.New("it holds a secret key, and all that is stored is public")
-
-// OpenPublic opens a file that must have the given size. Every file passes here before
-// it is listed or uploaded, so this is where a secret key is refused, with errSecret.
-func OpenPublic(path string, size uint64) (*os.File, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err = CheckSize(f, size); err == nil {
-		var secret bool
-		if secret, err = keys.HoldsSecret(f, int64(size)); secret {
-			err = cmp.Or(err, ErrSecret)
-		}
-	}
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
-func CheckSize(f *os.File, size uint64) error {
-	info, err := f.Stat()
-	if err == nil && uint64(info.Size()) != size {
-		err = fmt.Errorf("its size changed from %d to %d bytes", size, info.Size())
-	}
-	return err
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -19,8 +20,8 @@ func (s *Store) Dropped(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]uint64
 		sought[id] = true
 	}
 	for ; seq > 0 && len(sought) > 0; seq-- {
-		if err := s.edits(seq, func(id mesh.ItemID, drops bool) {
-			if drops && sought[id] {
+		if err := s.edits(seq, func(id mesh.ItemID, value []byte) {
+			if len(value) == 0 && sought[id] {
 				dropped[id] = seq
 				delete(sought, id)
 			}
@@ -34,14 +35,49 @@ func (s *Store) Dropped(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]uint64
 // EditedSince calls visit for each item that a change after seq lists or drops, once for each such change.
 func (s *Store) EditedSince(seq uint64, visit func(mesh.ItemID)) error {
 	for seq++; seq <= s.Head().Seq; seq++ {
-		if err := s.edits(seq, func(id mesh.ItemID, _ bool) { visit(id) }); err != nil {
+		if err := s.edits(seq, func(id mesh.ItemID, _ []byte) { visit(id) }); err != nil {
 			return fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
 		}
 	}
 	return nil
 }
 
-func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, drops bool)) error {
+// An Arrival is an item as it was when it entered the catalog, and the change that listed it.
+type Arrival struct {
+	Item
+	Seq uint64
+}
+
+// Arrivals returns the arrival of each of the items that version seq has. If an item was
+// dropped and listed again, that is its last arrival.
+// It reads back from seq until it has met a drop of each, so often to the first change.
+func (s *Store) Arrivals(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]Arrival, error) {
+	sought, first := make(map[mesh.ItemID]bool, len(items)), map[mesh.ItemID]Arrival{}
+	for _, id := range items {
+		sought[id] = true
+	}
+	for ; seq > 0 && len(sought) > 0; seq-- {
+		var malformed error
+		err := s.edits(seq, func(id mesh.ItemID, value []byte) {
+			switch {
+			case !sought[id]:
+			case len(value) == 0:
+				delete(sought, id)
+			default:
+				var it Item
+				malformed = cmp.Or(malformed, it.decode(id, value))
+				first[id] = Arrival{it, seq}
+			}
+		})
+		if err := cmp.Or(err, malformed); err != nil {
+			return nil, fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
+		}
+	}
+	return first, nil
+}
+
+// edits calls visit with the record of each item in a change. A drop's is empty.
+func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, value []byte)) error {
 	h, err := s.Header(seq)
 	if err != nil {
 		return err
@@ -51,7 +87,7 @@ func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, drops bool)) error 
 		return err
 	}
 	defer file.Close()
-	_, err = ReadEdits(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), visit)
+	_, err = readRecords(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), visit)
 	return err
 }
 
@@ -59,6 +95,10 @@ func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, drops bool)) error 
 // or drops. It returns the change's charter, or nil if it has none. Only a nil
 // error shows that the body, and so what visit was told, is the one that h signs.
 func ReadEdits(h *Header, body io.Reader, visit func(id mesh.ItemID, drops bool)) (*mesh.Charter, error) {
+	return readRecords(h, body, func(id mesh.ItemID, value []byte) { visit(id, len(value) == 0) })
+}
+
+func readRecords(h *Header, body io.Reader, visit func(id mesh.ItemID, value []byte)) (*mesh.Charter, error) {
 	hash := sha256.New()
 	body = io.TeeReader(body, hash)
 	charter, err := io.ReadAll(io.LimitReader(body, int64(h.CharterBytes)))
@@ -74,7 +114,7 @@ func ReadEdits(h *Header, body io.Reader, visit func(id mesh.ItemID, drops bool)
 		if !whole {
 			return 0, nil, nil
 		}
-		visit(mesh.ItemID(*r.Key), len(r.Value) == 0)
+		visit(mesh.ItemID(*r.Key), r.Value)
 		return len(data) - len(rest), data[:0], nil
 	})
 	for records.Scan() { //nolint:revive // splitting does the work

@@ -35,8 +35,8 @@ func TestASecretKeyIsKnownByItsContents(t *testing.T) {
 		"a manual":        {`A key file has "secret_seed": "...".`, false},
 		"empty":           {"", false},
 	} {
-		if got, err := HoldsSecret(strings.NewReader(c.text), int64(len(c.text))); got != c.secret || err != nil {
-			t.Errorf("%s: got %v, %v", name, got, err)
+		if got := ContainsSeed([]byte(c.text)); got != c.secret {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"iter"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,14 +16,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
 const importAhead = 1 << 14
+
+// Importing says how a folder is imported.
+type Importing struct {
+	// AssumeDeleted takes missing files for deleted even if their disk seems not to be mounted.
+	AssumeDeleted bool
+}
 
 // Imported says what ImportFolder found.
 type Imported struct {
@@ -34,20 +40,34 @@ type Imported struct {
 	// Displaced are names that a file or link now has in place of a folder, or the
 	// reverse, and the names under such a folder. They too stay, as earlier versions.
 	Displaced archive.Listing[string] `json:"displaced"`
-	// Skipped are devices, secret keys and the archive's own files. Unreadable are
-	// files and folders that should have been imported.
-	Skipped    archive.Listing[archive.Problem] `json:"skipped"`
+	// Deleted are the paths that the manifest has and the folder no longer does. Their
+	// names and items stay, but restore leaves them out.
+	Deleted archive.Listing[string] `json:"deleted"`
+	// Skipped are devices, key files and the archive's own files.
+	Skipped archive.Listing[archive.Problem] `json:"skipped"`
+	// Refused are files that hold or may hold a secret key beside other data, and key files
+	// that an earlier import listed.
+	Refused archive.Listing[archive.Problem] `json:"refused"`
+	// Unreadable are files and folders that should have been imported.
 	Unreadable archive.Listing[archive.Problem] `json:"unreadable"`
+	// AttributesLeft are imported files with extended attributes that are not kept.
+	AttributesLeft archive.Listing[archive.Problem] `json:"attributes_left"`
 	names.NamesKept
 }
 
-// ImportFolder records every file, link and folder under root in the manifest, and
-// adds the items that are new to the catalog, with no holders yet. It takes no name
-// away. A file whose stamp is unchanged is not read again, so an interrupted import resumes.
+// ImportFolder is Import with the defaults.
+func ImportFolder(ctx context.Context, a *archive.Archive, root string) (*Imported, error) {
+	return Import(ctx, a, root, Importing{})
+}
+
+// Import records every file, link and folder under root in the manifest, and adds the items
+// that are new to the catalog, with no holders yet. It marks the names of deleted files,
+// and takes none away.
+// A file whose stamp is unchanged is not read again, so an interrupted import resumes.
 //
 // The folder and the old manifest are merged as two streams, and the new items
 // are sorted on disk, so memory does not grow with the number of files.
-func ImportFolder(ctx context.Context, a *archive.Archive, root string) (*Imported, error) {
+func Import(ctx context.Context, a *archive.Archive, root string, how Importing) (*Imported, error) {
 	lock, err := a.LockManifest()
 	if err != nil {
 		return nil, err
@@ -66,7 +86,7 @@ func ImportFolder(ctx context.Context, a *archive.Archive, root string) (*Import
 		return nil, err
 	}
 	im.behind = len(unmerged) > 0
-	files, err := im.walk(ctx, root)
+	files, err := im.startWalk(ctx, root, how)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +108,7 @@ func ImportFolder(ctx context.Context, a *archive.Archive, root string) (*Import
 
 type importer struct {
 	archive  *archive.Archive
+	walk     *walk
 	items    *inventory.Sorter
 	began    int64
 	revision uint64
@@ -101,8 +122,8 @@ type importer struct {
 	report Imported
 }
 
-// walk lists what is under root, which may itself be a link, until ctx ends.
-func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]names.File], error) {
+// startWalk lists what is under root, which may itself be a link, until ctx ends.
+func (im *importer) startWalk(ctx context.Context, root string, how Importing) (iter.Seq[[]names.File], error) {
 	root, err := names.Absolute(root)
 	if err != nil {
 		return nil, err
@@ -111,12 +132,10 @@ func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]names.Fil
 	if err != nil {
 		return nil, err
 	}
-	w := walk{
-		inMemory:   map[uint64]bool{},
-		through:    len(names.LastLink(root)),
-		skipped:    func(path, why string) { im.leaveOut(&im.report.Skipped, path, why) },
-		unreadable: func(path, why string) { im.leaveOut(&im.report.Unreadable, path, why) },
-	}
+	w := newWalk(root)
+	im.walk, w.assumeDeleted = w, how.AssumeDeleted
+	w.skips = func(path, why string) { im.note(&im.report.Skipped, path, why) }
+	w.problems = func(path, why string) { im.note(&im.report.Unreadable, path, why) }
 	for _, path := range []string{im.archive.Dir, im.archive.KeyPath} {
 		if info, err := os.Stat(path); err == nil {
 			w.private = append(w.private, info)
@@ -131,6 +150,8 @@ func (im *importer) walk(ctx context.Context, root string) (iter.Seq[[]names.Fil
 type entry struct {
 	old     []names.File // its versions in the old manifest
 	found   *names.File  // by this import, if it did
+	failure error        // why found could not be hashed
+	deleted bool
 	hashing sync.WaitGroup
 }
 
@@ -158,7 +179,18 @@ func (im *importer) merge(ctx context.Context, files iter.Seq[[]names.File], wri
 // record writes a path's versions, with what was found as the newest.
 func (im *importer) record(e *entry, write func(names.File) error) error {
 	versions := e.old
-	if f := e.found; f != nil {
+	switch f := e.found; {
+	case e.deleted:
+		versions[0].Deleted = im.began
+		im.report.Deleted.Add(versions[0].Path)
+	case e.failure != nil:
+		if err := im.reportFailure(e); err != nil {
+			return err
+		}
+	case f != nil:
+		if f.AttributesLeft != "" {
+			im.note(&im.report.AttributesLeft, f.Path, f.AttributesLeft)
+		}
 		if versions = im.withNewest(*f, e.old); f.IsRegular() {
 			if err := im.items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0); err != nil {
 				return err
@@ -180,6 +212,39 @@ func (im *importer) record(e *entry, write func(names.File) error) error {
 	return nil
 }
 
+// reportFailure notes why a file that was found is not imported. Its old versions stay as they are.
+func (im *importer) reportFailure(e *entry) error {
+	list, why := &im.report.Unreadable, e.failure.Error()
+	switch {
+	case errors.Is(e.failure, intake.ErrUnsearchable):
+		list = &im.report.Refused
+	case errors.Is(e.failure, intake.ErrSecretKey):
+		list = &im.report.Refused
+		if id, exposed, err := im.exposed(e); err != nil {
+			return err
+		} else if exposed {
+			why = fmt.Sprintf("it holds a secret key, and an earlier import listed it as item %s, so the key may be public; replace the key, and drop that item", id)
+		} else if _, err := keys.Load(e.found.Path); err == nil { // no data is lost by leaving it out
+			list = &im.report.Skipped
+		}
+	}
+	im.note(list, e.found.Path, why)
+	return nil
+}
+
+// exposed returns an item of the catalog that has the bytes of a file with a secret key, or
+// is a version of that file that was never searched.
+func (im *importer) exposed(e *entry) (id mesh.ItemID, listed bool, err error) {
+	for _, f := range slices.Concat([]names.File{*e.found}, e.old) {
+		if f.IsRegular() && !f.Searched {
+			if _, listed, err := im.archive.Version.Item(f.ID); listed || err != nil {
+				return f.ID, listed, err
+			}
+		}
+	}
+	return id, false, nil
+}
+
 func ofVersion1(f names.File) bool {
 	return f.Mode == 0 && f.Revision == 0 && f.IsRegular() && !f.Dropped
 }
@@ -196,10 +261,13 @@ func (im *importer) completeDrops() error {
 // withNewest returns the versions of a path at which f was found.
 func (im *importer) withNewest(f names.File, old []names.File) []names.File {
 	if f.Imported = im.began; len(old) > 0 && old[0].IsCurrent() {
-		if !old[0].SameContent(f) {
+		if last := old[0]; !last.SameContent(f) {
 			im.report.Replaced.Add(f.Path)
-		} else if f.Imported, f.Revision, f.Inherited = old[0].Imported, old[0].Revision, old[0].Inherited; f == old[0] && !im.behind && f.Revision > 0 {
-			return old
+		} else {
+			f.Imported, f.Revision, f.Inherited, f.Inventoried = last.Imported, last.Revision, last.Inherited, last.Inventoried
+			if f == last && !im.behind && f.Revision > 0 {
+				return old
+			}
 		}
 	}
 	f.Revision, f.Inherited = im.revision, 0
@@ -216,33 +284,32 @@ func (im *importer) pair(ctx context.Context, files iter.Seq[[]names.File], entr
 		switch {
 		case err != nil:
 			return err
-		case ctx.Err() != nil, found == nil:
+		case ctx.Err() != nil:
+		case found == nil:
+			e.deleted = im.walk.wasDeleted(old[0])
+		case old != nil && im.walk.isBareMountPoint(old[0]):
 		case !found[0].IsRegular():
 			e.found = &found[0]
 		case old != nil && old[0].VouchesFor(found[0]):
-			found[0].ID = old[0].ID
+			found[0].ID, found[0].Searched = old[0].ID, true
 			e.found = im.count(&found[0])
 		default:
+			e.found = &found[0]
 			e.hashing.Add(1)
-			hashers.Go(func() error { defer e.hashing.Done(); e.found = im.hash(ctx, found[0]); return nil })
+			hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.hash(ctx, e.found); return nil })
 		}
 		entries <- e
 	}
 	return err
 }
 
-// hash returns f with its ID, or nil if it cannot be read.
-func (im *importer) hash(ctx context.Context, f names.File) *names.File {
-	var err error
+func (im *importer) hash(ctx context.Context, f *names.File) error {
 	f.Unsettled = f.Unsettled || f.ModifiedNear(im.archive.Now())
-	if f.ID, err = HashFile(ctx, f.Path, f.Size); errors.Is(err, transfer.ErrSecret) {
-		im.leaveOut(&im.report.Skipped, f.Path, err.Error())
-		return nil
-	} else if err != nil {
-		im.leaveOut(&im.report.Unreadable, f.Path, err.Error())
-		return nil
+	err := HashFile(ctx, f)
+	if err == nil {
+		im.count(f)
 	}
-	return im.count(&f)
+	return err
 }
 
 func (im *importer) count(f *names.File) *names.File {
@@ -254,26 +321,8 @@ func (im *importer) count(f *names.File) *names.File {
 	return f
 }
 
-func (im *importer) leaveOut(list *archive.Listing[archive.Problem], path, why string) {
+func (im *importer) note(list *archive.Listing[archive.Problem], path, why string) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	list.Add(archive.Problem{What: path, Why: why})
-}
-
-// HashFile returns the ID of a file, which must keep the given size throughout.
-func HashFile(ctx context.Context, path string, size uint64) (mesh.ItemID, error) {
-	if err := catalog.CheckSize(size); err != nil {
-		return mesh.ItemID{}, err
-	}
-	f, err := transfer.OpenPublic(path, size)
-	if err != nil {
-		return mesh.ItemID{}, err
-	}
-	defer f.Close()
-	defer context.AfterFunc(ctx, func() { f.Close() })()
-	id, err := content.Hash(io.LimitReader(f, int64(size)), size, nil)
-	if err != nil {
-		return id, err
-	}
-	return id, transfer.CheckSize(f, size)
 }

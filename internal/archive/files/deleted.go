@@ -1,0 +1,120 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+)
+
+// A path that the manifest has and a walk did not find was deleted, unless the walk could
+// not have seen it. It could not if a folder above it was unreadable, if it lies behind a
+// link, or if its file system is not mounted.
+
+// mountPoints lists the system's mount points. Tests replace it, since they cannot mount.
+var mountPoints = func() map[string]bool {
+	// An automounter's own mount is there whether or not the disk is.
+	list, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "autofs", false })
+	points := make(map[string]bool, len(list)) // if there is no list, every File.Mount stays unknown
+	for _, m := range list {
+		points[m.Mountpoint] = true
+	}
+	return points
+}
+
+// mountOf returns the mount point of a path at or under the walk's root, or nothing if it is unknown.
+func (w *walk) mountOf(path string) string {
+	if w.realRoot == "" {
+		return ""
+	}
+	for path = filepath.Join(w.realRoot, path[len(w.root):]); !w.mounts[path]; path = filepath.Dir(path) {
+		if path == "/" {
+			return ""
+		}
+	}
+	return path
+}
+
+// unmounted reports whether the file system that held an entry is known not to be mounted.
+func (w *walk) unmounted(old names.File) bool { return old.Mount != "" && !w.mounts[old.Mount] }
+
+// isBareMountPoint reports whether a folder that was found only stands in for the one in the manifest.
+func (w *walk) isBareMountPoint(old names.File) bool {
+	return old.IsFolder() && !w.assumeDeleted && w.unmounted(old) && isEmptyFolder(old.Path)
+}
+
+// wasDeleted reports whether an entry that the walk has passed without finding it was
+// deleted. If that cannot be told for want of a mounted disk, it reports the problem.
+func (w *walk) wasDeleted(old names.File) bool {
+	path := filepath.Clean(old.Path)
+	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) {
+		return false
+	}
+	for above := path; names.Within(above, w.root); above = filepath.Dir(above) {
+		if w.unseen[above] {
+			return false
+		} else if above == "/" {
+			break
+		}
+	}
+	if w.assumeDeleted {
+		return true
+	}
+	if folder := filepath.Dir(path); folder != w.lastShort { // a disk may have gone during the walk
+		w.lastShort, w.mounts = folder, mountPoints()
+	}
+	where, why := old.Mount, "it is not mounted"
+	if old.Mount == "" { // an earlier release imported it, and an empty folder is the only sign
+		where, why = emptyFolderAbove(path), "it is empty, as if its disk were not mounted"
+	} else if !w.unmounted(old) {
+		where = ""
+	}
+	if where == "" {
+		return true
+	}
+	if !w.doubted[where] {
+		w.doubted[where] = true
+		w.problems(where, fmt.Sprintf("%s, so files such as %q are missing; mount it, or give --assume-deleted if they are gone", why, old.Path))
+	}
+	return false
+}
+
+// mayBeBehindLink reports whether an entry may have been imported through a link under the
+// root, which this walk does not follow. Before version 3 that was not recorded.
+func (w *walk) mayBeBehindLink(old names.File) bool {
+	if old.Through <= len(w.root) && old.Revision > 0 {
+		return false
+	}
+	link := names.LastLink(filepath.Dir(old.Path))
+	return len(link) > len(w.root) && (old.Through >= len(link) || old.Revision == 0)
+}
+
+// emptyFolderAbove returns the nearest folder above path that exists, if it is empty.
+func emptyFolderAbove(path string) string {
+	for path != "/" {
+		path = filepath.Dir(path)
+		if _, err := os.Lstat(path); err == nil {
+			break
+		}
+	}
+	if !isEmptyFolder(path) {
+		return ""
+	}
+	return path
+}
+
+func isEmptyFolder(path string) bool {
+	dir, err := os.Open(strings.TrimSuffix(path, "/") + "/") // the slash keeps it from opening a pipe
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	_, err = dir.Readdirnames(1)
+	return errors.Is(err, io.EOF)
+}

@@ -1,0 +1,174 @@
+package files_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+)
+
+// onDisk describes everything under a folder, by relative path.
+func onDisk(t *testing.T, root string) map[string]string {
+	found := map[string]string{}
+	check(t, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch path := filepath.Join(root, name); {
+		case err != nil || name == ".":
+		case entry.IsDir():
+			found[name] = "folder"
+		case entry.Type().IsRegular():
+			found[name] = string(must(os.ReadFile(path)))
+		default:
+			found[name] = "link to " + must(os.Readlink(path))
+		}
+		return err
+	}))
+	return found
+}
+
+// restored places what was imported, and describes what a restore of one folder gives.
+func restored(f *archivetest.Fixture, folder string, deleted bool) map[string]string {
+	must(place.Place(f.T.Context(), f.Archive, 1, f.How))
+	target := f.T.TempDir()
+	got := must(files.Restore(f.T.Context(), f.Archive, f.DataPath(folder), target, files.Restoring{Fetcher: f.How.Fetcher, Deleted: deleted}))
+	if got.Failed.Count > 0 {
+		f.T.Fatalf("%+v", got)
+	}
+	return onDisk(f.T, target)
+}
+
+func wantRestored(f *archivetest.Fixture, folder string, deleted bool, want string) {
+	f.T.Helper()
+	if got := strings.Join(slices.Sorted(maps.Keys(restored(f, folder, deleted))), " "); got != want {
+		f.T.Errorf("restoring %q gives %q, want %q", folder, got, want)
+	}
+}
+
+func TestRestoreGivesTheFolderAsItWasLastImportedAndNoItemIsLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f, r := archivetest.NewFixture(t, 1), rand.New(rand.NewPCG(seed, 0))
+		anyName := func() string {
+			return filepath.Join([]string{"a", "b", "a.b"}[r.IntN(3)], []string{"", "a", "b"}[r.IntN(3)], []string{"", "", "c"}[r.IntN(3)])
+		}
+		var backup string // an older copy of the manifest
+		for round := range 8 {
+			for range 5 { // an edit that the folder does not allow is left out
+				path := f.DataPath(anyName())
+				_ = os.MkdirAll(filepath.Dir(path), 0o755)
+				switch r.IntN(6) {
+				case 0:
+					_ = os.RemoveAll(path)
+				case 1:
+					_ = os.Rename(f.DataPath(anyName()), path)
+				case 2:
+					_ = errors.Join(os.RemoveAll(path), os.Symlink("/absent/target", path))
+				default:
+					_ = errors.Join(os.RemoveAll(path), os.WriteFile(path, fmt.Append(nil, r.IntN(6)), 0o644))
+				}
+			}
+			items := f.Version.Totals().Items
+			f.Reimport()
+			if backup != "" {
+				check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) error {
+					return names.ReadManifest(f.Archive, "the backup", strings.NewReader(backup), nil, visit)
+				}))
+			}
+			if r.IntN(2) == 0 {
+				backup = string(must(os.ReadFile(f.Path(archive.ManifestFile))))
+			}
+			if got, want := restored(f, "", false), onDisk(t, f.Data); !maps.Equal(got, want) || f.Version.Totals().Items < items {
+				t.Fatalf("seed %d, round %d: got %v, want %v", seed, round, got, want)
+			}
+		}
+	}
+}
+
+func TestDeletedFilesKeepTheirNamesAndCanBeRestored(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	for _, name := range []string{"kept", "set/early", "set/late"} {
+		f.Write(name, []byte(name))
+	}
+	f.Reimport()
+	wantRestored(f, "", false, "kept set set/early set/late")
+	for _, name := range []string{"set/early", "set"} {
+		check(t, os.RemoveAll(f.DataPath(name)))
+		if got := f.Reimport(); got.Deleted.Count == 0 || got.Unreadable.Count > 0 {
+			t.Errorf("%+v", got)
+		}
+	}
+	f.WantNames("kept set/early set/late")
+	wantRestored(f, "", false, "kept")
+	wantRestored(f, "", true, "kept set set/early set/late")
+	wantRestored(f, "set", false, "late")
+	wantRestored(f, "set/early", false, "early")
+}
+
+func TestAnUnmountedDiskIsNotTakenForDeletions(t *testing.T) {
+	defer func(system func() map[string]bool) { *files.MountPoints = system }(*files.MountPoints)
+	for name, leave := range map[string]func(f *archivetest.Fixture){
+		"an empty mount point": func(f *archivetest.Fixture) { check(t, os.Mkdir(f.DataPath("disk"), 0o755)) },
+		"no mount point":       func(*archivetest.Fixture) {},
+		"an empty subfolder":   func(f *archivetest.Fixture) { check(t, os.MkdirAll(f.DataPath("disk/films"), 0o755)) },
+	} {
+		f := archivetest.NewFixture(t, 1)
+		f.Write("disk/films/a", []byte("a"))
+		f.Write("local", []byte("local"))
+		mounts := map[string]bool{"/": true, must(filepath.EvalSymlinks(f.DataPath("disk"))): true}
+		*files.MountPoints = func() map[string]bool { return mounts }
+		f.Reimport()
+		wantRestored(f, "", false, "disk disk/films disk/films/a local")
+
+		mounts = map[string]bool{"/": true}
+		check(t, errors.Join(os.RemoveAll(f.DataPath("disk")), os.Remove(f.DataPath("local"))))
+		leave(f)
+		for range 2 {
+			if got := f.Reimport(); got.Unreadable.Count != 1 {
+				t.Errorf("%s: %+v", name, got)
+			}
+			wantRestored(f, "", false, "disk disk/films disk/films/a")
+		}
+		must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true}))
+		if got := restored(f, "", false); !maps.Equal(got, onDisk(t, f.Data)) || f.Reimport().Unreadable.Count > 0 {
+			t.Errorf("%s: once they are assumed deleted, restore gives %v", name, got)
+		}
+	}
+}
+
+func TestAnEmptyFolderIsNotTakenForDeletionsIfItsMountIsUnknown(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	f.Write("in-use/other", nil)
+	check(t, os.Mkdir(f.DataPath("disk"), 0o755))
+	manifest := f.Version2(archivetest.FileLine("/disk/films/a", 1, `"mode":33188`), archivetest.FileLine("/in-use/b", 2, `"mode":33188`))
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), manifest, 0o600))
+	if got := f.Reimport(); got.Unreadable.Count != 1 || !slices.Equal(got.Deleted.First, []string{f.DataPath("in-use/b")}) {
+		t.Errorf("%+v", got)
+	}
+}
+
+// No user can read a path that is longer than the system allows, while root can read any folder.
+func TestAnUnreadableFolderIsNotTakenForDeletions(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	root := must(os.OpenRoot(f.Data))
+	defer root.Close()
+	deep := strings.Repeat("/"+strings.Repeat("x", 250), 20)
+	check(t, root.MkdirAll(deep[1:], 0o755))
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(archivetest.FileLine(deep+"/a", 1, `"mode":33188,"mount":"/"`)), 0o600))
+	if got := f.Reimport(); got.Unreadable.Count != 1 || got.Deleted.Count != 0 {
+		t.Errorf("%d are unreadable, and %d deleted", got.Unreadable.Count, got.Deleted.Count)
+	}
+}

@@ -1,0 +1,43 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
+)
+
+var errChanging = errors.New("it changed while it was read")
+
+// HashFile reads a file that a walk found, and gives it its ID and its real size.
+// It sets the ID also with intake's ErrSecretKey and ErrUnsearchable.
+func HashFile(ctx context.Context, f *names.File) error {
+	err := hashAtSize(ctx, f)
+	if wrong, ok := errors.AsType[*intake.SizeError](err); ok {
+		// Either someone is writing to the file, or its file system states no true sizes.
+		if info, err := os.Stat(f.Path); err != nil || !info.ModTime().Equal(f.ModTime()) {
+			return errors.Join(errChanging, err)
+		}
+		f.Size, f.Unsettled = wrong.Real, true
+		err = hashAtSize(ctx, f)
+	}
+	f.Searched = err == nil
+	return err
+}
+
+func hashAtSize(ctx context.Context, f *names.File) error {
+	if err := catalog.CheckSize(f.Size); err != nil {
+		return err
+	}
+	file, err := os.Open(f.Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	f.ID, err = intake.Hash(file, f.Size, nil)
+	return err
+}

@@ -1,0 +1,76 @@
+package files_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
+)
+
+func TestNoSecretKeyIsImportedOrUploaded(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	f.Write("snapshot/notes.txt", must(os.ReadFile(f.Path(archive.KeyFile))))
+	f.Write("snapshot/film", []byte("film"))
+	check(t, meshtest.Key("auditor").Save(f.DataPath("north")))
+	if got := f.Reimport(); got.Skipped.Count != 2 || got.Unreadable.Count != 0 || got.NewItems != 1 {
+		t.Errorf("%+v", got)
+	}
+	f.WantNames("snapshot/film")
+}
+
+// backupWithKey returns a gzip file of 100 KiB of noise and the archive's key.
+func backupWithKey(f *archivetest.Fixture) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	must(io.CopyN(w, rand.NewChaCha8([32]byte{}), 100<<10))
+	must(w.Write(bytes.Repeat(must(os.ReadFile(f.Path(archive.KeyFile))), 50)))
+	check(f.T, w.Close())
+	return packed.Bytes()
+}
+
+func TestABackupThatHoldsAKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	f.Write("backup.gz", backupWithKey(f))
+	if got := f.Reimport(); got.Refused.Count != 1 || got.NewItems != 0 {
+		t.Errorf("%+v", got)
+	}
+	f.WantNames("")
+}
+
+func TestAKeyThatAnEarlierReleaseListedIsReportedAndNeverUploaded(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	backup := backupWithKey(f)
+	id, path := f.Write("backup.gz", backup), f.DataPath("backup.gz")
+	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+	manifest := fmt.Sprintf(`{"manifest_version":3,"revision":7}
+{"path":%q,"id":"%s","size":%d,"mode":33188,"modified":1000000000000000000,"stamp":%q,"revision":7}
+`, path, id, len(backup), stamp.Of(must(os.Stat(path))))
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(manifest), 0o600))
+	check(t, f.Begin())
+	check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: uint64(len(backup))})}))
+
+	got := must(place.Place(t.Context(), f.Archive, 1, f.How))
+	if got.Failed.Count != 1 || !strings.Contains(got.Failed.First[0].Why, "secret key") {
+		t.Errorf("place: %+v", got)
+	}
+	f.WantCopies(0, id)
+	if got := f.Reimport(); got.Refused.Count != 1 || !strings.Contains(got.Refused.First[0].Why, id.String()) {
+		t.Errorf("import: %+v", got)
+	}
+	f.WantNames("backup.gz")
+}
