@@ -53,12 +53,14 @@ func belongsToSystem(name string) bool {
 const selinuxLabel = "security.selinux"
 
 // readAttributes gives f its extended attributes, and the names of those that cannot be kept.
-func readAttributes(f *names.File) error {
+// Trouble with them does not keep the file's contents from being imported.
+func readAttributes(f *names.File) {
 	list, err := readSized(func(into []byte) (int, error) { return unix.Listxattr(f.Path, into) })
 	if errors.Is(err, errors.ErrUnsupported) || err == nil && len(list) == 0 {
-		return nil
+		return
 	} else if err != nil {
-		return err
+		f.AttributesLeft = "any that it may have, since listing them fails: " + err.Error()
+		return
 	}
 	kept, room := attributes{}, maxAttributes
 	var left []string
@@ -74,7 +76,6 @@ func readAttributes(f *names.File) error {
 		}
 	}
 	f.Attributes, f.AttributesLeft = kept.encode(), strings.Join(left, " ")
-	return nil
 }
 
 // readSized makes a system call that tells the size of its result when given no buffer.

@@ -95,15 +95,16 @@ const (
 	maxAttribute = 64 << 10
 )
 
-// readExtras gives f its access control lists and extended attributes, and reports whether it could.
+// readExtras gives f its access control lists and extended attributes, and reports whether it could read the lists.
 func (w *walk) readExtras(f *names.File) bool {
 	var errAccess, errDefault error
 	if f.ACL, errAccess = ReadACL(f.Path, AccessACL); f.IsFolder() {
 		f.DefaultACL, errDefault = ReadACL(f.Path, DefaultACL)
 	}
-	err := cmp.Or(errAccess, errDefault, readAttributes(f))
+	readAttributes(f)
+	err := cmp.Or(errAccess, errDefault)
 	if err != nil {
-		w.unreadable(f.Path, "its access control list or extended attributes: "+err.Error())
+		w.unreadable(f.Path, "its access control list: "+err.Error())
 	}
 	return err == nil
 }
