@@ -7,6 +7,9 @@
 **Fix.** `intake.Hash` reads on to the end, and reports the real size if it differs. If the file's time of modification has not moved, `import` hashes it again at that size.
 `place` no longer compares stated sizes, and relies on the hash that it checks anyway.
 
+With rclone 1.60 we met a second fault: its mount answers every call about extended attributes with an I/O error, so `import` refused each file for its access control list.
+`import` now stores the contents of a file whose attributes cannot be listed, and says that they are not kept.
+
 **Options.** Reading one more byte and refusing the file is simpler, but such a mount could then never be imported. Hashing without a size in one pass would need a second
 hasher beside the one that writes tree files. The second read costs only the files whose size is wrong, and those are read at every import.
 

@@ -53,14 +53,14 @@ func belongsToSystem(name string) bool {
 const selinuxLabel = "security.selinux"
 
 // readAttributes gives f its extended attributes, and the names of those that cannot be kept.
-// Trouble with them does not keep the file's contents from being imported.
-func readAttributes(f *names.File) {
+// It reports whether the file system could list them, which some FUSE mounts never can.
+func readAttributes(f *names.File) (listed bool) {
 	list, err := readSized(func(into []byte) (int, error) { return unix.Listxattr(f.Path, into) })
 	if errors.Is(err, errors.ErrUnsupported) || err == nil && len(list) == 0 {
-		return
+		return true
 	} else if err != nil {
-		f.AttributesLeft = "any that it may have, since listing them fails: " + err.Error()
-		return
+		f.AttributesLeft = "any that it may have, and any access control list, since listing them fails: " + err.Error()
+		return false
 	}
 	kept, room := attributes{}, maxAttributes
 	var left []string
@@ -76,6 +76,7 @@ func readAttributes(f *names.File) {
 		}
 	}
 	f.Attributes, f.AttributesLeft = kept.encode(), strings.Join(left, " ")
+	return true
 }
 
 // readSized makes a system call that tells the size of its result when given no buffer.

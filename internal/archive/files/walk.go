@@ -95,13 +95,15 @@ const (
 	maxAttribute = 64 << 10
 )
 
-// readExtras gives f its access control lists and extended attributes, and reports whether it could read the lists.
+// readExtras gives f its access control lists and extended attributes, and reports whether to import it.
 func (w *walk) readExtras(f *names.File) bool {
+	if !readAttributes(f) {
+		return true // the contents are imported all the same
+	}
 	var errAccess, errDefault error
 	if f.ACL, errAccess = ReadACL(f.Path, AccessACL); f.IsFolder() {
 		f.DefaultACL, errDefault = ReadACL(f.Path, DefaultACL)
 	}
-	readAttributes(f)
 	err := cmp.Or(errAccess, errDefault)
 	if err != nil {
 		w.unreadable(f.Path, "its access control list: "+err.Error())
