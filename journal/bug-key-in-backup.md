@@ -22,8 +22,11 @@ The manifest marks files that passed it, so the first import after an upgrade re
 A signature that occurs by chance costs one decoder, which fails within a few KiB. The layer around it searches the same bytes all the same.
 Consecutive gzip members are joined into one stream, since bgzip may cut a key in two.
 
-**Bombs.** Deflate packs at most 1,032 bytes into one. The budget is 1 GiB plus 1,100 times the file's size, so a single layer always fits.
-At most 64 members are open, which bounds memory at about 8 MiB a file (calculated). A file beyond either bound is refused, and never passed.
+**Bombs.** Deflate packs at most 1,032 bytes into one. The budget is 16 GiB plus 1,100 times the file's size, so a single layer always fits. It began at 1 GiB, which refused a `.tgz` that held a gzipped blank disk image of 3 GB.
+At most 64 members are open, which bounds memory at about 8 MiB a file, or 256 MiB with bzip2 (calculated). A file beyond either bound is refused, and never passed.
+
+**Other methods of zip.** The first version unpacked only deflate, and a second test by a model found keys passing in zip files with bzip2 and LZMA. Now bzip2 is unpacked, and the rare methods are refused.
+Deflate64 is too common to refuse, since Windows writes it for large files, and our libraries have no decoder for it. So it is read as deflate for as long as the two agree.
 
 **Exit code.** A skipped key file loses nothing, so `import` exits with 0. A refused backup is data that the user asked to store, so it exits with 1.
 
@@ -40,7 +43,15 @@ At most 64 members are open, which bounds memory at about 8 MiB a file (calculat
 | gzip of that CSV | 4,274 | 118, or 505 unpacked |
 | zip of 8,192 files of 4 KiB | 3,585 | 68, or 241 unpacked |
 
-`import` hashes up to 8 files at once. One large compressed file goes at the speed of one core.
+The whole of `archive import`, from tmpfs, with the previous release and this one run alternately three times each. Other work kept the four cores busy, so these are seconds of processor time, user and system:
+
+| data | before | after |
+|---|---|---|
+| 8 random files, 1 GiB in all | 0.56 to 0.61 | 0.95 to 1.17 |
+| 8 `.tar.gz` files of Go's source, 303 MB that unpack to 1.1 GB | 0.14 | 3.04 to 3.17 |
+| Go's source as 11,478 files | 1.01 to 1.38 | 0.81 to 0.94 |
+
+Small files got cheaper, probably since they are no longer read twice. `import` hashes up to 8 files at once, so one large compressed file goes at the speed of one core. `place` pays the same again before an upload.
 
 **What remains.** A key that is encrypted, in base64 or under other compression is not found. Nor is one in an item that is already at providers and no longer on the archive's disks.
 

@@ -4,7 +4,9 @@ import (
 	"archive/tar"
 	"archive/zip"
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -187,9 +189,39 @@ func TestABombIsRefusedAndNeverPassed(t *testing.T) {
 	}
 	zeros := gzipped(9, make([]byte, 16<<20))
 	wide := gzipped(9, slices.Concat(bytes.Repeat(zeros, 80), gzipped(9, keyFile(t))))
-	for name, bomb := range map[string][]byte{"deep": deep, "wide": wide} {
-		if err := hash(bomb); !errors.Is(err, ErrUnsearchable) {
-			t.Errorf("%s: got %v", name, err)
+	if err := hash(deep); !errors.Is(err, ErrUnsearchable) {
+		t.Errorf("a deep one: got %v", err)
+	}
+	s := newSearch(uint64(len(wide)))
+	s.budget -= baseBudget - 64<<20 // to save the test's time
+	l := &layer{search: s}
+	l.write(wide)
+	if l.end(); !errors.Is(s.result, ErrUnsearchable) {
+		t.Errorf("a wide one: got %v", s.result)
+	}
+}
+
+func TestNoMethodOfZipPassesAKeyInSilence(t *testing.T) {
+	// A key file with a seed of zeros, packed by bzip2.
+	bzippedKey := must(hex.DecodeString("425a6839314159265359de208d8400000b1b805000401400008e001c0a20003100000a7a9a6d40fd490b4397748ed84819351f177245385090de208d84"))
+	var deflatedKey bytes.Buffer
+	z := must(flate.NewWriter(&deflatedKey, flate.HuffmanOnly))
+	must(z.Write(bytes.Repeat(keyFile(t), 9)))
+	must(0, z.Close())
+	for _, c := range []struct {
+		method uint16
+		data   []byte
+		want   error
+	}{
+		{9, deflatedKey.Bytes(), ErrSecretKey}, {12, bzippedKey, ErrSecretKey},
+		{14, nil, ErrUnsearchable}, {93, nil, ErrUnsearchable}, {95, nil, ErrUnsearchable}, {98, nil, ErrUnsearchable},
+	} {
+		var out bytes.Buffer
+		w := zip.NewWriter(&out)
+		must(must(w.CreateRaw(&zip.FileHeader{Name: "key", Method: c.method, ReaderVersion: 63})).Write(c.data))
+		must(0, w.Close())
+		if err := hash(out.Bytes()); !errors.Is(err, c.want) {
+			t.Errorf("method %d: got %v", c.method, err)
 		}
 	}
 }

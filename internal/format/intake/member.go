@@ -3,6 +3,7 @@ package intake
 import (
 	"bufio"
 	"bytes"
+	"compress/bzip2"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,30 +13,47 @@ import (
 	"github.com/klauspost/compress/flate"
 )
 
-// A format is a kind of header that deflated data follows.
+// A format is a kind of header that compressed data follows.
 type format struct {
 	signature []byte
-	// skipHeader reads the header, and reports whether deflated data follows it.
-	skipHeader func(*bufio.Reader) bool
+	// readHeader reads the header, and says how the data after it is compressed.
+	readHeader func(*bufio.Reader) method
 	// joins means that consecutive members are one stream, as bgzip writes it.
 	joins bool
 }
 
 var formats = []format{
-	{signature: []byte("\x1f\x8b\x08"), skipHeader: skipGzipHeader, joins: true},
-	{signature: []byte("PK\x03\x04"), skipHeader: skipZipHeader},
+	{signature: []byte("\x1f\x8b\x08"), readHeader: readGzipHeader, joins: true},
+	{signature: []byte("PK\x03\x04"), readHeader: readZipHeader},
+}
+
+// A method is a kind of compression.
+type method int
+
+const (
+	nothingToUnpack method = iota // the bytes were no header, or the data is stored or encrypted
+	deflated
+	bzipped
+	unsupported
+)
+
+// zipMethods is from PKWARE's APPNOTE, section 4.4.5. Deflate64, number 9, differs from deflate
+// only in matches of 258 bytes or more, or from over 32 KiB back. It is searched up to the first of those.
+var zipMethods = map[uint16]method{
+	8: deflated, 9: deflated, 12: bzipped,
+	14: unsupported, 93: unsupported, 95: unsupported, 98: unsupported, // LZMA, zstd, xz and PPMd
 }
 
 // gzipTrailer is the length of the checksum and size that end a gzip member.
 const gzipTrailer = 8
 
-// skipGzipHeader follows RFC 1952, section 2.3. Unlike compress/gzip it ignores
+// readGzipHeader follows RFC 1952, section 2.3. Unlike compress/gzip it ignores
 // checksums, since a key in a damaged file is still a key.
-func skipGzipHeader(r *bufio.Reader) bool {
+func readGzipHeader(r *bufio.Reader) method {
 	const hasChecksum, hasExtra, hasName, hasComment, reserved = 2, 4, 8, 16, 0xe0
 	header, err := r.Peek(12)
 	if err != nil || header[3]&reserved != 0 {
-		return false
+		return nothingToUnpack
 	}
 	flags, length := header[3], 10
 	if flags&hasExtra != 0 {
@@ -50,20 +68,30 @@ func skipGzipHeader(r *bufio.Reader) bool {
 	if err == nil && flags&hasChecksum != 0 {
 		_, err = r.Discard(2)
 	}
-	return err == nil
+	if err != nil {
+		return nothingToUnpack
+	}
+	return deflated
 }
 
-// skipZipHeader reads a local file header: PKWARE's APPNOTE, section 4.3.7. A stored
-// member needs no unpacking, since the layer around it searches its bytes.
-func skipZipHeader(r *bufio.Reader) bool {
-	const length, deflated = 30, 8
+// readZipHeader reads a local file header: APPNOTE, section 4.3.7. A stored member needs no
+// unpacking, since the layer around it searches its bytes.
+func readZipHeader(r *bufio.Reader) method {
+	const length, encrypted, newestVersion = 30, 1, 63
 	header, err := r.Peek(length)
-	if err != nil || binary.LittleEndian.Uint16(header[8:]) != deflated {
-		return false
+	if err != nil {
+		return nothingToUnpack
 	}
-	name, extra := binary.LittleEndian.Uint16(header[26:]), binary.LittleEndian.Uint16(header[28:])
-	_, err = r.Discard(length + int(name) + int(extra))
-	return err == nil
+	field := func(at int) uint16 { return binary.LittleEndian.Uint16(header[at:]) }
+	version, flags, m, name, extra := field(4), field(6), zipMethods[field(8)], field(26), field(28)
+	// An unsupported method refuses the file, so such a header must be less likely to occur by chance.
+	if flags&encrypted != 0 || m == unsupported && version > newestVersion {
+		return nothingToUnpack
+	}
+	if _, err := r.Discard(length + int(name) + int(extra)); err != nil {
+		return nothingToUnpack
+	}
+	return m
 }
 
 // An inflater has the buffers of one open member.
@@ -78,7 +106,7 @@ var inflaters = sync.Pool{New: func() any {
 	return &inflater{in: in, flate: flate.NewReader(in)}
 }}
 
-// A member unpacks deflated data into a layer of its own. The decoder wants to pull its
+// A member unpacks compressed data into a layer of its own. The decoder wants to pull its
 // input, while a layer is pushed its bytes, so each member runs as a coroutine.
 type member struct {
 	outer   *layer
@@ -131,19 +159,32 @@ func (m *member) unpack(f format) {
 	defer inner.end()
 	start := m.offset
 	defer func() { inner.spend(int(m.position(z.in) - start)) }()
-	for f.skipHeader(z.in) {
-		if !z.inflate(inner) || !f.joins || !m.takeOverNext(z.in, f) {
+	for {
+		var unpacked io.Reader
+		switch f.readHeader(z.in) {
+		case deflated:
+			unpacked = z.flate
+			_ = z.flate.(flate.Resetter).Reset(z.in, nil) // it never fails
+		case bzipped:
+			unpacked = bzip2.NewReader(z.in)
+		case unsupported:
+			inner.finish(ErrUnsearchable)
+			return
+		case nothingToUnpack:
+			return
+		}
+		if !z.copy(inner, unpacked) || !f.joins || !m.takeOverNext(z.in, f) {
 			return
 		}
 	}
 }
 
-// inflate unpacks one deflate stream into a layer, and reports whether it reached the end.
-func (z *inflater) inflate(into *layer) bool {
-	err := z.flate.(flate.Resetter).Reset(z.in, nil)
+// copy writes a stream to a layer, and reports whether it reached the end.
+func (z *inflater) copy(into *layer, unpacked io.Reader) bool {
+	var err error
 	for err == nil && into.result == nil {
 		var n int
-		n, err = z.flate.Read(z.out[:])
+		n, err = unpacked.Read(z.out[:])
 		into.write(z.out[:n])
 		into.spend(n)
 	}

@@ -15,11 +15,11 @@ import (
 // The bounds against decompression bombs. A file that exceeds one gets ErrUnsearchable.
 const (
 	// The search unpacks at most baseBudget plus budgetPerByte for each byte of the file.
-	// Deflate packs at most 1,032 bytes into one, so a single layer always fits.
-	baseBudget    = 1 << 30
+	// Deflate packs at most 1,032 bytes into one, so a single layer of it always fits.
+	baseBudget    = 16 << 30
 	budgetPerByte = 1100
 	// maxOpen is how many members may be in the middle of unpacking. It bounds the depth
-	// of nesting, and the memory: a member needs about 120 KiB.
+	// of nesting, and the memory: a member needs about 120 KiB, or 4 MiB with bzip2.
 	maxOpen = 64
 )
 
