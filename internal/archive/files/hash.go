@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 var errChanging = errors.New("it changed while it was read")
@@ -16,11 +17,7 @@ var errChanging = errors.New("it changed while it was read")
 // It sets the ID also with intake's ErrSecretKey and ErrUnsearchable.
 func HashFile(ctx context.Context, f *names.File) error {
 	err := hashAtSize(ctx, f)
-	if wrong, ok := errors.AsType[*intake.SizeError](err); ok {
-		// Either someone is writing to the file, or its file system states no true sizes.
-		if info, err := os.Stat(f.Path); err != nil || !info.ModTime().Equal(f.ModTime()) {
-			return errors.Join(errChanging, err)
-		}
+	if wrong, ok := errors.AsType[*intake.SizeError](err); ok { // its file system states no true sizes, or it changed after the walk
 		f.Size, f.Unsettled = wrong.Real, true
 		err = hashAtSize(ctx, f)
 	}
@@ -37,7 +34,18 @@ func hashAtSize(ctx context.Context, f *names.File) error {
 		return err
 	}
 	defer file.Close()
+	before, err := file.Stat()
+	if err != nil {
+		return err
+	}
 	defer context.AfterFunc(ctx, func() { file.Close() })()
 	f.ID, err = intake.Hash(file, f.Size, nil)
+	// Bytes from before and after a write would be a version that the file never had.
+	if after, errStat := file.Stat(); errStat != nil {
+		return errStat
+	} else if stamp.Of(after) != stamp.Of(before) && !errors.Is(err, intake.ErrSecretKey) {
+		return errChanging
+	}
+	f.SetModTime(before.ModTime())
 	return err
 }

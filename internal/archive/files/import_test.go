@@ -3,16 +3,21 @@ package files_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -73,4 +78,21 @@ func TestAKeyThatAnEarlierReleaseListedIsReportedAndNeverUploaded(t *testing.T) 
 		t.Errorf("import: %+v", got)
 	}
 	f.WantNames("backup.gz")
+}
+
+// A meddler is a context that runs a function when it is first watched, which HashFile
+// does between opening a file and reading it.
+type meddler struct {
+	context.Context
+	meddle func()
+}
+
+func (m meddler) Done() <-chan struct{} { m.meddle(); return nil }
+
+func TestAFileThatIsWrittenToWhileItIsReadIsNotListed(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "file")
+	check(t, errors.Join(os.WriteFile(path, []byte("old"), 0o600), os.Chtimes(path, time.Time{}, time.Unix(1e9, 0))))
+	ctx := meddler{context.Background(), func() { check(t, os.WriteFile(path, []byte("new"), 0)) }}
+	wantError(t, files.HashFile(ctx, &names.File{Path: path, Size: 3}), "changed while it was read")
 }
