@@ -77,5 +77,9 @@ func addressOf(text string) string {
 		return text
 	}
 	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
-	return net.JoinHostPort(hostOf(u), port) + path.Clean("/"+u.Path)
+	host := hostOf(u)
+	if ip, ok := literalHost(text); ok {
+		host = ip.Unmap().String()
+	}
+	return net.JoinHostPort(host, strings.TrimLeft(port, "0")) + path.Clean("/"+u.Path)
 }

@@ -82,7 +82,9 @@ func Open(dir, keyPath string) (*Archive, error) {
 		return nil, fmt.Errorf("%s is not an archive; `auditmesh archive init` makes one: %w", dir, err)
 	}
 	a, err := OpenEmpty(dir, keyPath)
-	if err != nil {
+	if errors.Is(err, catalog.ErrDamaged) {
+		return nil, fmt.Errorf("%w; `auditmesh archive recover` mends it", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if a.Version == nil {

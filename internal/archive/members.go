@@ -86,10 +86,16 @@ func (m *members) has(role Role, name string) bool {
 // put adds parties, or replaces their records. The two are kept apart so that
 // a newcomer cannot take over a member by sending a record with its name.
 func (m *members) put(records []Record, replace bool) error {
+	given := map[[2]string]bool{}
 	for _, r := range records {
 		if err := r.Check(); err != nil {
 			return fmt.Errorf("record of %q: %w", r.Name, err)
 		}
+		member := [2]string{string(r.Role), r.Name}
+		if given[member] {
+			return fmt.Errorf("two of these records are of %s %q; give only the right one, or ask one sender for another name", r.Role, r.Name)
+		}
+		given[member] = true
 		switch known := m.has(r.Role, r.Name); {
 		case r.Role == RoleArchive:
 			return fmt.Errorf("%q is an archive's record, and a mesh has one archive", r.Name)

@@ -67,12 +67,13 @@ func TestNoProviderIsPutAtAnothersAddress(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
 	check(t, f.Add(providerAt("a", "http://home.example/a"), providerAt("b", "http://home.example/b")))
-	for _, url := range []string{"http://home.example/a", "http://HOME.example.:80/a"} {
+	for _, url := range []string{"http://home.example/a", "http://HOME.example.:080/a"} {
 		wantError(t, f.Add(providerAt("c", url)), "address of its own")
 		wantError(t, f.Update(providerAt("b", url)), "address of its own")
 		wantError(t, f.EditProvider("b", func(p *catalog.Provider) { p.URL = url }), "address of its own")
 	}
 	wantError(t, f.Add(providerAt("c", "http://new.example"), providerAt("d", "http://new.example")), "address of its own")
+	wantError(t, f.Add(providerAt("c", "http://203.0.113.7"), providerAt("d", "http://[::ffff:203.0.113.7]")), "address of its own")
 	check(t, f.Update(providerAt("a", "http://home.example/b"), providerAt("b", "http://home.example/a")))
 
 	check(t, f.EditProvider("a", func(p *catalog.Provider) { p.Retired = true }))
@@ -85,6 +86,7 @@ func TestOnlyARecordWithTheMembersKeyIsPointedToUpdate(t *testing.T) {
 	f, first := archivetest.NewFixture(t, 0), providerAt("attic", "http://ann.example")
 	check(t, f.Add(first))
 	wantError(t, f.Add(first), "archive update")
+	wantError(t, f.Update(first, providerAt("attic", "http://bob.example")), "two of these records")
 	second := providerAt("attic", "http://bob.example")
 	second.Keys = meshtest.Key("bob").Public()
 	if err := fmt.Sprint(f.Add(second)); !strings.Contains(err, "another name") || strings.Contains(err, "update") {

@@ -62,3 +62,17 @@ func TestNothingIsSignedOverAChangeThatCannotBeTakenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatLacksItsIndexIsStillFollowedByTheScheduleThatItOwes(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	check(t, f.SetParams(map[string]uint64{"rerun_percent": 20}, 900))
+	obstacle := filepath.Join(f.Path(archive.CatalogDir), "trees", fmt.Sprint(f.Store.Head().Seq+1))
+	check(t, os.Mkdir(obstacle, 0o755))
+	wantError(t, f.SetParams(map[string]uint64{"cheat_epochs": 7}, 0), "storing change")
+	check(t, errors.Join(os.Remove(obstacle), f.Ready()))
+	o := must(f.SignedOutlook())
+	if s := o.Scheduled; o.Charter.Params.CheatEpochs != 7 || s == nil || s.From != 900 || s.Params.RerunPercent != 20 {
+		t.Errorf("the chain ends in %+v, with the schedule %+v", o.Charter.Params, s)
+	}
+}

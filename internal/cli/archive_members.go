@@ -138,6 +138,9 @@ func (f *archiveFlags) editProviderCommand() *cobra.Command {
 	flags.Var((*byteCount)(&next.Capacity), "capacity", "space offered, such as 4TB; 0 for no limit")
 	flags.BoolVar(&next.RunsJobs, "runs-jobs", false, "whether it runs jobs")
 	cmd.MarkFlagsOneRequired("url", "payee", "capacity", "runs-jobs")
+	for _, name := range []string{"url", "payee", "capacity", "runs-jobs"} {
+		cobra.CheckErr(flags.SetAnnotation(name, noSetting, nil))
+	}
 	cmd.RunE = f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 		edit := func(p *catalog.Provider) {
 			for name, set := range map[string]func(){

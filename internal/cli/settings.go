@@ -20,6 +20,9 @@ import (
 
 const maxConfigBytes = 1 << 20
 
+// noSetting annotates a flag that says what to change. A setting of that name is meant for another command.
+const noSetting = "no-setting"
+
 // applySettings fills the flags that were not given from the environment and
 // the config file, so that commands only ever read flags.
 func applySettings(cmd *cobra.Command) error {
@@ -30,7 +33,7 @@ func applySettings(cmd *cobra.Command) error {
 	}
 	var errs []error
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if f.Changed || f.Name == "version" {
+		if _, typedOnly := f.Annotations[noSetting]; typedOnly || f.Changed || f.Name == "version" {
 			return
 		}
 		values := file[f.Name]

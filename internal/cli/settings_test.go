@@ -37,6 +37,7 @@ func TestASettingMeansWhatItWouldAsAFlag(t *testing.T) {
 		{"---\nname: attic\n---\npayee: Trust\n---\n", "keys provider", "payee", "Trust"},
 		{"keep: 1h30m", "mirror", "keep", "1h30m"},
 		{"capacity: 20mb", "keys provider", "capacity", "20000000"},
+		{"payee: mine", "archive edit-provider --capacity 2TB", "payee", ""},
 		{"keep: 30d", "auditor", "keep", "30d"},
 		{"keep: 720h", "mirror", "keep", "30d"},
 		{"keep: 30d", "provider prune", "keep", "30d"},
