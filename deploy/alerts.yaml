@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The auditor is running but takes no part. `auditmesh status` says why.
+      - alert: AuditorWaitsForTheArchive
+        expr: auditmesh_waits_for_word == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The auditor signs nothing until the archive runs `auditmesh archive submit`, or `auditmesh archive vouch`. `auditmesh status` says why.
       - alert: AuditorHasAProblem
         expr: auditmesh_problems > 0
         for: 10m

@@ -211,6 +211,30 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {description: Too many reports from this sender are waiting. Ask another.}
+  /v1/word:
+    post:
+      tags: [intake]
+      operationId: giveWord
+      summary: The archive's word that no verdict follows this auditor's last.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [final_epoch, nonce, clock_unix_ms, signature]
+              properties:
+                final_epoch: {type: integer}
+                nonce: {$ref: "#/components/schemas/Hash"}
+                clock_unix_ms: {type: integer}
+                signature: {type: string, description: "Ed25519, in hex."}
+      responses:
+        "204": {description: The auditor has taken the word.}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {description: The archive's newest key has not signed it.}
+        "409": {description: "It is for another start, verdict or time, or the auditor knows of a later verdict."}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Busy"}
   /v1/modules/{hash}:
     parameters: [{$ref: "#/components/parameters/Hash"}]
     get:
@@ -262,6 +286,10 @@ paths:
                   thin: {type: boolean, description: Whether the final epoch's verdict verifies under half of the providers.}
                   fetching_history: {type: boolean}
                   final_epoch: {type: integer}
+                  shown_epoch: {type: integer, description: "A later epoch that it knows to be final, if any."}
+                  waits_for_word: {type: boolean, description: Whether it signs nothing until running peers or the archive vouch for it.}
+                  nonce: {$ref: "#/components/schemas/Hash"}
+                  vouches: {type: boolean, description: Whether it can vouch for its peers.}
                   root: {$ref: "#/components/schemas/Hash"}
                   auditors: {type: integer}
                   quorum: {type: integer}

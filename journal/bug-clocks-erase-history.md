@@ -1,5 +1,7 @@
 # Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due
 
+The probation for jumps is superseded by [restored auditors sign final epochs again](bug-silence-taken-for-proof.md). The reckoning stays.
+
 **Found by** an independent test of agreement and recovery, by a model.
 
 **How it showed.** With every clock a day ahead for some seconds, the mesh finalized empty epochs as fast as it could. Each auditor deleted verdicts

@@ -1,5 +1,7 @@
 # Founders with empty folders found the mesh again
 
+Superseded by [restored auditors sign final epochs again](bug-silence-taken-for-proof.md), which removed this search.
+
 **Found by** an independent test of the fixes to recovery, by a model, as a variant of [founders that sign again](bug-founders-sign-again.md).
 
 **How it showed.** A mesh had grown from 4 auditors to 13. Three founders returned empty while the fourth was down, and agreed on epoch 1. Once `archive submit` had sent them the catalog, they gave epochs 1 to 7 second roots.

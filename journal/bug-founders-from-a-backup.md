@@ -1,5 +1,7 @@
 # Founders that were restored from an old backup signed the history again
 
+Superseded by [restored auditors sign final epochs again](bug-silence-taken-for-proof.md), which removed this search.
+
 **Found by** an independent test of the fix for [empty founders](bug-empty-founders.md), by a model. The second version has it too.
 
 **How it showed.** A mesh had grown from 4 auditors to 13. Three founders were restored from a snapshot of epoch 1 while the fourth was down. Though `--bootstrap` named sound auditors, they gave epochs 2 to 7 second roots.

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks epoch.pml exhaustively with spin: first that the promises hold, then
+# Checks epoch.pml and restore.pml exhaustively with spin: first that the promises hold, then
 # that each broken rule is found. Needs spin and a C compiler.
 set -euo pipefail
-model=$(realpath "$(dirname "$0")/epoch.pml")
+models=$(realpath "$(dirname "$0")")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
@@ -12,7 +12,7 @@ status=0
 check() {
 	local expected=$1 description=$2 result=incomplete
 	shift 2
-	spin "${@/#/-D}" -a "$model" >spin.log || { cat spin.log; exit 1; }
+	spin "${@/#/-D}" -a "$models/$model" >spin.log || { cat spin.log; exit 1; }
 	cc -O1 -w -DSAFETY -DNOFAIR -DNOREDUCE -DMEMLIM=4096 -o pan pan.c
 	./pan -w24 >pan.log || true
 	if grep -q 'assertion violated' pan.log; then
@@ -28,6 +28,23 @@ check() {
 	fi
 }
 
+model=restore.pml
+check holds "restored founders with old verdicts" LIARS=0
+check holds "the same, and a liar" LIARS=1
+check holds "the same, and a restored archive" LIARS=1 OLD_ARCHIVE
+check holds "a restored archive, and no liar" LIARS=0 OLD_ARCHIVE
+check holds "recent backups, a liar, and a mirror that keeps the table back" LIARS=1 RECENT MIRROR
+check holds "the same without the liar" LIARS=0 RECENT MIRROR
+
+check broken "recent backups that reach nobody, which is the stated limit" LIARS=0 RECENT
+check broken "a timeout in place of proof" LIARS=0 BUG_TIMEOUT
+check broken "no search after a recent verdict" LIARS=0 RECENT MIRROR BUG_NO_SEARCH
+check broken "ignoring a head that is only two ahead" LIARS=0 RECENT MIRROR BUG_NEAR_HEAD_IGNORED
+check broken "one peer's word" LIARS=1 BUG_ONE_VOUCHER
+check broken "a restored archive that hears only a quorum" LIARS=0 OLD_ARCHIVE BUG_WORD_FOR_A_QUORUM
+check broken "a founding word that is given again" LIARS=0 BUG_FOUNDING_WORD_AGAIN
+
+model=epoch.pml
 check holds "one liar; seals, two rounds, roots" LIARS=1 ROUNDS=2
 check holds "one liar; three rounds" LIARS=1 ROUNDS=3 NO_SEALS
 check holds "one lost disk; seals, one round, roots" LIARS=0 ROUNDS=1 LOSS

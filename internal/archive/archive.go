@@ -12,6 +12,7 @@
 //	copies.json     how many copies of each item to keep
 //	patience.json   the patience of the last repair
 //	clearing.json   briefly, restored copies that are still to be listed again
+//	founding-word.json  until a new mesh has been told to start
 //	owed.json       briefly, parameters that are still to be scheduled again
 //	resized.json    briefly, items that are still to be listed with their true sizes
 package archive

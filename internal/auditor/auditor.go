@@ -67,8 +67,8 @@ func Run(ctx context.Context, cfg Config, seams Seams) error {
 		return fmt.Errorf("another auditor is using %s", cfg.DataDir)
 	}
 	metrics := newMetrics()
-	for {
-		err := newNode(cfg, seams, metrics).run(ctx)
+	for n := newNode(cfg, seams, metrics); ; n = n.successor() {
+		err := n.run(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -94,6 +94,9 @@ type node struct {
 	schedule mesh.Schedule
 	began    time.Time
 	fail     context.CancelCauseFunc
+	// vouched passes replica.Config.Vouched from one session to the next. Only keepSession's goroutine touches it.
+	vouched time.Time
+	words   chan offeredWord
 
 	// latest is the newest final verdict, which is on the shelf.
 	latest atomic.Pointer[held]
@@ -159,9 +162,17 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 		modules:     modules{dir: filepath.Join(cfg.DataDir, ModulesDir)},
 		records:     carry.New(cfg.Genesis.Schedule),
 		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir)},
+		words:       make(chan offeredWord),
 		download:    semaphore.NewWeighted(1),
 		brake:       newBrake(), metrics: metrics,
 	}
+}
+
+// successor returns the node that starts over in the same process. The process has forgotten no verdict.
+func (n *node) successor() *node {
+	next := newNode(n.cfg, n.seams, n.metrics)
+	next.began, next.vouched = n.began, n.vouched
+	return next
 }
 
 // run returns when ctx ends, or with the reason why the node cannot go on.

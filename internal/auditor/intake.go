@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -30,6 +31,7 @@ const (
 func (n *node) intakeRoutes(mux *http.ServeMux) {
 	changes, modules := semaphore.NewWeighted(maxChangeUploads), semaphore.NewWeighted(maxModuleUploads)
 	mux.HandleFunc("POST /"+layout.Changes, func(w http.ResponseWriter, r *http.Request) { n.takeChange(w, r, changes) })
+	mux.HandleFunc("POST /"+vouch.Path, n.takeWord)
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
 	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/auditmesh/auditmesh/internal/agree/replica"
 )
 
 // metrics counts what happens. What merely is, comes from Status at each scrape.
@@ -63,6 +65,7 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	}
 	s, flag := n.status(), map[bool]float64{true: 1}
 	gauge("ready", "1 if the auditor takes part and serves clients.", flag[s.Ready])
+	gauge("waits_for_word", "1 if the auditor signs nothing until running peers or the archive vouch for it.", flag[s.Phase == replica.Waiting])
 	gauge("verdict_thin", "1 if the latest verdict verified under half of the providers.", flag[s.Thin])
 	gauge("final_epoch", "The epoch of the latest verdict.", float64(s.Final))
 	gauge("verdict_late_seconds", "Time since the cutoff of the next verdict, or 0 before it.", s.Late.Seconds())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -23,8 +22,8 @@ var anywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustPars
 func (n *node) openNetwork(ctx context.Context) error {
 	n.auditors[0] = fetch.New(fetch.Config{Allow: n.cfg.Allow, Dial: n.seams.DialAuditor})
 	n.auditors[1] = fetch.New(fetch.Config{Allow: anywhere, Dial: n.seams.DialAuditor})
-	n.rosterHTTP = asPeer(n.auditors[0].HTTPClient())
-	options := remote.Options{Servers: n.cfg.Bootstrap, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: asPeer(n.auditors[1].HTTPClient())}
+	n.rosterHTTP = remote.CatchingUp(n.auditors[0].HTTPClient())
+	options := remote.Options{Servers: n.cfg.Bootstrap, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: remote.CatchingUp(n.auditors[1].HTTPClient())}
 	n.pool, n.pastPool = remote.New(n.cfg.Genesis, options), remote.New(n.cfg.Genesis, options)
 	listener, err := n.listen(ctx, n.cfg.PeerListen, peer.Listen)
 	if err != nil {
@@ -49,20 +48,6 @@ func (n *node) listen(ctx context.Context, addr string, open func(context.Contex
 		open = n.seams.Listen
 	}
 	return open(ctx, addr)
-}
-
-// asPeer marks every request of client with catchUpHeader.
-func asPeer(client *http.Client) *http.Client {
-	client.Transport = peerTransport{client.Transport}
-	return client
-}
-
-type peerTransport struct{ http.RoundTripper }
-
-func (t peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.Header.Set(catchUpHeader, "1")
-	return t.RoundTripper.RoundTrip(r)
 }
 
 // connect fits the peer mesh to the two epochs after the latest verdict, and

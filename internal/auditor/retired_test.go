@@ -117,24 +117,3 @@ func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
 		t.Errorf("it stores their verdict %d", lost[i])
 	}
 }
-
-// See journal/bug-founders-from-a-backup.md.
-//
-// Known issue (harm): A quorum of restored or empty auditors do not look for the mesh at all if their clocks, as
-// they start, are behind and make their verdict seem recent. They then sign old epochs again, even with
-// `--bootstrap`.
-// To avoid it: Put the clock right before the start.
-func TestKnownBugARestoredFounderWhoseClockIsBehindDoesNotLookForTheMesh(t *testing.T) {
-	m, _ := replacedFounders(t)
-	n := asking(m, m.Published, sites{})
-	backup := &held{table: must(m.Published.Table(1)), certificate: &must(m.Published.Head(1)).Certificate}
-	if n.knowsRoster(backup) {
-		t.Fatal("by a right clock it does not look either")
-	}
-	n.pool = remote.New(m.Genesis, remote.Options{Now: func() time.Time { return m.Genesis.Schedule.Cutoff(1) }})
-	s := &session{node: n, final: backup}
-	if s.doubtFounding(); s.unfounded != nil {
-		t.Fatal("the known bug did not show")
-	}
-	t.Skip("known bug: it takes part under the founding roster, even once its clock is put right")
-}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/serve"
@@ -20,10 +21,6 @@ import (
 )
 
 const (
-	// catchUpHeader marks a request from an auditor that is catching up. It is
-	// served even before recovery ends: after a power cut, the answers that
-	// recovery waits for may have to come from the very auditors that ask.
-	catchUpHeader = "Auditmesh-Catch-Up"
 	// drainTime is how long requests in progress get at shutdown.
 	drainTime = 2 * time.Second
 	// statusLifetime is how long one encoded status is served.
@@ -102,7 +99,7 @@ func (n *node) publicRoutes() http.Handler {
 // whenReady refuses until the auditor knows that its verdict is not stale.
 func (n *node) whenReady(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.ready() || r.Header.Get(catchUpHeader) != "" {
+		if n.ready() || r.Header.Get(remote.CatchUpHeader) != "" {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -77,8 +77,9 @@ type session struct {
 	floor mesh.Epoch
 	// regainAt is the monotonic time before which a verdict that could not be regained is not tried again.
 	regainAt atomic.Int64
-	// unfounded is closed when a search has found that the mesh has no verdict. It is nil unless one is awaited.
-	unfounded chan struct{}
+	// findings has the outcome of each search for a later verdict, until stopSearching is called.
+	findings      chan finding
+	stopSearching context.CancelFunc
 	// expected is the pending charter whose newcomers are let in, or nil.
 	expected *mesh.Charter
 	renamed  renaming
@@ -111,19 +112,20 @@ func (n *node) runSession(ctx context.Context) error {
 	records, salvaged := machineRecords(replay.Records), machineRecords(replay.Salvaged)
 	s.replay(slices.Concat(records, salvaged))
 	s.floor = max(replay.Floor, n.shelf.Final()+1)
-	s.doubtFounding()
 	s.machine = s.resume(records, replay.Damage != nil)
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
 		n.network.SetMembers(nil)
 		n.snapshot.Store(nil)
+		n.vouched = s.machine.Vouched()
 		n.brake.set(false)
 		n.overloaded.Store(false)
 		cancel()
 		s.tasks.Wait()
 	}()
 	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
+	s.startSearching()
 	s.startRegaining()
 	s.apply(s.machine.Tick(s.now()))
 	s.resubmit(salvaged)
@@ -192,7 +194,7 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 func (s *session) resume(records []replica.Record, damaged bool) *replica.Machine {
 	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
-	cfg.Doubt = s.unfounded != nil
+	cfg.Vouched = s.vouched
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: s.floor, Damaged: damaged})
 }
@@ -233,9 +235,10 @@ func (s *session) loop() error {
 			if s.hearFetched(h); h == nil {
 				s.startRegaining()
 			}
-		case <-s.unfounded:
-			s.unfounded = nil
-			s.apply(s.machine.Found(s.now()))
+		case f := <-s.findings:
+			s.hearFinding(f)
+		case offered := <-s.words:
+			s.hearWord(offered)
 		case <-s.wake.C:
 			s.wakeAt = -1
 			s.apply(s.machine.Tick(s.now()))
@@ -245,6 +248,7 @@ func (s *session) loop() error {
 			s.startRegaining()
 			s.submitDeferred()
 			s.forgetOlderIDs()
+			s.endSearchIfCurrent()
 			if s.pending.charter() != s.expected {
 				s.connect()
 			}

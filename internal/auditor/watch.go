@@ -25,8 +25,8 @@ type snapshot struct {
 
 // watcher remembers what has been logged, so that each change is logged once.
 type watcher struct {
-	hadQuorum, clockOff, seatless bool
-	lateEpoch                     mesh.Epoch
+	hadQuorum, clockOff, seatless, waits bool
+	lateEpoch                            mesh.Epoch
 }
 
 // watch takes a snapshot, and tells the operator what has changed.
@@ -45,6 +45,10 @@ func (s *session) watch() {
 	if seatless := s.name() == ""; seatless != s.seatless {
 		s.seatless = seatless
 		s.change(!seatless, "this key is on the roster", "this key is not on the roster; only following the verdicts", "epoch", status.Final+1)
+	}
+	if waits := status.Phase == replica.Waiting; waits != s.waits {
+		s.waits = waits
+		s.change(!waits, "no longer waiting for the archive", "waiting for the archive", "why", status.Why)
 	}
 	if status.ClockOff != s.clockOff {
 		s.clockOff = status.ClockOff

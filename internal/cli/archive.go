@@ -46,7 +46,7 @@ it, and it takes force two epochs later.`,
 		title    string
 		commands []*cobra.Command
 	}{
-		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand()}},
+		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Items:", []*cobra.Command{
 			f.importCommand(), f.filesCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
@@ -180,6 +180,9 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 		}
 	default:
 		result.Delivery, undelivered = submitChanges(cmd, a)
+		if undelivered == nil && deliver.OwesFoundingWord(a) { // this is the mesh's first delivery
+			_, undelivered = deliver.Vouch(cmd.Context(), a)
+		}
 	}
 	err = show(cmd, result, func(w io.Writer) {
 		if out.text != nil {

@@ -151,27 +151,6 @@ func parseParams(pairs []string) (map[string]uint64, error) {
 	return values, nil
 }
 
-func (f *archiveFlags) submitCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "submit",
-		Short:   "Send each auditor the changes that it lacks",
-		Long:    "Safe to repeat, and needs no key. It fails unless a quorum of auditors ends up with the newest change.",
-		Example: "  auditmesh archive submit",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			a, err := f.open(cmd)
-			if err != nil {
-				return err
-			}
-			d, err := submitChanges(cmd, a)
-			if d == nil {
-				return errors.Unwrap(err)
-			}
-			return errors.Join(show(cmd, d, func(w io.Writer) { printDelivery(w, a, d) }), err)
-		},
-	}
-}
-
 func (f *archiveFlags) paramsCommand() *cobra.Command {
 	var from uint64
 	cmd := &cobra.Command{

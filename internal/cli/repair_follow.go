@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,11 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 		go server.Serve(listener) //nolint:errcheck // it ends when it is closed
 	}
 	r.log.Info("following", "mesh", a.Genesis.Name)
+	var vouching sync.WaitGroup
+	defer vouching.Wait()
+	if !f.copies.DryRun && !f.archive.noSubmit {
+		vouching.Go(func() { f.archive.keepVouching(cmd, log, a.Genesis.Schedule, r.metrics.epoch.Load) })
+	}
 	r.run(cmd.Context(), c)
 	return nil
 }

@@ -13,6 +13,8 @@ tests:
       - {series: 'auditmesh_disk_free_bytes{job="auditmesh", instance="healthy"}', values: 3000000000x30}
       - {series: 'auditmesh_disk_failures_total{job="auditmesh", instance="healthy"}', values: 0x30}
       - {series: 'up{job="auditmesh", instance="AuditorDown"}', values: 0x30}
+      - {series: 'auditmesh_waits_for_word{job="auditmesh", instance="healthy"}', values: 0x15 1x1 0x13}
+      - {series: 'auditmesh_waits_for_word{job="auditmesh", instance="AuditorWaitsForTheArchive"}', values: 1x30}
       - {series: 'auditmesh_ready{job="auditmesh", instance="AuditorNotReady"}', values: 0x30}
       - {series: 'auditmesh_verdict_late_seconds{job="auditmesh", instance="VerdictLate"}', values: 0+60x30}
       - {series: 'auditmesh_problems{job="auditmesh", instance="healthy"}', values: 0x15 1x5 0x10}
@@ -50,6 +52,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="AuditorDown", instance="AuditorDown"}', value: 1}
           - {labels: '{alertname="AuditorNotReady", instance="AuditorNotReady"}', value: 1}
+          - {labels: '{alertname="AuditorWaitsForTheArchive", instance="AuditorWaitsForTheArchive"}', value: 1}
           - {labels: '{alertname="AuditorHasAProblem", instance="AuditorHasAProblem"}', value: 1}
           - {labels: '{alertname="VerdictThin", instance="VerdictThin"}', value: 1}
           - {labels: '{alertname="VerdictLate", instance="VerdictLate"}', value: 1}

@@ -52,7 +52,9 @@ func (m *Machine) pursue() {
 	}
 	grace := catchUpGrace
 	switch {
-	case claimed && (!m.recovered || !e.seated() || m.farAhead > faulty):
+	case m.proof != nil && m.proof.Epoch == e.Epoch && e.basis == decision && e.computing != nil:
+		grace = computeGrace
+	case m.proof != nil, claimed && (!m.recovered || !e.seated() || m.farAhead > faulty):
 		grace = 0
 	case e.computing != nil:
 		grace = computeGrace

@@ -12,8 +12,6 @@ const (
 	staleReports = 3
 	// clockTolerance is the largest jump or offset that passes without a warning.
 	clockTolerance = 2 * time.Second
-	// minProbation is how long a larger jump of our clock must last before it ends epochs, unless an epoch is longer.
-	minProbation = 15 * time.Minute
 )
 
 // peerClock bounds a peer's wall clock, as its reading when our Mono was zero.
@@ -60,7 +58,7 @@ func (m *Machine) ClockOffsets(now Now) (offsets []time.Duration) {
 	m.now = now
 	for _, id := range m.up {
 		if p := m.peers[id]; m.recent(p) && !p.clock.most.IsZero() {
-			offsets = append(offsets, sureOffset(now.Wall.Round(0).Add(-now.Mono), p.clock))
+			offsets = append(offsets, sureOffset(now.origin(), p.clock))
 		}
 	}
 	return offsets
@@ -72,7 +70,7 @@ func (m *Machine) mayBeAhead() bool {
 }
 
 func (m *Machine) medianOffset(offset func(ours time.Time, c peerClock) time.Duration) time.Duration {
-	ours := m.now.Wall.Round(0).Add(-m.now.Mono)
+	ours := m.now.origin()
 	var offsets []time.Duration
 	for _, id := range m.up {
 		if p := m.peers[id]; m.recent(p) {
@@ -96,52 +94,14 @@ func (m *Machine) recent(p *peer) bool {
 
 // watchClock tells peers at once of a jump, so that they do not go by the old time.
 func (m *Machine) watchClock() {
-	origin := m.now.Wall.Round(0).Add(-m.now.Mono)
+	origin := m.now.origin()
 	if !m.origin.IsZero() && origin.Sub(m.origin).Abs() > clockTolerance {
 		m.note(ClockJumped, m.open[0].Epoch, mesh.Hash{})
 		m.announce = true
 	}
 	m.origin = origin
-	// If by its time a final epoch has yet to end, the settled clock is wrong. Unless it was right
-	// before a step back, a jump is then a correction.
-	if ended := m.schedule.Start(m.final.Epoch + 1).Add(-m.now.Mono); m.final.Certificate != nil && m.settled.origin.Before(ended) {
-		if m.settled.origin = m.settled.highest; m.settled.origin.Before(ended) {
-			m.settled = settledClock{}
-		}
+	// A clock by which the last verdict is recent can end only a few epochs early.
+	if m.recovered && m.verdictIsRecent() {
+		m.believe(origin)
 	}
-	m.settled.follow(origin, m.now.Mono, max(minProbation, m.schedule.EpochLength()))
-}
-
-// settledClock is our wall clock without the large jumps that have yet to prove lasting.
-// Clocks that share a bad source jump together, and a final epoch cannot be reopened:
-// believing them at once would leave no verdict due until real time had caught up.
-// A jump may as well be a correction, so it is believed in the end.
-type settledClock struct {
-	highest time.Time     // of its origins
-	origin  time.Time     // the reading when our Mono was zero
-	heldAt  time.Duration // when the wall clock last agreed with it
-}
-
-func (c *settledClock) follow(origin time.Time, mono, probation time.Duration) {
-	if c.origin.After(c.highest) {
-		c.highest = c.origin
-	}
-	if c.origin.IsZero() || origin.Sub(c.origin).Abs() <= probation || mono-c.heldAt > probation {
-		c.origin, c.heldAt = origin, mono
-	}
-}
-
-// awaitsSettledClock reports whether e is past cutoff only by a jump that is on probation. The seals of
-// more than f others overrule that, so a clock that jumps to join the right ones delays nobody.
-func (m *Machine) awaitsSettledClock(e *epoch) bool {
-	if !m.settled.origin.Add(m.now.Mono).Before(m.schedule.Cutoff(e.Epoch)) || m.settled.origin.Equal(m.origin) {
-		return false
-	}
-	seals := 0
-	for seat := range e.ids {
-		if e.pool.SealOf(seat) != nil {
-			seals++
-		}
-	}
-	return seals <= e.Charter.Roster.Faulty()
 }

@@ -18,6 +18,9 @@ type Now struct {
 	Mono time.Duration
 }
 
+// origin returns the wall clock's reading when Mono was zero. Only a jump changes it.
+func (n Now) origin() time.Time { return n.Wall.Round(0).Add(-n.Mono) }
+
 // Verdict is what the machine needs to know of a verdict that the host holds.
 type Verdict struct {
 	Epoch  mesh.Epoch

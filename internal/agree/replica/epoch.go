@@ -12,7 +12,7 @@ import (
 )
 
 // epoch is the state of one open epoch. Without a seat, it has only its scope.
-// Nor has it more below the floor, where a seat is not taken up.
+// A seat is not taken up in an epoch that is known to be final.
 type epoch struct {
 	exchange.Scope
 	ids []mesh.AuditorID // by seat
@@ -102,7 +102,7 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 			e.seat, e.secret = seat, m.cfg.Secrets[i]
 		}
 	}
-	if e.secret == nil || number < m.floor {
+	if e.secret == nil || number < m.firstUnsigned() {
 		return e
 	}
 	e.others = slices.Concat(e.ids[:e.seat], e.ids[e.seat+1:])

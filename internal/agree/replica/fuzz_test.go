@@ -37,10 +37,13 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 		add(p)
 	}
 	raw := w.sign(w.nodes[0], 1, 0, 5).Bytes()
-	for _, msg := range []exchange.Message{&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}, voided{1}} {
+	for _, msg := range []exchange.Message{
+		&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}, voided{1},
+		&Doubt{}, &Voucher{Clock: 1}, &proved{*w.nodes[3].base.Certificate},
+	} {
 		add(Packet{1, msg})
 	}
-	if len(count) != 19 {
+	if len(count) != 23 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
 	return w, packets, log
@@ -71,6 +74,7 @@ func FuzzReceive(f *testing.F) {
 		New(cfg, Origin(w.genesis), Log{Records: append(slices.Clone(log), Record{1, data})}).Tick(now)
 
 		m := New(cfg, Origin(w.genesis), Log{Records: log})
+		m.Searched(now)
 		for id := range mesh.AuditorID(3) {
 			m.PeerUp(now, id)
 		}

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func skewAll(w *world, skew time.Duration) {
@@ -11,29 +13,74 @@ func skewAll(w *world, skew time.Duration) {
 	}
 }
 
-func TestClocksThatAllJumpAheadForAWhileEndNoEpochEarly(t *testing.T) {
+func TestClocksThatAllJumpAheadEndNoEpochUntilTheyArePutRight(t *testing.T) {
 	w := newWorld(t, 4, 1).startAll()
 	w.runUntil(5 * time.Second)
 	skewAll(w, 24*time.Hour)
-	w.runUntil(w.cutoff(1) - time.Millisecond)
-	if w.nodes[0].saw(Sealed) {
-		t.Fatal("sealed before cutoff")
+	w.runUntil(time.Hour / 2)
+	if w.giveWord(w.nodes...) > 0 {
+		t.Fatal("an auditor took the word of an archive whose clock differs")
 	}
-	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	w.runUntil(w.now + epochLength)
+	for _, n := range w.nodes {
+		if s := n.m.Status(w.clock(n)); n.saw(Sealed) || s.Phase != Waiting {
+			t.Fatalf("auditor %d did %v, and is %s", n.id, n.events, s.Phase)
+		}
+	}
 	skewAll(w, 0)
-	w.runUntil(w.cutoff(2) - time.Millisecond)
-	if final := w.nodes[0].m.final.Epoch; final != 1 {
+	last, _, _ := w.genesis.Schedule.At(w.clock(w.nodes[0]).Wall)
+	w.expectFinal(last+10, w.cutoff(last+10)+3*time.Second)
+	w.runUntil(w.cutoff(last+11) - time.Millisecond)
+	if final := w.nodes[0].m.final.Epoch; final != last+10 {
 		t.Fatalf("epoch %d is final before its time", final)
 	}
-	w.expectFinal(2, w.cutoff(2)+3*time.Second)
 }
 
-func TestClocksThatAreAllPutRightAreBelievedInTheEnd(t *testing.T) {
+func TestClocksThatAreAllPutRightAreBelievedAtOnceIfTheVerdictIsRecent(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	skewAll(w, -365*24*time.Hour)
 	w.startAll().runUntil(5 * time.Second)
 	skewAll(w, 0)
-	w.expectFinal(1, max(minProbation, w.cutoff(1))+15*time.Second)
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+}
+
+func TestClocksThatAreAllPutRightLateAreBelievedOnTheArchivesWord(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	skewAll(w, -365*24*time.Hour)
+	w.startAll().runUntil(w.cutoff(4))
+	skewAll(w, 0)
+	if w.runUntil(w.cutoff(5)); w.nodes[0].saw(Sealed) {
+		t.Fatal("sealed without the word")
+	}
+	w.giveWord(w.nodes...)
+	w.expectFinal(5, w.cutoff(6))
+}
+
+func TestClocksThatAreFarAheadAtARestartEndNoEpoch(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		w, final := newWorld(t, 4, 1), mesh.Epoch(0)
+		if !first {
+			final = 1
+			w.startAll().expectFinal(1, w.cutoff(1)+3*time.Second)
+			w.crashAll()
+		}
+		skewAll(w, w.cutoff(3))
+		w.startAll().runUntil(w.now + time.Second)
+		w.giveWord(w.nodes...)
+		if w.runUntil(w.cutoff(final+1) - time.Millisecond); w.nodes[0].m.final.Epoch != final {
+			t.Fatalf("epoch %d is final before its time", w.nodes[0].m.final.Epoch)
+		}
+	}
+}
+
+func TestOneClockThatIsFarAheadAtARestartStopsNoBareQuorum(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	w.crash(w.nodes[3])
+	w.crash(w.nodes[0])
+	w.nodes[0].skew = 365 * 24 * time.Hour
+	w.start(w.nodes[0])
+	w.expectFinal(2, w.cutoff(2)+5*time.Second)
 }
 
 func TestOneClockThatIsPutRightDelaysNoBareQuorum(t *testing.T) {
@@ -73,14 +120,14 @@ func TestASmallStepBackDoesNotMakeAJumpAheadBelievable(t *testing.T) {
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-clocks-erase-history.md.
 //
-// Known issue (delay): If most auditors' clocks are ahead when they start, or stay far ahead for over 15 minutes or
-// an epoch, the epochs that they pass become final. No verdict is then due until real time catches up.
+// Known issue (delay): If a quorum of clocks are ahead by under three epochs, the epochs that they pass become final
+// early. No verdict is then due until real time catches up.
 // To avoid it: Use several sources of time.
-func TestKnownBugClocksThatAreAheadAtARestartEndEpochsEarly(t *testing.T) {
-	w := newWorld(t, 4, 1)
-	skewAll(w, w.cutoff(3))
-	w.startAll().runUntil(w.cutoff(1) - time.Millisecond)
-	if w.nodes[0].m.final.Epoch == 0 {
+func TestKnownBugClocksThatAreALittleAheadEndEpochsEarly(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	skewAll(w, 2*epochLength)
+	if w.runUntil(w.cutoff(2) - time.Millisecond); w.nodes[0].m.final.Epoch == 1 {
 		t.Fatal("the known bug did not show")
 	}
 	t.Skip("known bug: epochs that have yet to pass are final")

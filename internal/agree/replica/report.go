@@ -92,7 +92,9 @@ func (m *Machine) beat() {
 
 func (m *Machine) report(withCertificate bool) *Report {
 	r := &Report{Clock: m.now.Wall.UnixMilli()}
-	if withCertificate {
+	if m.proof != nil {
+		r.Certificate = m.proof
+	} else if withCertificate {
 		r.Certificate = m.final.Certificate
 	}
 	for i, e := range m.open {
@@ -111,7 +113,7 @@ func (m *Machine) hearReport(from mesh.AuditorID, final mesh.Epoch, r *Report) {
 	p.report, p.reportOn, p.heardAt = r, final, m.now.Mono
 	m.hearClock(&p.clock, r)
 	m.hearFinal(p, final)
-	m.hearHistory(from, r.Certificate)
+	m.hearCertificate(from, r.Certificate)
 	for _, e := range m.open {
 		if seat, ok := e.peerSeat(from); ok {
 			m.compareProgress(e, seat, p)

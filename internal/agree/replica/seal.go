@@ -39,7 +39,6 @@ func (m *Machine) adoptWait() time.Duration {
 type settling struct {
 	starved  bool // the last look found no quorum
 	steadyAt time.Duration
-	settled  settledClock
 }
 
 // sealTiming tracks one epoch's wait to be sealed.
@@ -71,7 +70,7 @@ func (m *Machine) trySeal(e *epoch) {
 		e.ripe = false
 		return
 	}
-	if m.awaitsSettledClock(e) || !m.due(e.lookAt) {
+	if m.doubtsClock(e) || !m.due(e.lookAt) {
 		return
 	}
 	e.lookAt = m.now.Mono + lookGap

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -14,6 +15,7 @@ type Phase string
 
 // The phases, in their usual order.
 const (
+	Waiting    Phase = "waiting for the archive"
 	Recovering Phase = "recovering"
 	CatchingUp Phase = "catching up"
 	Following  Phase = "following" // this auditor has no seat in the epoch
@@ -27,7 +29,7 @@ const (
 
 // Status tells an operator where the next verdict stands.
 type Status struct {
-	Final mesh.Epoch `json:"final_epoch"`
+	vouch.Request
 	// Recovered says that the auditor may sign and serve clients.
 	Recovered bool `json:"recovered"`
 	LostState bool `json:"lost_state"` // found at this start, or in an epoch that is still open
@@ -57,7 +59,7 @@ func (m *Machine) Status(now Now) Status {
 	m.now = now
 	e := m.open[0]
 	s := Status{
-		Final: m.final.Epoch, Recovered: m.recovered, LostState: m.lost || m.forgets(), Seated: e.seated(),
+		Request: m.request(), Recovered: m.recovered, LostState: m.lost || m.forgets(), Seated: e.seated(),
 		Auditors: e.Seats(), Quorum: e.Charter.Roster.Quorum(), Connected: m.connected,
 		ClockOffset: m.clockOffset(),
 		Late:        max(now.Wall.Sub(m.schedule.Cutoff(e.Epoch)), 0),
@@ -82,13 +84,13 @@ func (m *Machine) Status(now Now) Status {
 func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 	switch {
 	case m.lacksVerdict():
-		return CatchingUp, fmt.Sprintf("epoch %d is final, and this auditor signs nothing until it has that verdict again, or a later one", m.floor-1)
-	case m.doubts() && m.final.Certificate != nil && len(m.ahead) == 0:
-		return Recovering, "this auditor's verdict is old, so it looks for a later one before it takes part"
-	case m.doubts() && len(m.ahead) == 0:
-		return Recovering, "this auditor has no verdict, long after the mesh was to begin; once it has the catalog, it looks for one for a while before it helps to make the first"
+		return CatchingUp, fmt.Sprintf("epoch %d is final, and this auditor signs nothing until it has that verdict, or a later one", m.firstUnsigned()-1)
 	case m.behind && len(m.ahead) > 0 && (!m.recovered || len(m.ahead) > e.Charter.Roster.Faulty()):
 		return CatchingUp, fmt.Sprintf("%d peers have a later verdict than %d, and it has not arrived yet", len(m.ahead), s.Final)
+	case s.Waits && (m.doubts() || e.seated() && !e.sealed() && m.doubtsClock(e)):
+		return Waiting, m.explainWait()
+	case m.doubts():
+		return Recovering, "this auditor is asking every server for a later verdict"
 	case !m.recovered:
 		have, need := m.answers()
 		return Recovering, fmt.Sprintf("%d of the %d auditors needed have said what happened before this start", have, need)
@@ -107,12 +109,22 @@ func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 			s.UsableSeals, s.Quorum, s.Seals, s.Missing)
 	case s.Late == 0:
 		return Auditing, fmt.Sprintf("the cutoff of epoch %d is in %v", e.Epoch, m.schedule.Cutoff(e.Epoch).Sub(m.now.Wall).Round(time.Second))
-	case m.awaitsSettledClock(e):
-		return Sealing, "the clock has jumped ahead, and is not believed until that has lasted or other auditors have sealed"
 	}
 	passes := m.clocksPass(e, m.schedule.Cutoff(e.Epoch))
 	if passed, _ := slices.BinarySearch(passes, m.now.Mono+1); passed < s.Quorum {
 		return Sealing, fmt.Sprintf("%d of the %d clocks needed have passed cutoff", passed, s.Quorum)
 	}
 	return Sealing, fmt.Sprintf("waiting briefly for peers and %d batches before sealing", s.Missing)
+}
+
+func (m *Machine) explainWait() string {
+	cause := "this auditor's last verdict is old, and its folder may be a backup"
+	switch {
+	case m.jumped():
+		cause = "this auditor's clock has jumped far ahead"
+	case m.final.Certificate == nil:
+		cause = "this auditor has no verdict, and the first is overdue"
+	}
+	return fmt.Sprintf("%s, so it signs nothing until running peers or the archive vouch for it; the archive does that with "+
+		"'auditmesh archive submit' if every auditor answers, and otherwise with 'auditmesh archive vouch --epoch %d'", cause, m.final.Epoch)
 }

@@ -76,6 +76,9 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 		}
 	}
 	g.Catalog = a.Version.Ref()
+	if err := deliver.NoteFounding(a, g); err != nil {
+		return nil, err
+	}
 	if err := a.SetGenesis(g); err != nil {
 		return nil, err
 	}

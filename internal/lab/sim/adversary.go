@@ -16,6 +16,7 @@ var adversaries = map[string]func(*process){
 	"censor":     censor,
 	"flooder":    flooder,
 	"forger":     forger,
+	"hoarder":    hoarder,
 	"mute":       mute,
 	"phantom":    phantom,
 	"staller":    staller,

@@ -77,8 +77,46 @@ func (p *process) compute(set *inputs.Set) {
 	p.later(w.upTo(300*time.Millisecond), func() { p.handle(life.machine.Computed(p.clock(), v)) })
 }
 
-// catchUp tries the servers in turn. Liars serve nothing, and honest auditors
-// nothing until they have recovered.
+// searchPause is the time between searches for a later verdict.
+const searchPause = time.Second
+
+// search asks every server in reach for its latest head, until the machine is current.
+// Liars show theirs to auditors that have restarted, though they serve no table.
+func (p *process) search() {
+	w, life := p.w, p.life
+	p.later(w.upTo(2*maxLatency), func() {
+		var latest replica.Verdict
+		for _, q := range w.processes {
+			if q.life != nil && (!q.liar || p.lives > 1) && w.net.passes(p, q) && w.net.passes(q, p) && q.disk.published.Epoch > latest.Epoch {
+				latest = q.disk.published
+			}
+		}
+		if p.restored && w.Restores == Shown {
+			latest = w.monitor.final(mesh.Epoch(len(w.monitor.finals)))
+		}
+		if latest.Epoch > life.final.Epoch {
+			w.note(p, "shown a later head", latest.Epoch)
+			p.handle(life.machine.Prove(p.clock(), latest.Certificate))
+		}
+		p.handle(life.machine.Searched(p.clock()))
+		p.later(searchPause, func() {
+			if !life.machine.Current() {
+				p.search()
+			}
+		})
+	})
+}
+
+// newestRoster returns the servers that an auditor knows from its catalog, beside those that the machine suggests.
+func (p *process) newestRoster() []mesh.Auditor {
+	if p.w.Restores == NoRestores {
+		return nil
+	}
+	return p.w.changed.Roster
+}
+
+// catchUp tries the servers in turn. Liars serve nothing. Honest auditors serve
+// each other even before they have recovered.
 func (p *process) catchUp(servers []mesh.Auditor) {
 	w, life := p.w, p.life
 	if len(servers) == 0 {
@@ -87,7 +125,7 @@ func (p *process) catchUp(servers []mesh.Auditor) {
 	}
 	p.later(w.upTo(2*maxLatency), func() {
 		q := w.byID[servers[0].ID][0]
-		serves := !q.liar && q.life != nil && q.life.recovered && w.net.passes(p, q) && w.net.passes(q, p)
+		serves := !q.liar && q.life != nil && w.net.passes(p, q) && w.net.passes(q, p)
 		switch v := q.disk.published; {
 		case !serves || v.Epoch <= life.final.Epoch:
 			p.catchUp(servers[1:])

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
@@ -29,6 +30,7 @@ type process struct {
 
 	forgetful bool // it may lose its disk
 	forgot    bool
+	restored  bool // as a founder that has retired
 	jumped    bool
 	liar      bool
 	conduct
@@ -40,9 +42,8 @@ type life struct {
 	began   time.Duration
 	peers   []bool // by ID: reported up
 	// final is the machine's last final verdict, which may not be on disk yet.
-	final     replica.Verdict
-	recovered bool
-	fetching  bool
+	final    replica.Verdict
+	fetching bool
 
 	queue   []replica.Effects // waiting for a write, or behind one
 	syncing bool
@@ -107,6 +108,7 @@ func (p *process) boot() {
 	w.note(p, "start", p.disk.published.Epoch)
 	p.handle(p.life.machine.Tick(p.clock()))
 	p.awaitSlot()
+	p.search()
 	w.reconnect()
 }
 
@@ -174,12 +176,11 @@ func (p *process) act(fx replica.Effects) {
 		p.w.monitor.receipt(p, receipt)
 	}
 	for _, event := range fx.Events {
-		p.life.recovered = p.life.recovered || event.Kind == replica.Recovered
 		p.w.monitor.event(p, event)
 	}
 	if len(fx.CatchUp) > 0 && !p.life.fetching {
 		p.life.fetching = true
-		p.catchUp(fx.CatchUp)
+		p.catchUp(slices.Concat(fx.CatchUp, p.newestRoster()))
 	}
 }
 

@@ -62,6 +62,7 @@ type world struct {
 	processes []*process
 	byID      [][]*process // twins share an ID
 	net       network
+	archive   archive
 	monitor   *monitor
 
 	trace       io.Writer
@@ -71,16 +72,20 @@ type world struct {
 }
 
 func newWorld(s Scenario, trace io.Writer) *world {
+	replaced := 1
+	if s.Restores != NoRestores {
+		replaced = s.Auditors
+	}
 	w := &world{
 		Scenario: s,
-		charters: chartersFor(s.Auditors),
+		charters: chartersFor(s.Auditors, replaced),
 		rng:      rand.New(rand.NewPCG(s.Seed, 1)),
 		trace:    trace,
 		seen:     map[string]int{},
 	}
 	ids := s.Auditors
 	if s.RosterChange {
-		ids++
+		ids += replaced
 	}
 	w.byID = make([][]*process, ids)
 	for id := range mesh.AuditorID(ids) {
@@ -111,6 +116,10 @@ func (w *world) begin() {
 	if w.Chains != NoChain {
 		w.planChanges()
 	}
+	if w.Restores != NoRestores {
+		w.planRestores()
+	}
+	w.after(archivePause, w.keepVouching)
 	w.at(w.Storm+livenessLimit, w.monitor.giveUp)
 }
 

@@ -40,7 +40,16 @@ func runBothWays(s Scenario, trace io.Writer) (Result, error) {
 			return result, err
 		}
 	}
-	return Run(s, trace)
+	result, err := Run(s, trace)
+	// A run with restores is several times as long, so only some seeds have one.
+	if err != nil || s.Seed%4 != 0 || s.Auditors > 7 {
+		return result, err
+	}
+	restored, err := Run(s.WithRestores(), trace)
+	for what, count := range restored.Seen {
+		result.Seen[what] += count
+	}
+	return result, err
 }
 
 // TestPromisesHoldOnEverySeed checks promises 1, 2 and 5, and liveness. Command

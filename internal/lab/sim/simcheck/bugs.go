@@ -142,6 +142,32 @@ var bugs = []bug{
 		symptom: "promise 1",
 	},
 	{
+		name:    "silence-taken-for-proof",
+		edits:   []edit{{"internal/agree/replica/vouching.go", "m.jumped()) && !m.verdictIsRecent() }", "m.jumped()) && false }"}},
+		symptom: "promise [12]",
+	},
+	{
+		name:    "later-head-ignored",
+		edits:   []edit{{"internal/agree/replica/proof.go", "return c != nil && !m.current", "return false && !m.current"}},
+		symptom: "promise [12]",
+	},
+	{
+		name:    "recovery-before-the-search",
+		edits:   []edit{{"internal/agree/replica/vouching.go", "return !m.searched || m.needsWord()", "return m.needsWord()"}},
+		tests:   []string{"./internal/agree/replica", "-run=UntilEveryServerHasBeenAsked"},
+		symptom: "auditor . sent a",
+	},
+	{
+		name:    "word-given-though-a-seat-is-silent",
+		edits:   []edit{{"internal/agree/vouch/poll.go", "len(silent) > 0 {", "false {"}},
+		symptom: "promise [12]",
+	},
+	{
+		name:    "withheld-table-never-computed",
+		edits:   []edit{{"internal/agree/replica/proof.go", "decided && e.pool.Holds(value) {", "decided && false {"}},
+		symptom: "liveness",
+	},
+	{
 		name:    "seal-before-cutoff",
 		edits:   []edit{{"internal/agree/replica/seal.go", "if !m.due(m.mono(cutoff)) {", "if false {"}, {"internal/agree/replica/seal.go", "quorum := e.Charter.Roster.Quorum()", "quorum := 1"}},
 		symptom: "before its cutoff",

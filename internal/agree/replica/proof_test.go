@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+func (w *world) show(n *node, c *verdict.Certificate) {
+	w.call(n, func(m *Machine, now Now) Effects { return m.Prove(now, c) })
+}
+
+// restoredAfterTwo returns a mesh that is down, with backups of verdict 1 in place, and verdict 2.
+func restoredAfterTwo(t *testing.T) (*world, Verdict) {
+	w := newWorld(t, 4, 2).startAll()
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	var backups []node
+	for _, n := range w.nodes {
+		backups = append(backups, node{base: n.base, log: slices.Clone(n.log)})
+	}
+	w.expectFinal(2, w.cutoff(2)+3*time.Second)
+	second := w.nodes[0].base
+	w.crashAll()
+	for i, n := range w.nodes {
+		n.base, n.log = backups[i].base, backups[i].log
+	}
+	return w, second
+}
+
+func TestRecentBackupsSignNothingOnceOneIsShownALaterHead(t *testing.T) {
+	w, second := restoredAfterTwo(t)
+	quorum := w.nodes[:3]
+	w.forbidSigning(quorum...)
+	w.nodes[0].searching = true
+	for _, n := range quorum {
+		w.start(n)
+	}
+	w.runUntil(w.now + time.Second)
+	w.show(w.nodes[0], second.Certificate)
+	w.call(w.nodes[0], (*Machine).Searched)
+	w.runUntil(w.now + time.Second)
+
+	// Neither a restart, nor the archive's word, nor time undoes the proof.
+	w.crashAll()
+	w.nodes[0].searching = false
+	w.startAll().runUntil(w.cutoff(10))
+	if taken := w.giveWord(w.nodes...); taken > 0 {
+		t.Fatalf("%d took a word that they can disprove", taken)
+	}
+	w.runUntil(w.cutoff(12))
+
+	w.tamper = nil
+	w.publish(w.nodes[3], second)
+	w.call(w.nodes[3], func(m *Machine, now Now) Effects { return m.CaughtUp(now, second) })
+	w.runUntil(w.now + 5*time.Second)
+	w.giveWord(w.nodes...)
+	w.expectFinal(12, w.cutoff(14))
+}
+
+func TestAHeadThatComesAfterRecoveryStopsTheSigning(t *testing.T) {
+	w, second := restoredAfterTwo(t)
+	skewAll(w, -epochLength/2)
+	if w.startAll().runUntil(w.now + 2*time.Second); !w.nodes[0].saw(Recovered) {
+		t.Fatal("it has not recovered")
+	}
+	w.show(w.nodes[0], second.Certificate)
+	if w.runUntil(w.cutoff(5)); slices.ContainsFunc(w.nodes, func(n *node) bool { return n.saw(Sealed) }) {
+		t.Fatal("an auditor sealed epoch 2 again")
+	}
+}
+
+func TestAForgedCertificateStopsNobody(t *testing.T) {
+	w, second := restoredAfterTwo(t)
+	forged, liar := *second.Certificate, w.nodes[3]
+	forged.Root[0] ^= 1
+	liar.faulty = true
+	w.tamper = func(from, _ *node, p Packet) exchange.Message {
+		if r, ok := p.Message.(*Report); ok && from == liar {
+			r.Certificate = &forged
+		}
+		return p.Message
+	}
+	delete(w.roots, 2) // as if it had never been final
+	w.receipts = nil
+	w.startAll().expectFinal(3, w.cutoff(3)+5*time.Second)
+}
+
+func TestALiarThatKeepsTheOnlyTableBackStopsNobody(t *testing.T) {
+	for shown := range 3 {
+		w := newWorld(t, 4, 2).startAll()
+		w.expectFinal(1, w.cutoff(1)+3*time.Second)
+		// Auditor 2 is away, and only the liar gets a quorum of signatures.
+		liar := w.nodes[3]
+		w.crash(w.nodes[2])
+		w.tamper = func(from, _ *node, p Packet) exchange.Message {
+			if from == liar && (p.Message.Kind() == KindShare || liar.base.Epoch == 2) {
+				return nil
+			}
+			return p.Message
+		}
+		if w.runUntil(w.cutoff(2) + 5*time.Second); liar.base.Epoch != 2 || w.nodes[0].base.Epoch != 1 {
+			t.Fatalf("the liar has verdict %d, and the others %d", liar.base.Epoch, w.nodes[0].base.Epoch)
+		}
+		w.crashAll()
+		for _, n := range w.nodes[:3] {
+			w.start(n)
+		}
+		w.show(w.nodes[shown], liar.base.Certificate)
+		w.expectFinal(3, w.cutoff(3)+5*time.Second)
+		if slices.ContainsFunc(w.nodes[shown].events, func(e Event) bool { return e.Epoch == 2 && (e.Kind == Sealed || e.Kind == Signed) }) {
+			t.Errorf("auditor %d signed in epoch 2 after it was shown the head: %v", shown, w.nodes[shown].events)
+		}
+	}
+}
+
+func TestAHeadOfRetiredAuditorsCountsOnlyUntilTheirHandoverIsFetched(t *testing.T) {
+	w := stoppedAfterOne(t)
+	n, far := w.nodes[0], *w.nodes[0].base.Certificate
+	far.Epoch = 1000
+	w.start(n)
+	w.show(n, &far)
+	successors := *w.genesis.Charter
+	successors.Roster = slices.Clone(successors.Roster[:1])
+	for id := range mesh.AuditorID(3) {
+		a, _ := meshtest.Auditor(4 + id)
+		successors.Roster = append(successors.Roster, a)
+	}
+	later := Verdict{Epoch: 5, Next: &successors, After: &successors, Certificate: &verdict.Certificate{Epoch: 5}}
+	w.call(n, func(m *Machine, now Now) Effects { return m.CaughtUp(now, later) })
+	if s := n.m.Status(w.clock(n)); !s.Seated {
+		t.Fatal(s.Why)
+	}
+}

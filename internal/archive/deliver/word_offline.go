@@ -1,0 +1,61 @@
+package deliver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Where the key is on a machine that cannot reach the auditors, two files carry the word there and back.
+const (
+	requestsFile = "word-requests.json" // a vouch.Poll's Answers
+	wordsFile    = "words.json"         // a vouch.Word by URL
+)
+
+// noteRequests saves what the auditors ask for, and returns the error that tells the operator how to go on.
+func (r *round) noteRequests() error {
+	steps := fmt.Errorf("%w, and its key is not here; give --archive-secret, or copy %s to the folder with the key, "+
+		"run 'auditmesh archive vouch --epoch %d --no-submit' there if that verdict is the mesh's last, copy %s back, and submit again within an epoch",
+		ErrMeshWaits, r.archive.Path(requestsFile), r.Newest(), wordsFile)
+	return errors.Join(steps, r.archive.WriteNote(requestsFile, r.Answers))
+}
+
+// SignWords signs a person's word for the requests that a submit without the key has saved. It returns how many.
+func SignWords(a *archive.Archive, final mesh.Epoch) (int, error) {
+	var poll vouch.Poll
+	if found, err := a.ReadNote(requestsFile, &poll.Answers); err != nil {
+		return 0, err
+	} else if !found {
+		return 0, fmt.Errorf("there is no %s; 'archive submit' writes it where the key is missing", a.Path(requestsFile))
+	}
+	if newest := poll.Newest(); newest != final {
+		return 0, fmt.Errorf("the auditors' latest verdict is %d, not %d", newest, final)
+	}
+	if err := a.LoadKey(); err != nil {
+		return 0, err
+	}
+	words := map[string]vouch.Word{}
+	for _, url := range poll.Recipients(final) {
+		words[url] = vouch.Sign(a.Secret, a.Genesis.ID(), poll.Answers[url], a.Now())
+	}
+	return len(words), a.WriteNote(wordsFile, words)
+}
+
+// sendCarried sends the words that SignWords has made, to the auditors that have not restarted since.
+func (r *round) sendCarried(ctx context.Context) {
+	var words map[string]vouch.Word
+	if _, err := r.archive.ReadNote(wordsFile, &words); err != nil {
+		r.Failed = append(r.Failed, archive.Problem{What: wordsFile, Why: err.Error()})
+		return
+	}
+	for url, word := range words {
+		if word.Nonce != r.Answers[url].Nonce {
+			delete(words, url)
+		}
+	}
+	r.send(ctx, words)
+}

@@ -1,0 +1,136 @@
+package deliver_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// waitingMesh is four auditors that show a status and take the word, and their archive.
+type waitingMesh struct {
+	*archive.Archive
+	mu     sync.Mutex
+	seats  [4]*vouch.Request // nil while down
+	starts byte
+}
+
+func newWaitingMesh(t *testing.T) *waitingMesh {
+	m := new(waitingMesh)
+	records := archivetest.AuditorRecords(4)
+	for i := range records {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.serve(i, w, r) }))
+		t.Cleanup(server.Close)
+		records[i].URL = server.URL
+	}
+	m.Archive = must(archive.Init(t.TempDir(), "", records...))
+	t.Cleanup(func() { m.Close() })
+	archivetest.FoundMesh(t, m.Archive)
+	return m
+}
+
+func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var word vouch.Word
+	switch seat := m.seats[i]; {
+	case seat == nil:
+		w.WriteHeader(http.StatusBadGateway)
+	case r.URL.Path == "/"+deliver.StatusPath:
+		_ = json.NewEncoder(w).Encode(struct {
+			vouch.Request
+			Genesis mesh.Hash `json:"genesis"`
+		}{*seat, m.Genesis.ID()})
+	case r.URL.Path == "/"+vouch.Path && json.NewDecoder(r.Body).Decode(&word) == nil &&
+		word.SignedBy(m.Genesis.Charter.Archive, m.Genesis.ID()) && word.Nonce == seat.Nonce && word.Final == seat.Final:
+		*seat = vouch.Request{Final: seat.Final, Vouches: true}
+	default:
+		w.WriteHeader(http.StatusNotFound)
+	}
+}
+
+// restart has the first auditors wait with these verdicts, and the rest down.
+func (m *waitingMesh) restart(finals ...mesh.Epoch) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.seats = [4]*vouch.Request{}
+	for i, final := range finals {
+		m.starts++
+		m.seats[i] = &vouch.Request{Final: final, Nonce: mesh.Hash{m.starts}, Waits: true}
+	}
+}
+
+func wantWord(t *testing.T, a *archive.Archive, given int, waits bool) error {
+	t.Helper()
+	got, err := deliver.Vouch(t.Context(), a)
+	if got == nil || got.Given != given || errors.Is(err, deliver.ErrMeshWaits) != waits || !waits && err != nil {
+		t.Fatalf("got %+v and error %v; want %d given, and waiting %v", got, err, given, waits)
+	}
+	return err
+}
+
+func TestTheFoundingWordNeedsAQuorumAndIsGivenOnce(t *testing.T) {
+	m := newWaitingMesh(t)
+	m.restart(0, 0)
+	_ = wantWord(t, m.Archive, 0, true)
+	m.restart(0, 0, 0)
+	_ = wantWord(t, m.Archive, 3, false)
+	m.restart(0, 0, 0)
+	wantError(t, wantWord(t, archivetest.BackUp(t, m.Archive), 0, true), "archive vouch --epoch 0")
+}
+
+func TestAMeshThatHasStartedByItselfIsOwedNoFoundingWord(t *testing.T) {
+	for _, running := range []vouch.Request{{Vouches: true}, {Final: 3, Vouches: true}} {
+		m := newWaitingMesh(t)
+		m.seats = [4]*vouch.Request{&running, &running, &running}
+		check(t, os.Remove(m.KeyPath))
+		_ = wantWord(t, must(archive.Open(m.Dir, "")), 0, false)
+		m.restart(0, 0, 0)
+		_ = wantWord(t, m.Archive, 0, true)
+	}
+}
+
+func TestTheWordIsGivenUnattendedOnlyIfEverySeatAnswersAndNoneKnowsMore(t *testing.T) {
+	m := newWaitingMesh(t)
+	m.restart(7, 7, 7)
+	wantError(t, wantWord(t, m.Archive, 0, true), "archive vouch --epoch 7")
+	m.restart(7, 7, 7, 9)
+	wantError(t, wantWord(t, m.Archive, 1, true), "yet to fetch verdict 9")
+	m.restart(7, 7, 7, 7)
+	m.seats[3] = &vouch.Request{Final: 7, Shown: 8}
+	_ = wantWord(t, m.Archive, 0, true)
+	m.restart(9, 9, 9, 9)
+	_ = wantWord(t, m.Archive, 4, false)
+}
+
+func TestAPersonsWordMustNameTheLatestVerdictThatIsProved(t *testing.T) {
+	m := newWaitingMesh(t)
+	m.restart(0, 0, 5) // a claim is no proof
+	_, err := deliver.VouchFor(t.Context(), m.Archive, 5, nil)
+	wantError(t, err, "no server proves verdict 5")
+	if got := must(deliver.VouchFor(t.Context(), m.Archive, 0, nil)); got.Given != 2 {
+		t.Errorf("%d got the word", got.Given)
+	}
+}
+
+func TestTheWordCanBeSignedWhereTheKeyIsKeptOffline(t *testing.T) {
+	m := newWaitingMesh(t)
+	online := must(archive.Open(m.Dir, m.Path("no key")))
+	m.restart(0, 0, 0)
+	wantError(t, wantWord(t, online, 0, true), "--epoch 0 --no-submit")
+	_, err := deliver.SignWords(m.Archive, 1)
+	wantError(t, err, "latest verdict is 0")
+	must(deliver.SignWords(m.Archive, 0))
+	_ = wantWord(t, online, 3, false)
+	m.restart(0, 0, 0)
+	_ = wantWord(t, m.Archive, 0, true)
+}

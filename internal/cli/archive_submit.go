@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// defaultStartWait is how long submit and vouch wait for auditors that are still starting.
+	defaultStartWait = 10 * time.Second
+	startRetry       = 250 * time.Millisecond
+	// maxVouchPause bounds the time between the looks of repair --follow for auditors that wait.
+	maxVouchPause = time.Minute
+)
+
+func (f *archiveFlags) submitCommand() *cobra.Command {
+	var patience time.Duration
+	cmd := &cobra.Command{
+		Use:   "submit",
+		Short: "Send each auditor the changes that it lacks",
+		Long: `Safe to repeat. It fails unless a quorum of auditors ends up with the newest change.
+
+Auditors that start late, or after a long outage of the whole mesh, wait for the
+archive's word. This command gives it to a new mesh, and later if every auditor
+answers. Only then does it need the key. Otherwise see 'archive vouch'.`,
+		Example: "  auditmesh archive submit",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.submit(cmd, patience, deliver.Vouch)
+		},
+	}
+	addStartWaitFlag(cmd, &patience)
+	return cmd
+}
+
+func (f *archiveFlags) vouchCommand() *cobra.Command {
+	var patience time.Duration
+	var final mesh.Epoch
+	var mirrors []string
+	cmd := &cobra.Command{
+		Use:   "vouch --epoch N",
+		Short: "Let auditors go on after a long outage, on your word that verdict N is the last",
+		Long: `Auditors cannot tell a long outage from being restored from old backups, so they
+wait. 'archive submit' ends the wait if every auditor answers. Use this command if
+some do not, once you know that none of those has a later verdict: ask their
+operators, and look at the mirrors. A wrong word gives an epoch two roots.
+
+It refuses if an auditor or a --server proves a later verdict. For a mesh with no
+verdict, N is one less than its first epoch. With --no-submit it only signs the
+requests that 'archive submit' has saved where the key was missing.`,
+		Example: "  auditmesh archive vouch --epoch 8760 --server https://mirror.example.org",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if f.noSubmit {
+				return f.signWords(cmd, final)
+			}
+			return f.submit(cmd, patience, func(ctx context.Context, a *archive.Archive) (*deliver.Vouching, error) {
+				return deliver.VouchFor(ctx, a, final, mirrors)
+			})
+		},
+	}
+	cmd.Flags().Uint64Var((*uint64)(&final), "epoch", 0, "the `epoch` of the mesh's last verdict")
+	cmd.Flags().StringSliceVar(&mirrors, "server", nil, "`URL` of a mirror to ask for a later verdict too")
+	_ = cmd.MarkFlagRequired("epoch")
+	addStartWaitFlag(cmd, &patience)
+	return cmd
+}
+
+func addStartWaitFlag(cmd *cobra.Command, patience *time.Duration) {
+	cmd.Flags().DurationVar(patience, "wait", defaultStartWait, "how long to wait for auditors that are still starting")
+}
+
+// submit delivers the changes and then the word, and tries again while auditors may still be starting.
+func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch func(context.Context, *archive.Archive) (*deliver.Vouching, error)) error {
+	a, err := f.open(cmd)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		*deliver.Delivery
+		Word *deliver.Vouching `json:"word,omitempty"`
+	}
+	for deadline := time.Now().Add(patience); ; {
+		if result.Delivery, err = submitChanges(cmd, a); result.Delivery == nil {
+			return errors.Unwrap(err)
+		}
+		if err == nil {
+			var word *deliver.Vouching
+			if word, err = vouch(cmd.Context(), a); word != nil && word.Given > 0 {
+				if result.Word != nil {
+					word.Given += result.Word.Given
+				}
+				result.Word = word
+			}
+		}
+		mayPass := !result.Enough || errors.Is(err, deliver.ErrMeshWaits)
+		if !mayPass || time.Now().After(deadline) || !wait.For(cmd.Context(), startRetry) {
+			break
+		}
+	}
+	return errors.Join(show(cmd, result, func(w io.Writer) {
+		if printDelivery(w, a, result.Delivery); result.Word != nil {
+			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
+		}
+	}), err)
+}
+
+func (f *archiveFlags) signWords(cmd *cobra.Command, final mesh.Epoch) error {
+	a, err := f.open(cmd)
+	if err != nil {
+		return err
+	}
+	if a.Genesis == nil {
+		return errors.New("the mesh is not founded yet")
+	}
+	signed, err := deliver.SignWords(a, final)
+	if err != nil {
+		return err
+	}
+	return show(cmd, map[string]int{"signed": signed}, func(w io.Writer) {
+		fmt.Fprintf(w, "Signed the word for %d auditors; 'archive submit' sends it.\n", signed)
+	})
+}
+
+// keepVouching gives the word whenever the mesh waits for it and that is safe, until the command ends.
+// It asks the auditors only while last, the epoch of the latest verdict seen, is late.
+func (f *archiveFlags) keepVouching(cmd *cobra.Command, log *slog.Logger, schedule mesh.Schedule, last func() uint64) {
+	for wait.For(cmd.Context(), min(schedule.EpochLength()/2, maxVouchPause)) {
+		if time.Now().Before(schedule.Cutoff(mesh.Epoch(last()) + 1).Add(schedule.EpochLength() / 2)) {
+			continue
+		}
+		a, err := f.open(cmd)
+		if err != nil {
+			continue // the repairs report that
+		}
+		var word *deliver.Vouching
+		if _, err = submitChanges(cmd, a); err == nil {
+			word, err = deliver.Vouch(cmd.Context(), a)
+		}
+		if word != nil && word.Given > 0 {
+			log.Info("gave the archive's word", "epoch", word.Epoch, "auditors", word.Given)
+		}
+		if err = errors.Join(err, a.Close()); errors.Is(err, deliver.ErrMeshWaits) {
+			log.Error("verdicts have stopped", "error", err)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// archivePause is the time between the archive's polls.
+const archivePause = time.Second
+
+// An archive gives its word by the product's own rule. In the calm a person stands beside it.
+type archive struct {
+	// outOfDate says that its folder is a backup from before the change of roster.
+	outOfDate bool
+}
+
+func (w *world) keepVouching() {
+	w.after(archivePause, w.keepVouching)
+	poll, polled := w.pollAuditors()
+	if !poll.AnyWaits() {
+		return
+	}
+	final, err := poll.Unattended()
+	by := "word given unattended"
+	if err != nil {
+		if w.note(nil, "word refused", err); w.stormy() || !poll.Stuck() {
+			return
+		}
+		final, by = mesh.Epoch(len(w.monitor.finals)), "word given by a person"
+	}
+	for _, url := range poll.Recipients(final) {
+		p := polled[url]
+		word := vouch.Sign(w.archiveKey, w.meshID, poll.Answers[url], w.genesis.Schedule.Start(1).Add(w.now))
+		// It may arrive after a restart, which it must then not count for.
+		w.after(w.upTo(maxLatency), func() {
+			p.run(func() {
+				fx, err := p.life.machine.TakeWord(p.clock(), word)
+				if p.handle(fx); err == nil {
+					w.note(p, by, final)
+				}
+			})
+		})
+	}
+}
+
+// pollAuditors asks the rosters that the archive knows. Liars do not answer.
+func (w *world) pollAuditors() (vouch.Poll, map[string]*process) {
+	poll := vouch.Poll{Rosters: []mesh.Roster{w.genesis.Charter.Roster}, Answers: map[string]vouch.Request{}}
+	if w.RosterChange && (!w.archive.outOfDate || !w.stormy()) {
+		poll.Rosters = []mesh.Roster{w.changed.Roster, w.genesis.Charter.Roster}
+	}
+	polled := map[string]*process{}
+	for _, roster := range poll.Rosters {
+		for _, a := range roster {
+			if p := w.byID[a.ID][0]; !p.liar && p.life != nil && p.pausedUntil <= w.now {
+				poll.Answers[a.URL], polled[a.URL] = p.life.machine.Status(p.clock()).Request, p
+			}
+		}
+	}
+	return poll, polled
+}
