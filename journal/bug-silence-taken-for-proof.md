@@ -55,13 +55,14 @@ Each is removed alone as a planted bug, and each is caught:
 ## Cost
 
 - After an outage of over two epochs with too few survivors, the mesh waits for the archive's key.
-- Each start sends a request to every server, and repeats that with pauses from 0.5 s to a minute until the next verdict. With running peers, a hung server delays the start by 0.6 s. If the whole mesh restarts, it is about 10 s.
+- Each start sends a request to every server, and then to 16 of them, with pauses from 0.5 s to a minute, until the next verdict. By calculation, 300 auditors that start together make 90,000 requests once, and 4,800 in each later round. With running peers, a hung server delays the start by 0.6 s. If the whole mesh restarts, it is about 10 s.
 - If all clocks jump far ahead, verdicts stop until they are put right. They used to go on by the old time for up to an epoch, and then believe the jump. Going on by the old time is what lets a restored quorum with slow clocks sign after they are corrected.
 
 ## What remains
 
 - A restored quorum whose verdict is recent by its own clocks, and that reaches nobody who knows better, signs again. Closing that takes the word at every restart of the whole mesh.
-- An archive that is restored together with every auditor that it knows gives a wrong word. So does a copy of its folder from between `found` and the first delivery, with a quorum of emptied founders.
+- If every auditor that the archive knows is restored, and none reaches a later head, `submit` gives a wrong word. A `repair --follow` that has seen a later verdict does not.
+- A copy of the archive's folder from between `found` and the first delivery gives the founding word to a quorum of emptied founders.
 - Clocks that are under three epochs ahead end those epochs early.
 - Founders with empty folders, no catalog and no `--bootstrap` know no address to ask. They sign nothing.
 - Two faults of clocks in auditing have another cause, and stay in the known issues: batches that a fast clock ran, and those that clocks void by falling back. Auditing only while peers bear the clock out would end both. It was not tried, since an auditor that is cut off would then stop reading.

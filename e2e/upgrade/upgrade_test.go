@@ -49,6 +49,7 @@ func carriesOn(s *site) {
 		name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
 		s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
 	}
+	s.run("archive", "submit") // The mesh may have been down for long enough to need the archive's word.
 	s.until("every auditor reports under the old rules", func() bool { return s.latest() > last.Epoch+1 && s.allReport() })
 	s.keepsWhatWasStored(last)
 

@@ -3,6 +3,8 @@ package auditor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -19,6 +21,8 @@ const (
 	maxSearchPause = time.Minute
 	// maxSearchTime bounds a search, so that a server that drips its answer cannot hold back the others'.
 	maxSearchTime = time.Minute
+	// sampledServers is how many auditors each search after the first asks, so that a large mesh that restarts is not flooded.
+	sampledServers = 16
 )
 
 const troubleHistories trouble = "the servers show two histories of the mesh"
@@ -45,13 +49,16 @@ func (s *session) endSearchIfCurrent() {
 	}
 }
 
-// keepSearching asks every server for its latest verdict, again and again, until ctx ends.
+// keepSearching asks for the latest verdict again and again, until ctx ends. The servers are
+// those of --bootstrap, of the last verdict's rosters, and of the catalog's newest roster.
 func (n *node) keepSearching(ctx context.Context, findings chan<- finding) {
+	askAll := true
 	for pause := minSearchPause; ; pause = min(2*pause, maxSearchPause) {
-		f := n.search(ctx)
+		f := n.search(ctx, askAll)
 		if ctx.Err() != nil {
 			return // it has not heard every server
 		}
+		askAll = f.conflict != nil // a sample could miss one of the two histories
 		select {
 		case findings <- f:
 		case <-ctx.Done():
@@ -62,12 +69,20 @@ func (n *node) keepSearching(ctx context.Context, findings chan<- finding) {
 	}
 }
 
-// search returns once each server has answered or failed. The servers are those
-// of --bootstrap, of the last verdict's rosters, and of the catalog's newest roster.
-func (n *node) search(ctx context.Context) (f finding) {
+// search returns once all servers have answered or failed, or else those of --bootstrap and a sample of the rest.
+func (n *node) search(ctx context.Context, askAll bool) (f finding) {
 	ctx, cancel := context.WithTimeout(ctx, maxSearchTime)
 	defer cancel()
-	found, err := n.pool.Latest(ctx, &n.latest.Load().table.Header, n.pool.Servers()...)
+	base, servers := &n.latest.Load().table.Header, n.pool.Servers()
+	var found *remote.Found
+	var err error
+	if askAll {
+		found, err = n.pool.Latest(ctx, base, servers...)
+	} else {
+		rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+		sample := slices.DeleteFunc(servers, func(s remote.Server) bool { return slices.Contains(n.pool.Named(), s) })
+		found, err = n.pool.Survey(ctx, base, 1, slices.Concat(n.pool.Named(), sample[:min(len(sample), sampledServers)])...)
+	}
 	if found != nil {
 		f.later = &found.Head.Certificate
 	} else if errors.Is(err, remote.ErrTwoHistories) {

@@ -181,7 +181,7 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 	default:
 		result.Delivery, undelivered = submitChanges(cmd, a)
 		if undelivered == nil && deliver.OwesFoundingWord(a) { // this is the mesh's first delivery
-			_, undelivered = deliver.Vouch(cmd.Context(), a)
+			_, undelivered = deliver.Vouch(cmd.Context(), a, 0)
 		}
 	}
 	err = show(cmd, result, func(w io.Writer) {

@@ -37,7 +37,9 @@ answers. Only then does it need the key. Otherwise see 'archive vouch'.`,
 		Example: "  auditmesh archive submit",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.submit(cmd, patience, deliver.Vouch)
+			return f.submit(cmd, patience, func(ctx context.Context, a *archive.Archive) (*deliver.Vouching, error) {
+				return deliver.Vouch(ctx, a, 0)
+			})
 		},
 	}
 	addStartWaitFlag(cmd, &patience)
@@ -146,7 +148,7 @@ func (f *archiveFlags) keepVouching(cmd *cobra.Command, log *slog.Logger, schedu
 		}
 		var word *deliver.Vouching
 		if _, err = submitChanges(cmd, a); err == nil {
-			word, err = deliver.Vouch(cmd.Context(), a)
+			word, err = deliver.Vouch(cmd.Context(), a, mesh.Epoch(last()))
 		}
 		if word != nil && word.Given > 0 {
 			log.Info("gave the archive's word", "epoch", word.Epoch, "auditors", word.Given)

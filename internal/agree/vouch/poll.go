@@ -18,6 +18,8 @@ type Poll struct {
 	Rosters []mesh.Roster
 	// Answers has the auditors that answered, by URL.
 	Answers map[string]Request
+	// Seen is the latest verdict that the archive has verified itself, or zero.
+	Seen mesh.Epoch
 }
 
 // AnyWaits reports whether an auditor waits for the word.
@@ -71,8 +73,9 @@ func (p Poll) silent() (names []string) {
 	return names
 }
 
-// Newest returns the latest verdict that any auditor claims to have, or to have been shown.
-func (p Poll) Newest() (final mesh.Epoch) {
+// Newest returns the latest verdict that the archive has seen, or that an auditor claims to know of.
+func (p Poll) Newest() mesh.Epoch {
+	final := p.Seen
 	for _, r := range p.Answers {
 		final = max(final, r.Final, r.Shown)
 	}

@@ -47,13 +47,15 @@ func OwesFoundingWord(a *archive.Archive) bool {
 
 // Vouch gives the word to auditors that wait for it, if that is safe with no person to name the
 // epoch. Call it after Submit has found the folder up to date. It needs the key only if somebody waits.
+// seen is the latest verdict that the caller has verified, or zero.
 //
 // The error wraps ErrMeshWaits if the mesh still cannot go on. The Vouching is valid all the same.
-func Vouch(ctx context.Context, a *archive.Archive) (*Vouching, error) {
+func Vouch(ctx context.Context, a *archive.Archive, seen mesh.Epoch) (*Vouching, error) {
 	r, err := pollAuditors(ctx, a)
 	if err != nil {
 		return nil, err
 	}
+	r.Seen = seen
 	r.sendCarried(ctx)
 	var refusal error
 	if founding := r.spendFoundingWord(); founding {

@@ -71,7 +71,7 @@ func (m *waitingMesh) restart(finals ...mesh.Epoch) {
 
 func wantWord(t *testing.T, a *archive.Archive, given int, waits bool) error {
 	t.Helper()
-	got, err := deliver.Vouch(t.Context(), a)
+	got, err := deliver.Vouch(t.Context(), a, 0)
 	if got == nil || got.Given != given || errors.Is(err, deliver.ErrMeshWaits) != waits || !waits && err != nil {
 		t.Fatalf("got %+v and error %v; want %d given, and waiting %v", got, err, given, waits)
 	}
@@ -109,6 +109,8 @@ func TestTheWordIsGivenUnattendedOnlyIfEverySeatAnswersAndNoneKnowsMore(t *testi
 	m.seats[3] = &vouch.Request{Final: 7, Shown: 8}
 	_ = wantWord(t, m.Archive, 0, true)
 	m.restart(9, 9, 9, 9)
+	_, err := deliver.Vouch(t.Context(), m.Archive, 10)
+	wantError(t, err, "yet to fetch verdict 10")
 	_ = wantWord(t, m.Archive, 4, false)
 }
 
