@@ -62,6 +62,7 @@ func (n *node) server(listener net.Listener, places int, handler http.Handler) f
 			ConnContext: crowd.ConnContext, // ends the waits for the next verdict
 			ErrorLog:    slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 		}
+		closeUnusedAtShutdown(server)
 		go func() {
 			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 				n.fail(fmt.Errorf("serving on %v: %w", listener.Addr(), err))
@@ -72,6 +73,24 @@ func (n *node) server(listener net.Listener, places int, handler http.Handler) f
 		defer cancel()
 		_ = errors.Join(server.Shutdown(drain), server.Close(), listener.Close()) // whoever is left tries another auditor
 	}
+}
+
+// closeUnusedAtShutdown keeps Shutdown from waiting for connections that have sent no request.
+// A peer leaves one open when two of its requests dial at once, as happens at every start.
+func closeUnusedAtShutdown(server *http.Server) {
+	var unused sync.Map
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			unused.Store(conn, nil)
+		} else {
+			unused.Delete(conn)
+		}
+	}
+	server.RegisterOnShutdown(func() {
+		for conn := range unused.Range {
+			_ = conn.(net.Conn).Close() // nothing was being sent
+		}
+	})
 }
 
 func (n *node) healthRoutes() *http.ServeMux {
