@@ -19,7 +19,8 @@ type archive struct {
 func (w *world) keepVouching() {
 	w.after(archivePause, w.keepVouching)
 	poll, polled := w.pollAuditors()
-	if !poll.AnyWaits() {
+	// Without restores the word is a last resort, so that it hides no fault in how peers vouch.
+	if !poll.AnyWaits() || w.Restores == NoRestores && !poll.Stuck() {
 		return
 	}
 	final, err := poll.Unattended()
