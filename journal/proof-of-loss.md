@@ -44,7 +44,9 @@ Withholding begins when the daemon's check finds the loss or a verdict lists it,
 
 - The first version built tree files only in a folder that had proved itself. On a disk without stamps an intact copy then stayed unavailable for good. The seeded test found it in 4 of 12 seeds.
 - The header named only the item. An independent test, by a model, then pointed one provider's address at another's daemon, and 15 of 16 intact copies were marked lost. It now comes with the daemon's key.
-- The same test left a daemon of the last release running after a move, and that still admits (26 of 26 copies). Auditors could refuse all admissions from older programs, but then every volunteer who has not upgraded would fail for any large loss. So the new daemon warns of admissions that it did not make, and stopping the old one is an upgrade step.
+- The daemon's own test of its address was not enough, as the same tester showed twice (26 of 26 intact copies each time). A daemon of the last release makes no test, and an old machine whose `/etc/hosts` has its own name passes it.
+  Refusing all admissions from older programs would fail every volunteer who has not upgraded, for any large loss. So the auditor that takes an admission now challenges one of its copies, and drops it if that passes. A true admission never does, since its copies are withheld.
+  The daemon's test stays, because it still holds while the new machine is down. An older daemon's admission of a copy that is damaged in the middle is now dropped, and that loss is left to votes.
 - Without the neighbours, `accept-loss` would have removed every link into a folder without a stamp, and one file that was away for a moment would have kept the daemon unready. Both now look at the file first.
 
 **Cost.** A bad block is repaired after the archive's patience, and no longer at once. On a file system without stamps, and for links from before stamps were noted, a real loss waits for the auditors or for `accept-loss`.

@@ -125,15 +125,16 @@ type node struct {
 	providers  *route.Network
 	router     *route.Router
 
-	runner    *audit.Runner
-	replayed  chan struct{} // closed once the runner has the stored batches
-	own       chan *batch.Batch
-	deferred  *batch.Batch // taken from own by a session, and not yet submitted
-	clock     clockGuard   // only the runner's goroutine touches it
-	vouchers  docket.Vouchers
-	tips      exam.Tips
-	modules   modules
-	jobInputs *cache.Cache
+	runner     *audit.Runner
+	replayed   chan struct{} // closed once the runner has the stored batches
+	own        chan *batch.Batch
+	deferred   *batch.Batch // taken from own by a session, and not yet submitted
+	clock      clockGuard   // only the runner's goroutine touches it
+	vouchers   docket.Vouchers
+	tips       exam.Tips
+	admissions admissionTests
+	modules    modules
+	jobInputs  *cache.Cache
 
 	records     *carry.Book
 	recordFiles recordFiles

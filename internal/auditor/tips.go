@@ -34,6 +34,11 @@ func (n *node) takeAdmission(w http.ResponseWriter, r *http.Request) {
 		busy(w, fmt.Sprint("this auditor is not on the roster of epoch ", admission.Epoch))
 		return
 	}
+	// A refusal would send the daemon on to every other auditor, and each would read.
+	if newest, err := n.catalog.At(latest.table.After.Catalog.Seq); err == nil && n.refutes(r.Context(), &admission, newest) {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
 	answerTip(w, n.tips.Admit(admission, len(roster)))
 }
 

@@ -37,26 +37,34 @@ func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
 	return f.(*fetch.Fetcher)
 }
 
+func sourceAt(listed *catalog.Provider) fetch.Source {
+	return fetch.Source{URL: listed.URL, Stock: listed.Kind == catalog.Stock, Key: listed.Key}
+}
+
 // source returns where and how a provider is read. One that is moving has its newest address first.
 func source(view *audit.View, p mesh.ProviderID) fetch.Source {
-	at := func(listed *catalog.Provider) fetch.Source {
-		return fetch.Source{URL: listed.URL, Stock: listed.Kind == catalog.Stock, Key: listed.Key}
-	}
 	provider := &view.Catalog.Providers()[p]
-	from := at(provider)
+	from := sourceAt(provider)
 	if view.Listings == nil {
 		return from
 	}
 	listings := view.Listings(p)
 	if last := len(listings) - 1; slices.ContainsFunc(listings, func(listed catalog.Provider) bool { return listed.URL == provider.URL }) {
-		from, listings = at(&listings[last]), listings[:last]
+		from, listings = sourceAt(&listings[last]), listings[:last]
 	}
 	for i := range slices.Backward(listings) {
 		older := from
-		from = at(&listings[i])
+		from = sourceAt(&listings[i])
 		from.Else = &older
 	}
 	return from
+}
+
+// Serves reports whether a provider, at one listed address, passes a challenge of an item's last byte.
+func (n *Network) Serves(ctx context.Context, charter *mesh.Charter, listed *catalog.Provider, item catalog.Item) bool {
+	length := min(item.Size, 1)
+	_, outcome, _ := n.fetcher(charter.Params.AnswerTime()).Challenge(ctx, sourceAt(listed), item.ID, item.Size, item.Size-length, length)
+	return outcome == mesh.Pass
 }
 
 // Traffic returns the bytes exchanged with providers so far.
