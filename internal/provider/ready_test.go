@@ -80,6 +80,7 @@ func TestCheckTestsTheAddressOfAProviderWithNoItems(t *testing.T) {
 		start(t, nil).source:           "",
 		{URL: tunnel.URL, Stock: true}: "",
 		{URL: tunnel.URL}:              "other than a daemon",
+		{URL: "http://[::1]:7500"}:     "no IPv4",
 		{URL: closed.URL}:              "refused",
 		{URL: closed.URL, Stock: true}: "refused",
 	} {
