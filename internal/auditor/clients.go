@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -75,7 +75,7 @@ func (c *meteredConn) CloseWrite() error {
 func (n *node) governed(start func(func(context.Context)), next http.Handler) http.Handler {
 	governor := crowd.NewGovernor(leastRate)
 	start(func(ctx context.Context) {
-		governor.Run(ctx, func() time.Duration { return audit.Tolerance(n.latest.Load().next) / toleranceShares })
+		governor.Run(ctx, func() time.Duration { return link.Tolerance(n.latest.Load().next) / toleranceShares })
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if governor.Pass(r.Context(), r.RemoteAddr) != nil {

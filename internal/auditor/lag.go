@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
 )
 
 // overloadLasts is how long after the last great lag auditing resumes, if the verdict is
@@ -50,7 +50,7 @@ func (l *lagMeter) judge(due, now time.Time, late bool, tolerance time.Duration)
 func (s *session) yieldToLag(due time.Time) {
 	now := s.now()
 	late := now.Wall.Sub(s.schedule.Cutoff(s.final.table.Epoch+1)) > LateAfter
-	lag, overloaded := s.lag.judge(due, time.Now(), late, audit.Tolerance(s.final.next))
+	lag, overloaded := s.lag.judge(due, time.Now(), late, link.Tolerance(s.final.next))
 	s.overloaded.Store(overloaded)
 	s.apply(s.machine.Lagging(now, lag))
 }

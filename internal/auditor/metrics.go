@@ -76,10 +76,15 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	gauge("disk_free_bytes", "Space left for the data folder.", float64(s.DiskFree))
 	gauge("imported_change", "The newest of the archive's changes that is imported.", float64(s.Imported))
 	gauge("adopted_change", "The newest of the archive's changes that a verdict has adopted.", float64(s.Adopted))
+	gauge("challenge_share", "The part of its planned challenges that the auditor makes. It is under 1 while its network cannot carry them.", s.Link.Share)
+	gauge("new_connections_failing", "1 if peers answer pings, and new connections to them fail or are late.", flag[s.Link.NoConnections])
+	gauge("unresolved_zones", "DNS zones of providers in which the resolver does not answer.", float64(len(s.Link.Unresolved)))
+	gauge("cut_off", "1 if the auditor fails to reach most providers while its peers reach them.", flag[s.Audit.CutOff])
 	gauge("problems", "Problems that the status command would list.", float64(len(s.Problems)))
 
 	count("batches_total", "Own batches signed.", s.Audit.Batches, nil)
-	count("voided_challenges_total", "Challenges that do not count, because the link to peers was not proven around them.", s.Audit.Voided, nil)
+	count("voided_challenges_total", "Challenges that do not count, because the auditor's own network was not proven to work around them.", s.Audit.Voided, nil)
+	count("skipped_challenges_total", "Challenges that were not made, to relieve the auditor's own network.", s.Audit.Skipped, nil)
 	for kind, total := range s.Audit.Reads.All {
 		count("reads_total", "Reads from providers, by why they were made.", total, prometheus.Labels{"kind": kind})
 	}

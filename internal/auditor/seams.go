@@ -22,7 +22,8 @@ type Seams struct {
 	// Listen replaces opening a TCP listener on one of Config's addresses.
 	// For PeerListen, wrap peer.Listen.
 	Listen func(ctx context.Context, addr string) (net.Listener, error)
-	// DialPeer replaces peer.Dialer. Of each pair, only one auditor dials.
+	// DialPeer replaces peer.Dialer. Of each pair, only one auditor dials to stay
+	// connected. It also replaces the dialer for the link's probes, which both send.
 	DialPeer peer.DialFunc
 	// DialAuditor replaces the dialer for HTTP requests to other auditors:
 	// verdicts, changes and modules.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -52,6 +53,7 @@ type Status struct {
 	Unreachable []Unreachable `json:"unreachable"`
 
 	Audit    audit.Stats `json:"audit"`
+	Link     link.Health `json:"link"`
 	DiskFree uint64      `json:"disk_free_bytes"`
 	Traffic  Traffic     `json:"traffic"`
 }
@@ -85,8 +87,9 @@ func (n *node) status() Status {
 	s := Status{
 		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.historyTried.Load(),
 		NewestRules: cmp.Or(n.seams.NewestRules, score.NewestRules), Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
-		Problems: n.problems(), Audit: n.runner.Stats(), Traffic: n.Traffic(),
+		Problems: n.problems(), Audit: n.runner.Stats(), Link: n.runner.Health(), Traffic: n.Traffic(),
 	}
+	s.Problems = append(s.Problems, networkProblems(s.Link, s.Audit.CutOff)...)
 	if asksNobody(s.Audit, n.schedule.Slots) {
 		s.Problems = append(s.Problems, "it has been able to make no challenge since it started; check --source, and this machine's routes")
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
@@ -34,31 +35,61 @@ type dialer struct {
 
 // dial connects to one of the permitted addresses of host:port. If the provider
 // failed at any, that is the error.
-func (d *dialer) dial(ctx context.Context, address string, way detour, deadline time.Time) (*countedConn, error) {
-	host, service, err := net.SplitHostPort(address)
+func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (*countedConn, error) {
+	host, port, err := splitAddress(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	addrs, err := d.names.lookup(ctx, host, deadline)
+	if err == nil && d.config.OnlyIPv4 {
+		addrs, err = onlyIPv4(host, addrs)
+	}
 	if err != nil {
 		return nil, err
 	}
-	addrs, err := d.addresses(ctx, host, way, deadline)
-	if err != nil {
-		return nil, err
-	}
-	targets := d.permitted(addrs, uint16(port))
+	targets := d.permitted(addrs, port)
 	if len(targets) == 0 {
 		return nil, fmt.Errorf("%s: %w", host, ErrForbidden)
 	}
 	conn, err := d.race(ctx, targets, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return &countedConn{conn, &d.traffic}, nil
+}
+
+func splitAddress(ctx context.Context, address string) (host string, port uint16, err error) {
+	host, service, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", 0, err
+	}
+	number, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	return host, uint16(number), err
+}
+
+// onlyIPv4 takes addresses that have IPv4 first, and returns those.
+func onlyIPv4(host string, addrs []netip.Addr) ([]netip.Addr, error) {
+	if i := slices.IndexFunc(addrs, netip.Addr.Is6); i >= 0 {
+		addrs = addrs[:i]
+	}
+	if len(addrs) == 0 {
+		return nil, fmt.Errorf("%s %w", host, ErrNoIPv4)
+	}
+	return addrs, nil
+}
+
+// CheckIPv4 returns ErrNoIPv4 if a provider's URL leads only to IPv6, or
+// the error of a lookup that failed. It opens no connection.
+func (f *Fetcher) CheckIPv4(ctx context.Context, url string) error {
+	place, err := ParsePlace(url)
+	if err != nil {
+		return err
+	}
+	addrs, err := f.dialer.names.lookup(ctx, place.host, time.Now().Add(f.config.Timeout))
 	if err == nil {
-		return &countedConn{conn, &d.traffic}, nil
+		_, err = onlyIPv4(place.host, addrs)
 	}
-	if OutcomeOf(err) == mesh.NotAsked && ctx.Err() == nil && evasive(host, targets, err) {
-		return nil, fmt.Errorf("%s has only IPv6 addresses, which this machine cannot reach: %s", address, err.Error())
-	}
-	return nil, err
+	return err
 }
 
 // race returns the first connection that any target accepts. Each is tried once

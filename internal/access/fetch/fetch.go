@@ -45,9 +45,9 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolve replaces the system's resolver. Its answers are not reused.
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
-	// Witnesses, if set, returns the auditors' URLs, whose names can show whether the resolver
-	// works. A read whose lookup fails may then be excused: see blame.go.
-	Witnesses func() []string
+	// OnlyIPv4 reads providers over IPv4 alone, as auditors do. Every provider must be
+	// reachable that way, so one with no such address fails with ErrNoIPv4.
+	OnlyIPv4 bool
 	// Recall is for how long a moving provider that has passed at its new address is
 	// taken to be there. It must span the time from one challenge of it to the next.
 	Recall time.Duration
@@ -73,9 +73,8 @@ type Fetcher struct {
 	config   Config
 	dialer   *dialer
 	arrivals *arrivals
-	pool     *Pool        // nil unless made by Keeping
-	pinned   []netip.Addr // if set, every name leads there
-	fresh    bool         // see Fresh
+	pool     *Pool // nil unless made by Keeping
+	fresh    bool  // see Fresh
 }
 
 // New returns a Fetcher.
@@ -154,19 +153,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	if err != nil {
 		return err
 	}
-	s.deadline, s.detour.addrs = deadline, f.pinned
-	var detoured []byte
-	if f.config.Witnesses != nil {
-		s.detour.try = func(ctx context.Context, addrs []netip.Addr) error {
-			other := *f
-			other.pool, other.pinned = nil, addrs
-			start := collector{size: min(r.Length, content.GroupSize)}
-			err := other.read(ctx, &start, from, id, size, content.Range{Offset: r.Offset, Length: start.size}, deadline, download)
-			detoured = start.bytes
-			return err
-		}
-	}
-	s.key = from.Key
+	s.deadline, s.key = deadline, from.Key
 	defer s.hangUp()
 	s.resume(from.URL)
 	if s.salvage = download; download || r.Length > content.GroupSize {
@@ -180,9 +167,6 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 		if err := readPart(w, id, size, part); err != nil {
 			if ctx.Err() != nil {
 				return local(context.Cause(ctx))
-			}
-			if errors.Is(err, errDetoured) && r.Length <= content.GroupSize {
-				_, err = w.Write(detoured)
 			}
 			return err
 		}
@@ -219,7 +203,7 @@ func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: introducing{&http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				conn, err := f.dialer.dial(ctx, address, detour{}, time.Now().Add(f.config.Timeout))
+				conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
 				if err != nil {
 					return nil, err
 				}

@@ -7,11 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
-	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -36,8 +36,6 @@ type names struct {
 	resolve func(ctx context.Context, host string, patience time.Duration) (record, error)
 	gap     time.Duration // between the lookups of one name
 
-	testing singleflight.Group // of the resolver
-
 	mu    sync.Mutex
 	known map[string]record
 }
@@ -45,8 +43,6 @@ type names struct {
 type record struct {
 	addrs []netip.Addr
 	until time.Time // zero if it is not to be reused
-	local bool      // it is from the hosts file, and not from a name server
-	at    time.Time // of the lookup
 }
 
 func newNames(config Config) *names {
@@ -72,12 +68,18 @@ func (n *names) lookup(ctx context.Context, host string, deadline time.Time) ([]
 	found.addrs = firstOfEachFamily(found.addrs)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	found.at = time.Now()
 	if len(n.known) >= maxNames {
 		clear(n.known)
 	}
 	n.known[host] = found
 	return found.addrs, nil
+}
+
+// lastKnown returns the addresses that a name last led to, however long ago, or nil.
+func (n *names) lastKnown(host string) []netip.Addr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.known[host].addrs
 }
 
 // atHand returns what lookup would if that takes no query, or else nil.
@@ -151,14 +153,26 @@ func nameServers(dial func(ctx context.Context, network, address string) (net.Co
 			conn, err := dial(ctx, network, address)
 			if socket, ok := conn.(*net.UDPConn); ok {
 				return &nameSocket{socket, &expiry, patience}, nil
+			} else if err != nil {
+				return nil, err
 			}
-			return conn, err
+			return &nameStream{Conn: conn, expiry: &expiry}, nil
 		}}
-		addrs, err := resolver.LookupNetIP(ctx, "ip", host)
+		addrs, err := resolver.LookupNetIP(ctx, "ip", Absolute(host))
 		expiry.mu.Lock()
 		defer expiry.mu.Unlock()
-		return record{addrs: addrs, until: cmp.Or(expiry.first, time.Now().Add(unstatedLifetime)), local: expiry.first.IsZero()}, err
+		return record{addrs: addrs, until: cmp.Or(expiry.first, time.Now().Add(unstatedLifetime))}, err
 	}
+}
+
+// Absolute returns a host name in the form that the resolver looks up as it is. Otherwise a
+// search domain with a wildcard record could answer for it. A name with no dot is
+// meant for the search list, and a literal address is no name, so those are unchanged.
+func Absolute(host string) string {
+	if _, err := netip.ParseAddr(host); err == nil || !strings.Contains(host, ".") || strings.HasSuffix(host, ".") {
+		return host
+	}
+	return host + "."
 }
 
 // expiry is when the shortest-lived record of a lookup ends.
@@ -200,5 +214,21 @@ func (s *nameSocket) SetDeadline(t time.Time) error {
 func (s *nameSocket) Read(p []byte) (int, error) {
 	n, err := s.UDPConn.Read(p)
 	s.expiry.note(p[:n])
+	return n, err
+}
+
+// nameStream carries one query over TCP, where an answer follows two bytes of length.
+type nameStream struct {
+	net.Conn
+	expiry   *expiry
+	received []byte
+}
+
+func (s *nameStream) Read(p []byte) (int, error) {
+	const lengthBytes = 2
+	n, err := s.Conn.Read(p)
+	if s.received = append(s.received, p[:n]...); len(s.received) > lengthBytes {
+		s.expiry.note(s.received[lengthBytes:]) // it ignores an answer that is not yet whole
+	}
 	return n, err
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -175,5 +177,51 @@ func TestASilentHandshakeIsBegunAgainButARefusedOneIsNot(t *testing.T) {
 				t.Errorf("%+v gave %v after %d dials and %v", c, got, dials.Load(), took)
 			}
 		})
+	}
+}
+
+// streamNames returns a resolver whose only name server answers over a stream, as over TCP.
+// That gives every name an address for ten minutes, and notes the name.
+func streamNames(asked *sync.Map) *names {
+	n := newNames(Config{Timeout: time.Minute})
+	n.resolve = nameServers(func(context.Context, string, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go func() {
+			defer theirs.Close()
+			buf := make([]byte, 1500)
+			size, err := theirs.Read(buf)
+			var m dnsmessage.Message
+			if err != nil || m.Unpack(buf[2:size]) != nil {
+				return
+			}
+			m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
+			q := m.Questions[0]
+			if asked.Store(q.Name.String(), true); q.Type == dnsmessage.TypeA {
+				m.Answers = []dnsmessage.Resource{{
+					Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class, TTL: 600}, Body: &dnsmessage.AResource{A: [4]byte{203, 0, 113, 1}},
+				}}
+			}
+			packed, _ := m.Pack()
+			_, _ = theirs.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(packed))), packed...))
+		}()
+		return ours, nil
+	})
+	return n
+}
+
+func TestAnAnswerOverTCPKeepsItsLifetime(t *testing.T) {
+	var asked sync.Map
+	n := streamNames(&asked)
+	_, err := n.lookup(t.Context(), "provider.test", time.Now().Add(time.Minute))
+	if _, exact := asked.Load("provider.test."); err != nil || !exact || time.Until(n.known["provider.test"].until) < 5*time.Minute {
+		t.Errorf("got %v, and it is kept until %v", err, n.known["provider.test"].until)
+	}
+}
+
+func TestANameWithADotIsNeverTriedUnderASearchDomain(t *testing.T) {
+	for host, want := range map[string]string{"p.example": "p.example.", "p.example.": "p.example.", "nas": "nas", someV4: someV4, "::ffff:" + someV4: "::ffff:" + someV4} {
+		if got := Absolute(host); got != want {
+			t.Errorf("%s is looked up as %s", host, got)
+		}
 	}
 }

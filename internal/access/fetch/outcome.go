@@ -19,6 +19,9 @@ var (
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")
+	// ErrNoIPv4 is NoAnswer too. Many auditors lack IPv6, so a provider that was
+	// down could otherwise point its name there and go unasked.
+	ErrNoIPv4 = errors.New("has no IPv4 address, which every provider needs")
 )
 
 // localError marks trouble on this machine.

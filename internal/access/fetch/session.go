@@ -37,7 +37,6 @@ type session struct {
 	base     *url.URL
 	key      keys.SignKey // the provider's, or zero
 	deadline time.Time
-	detour   detour
 	salvage  bool // a stock copy of another size gives what it has of the item
 
 	socket  net.Conn // beneath any TLS
@@ -158,7 +157,7 @@ func (s *session) connect() error {
 		return err
 	}
 	address := net.JoinHostPort(place.host, strconv.Itoa(int(place.port)))
-	socket, err := s.fetcher.dialer.dial(s.ctx, address, s.detour, s.deadline)
+	socket, err := s.fetcher.dialer.dial(s.ctx, address, s.deadline)
 	if err != nil {
 		return unreachedError{err}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -68,7 +69,13 @@ func peerBatches(m *catalogtest.Mesh, bad bool) (slots [mesh.StandardSlots][]*ba
 type everyoneAnswers struct{}
 
 func (everyoneAnswers) Answers(_ uint64, _ time.Duration, roster mesh.Roster) int {
-	return len(roster) - 1
+	return seatsIn(roster, 1, mesh.MaxAuditors)
+}
+
+func (everyoneAnswers) Ping(uint64) {}
+
+func (everyoneAnswers) Check(context.Context, link.Check) link.Result {
+	return link.Passed
 }
 
 // BenchmarkEpoch is all of a machine's work in an epoch of 60 s, among 300 auditors and
@@ -87,6 +94,9 @@ func BenchmarkEpoch(b *testing.B) {
 					began := time.Now()
 					effects := machine.Step(now, everyoneAnswers{})
 					longest, now = max(longest, time.Since(began)), effects.Wake
+					for _, check := range effects.Checks {
+						machine.Checked(check, link.Passed)
+					}
 					for _, read := range effects.Reads {
 						machine.Answer(now, read.ID, outcomeIf(day == "bad" && badDay(r, read.Provider), mesh.NoAnswer), data)
 					}
@@ -124,7 +134,7 @@ func BenchmarkRunner(b *testing.B) {
 	for b.Loop() {
 		m.Genesis.Schedule = mesh.NewSchedule(time.Now().Add(time.Second), 5*time.Minute)
 		r := NewRunner(Config{
-			Setup: setup(m, 0), Peers: &rigPeers{cut: never}, Publish: func(*batch.Batch) error { return nil },
+			Setup: setup(m, 0), Peers: everyoneAnswers{}, Publish: func(*batch.Batch) error { return nil },
 			Transport: probing(func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 				time.Sleep([10]time.Duration{5 * time.Second, 4500 * time.Millisecond}[t.Provider%10] + 50*time.Millisecond)
 				return data, outcomeIf(t.Provider%10 == 0, mesh.NoAnswer), nil

@@ -18,6 +18,9 @@ const (
 // Close ends a slot and returns what to report, within the size limit. What
 // does not fit waits for the next slot.
 func (d *Desk) Close(s *Sheet) batch.Body {
+	if s.Slot > 0 { // before this slot's failures count, since the peers' are not in yet
+		d.stats.CutOff = d.cutOff(s.term)
+	}
 	results := s.results()
 	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest()}
 	body.Redraws = s.redrawn(results)

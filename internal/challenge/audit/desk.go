@@ -57,6 +57,9 @@ type Setup struct {
 	// with the version that the epoch should be planned under. It is called
 	// for every slot, and an error stops that slot from being run.
 	View func(epoch mesh.Epoch, seq uint64) (View, error)
+	// Zone, if not nil, returns the DNS zone in which a provider's URL is looked up,
+	// or "" if reading there takes no name server.
+	Zone func(url string) string
 	// Overloaded, if not nil, reports whether slots should stay unopened for now.
 	Overloaded func() bool
 	// Verdict returns an epoch's final verdict, if the auditor has it. It may be nil.
@@ -114,6 +117,8 @@ type Desk struct {
 	receipted   map[batch.Origin]mesh.Hash    // own batches that a quorum acknowledged, by their IDs
 	early       []*batch.Batch                // of epochs that have not been opened
 
+	lastHeard map[mesh.AuditorID]*batch.Batch // of each seat
+
 	adopted mesh.CatalogRef   // the newest catalog version that a verdict has adopted
 	newest  challenge.Catalog // that one, or the last that was at hand; nil before any
 
@@ -133,7 +138,7 @@ func NewDesk(setup Setup) *Desk {
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: agenda.New(setup.Genesis.ID(), setup.Vouchers),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},
 		verdict: verdict.Origin(setup.Genesis).Header,
-		idle:    map[mesh.AuditorID]bool{},
+		idle:    map[mesh.AuditorID]bool{}, lastHeard: map[mesh.AuditorID]*batch.Batch{},
 	}
 	d.reruns = rerun.New(setup.Genesis.Schedule, rerunHost{d})
 	d.agenda.Carry = func(a batch.Admission) bool {
@@ -287,6 +292,7 @@ func (d *Desk) take(t *term, b *batch.Batch) {
 	}
 	if seat, ok := t.Charter.Roster.Seat(b.Author); ok {
 		t.tally.hear(seat, b)
+		d.lastHeard[b.Author] = b
 		d.sampleJobs(t, b)
 		d.spotCheck(t, b)
 	}

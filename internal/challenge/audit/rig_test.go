@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -61,7 +62,10 @@ type rig struct {
 	rows      []verdict.ProviderRow
 }
 
-const rigAnswer = 200 * time.Millisecond
+const (
+	rigAnswer   = 200 * time.Millisecond
+	rigAuditors = 7
+)
 
 // withRig runs a test of 7 auditors, whose epoch 1 begins a second from now.
 func withRig(t *testing.T, providers, itemsEach int, runs uint64, test func(*rig)) {
@@ -149,6 +153,7 @@ func (r *rig) stop(seat int) {
 type rigPeers struct {
 	cut       func() bool
 	roundTrip time.Duration
+	check     func(link.Check) link.Result // if nil, all pass
 
 	sent []time.Time     // of the rounds that have not been answered
 	took []time.Duration // by each that has
@@ -160,10 +165,29 @@ func (p *rigPeers) Answers(round uint64, within time.Duration, roster mesh.Roste
 	for len(p.sent) > 0 && !p.cut() && time.Since(p.sent[0]) >= p.roundTrip {
 		p.sent, p.took = p.sent[1:], append(p.took, time.Since(p.sent[0]))
 	}
+	// Seat 0 stands for the auditor itself. During a cut, one peer too few answers.
+	last := mesh.AuditorID(rigAuditors - 1)
 	if uint64(len(p.took)) < round || p.took[round-1] > within {
-		return mesh.LinkSize(len(roster)) - 2 // one too few
+		last = mesh.AuditorID(mesh.LinkSize(rigAuditors) - 2)
 	}
-	return len(roster) - 1
+	return seatsIn(roster, 1, last)
+}
+
+func (p *rigPeers) Check(_ context.Context, c link.Check) link.Result {
+	if p.check == nil {
+		return link.Passed
+	}
+	return p.check(c)
+}
+
+// seatsIn counts the auditors with IDs from first to last.
+func seatsIn(roster mesh.Roster, first, last mesh.AuditorID) (count int) {
+	for i := range roster {
+		if id := roster[i].ID; id >= first && id <= last {
+			count++
+		}
+	}
+	return count
 }
 
 func never() bool { return false }

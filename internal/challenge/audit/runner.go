@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -19,11 +20,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// Pinger reaches the other auditors.
+// Pinger tests the auditor's own network.
 type Pinger interface {
-	Peers
+	link.Peers
 	// Ping asks every peer to answer at once. It does not wait.
 	Ping(round uint64)
+	// Check makes a probe or a lookup. Calls overlap.
+	Check(context.Context, link.Check) link.Result
 }
 
 // Config sets up a Runner.
@@ -75,6 +78,7 @@ type Runner struct {
 	heard  []*batch.Batch
 	stats  Stats
 	since  time.Time // of the link
+	health link.Health
 }
 
 // NewRunner returns a runner. Before Run, give it the latest verdict and every
@@ -87,7 +91,7 @@ func NewRunner(config Config) *Runner {
 	if config.Trouble == nil {
 		config.Trouble = func(error) {}
 	}
-	return &Runner{config: config}
+	return &Runner{config: config, health: link.Health{Share: 1}}
 }
 
 // Hear takes each valid batch once: peers', and the auditor's own from its disk
@@ -136,12 +140,19 @@ func (r *Runner) LinkedSince() time.Time {
 	return r.since
 }
 
+// Health returns the state of the auditor's own network as of a moment ago.
+func (r *Runner) Health() link.Health {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.health
+}
+
 // exchange hands the desk what has come in, and takes what callers may ask for.
 func (r *Runner) exchange(m *Machine) {
 	d := m.Desk
 	r.mu.Lock()
 	inbox, table, errorsBefore := r.inbox, r.table, r.stats.Errors
-	r.inbox, r.table, r.stats, r.since = nil, nil, d.stats, m.LinkedSince()
+	r.inbox, r.table, r.stats, r.since, r.health = nil, nil, d.stats, m.LinkedSince(), m.link.Health()
 	r.mu.Unlock()
 
 	if n := d.stats.Errors - errorsBefore; n > 0 {
@@ -154,7 +165,7 @@ func (r *Runner) exchange(m *Machine) {
 		}
 	}
 	// A backlog must not break the link, but all stored batches come before the first.
-	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < m.link.tolerance/2); inbox = inbox[1:] {
+	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < m.link.Tolerance()/2); inbox = inbox[1:] {
 		inbox[0](d)
 	}
 	if len(inbox) > 0 {
@@ -214,13 +225,20 @@ func (r *Runner) rewind() {
 	}
 }
 
+// checksPerStep is how many results of checks one step takes. Others wait for the next.
+const checksPerStep = 256
+
 // drive steps a new Machine until ctx ends. Start runs work on another goroutine.
 func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan<- *batch.Batch, crashed bool) {
 	c := &r.config
 	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
 	m.stats = r.Stats()
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte) { m.Answer(c.Now(), id, outcome, data) }
+	checked := make(chan func(), checksPerStep)
 	for ctx.Err() == nil {
+		for range len(checked) {
+			(<-checked)()
+		}
 		if m.now == nil || !hushed(c.Genesis.Schedule, c.Now()) { // nothing may be opened before the stored batches are heard
 			r.exchange(m)
 		}
@@ -228,6 +246,15 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 		effects := m.Step(now, c.Peers)
 		if effects.Ping != 0 {
 			c.Peers.Ping(effects.Ping)
+		}
+		for _, check := range effects.Checks {
+			start(func() {
+				result := c.Peers.Check(ctx, check)
+				select {
+				case checked <- func() { m.Checked(check, result) }:
+				case <-ctx.Done():
+				}
+			})
 		}
 		transport.Begin(ctx, effects.Reads)
 		for _, q := range effects.Jobs {

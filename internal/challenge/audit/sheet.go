@@ -29,17 +29,18 @@ type Sheet struct {
 // mark is what one run has met in the slot.
 type mark struct {
 	quota
-	made     uint8 // a bit for each attempt that has begun
-	passed   uint8 // likewise
-	voided   uint8 // likewise
-	refused  uint8 // likewise, for bad data
-	failedAt uint8 // the least attempt that failed, if end says that one did
-	end      mesh.Outcome
-	ticket   challenge.Ticket
-	began    [LoadFactor]int32 // by attempt, in milliseconds from the slot's start
-	lot      challenge.Lot     // of the planned challenge
-	pursued  bool              // before the slot was closed
-	_        [7]byte           // so that each mark is one cache line
+	made      uint8 // a bit for each attempt that has begun
+	passed    uint8 // likewise
+	voided    uint8 // likewise
+	refused   uint8 // likewise, for bad data
+	failedAt  uint8 // the least attempt that failed, if end says that one did
+	end       mesh.Outcome
+	ticket    challenge.Ticket
+	began     [LoadFactor]int32 // by attempt, in milliseconds from the slot's start
+	lot       challenge.Lot     // of the planned challenge
+	pursued   bool              // before the slot was closed
+	generated bool              // by Seams.Generate, so with no lookup
+	_         [6]byte           // so that each mark is one cache line
 }
 
 // Ask is one challenge to make.
@@ -82,6 +83,7 @@ func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
 func (d *Desk) settle(s *Sheet, a Ask, lot challenge.Lot) bool {
 	outcome, generated := d.generate(a.Provider, a.Moment)
 	if generated {
+		s.marks[a.Run].generated = true
 		*d.stats.Reads.of(s.began(a, a.Moment))++
 		s.Record(a, outcome, s.plan.Ticket(lot, nil))
 	}
@@ -138,24 +140,6 @@ func (s *Sheet) began(a Ask, now time.Time) Kind {
 	m.made |= 1 << a.Attempt
 	m.began[a.Attempt], s.lastBegan = int32(after.Milliseconds()), max(s.lastBegan, after)
 	return m.kind(a.Attempt)
-}
-
-// void marks the challenges around which the link was not proven, whatever they
-// met, and returns how many there are.
-func (s *Sheet) void(l *link) (voided int) {
-	if l.covers(s.start, l.until(s.start.Add(s.lastBegan), s.patience)) {
-		return 0
-	}
-	for run := range s.marks {
-		m := &s.marks[run]
-		for attempt, after := range m.began {
-			if began := s.start.Add(time.Duration(after) * time.Millisecond); m.made&(1<<attempt) != 0 && !l.covers(began, l.until(began, s.patience)) {
-				m.voided |= 1 << attempt
-				voided++
-			}
-		}
-	}
-	return voided
 }
 
 // Record notes what a challenge met, with the ticket of its bytes if it passed.

@@ -13,7 +13,8 @@ var errTooLarge = errors.New("a slot's results do not fit in a batch, so some ar
 type Stats struct {
 	Batches uint64 `json:"batches"`
 	Reads   Reads  `json:"reads"`
-	Voided  uint64 `json:"voided"` // challenges that were made while the link was not proven
+	Voided  uint64 `json:"voided"`  // challenges that were made while the link was not proven
+	Skipped uint64 `json:"skipped"` // challenges that were not made, to relieve the auditor's network
 
 	// Challenges as reported.
 	Passed   uint64 `json:"passed"`
@@ -27,6 +28,9 @@ type Stats struct {
 	Reruns    uint64 `json:"reruns"`    // of jobs, that gave a result
 	Claims    uint64 `json:"claims"`
 	ShutOuts  uint64 `json:"shut_outs"`
+
+	// CutOff says that, as of its last slot, it fails to reach most providers while its peers reach them.
+	CutOff bool `json:"cut_off"`
 
 	Errors    uint64 `json:"errors"` // such as a damaged catalog file, or a module that could not be had
 	LastError string `json:"last_error"`

@@ -9,6 +9,9 @@ import (
 // restAnswers is for how many times to answer a provider gets no extra challenge once it is behind.
 const restAnswers = 2
 
+// behindParts divides the time to answer. A pass that is slower than usual by one part shows a provider that is behind.
+const behindParts = 5
+
 // strain tells which providers are falling behind. Make-ups and contests can triple
 // a load, and would then fail a provider that serves its plan well.
 type strain []pacing // by provider
@@ -31,7 +34,7 @@ func (s *strain) note(now time.Time, f *flight, memory time.Duration) {
 	}
 	if took <= p.fastest || now.After(p.expires) && now.After(p.rests) || p.expires.Add(memory).Before(now) {
 		p.fastest, p.expires = took, now.Add(memory)
-	} else if took > p.fastest+f.Patience/roundTrips {
+	} else if took > p.fastest+f.Patience/behindParts {
 		p.rests = now.Add(restAnswers * f.Patience)
 	}
 }

@@ -26,8 +26,8 @@ type Network struct {
 	fetchers sync.Map // by time to answer, which the archive may change
 }
 
-// fetcher returns the one for a time to answer.
-func (n *Network) fetcher(answer time.Duration) *fetch.Fetcher {
+// Fetcher returns the one for a time to answer.
+func (n *Network) Fetcher(answer time.Duration) *fetch.Fetcher {
 	f, ok := n.fetchers.Load(answer)
 	if !ok {
 		config := n.Fetch
@@ -63,7 +63,7 @@ func source(view *audit.View, p mesh.ProviderID) fetch.Source {
 // Serves reports whether a provider, at one listed address, passes a challenge of an item's last byte.
 func (n *Network) Serves(ctx context.Context, charter *mesh.Charter, listed *catalog.Provider, item catalog.Item) bool {
 	length := min(item.Size, 1)
-	_, outcome, _ := n.fetcher(charter.Params.AnswerTime()).Challenge(ctx, sourceAt(listed), item.ID, item.Size, item.Size-length, length)
+	_, outcome, _ := n.Fetcher(charter.Params.AnswerTime()).Challenge(ctx, sourceAt(listed), item.ID, item.Size, item.Size-length, length)
 	return outcome == mesh.Pass
 }
 

@@ -49,7 +49,7 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	}
 
 	challenge := func(view audit.View, c batch.Target) ([]byte, mesh.Outcome, error) {
-		return n.fetcher(view.Charter.Params.AnswerTime()).Challenge(t.Context(), source(&view, c.Provider), c.Item, c.Size, c.Offset, c.Length)
+		return n.Fetcher(view.Charter.Params.AnswerTime()).Challenge(t.Context(), source(&view, c.Provider), c.Item, c.Size, c.Offset, c.Length)
 	}
 
 	target := batch.Target{Item: item.ID, Size: item.Size}.Around(70_000, 3)

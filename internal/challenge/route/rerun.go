@@ -30,7 +30,7 @@ func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Reco
 	if _, err := n.module(ctx, params, rec); err != nil {
 		return rerun.Outcome{Err: err}
 	}
-	return fetchInput(ctx, n.Inputs, n.Auditors, n.fetcher(params.AnswerTime()), view, rec, order)
+	return fetchInput(ctx, n.Inputs, n.Auditors, n.Fetcher(params.AnswerTime()), view, rec, order)
 }
 
 func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers download.Reader, view audit.View, rec *job.Record, order *rerun.Fetch) (out rerun.Outcome) {

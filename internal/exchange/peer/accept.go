@@ -30,6 +30,9 @@ func (n *Network) accept() {
 func (n *Network) welcome(ctx context.Context, raw net.Conn, guest *crowd.Guest) {
 	l, err := n.answer(ctx, raw)
 	guest.Leave()
+	if errors.Is(err, errProbed) {
+		return
+	}
 	if err != nil {
 		n.refused.Add(1)
 		n.cfg.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)

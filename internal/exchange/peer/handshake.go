@@ -134,7 +134,9 @@ func (n *Network) answer(ctx context.Context, raw net.Conn) (*link, error) {
 	}
 	conn := tls.Server(sock, config)
 	err := shake(n.ctx, sock, func() error {
-		if err := conn.Handshake(); err != nil {
+		if err := conn.Handshake(); isProbe(err) {
+			return answerProbe(raw)
+		} else if err != nil {
 			return err
 		}
 		// Only now is the key proved, so a stranger cannot spend a member's budget.

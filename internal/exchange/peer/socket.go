@@ -29,7 +29,11 @@ func Dialer(allow []netip.Prefix) DialFunc {
 		return limitUnsent(network, address, c)
 	}}
 	return func(ctx context.Context, _ mesh.AuditorID, addr string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", addr)
+		host, port, err := net.SplitHostPort(addr)
+		if err != nil {
+			return nil, err
+		}
+		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(fetch.Absolute(host), port))
 	}
 }
 

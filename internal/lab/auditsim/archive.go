@@ -45,19 +45,24 @@ type archive struct {
 	story    string
 }
 
-func (a *Archives) pick(r *rand.Rand, auditors int) (*archive, error) {
-	n, variant := cmp.Or(auditors, rosterSizes[r.IntN(len(rosterSizes))]), r.IntN(variants)
-	name := fmt.Sprint(n, "-", variant)
+func (a *Archives) pick(r *rand.Rand, options Options) (*archive, error) {
+	n, variant := cmp.Or(options.Auditors, rosterSizes[r.IntN(len(rosterSizes))]), r.IntN(variants)
+	scale := 1
+	if options.Lines {
+		scale = lineScale
+	}
+	name := fmt.Sprint(n, "-", variant, "-", scale)
 	once, _ := a.built.LoadOrStore(name, sync.OnceValues(func() (*archive, error) {
-		return buildArchive(filepath.Join(a.Dir, name), n, rand.New(rand.NewPCG(uint64(n), uint64(variant))))
+		return buildArchive(filepath.Join(a.Dir, name), n, scale, rand.New(rand.NewPCG(uint64(n), uint64(variant))))
 	}))
 	return once.(func() (*archive, error))()
 }
 
-func buildArchive(dir string, n int, r *rand.Rand) (*archive, error) {
+// buildArchive multiplies the number of runs by scale.
+func buildArchive(dir string, n, scale int, r *rand.Rand) (*archive, error) {
 	keys := meshtest.New(n)
 	keys.Genesis.Schedule = mesh.NewSchedule(time.Unix(1_800_000_000, 0), epochLengths[r.IntN(len(epochLengths))])
-	keys.Genesis.Charter.Params.MinRuns = uint64(n * (1 + r.IntN(3)))
+	keys.Genesis.Charter.Params.MinRuns = uint64(scale * n * (1 + r.IntN(3)))
 	a := &archive{items: catalogtest.Items(providerCount*itemsEach, providerCount, 1)}
 	var err error
 	if a.Mesh, err = catalogtest.Build(dir, keys, catalogtest.Providers(providerCount), slices.Values(a.items)); err != nil {
@@ -76,7 +81,7 @@ func buildArchive(dir string, n int, r *rand.Rand) (*archive, error) {
 			}
 			a.story += fmt.Sprintf("a roster of %d with auditor %d; ", len(charter.Roster), newcomer.ID)
 		case 1:
-			charter.Params.MinRuns = uint64(n * (1 + r.IntN(4)))
+			charter.Params.MinRuns = uint64(scale * n * (1 + r.IntN(4)))
 			a.story += fmt.Sprintf("min_runs %d; ", charter.Params.MinRuns)
 		default:
 			draft.Items = slices.Values(a.move(mesh.ProviderID(moved)))

@@ -32,9 +32,12 @@ type auditor struct {
 	again            func()         // steps it
 	haltedAt, halted time.Duration  // when it last stopped, and until when
 	pinged           []time.Duration
+	lostPings        []set // by round: the peers whose answers its own line dropped
 	known            *final
 	load             map[loadKey]int
 	runs             map[mesh.Epoch]int // that its plan gives every provider
+
+	line line
 
 	answering read // for Seams.Observe
 	made      map[position]read
@@ -45,7 +48,8 @@ type read struct {
 	began time.Duration
 	// unlinked is set if the auditor was stopped, or reached too few peers, for much
 	// of the time to answer.
-	unlinked bool
+	unlinked   bool
+	overloaded bool // its auditor's line was too slow for the plan
 }
 
 // position names one of an auditor's challenges.
@@ -63,6 +67,9 @@ func (w *world) pickAuditors() {
 		a.seams.Observe = func(o challenge.Observation) {
 			a.made[position{o.Epoch, o.Slot, o.Run, o.Attempt}] = a.answering
 		}
+		if w.Lines { // it has its link before the first slot
+			a.halted = -2 * answerTime
+		}
 		w.auditors = append(w.auditors, a)
 		w.at(-2*answerTime, a.start)
 	}
@@ -76,8 +83,8 @@ func (a *auditor) clock() time.Time { return a.w.wall(a.w.now + a.offset) }
 // start starts a machine with all that the disk holds.
 func (a *auditor) start() {
 	w := a.w
-	a.machine = audit.NewMachine(audit.Setup{Genesis: w.Genesis, Secrets: []*keys.Secret{a.secret}, View: a.view}, a.seams)
-	a.pinged, a.load, a.runs = nil, map[loadKey]int{}, map[mesh.Epoch]int{}
+	a.machine = audit.NewMachine(audit.Setup{Genesis: w.Genesis, Secrets: []*keys.Secret{a.secret}, View: a.view, Zone: a.w.zoneOf}, a.seams)
+	a.pinged, a.lostPings, a.load, a.runs = nil, nil, map[loadKey]int{}, map[mesh.Epoch]int{}
 	if a.known.Epoch > 0 {
 		a.machine.Learn(a.known.Table, a.known.state)
 	}
@@ -141,7 +148,13 @@ func (a *auditor) step(m *audit.Machine) {
 	}
 	effects := m.Step(a.clock(), a)
 	if effects.Ping != 0 {
-		a.pinged = append(a.pinged, w.now)
+		a.pinged, a.lostPings = append(a.pinged, w.now), append(a.lostPings, a.losePings())
+	}
+	for _, warning := range effects.Warnings {
+		w.trace("auditor %d: %v", a.id, warning)
+	}
+	for _, c := range effects.Checks {
+		a.check(c)
 	}
 	for _, r := range effects.Reads {
 		a.begin(r)
@@ -169,7 +182,7 @@ func (a *auditor) Answers(round uint64, within time.Duration, roster mesh.Roster
 	case until < sent+roundTrip:
 		return 0
 	}
-	return (w.answerers(a.id, sent, until-roundTrip) & seats(roster)).size()
+	return (w.answerers(a.id, sent, until-roundTrip) & seats(roster) &^ a.lostPings[round-1]).size()
 }
 
 // linked reports whether enough of a roster answer at some time while a read is tried.
@@ -199,6 +212,12 @@ func (a *auditor) begin(r audit.Read) {
 		outcome, takes = mesh.NoAnswer, 0
 	default:
 		outcome = mesh.NoAnswer
+	}
+	if lost, refused := a.carry(r, &made); lost {
+		outcome = mesh.NoAnswer
+		if refused {
+			takes = 0
+		}
 	}
 	if outcome == mesh.NoAnswer && takes > 0 {
 		takes = r.Patience

@@ -93,7 +93,11 @@ func (w *world) gather(f *final, roster mesh.Roster, batches []*batch.Batch) (fo
 // checkCounted checks the link rule, which holds for passes as for failures.
 func (w *world) checkCounted(a *auditor, b *batch.Batch, run int, result batch.Result) {
 	for attempt := range result.Challenges() {
-		if made, ok := a.made[position{b.Epoch, b.Slot, run, attempt}]; !ok || made.unlinked {
+		made, ok := a.made[position{b.Epoch, b.Slot, run, attempt}]
+		if made.overloaded {
+			w.counts.CountedOverloaded++
+		}
+		if !ok || made.unlinked {
 			w.fail("link: auditor %d reports %v for a read of slot %d in epoch %d that it made %v: %+v",
 				a.id, result.Outcome(attempt), b.Slot, b.Epoch, ok, made)
 		}
@@ -115,6 +119,7 @@ func (w *world) check(f *final, roster mesh.Roster, batches []*batch.Batch) {
 		}
 	}
 	w.checkLosses(f)
+	w.checkLines(f.Epoch)
 	auditors, err := f.AuditorRows()
 	if err != nil {
 		w.fail("scoring: %w", err)
@@ -133,7 +138,7 @@ func (w *world) checkStanding(f *final, row *verdict.ProviderRow, e evidence, n 
 		w.fail("promise 6: verdict %d fails provider %d, which answered every counted honest read", f.Epoch, row.ID)
 	case e.failures > 0 && 10*e.failures >= e.challenges && !e.mixed && !judged && (e.reporters.size() > faulty || !row.Unverified):
 		w.fail("promise 4: verdict %d does not fail provider %d, which failed %d of %d honest challenges", f.Epoch, row.ID, e.failures, e.challenges)
-	case e.reporters == 0 && last != nil && (!row.Unverified || row.Standing != last[row.ID].Standing):
+	case e.reporters == 0 && last != nil && (!row.Unverified || row.Standing != last[row.ID].Standing && !w.lapses(row, &last[row.ID])):
 		w.fail("promise 6: in verdict %d liars alone decide on provider %d", f.Epoch, row.ID)
 	case row.Share > 0 && (row.Unverified || row.Standing.Failed() || e.reporters.size()+faulty <= n/2):
 		w.fail("pay: verdict %d pays provider %d, on which %d honest auditors reported", f.Epoch, row.ID, e.reporters.size())
@@ -151,6 +156,10 @@ func (w *world) tell(epoch mesh.Epoch, row *verdict.ProviderRow) {
 		c.GoodVerified, right = c.GoodVerified+1, true
 	case good && row.Verified():
 		c.GoodFailed++
+		// A few reads fail before probes show the trouble. Beside slander, one such accuser can be enough.
+		if w.Lines && w.plot.victims&one(row.ID) == 0 {
+			w.fail("promise 6: verdict %d fails provider %d for the auditors' own trouble", epoch, row.ID)
+		}
 	case good && row.Disputed:
 		c.GoodDisputed++
 	case bad && row.Verified() && row.Standing.Failed():

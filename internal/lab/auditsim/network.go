@@ -98,7 +98,7 @@ func (w *world) pickFaults() {
 	w.net.refuses = w.chance(0.3)
 	calm := w.start(epochs) - 2*w.schedule.SlotLength()
 	for range w.rand.IntN(4) {
-		if w.faultless {
+		if w.faultless || w.Lines {
 			break
 		}
 		from := w.between(0, calm-time.Second)

@@ -34,6 +34,9 @@ type Options struct {
 	Punctual bool
 	// Forges has liars in every run, whose batches are void, forked or full of numbers out of range.
 	Forges bool
+	// Lines replaces the splits, stalls and crashes by trouble on the auditors' own
+	// networks, such as a line that is too slow for their reads. Auditors read ten times as often.
+	Lines bool
 	// Trace, if not nil, is told what the seed picked, and each verdict.
 	Trace io.Writer
 }
@@ -43,6 +46,7 @@ type Counts struct {
 	Good, GoodVerified, GoodDisputed, GoodFailed int // serving every read that reaches it
 	Bad, BadFailed                               int // dead for the whole epoch
 	Reads                                        int // by honest auditors
+	Overloaded, CountedOverloaded                int // reads begun on a line that is too slow for the plan; those that counted
 }
 
 // Add adds another run's counts.
@@ -50,6 +54,7 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{
 		c.Good + o.Good, c.GoodVerified + o.GoodVerified, c.GoodDisputed + o.GoodDisputed, c.GoodFailed + o.GoodFailed,
 		c.Bad + o.Bad, c.BadFailed + o.BadFailed, c.Reads + o.Reads,
+		c.Overloaded + o.Overloaded, c.CountedOverloaded + o.CountedOverloaded,
 	}
 }
 
@@ -69,6 +74,7 @@ type world struct {
 	forgery   forgery
 	faultless bool // of the network and processes
 	net       network
+	blind     bool // every check passes, which shows what the checks are for
 
 	reports   []*report  // of epochs that have no verdict yet
 	verdicts  []*final   // from that before epoch 1
@@ -80,10 +86,14 @@ type world struct {
 
 // Run runs one seed, and returns the first promise that it saw broken.
 func Run(archives *Archives, seed uint64, options Options) (Counts, error) {
-	w := &world{Options: options, rand: rand.New(rand.NewPCG(seed, 0))}
+	return (&world{Options: options}).run(archives, seed)
+}
+
+func (w *world) run(archives *Archives, seed uint64) (Counts, error) {
+	w.rand = rand.New(rand.NewPCG(seed, 0))
 	w.Punctual = w.Punctual || seed%8 == 0
 	var err error
-	if w.archive, err = archives.pick(w.rand, options.Auditors); err != nil {
+	if w.archive, err = archives.pick(w.rand, w.Options); err != nil {
 		return Counts{}, err
 	}
 	w.schedule = w.Genesis.Schedule
@@ -95,6 +105,7 @@ func Run(archives *Archives, seed uint64, options Options) (Counts, error) {
 		w.pickForgery()
 	}
 	w.pickFaults()
+	w.pickLines()
 	for e := mesh.Epoch(1); e <= epochs; e++ {
 		w.at(w.schedule.Cutoff(e).Sub(w.wall(0)), func() { w.seal(e) })
 	}

@@ -73,3 +73,20 @@ func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAuditorsOwnTroubleFailsNoGoodProvider(t *testing.T) {
+	runSeeds(t, Options{Auditors: *auditors, Lines: true})
+}
+
+func TestWithoutProbesAndLookupsTheirTroubleIsNoticed(t *testing.T) {
+	const seeds = 12
+	archives, broken := &Archives{Dir: t.TempDir()}, 0
+	for seed := range uint64(seeds) {
+		if _, err := (&world{Options: Options{Lines: true}, blind: true}).run(archives, seed); err != nil {
+			broken++
+		}
+	}
+	if broken < seeds/3 {
+		t.Errorf("only %d of %d runs broke a promise", broken, seeds)
+	}
+}
