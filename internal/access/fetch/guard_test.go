@@ -80,12 +80,14 @@ func TestANameCannotDodgeChallengesByLeadingToIPv6(t *testing.T) {
 	}{
 		{"http://name.invalid", "2001:db8::1", syscall.EADDRNOTAVAIL, mesh.NoAnswer},
 		{"http://name.invalid", "2001:db8::1", local(syscall.ENETUNREACH), mesh.NoAnswer},
-		{"http://name.invalid", "2001:db8::1", syscall.EMFILE, mesh.NotAsked},
+		{"http://name.invalid", "2001:db8::1", syscall.EMFILE, mesh.NoAnswer},
+		{"http://name.invalid", "203.0.113.1", syscall.EMFILE, mesh.NotAsked},
 		{"http://name.invalid", "203.0.113.1", local(syscall.ENETUNREACH), mesh.NotAsked},
-		{"http://[2001:db8::1]", "", local(syscall.ENETUNREACH), mesh.NotAsked}, // the archive signed that address
+		{"http://[2001:db8::1]", "", local(syscall.ENETUNREACH), mesh.NoAnswer},
 	} {
 		f := New(Config{
-			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, c.cause },
+			OnlyIPv4: true,
+			Dial:     func(context.Context, string, string) (net.Conn, error) { return nil, c.cause },
 			Resolve: func(context.Context, string) ([]netip.Addr, error) {
 				return []netip.Addr{netip.MustParseAddr(c.resolved)}, nil
 			},

@@ -1,0 +1,130 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/link"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// failChecks makes every auditor's checks fail when fails says so. Even providers have names.
+func (r *rig) failChecks(fails func(link.Check) bool) {
+	r.adjust = func(_ int, c *Config) {
+		c.Zone = func(url string) string {
+			if strings.ContainsAny(url, "02468") {
+				return "example"
+			}
+			return ""
+		}
+		c.Peers.(*rigPeers).check = func(c link.Check) link.Result {
+			if fails(c) {
+				return link.Late
+			}
+			return link.Passed
+		}
+	}
+}
+
+func (r *rig) during(first, last mesh.Epoch) bool {
+	return !r.now().Before(r.at(first, 0)) && r.now().Before(r.at(last+1, 0))
+}
+
+func TestAuditorsThatCanOpenNoConnectionFailNobodyAndRecover(t *testing.T) {
+	withRig(t, 4, 5, 30, func(r *rig) {
+		r.failChecks(func(c link.Check) bool { return c.Peer != nil && r.during(2, 3) })
+		r.answer = func(int, batch.Target) mesh.Outcome { return outcomeIf(r.during(2, 3), mesh.NoAnswer) }
+		r.startAll()
+		r.verdict()
+		r.verdict()
+		r.expectNoFailures(2)
+		if h := r.runners[0].Health(); !h.NoConnections || h.Share > 0.1 || r.runners[0].Stats().Skipped == 0 {
+			r.t.Errorf("its health is %+v", h)
+		}
+		r.verdict()
+		r.expectNoFailures(3)
+		r.verdict()
+		r.verdict()
+		if r.expectFailed(); r.rows[0].Unverified || r.runners[0].Health().Share < 1 {
+			r.t.Errorf("two epochs later a row is %+v, and an auditor's health %+v", r.rows[0], r.runners[0].Health())
+		}
+	})
+}
+
+// Provider 0's name is not cached, 2's is, and 3 is dead.
+func TestABrokenResolverVoidsPassesAndFailuresOfNamesAndNoOtherRead(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.failChecks(func(c link.Check) bool { return c.Zone != "" && r.during(2, 2) })
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 0 && r.during(2, 2) && r.now().Before(r.at(3, 0).Add(-rigAnswer)) || t.Provider == 3, mesh.NoAnswer)
+		}
+		r.startAll()
+		r.until(2, 5)
+		if got := r.runners[0].Health().Unresolved; len(got) != 1 {
+			r.t.Errorf("it reports the zones %q", got)
+		}
+		r.verdict()
+		r.verdict()
+		r.expectFailed(3)
+		if !r.rows[0].Unverified || r.rows[1].Unverified || !r.rows[2].Unverified || r.rows[0].Accusers > 0 {
+			r.t.Errorf("the rows are %+v", r.rows)
+		}
+		r.verdict()
+		if r.expectFailed(3); r.rows[0].Unverified {
+			r.t.Errorf("an epoch later the row is %+v", r.rows[0])
+		}
+	})
+}
+
+func TestAMissingCopyIsMarkedWhileTheResolverIsDownIfItsNameIsCached(t *testing.T) {
+	withRig(t, 4, 60, 43, func(r *rig) {
+		lost := r.items[0]
+		r.failChecks(func(c link.Check) bool { return c.Zone != "" })
+		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Item == lost.ID, mesh.BadData) }
+		r.startAll()
+		r.verdict()
+		r.verdict()
+		if len(r.state.Placements) != 1 || r.state.Loss(0, lost.ID) == nil || r.rows[0].Challenges > 0 {
+			r.t.Errorf("the verdict has %+v, and the row %+v", r.state.Placements, r.rows[0])
+		}
+	})
+}
+
+func TestTheOnlyNameOfAMeshFailsOnceItsNameServerIsDead(t *testing.T) {
+	withRig(t, 2, 5, 5, func(r *rig) {
+		r.failChecks(func(link.Check) bool { return false })
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 0 && r.during(2, 2), mesh.NoAnswer)
+		}
+		r.startAll()
+		r.verdict()
+		if r.verdict(); !r.rows[0].ProvenFailed() {
+			r.t.Errorf("the row is %+v", r.rows[0])
+		}
+	})
+}
+
+// Auditor 0 is behind a firewall in epoch 2. In epoch 4, three of the four providers die.
+func TestAnAuditorKnowsThatItIsCutOffOnlyIfItsPeersReachWhatItCannot(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			return outcomeIf(seat == 0 && r.during(2, 2) || t.Provider > 0 && r.now().After(r.at(4, 3)), mesh.NoAnswer)
+		}
+		r.startAll()
+		for epoch := mesh.Epoch(1); epoch <= 4; epoch++ {
+			for slot := 3.0; slot < 10; slot++ {
+				r.until(epoch, slot)
+				for seat, runner := range r.runners {
+					if got := runner.Stats().CutOff; got != (seat == 0 && epoch == 2) {
+						r.t.Fatalf("in slot %v of epoch %d, auditor %d is cut off: %v", slot, epoch, seat, got)
+					}
+				}
+			}
+			r.verdict()
+		}
+		if r.expectFailed(1, 2, 3); r.rows[1].Disputed {
+			r.t.Error("a dead provider is only disputed")
+		}
+	})
+}
