@@ -1,9 +1,20 @@
 # Prometheus alert rules. docs/operations.md and docs/provider.md say what to do about each.
 groups:
+  - name: auditmesh
+    rules:
+      - alert: NothingScraped
+        expr: absent({__name__=~"auditmesh_(provider_)?ready"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: No auditor or provider is being scraped, so no other rule here can fire. Check --metrics and the scrape job.
   - name: auditmesh-auditor
     rules:
       - alert: AuditorDown
-        expr: up{job="auditmesh"} == 0
+        # The second line finds an auditor under any job name, and one whose target is gone.
+        expr: |
+          up{job="auditmesh"} == 0
+          or on (job, instance) (max_over_time(auditmesh_ready[1d]) unless auditmesh_ready)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -26,6 +37,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The auditor cannot do part of its work, or a change of roster waits. `auditmesh status` says which.
+      - alert: AuditorReadsLess
+        expr: avg_over_time(auditmesh_challenge_share[15m]) < 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: The auditor skips challenges, because its line or NAT table cannot carry them all.
+      - alert: AuditorCannotConnect
+        expr: auditmesh_new_connections_failing == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The auditor's new connections fail, so none of its challenges counts. Check its line, NAT table and firewall.
+      - alert: AuditorCutOff
+        expr: auditmesh_cut_off == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The auditor fails to reach most providers, while other auditors reach them. Check its firewall.
+      - alert: ResolverFailing
+        expr: auditmesh_unresolved_zones > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The auditor's DNS resolver does not answer, so challenges of providers with names do not count.
       - alert: VerdictLate
         expr: auditmesh_verdict_late_seconds > 60
         labels: {severity: critical}

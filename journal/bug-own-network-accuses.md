@@ -1,5 +1,7 @@
 # Auditors with a broken resolver or no IPv6 failed a perfect provider
 
+[link-resolver](link-resolver.md) supersedes these fixes.
+
 - **Found by** an independent test of the project's own notes, by a model. An independent test of the first fix, by a model, found what that let through.
 - **Showed:** with two of four auditors impaired, a provider that has a name was failed, undisputed, in every epoch.
 - **Cause:** every failed lookup, and every name with only IPv6, was held against the provider, lest it hide its outages behind its name.

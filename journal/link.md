@@ -1,6 +1,6 @@
 # One rule for an auditor's own trouble
 
-This replaces [own-trouble](own-trouble.md) and [roll-call](roll-call.md).
+This replaces [own-trouble](own-trouble.md) and [roll-call](roll-call.md). [link-probes](link-probes.md) and [link-resolver](link-resolver.md) add two tests to it, and the code is now in `challenge/link`.
 
 ## Problem
 

@@ -85,6 +85,8 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	count("batches_total", "Own batches signed.", s.Audit.Batches, nil)
 	count("voided_challenges_total", "Challenges that do not count, because the auditor's own network was not proven to work around them.", s.Audit.Voided, nil)
 	count("skipped_challenges_total", "Challenges that were not made, to relieve the auditor's own network.", s.Audit.Skipped, nil)
+	count("probes_total", "New connections to peers that test the auditor's own network. Their 2 KiB each are in no count of bytes.", s.Audit.Probes, nil)
+	count("missed_probes_total", "Probes that were late or refused.", s.Audit.MissedProbes, nil)
 	for kind, total := range s.Audit.Reads.All {
 		count("reads_total", "Reads from providers, by why they were made.", total, prometheus.Labels{"kind": kind})
 	}

@@ -21,6 +21,15 @@ tests:
       - {series: 'auditmesh_problems{job="auditmesh", instance="AuditorHasAProblem"}', values: 1x30}
       - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="healthy"}', values: 0x30}
       - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="VerdictThin"}', values: 1x30}
+      - {series: 'auditmesh_challenge_share{job="auditmesh", instance="healthy"}', values: 1x15 0.7x2 1x12}
+      - {series: 'auditmesh_challenge_share{job="auditmesh", instance="AuditorReadsLess"}', values: 0.7x30}
+      - {series: 'auditmesh_new_connections_failing{job="auditmesh", instance="healthy"}', values: 0x17 1x2 0x10}
+      - {series: 'auditmesh_new_connections_failing{job="auditmesh", instance="AuditorCannotConnect"}', values: 1x30}
+      - {series: 'auditmesh_cut_off{job="auditmesh", instance="healthy"}', values: 0x30}
+      - {series: 'auditmesh_cut_off{job="auditmesh", instance="AuditorCutOff"}', values: 1x30}
+      - {series: 'auditmesh_unresolved_zones{job="auditmesh", instance="healthy"}', values: 0x30}
+      - {series: 'auditmesh_unresolved_zones{job="auditmesh", instance="ResolverFailing"}', values: 2x30}
+      - {series: 'auditmesh_ready{job="mine", instance="under another job name"}', values: 1x10 stale}
       - {series: 'auditmesh_clock_offset_seconds{job="auditmesh", instance="ClockOff"}', values: -3x30}
       - {series: 'auditmesh_disk_free_bytes{job="auditmesh", instance="DiskLow"}', values: 1000000000x30}
       - {series: 'auditmesh_disk_failures_total{job="auditmesh", instance="DiskFailing"}', values: 0x15 1x15}
@@ -54,6 +63,11 @@ tests:
           - {labels: '{alertname="AuditorNotReady", instance="AuditorNotReady"}', value: 1}
           - {labels: '{alertname="AuditorWaitsForTheArchive", instance="AuditorWaitsForTheArchive"}', value: 1}
           - {labels: '{alertname="AuditorHasAProblem", instance="AuditorHasAProblem"}', value: 1}
+          - {labels: '{alertname="AuditorReadsLess", instance="AuditorReadsLess"}', value: 1}
+          - {labels: '{alertname="AuditorCannotConnect", instance="AuditorCannotConnect"}', value: 1}
+          - {labels: '{alertname="AuditorCutOff", instance="AuditorCutOff"}', value: 1}
+          - {labels: '{alertname="ResolverFailing", instance="ResolverFailing"}', value: 1}
+          - {labels: '{alertname="AuditorDown", instance="under another job name"}', value: 1}
           - {labels: '{alertname="VerdictThin", instance="VerdictThin"}', value: 1}
           - {labels: '{alertname="VerdictLate", instance="VerdictLate"}', value: 1}
           - {labels: '{alertname="ClockOff", instance="ClockOff"}', value: 1}
@@ -68,3 +82,11 @@ tests:
           - {labels: '{alertname="ProviderFailed", instance="ProviderFailed"}', value: 1}
           - {labels: '{alertname="ProviderLostCopies", instance="ProviderLostCopies"}', value: 1}
           - {labels: '{alertname="QuorumAtRisk", instance="QuorumAtRisk"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="node", instance="no auditmesh"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NothingScraped"}', value: 1}

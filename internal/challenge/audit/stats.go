@@ -16,6 +16,10 @@ type Stats struct {
 	Voided  uint64 `json:"voided"`  // challenges that were made while the link was not proven
 	Skipped uint64 `json:"skipped"` // challenges that were not made, to relieve the auditor's network
 
+	// The link's probes of peers that have ended, and those of them that were late or refused.
+	Probes       uint64 `json:"probes"`
+	MissedProbes uint64 `json:"missed_probes"`
+
 	// Challenges as reported.
 	Passed   uint64 `json:"passed"`
 	NoAnswer uint64 `json:"no_answer"`

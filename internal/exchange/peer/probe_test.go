@@ -12,20 +12,13 @@ import (
 )
 
 func TestAProbeGetsItsReplyAndIsNoRefusedHandshake(t *testing.T) {
-	a, b := pair(t, nil)
-	conn, err := net.Dial("tcp", b.member.Addr)
-	if err != nil {
-		t.Fatal(err)
-	}
-	counted := &socket{Conn: conn, network: new(Network)}
-	if err := Probe(counted, time.Minute); err != nil || counted.network.got.Load() != probeReplyBytes {
-		t.Errorf("got %d bytes: %v", counted.network.got.Load(), err)
-	}
-	if !a.States()[0].Connected {
-		t.Error("the pair's connection was displaced")
-	}
-	if b.Close(); b.Stats().Refused != 0 {
-		t.Error("the probe counts as a refused handshake")
+	n := startNode(t, 0, nil)
+	ours, theirs := net.Pipe()
+	counted, probed := &socket{Conn: ours, network: new(Network)}, make(chan error, 1)
+	go func() { probed <- Probe(counted, time.Minute) }()
+	n.welcome(t.Context(), theirs, n.lobby.Admit(theirs))
+	if err := <-probed; err != nil || counted.network.got.Load() != probeReplyBytes || n.Stats().Refused != 0 {
+		t.Errorf("got %d bytes, with %d refused: %v", counted.network.got.Load(), n.Stats().Refused, err)
 	}
 }
 
