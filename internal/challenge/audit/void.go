@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // void marks a slot's challenges that the link does not let count, whatever they met.
@@ -17,7 +16,7 @@ func (m *Machine) void(s *Sheet) {
 		mark := &s.marks[run]
 		var zones []string
 		if mark.made != 0 && !mark.generated {
-			zones = m.zonesOf(&s.View, s.plan.Provider(run))
+			zones = m.zones.recall(&s.View, s.plan.Provider(run))
 		}
 		for attempt, after := range mark.began {
 			if mark.made&(1<<attempt) == 0 {
@@ -41,32 +40,5 @@ func (m *Machine) void(s *Sheet) {
 	}
 	if unresolved > 0 {
 		m.warn("%d challenges of slot %d of epoch %d count as not asked: this auditor's DNS resolver did not answer", unresolved, s.Slot, s.Epoch)
-	}
-}
-
-// zonesOf returns the DNS zones of the addresses at which a provider is read.
-// The result is valid until the next call.
-func (m *Machine) zonesOf(view *View, p mesh.ProviderID) []string {
-	if m.Zone == nil {
-		return nil
-	}
-	m.found = m.found[:0]
-	m.addZone(view.Catalog.Providers()[p].URL)
-	if view.Listings != nil {
-		for _, listed := range view.Listings(p) {
-			m.addZone(listed.URL)
-		}
-	}
-	return m.found
-}
-
-func (m *Machine) addZone(url string) {
-	zone, known := m.zones[url]
-	if !known {
-		zone = m.Zone(url)
-		m.zones[url] = zone
-	}
-	if zone != "" {
-		m.found = append(m.found, zone)
 	}
 }

@@ -151,7 +151,7 @@ func (l *Link) Judge(now time.Time, peers Peers) {
 	for ; len(l.waiting) > 0; l.waiting = slices.Delete(l.waiting, 0, 1) {
 		sent, round := l.waiting[0], l.round+1-uint64(len(l.waiting))
 		switch answered := 1+peers.Answers(round, l.tolerance, l.roster) >= mesh.LinkSize(len(l.roster)); {
-		case !(answered && connects) && now.Sub(sent) <= l.tolerance:
+		case (!answered || !connects) && now.Sub(sent) <= l.tolerance:
 			return
 		case !answered:
 			l.fail(FewPeers)
