@@ -147,7 +147,7 @@ func (l *Link) Tolerance() time.Duration { return l.tolerance }
 func (l *Link) Judge(now time.Time, peers Peers) {
 	l.panel.choose(now, l.tolerance, peers)
 	connects := l.panel.passes() || mesh.LinkSize(len(l.roster)) == 1
-	l.throttle.steer(now, connects, l.panel.losing(now, l.answer/2), l.answer)
+	l.throttle.steer(now, connects, l.panel.losing(now, l.tolerance+l.answer/3), l.answer)
 	for ; len(l.waiting) > 0; l.waiting = slices.Delete(l.waiting, 0, 1) {
 		sent, round := l.waiting[0], l.round+1-uint64(len(l.waiting))
 		switch answered := 1+peers.Answers(round, l.tolerance, l.roster) >= mesh.LinkSize(len(l.roster)); {

@@ -32,7 +32,7 @@ var bugs = []bug{
 	},
 	{
 		name: "link-judged-only-as-a-read-begins", audit: true,
-		edits:   []edit{{"internal/challenge/audit/link.go", "!s.to.Before(to)", "!s.to.Add(l.beat).Before(from)"}},
+		edits:   []edit{{"internal/challenge/link/link.go", "!s.to.Before(to)", "!s.to.Add(l.beat).Before(from)"}},
 		symptom: "link: ",
 	},
 	{
