@@ -29,7 +29,7 @@ func (s *strain) note(now time.Time, f *flight, memory time.Duration) {
 	}
 	p, took := &(*s)[f.Provider], now.Sub(f.began)
 	// A first pass has nothing to be compared with. A slow one may have met a queue, as when all auditors start at once.
-	if p.expires.IsZero() && took > f.Patience/roundTrips {
+	if p.expires.IsZero() && took > f.Patience/behindParts {
 		p.rests = now.Add(restAnswers * f.Patience)
 	}
 	if took <= p.fastest || now.After(p.expires) && now.After(p.rests) || p.expires.Add(memory).Before(now) {
