@@ -49,9 +49,9 @@ func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider 
 	return c.tell(ctx, latest, key, batch.Admission{Provider: provider, Catalog: seq, Items: items})
 }
 
-// Withdraw is a provider's word that it has copies again whose loss it admitted. It is
-// handed over as an admission is, and needs rules 4. The copies then pass, and are paid for
-// once they have stood a trial. A loss that auditors confirmed is cleared only by them.
+// Withdraw is a provider's word that it has read lost copies whole, and has them again. It is
+// handed over as an admission is, and needs rules 4 or later. No copy is paid for until auditors
+// have read from it. One whose loss they confirmed does not pass until then either.
 func (c *Client) Withdraw(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
 	if !latest.Charter().Params.Revised() {
 		return errors.New("this mesh's rules take no withdrawals")

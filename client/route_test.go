@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -79,12 +80,21 @@ func TestGetGoesToPassingHoldersBestFirstAndToTheOthersLast(t *testing.T) {
 	w.Close(failing(0, 1))
 	c := w.open(client.Options{})
 	w.get(c, 2)
-	w.pass(1) // all pass again, but scores remember
+	w.Close(publishtest.Epoch{Outcome: func(auditor mesh.AuditorID, slot mesh.Slot, target batch.Target) mesh.Outcome {
+		if auditor == 0 && slot == 9 && target.Provider < 2 {
+			return mesh.NoAnswer // so all pass again, and two with lower scores
+		}
+		return mesh.Pass
+	}})
 	must(c.Latest(t.Context()))
 	w.get(c, 2)
 	if n := w.providers[0].requests.Load() + w.providers[1].requests.Load(); n != 0 {
 		t.Errorf("worse holders got %d requests", n)
 	}
+	w.Close(failing(0, 1))
+	w.pass(1) // those that are back are as good as the other at once
+	must(c.Latest(t.Context()))
+	w.get(c, 0)
 	w.Close(failing(0, 1))
 	must(c.Latest(t.Context()))
 	w.providers[2].stop()

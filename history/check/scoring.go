@@ -57,11 +57,26 @@ func rowsFollowInputs(h *History, r *Result) {
 	for _, v := range h.readable() {
 		r.expect(slices.Equal(v.table.Away, v.inputs.Away), "epoch %d has the auditors %v away, and its inputs give %v", v.Epoch, v.table.Away, v.inputs.Away)
 		for _, row := range v.table.Providers {
+			if last := h.verdicts[v.Epoch-1]; v.Fifth() && last != nil && last.table != nil {
+				want := passedAfter(last.table.Passed[row.ID], row)
+				r.expect(v.table.Passed[row.ID] == want, "epoch %d counts %d passed epochs for provider %d, and not %d", v.Epoch, v.table.Passed[row.ID], row.ID, want)
+			}
 			if want := h.derive(v, row); !h.excused(v, row.ID) && row.Standing != "retired" {
 				r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
 			}
 		}
 	}
+}
+
+// passedAfter returns a provider's count of passed epochs after one more row.
+func passedAfter(before int, p format.Provider) int {
+	switch {
+	case p.Settled() && p.Standing == "passing":
+		return before + 1
+	case p.Settled() && p.Failed():
+		return max(before-1, 0)
+	}
+	return before
 }
 
 func (h *History) derive(v *verdict, p format.Provider) format.Provider {
@@ -92,6 +107,10 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	}
 	if !p.Unverified {
 		p.Disputed = p.Failed() && read.Counted <= v.F() && (!shutOut || v.Verifies())
+	}
+	if !p.Unverified && v.Fifth() {
+		failsAsPlanned := read.TenPercentAsPlanned || 100*read.Ended > 45*v.N()*p.Runs || shutOut
+		p.Disputed = p.Failed() && (!failsAsPlanned || read.CountedAsPlanned <= v.F())
 	}
 	return p
 }
@@ -128,6 +147,7 @@ func payAndWeight(h *History, r *Result) {
 
 // scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
 // to its rate, or nowhere if it is unverified or disputed, and trust returns by an eighth.
+// Under rules 5 the first pass after a failure sets the score anew.
 func scoresMoveSlowly(h *History, r *Result) {
 	for _, v := range h.whole() {
 		last := h.verdicts[v.Epoch-1]
@@ -140,7 +160,9 @@ func scoresMoveSlowly(h *History, r *Result) {
 			if p.Unverified || v.Verifies() && p.Disputed {
 				least, most = was.Score, was.Score
 			}
-			if scored := was.Standing != "unproven" && (was.Settled() || was.Score > 0); scored || !p.Settled() && p.Runs > 0 && v.Verifies() {
+			if v.Fifth() && was.FailedEpochs > 0 && p.Settled() && p.Standing == "passing" {
+				r.expect(p.Accusers > 0 || p.Score == one, "epoch %d gives provider %d, which is back and perfect, the score %d", v.Epoch, p.ID, p.Score)
+			} else if scored := was.Standing != "unproven" && (was.Settled() || was.Score > 0); scored || !p.Settled() && p.Runs > 0 && v.Verifies() {
 				r.expect(least <= p.Score && p.Score <= most, "epoch %d moves the score of provider %d from %d to %d", v.Epoch, p.ID, was.Score, p.Score)
 			}
 		}

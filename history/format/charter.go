@@ -51,6 +51,9 @@ func (c *Charter) Link() int { return min(3*c.N()/5+1, c.Quorum()) }
 // Verifies reports whether the scoring rules are of version 3 or later, which asks for that much evidence.
 func (c *Charter) Verifies() bool { return c.Params["rules"] >= 3 }
 
+// Fifth reports whether they are of version 5 or later.
+func (c *Charter) Fifth() bool { return c.Params["rules"] >= 5 }
+
 // Revised reports whether they are of version 4 or later.
 func (c *Charter) Revised() bool { return c.Params["rules"] >= 4 }
 

@@ -75,6 +75,7 @@ type Table struct {
 	Unavailable map[Copy]bool  // those of Lost that met only silence
 	Cheats      []int          // the provider of each wrong job
 	Held        map[int]int    // the share that waits, by provider
+	Passed      map[int]int    // the count of passed epochs, by provider
 	JobPay      map[int]JobPay // by provider
 	Postponed   map[int]int    // the due epoch that holds, by the one that the catalog lists
 	Away        []int          // the IDs of the auditors that begin the next epoch away
@@ -91,7 +92,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 	if len(parts) != 1+len(h.sections) || Sum("verdict", parts[0]) != h.Root {
 		return nil, errors.New("the table is of another header")
 	}
-	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, Held: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
+	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, Held: map[int]int{}, Passed: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -127,6 +128,9 @@ func (t *Table) add(section string, row row) error {
 	case "held":
 		r.version()
 		t.Held[key.be32()] = r.int()
+	case "passed":
+		r.version()
+		t.Passed[key.be32()] = r.int()
 	case "job pay":
 		r.version()
 		share, _ := r.int(), r.int()

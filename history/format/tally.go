@@ -10,11 +10,12 @@ type Tally struct {
 	Passes, Silences, BadData int
 	Ended                     int // runs that failed a planned challenge
 	Asked                     int // slots of runs; a failed run counts to the end
+	BeforeEnd                 int // over the ended runs, the slots before the one that ended each
 	Due, Made                 int // reported slots of runs that had not failed, and those of them with a challenge
 }
 
 func (t *Tally) add(more Tally) {
-	*t = Tally{t.Passes + more.Passes, t.Silences + more.Silences, t.BadData + more.BadData, t.Ended + more.Ended, t.Asked + more.Asked, t.Due + more.Due, t.Made + more.Made}
+	*t = Tally{t.Passes + more.Passes, t.Silences + more.Silences, t.BadData + more.BadData, t.Ended + more.Ended, t.Asked + more.Asked, t.BeforeEnd + more.BeforeEnd, t.Due + more.Due, t.Made + more.Made}
 }
 
 // Failures counts silences and bad data.
@@ -28,7 +29,11 @@ type Reading struct {
 	Tally
 	Honest              Tally // without the liars
 	Reporters, Accusers int
-	Counted             int  // the accusers that were not cut off
+	Counted             int // the accusers that were not cut off
+	// Under rules 5: those of Counted that met a failure in a planned challenge, and
+	// whether rule 1 holds of the planned challenges if all that are not reported passed.
+	CountedAsPlanned    int
+	TenPercentAsPlanned bool
 	Thorough            int  // auditors that asked in nine-tenths of the slots of their runs
 	Missing             int  // the other auditors, apart from liars
 	Doubters            int  // auditors that accuse it, or made fewer challenges than planned
@@ -100,7 +105,7 @@ func (t *Tally) addRun(c *Charter, slots int, batches []*Batch, results []Result
 			t.Asked += slots - b.Slot - min(1, result.Passes)
 		}
 		if failed = true; result.Passes == 0 || !c.Verifies() && b.Slot < slots-1 {
-			t.Ended++
+			t.Ended, t.BeforeEnd = t.Ended+1, t.BeforeEnd+b.Slot
 			break
 		}
 	}
@@ -144,7 +149,9 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 	for id, tallies := range all {
 		var r Reading
 		planned := g.Schedule.Slots * table.Providers[id].Runs
+		asPlanned := make([]Tally, len(tallies))
 		for seat, t := range tallies {
+			asPlanned[seat] = Tally{Passes: planned - g.Schedule.Slots*t.Ended + t.BeforeEnd, Silences: t.Ended}
 			thorough := oneIf(10*t.Asked >= 9*planned)
 			if r.add(t); honest[seat] {
 				r.Honest.add(t)
@@ -153,10 +160,12 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 			r.Reporters, r.Accusers = r.Reporters+min(1, t.Challenges()), r.Accusers+min(1, t.Failures())
 			late := askedHalf[seat] && mayBeLate(h.Charter, last, id) && 2*silences[seat][id] > t.Failures()
 			r.Counted += oneIf(t.Failures() > 0 && !late && !slices.Contains(in.CutOff, seat))
+			r.CountedAsPlanned += oneIf(t.Ended > 0 && !late && !slices.Contains(in.CutOff, seat))
 			r.Thorough += thorough
 			r.Doubters += oneIf(t.Failures() > 0 || t.Passes < planned)
 		}
 		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, h.F())
+		r.TenPercentAsPlanned = r.Ended > 0 && tenPercent(asPlanned, h.F())
 		in.Readings = append(in.Readings, r)
 	}
 }

@@ -149,7 +149,7 @@ func TestAVerdictCarriesItsStateForward(t *testing.T) {
 	if id := must(verdict.FindName(c.last, "provider-3")); id == nil || *id != 3 {
 		t.Errorf("provider-3 is found as %v", id)
 	}
-	if back := c.finish(c.audit(1, always, everyone...))[2]; !back.Standing.Passes() || back.FailedEpochs != 0 || back.Score != unit/4 {
+	if back := c.finish(c.audit(1, always, everyone...))[2]; !back.Standing.Passes() || back.FailedEpochs != 0 || back.Score != unit {
 		t.Errorf("a provider that came back has the row %+v", back)
 	}
 }

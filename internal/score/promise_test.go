@@ -94,6 +94,19 @@ func slowTally(s said, first, count int) (t Tally, ended int64) {
 	return c.Tally(), c.ended
 }
 
+// slowAsPlanned counts some runs' planned challenges, and takes those not reported for passes.
+func slowAsPlanned(s said, first, end int) (t Tally) {
+	for run := first; run < end; run++ {
+		for _, results := range s {
+			if t.Challenges++; run < len(results) && results[run].Passes == 0 && results[run].End.Failed() {
+				t.Failures++
+				break
+			}
+		}
+	}
+	return t
+}
+
 // slowRule1 tries every choice of up to f auditors to disbelieve.
 func slowRule1(tallies []Tally, f int) bool {
 	for choice := range uint(1) << len(tallies) {
@@ -336,24 +349,25 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 			}
 		}
 		faulty := mesh.Faulty(len(all))
-		rows, released := grade(freshRows(len(all), 8), layout, all), gradeUnder(3, freshRows(len(all), 8), layout, all)
+		rows, released := gradeUnder(4, freshRows(len(all), 8), layout, all), gradeUnder(3, freshRows(len(all), 8), layout, all)
+		newest := grade(freshRows(len(all), 8), layout, all)
 		cutOff := slowCutOff(layout, all)
 		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want || len(released.Coverage.CutOff) != want {
 			t.Fatalf("%d auditors are cut off, and %d under rules 3, want %d", len(rows.Coverage.CutOff), len(released.Coverage.CutOff), want)
 		}
 		for p, row := range rows.Providers {
-			var tallies []Tally
-			var ended, challenges, failures, reporters, accusers, notLate int64
+			var tallies, asPlanned []Tally
+			var ended, challenges, failures, reporters, accusers, notLate, provers int64
 			for seat, s := range all {
 				tally, e := slowTally(s, layout[p], layout[p+1]-layout[p])
-				tallies = append(tallies, tally)
+				tallies, asPlanned = append(tallies, tally), append(asPlanned, slowAsPlanned(s, layout[p], layout[p+1]))
 				ended, challenges, failures = ended+e, challenges+tally.Challenges, failures+tally.Failures
 				if reporters += min(tally.Challenges, 1); !cutOff[seat] {
 					accusers += min(tally.Failures, 1)
 					silent, askedHalf := slowSilentAway(layout, s)
 					away := slices.DeleteFunc(silent[layout[p]:layout[p+1]], func(met bool) bool { return !met })
 					if !askedHalf || 2*int64(len(away)) <= tally.Failures {
-						notLate += min(tally.Failures, 1)
+						notLate, provers = notLate+min(tally.Failures, 1), provers+min(e, 1)
 					}
 				}
 			}
@@ -373,6 +387,11 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				released.Providers[p].Silences+released.Providers[p].BadData != uint64(failures) ||
 				released.Providers[p].Standing != want || released.Providers[p].Disputed != (want.Failed() && int(accusers) <= faulty) {
 				t.Fatalf("provider %d: want %v from %v with %d runs ended, got %+v", p, want, tallies, ended, row)
+			}
+			failsAsPlanned := slowRule1(asPlanned, faulty) || float64(ended)/float64(row.PlannedRuns) > 0.45
+			if got := newest.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
+				got.Disputed != (want.Failed() && (!failsAsPlanned || int(provers) <= faulty)) {
+				t.Fatalf("provider %d: the planned challenges are %v, and the newest rules give %+v", p, asPlanned, got)
 			}
 		}
 	})

@@ -13,9 +13,12 @@ import (
 )
 
 // newDaemonChain is newChain with providers that have keys.
-func newDaemonChain(t *testing.T) *chain {
-	items := catalogtest.Items(40, 4, 1)
-	m := catalogtest.Found(t, meshtest.New(7), catalogtest.WithJobs(catalogtest.Providers(4)), items)
+func newDaemonChain(t *testing.T) *chain { return newDaemonChainUnder(t, NewestRules) }
+
+func newDaemonChainUnder(t *testing.T, rules uint64) *chain {
+	items, founders := catalogtest.Items(40, 4, 1), meshtest.New(7)
+	founders.Genesis.Charter.Params.Rules = rules
+	m := catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(4)), items)
 	return &chain{Mesh: m, tb: t, items: items, last: verdict.Origin(m.Genesis)}
 }
 

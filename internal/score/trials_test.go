@@ -20,7 +20,7 @@ func (c *chain) withdrawing(seat int, items ...mesh.ItemID) *batch.Batch {
 	return batch.Sign(c.Auditors[seat], c.last.Mesh, h, batch.Body{Admissions: batch.NewAdmissionList(a)})
 }
 
-func TestAWithdrawnLossIsClearedAtOnceAndPaidOnlyAfterItsTrial(t *testing.T) {
+func TestUnderRules4AWithdrawnLossIsClearedAtOnceAndPaidOnlyAfterItsTrial(t *testing.T) {
 	for name, tc := range map[string]struct {
 		meanwhile func(c *chain) []*batch.Batch // the first epoch of the trial
 		unpaid    int                           // verdicts after that one
@@ -35,7 +35,7 @@ func TestAWithdrawnLossIsClearedAtOnceAndPaidOnlyAfterItsTrial(t *testing.T) {
 			return c.audit(1, always, everyone...)
 		}, 1, false},
 	} {
-		c := newDaemonChain(t)
+		c := newDaemonChainUnder(t, 4)
 		all, lost := c.calm()[0].PassingBytes, c.heldBy(0)[:5]
 		rest := c.finish(c.admitting(1, lost...))[0].PassingBytes
 		if row := c.finish(append(c.audit(1, always, everyone[:6]...), c.withdrawing(6, lost...)))[0]; row.Lost != 0 || row.PassingBytes != rest {
@@ -53,8 +53,8 @@ func TestAWithdrawnLossIsClearedAtOnceAndPaidOnlyAfterItsTrial(t *testing.T) {
 	}
 }
 
-func TestAWithdrawalClearsOnlyWhatRestsOnTheProvidersOwnWord(t *testing.T) {
-	c := newDaemonChain(t)
+func TestUnderRules4AWithdrawalClearsOnlyWhatRestsOnTheProvidersOwnWord(t *testing.T) {
+	c := newDaemonChainUnder(t, 4)
 	confirmed, again, admitted, intact := c.heldBy(0)[0], c.heldBy(0)[1], c.heldBy(0)[2], c.heldBy(0)[3]
 	c.finish(c.admitting(1, confirmed, again, admitted))
 	state := must(docket.Load(c.last))

@@ -134,7 +134,6 @@ func (d *Desk) learnLosses(epoch mesh.Epoch, adopted mesh.CatalogRef, state *doc
 	d.openNewest(epoch + 1)
 	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.spared(t) })
 	d.exams.Learn(epoch, state)
-	d.checkTrials(state.Trials)
 	if d.now != nil && d.recalled+1 == epoch {
 		d.recalled = epoch
 	}

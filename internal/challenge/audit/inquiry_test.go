@@ -35,6 +35,9 @@ func TestALostCopyFailsUntilItIsRepaired(t *testing.T) {
 				}
 			}
 			repaired.Store(true)
+			if outcome == mesh.BadData {
+				r.withdraw(lost.ID)
+			}
 			if r.verdict(); len(r.state.Placements) != 0 {
 				r.t.Fatalf("%v: after repair the verdict has %+v", outcome, r.state.Placements)
 			}

@@ -80,6 +80,7 @@ func TestAnOnlyCopyIsLostOnceItHasBeenRefusedForAnEpoch(t *testing.T) {
 			r.t.Errorf("copies are still suspect: %+v", r.state.Placements)
 		}
 		repaired.Store(true)
+		r.withdraw(r.items[0].ID)
 		if r.verdict(); len(r.state.Placements) != 0 {
 			r.t.Errorf("after repair the verdict has %+v", r.state.Placements)
 		}

@@ -30,7 +30,7 @@ const (
 func withBadBackup(t *testing.T, size uint64, edit func(*batch.Body), test func(*badBackup)) {
 	m := rigMesh(t, 1, 200, 10)
 	m.items[0].Size = size
-	m.Mesh = catalogtest.Found(t, m.Mesh.Mesh, catalogtest.Providers(1), m.items)
+	m.Mesh = catalogtest.Found(t, m.Mesh.Mesh, catalogtest.WithJobs(catalogtest.Providers(1)), m.items)
 	onRig(t, m, func(r *rig) {
 		b, bad := &badBackup{rig: r, item: r.items[0].ID}, size*3/5
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
@@ -57,15 +57,17 @@ func withBadBackup(t *testing.T, size uint64, edit func(*batch.Body), test func(
 
 func (b *badBackup) lost() bool { return b.state.Loss(0, b.item) != nil }
 
-func TestASmallCopyThatIsDamagedInTheMiddleIsNotRestored(t *testing.T) {
-	withBadBackup(t, content.GroupSize, nil, func(b *badBackup) {
-		b.stage.Store(copyDamaged)
-		for range 3 {
-			if b.verdict(); !b.lost() {
-				b.t.Fatalf("verdict %d restores a damaged copy", b.table.Epoch)
+func TestACopyThatIsDamagedInTheMiddleIsNotRestored(t *testing.T) {
+	for _, size := range []uint64{content.GroupSize, 200 << 20} {
+		withBadBackup(t, size, nil, func(b *badBackup) {
+			b.stage.Store(copyDamaged)
+			for range 3 {
+				if b.verdict(); !b.lost() {
+					b.t.Fatalf("verdict %d restores a damaged copy of %d bytes", b.table.Epoch, size)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 // A download fills a slow line, and a daemon past its monthly limit refuses it. The rig reports any.
@@ -73,31 +75,15 @@ func TestACopyIsRestoredWithoutADownload(t *testing.T) {
 	for _, size := range []uint64{content.GroupSize, 100_000, 4 << 20, 200 << 20} {
 		withBadBackup(t, size, nil, func(b *badBackup) {
 			b.stage.Store(copyWhole)
+			if size > docket.ReadWhole {
+				b.withdraw(b.item)
+			}
 			b.verdict()
 			if b.verdict(); b.lost() {
 				b.t.Errorf("a whole copy of %d bytes stays lost", size)
 			}
 		})
 	}
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/bug-damaged-copy-restored.md.
-//
-// Known issue (harm): A lost copy of over 16 KiB that comes back damaged in part can be marked restored.
-// To avoid it: Run `provider check --full` on what comes from a backup.
-func TestKnownBugACopyThatIsDamagedInTheMiddleIsRestored(t *testing.T) {
-	restored := false
-	withBadBackup(t, 200<<20, nil, func(b *badBackup) {
-		b.stage.Store(copyDamaged)
-		for range 3 {
-			b.verdict()
-			restored = restored || !b.lost()
-		}
-	})
-	if restored {
-		t.Skip("known bug: a copy with one bad chunk is restored")
-	}
-	t.Error("the bug is gone: make this an ordinary test")
 }
 
 // passesByALie returns in how many of four verdicts a damaged copy passes that a liar claims restored.
@@ -120,8 +106,10 @@ func passesByALie(t *testing.T, size uint64) (passed int) {
 	return passed
 }
 
-func TestALiarCannotRestoreASmallDamagedCopy(t *testing.T) {
-	if passed := passesByALie(t, content.GroupSize); passed > 0 {
-		t.Errorf("it passes in %d verdicts", passed)
+func TestALiarCannotRestoreADamagedCopy(t *testing.T) {
+	for _, size := range []uint64{content.GroupSize, 200 << 20} {
+		if passed := passesByALie(t, size); passed > 0 {
+			t.Errorf("one of %d bytes passes in %d verdicts", size, passed)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
@@ -28,7 +29,7 @@ import (
 
 func setup(m *catalogtest.Mesh, seat int) Setup {
 	return Setup{
-		Records: carry.New(m.Genesis.Schedule),
+		Records: carry.New(m.Genesis.Schedule), Tips: new(exam.Tips),
 		Genesis: m.Genesis, Secrets: []*keys.Secret{m.Auditors[seat]},
 		View: func(_ mesh.Epoch, seq uint64) (View, error) {
 			if seq == 0 {

@@ -10,8 +10,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// withdraw hands an auditor provider 0's withdrawal, for the epoch after the latest verdict.
+func (r *rig) withdraw(items ...mesh.ItemID) {
+	a := batch.Admission{Epoch: r.table.Epoch + 1, Catalog: batch.Withdrawal, Items: items}
+	a.Sign(catalogtest.ProviderKey(0), r.Genesis.ID())
+	if err := r.runners[3].config.Tips.Admit(a, len(r.runners)); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
 // The provider has so many copies that challenges alone would hardly meet the one that is not back.
-func TestAFalseWithdrawalIsFoundBeforeItIsPaid(t *testing.T) {
+func TestAFalseWithdrawalIsNeverPaidAndTrueOnesAre(t *testing.T) {
 	withRig(t, 1, 4000, 8, func(r *rig) {
 		var items []mesh.ItemID
 		for _, it := range r.items[:batch.MaxAdmitted] {
@@ -36,17 +45,28 @@ func TestAFalseWithdrawalIsFoundBeforeItIsPaid(t *testing.T) {
 		}
 		r.startAll()
 		hand(1, 1)
-		rest := r.rows[0].PassingBytes
+		rest, back := r.rows[0].PassingBytes, uint64(0)
+		for _, it := range r.items[:batch.MaxAdmitted] {
+			if it.ID != missing {
+				back += it.Size
+			}
+		}
 		if hand(2, batch.Withdrawal); len(r.lostItems()) > 8 {
 			r.t.Fatalf("%d copies are still lost", len(r.lostItems()))
 		}
 		for range 3 {
-			if r.verdict(); r.rows[0].PassingBytes > rest {
-				r.t.Errorf("verdict %d pays for copies that were withdrawn with a missing one", r.table.Epoch)
+			if r.verdict(); r.state.Trial(0, missing) == nil && r.state.Loss(0, missing) == nil {
+				r.t.Errorf("verdict %d pays for the missing copy", r.table.Epoch)
 			}
 		}
 		if !slices.Contains(r.lostItems(), missing) {
 			r.t.Error("the missing copy passes")
+		}
+		for range 4 { // The cap on the provider's load lets votes clear about 25 copies an epoch.
+			r.verdict()
+		}
+		if got := r.rows[0].PassingBytes; got != rest+back {
+			r.t.Errorf("%d bytes are paid, and %d are there", got, rest+back)
 		}
 	})
 }
@@ -81,6 +101,11 @@ func TestWithdrawnCopiesLeaveTheVotesToConfirmedOnes(t *testing.T) {
 		}
 		hand(2, 1)
 		hand(3, batch.Withdrawal)
+		own := batch.Admission{Epoch: 3, Catalog: batch.Withdrawal, Items: []mesh.ItemID{confirmed}}
+		own.Sign(catalogtest.ProviderKey(0), r.Genesis.ID())
+		if err := tips.Admit(own, 7); err != nil {
+			r.t.Fatal(err)
+		}
 		r.startAll()
 		r.verdict()
 		if r.verdict(); len(r.lostItems()) != 1+len(admitted) {

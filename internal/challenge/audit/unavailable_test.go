@@ -72,7 +72,7 @@ func TestLiarsCannotMakeARefusedCopyMerelyUnavailable(t *testing.T) {
 	})
 }
 
-func TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndCannotBeWithdrawn(t *testing.T) {
+func TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndNoWithdrawalLetsItPass(t *testing.T) {
 	withRig(t, 2, 60, 43, func(r *rig) {
 		item, tips := r.items[0].ID, new(exam.Tips)
 		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Item == item, mesh.NoAnswer) }
@@ -87,7 +87,7 @@ func TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndCannotBeWithdrawn(t *tes
 			if err := tips.Admit(admission, 7); err != nil {
 				r.t.Fatal(err)
 			}
-			if r.verdict(); len(r.state.Placements) != 1 || !r.state.Placements[0].Lost {
+			if r.verdict(); len(r.state.Placements) != 1 || !r.state.Placements[0].Fails() || r.state.Placements[0].Lost == (catalog == batch.Withdrawal) {
 				r.t.Fatalf("verdict %d has %+v", r.table.Epoch, r.state.Placements)
 			}
 		}

@@ -29,6 +29,9 @@ const (
 	// CopyLifetime replaces it for claims about copies, where batches are V2.
 	// Every open one is a row of each verdict, and can be made again at little cost.
 	CopyLifetime = 2
+	// ReadWhole is the size of the largest copy that a voter reads whole. Larger
+	// reads by every auditor would starve the provider's challenges.
+	ReadWhole = 16 << 10
 	// NewcomerJobs is how many jobs a provider must have on record before its
 	// results are re-run at the ordinary rate.
 	NewcomerJobs = 10

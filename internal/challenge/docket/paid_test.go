@@ -85,20 +85,3 @@ func TestAJobIsPaidOnceHoweverOftenItIsCountersigned(t *testing.T) {
 		}
 	}
 }
-
-// Rules 3 are released, so their tables cannot change. See journal/bug-old-clients-and-rules-3.md.
-//
-// Known issue (delay): Clients of the first release cannot read whole tables of rules 3.
-// To avoid it: Upgrade them, or the mesh to rules 4.
-func TestKnownBugClientsOfTheFirstReleaseCannotReadTablesOfRules3(t *testing.T) {
-	c := newCourt(t)
-	c.Genesis.Charter.Params.Rules = 3
-	c.carryJobs(0, c.record(1, "a"))
-	c.settle()
-	for key := range c.state.Sections()[verdict.Cases].All() {
-		if key[0] == paidRow {
-			t.Skip("known bug: the lists of paid jobs are in the section where the first release refuses them")
-		}
-	}
-	t.Fatal("the known bug did not show")
-}

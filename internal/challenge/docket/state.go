@@ -18,7 +18,7 @@ import (
 type State struct {
 	Catalog    uint64                 // the version that the rows were last checked against
 	Placements []verdict.PlacementRow // in key order
-	Trials     []verdict.PlacementRow // losses that were withdrawn, likewise; Since is when the trial began
+	Trials     []verdict.PlacementRow // withdrawn losses, which pass and are not yet paid for; likewise
 	WrongJobs  []verdict.WrongJobRow  // in key order
 	Filings    []Filing               // with open claims, oldest first
 	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
@@ -48,12 +48,30 @@ const usualPlacementBytes = 56
 
 // Loss returns the row of a copy that is confirmed lost or unavailable, or nil.
 func (s *State) Loss(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	return findFailing(s.Placements, p, item)
+}
+
+// Trial returns the row of a copy that is on trial, or nil.
+func (s *State) Trial(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	return findFailing(s.Trials, p, item)
+}
+
+// AwaitingVotes returns the row of a copy that votes alone can restore under rules that need
+// whole reads, or nil. It is unavailable, on trial, or so small that voters read it whole.
+func (s *State) AwaitingVotes(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	if loss := s.Loss(p, item); loss != nil && (loss.Unavailable || loss.Size <= ReadWhole) {
+		return loss
+	}
+	return s.Trial(p, item)
+}
+
+func findFailing(rows []verdict.PlacementRow, p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
 	want := batch.Target{Provider: p, Item: item}
-	i, found := sort.Find(len(s.Placements), func(i int) int { return ComparePlacements(&want, &s.Placements[i].Target) })
-	if !found || !s.Placements[i].Fails() {
+	i, found := sort.Find(len(rows), func(i int) int { return ComparePlacements(&want, &rows[i].Target) })
+	if !found || !rows[i].Fails() {
 		return nil
 	}
-	return &s.Placements[i]
+	return &rows[i]
 }
 
 // Barred reports whether a wrong result keeps the provider from jobs in an epoch.

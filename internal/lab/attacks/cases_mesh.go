@@ -111,10 +111,18 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 }
 
 // beginUnderNewestRules puts a change of the rules in force from the first epoch.
+// The same change gives a key to each provider that withdraws its losses.
 func (m *caseMesh) beginUnderNewestRules() (err error) {
 	charter := *m.Genesis.Charter
 	charter.Params.Rules = score.NewestRules
-	if m.Version, err = m.Store.Commit(m.Archive, catalog.Draft{Charter: &charter}); err != nil {
+	change := catalog.Draft{Charter: &charter}
+	for _, p := range m.Version.Providers() {
+		if m.providers[p.ID].withdraws {
+			p.Kind, p.Key = catalog.Daemon, catalogtest.ProviderKey(p.ID).Public().Sign
+			change.Providers = append(change.Providers, p)
+		}
+	}
+	if m.Version, err = m.Store.Commit(m.Archive, change); err != nil {
 		return err
 	}
 	m.table.Next.Catalog, m.table.Next.Charter = m.Version.Ref(), m.Version.CharterHash()

@@ -19,6 +19,7 @@ type caseProvider struct {
 	id         mesh.ProviderID
 	placements int
 	runsJobs   bool   // and so has a key
+	withdraws  bool   // its losses, once they are repaired
 	sizes      uint64 // if not 0, providers that share it have items of the same sizes
 	items      []catalog.Item
 

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -64,6 +66,9 @@ func caseSteady(o CaseOptions, dir string) ([]CaseRow, error) {
 		perfect: caseProviders(60, caseProvider{placements: 50, runsJobs: true}),
 		flaky:   caseProviders(30, caseProvider{placements: 50, drops: 0.02}),
 	}
+	for _, p := range c.losers {
+		p.withdraws = true
+	}
 	for from := range 8 {
 		for _, refusal := range []mesh.Outcome{mesh.NoAnswer, mesh.BadData} {
 			c.shutters = append(c.shutters,
@@ -82,6 +87,9 @@ func caseSteady(o CaseOptions, dir string) ([]CaseRow, error) {
 		var jobErr error
 		err := c.play(func(slot mesh.Slot) {
 			c.loseAndRepair(slot)
+			if slot == 0 {
+				jobErr = cmp.Or(jobErr, c.withdrawRepaired())
+			}
 			_, err := c.runJob(c.perfect[c.rand.IntN(len(c.perfect))], caseRightResult)
 			jobErr = cmp.Or(jobErr, err)
 		})
@@ -112,6 +120,28 @@ func (c *steadyCase) loseAndRepair(slot mesh.Slot) {
 			c.tails = append(c.tails, c.lose(p, p.placements/200, 0.1)...)
 		}
 	}
+}
+
+// withdrawRepaired is what daemons do with the copies that are back and still listed as lost.
+func (c *steadyCase) withdrawRepaired() error {
+	back := map[mesh.ProviderID][]mesh.ItemID{}
+	for _, row := range c.state.Placements {
+		if loss := c.providers[row.Provider].losses[row.Item]; row.Lost && loss != nil && loss.repaired != 0 {
+			back[row.Provider] = append(back[row.Provider], row.Item)
+		}
+	}
+	carrier := 0
+	for _, p := range c.losers {
+		for items := range slices.Chunk(back[p.id], batch.MaxAdmitted) {
+			a := batch.Admission{Provider: p.id, Epoch: c.epoch, Catalog: batch.Withdrawal, Items: items}
+			a.Sign(catalogtest.ProviderKey(p.id), c.id)
+			if err := c.honest[carrier%len(c.honest)].desk.Tips.Admit(a, len(c.Auditors)); err != nil {
+				return err
+			}
+			carrier++
+		}
+	}
+	return nil
 }
 
 func (c *steadyCase) count(what int, bad bool) {

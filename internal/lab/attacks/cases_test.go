@@ -62,7 +62,7 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 // a provider's load rules out where several losses are hit late in an epoch. See journal/bug-losses-and-repairs-late.md.
 //
 // Known issue (delay): Where several lost copies at a small provider are hit late in an epoch, some are marked one
-// verdict late: 1 to 3% with 31 auditors, and 16% with 300.
+// verdict late: 1 to 3% with 31 auditors, and 16% with 300. So is about one in 1,000 first losses, with 31.
 func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
@@ -83,8 +83,8 @@ func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 // This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
 // over 16 KiB takes two reads. See journal/bug-damaged-copy-restored.md.
 //
-// Known issue (delay): At a small provider, about a tenth of many copies that are put back together stay lost for
-// over two epochs, if auditors had confirmed their loss.
+// Known issue (delay): At a small provider, about a tenth of many copies that are put back together stay out of
+// use for over two epochs, if auditors had confirmed their loss.
 func TestKnownBugManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {

@@ -72,14 +72,17 @@ func (x *Explanation) writeReason(w io.Writer) {
 		fmt.Fprintf(w, "It shut out %d auditors, and the limit is %d: it served them nothing, not even a control item.\n", p.ShutOutBy, f)
 	}
 	if p.Disputed && int(p.Accusers) > f {
-		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and its other accusers were cut off, or just back from a break.\n", f)
+		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and the rest do not prove it, because some were missing, cut off, or just back from a break.\n", f)
 	} else if p.Disputed {
 		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and no more than that accuse it.\n", f)
 	}
 	if p.Lost > 0 || p.Suspect > 0 {
 		fmt.Fprintf(w, "Copies known to be lost: %d. Copies unavailable or being rechecked: %d.\n", p.Lost, p.Suspect)
 	}
-	if p.FailedEpochs > 1 {
+	switch {
+	case p.Standing.Failed() && p.Runs == 0:
+		fmt.Fprintln(w, "It stays failed for as long as it has no copies to be judged by. Once it answers again, `archive place` or `repair` gives it a few, and one good epoch on those makes it pass.")
+	case p.Standing.Failed() && p.FailedEpochs > 1:
 		fmt.Fprintf(w, "It has failed %d epochs in a row. One good epoch makes it pass again.\n", p.FailedEpochs)
 	}
 }
@@ -177,14 +180,16 @@ func (x *Explanation) nameOf(id mesh.AuditorID) string {
 	return fmt.Sprint("auditor ", id)
 }
 
+const wayBack = "If it is put back, it passes again once it has been read whole: by the provider's daemon, or else by the archive's `repair`."
+
 func describe(h *proof.Holder) string {
 	switch f := h.Finding; h.Status {
 	case proof.Lost:
 		if f.Confirmers == 0 {
-			return fmt.Sprintf("is LOST here: in epoch %d, the provider itself said so. It passes again once auditors read it back.", f.Since)
+			return fmt.Sprintf("is LOST here: in epoch %d, the provider itself said so. %s", f.Since, wayBack)
 		}
-		return fmt.Sprintf("is LOST here: in epoch %d, %d auditors confirmed that bytes %d to %d are not served. It passes again once they read it back.",
-			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
+		return fmt.Sprintf("is LOST here: in epoch %d, %d auditors confirmed that bytes %d to %d are not served. %s",
+			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1, wayBack)
 	case proof.Unavailable:
 		return fmt.Sprintf("is UNAVAILABLE here: in epoch %d, %d auditors got no answer for bytes %d to %d. It may be intact, and passes again once they read it back.",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)

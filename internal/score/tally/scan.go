@@ -20,10 +20,10 @@ func placeOf(run int) uint { return uint(run%8*8+run/8%8) % tileRuns }
 // blockTiles is how many tiles are unpacked together: a cache line of each plane.
 const blockTiles = 8
 
-// unpack fills in the cells of one of t's tiles.
-func (t *testimony) unpack(cells *tile, index int) {
+// unpack fills in the cells of one tile, from the runs' passes and from which of them failed.
+func unpack(cells *tile, index int, passes counter, failed uint64) {
 	var w [8]uint64 // first bit k of every cell, and in the end eight cells each
-	for k, p := range t.passes {
+	for k, p := range passes {
 		if k < failedBit {
 			w[k] = p[index]
 			continue
@@ -32,7 +32,7 @@ func (t *testimony) unpack(cells *tile, index int) {
 			w[k] |= p[index]
 		}
 	}
-	w[failedBit] = t.failed(index)
+	w[failedBit] = failed
 
 	// Three rounds of swaps transpose the 8 by 8 bits at each byte of the words.
 	swap := func(a, b, shift, mask uint64) (uint64, uint64) {
@@ -57,6 +57,7 @@ func (t *testimony) unpack(cells *tile, index int) {
 // one block of tiles of each seat at a time.
 type Scanner struct {
 	*Hearing
+	planned   bool // see ScanPlanned
 	chosen    []int
 	block     [blockTiles][]tile // by place in chosen, as are marks
 	marks     []Mark
@@ -102,7 +103,12 @@ func (c *Scanner) unpack(block int) {
 	c.unpacked = block
 	for place, seat := range c.chosen {
 		for i := range min(blockTiles, c.tiles-block*blockTiles) {
-			c.testimonies[seat].unpack(&c.block[i][place], block*blockTiles+i)
+			t, cells, index := c.testimonies[seat], &c.block[i][place], block*blockTiles+i
+			if c.planned {
+				unpack(cells, index, t.planned.slot, t.planned.failed.at(index))
+			} else {
+				unpack(cells, index, t.passes, t.failed(index))
+			}
 		}
 	}
 }

@@ -22,6 +22,7 @@ type testimony struct {
 	badData   plane // of the others, by bad data
 	inContest plane // and by a failure that rule 2 does not count
 
+	planned plannedFailures
 	absence
 }
 
@@ -69,10 +70,11 @@ func (c *recorder) add(t *testimony, r *Report) {
 	plan := c.translation(r)
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)
-		if g.Result.End.Failed() && g.Result.Passes == 0 && t.inContest != nil {
+		if g.Result.End.Failed() && g.Result.Passes == 0 {
+			t.planned.add(c.tiles, runs, r.Slot)
 			// A run that failed an extra challenge goes on with the planned ones, for rule 2.
-			for _, w := range runs {
-				t.inContest[w.Index] &^= w.Bits
+			for i := 0; i < len(runs) && t.inContest != nil; i++ {
+				t.inContest[runs[i].Index] &^= runs[i].Bits
 			}
 		}
 		if c.count(t, c.take(runs), g.Result); g.Result.End.Failed() {

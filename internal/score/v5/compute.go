@@ -24,11 +24,6 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 	if cases.Postponed, err = e.postpone(cases.Prev.Postponed); err != nil {
 		return nil, err
 	}
-	last, err := e.Prev.ProviderRows()
-	if err != nil {
-		return nil, err
-	}
-	cases.Passed = func(p mesh.ProviderID) bool { return last[p].Standing.Passes() && last[p].Verified() }
 	settled, err := Settle(cases)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err

@@ -17,17 +17,17 @@ import (
 // decider builds the next state.
 type decider struct {
 	docket.Input
-	providers []docket.ProviderFindings
-	next      *docket.State
-	restored  map[*verdict.PlacementRow]bool // rows of Prev
-	rows      []verdict.PlacementRow         // new findings, oldest claim first, and then earlier losses
+	providers           []docket.ProviderFindings
+	next                *docket.State
+	restored, withdrawn map[*verdict.PlacementRow]bool // rows of Prev
+	rows                []verdict.PlacementRow         // new findings, oldest claim first, and then earlier losses
 	// The claims of loss in the filing being decided that need the catalog, and their numbers there.
 	located []batch.Claim
 	numbers []int
 }
 
 func (d *decider) decide(evidence *docket.Evidence) error {
-	d.restored = map[*verdict.PlacementRow]bool{}
+	d.restored, d.withdrawn = map[*verdict.PlacementRow]bool{}, map[*verdict.PlacementRow]bool{}
 	for _, row := range d.Prev.WrongJobs {
 		// Outliving the claims that could name it keeps one result from counting twice.
 		claimable := max(row.Caught, batch.LastEpoch(d.Charter, &row.Record))
@@ -36,6 +36,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 		}
 	}
 	d.carryHolds()
+	admissions := d.takeWithdrawals(evidence.Admissions)
 	ballots, open := evidence.Ballots, 0
 	for _, b := range ballots {
 		open += bits.OnesCount32(b.Open)
@@ -46,7 +47,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 			return err
 		}
 	}
-	if err := d.admit(evidence.Admissions); err != nil {
+	if err := d.admit(admissions); err != nil {
 		return err
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
@@ -62,7 +63,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 	if err := d.dropUnowed(); err != nil {
 		return err
 	}
-	return d.settleTrials()
+	return d.keepTrials()
 }
 
 // firstOfEach sorts rows, and of equal ones keeps the first.
@@ -159,17 +160,25 @@ func lifetime(c *batch.Claim) mesh.Epoch {
 	return docket.Lifetime
 }
 
+// takeWithdrawals applies those among the carried admissions, and returns the others.
+// It leaves out any that a retired key signed: in a quiet archive, a batch can name that key's version for good.
+func (d *decider) takeWithdrawals(carried []docket.Carried) (admissions []batch.Admission) {
+	for _, a := range carried {
+		switch {
+		case !sameKey(a.Under, d.InForce, a.Provider):
+		case a.Catalog == batch.Withdrawal:
+			d.withdraw(&a.Admission)
+		default:
+			admissions = append(admissions, a.Admission)
+		}
+	}
+	return admissions
+}
+
 // admit marks the copies that providers have owned up to. That also holds back
 // a restoration, since only the provider may know where a copy is damaged.
-func (d *decider) admit(admissions []docket.Carried) error {
+func (d *decider) admit(admissions []batch.Admission) error {
 	for _, a := range admissions {
-		if !sameKey(a.Under, d.InForce, a.Provider) {
-			continue // In a quiet archive, a batch can name a retired key's version for good.
-		}
-		if a.Catalog == batch.Withdrawal {
-			d.withdraw(&a.Admission)
-			continue
-		}
 		d.located = d.located[:0]
 		for _, item := range a.Items {
 			d.located = append(d.located, batch.Claim{Provider: a.Provider, Item: item, Chunks: 1})
@@ -211,41 +220,5 @@ func (d *decider) apply(c *batch.Claim, confirmers uint32, stands bool) (relevan
 		}
 		return int(c.Provider) < d.Plan.Providers()
 	}
-	loss := d.Prev.Loss(c.Provider, c.Item)
-	if relevant = loss != nil && *c == docket.ClaimOn(batch.Restored, loss.Target); relevant && stands {
-		d.restored[loss] = true
-	}
-	return relevant
-}
-
-// keepLosses adds the earlier losses that are neither restored nor released.
-func (d *decider) keepLosses() error {
-	var doubtful []*verdict.PlacementRow
-	d.located = d.located[:0]
-	for i := range d.Prev.Placements {
-		switch row := &d.Prev.Placements[i]; {
-		case !row.Fails() || d.restored[row] || d.Plan.RunsOf(row.Provider) == 0:
-		case d.Plan.Catalog.ReleasedSince(row.Provider, d.Prev.Catalog):
-			d.located, doubtful = append(d.located, docket.ClaimOn(batch.Lost, row.Target)), append(doubtful, row)
-		default:
-			d.rows = append(d.rows, *row)
-		}
-	}
-	return docket.LocateAll(d.Plan, d.located, func(i int, _ batch.Target) { d.rows = append(d.rows, *doubtful[i]) })
-}
-
-// provedLost makes a loss of each unavailable copy that the rows before earlier, which are the
-// epoch's own, have as lost. It keeps its confirmers, so its provider cannot withdraw it.
-func provedLost(rows []verdict.PlacementRow, earlier int) {
-	lost := map[batch.Target]bool{}
-	for _, row := range rows[:earlier] {
-		if row.Lost {
-			lost[batch.Target{Provider: row.Provider, Item: row.Item}] = true
-		}
-	}
-	for i := range rows {
-		if row := &rows[i]; row.Unavailable && lost[batch.Target{Provider: row.Provider, Item: row.Item}] {
-			row.Lost, row.Unavailable = true, false
-		}
-	}
+	return d.restore(c, stands)
 }

@@ -16,16 +16,20 @@ import (
 // one finding for each provider's row.
 func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
 	conduct, reach, lapses := trust.NewConduct(r.Trust, s), newReach(s, rows), lapses{seats: s.Seats}
-	all := s.Scan(nil)
+	all, asPlanned := s.Scan(nil), s.ScanPlanned()
 	carriesScore, surpluses := make([]bool, len(rows.Providers)), make([]tally.Surplus, len(rows.Providers))
 	for p := range rows.Providers {
 		row, id := &rows.Providers[p], mesh.ProviderID(p)
-		carriesScore[p] = hasScore(row)
 		lastBand := r.Trust.Band(row)
 		surpluses[p] = all.Count(row, id)
 		lapses.add(row)
 		judge(row, findings[p], s.Seats, s.Attended(id))
+		// A failure has cost its epoch's pay. One that passes again starts anew, as a newcomer does.
+		carriesScore[p] = hasScore(row) && (row.FailedEpochs == 0 || !row.Standing.Passes())
 		reach.add(p, row, all.Accusers())
+		if row.Standing.Failed() && !row.Unverified {
+			reach.addFailure(p, row, provers(row, id, findings[p], all, asPlanned))
+		}
 		conduct.Add(row, lastBand, all.Marks(), all.Accusers())
 	}
 	cutOff := reach.dispute()

@@ -83,10 +83,6 @@ func tooMany(accused, of, percent int) bool {
 
 // add enters a judged provider, with its accusers as a bit for each seat.
 func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
-	if row.Standing.Failed() && !row.Unverified {
-		c.failed, c.accusers = append(c.failed, row), append(c.accusers, accusers...)
-		c.spareLate(p, c.accusers[len(c.accusers)-len(accusers):])
-	}
 	if int(row.Reporters-row.Accusers) <= mesh.Faulty(len(c.accused)) {
 		return
 	}
@@ -97,6 +93,12 @@ func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 			c.accused[64*i+bits.TrailingZeros64(seats)]++
 		}
 	}
+}
+
+// addFailure enters a provider that fails in this epoch, with a bit for each seat that can prove that.
+func (c *reach) addFailure(p int, row *verdict.ProviderRow, provers []uint64) {
+	c.failed, c.accusers = append(c.failed, row), append(c.accusers, provers...)
+	c.spareLate(p, c.accusers[len(c.accusers)-len(provers):])
 }
 
 // spareLate removes from p's accusers the auditors that came back from an outage before

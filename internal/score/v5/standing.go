@@ -76,3 +76,20 @@ func countFailedEpochs(row *verdict.ProviderRow) {
 // in the epoch costs each run one failure against many passes; rule 1 alone
 // would miss it.
 func tooManyEnded(ended, planned int64) bool { return 100*ended > mesh.EndedPercent*planned }
+
+// provers returns a bit for each seat whose accusation can make a provider's failure
+// undisputed. The provider is the one that all has just counted.
+//
+// Missing reports and contests can fail a provider that a calm epoch would pass: with fewer
+// reports the f that rule 1 disbelieves weigh more, and extra challenges end more runs. So
+// nobody proves a failure unless the epoch as planned fails the provider too.
+func provers(row *verdict.ProviderRow, p mesh.ProviderID, found epoch.Finding, all, asPlanned *tally.Scanner) []uint64 {
+	outage := tooManyEnded(int64(row.EndedRuns), int64(row.PlannedRuns))
+	if outage && row.EndedRuns == row.Silences+row.BadData {
+		return all.Accusers() // This is the usual dead provider, and needs no second count.
+	}
+	if asPlanned.Harshest(p).Fails() || outage || found.ShutOut {
+		return asPlanned.Accusers()
+	}
+	return make([]uint64, len(all.Accusers()))
+}

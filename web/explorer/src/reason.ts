@@ -45,7 +45,7 @@ export function reason(row: Judged, auditors: number): string {
   const faulty = Math.floor((auditors - 1) / 3);
   const accusers =
     row.accusers > faulty
-      ? "its other accusers were cut off, or just back from a break"
+      ? "the rest do not prove it, because some were missing, cut off, or just back from a break"
       : "no more than that accuse it";
   const disputed = ` The failure is disputed: ${faulty} auditors may lie, and ${accusers}.`;
   return rule(row, faulty) + (row.disputed ? disputed : "");

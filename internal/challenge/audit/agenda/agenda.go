@@ -47,6 +47,7 @@ type Agenda struct {
 	vouchers    *docket.Vouchers
 	state       *docket.State
 	settled     mesh.Epoch // of the verdict that state came from
+	wholeReads  bool       // as the rules of the current slot say
 	tick        int32      // slots begun
 	silentSlots int32      // of the latest Occasion
 
@@ -86,6 +87,9 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
 	}
 }
+
+// UseRules takes the parameters of the slot that begins.
+func (a *Agenda) UseRules(params *mesh.Params) { a.wholeReads = params.NeedsWholeReads() }
 
 // State returns the state of the latest verdict learnt.
 func (a *Agenda) State() *docket.State { return a.state }
@@ -274,7 +278,7 @@ func (a *Agenda) moot(c *batch.Claim, made, epoch mesh.Epoch) bool {
 		t := batch.Target{Provider: c.Provider, Item: c.Item}
 		return a.Lost(t) && (!a.Unavailable(t, made) || a.expected[copyID{c.Provider, c.Item}].first != 0)
 	}
-	return !a.Restorable(c.Provider, c.Item) || !restores(a.state, c)
+	return !a.Restorable(c.Provider, c.Item) || !restores(c, a.restorable(c.Provider, c.Item))
 }
 
 // mistakes counts an accuser's claims that came to nothing.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -38,14 +39,13 @@ func (a *Agenda) lapsed(s subject) bool { return a.lapses.subjects[s] != 0 }
 // on its subject. It must be one that is rechecked, and that a verdict can be expected to count.
 func (a *Agenda) reliable(c Case) bool {
 	return (c.entry.pinned || !a.lapsed(subjectOf(c.Claim))) && !a.Discredited(c) &&
-		(c.Kind != batch.Restored || restores(a.state, c.Claim))
+		(c.Kind != batch.Restored || restores(c.Claim, a.restorable(c.Provider, c.Item)))
 }
 
-// restores reports whether a claim of restoration names the very range of a listed loss.
+// restores reports whether a claim of restoration names the very range of a row, which may be nil.
 // A verdict drops any other.
-func restores(state *docket.State, c *batch.Claim) bool {
-	loss := state.Loss(c.Provider, c.Item)
-	return loss != nil && *c == docket.ClaimOn(batch.Restored, loss.Target)
+func restores(c *batch.Claim, row *verdict.PlacementRow) bool {
+	return row != nil && *c == docket.ClaimOn(batch.Restored, row.Target)
 }
 
 // borneOut reports whether the latest verdict is as it would be after a claim on s had stood.
@@ -62,7 +62,10 @@ func (a *Agenda) borneOut(s subject) bool {
 	if s.kind == batch.Lost {
 		return loss != nil
 	}
-	return loss == nil || loss.Since == a.settled // its provider has owned up again
+	if loss == nil {
+		return a.awaitingVotes(a.state, s.provider, s.item) == nil
+	}
+	return loss.Since == a.settled // its provider has owned up again
 }
 
 // noteLapses holds the claims and votes heard up to the latest verdict's epoch against
@@ -87,7 +90,7 @@ func (a *Agenda) noteLapses(before *docket.State, follows bool, owed func(batch.
 			}
 			open, decided := carried[e.Batch]&bit != 0, e.decidedBy(i, a.settled)
 			// A claim's first verdict keeps it open, unless it is refuted or could change nothing.
-			missing := !open && follows && e.Epoch == a.settled && e.falls&bit == 0 && e.refutations(i) <= a.faulty && matters(before, c)
+			missing := !open && follows && e.Epoch == a.settled && e.falls&bit == 0 && e.refutations(i) <= a.faulty && a.matters(before, c)
 			if missing {
 				a.lapses.accusers[e.Author] = a.settled
 			}
@@ -99,9 +102,9 @@ func (a *Agenda) noteLapses(before *docket.State, follows bool, owed func(batch.
 }
 
 // matters reports whether the verdict after one with the given state would carry c.
-func matters(state *docket.State, c *batch.Claim) bool {
+func (a *Agenda) matters(state *docket.State, c *batch.Claim) bool {
 	if c.Kind == batch.Restored {
-		return restores(state, c)
+		return restores(c, a.awaitingVotes(state, c.Provider, c.Item))
 	}
 	if c.Kind.OfHold() {
 		return state.Holding(c.Job) == (c.Kind == batch.RightJob)

@@ -96,16 +96,28 @@ func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
 	return r.left
 }
 
-// Restorable reports whether the latest verdict lists a copy as lost, and the
-// next need not. One that a withdrawal is about to clear is left to that.
-func (a *Agenda) Restorable(p mesh.ProviderID, item mesh.ItemID) bool {
-	loss := a.state.Loss(p, item)
-	return loss != nil && a.expected[copyID{p, item}].first == 0 && !a.Withdrawn(loss)
+// awaitingVotes returns the row of a copy that votes can restore after a state, or nil.
+func (a *Agenda) awaitingVotes(state *docket.State, p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	if a.wholeReads {
+		return state.AwaitingVotes(p, item)
+	}
+	return state.Loss(p, item)
 }
 
-// Withdrawn reports whether a withdrawal has been heard that can clear a listed loss.
-func (a *Agenda) Withdrawn(loss *verdict.PlacementRow) bool {
-	return loss.Confirmers == 0 && a.withdrawn[copyID{loss.Provider, loss.Item}] != 0
+// restorable is awaitingVotes for the latest verdict and the withdrawals heard since.
+func (a *Agenda) restorable(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	if loss := a.state.Loss(p, item); loss != nil && a.withdrawn[copyID{p, item}] != 0 {
+		return loss
+	}
+	return a.awaitingVotes(a.state, p, item)
+}
+
+// Restorable reports whether votes can restore a copy in the next verdict. One that is
+// lost again cannot be restored, and one that a withdrawal is about to clear is left to that.
+func (a *Agenda) Restorable(p mesh.ProviderID, item mesh.ItemID) bool {
+	c, loss := copyID{p, item}, a.state.Loss(p, item)
+	withdrawn := loss != nil && loss.Confirmers == 0 && a.withdrawn[c] != 0
+	return a.restorable(p, item) != nil && a.expected[c].first == 0 && !withdrawn
 }
 
 // Admitted reports whether the batches heard already say all that an admission does.

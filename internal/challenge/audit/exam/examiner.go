@@ -79,6 +79,7 @@ func (x *Examiner) Enter(slot Slot) {
 		x.odds = recheckOdds(len(slot.Charter.Roster))
 	}
 	x.now = slot
+	x.Agenda.UseRules(&slot.Charter.Params)
 }
 
 // Open renews the budgets for the slot, and queues the exams that every slot has.

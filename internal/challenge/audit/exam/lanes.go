@@ -93,6 +93,8 @@ type Exam struct {
 	controls sample
 	// silent says that the range in doubt last met silence.
 	silent bool
+	// unserved is the range that testRepair was not served.
+	unserved batch.Target
 	// moot, if not nil, reports whether the exam has ceased to matter.
 	moot func() bool
 }

@@ -2,30 +2,48 @@ package exam
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // eagerness is how many times as often copies are tried at a provider that has lately put one back.
 const eagerness = 4
 
-// lookForRepairs tries a few lost copies in a slot. The whole mesh tries each
-// about ten times an epoch, as far as the budget goes, and only one that is
-// served is put to everyone. So is an unavailable one that is now refused, as after a move.
+// lookForRepairs tries a few of the copies that votes can restore, and a few that are on trial.
+// The whole mesh tries each about ten times an epoch, as far as the budget goes.
 func (x *Examiner) lookForRepairs(start time.Time) {
-	rows, quorum := x.Agenda.State().Placements, x.now.Charter.Roster.Quorum()
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row verdict.PlacementRow) bool { return x.Agenda.Withdrawn(&row) })
+	state := x.Agenda.State()
+	var failing, onTrial []batch.Target
+	busy := map[mesh.ProviderID]bool{}
+	for i := range state.Placements {
+		if row := &state.Placements[i]; x.Agenda.Restorable(row.Provider, row.Item) {
+			failing = append(failing, row.Target)
+			busy[row.Provider] = x.returning[row.Provider] != 0
+		}
+	}
+	for i := range state.Trials {
+		// Copies that clients cannot use get the provider's room first.
+		if row := &state.Trials[i]; !busy[row.Provider] {
+			onTrial = append(onTrial, row.Target)
+		}
+	}
+	x.lookAtSome(failing, start)
+	x.lookAtSome(onTrial, start)
+}
+
+func (x *Examiner) lookAtSome(copies []batch.Target, start time.Time) {
+	if len(copies) == 0 {
+		return
+	}
+	quorum := x.now.Charter.Roster.Quorum()
 	each := func(lookers int, suits func(batch.Target) bool) {
-		stride := max(lookers, len(rows)*lookers/quorum/(x.budget/4))
-		for i := x.now.Rand.IntN(stride); i < len(rows); i += 1 + x.now.Rand.IntN(2*stride-1) {
-			if rows[i].Fails() && suits(rows[i].Target) {
-				x.lookForRepair(rows[i].Target, start)
+		stride := max(lookers, len(copies)*lookers/quorum/(x.budget/4))
+		for i := x.now.Rand.IntN(stride); i < len(copies); i += 1 + x.now.Rand.IntN(2*stride-1) {
+			if suits(copies[i]) {
+				x.lookForRepair(copies[i], start)
 			}
 		}
 	}
@@ -36,26 +54,32 @@ func (x *Examiner) lookForRepairs(start time.Time) {
 	}
 }
 
+// lookForRepair claims a copy restored if it is served. It claims it lost if it is on trial
+// and not served, or if it is unavailable and now refused, as after a move.
 func (x *Examiner) lookForRepair(t batch.Target, start time.Time) {
 	e := x.newExam(Sweep, spareLane, t, x.within(start, x.Schedule.SlotLength()/2))
+	onTrial := x.Agenda.State().Trial(t.Provider, t.Item) != nil
 	claimLost := func(found finding) {
-		if found == lost && !e.silent {
-			x.Agenda.Suspect(docket.ClaimOn(batch.Lost, t), x.now.Epoch)
+		if found == lost && (onTrial || !e.silent) {
+			x.Agenda.Suspect(docket.ClaimOn(batch.Lost, e.target), x.now.Epoch)
 		}
 	}
 	claim := func(found finding) {
-		if found == served {
+		switch {
+		case found == served && x.Agenda.Restorable(t.Provider, t.Item):
 			x.Agenda.Suspect(docket.ClaimOn(batch.Restored, t), x.now.Epoch)
-		} else if found == lost && !e.silent && x.Agenda.Reclaimable(t, x.now.Epoch) {
+		case found == lost && onTrial && !x.Agenda.Claimed(t):
+			e.target = t.Around(e.unserved.Offset+x.now.Rand.Uint64N(e.unserved.Length), 1)
+			e.test(toClaim, 0, uncontrolled, claimLost)
+		case found == lost && !e.silent && x.Agenda.Reclaimable(t, x.now.Epoch):
 			e.test(toClaim, 0, uncontrolled, claimLost)
 		}
 	}
 	e.expire = func() {}
 	e.begin = func() {
-		if x.unreachable(t.Provider) || x.Agenda.Restoring(t) || !x.Agenda.Restorable(t.Provider, t.Item) {
-			return
+		if !x.unreachable(t.Provider) && !x.Agenda.Restoring(t) && (onTrial || x.Agenda.Restorable(t.Provider, t.Item)) {
+			e.testRepair(claim)
 		}
-		e.testRepair(claim)
 	}
 	x.queue(e)
 }
@@ -64,7 +88,7 @@ func (x *Examiner) lookForRepair(t batch.Target, start time.Time) {
 // lost, and for others that the provider could not have known to fetch. Downloads would starve its challenges.
 func (e *Exam) testRepair(done func(finding)) {
 	t := e.target
-	if t.Size <= content.GroupSize {
+	if t.Size <= docket.ReadWhole {
 		t.Offset, t.Length = 0, t.Size
 		e.askAll([]batch.Target{t}, done)
 		return
@@ -80,7 +104,7 @@ func (e *Exam) askAll(ranges []batch.Target, done func(finding)) {
 	e.Ask(ranges[0], e.x.answerTime(), func(a Answer) {
 		switch {
 		case a.Outcome.Failed():
-			e.silent = a.Outcome == mesh.NoAnswer
+			e.silent, e.unserved = a.Outcome == mesh.NoAnswer, ranges[0]
 			done(lost)
 		case a.Outcome != mesh.Pass:
 			done(nothing)
