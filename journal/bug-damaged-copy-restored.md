@@ -1,5 +1,7 @@
 # A copy that is damaged in the middle was marked restored
 
+Superseded in part by [bug-samples-cleared-losses.md](bug-samples-cleared-losses.md).
+
 **Found by** an independent test of the journal's admissions, by a model.
 
 **How it showed.** A lost copy of 4 MiB came back to a stock server from a backup with 4 KiB of zeros. It passed in six of six verdicts, `repair` forgot it, and `get` failed.

@@ -1,5 +1,7 @@
 # Copies that were put back stayed lost for many epochs
 
+Superseded in part by [bug-samples-cleared-losses.md](bug-samples-cleared-losses.md).
+
 **Found by** an independent test of the journal's admissions, by a model.
 
 **How it showed.** A daemon owned up to 300 lost copies, and its operator put them all back. 263 were still lost after three verdicts, and 203 after six.

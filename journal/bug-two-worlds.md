@@ -1,5 +1,7 @@
 # Wrong answers that no rule can wholly put right
 
+Superseded in part by [bug-missing-auditors-fail-providers.md](bug-missing-auditors-fail-providers.md).
+
 **Found by** the project's own notes. Independent tests, by models, reproduced the first two on real processes.
 
 Each has two worlds in which every honest party sees the same, and which want different answers. An independent check of these arguments, by a model, found parts that could be fixed. Each has been tried, and is marked. Each has a test that is expected to fail. Of `n` auditors, `f` may lie.

@@ -16,7 +16,7 @@ import (
 // olderBuild compiles a program that knows only version 1 of the scoring rules.
 func (s *site) olderBuild() (program string) {
 	const supported = "version <= NewestRules"
-	path := must(filepath.Abs("../../internal/score/rules.go"))
+	path := must(filepath.Abs("../../internal/score/score.go"))
 	source := string(must(os.ReadFile(path)))
 	if !strings.Contains(source, supported) {
 		s.Fatalf("%s no longer has %q", path, supported)

@@ -53,7 +53,7 @@ func (n *node) checkAdmission(a *batch.Admission, latest *held) error {
 		return err
 	}
 	if batch.VersionUnder(version.Charter()) < batch.V2 {
-		return errors.New("this mesh's rules take no admissions; the archive can set rules=4")
+		return errors.New("this mesh's rules take no admissions; the archive can raise them")
 	}
 	if !n.vouchers.Signed(n.mesh, version, a) {
 		return fmt.Errorf("provider %d has not signed the admission", a.Provider)
