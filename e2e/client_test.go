@@ -220,7 +220,8 @@ func (u *user) followOpenAPI() {
 	genesis, err := client.ParseGenesis(u.read("genesis.json"))
 	u.check(err)
 	fill := strings.NewReplacer("{epoch}/proof", "1/proof?provider=0", "{epoch}", fmt.Sprint(u.mesh.Epoch), "{slot}", "5", "{provider}", "0", "{seq}", fmt.Sprint(genesis.Catalog.Seq),
-		"charters/{hash}", "charters/"+genesis.Charter.Hash().String(), "modules/{hash}", "modules/"+job.ModuleHash(nil).String())
+		"charters/{hash}", "charters/"+genesis.Charter.Hash().String(), "modules/{hash}", "modules/"+job.ModuleHash(nil).String(),
+		"v1/{kind}/{prefix}/{hash}", content.ItemPath(u.mesh.Item))
 	calls := 0
 	for path, operations := range api.Paths {
 		delete(operations, "parameters")
@@ -233,7 +234,7 @@ func (u *user) followOpenAPI() {
 			u.check(err)
 			body, _ := io.ReadAll(resp.Body)
 			_ = resp.Body.Close()
-			exists := method == "get" && !strings.Contains(path, "modules")
+			exists := method == "get" && !strings.Contains(path, "modules") && !strings.Contains(path, "job-inputs")
 			if calls++; operation.Responses[fmt.Sprint(resp.StatusCode)] == nil || exists && resp.StatusCode != http.StatusOK {
 				u.Errorf("%s %s: %s %.200q", method, path, resp.Status, body)
 			}

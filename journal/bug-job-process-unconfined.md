@@ -15,7 +15,7 @@
 **A trap.** In systemd 252, `@system-service` lacks the call `seccomp`, so under the units that were shipped it would end every job. A program without C therefore loads the filter with `prctl` on each thread. One that is linked with C cannot, and needs the new units.
 
 **Later: jobs are refused where there is no seccomp.** Refusing to start would have turned an upgrade into an outage of storage. So a daemon goes on serving, and answers jobs with 403.
-An auditor abstains, and does not even fetch inputs: if it only failed each run, it would doubt every honest accuser. Neither path has been run on macOS; `TestAuditorsThatRunNoJobsAccuseNobody` covers the auditor's side.
+An auditor abstains, and does not even fetch inputs: if it only failed each run, it would doubt every honest accuser. Neither path has been run on macOS. A daemon under qemu, which has no seccomp, gave the 403, and `TestAuditorsThatRunNoJobsAccuseNobody` covers the auditor's side.
 
 **Later: the filter let a job start processes.** A test process forked while confined, and `clone3` reached the kernel. The parent kills only its own child, so a fork would have outlived the job.
 Now `clone` needs `CLONE_THREAD` and no new namespace, and `clone3` gives `ENOSYS`. Killing the process group was the other option. With no forks the group has one member, and its number could be another's once that has been reaped, so that was left out.
