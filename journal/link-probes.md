@@ -32,7 +32,7 @@ All of these were found in simulation.
 - **Replacing peers hid the trouble.** A newcomer to the panel started with a better record than the peer that it replaced. With 15% of refusals, 1.8% of reads still counted at 300 auditors. It now inherits the debt, and under 1% count.
 - **A safe allowance just under the limit** relapsed at once, again and again: reads that counted used 30% of the line. A relapse now also lowers it, which gave 52%.
 - **Where the tolerance is half the time to answer,** a miss was too old to matter by the time that it was known, so nothing was shed. A test of a whole mesh found that.
-- **The burst after a start.** An auditor that started in mid-slot made up to a second of overdue challenges at once, though none could count. That left a test of make-ups on the edge, and with probes it failed 7 runs of 40. Those challenges are now dropped, and it passed 100 of 100.
+- **The burst after a start.** An auditor that started in mid-slot made up to a second of overdue challenges at once, though none could count. That left a test of make-ups on the edge, and with probes it failed 7 runs of 40, where it had passed 80 of 80. Those challenges are now dropped, and it passed 100 of 100.
 
 ## Figures
 
@@ -45,8 +45,10 @@ Simulated, with `go test ./internal/lab/auditsim -run OwnTrouble -seeds 1000`, u
 |---|---|---|---|---|
 | 16,360 | 0 | 43 | 1,372 | 1,272 |
 
-The 43 are what remains. A few reads fail before probes show the trouble. The link is withdrawn for them only in open slots, and the simulation's slots last 5 to 10 s.
+The 43 have this cause. A few reads fail before probes show the trouble. The link is withdrawn for them only in open slots, and the simulation's slots last 5 to 10 s.
 With most honest passes missing, slander fails the provider, and one honest accuser makes that undisputed. Only scoring can mend that.
+Rules 5 do: in 600 seeds under them, none of 9,795 good providers failed, with or without slander. 753 of 839 dead ones were verified as failed.
+Seed 175 breaks the check of recovery. The throttle took most of a 50 s epoch to return to the whole plan, and a dead provider was still only disputed in the next. That is open.
 
 In 300 of the older runs, with splits and crashes, good providers had 4,058 verified passes before and 4,045 after.
 

@@ -56,7 +56,7 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 	if len(args) > 0 {
 		f.name = args[0]
 	}
-	reads, items := fetch.Config{}, f.inventoryItems
+	reads, items := fetch.Config{OnlyIPv4: true}, f.inventoryItems
 	if f.config.Source.URL != "" {
 		reads.Allow = fetch.Anywhere // the user typed it
 	}

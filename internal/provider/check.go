@@ -7,11 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -73,7 +69,9 @@ type CheckReport struct {
 // error is trouble on this side, not the provider's.
 func Check(ctx context.Context, config CheckConfig, items Listing) (CheckReport, error) {
 	c := checker{CheckConfig: config, report: CheckReport{Findings: []Finding{}}}
-	if c.report.Unreachable = lacksIPv4(ctx, config.Source.URL); c.report.Unreachable != "" {
+	// Reads show any other fault in the address.
+	if err := config.Fetcher.CheckIPv4(ctx, config.Source.URL); errors.Is(err, fetch.ErrNoIPv4) {
+		c.report.Unreachable = err.Error()
 		return c.report, nil
 	}
 	workers, running := errgroup.WithContext(ctx)
@@ -92,21 +90,6 @@ func Check(ctx context.Context, config CheckConfig, items Listing) (CheckReport,
 		}
 	}
 	return c.report, err
-}
-
-// lacksIPv4 says so if a URL leads only to IPv6, which auditors need not have. Reads show any other fault in it.
-func lacksIPv4(ctx context.Context, address string) string {
-	parsed, err := url.Parse(address)
-	if err != nil {
-		return ""
-	}
-	ctx, cancel := context.WithTimeout(ctx, fetch.DefaultTimeout)
-	defer cancel()
-	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", parsed.Hostname())
-	if err != nil || slices.ContainsFunc(found, func(a netip.Addr) bool { return a.Unmap().Is4() }) {
-		return ""
-	}
-	return parsed.Hostname() + " has no IPv4 address, and a provider needs one"
 }
 
 // reach tests a provider that has no item to read. A stock server must call an item missing, and

@@ -156,8 +156,7 @@ func (w *world) tell(epoch mesh.Epoch, row *verdict.ProviderRow) {
 		c.GoodVerified, right = c.GoodVerified+1, true
 	case good && row.Verified():
 		c.GoodFailed++
-		// A few reads fail before probes show the trouble. Beside slander, one such accuser can be enough.
-		if w.Lines && w.plot.victims&one(row.ID) == 0 {
+		if w.Lines {
 			w.fail("promise 6: verdict %d fails provider %d for the auditors' own trouble", epoch, row.ID)
 		}
 	case good && row.Disputed:
