@@ -69,7 +69,7 @@ bench:
 soak:
 	go test -tags e2e -count 1 -v -timeout 30m -run FiveHundredEpochs ./e2e/daemon
 
-# The tests of the README's known issues. Each is skipped while its bug shows.
+# The tests of docs/known-issues.md. Each is skipped while its bug shows.
 known-bugs: tools
 	$(GO_TEST) -tags e2e -v -run '^TestKnownBug' ./...
 

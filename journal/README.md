@@ -35,6 +35,10 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [carrying-records](carrying-records.md): An auditor accepts a job record only with room to carry it.
 - [late-records](late-records.md): A record is kept until a verdict counts it, and may count two epochs late.
 - [terms](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
+- [job-inputs](job-inputs.md): Job inputs go to disk first, and pass between auditors.
+- [link-probes](link-probes.md): New connections prove the link, and an overloaded auditor reads less.
+- [link-resolver](link-resolver.md): The resolver is part of the link, and IPv4 is a requirement.
+- [removing-datagrams](removing-datagrams.md): Removing the datagram path, and freezing the experiments.
 
 ## Exchange
 
@@ -73,6 +77,8 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [scoring-ahead](scoring-ahead.md): Batches are scored as they arrive, so claims and votes add little to the close.
 - [close-beside-challenges](close-beside-challenges.md): One real auditor among 299 played ones, and what its close spent.
 - [scoring-review](scoring-review.md): The fast paths match slow ones. The faults were in reading a batch under terms that its author had not known.
+- [rules-5](rules-5.md): Rules 5 stand beside frozen rules 1 to 4.
+- [rules-need-a-quorum](rules-need-a-quorum.md): Rules are signed only if a quorum says that it knows them.
 
 ## Publish
 
@@ -101,6 +107,13 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [daemon-cost](daemon-cost.md): What a challenge costs the daemon, against its roofline.
 - [daemon-speed](daemon-speed.md): Fewer wake-ups and less hashing halve a cached challenge, and a repeated download is not verified again.
 - [pruning](pruning.md): A provider deletes a copy only once it is released, and after reading the item from another holder.
+- [absence](absence.md): Absence is not loss.
+- [archive-packages](archive-packages.md): The archive is several packages.
+- [manifest-checksums](manifest-checksums.md): Version 4 of the manifest has a checksum on each line.
+- [one-planner](one-planner.md): One planner, and one test for every release.
+- [proof-of-loss](proof-of-loss.md): Only proof marks a copy lost.
+- [two-worlds-attempts](two-worlds-attempts.md): Three rules that traded one wrong answer for another.
+- [where-copies-go](where-copies-go.md): Where copies go.
 
 ## The auditor as a program
 
@@ -130,10 +143,11 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [second-verifier](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.
 - [seams-review](seams-review.md): Faults found where the parts meet.
 - [reliable-tests](reliable-tests.md): Scenarios stretch time on a small machine, and each flaky test had a cause.
+- [quick-tests](quick-tests.md): A quick check, and a shorter CI.
 
 ## Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and cost, and its test. The README lists those that are [still open](../README.md#known-issues).
+One entry for each bug: who found it, how it showed, its cause, its fix and cost, and its test. [Known issues](../docs/known-issues.md) lists those that are still open.
 
 - [accept-loss-other-disk](bug-accept-loss-other-disk.md): `accept-loss` also unlinked a disk that was only unmounted.
 - [accept-loss-sudo](bug-accept-loss-sudo.md): `accept-loss` did not bring a provider back, under sudo or for a bucket.
@@ -188,6 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
 - [drop-pays-held-cheat](bug-drop-pays-held-cheat.md): A held cheat was paid once the archive dropped the input that it withheld.
+- [drop-takes-inventory-item](bug-drop-takes-inventory-item.md): `drop PATH` gave up an item that an inventory had listed.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
 - [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
@@ -197,8 +212,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
+- [explorer-held-pay](bug-explorer-held-pay.md): The explorer showed held pay as nothing, and went blank at each verdict.
 - [explorer-hides-disputes](bug-explorer-hides-disputes.md): The explorer's list showed a disputed provider as plainly failed.
 - [explorer-misleads](bug-explorer-misleads.md): The explorer misled, or stuck.
+- [explorer-stale-pin](bug-explorer-stale-pin.md): The explorer skipped the fingerprint check on Back and Forward.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
 - [fast-clock-skips-slots](bug-fast-clock-skips-slots.md): An auditor skipped the slots that its fast clock had once run.
@@ -241,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [import-loses-after-starting-again](bug-import-loses-after-starting-again.md): After starting again, a new import lost to older names.
 - [import-other-size](bug-import-other-size.md): `import` and `place` accepted a file that an inventory had given a wrong size.
 - [import-silent-auditors](bug-import-silent-auditors.md): While the auditors were silent, `import` stored no names and blamed the providers.
+- [import-stops-at-stated-size](bug-import-stops-at-stated-size.md): `import` listed a file as empty if its mount stated a size of 0.
 - [indexes-copied-first](bug-indexes-copied-first.md): A backup that took the catalog's indexes first could not be used.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [interpreter-too-large](bug-interpreter-too-large.md): A cheat was never convicted on a module that was too large to interpret.
@@ -253,6 +271,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
+- [key-in-backup](bug-key-in-backup.md): A secret key inside a tar, gzip or zip file was published.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
 - [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
@@ -282,6 +301,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
 - [mirror-repeats-auditors-faults](bug-mirror-repeats-auditors-faults.md): Mirrors kept three faults that auditors had been cured of.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
+- [missing-auditors-fail-providers](bug-missing-auditors-fail-providers.md): Missing auditors failed providers that drop a few requests.
 - [modules-dripped](bug-modules-dripped.md): Auditors that dripped modules stopped all re-runs.
 - [move-by-late-verdict](bug-move-by-late-verdict.md): `move` and `repair` gave up copies by a late verdict.
 - [move-fails](bug-move-fails.md): A provider that moved as the manual says could fail.
@@ -322,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [proof-from-rival](bug-proof-from-rival.md): A server could remember a proof from a rival catalog.
 - [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
 - [provider-few-descriptors](bug-provider-few-descriptors.md): Downloads used up a daemon's descriptors, and it failed.
+- [provider-trusts-its-store](bug-provider-trusts-its-store.md): A provider's tools took what a store states for what it does.
 - [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
 - [prune-after-hash](bug-prune-after-hash.md): `prune` deleted what `provider hash` had just listed.
 - [prune-second-archive](bug-prune-second-archive.md): `prune` deleted the only copies of a second archive that shared the folder.
@@ -361,6 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolonged lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
+- [restore-is-not-the-import](bug-restore-is-not-the-import.md): `restore` gave a folder that never existed, or nothing.
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
 - [restore-over-new-file](bug-restore-over-new-file.md): `restore` overwrote files without `--overwrite`.
 - [restore-part-file](bug-restore-part-file.md): `restore` gave a truncated file if an unfinished read of it had been imported.
@@ -372,6 +394,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [retired-keys](bug-retired-keys.md): Retired keys misled clients that could have told.
 - [retired-roster-by-epoch](bug-retired-roster-by-epoch.md): Retired auditors misled a client that had followed the handover.
 - [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
+- [returning-provider-ranks-last](bug-returning-provider-ranks-last.md): A provider that came back got no reads for 15 hours.
 - [right-clocks-blamed](bug-right-clocks-blamed.md): With one auditor down and one clock slow, the right clocks were called wrong.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
@@ -379,13 +402,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rules-go-down](bug-rules-go-down.md): The rules in force could still be lowered.
 - [rules-held-in-silence](bug-rules-held-in-silence.md): A choice of older rules was kept in silence, and lost by `recover`.
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
+- [samples-cleared-losses](bug-samples-cleared-losses.md): Samples and a provider's word cleared proved losses.
 - [samples-starve-claims](bug-samples-starve-claims.md): A backlog of sampled re-runs kept a caught cheat from being barred.
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
 - [service-starts-empty](bug-service-starts-empty.md): The manual had each auditor throw its state away.
+- [settings-misread](bug-settings-misread.md): Settings that were read in another way than they were meant.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
+- [silence-taken-for-proof](bug-silence-taken-for-proof.md): Restored or emptied auditors signed final epochs again.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
@@ -422,6 +448,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [unreadable-block](bug-unreadable-block.md): A copy with an unreadable block kept passing.
 - [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
 - [unreadable-verdict-loses-state](bug-unreadable-verdict-loses-state.md): An unreadable verdict was taken for lost state.
+- [update-replaces-record](bug-update-replaces-record.md): An update dropped the terms that its record left out.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
 - [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
