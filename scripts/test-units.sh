@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-slow=(./internal/auditor ./internal/archive ./internal/challenge/audit ./client)
+slow=(./internal/auditor ./internal/challenge/audit ./client)
 cores=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
 parts=$((cores > 10 ? 6 : (cores + 1) / 2))
 

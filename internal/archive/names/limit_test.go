@@ -9,11 +9,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
-// These tests are expected to fail, and are skipped when they do.
-
-// Known issue (harm): A retired archive key reads the names that were stored under it, from any provider that has
-// not pruned them.
-func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
+// The encrypted names are public, so whoever copied them before a rotation has them whatever is deleted after it.
+func TestLimitARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
@@ -22,7 +19,6 @@ func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	retired, next, path := sealed.KeyOf(f.Secret), meshtest.Key("next"), f.CopyPath(f.Item(head).Holders[0].Provider, head)
 	check(t, f.RotateKey(next))
 	if _, err := retired.OpenHead(must(os.ReadFile(path))); err != nil {
-		t.Fatal("the known bug did not show:", err)
+		t.Error("the retired key does not open the names that were stored under it:", err)
 	}
-	t.Skip("known bug: until it prunes them, a provider serves names that the retired key opens")
 }
