@@ -58,9 +58,10 @@ wait. 'archive submit' ends the wait if every auditor answers. Use this command 
 some do not, once you know that none of those has a later verdict: ask their
 operators, and look at the mirrors. A wrong word gives an epoch two roots.
 
-It refuses if an auditor or a --server proves a later verdict. For a mesh with no
-verdict, N is one less than its first epoch. With --no-submit it only signs the
-requests that 'archive submit' has saved where the key was missing.`,
+It refuses if an auditor or a --server proves a later verdict, or if a --server
+shows none. For a mesh with no verdict, N is one less than its first epoch. With
+--no-submit it only signs the requests that 'archive submit' has saved where the
+key was missing.`,
 		Example: "  auditmesh archive vouch --epoch 8760 --server https://mirror.example.org",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

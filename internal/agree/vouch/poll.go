@@ -32,6 +32,16 @@ func (p Poll) AnyWaits() bool {
 	return false
 }
 
+// AllWait reports whether every auditor that answered waits for the word.
+func (p Poll) AllWait() bool {
+	for _, r := range p.Answers {
+		if !r.Waits {
+			return false
+		}
+	}
+	return true
+}
+
 // HasQuorum reports whether a quorum of a roster has answered.
 func (p Poll) HasQuorum(roster mesh.Roster) bool {
 	return p.count(roster, func(Request) bool { return true }) >= roster.Quorum()

@@ -63,7 +63,11 @@ func Submit(ctx context.Context, a *archive.Archive) (*Delivery, error) {
 		return nil, ctx.Err()
 	}
 	_ = forgetAdoptedRaise(ctx, a) // a note that stays costs only two more changes for each command
-	return s.tally(a.Store.Head().Seq), nil
+	d := s.tally(a.Store.Head().Seq)
+	if err := reviewFoundingWord(ctx, a, d); err != nil {
+		return nil, err
+	}
+	return d, nil
 }
 
 // deliver sends to all auditors. Once a quorum has the changes, the others get as long

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net/http"
 	"slices"
@@ -56,21 +57,27 @@ func Vouch(ctx context.Context, a *archive.Archive, seen mesh.Epoch) (*Vouching,
 		return nil, err
 	}
 	r.Seen = seen
+	if r.begun() {
+		err = spendFoundingWord(a)
+	}
 	r.sendCarried(ctx)
 	var refusal error
-	if founding := r.spendFoundingWord(); founding {
-		refusal = r.give(ctx, a.Genesis.Schedule.First-1)
+	if OwesFoundingWord(a) && !r.begun() && r.HasQuorum(a.Genesis.Charter.Roster) {
+		needed := r.AnyWaits()
+		if refusal = r.give(ctx, a.Genesis.Schedule.First-1); !needed { // the mesh starts even if the key is missing
+			err = spendFoundingWord(a)
+		}
 	} else if r.AnyWaits() {
 		var final mesh.Epoch
 		if final, refusal = r.Unattended(); refusal == nil {
 			refusal = r.give(ctx, final)
 		}
 	}
-	return &r.Vouching, r.outcome(refusal)
+	return &r.Vouching, errors.Join(r.outcome(refusal), err)
 }
 
 // VouchFor gives a person's word that no verdict follows epoch final. It refuses if an auditor,
-// or one of the given mirrors, proves a later one.
+// or one of the given mirrors, proves a later one, and if such a mirror proves none at all.
 func VouchFor(ctx context.Context, a *archive.Archive, final mesh.Epoch, mirrors []string) (*Vouching, error) {
 	r, err := pollAuditors(ctx, a)
 	if err != nil {
@@ -79,14 +86,16 @@ func VouchFor(ctx context.Context, a *archive.Archive, final mesh.Epoch, mirrors
 	if !r.AnyWaits() {
 		return &r.Vouching, nil
 	}
-	pool := remote.New(a.Genesis, remote.Options{
-		Servers: slices.Concat(mirrors, slices.Sorted(maps.Keys(r.names))), Only: true, HTTP: remote.CatchingUp(AuditorClient),
-	})
-	proved := a.Genesis.Schedule.First - 1
-	if found, err := pool.Latest(ctx, pool.Origin(), pool.Servers()...); found != nil {
-		proved = found.Head.Epoch
-	} else if errors.Is(err, remote.ErrTwoHistories) || ctx.Err() != nil {
+	proved, err := latestProved(ctx, a.Genesis, slices.Concat(mirrors, slices.Sorted(maps.Keys(r.names))))
+	if errors.Is(err, remote.ErrTwoHistories) || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
+	}
+	for _, mirror := range mirrors {
+		epoch, err := latestProved(ctx, a.Genesis, []string{mirror})
+		if err != nil {
+			return nil, fmt.Errorf("%s shows no verdict, so it may have a later one; try again, or leave it out: %w", mirror, err)
+		}
+		proved = max(proved, epoch)
 	}
 	switch {
 	case proved > final:
@@ -95,6 +104,16 @@ func VouchFor(ctx context.Context, a *archive.Archive, final mesh.Epoch, mirrors
 		return nil, fmt.Errorf("no server proves verdict %d, and the latest is %d; start the auditors with --bootstrap at one that has it", final, proved)
 	}
 	return &r.Vouching, r.outcome(r.give(ctx, final))
+}
+
+// latestProved returns the latest epoch that the servers prove to be final. With an error, that is the one before the first.
+func latestProved(ctx context.Context, g *mesh.Genesis, servers []string) (mesh.Epoch, error) {
+	pool := remote.New(g, remote.Options{Servers: servers, Only: true, HTTP: remote.CatchingUp(AuditorClient)})
+	found, err := pool.Latest(ctx, pool.Origin(), pool.Servers()...)
+	if err != nil {
+		return g.Schedule.First - 1, err
+	}
+	return found.Head.Epoch, nil
 }
 
 // A round is one poll of the auditors, and the words that it leads to.
@@ -159,21 +178,31 @@ func askRequest(ctx context.Context, url string, meshID mesh.Hash) (vouch.Reques
 	return status.Request, err
 }
 
-// spendFoundingWord reports whether to give the founding word now. The note goes first, so
-// that a crash cannot make it twice. It also goes once the mesh has started without the word.
-func (r *round) spendFoundingWord() bool {
-	a := r.archive
+// begun reports whether the mesh is known to have a verdict.
+func (r *round) begun() bool { return r.Newest() >= r.archive.Genesis.Schedule.First }
+
+// reviewFoundingWord spends the founding word if the mesh has begun without it, or may yet. No word follows a
+// delivery that is not enough. But auditors that started in time need none, and pass the catalog on.
+func reviewFoundingWord(ctx context.Context, a *archive.Archive, d *Delivery) error {
 	if !OwesFoundingWord(a) {
-		return false
+		return nil
 	}
-	begun := r.Newest() >= a.Genesis.Schedule.First
-	if !begun && !r.HasQuorum(a.Genesis.Charter.Roster) {
-		return false
+	r, err := pollAuditors(ctx, a)
+	if err == nil && (r.begun() || !d.Enough && !r.AllWait()) {
+		return spendFoundingWord(a)
 	}
-	if !begun && r.AnyWaits() && a.LoadKey() != nil {
-		return false // it is still due when the key is there
+	return err
+}
+
+// spendFoundingWord must come before any word leaves the folder, so that a crash cannot leave it owed.
+func spendFoundingWord(a *archive.Archive) error {
+	if !OwesFoundingWord(a) {
+		return nil
 	}
-	return a.RemoveNote(foundingFile) == nil && !begun
+	if err := a.RemoveNote(foundingFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // give signs the word for each auditor that can use it, and sends it.
@@ -189,12 +218,17 @@ func (r *round) give(ctx context.Context, final mesh.Epoch) error {
 	for _, url := range urls {
 		words[url] = vouch.Sign(r.archive.Secret, r.archive.Genesis.ID(), r.Answers[url], r.archive.Now())
 	}
-	r.send(ctx, words)
-	return nil
+	return r.send(ctx, words)
 }
 
 // send posts words by URL, all at once.
-func (r *round) send(ctx context.Context, words map[string]vouch.Word) {
+func (r *round) send(ctx context.Context, words map[string]vouch.Word) error {
+	if len(words) == 0 {
+		return nil
+	}
+	if err := spendFoundingWord(r.archive); err != nil {
+		return err
+	}
 	urls := slices.Sorted(maps.Keys(words))
 	errs := make([]error, len(urls))
 	var posts sync.WaitGroup
@@ -213,6 +247,7 @@ func (r *round) send(ctx context.Context, words map[string]vouch.Word) {
 		r.Epoch, r.Given = words[url].Final, r.Given+1
 		r.Answers[url] = vouch.Request{Final: words[url].Final, Vouches: true}
 	}
+	return nil
 }
 
 // outcome returns nil if the mesh can go on, and otherwise says why not and what to do.

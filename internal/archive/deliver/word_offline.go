@@ -38,6 +38,9 @@ func SignWords(a *archive.Archive, final mesh.Epoch) (int, error) {
 	if err := a.LoadKey(); err != nil {
 		return 0, err
 	}
+	if err := spendFoundingWord(a); err != nil {
+		return 0, err
+	}
 	words := map[string]vouch.Word{}
 	for _, url := range poll.Recipients(final) {
 		words[url] = vouch.Sign(a.Secret, a.Genesis.ID(), poll.Answers[url], a.Now())
@@ -57,5 +60,7 @@ func (r *round) sendCarried(ctx context.Context) {
 			delete(words, url)
 		}
 	}
-	r.send(ctx, words)
+	if err := r.send(ctx, words); err != nil {
+		r.Failed = append(r.Failed, archive.Problem{What: wordsFile, Why: err.Error()})
+	}
 }

@@ -136,3 +136,56 @@ func TestTheWordCanBeSignedWhereTheKeyIsKeptOffline(t *testing.T) {
 	m.restart(0, 0, 0)
 	_ = wantWord(t, m.Archive, 0, true)
 }
+
+func TestAnyWordSpendsTheFoundingWord(t *testing.T) {
+	for name, give := range map[string]func(*waitingMesh){
+		"a person's": func(m *waitingMesh) { must(deliver.VouchFor(t.Context(), m.Archive, 0, nil)) },
+		"one that is carried, while another auditor still waits": func(m *waitingMesh) {
+			online, offline := must(archive.Open(m.Dir, m.Path("no key"))), archivetest.BackUp(t, m.Archive)
+			_ = wantWord(t, online, 0, true)
+			check(t, os.Link(m.Path("word-requests.json"), offline.Path("word-requests.json")))
+			must(deliver.SignWords(offline, 0))
+			if deliver.OwesFoundingWord(offline) {
+				t.Error("the folder that signed still owes the founding word")
+			}
+			check(t, os.Link(offline.Path("words.json"), m.Path("words.json")))
+			m.seats[3] = &vouch.Request{Nonce: mesh.Hash{99}, Waits: true}
+			_ = wantWord(t, online, 3, false)
+		},
+	} {
+		m := newWaitingMesh(t)
+		m.restart(0, 0, 0)
+		give(m)
+		m.restart(0, 0, 0)
+		if got, _ := deliver.Vouch(t.Context(), m.Archive, 0); got.Given > 0 {
+			t.Errorf("after %s, the founding word was given again", name)
+		}
+	}
+}
+
+// Auditors that started in time pass the catalog on, and need no word.
+func TestADeliveryThatMayStartTheMeshSpendsTheFoundingWord(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		m := newWaitingMesh(t)
+		m.seats[0] = &vouch.Request{Nonce: mesh.Hash{99}, Waits: late}
+		must(deliver.Submit(t.Context(), m.Archive))
+		m.restart(0, 0, 0)
+		if got, _ := deliver.Vouch(t.Context(), m.Archive, 0); (got.Given > 0) != late {
+			t.Errorf("after a delivery to one auditor (late: %v), %d got the founding word", late, got.Given)
+		}
+	}
+}
+
+func TestAPersonsWordIsRefusedIfANamedMirrorShowsNoVerdict(t *testing.T) {
+	for _, status := range []int{http.StatusBadGateway, http.StatusNotFound} {
+		mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		defer mirror.Close()
+		m := newWaitingMesh(t)
+		m.restart(0, 0, 0)
+		_, err := deliver.VouchFor(t.Context(), m.Archive, 0, []string{mirror.URL})
+		wantError(t, err, mirror.URL)
+		if !m.seats[0].Waits {
+			t.Error("the word was given")
+		}
+	}
+}
