@@ -102,8 +102,12 @@ func (s *session) hearFetched(h *held) {
 	}
 	s.stopComputing()
 	s.report(troubleCompute, nil)
+	namesOthers := h.summary().NamesOthers(s.final.summary())
 	s.final, s.computed = h.resting(), nil
 	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
 	s.announce(s.final)
+	if namesOthers {
+		s.searchAgain()
+	}
 	wait.Signal(s.gaps)
 }

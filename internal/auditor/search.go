@@ -21,7 +21,7 @@ const (
 	maxSearchPause = time.Minute
 	// maxSearchTime bounds a search, so that a server that drips its answer cannot hold back the others'.
 	maxSearchTime = time.Minute
-	// sampledServers is how many auditors each search after the first asks, so that a large mesh that restarts is not flooded.
+	// sampledServers is how many auditors a search asks after one that found nothing, so that a large mesh that restarts is not flooded.
 	sampledServers = 16
 )
 
@@ -33,11 +33,23 @@ type finding struct {
 	conflict error                // the answers prove two histories, so none can be followed
 }
 
+// empty reports whether no server had anything later. Only then has each been waited for,
+// since a search that finds a later head does not wait for slow servers.
+func (f finding) empty() bool { return f.later == nil && f.conflict == nil }
+
 func (s *session) startSearching() {
 	ctx, stop := context.WithCancel(s.ctx)
 	findings := make(chan finding)
 	s.findings, s.stopSearching = findings, stop
 	s.tasks.Go(func() { s.keepSearching(ctx, findings) })
+}
+
+// searchAgain starts over from a verdict that was just fetched, if the machine still needs a search.
+func (s *session) searchAgain() {
+	if s.findings != nil && s.machine.AwaitsSearch() {
+		s.stopSearching()
+		s.startSearching()
+	}
 }
 
 // endSearchIfCurrent stops the search once this session has seen a new verdict become final.
@@ -58,7 +70,7 @@ func (n *node) keepSearching(ctx context.Context, findings chan<- finding) {
 		if ctx.Err() != nil {
 			return // it has not heard every server
 		}
-		askAll = f.conflict != nil // a sample could miss one of the two histories
+		askAll = !f.empty() // a sample could miss a yet later verdict, or one of two histories
 		select {
 		case findings <- f:
 		case <-ctx.Done():
@@ -73,7 +85,8 @@ func (n *node) keepSearching(ctx context.Context, findings chan<- finding) {
 func (n *node) search(ctx context.Context, askAll bool) (f finding) {
 	ctx, cancel := context.WithTimeout(ctx, maxSearchTime)
 	defer cancel()
-	base, servers := &n.latest.Load().table.Header, n.pool.Servers()
+	latest := n.latest.Load()
+	base, servers := &latest.table.Header, n.serversFor(latest)
 	var found *remote.Found
 	var err error
 	if askAll {
@@ -91,12 +104,24 @@ func (n *node) search(ctx context.Context, askAll bool) (f finding) {
 	return f
 }
 
-func (s *session) hearFinding(f finding) {
-	if s.report(troubleHistories, f.conflict); f.conflict != nil {
-		return
+// serversFor returns the pool's servers, and any that a verdict names and the pool has yet to learn.
+func (n *node) serversFor(h *held) []remote.Server {
+	servers := n.pool.Servers()
+	for _, a := range slices.Concat(h.next.Roster, h.after.Roster) {
+		s := remote.NewServer(a.URL, n.rosterHTTP)
+		if !n.isSelf(a) && !slices.ContainsFunc(servers, func(known remote.Server) bool { return known.URL == s.URL }) {
+			servers = append(servers, s)
+		}
 	}
+	return servers
+}
+
+func (s *session) hearFinding(f finding) {
+	s.report(troubleHistories, f.conflict)
 	if f.later != nil {
 		s.apply(s.machine.Prove(s.now(), f.later))
 	}
-	s.apply(s.machine.Searched(s.now()))
+	if f.empty() {
+		s.apply(s.machine.Searched(s.now()))
+	}
 }

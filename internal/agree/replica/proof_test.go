@@ -136,3 +136,23 @@ func TestAHeadOfRetiredAuditorsCountsOnlyUntilTheirHandoverIsFetched(t *testing.
 		t.Fatal(s.Why)
 	}
 }
+
+func TestAFetchedVerdictThatNamesOtherAuditorsCallsForAnotherSearch(t *testing.T) {
+	for _, grown := range []bool{false, true} {
+		w := stoppedAfterOne(t)
+		w.runUntil(w.cutoff(3))
+		n, after := w.nodes[0], *w.genesis.Charter
+		if newcomer, _ := meshtest.Auditor(4); grown {
+			after.Roster = append(slices.Clone(after.Roster), newcomer)
+		}
+		w.start(n)
+		fetched := Verdict{Epoch: 2, Next: w.genesis.Charter, After: &after, Certificate: &verdict.Certificate{Epoch: 2}}
+		w.call(n, func(m *Machine, now Now) Effects { return m.CaughtUp(now, fetched) })
+		if n.m.doubts() != grown {
+			t.Errorf("with a newcomer: %v; it waits for a search: %v", grown, n.m.doubts())
+		}
+		if w.call(n, (*Machine).Searched); n.m.doubts() {
+			t.Error("it still waits after the search")
+		}
+	}
+}
