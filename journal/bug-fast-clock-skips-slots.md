@@ -19,4 +19,4 @@ Once a quorum bears its clock out, the machine now voids them with a record in t
 And if a quorum of clocks fall back together while the mesh is over two epochs late, sound batches that wait are voided: `TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches`. A reader of the fix found that, and that its first test of a slow clock never reached the guard.
 
 **Tests.** `TestSlotsThatAFastClockRanAreRunAgainInTheirTime`, `TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked`, `TestARestartPublishesNoBatchThatAFastClockRan` and `TestASlowClockVoidsNoParkedBatch`.
-`TestKnownBugABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime` shows the rest.
+`TestABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime` shows the rest.

@@ -4,7 +4,7 @@ Superseded in part by [bug-missing-auditors-fail-providers.md](bug-missing-audit
 
 **Found by** the project's own notes. Independent tests, by models, reproduced the first two on real processes.
 
-Each has two worlds in which every honest party sees the same, and which want different answers. An independent check of these arguments, by a model, found parts that could be fixed. Each has been tried, and is marked. Each has a test that is expected to fail. Of `n` auditors, `f` may lie.
+Each has two worlds in which every honest party sees the same, and which want different answers. An independent check of these arguments, by a model, found parts that could be fixed. Each has been tried, and is marked. Each has a test that shows it. Of `n` auditors, `f` may lie.
 
 **A split fails the providers on its small side.** In one world a sound provider is cut off together with `f` auditors. In the other it is dead, and those auditors lie: they are silent, and later vouch for it.
 The rest see the same in both. In the second, a dispute would let `f` liars block repair for good.

@@ -108,14 +108,9 @@ func TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches(t *testing.T) {
 	t.Skip("known bug: sound batches of epochs that are not open yet are dropped")
 }
 
-// Nothing in the log says when the batch was made. See journal/bug-fast-clock-skips-slots.md.
-//
-// Known issue (harm): Slots that an auditor ran under a clock that was epochs ahead count, with their old reads, if
-// it is down or cut off from before the clock is put right until their time.
-// To avoid it: Put the clock right while it runs.
-func TestKnownBugABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime(t *testing.T) {
+// This is a limit: see docs/guarantees.md. Nothing in the log says when the batch was made.
+func TestABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime(t *testing.T) {
 	if w, early := ranAhead(t, true); !w.hasAfterRestart(early) {
-		t.Fatal("the known bug did not show")
+		t.Fatal("the batch does not count, so docs/guarantees.md is out of date")
 	}
-	t.Skip("known bug: reads from long before count for its epoch")
 }
