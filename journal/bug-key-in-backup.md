@@ -1,6 +1,6 @@
 # A secret key inside a tar, gzip or zip file was published
 
-This entry supersedes the search in [bug-key-in-snapshot](bug-key-in-snapshot.md).
+This entry supersedes the search in [bug-key-in-snapshot](bug-key-in-snapshot.md). [bug-key-in-xz-zstd-bzip2](bug-key-in-xz-zstd-bzip2.md) adds three formats to it.
 
 **Problem.** An independent test, by a model, imported three backups of the archive's folder: a tar of 80 KiB, a `.tar.gz` and a `.zip`.
 `import` and `place` exited with 0, and a client with no key fetched all three.

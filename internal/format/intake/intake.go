@@ -15,9 +15,9 @@ import (
 var (
 	// ErrSecretKey means that a file holds a secret key of some role.
 	ErrSecretKey = errors.New("it holds a secret key, and all that is stored is public")
-	// ErrUnsearchable means that a file unpacks to more than the search allows, or is a zip file
+	// ErrUnsearchable means that a file needs more output or memory than the search allows, or is a zip file
 	// whose compression the search does not know. It may hold a secret key.
-	ErrUnsearchable = errors.New("it cannot be searched for secret keys, since it unpacks to too much or is a zip file with unusual compression; unpack its outer layer, or encrypt it")
+	ErrUnsearchable = errors.New("it cannot be searched for secret keys, since it unpacks to too much or has unusual compression; unpack its outer layer, or encrypt it")
 )
 
 // A SizeError means that a file ended before or after the size that was stated for it.

@@ -19,6 +19,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -102,7 +104,7 @@ func neighbour(r *rand.Rand) []byte {
 
 // wrap puts data into one more archive, and says what kind.
 func wrap(r *rand.Rand, data []byte) ([]byte, string) {
-	switch r.IntN(6) {
+	switch r.IntN(8) {
 	case 0:
 		return tarred(neighbour(r), data, neighbour(r)), "tar"
 	case 1:
@@ -114,6 +116,11 @@ func wrap(r *rand.Rand, data []byte) ([]byte, string) {
 		return zipped(zip.Deflate, neighbour(r), data, neighbour(r)), "zip"
 	case 4:
 		return zipped(zip.Store, neighbour(r), data), "stored zip"
+	case 5:
+		cut := r.IntN(len(data))
+		return slices.Concat(zstded(data[:cut], zstd.WithWindowSize(1<<16)), zstded(data[cut:], zstd.WithWindowSize(1<<16))), "zstd in two frames"
+	case 6:
+		return xzed(xz.WriterConfig{DictCap: 1 << 16, BlockSize: int64(1 + len(data)/2)}, data), "xz in two blocks"
 	}
 	return slices.Concat(neighbour(r), data, neighbour(r)), "concatenation"
 }
@@ -214,7 +221,8 @@ func TestNoMethodOfZipPassesAKeyInSilence(t *testing.T) {
 		want   error
 	}{
 		{9, deflatedKey.Bytes(), ErrSecretKey}, {12, bzippedKey, ErrSecretKey},
-		{14, nil, ErrUnsearchable}, {93, nil, ErrUnsearchable}, {95, nil, ErrUnsearchable}, {98, nil, ErrUnsearchable},
+		{93, zstded(keyFile(t)), ErrSecretKey}, {95, xzed(xz.WriterConfig{}, keyFile(t)), ErrSecretKey},
+		{14, nil, ErrUnsearchable}, {98, nil, ErrUnsearchable},
 	} {
 		var out bytes.Buffer
 		w := zip.NewWriter(&out)
@@ -264,6 +272,9 @@ func FuzzAnyBytesBeforeAKeyDoNotHideIt(f *testing.F) {
 	packed := gzipped(9, keyFile(f))
 	f.Add(packed[:40])
 	f.Add(zipped(zip.Deflate, []byte("text"))[:33])
+	for _, text := range packedKeys {
+		f.Add(must(hex.DecodeString(text))[:30])
+	}
 	f.Fuzz(func(t *testing.T, before []byte) {
 		if hash(slices.Concat(before, packed)) == nil {
 			t.Fatal("the key was passed")

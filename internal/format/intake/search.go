@@ -9,7 +9,7 @@ import (
 
 // The search parses no archive. It looks for a seed in every byte, which covers tar and
 // every other format that stores files as they are. Wherever the bytes look like the start
-// of a gzip or zip member, it also unpacks them, and searches the result in the same way.
+// of compressed data, it also unpacks them, and searches the result in the same way.
 // So it needs no file name or index, and a damaged member does not hide the next one.
 
 // The bounds against decompression bombs. A file that exceeds one gets ErrUnsearchable.
@@ -19,15 +19,20 @@ const (
 	baseBudget    = 16 << 30
 	budgetPerByte = 1100
 	// maxOpen is how many members may be in the middle of unpacking. It bounds the depth
-	// of nesting, and the memory: a member needs about 120 KiB, or 4 MiB with bzip2.
+	// of nesting, and the memory: a member needs about 180 KiB, or 4 MiB with bzip2.
 	maxOpen = 64
+	// The windows of open zstd and xz members share windowMemory. Each gets at most half of
+	// what is free, but minWindow in any case.
+	windowMemory = 256 << 20
+	minWindow    = 1 << 20
 )
 
 // A search holds what all layers of one file share.
 type search struct {
-	budget uint64 // bytes that members may still read and write
-	open   int    // members
-	result error  // nil, ErrSecretKey or ErrUnsearchable; the first one ends the search
+	budget  uint64 // bytes that members may still read and write
+	open    int    // members
+	windows uint64 // bytes that their windows take
+	result  error  // nil, ErrSecretKey or ErrUnsearchable; the first one ends the search
 }
 
 func newSearch(size uint64) *search { return &search{budget: baseBudget + budgetPerByte*size} }
@@ -51,7 +56,7 @@ type layer struct {
 	offset  uint64    // of the next byte
 	tail    []byte    // the last keys.SeedSpan bytes
 	members []*member // those that are open
-	// continued has the offsets of gzip members that the member before them has taken over.
+	// continued has the offsets of members that the member before them has taken over.
 	continued map[uint64]bool
 }
 

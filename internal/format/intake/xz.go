@@ -1,0 +1,99 @@
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+
+	"github.com/ulikunitz/xz/lzma"
+)
+
+// unpackXZ reads the blocks of one stream, as in sections 2.1 and 3 of "The .xz File Format".
+// The library's own reader of streams would allocate whatever window a block asks for, up to 4 GiB.
+func unpackXZ(m *member) bool {
+	header := make([]byte, 12)
+	if _, err := io.ReadFull(m.in, header); err != nil || !endsWithItsCRC(header[6:]) {
+		return false
+	}
+	checkLength := 0
+	if check := int(header[7] & 0xf); check > 0 {
+		checkLength = 4 << ((check - 1) / 3)
+	}
+	decode := func(window uint64) bool {
+		block, err := lzma.Reader2Config{DictCap: max(int(window), lzma.MinDictCap)}.NewReader2(m.in)
+		return err == nil && m.copy(block)
+	}
+	for {
+		start := m.position()
+		wanted, ok := readXZBlockHeader(m.in)
+		if !ok || !m.withWindow(min(wanted, sizeOfOnlyChunk(m.in)), decode) {
+			return false
+		}
+		padding := int((start - m.position()) % 4)
+		if _, err := m.in.Discard(padding + checkLength); err != nil {
+			return false
+		}
+	}
+}
+
+// readXZBlockHeader returns the window that a block needs. It fails at the index, which follows the last block.
+// The last filter is always LZMA2. Any before it are not undone: those for machine code leave text as it is.
+func readXZBlockHeader(in *bufio.Reader) (window uint64, ok bool) {
+	const hasPackedSize, hasSize = 0x40, 0x80
+	first, err := in.Peek(1)
+	if err != nil || first[0] == 0 {
+		return 0, false
+	}
+	header := make([]byte, 4*(int(first[0])+1))
+	if _, err := io.ReadFull(in, header); err != nil || !endsWithItsCRC(header) {
+		return 0, false
+	}
+	flags, fields := header[1], bytes.NewBuffer(header[2:])
+	number := func() uint64 { n, _ := binary.ReadUvarint(fields); return n }
+	if flags&hasPackedSize != 0 {
+		number()
+	}
+	size := uint64(lzma.MaxDictCap)
+	if flags&hasSize != 0 {
+		size = number()
+	}
+	var properties []byte
+	for range flags&3 + 1 {
+		number() // the filter's ID
+		properties = fields.Next(int(min(number(), uint64(len(header)))))
+	}
+	if len(properties) != 1 {
+		return 0, false
+	}
+	stated, err := lzma.DecodeDictCap(properties[0])
+	return min(uint64(stated), size), err == nil
+}
+
+// An LZMA2 chunk that begins a block has a header of this length, and at most 64 KiB of data.
+const (
+	lzma2Header   = 6
+	maxLZMA2Chunk = lzma2Header + 64<<10
+)
+
+// sizeOfOnlyChunk returns what the LZMA2 data that comes next unpacks to if it is one chunk,
+// and otherwise the largest window. That spares a small file the clearing of up to 64 MiB.
+func sizeOfOnlyChunk(in *bufio.Reader) uint64 {
+	const firstCompressed, end = 0xe0, 0
+	header, err := in.Peek(lzma2Header)
+	if err != nil || header[0] < firstCompressed {
+		return lzma.MaxDictCap
+	}
+	size := uint64(header[0]&^firstCompressed)<<16 + uint64(binary.BigEndian.Uint16(header[1:])) + 1
+	length := lzma2Header + int(binary.BigEndian.Uint16(header[3:])) + 1
+	if chunk, err := in.Peek(length + 1); err != nil || chunk[length] != end {
+		return lzma.MaxDictCap
+	}
+	return size
+}
+
+func endsWithItsCRC(header []byte) bool {
+	end := len(header) - crc32.Size
+	return crc32.ChecksumIEEE(header[:end]) == binary.LittleEndian.Uint32(header[end:])
+}
