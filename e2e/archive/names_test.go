@@ -4,6 +4,7 @@ package archive
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -56,5 +57,22 @@ func TestAnEditWhoseNamesReachNoProviderExitsWith3UntilPlaceStoresThem(t *testin
 	s.run("archive", "recover", "--archive", "new", "--genesis", "archive/genesis.json", "--archive-secret", "archive/archive.key")
 	if got, want := s.run("archive", "files", "--archive", "new"), s.run("archive", "files"); got != want || !strings.Contains(got, "second-name") {
 		t.Errorf("the recovered folder has\n%s\nwant\n%s", got, want)
+	}
+}
+
+func TestAnInventoryKeepsAnImportedItemAlsoAfterTheFolderIsLost(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	rows := strings.SplitAfter(s.run("archive", "export"), "\n")
+	rows = slices.DeleteFunc(rows, func(row string) bool { return !strings.HasPrefix(row, s.items[0].String()) })
+	s.check(os.WriteFile(s.path("inventory.csv"), []byte(strings.Join(rows, "")), 0o644))
+	s.run("archive", "inventory", "inventory.csv")
+	if again := s.run("archive", "inventory", "inventory.csv"); !strings.Contains(again, "unchanged") {
+		t.Errorf("the same inventory again: %s", again)
+	}
+	s.run("archive", "recover", "--archive", "new", "--genesis", "archive/genesis.json", "--archive-secret", "archive/archive.key")
+	s.run("archive", "drop", "--archive", "new", "--archive-secret", "archive/archive.key", "files/0")
+	if !strings.Contains(s.run("archive", "export", "--archive", "new"), s.items[0].String()) {
+		t.Error("dropping a path gave up an item that an inventory had listed")
 	}
 }

@@ -105,6 +105,7 @@ func listFilesAsJSON(w io.Writer, each func(visit func(names.File) error) error)
 
 func (f *archiveFlags) inventoryCommand() *cobra.Command {
 	var how archive.Inventory
+	keeper := nameKeeper{archive: f}
 	cmd := &cobra.Command{
 		Use:   "inventory FILE",
 		Short: "List copies that providers already have, from CSV or JSON Lines",
@@ -113,6 +114,9 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 		Example: "  auditmesh archive inventory all.csv\n  auditmesh archive inventory attic.jsonl --provider attic",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			if err := keeper.copies.prepare(cmd, a); err != nil {
+				return outcome{}, err
+			}
 			in := cmd.InOrStdin()
 			if args[0] != "-" {
 				file, err := openInput(cmd.Context(), args[0])
@@ -122,12 +126,15 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				defer file.Close()
 				in = file
 			}
-			got, err := names.ImportInventory(cmd.Context(), a, in, how)
+			got, marked, err := names.ImportInventory(cmd.Context(), a, in, how)
 			if err == nil && !how.DryRun {
 				err = place.ForgetInferredCopies(a)
 			}
 			if err != nil && !errors.Is(err, archive.ErrNoChange) {
 				return outcome{}, fmt.Errorf("%s: %w", args[0], err)
+			}
+			if marked {
+				keeper.store(cmd, a)
 			}
 			return outcome{details: got, text: func(w io.Writer) {
 				fmt.Fprintf(w, "%d rows give %d new items and %d new copies (%s).\n", got.Rows, got.NewItems, got.NewPlacements, humanize.IBytes(got.NewBytes))
@@ -140,7 +147,7 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 	cmd.Flags().StringVar(&how.Provider, "provider", "", "the `provider` that the file is from; rows may name no other")
 	cmd.Flags().BoolVar(&how.Copying, "copying", false, "the copies are still to be made: leave time for that, unpaid")
 	cmd.Flags().BoolVar(&how.DryRun, "dry-run", false, "check and count, but change nothing")
-	return cmd
+	return keeper.add(cmd)
 }
 
 func (f *archiveFlags) exportCommand() *cobra.Command {

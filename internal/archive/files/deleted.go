@@ -41,8 +41,24 @@ func (w *walk) mountOf(path string) string {
 	return path
 }
 
-// unmounted reports whether the file system that held an entry is known not to be mounted.
-func (w *walk) unmounted(old names.File) bool { return old.Mount != "" && !w.mounts[old.Mount] }
+// readMounts takes a new look at the mounts.
+func (w *walk) readMounts() { w.mounts, w.emptyMounts = mountPoints(), map[string]bool{} }
+
+// unmounted reports whether the file system that held an entry seems not to be mounted.
+// So does one that is empty: a bind mount, such as a container's volume, is listed
+// whether or not the disk behind it is there.
+func (w *walk) unmounted(old names.File) bool {
+	if old.Mount == "" {
+		return false
+	}
+	if !w.mounts[old.Mount] {
+		return true
+	}
+	if _, known := w.emptyMounts[old.Mount]; !known {
+		w.emptyMounts[old.Mount] = isEmptyFolder(old.Mount)
+	}
+	return w.emptyMounts[old.Mount]
+}
 
 // isBareMountPoint reports whether a folder that was found only stands in for the one in the manifest.
 func (w *walk) isBareMountPoint(old names.File) bool {
@@ -67,13 +83,16 @@ func (w *walk) wasDeleted(old names.File) bool {
 		return true
 	}
 	if folder := filepath.Dir(path); folder != w.lastShort { // a disk may have gone during the walk
-		w.lastShort, w.mounts = folder, mountPoints()
+		w.lastShort = folder
+		w.readMounts()
 	}
-	where, why := old.Mount, "it is not mounted"
+	where, why := old.Mount, "it is empty, as if its disk were not mounted"
 	if old.Mount == "" { // an earlier release imported it, and an empty folder is the only sign
-		where, why = emptyFolderAbove(path), "it is empty, as if its disk were not mounted"
+		where = emptyFolderAbove(path)
 	} else if !w.unmounted(old) {
 		where = ""
+	} else if !w.mounts[old.Mount] {
+		why = "it is not mounted"
 	}
 	if where == "" {
 		return true

@@ -172,3 +172,39 @@ func TestAnUnreadableFolderIsNotTakenForDeletions(t *testing.T) {
 		t.Errorf("%d are unreadable, and %d deleted", got.Unreadable.Count, got.Deleted.Count)
 	}
 }
+
+// A container's volume is a mount point whether or not the host has mounted the disk behind it.
+func TestAnEmptyVolumeIsNotTakenForDeletions(t *testing.T) {
+	defer func(system func() map[string]bool) { *files.MountPoints = system }(*files.MountPoints)
+	f := archivetest.NewFixture(t, 1)
+	f.Write("volume/films/a", []byte("a"))
+	mounts := map[string]bool{"/": true, must(filepath.EvalSymlinks(f.DataPath("volume"))): true}
+	*files.MountPoints = func() map[string]bool { return mounts }
+	f.Reimport()
+	wantRestored(f, "volume", false, "films films/a")
+
+	check(t, os.RemoveAll(f.DataPath("volume/films")))
+	if got := f.Reimport(); got.Unreadable.Count != 1 || got.Deleted.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+	wantRestored(f, "volume", false, "films films/a")
+	must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true}))
+	wantRestored(f, "volume", false, "")
+	if got := f.Reimport(); got.Unreadable.Count != 0 {
+		t.Errorf("once they are assumed deleted: %+v", got)
+	}
+}
+
+func TestAFolderThatIsImportedAnewInsideADeletedOneGetsNoOldFiles(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	f.Write("out/set/old", []byte("old"))
+	f.Write("out/z", []byte("z"))
+	f.Reimport()
+	wantRestored(f, "out", false, "set set/old z")
+	check(t, os.RemoveAll(f.DataPath("out")))
+	f.Reimport()
+	f.Write("out/set/new/a", []byte("new"))
+	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("out/set")))
+	wantRestored(f, "out", false, "set set/new set/new/a z")
+}

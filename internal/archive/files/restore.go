@@ -75,11 +75,16 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 	}
 	r.room = semaphore.NewWeighted(transfer.AtOnce(how.Parallel))
 	var folderDeleted int64
+	var existing string // the outermost folder around f that is not deleted, though one above it may be
 	err = names.Tree(a, folder, func(f names.File) error {
 		if filepath.Clean(f.Path) == folder {
 			folderDeleted = f.Deleted
 		}
-		if f.Deleted != 0 && f.Deleted != folderDeleted && !how.Deleted {
+		inExisting := existing != "" && strings.HasPrefix(f.Path, existing)
+		if f.IsFolder() && f.Deleted == 0 && !inExisting {
+			existing = f.Path
+		}
+		if f.Deleted != 0 && (f.Deleted != folderDeleted || inExisting) && !how.Deleted {
 			r.report.Deleted.Add(f.Path)
 			return nil
 		}

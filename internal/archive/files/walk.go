@@ -29,11 +29,12 @@ type walk struct {
 	// skips hears of what is left out on purpose, and problems of what should have been found.
 	skips, problems func(path, why string)
 
-	inMemory  map[uint64]bool // by device
-	mounts    map[string]bool // the mount points
-	unseen    map[string]bool // paths at or under which the walk may have missed something
-	doubted   map[string]bool // folders that were reported as unmounted
-	lastShort string          // the last folder that lacked an entry
+	inMemory    map[uint64]bool // by device
+	mounts      map[string]bool // the mount points
+	emptyMounts map[string]bool // for some of them, whether they are empty
+	unseen      map[string]bool // paths at or under which the walk may have missed something
+	doubted     map[string]bool // folders that were reported as unmounted
+	lastShort   string          // the last folder that lacked an entry
 }
 
 func newWalk(root string) *walk {
@@ -60,7 +61,7 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 	device := uint64(stat.Dev)                                                          //nolint:unconvert // it is shorter on macOS
 	if _, known := w.inMemory[device]; !known && info.Mode().Type() != fs.ModeSymlink { // InMemory would follow a link
 		w.inMemory[device] = InMemory(path)
-		w.mounts = mountPoints() // the walk may just have made an automounter mount the device
+		w.readMounts() // the walk may just have made an automounter mount the device
 	}
 	f := names.File{Path: path, Mode: uint32(stat.Mode), Mount: w.mountOf(path), Through: w.through} //nolint:unconvert // it is shorter on macOS
 	f.SetModTime(info.ModTime())
