@@ -23,6 +23,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // Path is where, below an auditor's URL, its inputs are served.
@@ -41,13 +42,14 @@ const (
 // Errors that callers act on.
 var (
 	ErrBusy = errors.New("another task is using the input")
-	ErrFull = errors.New("the inputs that are in use fill the cache")
+	ErrFull = errors.New("the inputs that are in use fill the cache, which takes at most half of the disk's room")
 )
 
 // Cache is safe for concurrent use.
 type Cache struct {
 	dir     string
 	limit   func() uint64
+	free    func(dir string) (uint64, error)
 	sending *rate.Limiter
 
 	mu     sync.Mutex
@@ -63,10 +65,11 @@ type stored struct {
 	readers int
 }
 
-// Open returns the cache in a folder, which is made when it is first needed. It holds at most limit() bytes.
+// Open returns the cache in a folder, which is made when it is first needed. It holds at most
+// limit() bytes, and never more than it leaves free on the disk, since an auditor with a full disk leaves the mesh.
 // Files that it cannot list are left out, and are replaced if they are fetched again.
 func Open(dir string, limit func() uint64) *Cache {
-	c := &Cache{dir: dir, limit: limit, sending: rate.NewLimiter(sendRate, sendPiece), inputs: map[mesh.ItemID]*stored{}}
+	c := &Cache{dir: dir, limit: limit, free: durable.FreeBytes, sending: rate.NewLimiter(sendRate, sendPiece), inputs: map[mesh.ItemID]*stored{}}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		var id mesh.ItemID
@@ -161,19 +164,31 @@ func (a *appender) Write(p []byte) (n int, err error) {
 	return n, a.err
 }
 
-// grow makes room for more bytes of an input, by deleting the least recently used of those that are not in use.
+// grow counts more bytes of an input, if there is room for them.
 func (c *Cache) grow(s *stored, more uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.bytes+more > c.limit() {
-		idle := c.idle()
-		if len(idle) == 0 {
-			return ErrFull
-		}
-		c.remove(slices.MinFunc(idle, func(a, b mesh.ItemID) int { return c.inputs[a].used.Compare(c.inputs[b].used) }))
+	if !c.makeRoom(more) {
+		return ErrFull
 	}
 	s.bytes, s.used, c.bytes = s.bytes+more, time.Now(), c.bytes+more
 	return nil
+}
+
+// makeRoom deletes the least recently used of the inputs that are not in use, until more bytes fit. The caller holds the lock.
+func (c *Cache) makeRoom(more uint64) bool {
+	limit := c.limit()
+	if free, err := c.free(c.dir); err == nil {
+		limit = min(limit, (c.bytes+free)/2)
+	}
+	for c.bytes+more > limit {
+		idle := c.idle()
+		if len(idle) == 0 {
+			return false
+		}
+		c.remove(slices.MinFunc(idle, func(a, b mesh.ItemID) int { return c.inputs[a].used.Compare(c.inputs[b].used) }))
+	}
+	return true
 }
 
 func (c *Cache) idle() (ids []mesh.ItemID) {
@@ -196,7 +211,7 @@ func (c *Cache) remove(id mesh.ItemID) {
 	}
 }
 
-// Expire deletes the inputs that this auditor has not used since the given time.
+// Expire deletes the inputs that this auditor has not used since the given time, and those for which the disk no longer has room.
 func (c *Cache) Expire(since time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -205,6 +220,7 @@ func (c *Cache) Expire(since time.Time) {
 			c.remove(id)
 		}
 	}
+	c.makeRoom(0)
 }
 
 // writeTree checks a whole input, and puts its tree file in place.

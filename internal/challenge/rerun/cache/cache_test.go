@@ -110,6 +110,23 @@ func TestAnInputResumesAfterARestartAndIsServedOnlyWhole(t *testing.T) {
 	}
 }
 
+func TestTheCacheLeavesAsMuchOfASmallDiskFreeAsItTakes(t *testing.T) {
+	c, room := Open(t.TempDir(), func() uint64 { return 1 << 30 }), uint64(100_000)
+	c.free = func(string) (uint64, error) { return room - min(room, c.bytes), nil }
+	for seed := range byte(10) {
+		if err := newInput(seed, 20_000).fill(c, 20_000); err != nil || c.bytes > room/2 {
+			t.Fatalf("input %d gave %v, and the cache has %d bytes", seed, err, c.bytes)
+		}
+	}
+	room = 40_000 // other files have filled the disk
+	if c.Expire(time.Time{}); c.bytes != 20_000 {
+		t.Errorf("on a full disk the cache keeps %d bytes", c.bytes)
+	}
+	if err := newInput(10, 30_000).fill(c, 30_000); !errors.Is(err, ErrFull) {
+		t.Errorf("an input of over half the room gave %v", err)
+	}
+}
+
 func TestReadersShareOneRate(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, in := Open(t.TempDir(), func() uint64 { return 1 << 30 }), newInput(1, sendRate/2)
