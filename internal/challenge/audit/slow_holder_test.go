@@ -22,10 +22,11 @@ import (
 // holderLine is the uplink of the only holder of jobs' inputs. Each job has an input of its own.
 type holderLine struct {
 	seconds   float64 // that an input takes with all of the line
-	oneReader bool    // it serves one reader at a time; otherwise they share it equally
+	oneReader bool    // fetches that overlap all bring nothing; otherwise they share it equally
 
 	mu      sync.Mutex
-	readers []heldInput
+	readers int
+	began   int                   // fetches so far
 	got     map[heldInput]float64 // in seconds of the line
 }
 
@@ -54,22 +55,34 @@ func (l *holderLine) fetchAt(seat int) fetchFunc {
 		if slices.ContainsFunc(order.Peers, func(id mesh.AuditorID) bool { return l.got[heldInput{int(id), own.job}] >= l.seconds }) {
 			l.got[own] = l.seconds
 		}
-		l.readers = append(l.readers, own)
-		for ; order.Holders && turn > 0 && l.got[own] < l.seconds && ctx.Err() == nil; turn -= time.Second {
+		if !order.Holders || l.got[own] >= l.seconds {
+			return l.outcome(own, l.got[own])
+		}
+		l.readers++
+		l.began++
+		had, crowded, began := l.got[own], l.readers > 1, l.began
+		for ; turn > 0 && l.got[own] < l.seconds && ctx.Err() == nil; turn -= time.Second {
 			l.mu.Unlock()
 			wait.For(ctx, time.Second)
 			if l.mu.Lock(); !l.oneReader {
-				l.got[own] += 1 / float64(len(l.readers))
-			} else if l.readers[0] == own {
+				l.got[own] += 1 / float64(l.readers)
+			} else if crowded || l.began != began {
+				l.got[own] = had
+			} else {
 				l.got[own]++
 			}
 		}
-		l.readers = slices.DeleteFunc(l.readers, func(reader heldInput) bool { return reader == own })
-		if l.got[own] < l.seconds {
-			return rerun.Outcome{Err: rerun.ErrIncomplete}
-		}
-		return rerun.Outcome{}
+		l.readers--
+		return l.outcome(own, had)
 	}
+}
+
+// outcome ends a fetch that began with so many seconds of its input.
+func (l *holderLine) outcome(own heldInput, had float64) rerun.Outcome {
+	if l.got[own] < l.seconds {
+		return rerun.Outcome{Err: rerun.ErrIncomplete, Starved: l.got[own] == had}
+	}
+	return rerun.Outcome{}
 }
 
 type fetchFunc = func(context.Context, View, *job.Record, *rerun.Fetch) rerun.Outcome

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -74,6 +75,29 @@ func TestAnHonestProviderWithASlowLineIsPaidAt300Auditors(t *testing.T) {
 		"it is down, and liars go on": {uplink: 2 * mbit, jobs: 20, liars: 99, lie: batch.Unserved, downUntil: 4},
 		"it is down, with many jobs":  {uplink: 2 * mbit, jobs: 360, downUntil: 4},
 	}, func(s *sim) bool { return s.barred+s.forfeited == 0 && s.longestWait <= holdEpochs })
+}
+
+// Known issue (harm): A cheat that sends the inputs of its wrong results slowly, and never whole, is paid for two or three
+// epochs. With a third of the auditors lying for it, that can be dozens of epochs.
+// To avoid it: Keep a second copy of every item on which jobs run.
+func TestKnownBugLiarsKeepACheatThatStallsPaid(t *testing.T) {
+	cheat := scenario{uplink: 2 * mbit, jobs: 20, wrongPercent: 50, stalls: true, liars: 99, lie: batch.Unserved}
+	s := newSim(1, cheat).run(2 * docket.Lifetime)
+	if s.barred+s.firstHeld != 0 {
+		t.Fatalf("the known bug did not show: %v", s)
+	}
+	t.Skipf("known bug: its first wrong results can no longer be claimed, and it was never held: %v", s)
+}
+
+// Known issue (harm): An honest provider forfeits its pay for jobs if it is the only holder of their inputs, and its
+// uplink cannot send one input in about an epoch.
+// To avoid it: Keep a second copy of every item on which jobs run, or take no jobs on such a line.
+func TestKnownBugAnHonestSoleHolderOnAVerySlowLineForfeitsItsPay(t *testing.T) {
+	s := newSim(0, scenario{uplink: mbit / 5, jobs: 20}).run(2 * holdEpochs)
+	if s.forfeited == 0 {
+		t.Fatalf("the known bug did not show: %v", s)
+	}
+	t.Skipf("known bug: %v", s)
 }
 
 // lone is the host of a single machine.
@@ -156,6 +180,28 @@ func TestTheAuditorsOwnTroubleAccusesNobody(t *testing.T) {
 		}
 		if confirmed != c.accuses || len(l.accused) > 0 != c.accuses {
 			t.Errorf("%s: it confirms: %v; it claims %v", name, confirmed, l.accused)
+		}
+	}
+}
+
+func TestAStarvedFetcherOfAHeldInputMostlyLeavesTheHoldersAlone(t *testing.T) {
+	for _, starved := range []bool{false, true} {
+		l := newLone()
+		l.slot.Holds = []docket.Hold{docket.NewHold(*numbered(1), 1)}
+		l.BeginSlot(l.slot)
+		fetches, ofHolders := 0, 0
+		for now := time.Unix(0, 0); fetches < 200; now = now.Add(l.turn()) {
+			task := l.Next(now)
+			if task == nil {
+				continue
+			}
+			if fetches++; task.Fetch.Holders {
+				ofHolders++
+			}
+			l.Finish(task, Outcome{Err: ErrIncomplete, Starved: starved})
+		}
+		if starved && (ofHolders > fetches/4 || ofHolders < fetches/longestRest) || !starved && ofHolders != fetches {
+			t.Errorf("starved: %v; %d of %d fetches ask the holders", starved, ofHolders, fetches)
 		}
 	}
 }

@@ -276,6 +276,7 @@ func (s *sim) advance(t transfer, now time.Time, sources []int, readers map[int]
 	if dripped && len(sources) == 0 {
 		has = max(has, min(has+dripRate*simTick.Seconds(), inputBytes/2))
 	}
+	out.Starved = has == t.at.has[rec.Input]
 	t.at.has[rec.Input], out.Err = has, ErrIncomplete
 	switch {
 	case has >= inputBytes:

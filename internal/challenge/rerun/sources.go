@@ -40,6 +40,8 @@ const (
 	openEpochs = 4
 	// probesPerRound is about how many auditors probe the holders of an input in a round.
 	probesPerRound = 32
+	// longestRest is for how many turns, at most, a starved fetcher leaves the holders alone.
+	longestRest = 16
 )
 
 // progress is how the fetching of a job's input stands.
@@ -50,6 +52,9 @@ type progress struct {
 	probed    bool
 	unserved  bool
 	givers    []mesh.AuditorID // of the last fetch
+
+	restTurns int       // bounds the next rest
+	restUntil time.Time // before which the holders are not asked
 }
 
 type lineKind uint8
@@ -199,7 +204,7 @@ func (m *Machine) sources(e *entry, isFirst bool) *Fetch {
 	switch {
 	case !e.contested():
 		f.Holders = true
-	case isFirst && (e.input.fetcher || m.joins(e)):
+	case isFirst && (e.input.fetcher || m.joins(e)) && m.rested(e):
 		f.Holders, f.Peers = true, m.peers(e)
 	case isFirst && m.probes(e):
 		f.Holders, f.Probe = true, true
@@ -224,6 +229,23 @@ func (m *Machine) joins(e *entry) bool {
 	order := rand.New(rand.NewPCG(uint64(e.record.Provider), uint64(e.record.Due))).Perm(len(m.slot.Charter.Roster))
 	place := time.Duration(order[m.slot.Seat])
 	return e.input.waited >= step*place*place
+}
+
+// rested reports whether a fetcher's rest is over. One that ends far ahead began before the clock went back.
+func (m *Machine) rested(e *entry) bool {
+	left := e.input.restUntil.Sub(m.now)
+	return left <= 0 || left > longestRest*m.turn()
+}
+
+// rest has a fetcher leave the holders alone for a random time, which doubles while it gets nothing.
+// A line can be so narrow that all of its readers time out. One of them then soon has it alone.
+func (m *Machine) rest(in *progress, starved bool) {
+	if !starved {
+		in.restTurns = 0
+		return
+	}
+	in.restTurns = min(max(2*in.restTurns, 2), longestRest)
+	in.restUntil = m.now.Add(time.Duration(m.slot.Rand.Int64N(int64(in.restTurns) * int64(m.turn()))))
 }
 
 // probes reports whether to test, in this round, a claim that the holders do not serve an input.
@@ -276,6 +298,9 @@ func (m *Machine) finishFetch(t *Task, o Outcome) {
 		in.probed = true
 	} else {
 		in.givers, in.fetcher = o.Givers, in.fetcher || t.Fetch.Holders
+	}
+	if e.held != 0 && t.Fetch.Holders && !t.Fetch.Probe {
+		m.rest(in, o.Starved && errors.Is(o.Err, ErrIncomplete))
 	}
 	if !t.awaited || !m.host.Reaching() || errors.Is(o.Err, ErrOwnTrouble) {
 		in.lastRound = time.Time{}

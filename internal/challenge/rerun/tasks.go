@@ -54,6 +54,8 @@ type Outcome struct {
 	Err    error
 	Digest job.Digest       // of a run's result
 	Givers []mesh.AuditorID // the peers that gave a fetch any bytes, best first
+	// Starved says that a fetch brought no byte.
+	Starved bool
 }
 
 // Next returns a task to begin now, or nil. Give each one's outcome to Finish.

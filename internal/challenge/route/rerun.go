@@ -53,6 +53,7 @@ func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers do
 	if crash := from.crash.Load(); crash != nil {
 		panic(crash) // on the caller's goroutine
 	}
+	out.Starved = !slices.ContainsFunc(shares, func(share download.Share) bool { return share.Bytes > 0 })
 	switch out.Givers = from.givers(shares); {
 	case err == nil:
 	case ended == nil || !errors.Is(err, ended):
