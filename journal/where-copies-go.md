@@ -19,4 +19,6 @@ The one copy that may go to a newcomer is chosen last, so a run that is cut shor
 
 **Cost.** Choosing three copies among 40,000 providers takes 0.6 µs. If all share one network, no provider is ideal, each choice compares them all, and it takes 1.8 ms.
 
+Mending has since changed: see [bug-mending-undoes-commands.md](bug-mending-undoes-commands.md).
+
 **Left open.** Payee and address are a provider's word. With one copy of each item, newcomers get their share of only copies.

@@ -140,7 +140,7 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 // warnOfSpread says how many items lie worse than they would in a large and settled mesh.
 func warnOfSpread(cmd *cobra.Command, got *place.Copied) {
 	if got.Shared > 0 {
-		cmd.PrintErrf("warning: %d items have copies that share a payee or a network, and could be lost together; 'place' and 'repair' move them once other providers have room\n", got.Shared)
+		cmd.PrintErrf("warning: %d items have copies that share a payee or a network, and could be lost together; 'place' and 'repair' move them once other providers have room and have passed for a while\n", got.Shared)
 	}
 	if got.AtNewcomers > 0 {
 		cmd.PrintErrf("warning: %d items have several copies at providers that have passed for under %.0f days, since too few have passed longer\n", got.AtNewcomers, health.Probation.Hours()/24)

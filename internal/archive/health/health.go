@@ -101,6 +101,12 @@ func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.Row
 // TakesCopies reports whether a provider may be given copies that an item relies on.
 func (h *Health) TakesCopies(p mesh.ProviderID) bool { return h.Usable(p) && !lapsed(h.Row(p)) }
 
+// Vouches reports whether a provider's copies are good, unless something is known against one.
+func (h *Health) Vouches(p mesh.ProviderID) bool {
+	row := h.Row(p)
+	return h.Unaudited || row.Standing.Passes() && row.Verified() && !h.Late
+}
+
 // Passed returns for how many epochs verdicts have verified that a provider passes.
 // Before rules 5 a verdict shows only whether any has, which counts as one epoch.
 func (h *Health) Passed(p mesh.ProviderID) uint32 {
@@ -152,7 +158,7 @@ func (h *Health) State(id mesh.ItemID, holder catalog.Holder, policy Policy) pla
 		return plan.Failing
 	case lapsed(row):
 		return plan.Lapsed
-	case h.Unaudited || row.Standing.Passes() && row.Verified() && !h.Late:
+	case h.Vouches(holder.Provider):
 		return plan.Good
 	}
 	return plan.Unverified

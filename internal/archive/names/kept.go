@@ -25,10 +25,14 @@ func KeepsNames(a *archive.Archive) (bool, error) {
 }
 
 // CopiesOfNames returns the most holders that a head of this archive has.
-func CopiesOfNames(a *archive.Archive, found *archive.SealedItems, s *Stored) (copies int) {
+func CopiesOfNames(a *archive.Archive, found *archive.SealedItems, s *Stored) int {
+	return copiesOfNames(a, found, s, nil)
+}
+
+func copiesOfNames(a *archive.Archive, found *archive.SealedItems, s *Stored, extra map[mesh.ItemID]int) (copies int) {
 	for _, head := range found.Heads {
 		if !slices.Contains(s.Foreign, head.ID) {
-			copies = max(copies, Holders(a, head.ID))
+			copies = max(copies, Holders(a, head.ID)-extra[head.ID])
 		}
 	}
 	return copies
@@ -40,11 +44,11 @@ func Holders(a *archive.Archive, id mesh.ItemID) int {
 	return len(it.Holders)
 }
 
-// CopiesOfOwnNames is CopiesOfNames for the archive's newest version.
-func CopiesOfOwnNames(a *archive.Archive) (int, error) {
+// CopiesOfOwnNames is CopiesOfNames for the archive's newest version, less so many extra copies of each item.
+func CopiesOfOwnNames(a *archive.Archive, extra map[mesh.ItemID]int) (int, error) {
 	found, s, err := findNames(a)
 	if err != nil {
 		return 0, err
 	}
-	return CopiesOfNames(a, found, s), nil
+	return copiesOfNames(a, found, s, extra), nil
 }

@@ -25,6 +25,8 @@ type aim struct {
 	at func(mesh.ProviderID) bool
 	// optional marks upkeep, which the command does last and does not answer for.
 	optional bool
+	// mending marks the move of a misplaced copy. It goes only to an ideal provider, and is signed whole or not at all.
+	mending bool
 }
 
 // step returns an item's copies and what to do about them, given the holders whose copies are proved.

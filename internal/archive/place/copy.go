@@ -170,7 +170,8 @@ func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, worker
 				c.Listed()
 			}
 		}
-		switch t.tries = c.admit(t, workers); {
+		t.tries = c.admit(t, workers)
+		switch t.chosen = c.choose(t); {
 		case t.tries == 0 && t.step.Add > 0:
 			room.Release(weight)
 		case c.DryRun: // in order, so that the plan is repeatable

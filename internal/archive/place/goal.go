@@ -60,7 +60,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	err = g.each(func(it catalog.Item) error {
 		t := c.taskFor(g, it)
 		if g.mend {
-			r.countSpread(c.pool.spread(holdersWith(t.copies, plan.Copy.Stays)))
+			r.countSpread(c.pool.spread(holdersWith(t.copies, plan.Copy.Stays), g.aim.policy.Copies))
 		}
 		if t.owed {
 			short++
@@ -96,9 +96,9 @@ func (c *copier) taskFor(g goal, it catalog.Item) task {
 	if !misplaced {
 		return t
 	}
-	t = c.newTask(aim{policy: g.aim.policy, leaving: []mesh.ProviderID{old}, optional: true}, it)
-	t.mending = true
-	return t
+	policy := g.aim.policy
+	policy.Copies = len(request.Staying) // so that a surplus is kept
+	return c.newTask(aim{policy: policy, leaving: []mesh.ProviderID{old}, optional: true, mending: true}, it)
 }
 
 // rank puts the items with fewest good copies first, and upkeep last.

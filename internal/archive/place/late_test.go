@@ -112,7 +112,6 @@ func TestAMoveThatAnEarlierReleaseLeftHalfDoneIsFinished(t *testing.T) {
 	check(t, os.WriteFile(f.Path("superseded.json"), []byte(`[{"item":"`+id.String()+`","provider":0,"by":1}]`), 0o600))
 	check(t, os.Remove(f.Path(copiesFile)))
 	f.Archive = must(archive.Open(f.Dir, ""))
-	check(t, SetCopies(f.Archive, 1))
 	wantAfter(f, move(f, "p0", by(f, calm())), 0, 1, 0, id, 1)
 }
 

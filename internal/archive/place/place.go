@@ -89,6 +89,9 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 	if err == nil && len(ids) > 0 {
 		_, err = a.EachHeld(from, ids, func(catalog.Item) error { return nil })
 	}
+	if err == nil && !how.DryRun {
+		err = beginLeaving(a, p.ID)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,7 @@ type pool struct {
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
 	onTrial   []mesh.ProviderID // failed, and holding nothing
+	unused    []mesh.ProviderID // idle, and too new to have passed
 
 	mu      sync.Mutex
 	chooser *plan.Chooser
@@ -56,7 +57,8 @@ type record struct {
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
 func (c *copier) fillPool(h *health.Health) error {
 	p, v := c.pool, c.archive.Version
-	p.providers, p.idle, p.inUse, p.onTrial = v.Providers(), nil, nil, nil
+	p.providers, p.idle, p.inUse, p.onTrial, p.unused = v.Providers(), nil, nil, nil, nil
+	leaving := leavingProviders(c.archive)
 	p.holding = make([]bool, len(p.providers))
 	offers := make([]plan.Provider, len(p.providers))
 	for id, host := range p.providers {
@@ -80,9 +82,13 @@ func (c *copier) fillPool(h *health.Health) error {
 		}
 		// Otherwise it would get back just what a move has taken off it.
 		offer.Draining = v.ReleasedSince(host.ID, c.began)
+		offer.NoMending = !leaving[host.ID].IsZero() || !h.Vouches(host.ID)
 		switch {
 		case offer.Open && held.Placements == 0:
 			p.idle = append(p.idle, host.ID)
+			if offer.Passed == 0 && !h.Vouches(host.ID) && v.LastRelease(host.ID) == 0 {
+				p.unused = append(p.unused, host.ID)
+			}
 		case offer.Open:
 			p.inUse = append(p.inUse, host.ID)
 		case held.Placements == 0 && h.Untested(host.ID):
@@ -114,16 +120,22 @@ func (p *pool) cancel(id mesh.ProviderID, size uint64, why error) {
 	}
 }
 
-func (p *pool) spread(staying []mesh.ProviderID) plan.Spread {
+func (p *pool) spread(staying []mesh.ProviderID, wanted int) plan.Spread {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.chooser.Spread(staying)
+	return p.chooser.Spread(staying, wanted)
 }
 
 func (p *pool) misplaced(r plan.Request, wanted int) (mesh.ProviderID, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.chooser.Misplaced(r, wanted)
+}
+
+func (p *pool) wouldSpread(id mesh.ProviderID, staying []mesh.ProviderID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.chooser.WouldSpread(id, staying)
 }
 
 // recordOf returns a provider's record. The caller holds the lock.

@@ -85,26 +85,6 @@ func TestNamesWithOneAddressShareANetwork(t *testing.T) {
 	}
 }
 
-func TestCopiesThatShareANetworkAreMovedApartOnceThatIsPossible(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 3)
-	id := f.ImportFiles(1)[0]
-	if got := must(Place(t.Context(), f.Archive, 2, f.How)); got.Shared != 1 || got.Failed.Count > 0 {
-		t.Errorf("%+v", got)
-	}
-	wantAfter(f, repair(f, calm()), 0, 0, 0, id, 0, 1)
-	// With no Lookup, a name is a network of its own.
-	check(t, f.EditProvider("p2", func(p *catalog.Provider) { p.URL = strings.Replace(p.URL, "127.0.0.1", "localhost", 1) }))
-	unproven := calm()
-	unproven.Providers[2].Unverified = true
-	wantAfter(f, repair(f, unproven), 1, 0, 0, id, 0, 1, 2)
-	wantAfter(f, repair(f, unproven), 0, 0, 0, id, 0, 1, 2)
-	got := repair(f, calm())
-	if wantAfter(f, got, 0, 1, 0, id, 1, 2); got.Shared != 0 {
-		t.Errorf("%+v", got)
-	}
-}
-
 func TestAnItemHasAtMostOneCopyAtProvidersThatNeverPassed(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 6)

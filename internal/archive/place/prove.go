@@ -31,9 +31,9 @@ func (c *copier) findSettled(tasks []task) error {
 // provider needs no reading if the command has just uploaded it, or if it has been audited
 // for the whole probation. Others are read whole, but only while that can lead to a release.
 //
-// The error is that of the last copy that could not be read.
-func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded []mesh.ProviderID) (proved []mesh.ProviderID, err error) {
-	h := c.health.Load()
+// It adds to those that are known already. The error is that of the last copy that could not be read.
+func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, known []mesh.ProviderID) (proved []mesh.ProviderID, err error) {
+	h, proved := c.health.Load(), slices.Clone(known)
 	for _, holder := range it.Holders {
 		longDue := holder.Due == 0 || h.Postponed.Due(holder.Due)+mesh.Epoch(h.Epochs(health.Probation)) <= h.Epoch
 		if h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || c.settled[it.ID] && longDue) {
@@ -53,6 +53,15 @@ func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded []m
 		}
 	}
 	return proved, err
+}
+
+// proveBeforeMending proves the copies that a mended item keeps, since the upload is wasted if one is unreadable.
+func (c *copier) proveBeforeMending(ctx context.Context, t task) ([]mesh.ProviderID, error) {
+	if !t.aim.mending {
+		return nil, nil
+	}
+	t.aim.policy.Copies--
+	return c.prove(ctx, t.aim, t.item, nil, nil)
 }
 
 // readWhole reads all of one copy, and remembers a failure. A dry run takes every copy to be whole.

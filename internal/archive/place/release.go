@@ -2,6 +2,7 @@ package place
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,17 +25,37 @@ func Release(ctx context.Context, a *archive.Archive, provider string, ids []mes
 		return err
 	}
 	r := &release{copier: newCopier(a, how), proved: map[mesh.ItemID][]mesh.ProviderID{}}
-	if err := r.gatherProofs(ctx, provider, ids); err != nil {
-		return err
+	for pass := 0; ; pass++ {
+		if err := r.gatherProofs(ctx, provider, ids); err != nil {
+			return err
+		}
+		if err := r.signIfCovered(provider, ids); !errors.Is(err, errProofsOutdated) || pass == maxPasses {
+			return err
+		}
+		if err := a.Close(); err != nil {
+			return err
+		}
 	}
-	p, items, err := a.HeldBy(provider, ids) // which takes the folder
+}
+
+// errProofsOutdated means that an item has good copies, but no longer the one that was proved.
+var errProofsOutdated = errors.New("other commands keep changing the catalog; run this one again")
+
+// signIfCovered takes the folder, and releases the items if each passes the test now.
+func (r *release) signIfCovered(provider string, ids []mesh.ItemID) error {
+	a := r.archive
+	p, items, err := a.HeldBy(provider, ids)
 	if err != nil {
 		return err
 	}
 	r.known = a.Version.Providers()
 	h := r.askVerdict()
 	for _, it := range items {
-		if copies, _ := r.aim.step(h, &r.own, it, r.proved[it.ID]); !r.onlyAssigned(h, it) && !plan.Covered(copies, 1) {
+		switch copies, step := r.aim.step(h, &r.own, it, r.proved[it.ID]); {
+		case r.onlyAssigned(h, it) || plan.Covered(copies, 1):
+		case step.Prove > 0:
+			return errProofsOutdated
+		default:
 			return r.refusal(it, r.whyKept(h, copies, 1))
 		}
 	}
@@ -51,6 +72,9 @@ func ForceRelease(a *archive.Archive, provider string, ids []mesh.ItemID) error 
 }
 
 func takeOff(a *archive.Archive, p mesh.ProviderID, items []catalog.Item) error {
+	if err := noteLeaving(a, p); err != nil {
+		return err
+	}
 	return a.EditItems(0, items, func(it *catalog.Item) bool {
 		it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return h.Provider == p })
 		return true
@@ -97,7 +121,10 @@ func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.
 	readers.SetLimit(transfer.LargeAtOnce)
 	for _, t := range tasks {
 		readers.Go(func() error {
-			proved, err := r.prove(ctx, r.aim, t.item, nil)
+			mu.Lock()
+			known := r.proved[t.item.ID]
+			mu.Unlock()
+			proved, err := r.prove(ctx, r.aim, t.item, nil, known)
 			if _, step := r.aim.step(h, &r.own, t.item, proved); err != nil && len(step.Release) == 0 && ctx.Err() == nil {
 				return r.refusal(t.item, err.Error())
 			}

@@ -118,12 +118,16 @@ func (c *copier) merge(done []result) error {
 // one, so commands that overlap leave no surplus. It releases only what plan.Covered allows.
 func (c *copier) apply(h *health.Health, it catalog.Item, r result) edit {
 	e := edit{item: it}
+	e.item.Holders = slices.Clone(it.Holders)
 	_, step := r.aim.step(h, &c.own, e.item, r.proved)
 	for _, p := range r.added {
 		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && !c.provider(p).Retired {
 			e.item.Holders, e.added = append(e.item.Holders, catalog.Holder{Provider: p}), append(e.added, p)
 			_, step = r.aim.step(h, &c.own, e.item, r.proved)
 		}
+	}
+	if r.aim.mending && len(step.Release) == 0 { // a later run could not tell the old copy from a surplus
+		return edit{item: it}
 	}
 	e.released = step.Release
 	e.item.Holders = slices.DeleteFunc(e.item.Holders, func(h catalog.Holder) bool { return slices.Contains(e.released, h.Provider) })

@@ -41,8 +41,8 @@ type task struct {
 	owed bool
 	// tries is how many of the step's copies may be made now.
 	tries int
-	// mending marks a task that moves a misplaced copy, and only to an ideal provider.
-	mending bool
+	// chosen has the providers to try first, whose room is reserved.
+	chosen []mesh.ProviderID
 	// only, unless nil, has the providers of the new copies, in place of a choice.
 	only []mesh.ProviderID
 }
@@ -66,6 +66,10 @@ func (t task) doubtful() []mesh.ProviderID {
 func (c *copier) run(ctx context.Context, t task) {
 	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t)}
 	need := max(t.tries-len(r.restored), 0)
+	proved, unreadable := c.proveBeforeMending(ctx, t)
+	if unreadable != nil {
+		need = 0
+	}
 	source := &source{copier: c, task: t}
 	defer source.close()
 	var rewritten []mesh.ProviderID
@@ -82,8 +86,9 @@ func (c *copier) run(ctx context.Context, t task) {
 	for _, p := range r.added {
 		after.Holders = append(after.Holders, catalog.Holder{Provider: p})
 	}
-	var unreadable error
-	r.proved, unreadable = c.prove(ctx, t.aim, after, r.added)
+	if unreadable == nil {
+		r.proved, unreadable = c.prove(ctx, t.aim, after, r.added, proved)
+	}
 	h := c.health.Load()
 	copies, step := t.aim.step(h, &c.own, after, r.proved)
 	useful := len(r.added)+len(r.restored)+len(step.Release) > 0
@@ -134,6 +139,34 @@ func (c *copier) noteUploads(t task, made []mesh.ProviderID) {
 
 var errNoTarget = errors.New("no other provider has room and takes uploads, of those that pass or are new")
 
+// request asks for the provider of a task's next copy, given those that it has so far.
+func (t task) request(have, barred []mesh.ProviderID) plan.Request {
+	// A copy that is being mended counts as staying, so that the new one lies apart from it too.
+	staying := holdersWith(t.copies, func(c plan.Copy) bool { return c.Stays() || t.aim.mending && c.Leaving })
+	// A copy at a newcomer would hold up a release until a verdict has verified it.
+	releases := slices.ContainsFunc(t.copies, plan.Copy.Unwanted)
+	return plan.Request{
+		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: slices.Concat(archive.HolderIDs(t.item), have, barred),
+		AllowNewcomer: !releases && len(have) == t.step.Add-1, Mending: t.aim.mending,
+	}
+}
+
+// choose reserves the providers that a task tries first. Tasks call it in order, before they run side by side.
+// So a run that follows a killed one chooses the same providers, where its unlisted uploads take up room already.
+func (c *copier) choose(t task) (chosen []mesh.ProviderID) {
+	if t.only != nil {
+		return nil
+	}
+	for len(chosen) < t.tries {
+		target, found := c.pool.reserve(t.request(chosen, nil))
+		if !found {
+			break
+		}
+		chosen = append(chosen, target)
+	}
+	return chosen
+}
+
 // addCopies uploads to new providers, moving on from any that fails. If only busy ones
 // are left, it waits for those. The error says why there are fewer than need.
 func (c *copier) addCopies(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (added []mesh.ProviderID, why error) {
@@ -144,16 +177,21 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 		}
 		return t.only, nil
 	}
-	// A copy that is being mended counts as staying, so that the new one lies apart from it too.
-	staying := slices.Concat(restored, holdersWith(t.copies, func(c plan.Copy) bool { return c.Stays() || t.mending && c.Leaving }))
-	// A copy at a newcomer would hold up a release until a verdict has verified it.
-	releases := slices.ContainsFunc(t.copies, plan.Copy.Unwanted)
+	chosen := t.chosen
+	defer func() {
+		for _, unused := range chosen {
+			c.pool.cancel(unused, t.item.Size, nil)
+		}
+	}()
 	var failed, busy []mesh.ProviderID
 	for pause := firstPause; len(added) < need && source.err == nil && ctx.Err() == nil; {
-		target, found := c.pool.reserve(plan.Request{
-			Size: t.item.Size, Staying: slices.Concat(staying, added), Barred: slices.Concat(archive.HolderIDs(t.item), added, failed, busy),
-			AllowNewcomer: !releases && len(restored)+len(added) == t.step.Add-1, IdealOnly: t.mending,
-		})
+		var target mesh.ProviderID
+		found := len(chosen) > 0
+		if found {
+			target, chosen = chosen[0], chosen[1:]
+		} else {
+			target, found = c.pool.reserve(t.request(slices.Concat(restored, added), slices.Concat(failed, busy)))
+		}
 		if !found {
 			if busy = slices.DeleteFunc(busy, c.pool.struckOut); len(busy) == 0 || !t.owed || !wait.For(ctx, pause) {
 				break

@@ -86,14 +86,15 @@ func WantedCopies(a *archive.Archive, asked int) (Wanted, error) {
 // names have if that is more. Those have the most that any place has asked for.
 func copiesInCatalog(a *archive.Archive, asked int) (int, error) {
 	items := map[int]int{} // by their number of holders
-	err := a.Version.Items(func(it catalog.Item) error { items[len(it.Holders)]++; return nil })
+	superseded := supersededCopies(a)
+	err := a.Version.Items(func(it catalog.Item) error { items[len(it.Holders)-superseded[it.ID]]++; return nil })
 	if delete(items, 0); err != nil || len(items) == 0 {
 		return 0, err
 	}
 	counts := slices.Sorted(maps.Keys(items))
 	slices.Reverse(counts) // so that the higher wins a tie
 	usual := slices.MaxFunc(counts, func(x, y int) int { return items[x] - items[y] })
-	ofNames, err := names.CopiesOfOwnNames(a)
+	ofNames, err := names.CopiesOfOwnNames(a, superseded)
 	switch {
 	case err != nil || asked > 0:
 		return max(usual, ofNames), err

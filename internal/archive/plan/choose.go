@@ -25,6 +25,8 @@ type Provider struct {
 	Room uint64
 	// Draining marks one that another command is emptying. Others are preferred.
 	Draining bool
+	// NoMending marks one that no misplaced copy may move to.
+	NoMending bool
 }
 
 // A Request asks for the provider of one new copy.
@@ -36,8 +38,8 @@ type Request struct {
 	Barred []mesh.ProviderID
 	// AllowNewcomer lets the copy go to a provider on probation, if no staying one is at such a provider.
 	AllowNewcomer bool
-	// IdealOnly asks for no provider at all, unless one meets every preference.
-	IdealOnly bool
+	// Mending asks for no provider at all, unless one meets every preference and allows mending.
+	Mending bool
 }
 
 // A Chooser picks providers for new copies. Among those with room it prefers, in this order:
@@ -129,7 +131,7 @@ const (
 
 func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
 	s := &c.seats[id]
-	if !s.Open || s.Room < r.Size || slices.Contains(r.Barred, id) {
+	if !s.Open || s.Room < r.Size || r.Mending && s.NoMending || slices.Contains(r.Barred, id) {
 		return unfit
 	}
 	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining))
@@ -160,7 +162,7 @@ func (c *Chooser) Choose(r Request) (mesh.ProviderID, bool) {
 	if !c.atAGlance(common) {
 		least, heaviest = c.best(&r)
 	}
-	if least == unfit || r.IdealOnly && least > 0 {
+	if least == unfit || r.Mending && least > 0 {
 		return 0, false
 	}
 	return c.draw(r.Size, heaviest, func(id mesh.ProviderID) bool { return c.flawOf(id, &r) == least }), true

@@ -177,29 +177,29 @@ func TestMendingEndsAndSpreadsItemsWhereTheMeshAllows(t *testing.T) {
 				break
 			}
 			others := slices.DeleteFunc(slices.Clone(holders), func(id mesh.ProviderID) bool { return id == old })
-			id, ok := c.Choose(Request{Staying: holders, Barred: holders, IdealOnly: true})
+			id, ok := c.Choose(Request{Staying: holders, Barred: holders, Mending: true})
 			if !ok || moves > 2*wanted {
 				t.Fatalf("seed %d: move %d of %v found %v", seed, moves, holders, ok)
 			}
 			holders = append(others, id)
 		}
 		recent := slices.DeleteFunc(slices.Clone(holders), func(id mesh.ProviderID) bool { return providers[id].Passed >= probation/2 })
-		if grown && (c.Spread(holders).Shared || len(recent) > 1) {
+		if grown && (c.Spread(holders, wanted).Shared || len(recent) > 1) {
 			t.Fatalf("seed %d: the item stays at %v", seed, holders)
 		}
 	}
 }
 
-func TestOnlyTheMisplacedCopyOfAHalfMendedItemIsSurplus(t *testing.T) {
+func TestACopyIsMisplacedOnlyIfAProviderCanTakeItsPlace(t *testing.T) {
 	providers := apart(4)
 	providers[1].Network = providers[0].Network
 	all := []mesh.ProviderID{0, 1, 2}
 	if old, ok := seeded(providers, 1).Misplaced(Request{Staying: all, Barred: all}, 2); !ok || old > 1 {
 		t.Errorf("got %d, %v", old, ok)
 	}
-	providers[2].Network = providers[0].Network
+	providers[3].NoMending = true
 	if old, ok := seeded(providers, 1).Misplaced(Request{Staying: all, Barred: all}, 2); ok {
-		t.Errorf("copy %d is trimmed, though the others lie no better", old)
+		t.Errorf("copy %d is to go, though none can replace it", old)
 	}
 }
 

@@ -8,8 +8,8 @@
 //     proof. Every release passes [Covered].
 //   - A [Chooser] picks the providers for the new copies.
 //
-// Nothing is remembered between runs but the wanted number of copies. So commands
-// that overlap, or are interrupted, all work towards the same state.
+// No unfinished work is remembered between runs. So commands that overlap, or are
+// interrupted, all work towards the same state: the wanted number of copies.
 package plan
 
 import (
