@@ -96,3 +96,20 @@ func TestAnInventoryCanChangeOnlyANumberThatNobodyStated(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-half-done-move-raises-copies.md.
+//
+// Known issue (delay): A folder from `recover` counts the copies of an absent provider when it takes its number of
+// copies from the catalog. If that provider held most items, `repair` then gives every item a copy too many.
+// To avoid it: After `recover`, run `archive place --copies N --fewer` before `repair`.
+func TestKnownBugAnAbsentProviderRaisesTheNumberOfARecoveredFolder(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	absent := archivetest.NewHealth(9, 0, 0, 0)
+	wantAfter(f, repair(f, absent), 1, 0, 0, id, 0, 1)
+	check(t, os.Remove(f.Path(copiesFile)))
+	if repair(f, absent); must(StoredCopies(f.Archive)).Copies != 2 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the archive wanted one copy, and now keeps two")
+}
