@@ -80,16 +80,18 @@ func (c *copier) readWhole(ctx context.Context, it catalog.Item, holder mesh.Pro
 	return fmt.Errorf("the copy at %q cannot be read whole: %w", p.Name, err)
 }
 
-// findRestored returns the holders whose lost copies are whole again, among stock
-// servers. A daemon withdraws a loss by itself.
-func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.ProviderID) {
+// findRestored returns up to most holders of one kind whose lost copies are whole again.
+func (c *copier) findRestored(ctx context.Context, t task, kind catalog.Kind, most int) (restored []mesh.ProviderID) {
+	h := c.health.Load()
 	for _, held := range t.copies {
-		if held.State != plan.Lost || held.Leaving || c.provider(held.Provider).Kind != catalog.Stock || c.DryRun || len(restored) == t.step.Add {
+		p := held.Provider
+		if held.State != plan.Lost || held.Leaving || c.provider(p).Kind != kind || c.DryRun || len(restored) == most {
 			continue
 		}
-		if c.readWhole(ctx, t.item, held.Provider) == nil {
-			c.own.note(health.Placed{Item: t.item.ID, Provider: held.Provider}, true)
-			restored = append(restored, held.Provider)
+		mayBeUp := kind == catalog.Stock || h.Usable(p) || h.Untested(p) && !c.pool.struckOut(p)
+		if mayBeUp && c.readWhole(ctx, t.item, p) == nil {
+			c.own.note(health.Placed{Item: t.item.ID, Provider: p}, true)
+			restored = append(restored, p)
 		}
 	}
 	return restored

@@ -112,6 +112,30 @@ func TestALostCopyAtAStockServerIsClearedOnlyByAWholeRead(t *testing.T) {
 	}
 }
 
+// A daemon without its key withdraws no loss, and one of an earlier release withdraws only some.
+func TestALostCopyThatADaemonDoesNotWithdrawIsClearedByAWholeRead(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		f := archivetest.NewFixture(t, 2)
+		id := f.ImportFiles(1)[0]
+		must(Place(t.Context(), f.Archive, 2, f.How))
+		h, before := archivetest.NewHealth(0, 0), f.Store.Head().Seq
+		h.Lost[health.Placed{Item: id, Provider: 0}] = true
+		if damaged {
+			data := must(os.ReadFile(f.CopyPath(0, id)))
+			data[20_000] ^= 1
+			check(t, errors.Join(os.Remove(f.CopyPath(0, id)), os.WriteFile(f.CopyPath(0, id), data, 0o644)))
+			if got := repair(f, h); got.Restored != 0 || got.Copies.Count != 1 || f.Store.Head().Seq != before {
+				t.Errorf("the damaged copy is not just overwritten: %+v", got)
+			}
+		}
+		got := repair(f, h)
+		if wantAfter(f, got, 0, 0, 0, id, 0, 1); got.Restored != 1 || !f.Version.ReleasedSince(0, before) {
+			t.Errorf("no release has cleared the loss: %+v", got)
+		}
+	}
+}
+
 func TestACopyThatIsReleasedToClearItsLossIsListedAgainAfterACrash(t *testing.T) {
 	t.Parallel()
 	f, id := withOneCopy(t)

@@ -64,7 +64,7 @@ func (t task) doubtful() []mesh.ProviderID {
 // run makes a task's copies, and proves those that a release would rely on. It decides
 // nothing about the catalog: it leaves a result for sign.
 func (c *copier) run(ctx context.Context, t task) {
-	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t)}
+	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t, catalog.Stock, t.step.Add)}
 	need := max(t.tries-len(r.restored), 0)
 	proved, unreadable := c.proveBeforeMending(ctx, t)
 	if unreadable != nil {
@@ -75,7 +75,10 @@ func (c *copier) run(ctx context.Context, t task) {
 	var rewritten []mesh.ProviderID
 	var failure error
 	if r.added, failure = c.addCopies(ctx, source, need, r.restored); len(r.added) < need {
-		rewritten = c.rewrite(ctx, source, need-len(r.added))
+		// Most daemons withdraw a loss by themselves, so their copies are read only if nobody else has room.
+		whole := c.findRestored(ctx, t, catalog.Daemon, need-len(r.added))
+		r.restored, need = append(r.restored, whole...), need-len(whole)
+		rewritten = c.rewrite(ctx, source, need-len(r.added), whole)
 	}
 	made := slices.Concat(r.added, rewritten)
 	c.noteUploads(t, made)
@@ -216,12 +219,13 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 
 // rewrite overwrites up to need copies that are gone, at daemons that may be up. That includes
 // one that has lost all its copies: it is asked nothing, so it cannot pass until it has some back.
-func (c *copier) rewrite(ctx context.Context, source *source, need int) (rewritten []mesh.ProviderID) {
+func (c *copier) rewrite(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (rewritten []mesh.ProviderID) {
 	h := c.health.Load()
 	for _, held := range source.task.copies {
 		p := held.Provider
 		up := (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
-		if len(rewritten) < need && held.State.Gone() && !held.Leaving && up && source.task.owed && c.upload(ctx, source, p) == nil {
+		gone := held.State.Gone() && !held.Leaving && !slices.Contains(restored, p)
+		if len(rewritten) < need && gone && up && source.task.owed && c.upload(ctx, source, p) == nil {
 			rewritten = append(rewritten, p)
 		}
 	}
