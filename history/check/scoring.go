@@ -145,6 +145,19 @@ func payAndWeight(h *History, r *Result) {
 	}
 }
 
+// scoreIsRate reports whether a score can be the rate of its row's own epoch. Passes beyond
+// the plan may not count, and up to f demoted auditors can weigh nothing.
+func scoreIsRate(p format.Provider, auditors []format.Trust, f int) bool {
+	switch {
+	case p.Accusers == 0:
+		return p.Score == one
+	case slices.ContainsFunc(auditors, func(a format.Trust) bool { return a.Weight < one }):
+		return p.Score > 0 && (p.Accusers <= f || p.Score < one)
+	}
+	passes := p.Challenges - p.Silences - p.BadData
+	return p.Score > 0 && p.Score <= passes*one/p.Challenges
+}
+
 // scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
 // to its rate, or nowhere if it is unverified or disputed, and trust returns by an eighth.
 // Under rules 5 the first pass after a failure sets the score anew.
@@ -161,7 +174,7 @@ func scoresMoveSlowly(h *History, r *Result) {
 				least, most = was.Score, was.Score
 			}
 			if v.Fifth() && was.FailedEpochs > 0 && p.Settled() && p.Standing == "passing" {
-				r.expect(p.Accusers > 0 || p.Score == one, "epoch %d gives provider %d, which is back and perfect, the score %d", v.Epoch, p.ID, p.Score)
+				r.expect(scoreIsRate(p, v.table.Auditors, v.F()), "epoch %d gives provider %d, which is back, a score that is not its rate: %+v", v.Epoch, p.ID, p)
 			} else if scored := was.Standing != "unproven" && (was.Settled() || was.Score > 0); scored || !p.Settled() && p.Runs > 0 && v.Verifies() {
 				r.expect(least <= p.Score && p.Score <= most, "epoch %d moves the score of provider %d from %d to %d", v.Epoch, p.ID, was.Score, p.Score)
 			}
