@@ -7,12 +7,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/score"
 )
 
 // The recorded mesh has the auditors a0 to a4, of which the last joined later, and the
@@ -54,6 +59,7 @@ func carriesOn(s *site) {
 	s.keepsWhatWasStored(last)
 
 	s.run("archive", "params", "cheat_epochs=25") // Any change takes the newest rules with it.
+	s.until("a verdict is under the newest rules", func() bool { return s.rules() == score.NewestRules })
 	s.until("the provider that lost a copy passes on the rest, as only the new rules let it", func() bool {
 		row := ask[struct {
 			Provider struct {
@@ -75,6 +81,17 @@ func carriesOn(s *site) {
 }
 
 func (s *site) latest() int { return ask[verdict](s, "verdict").Epoch }
+
+// rules returns the version of the rules that the latest verdict is under.
+func (s *site) rules() uint64 {
+	c := must(client.New(must(client.LoadGenesis(s.path("genesis.json"))), client.Options{
+		StateDir: s.TempDir(),
+		Allow:    []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		Now:      func() time.Time { return time.Now().Add(-time.Duration(s.behind) * time.Second) },
+	}))
+	defer c.Close()
+	return must(c.Latest(s.Context())).Charter().Params.Rules
+}
 
 // allReport reports whether the latest verdict has batches of every auditor.
 func (s *site) allReport() bool {
