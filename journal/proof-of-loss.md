@@ -23,6 +23,8 @@ In the other direction, a lost copy that came back damaged in the middle was res
 
 ## Which daemon may speak
 
+[bug-admission-unconfirmed.md](bug-admission-unconfirmed.md) supersedes the handling of silence in this section.
+
 | option | result |
 |---|---|
 | Ask the catalog's address for each copy before admitting it | One request for each loss, and no answer while the new machine is down. |

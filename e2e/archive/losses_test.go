@@ -37,3 +37,29 @@ func TestADaemonOwnsUpPassesOnTheRestAndIsRestored(t *testing.T) {
 	s.check(os.Rename(file+".part", file))
 	s.untilEveryItemHasTwoPassingCopies()
 }
+
+// The test plays a forgotten daemon, which has the provider's key and lacks its copies.
+func TestAnAdmissionIsDroppedUnlessTheAddressConfirmsIt(t *testing.T) {
+	s := newSite(t)
+	s.untilEveryItemHasTwoPassingCopies()
+	key := must(client.LoadKey(s.path("p0.key")))
+	held := slices.DeleteFunc(slices.Clone(s.items), func(id client.ItemID) bool {
+		_, err := os.Stat(s.path("p0", content.ItemPath(id)))
+		return err != nil
+	})
+	admitFalsely := func(while string) {
+		handed := 0
+		s.until("three false admissions are handed over while "+while, func(v *client.Verdict, table *client.Table) bool {
+			if slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Lost && f.Confirmers == 0 }) {
+				t.Fatalf("while %s, intact copies are admitted: %+v", while, table.Findings)
+			}
+			if s.client.Admit(t.Context(), v, key, 0, held) == nil {
+				handed++
+			}
+			return handed == 3
+		})
+	}
+	admitFalsely("the provider runs")
+	s.kill("p0")
+	admitFalsely("the provider is off")
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -12,12 +11,12 @@ import (
 )
 
 // A signature shows who has a provider's key, and not which machine that is. A daemon that was left
-// running after a move can admit copies that the new machine holds intact. A daemon serves no challenge
-// of a copy that it has admitted, so one that passes at the catalog's address refutes the admission.
+// running after a move can admit copies that the new machine holds intact. So an auditor carries an
+// admission or a withdrawal only if the provider's address in the catalog says the same.
 
 const (
-	// refuteWithin is less than a daemon waits for an auditor's answer.
-	refuteWithin = 1500 * time.Millisecond
+	// testedCopies is how many copies of an admission are asked for.
+	testedCopies = 4
 	// maxTested bounds the admissions whose tests are remembered.
 	maxTested = 1 << 12
 )
@@ -25,37 +24,42 @@ const (
 // admissionTests makes one test of each admission, so that replaying one puts no load on its provider.
 type admissionTests struct {
 	mu      sync.Mutex
-	refuted map[keys.Signature]func() bool
+	results map[keys.Signature]func() error
 }
 
 // once returns what test did when it was first called for the admission.
-func (t *admissionTests) once(a *batch.Admission, test func() bool) bool {
+func (t *admissionTests) once(a *batch.Admission, test func() error) error {
 	t.mu.Lock()
-	if t.refuted[a.Signature] == nil {
-		if t.refuted == nil || len(t.refuted) == maxTested {
-			t.refuted = map[keys.Signature]func() bool{}
+	if t.results[a.Signature] == nil {
+		if t.results == nil || len(t.results) == maxTested {
+			t.results = map[keys.Signature]func() error{}
 		}
-		t.refuted[a.Signature] = sync.OnceValue(test)
+		t.results[a.Signature] = sync.OnceValue(test)
 	}
-	result := t.refuted[a.Signature]
+	result := t.results[a.Signature]
 	t.mu.Unlock()
 	return result()
 }
 
-// refutes reports whether the provider serves a copy, chosen at random, that a checked admission calls lost.
-func (n *node) refutes(ctx context.Context, a *batch.Admission, newest *catalog.Version) bool {
-	return a.Catalog != batch.Withdrawal && n.admissions.once(a, func() bool {
-		item, listed, err := newest.Item(a.Items[rand.N(len(a.Items))])
-		if err != nil || !listed {
-			return false
+// confirm returns nil if the provider's address agrees with a checked admission on some copies, chosen at random.
+func (n *node) confirm(ctx context.Context, a *batch.Admission, newest *catalog.Version) error {
+	return n.admissions.once(a, func() error {
+		var sample []catalog.Item
+		for _, i := range rand.Perm(len(a.Items))[:min(len(a.Items), testedCopies)] {
+			item, _, err := newest.Item(a.Items[i]) // checkAdmission has found it listed
+			if err != nil {
+				return err
+			}
+			sample = append(sample, item)
 		}
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refuteWithin)
-		defer cancel()
-		provider := &newest.Providers()[a.Provider]
-		if !n.providers.Serves(ctx, newest.Charter(), provider, item) {
-			return false
+		provider, confirm := &newest.Providers()[a.Provider], n.providers.ConfirmLost
+		if a.Catalog == batch.Withdrawal {
+			confirm = n.providers.ConfirmServed
 		}
-		n.log.Warn("dropping an admission, since its provider serves the copy; another machine may have its key", "provider", provider.Name, "item", item.ID)
-		return true
+		err := confirm(context.WithoutCancel(ctx), newest.Charter(), provider, sample)
+		if err != nil {
+			n.log.Warn("dropping an admission or withdrawal that the provider's address does not confirm; another machine may have its key", "provider", provider.Name, "error", err)
+		}
+		return err
 	})
 }

@@ -1,6 +1,8 @@
 package auditor
 
 import (
+	"errors"
+	"io"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -11,9 +13,9 @@ func TestAReplayedAdmissionCostsItsProviderNoFurtherRead(t *testing.T) {
 	var tests admissionTests
 	reads := 0
 	for i := range 10 {
-		served := i%2 == 0
-		if got := tests.once(&batch.Admission{Signature: keys.Signature{byte(i % 2)}}, func() bool { reads++; return served }); got != served {
-			t.Errorf("call %d gives %t", i, got)
+		want := []error{nil, io.EOF}[i%2]
+		if got := tests.once(&batch.Admission{Signature: keys.Signature{byte(i % 2)}}, func() error { reads++; return want }); !errors.Is(got, want) {
+			t.Errorf("call %d gives %v", i, got)
 		}
 	}
 	if reads != 2 {

@@ -34,8 +34,13 @@ func (n *node) takeAdmission(w http.ResponseWriter, r *http.Request) {
 		busy(w, fmt.Sprint("this auditor is not on the roster of epoch ", admission.Epoch))
 		return
 	}
+	newest, err := n.catalog.At(latest.table.After.Catalog.Seq)
+	if err != nil {
+		busy(w, err.Error())
+		return
+	}
 	// A refusal would send the daemon on to every other auditor, and each would read.
-	if newest, err := n.catalog.At(latest.table.After.Catalog.Seq); err == nil && n.refutes(r.Context(), &admission, newest) {
+	if n.confirm(r.Context(), &admission, newest) != nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}

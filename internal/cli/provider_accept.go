@@ -19,8 +19,8 @@ func newProviderAcceptLossCommand() *cobra.Command {
 		Use:   "accept-loss [FOLDER...]",
 		Short: "Tell the daemon that a missing disk is gone for good",
 		Long: `The daemon cannot tell a disk that is lost from one that is not mounted. While its
-store is not the one that it served before, or a hashed folder is absent, it is
-not ready and calls no such item missing.
+store is not the one that it served before, or a hashed folder is absent, or a
+copy is absent from a pool of disks, it is not ready and calls no such item missing.
 
 Run this once the disk is really gone. The store then counts as the real one, and
 loses its links into the absent folder. If several are absent, name each FOLDER

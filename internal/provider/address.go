@@ -13,10 +13,9 @@ import (
 
 // The provider's key does not show that a daemon is the one that clients reach: an old machine
 // may still run after a move. So before it signs anything about a copy, the daemon asks the
-// catalog's address for a random item, and sees whether that request arrives here.
-
-// probeTries is how often the daemon asks an address that does not answer.
-const probeTries = 3
+// catalog's address for a random item, and sees whether something else answers in its place.
+// Silence shows nothing, since many routers do not let a machine reach its own public address.
+// The auditor that takes the daemon's word asks that address too, from outside.
 
 var errAnotherDaemon = errors.New("another daemon answers at this provider's address, so this one admits nothing; stop it if the provider has moved")
 
@@ -36,19 +35,18 @@ func (s *Server) isProbe(id mesh.ItemID) bool {
 	return true
 }
 
-// proveAddress returns nil if the provider's address has just led to this daemon.
-func (a *admitter) proveAddress(ctx context.Context) (err error) {
+// checkAddress returns an error if another server answers at the provider's address.
+func (a *admitter) checkAddress(ctx context.Context) error {
 	p := new(probe)
 	_, _ = rand.Read(p.item[:]) // it never fails
 	a.server.probe.Store(p)
 	defer a.server.probe.Store(nil)
-	for range probeTries {
-		err = a.verdicts.ReadAtAddress(ctx, p.item)
-		if p.arrived.Load() {
-			return nil
-		} else if errors.Is(err, fetch.ErrMissing) {
-			return errAnotherDaemon
-		}
+	switch err := a.verdicts.ReadAtAddress(ctx, p.item); {
+	case p.arrived.Load():
+	case errors.Is(err, fetch.ErrMissing):
+		return errAnotherDaemon
+	case fetch.Denied(err):
+		return fmt.Errorf("another server answers at this provider's address, so the daemon leaves its losses to the auditors: %w", err)
 	}
-	return fmt.Errorf("this daemon cannot reach itself at the provider's address, so it leaves its losses to the auditors: %w", err)
+	return nil
 }

@@ -98,7 +98,7 @@ type try struct {
 // what is lost. Auditors then stop asking for those copies, and the provider is
 // judged on the rest. It checks once an epoch, and at once if a read finds a loss.
 // A copy on a disk that is missing or hung is never admitted: see Lost.
-// Nor does a daemon admit anything unless the catalog's address leads to it: see proveAddress.
+// Nor does a daemon admit anything while another answers at its address: see checkAddress.
 func (s *Server) OwnUp(ctx context.Context, verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) {
 	a := s.newAdmitter(verdicts, schedule, log)
 	for ctx.Err() == nil {
@@ -145,6 +145,9 @@ func (a *admitter) step(ctx context.Context) error {
 	}
 	if own := &a.server.own; own.missedAt.Load() != nil && a.holdsAll(ctx, dueBy) {
 		own.missedAt.Store(nil) // a store that was begun here has been filled, as on a new machine
+	}
+	if a.acceptLosses(ctx) {
+		a.nextScan = time.Time{}
 	}
 	if fresh := a.check(ctx, slices.Values(suspects), dueBy); fresh || !time.Now().Before(a.nextScan) {
 		began := time.Now()
@@ -207,7 +210,11 @@ func (a *admitter) check(ctx context.Context, items iter.Seq[mesh.ItemID], epoch
 		if !placed || p.Due > epoch || p.Size == 0 || ctx.Err() != nil {
 			continue
 		}
-		if lost, _ := a.server.Lost(ctx, id, p.Size); lost { // false if there is no telling
+		lost, doubt := a.server.Lost(ctx, id, p.Size)
+		if errors.Is(doubt, errAbsentFromPool) { // so that auditors are told, and the daemon is not ready
+			a.server.suspects.noteUnserved(id, content.Range{Length: 1})
+		}
+		if lost {
 			fresh, a.lost[id] = fresh || !a.lost[id], true
 			a.server.withheld.foundLost(id, p.Size)
 			delete(a.proved, id)
@@ -277,7 +284,7 @@ func (a *admitter) admit(ctx context.Context, epoch, dueBy mesh.Epoch) error {
 	}
 	a.server.saveDamage() // so that no crash takes an admission back
 	a.server.saveWithheld()
-	switch err := a.proveAddress(ctx); {
+	switch err := a.checkAddress(ctx); {
 	case errors.Is(err, errAnotherDaemon):
 		return err
 	case err != nil:

@@ -357,9 +357,8 @@ type routedAnswer struct {
 
 func (a routedAnswer) Write(p []byte) (int, error) { return a.socket.Write(p) }
 
-// Known issue (harm): A flood of reads of 4 KiB or less, which a daemon cannot tell from challenges, can crowd those
-// out on a slow line or disk.
-func TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
+// A daemon that could tell these reads from challenges could serve auditors alone. docs/provider.md states the limit.
+func TestLimitAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
 	d := start(t, nil)
 	path := string(content.AppendRead(nil, d.add(randomBytes(1, 100_000)).ID, content.Range{Length: batch.MaxChunks * batch.ChunkBytes}))
 	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
@@ -370,10 +369,9 @@ func TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
 			d.ServeHTTP(routedAnswer{httptest.NewRecorder(), s}, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
 		}
 	})
-	if r.router.longest > fetch.DefaultTimeout {
-		t.Skipf("known bug: a challenge would wait %v", r.router.longest)
+	if r.router.longest <= fetch.DefaultTimeout {
+		t.Errorf("a challenge would wait only %v, so the limit in docs/provider.md is out of date", r.router.longest)
 	}
-	t.Error("the queue stays short: make this a test, and remove the known issue")
 }
 
 // A proxiedSocket ends at a reverse proxy on the same machine, which takes all at once and sends it on.

@@ -30,6 +30,8 @@ type Folder struct {
 	root  string
 	disks *disks
 	trees trees
+	// inPool is replaced in tests, which cannot mount one.
+	inPool func(dir string) (bool, error)
 	// away is an item whose disk was absent, if one has been met.
 	away atomic.Pointer[mesh.ItemID]
 	// fromMemory is held by the one read that goes through no lane. Even memory can wait
@@ -63,7 +65,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees()}
+	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), inPool: inPool}
 	sweepScratch(f)
 	_ = makeFolder(f.path(pruneLockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil

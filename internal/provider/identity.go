@@ -93,6 +93,9 @@ type ownStore struct {
 	awaitedSince atomic.Pointer[time.Time]
 	marking      rate.Sometimes
 	changing     sync.Mutex // held while the identity or its note is written
+	// newlyAccepted is set from `accept-loss` until the admitter has filled acceptedLosses, a set of item IDs.
+	newlyAccepted  atomic.Bool
+	acceptedLosses sync.Map
 }
 
 // predates reports whether the daemon's store had items before another was begun.
@@ -157,7 +160,9 @@ func (s *Server) adopt(ctx context.Context, found identity) error {
 	}
 	if found.Accepted {
 		found.Accepted = false
-		if err := s.config.Store.mark(ctx, found, true); err != nil && s.logRate.Allow() {
+		if err := s.config.Store.mark(ctx, found, true); err == nil {
+			s.own.newlyAccepted.Store(true)
+		} else if s.logRate.Allow() {
 			s.config.Log.Warn("cannot write the store's identity", "error", err)
 		}
 	}

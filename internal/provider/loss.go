@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,14 @@ func look(ctx context.Context, open opener, id mesh.ItemID, r content.Range) (si
 
 // lookAgain is the second look.
 func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
+	if size, err = s.lookInOwnStore(ctx, id, r); isMissing(err) {
+		err = cmp.Or(s.proveAbsence(ctx, id), err)
+	}
+	return size, err
+}
+
+// lookInOwnStore is look in a store that has just proved itself. It builds a wrong tree file again.
+func (s *Server) lookInOwnStore(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
 	if err := s.identify(ctx); err != nil {
 		doubt := unavailable("cannot tell whether item %v is lost: %v", id, err)
 		if errors.Is(err, content.ErrNoStore) && !s.mayBeMounting() {
@@ -138,6 +147,7 @@ func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) err
 	}
 	if err == nil {
 		s.suspects.clear(id)
+		s.own.acceptedLosses.Delete(id)
 	}
 	return err
 }

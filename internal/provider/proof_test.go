@@ -257,7 +257,7 @@ func TestALostCopyIsWithheldUntilItHasBeenReadWhole(t *testing.T) {
 	}
 }
 
-func TestOnlyTheDaemonAtTheProvidersAddressAdmitsOrWithdraws(t *testing.T) {
+func TestADaemonAdmitsNothingWhileAnotherServerAnswersAtItsAddress(t *testing.T) {
 	moved := start(t, nil)
 	moved.add([]byte("the new machine's"))
 	tunnel := httptest.NewServer(http.NotFoundHandler())
@@ -273,6 +273,18 @@ func TestOnlyTheDaemonAtTheProvidersAddressAdmitsOrWithdraws(t *testing.T) {
 				t.Errorf("admitted %v, withdrew %v and reported %v: %v", o.admitted, o.withdrawn, o.reported, err)
 			}
 		}
+	}
+}
+
+func TestADaemonThatCannotReachItsOwnAddressAdmitsAndWithdraws(t *testing.T) {
+	router := httptest.NewServer(nil)
+	router.Close()
+	o := startOwning(t)
+	o.address = router.URL
+	o.remove(0)
+	o.nextEpoch(o.id(1))
+	if o.expectAdmitted("without hairpinning", o.id(0)); !slices.Equal(o.withdrawn, []mesh.ItemID{o.id(1)}) {
+		t.Errorf("withdrew %v", o.withdrawn)
 	}
 }
 

@@ -71,6 +71,20 @@ func TestAStoreNeverHoldsMoreThanWasOffered(t *testing.T) {
 	}
 }
 
+func TestParallelUploadsFillAStoreToItsLastByte(t *testing.T) {
+	const size, fit = 50_000, 5
+	for capacity, want := range map[uint64]uint64{fit * footprint(size): fit, fit*footprint(size) - 1: fit - 1} {
+		d := start(t, nil)
+		var senders sync.WaitGroup
+		for i := range byte(fit) {
+			senders.Go(func() { _ = d.sendWithin(capacity, randomBytes(i, size)) })
+		}
+		if senders.Wait(); d.onDisk() != want*footprint(size) {
+			t.Errorf("of %d bytes offered, %d are used, want %d", capacity, d.onDisk(), want*footprint(size))
+		}
+	}
+}
+
 func TestTheDaemonsOwnCapacityBindsEverySender(t *testing.T) {
 	d := start(t, func(c *Config) { c.Capacity = 150 })
 	check(t, d.sendWithin(0, randomBytes(1, 100)))

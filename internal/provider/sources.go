@@ -21,6 +21,14 @@ import (
 // noStamp is the stamp of a folder whose file system has nothing to tell it from another disk's.
 const noStamp = "none"
 
+// stamp returns the stamp of a hashed folder. One in a pool has none, since it may lie on several disks.
+func (f *Folder) stamp(dir string) (string, error) {
+	if pooled, err := f.inPool(dir); pooled || err != nil {
+		return noStamp, err
+	}
+	return folderStamp(dir)
+}
+
 func (f *Folder) sourcePath(id mesh.ItemID) string { return f.path(content.Path("sources", id)) }
 
 // readSource returns the stamp that a link's folder had when hashing last found the file
@@ -33,7 +41,7 @@ func (f *Folder) readSource(id mesh.ItemID) (string, error) {
 // noteSource records the folder of a link whose file has just been found right.
 // It does not sync: a copy whose link loses its note is only never called lost.
 func (f *Folder) noteSource(id mesh.ItemID, target string) error {
-	now, err := folderStamp(filepath.Dir(target))
+	now, err := f.stamp(filepath.Dir(target))
 	if _, gone := os.Lstat(target); err != nil || gone != nil {
 		return nil // the stamp may already be that of a bare mount point
 	}
@@ -125,7 +133,7 @@ func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 	}
 	dir := filepath.Dir(target)
 	err = f.disks.do(ctx, dir, func() (err error) {
-		if now, err = folderStamp(dir); isGone(err) {
+		if now, err = f.stamp(dir); isGone(err) {
 			return absentAt(dir)
 		}
 		return err

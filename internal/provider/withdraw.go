@@ -105,7 +105,7 @@ func (a *admitter) withdraw(ctx context.Context, epoch mesh.Epoch, unread bool) 
 	if len(ready) == 0 || unread && len(ready) < leastWithdrawal {
 		return nil
 	}
-	unproved := a.proveAddress(ctx)
+	unproved := a.checkAddress(ctx)
 	if unproved != nil { // auditors read a copy whose loss they confirmed before it passes, so that word needs no proof
 		ready = slices.DeleteFunc(ready, func(id mesh.ItemID) bool { return a.ownWord[id] || errors.Is(unproved, errAnotherDaemon) })
 	}

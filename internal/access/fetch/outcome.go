@@ -38,6 +38,9 @@ func (e unreachedError) Unwrap() error { return e.error }
 
 func unreached(err error) bool { return errors.As(err, new(unreachedError)) }
 
+// Denied reports whether a read was refused as if the item were missing, but not provably by its provider.
+func Denied(err error) bool { return errors.Is(err, errDenied) }
+
 // OutcomeOf classifies an error from Read. Whatever a provider can cause is
 // held against it, so only causes known to be local are NotAsked.
 func OutcomeOf(err error) mesh.Outcome {

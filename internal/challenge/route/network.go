@@ -60,13 +60,6 @@ func source(view *audit.View, p mesh.ProviderID) fetch.Source {
 	return from
 }
 
-// Serves reports whether a provider, at one listed address, passes a challenge of an item's last byte.
-func (n *Network) Serves(ctx context.Context, charter *mesh.Charter, listed *catalog.Provider, item catalog.Item) bool {
-	length := min(item.Size, 1)
-	_, outcome, _ := n.Fetcher(charter.Params.AnswerTime()).Challenge(ctx, sourceAt(listed), item.ID, item.Size, item.Size-length, length)
-	return outcome == mesh.Pass
-}
-
 // Traffic returns the bytes exchanged with providers so far.
 func (n *Network) Traffic() (received, sent uint64) {
 	for _, f := range n.fetchers.Range {

@@ -61,10 +61,6 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		t.Fatalf("a lost copy gave %v, %v", outcome, err)
 	}
 
-	if !n.Serves(t.Context(), view.Charter, &providers[0], item) || n.Serves(t.Context(), view.Charter, &providers[1], item) {
-		t.Fatal("a served copy does not refute an admission, or a lost one does")
-	}
-
 	// A provider that is moving passes wherever it has the copy.
 	closed := httptest.NewServer(nil)
 	closed.Close()
