@@ -25,7 +25,7 @@ A read of a name counts only if a lookup of a random name in the same zone, begu
 | Test for every read. | Test only after a failed lookup. | That excuses failures and keeps passes. Where the test fails and real names work, a provider could hide every outage behind its name server. |
 | Decide in `audit.Machine`. | Hold each outcome in `route` until the test ends. | The wait would look like a slow provider. And bad data would have lost its claim, so a missing copy at a cached name would stay unmarked. |
 | A private name's zone is its parent. | Its top-level domain, or a setting. | No server may know `internal`, and then nothing would count. The public suffix list tells the two kinds apart. |
-| Names in the hosts file, and names with no dot, need no test. | Test them too. | They may work on a machine whose resolver answers nothing else. |
+| Names in the hosts file, and names with no dot, need no test. | Test them too. | They may work on a machine whose resolver answers nothing else. [A later fix](bug-name-with-no-dot.md) tests the second kind in its search domain. |
 
 **A wrong guess.** We first asked the public suffix list about the top-level domain alone. It has no rule for `za`, only for `co.za`, so such a provider would have owned its test's zone. It is now asked about the whole name.
 

@@ -26,6 +26,8 @@ const (
 	maxNames = 1 << 16
 	// maxAddresses is how many addresses of each family are kept for one name.
 	maxAddresses = 6
+	// lengthBytes come before each DNS message over TCP.
+	lengthBytes = 2
 )
 
 // names resolves host names. It reuses a record only for the lifetime that the
@@ -148,20 +150,26 @@ func firstOfEachFamily(addrs []netip.Addr) []netip.Addr {
 // dial. The resolver does not report lifetimes, so they are read off its socket.
 func nameServers(dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, string, time.Duration) (record, error) {
 	return func(ctx context.Context, host string, patience time.Duration) (record, error) {
-		var expiry expiry
+		seen := &transcript{open: map[string]bool{}}
 		resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dial(ctx, network, address)
 			if socket, ok := conn.(*net.UDPConn); ok {
-				return &nameSocket{socket, &expiry, patience}, nil
+				return &nameSocket{socket, seen, patience}, nil
 			} else if err != nil {
 				return nil, err
 			}
-			return &nameStream{Conn: conn, expiry: &expiry}, nil
+			return &nameStream{Conn: conn, seen: seen}, nil
 		}}
 		addrs, err := resolver.LookupNetIP(ctx, "ip", Absolute(host))
-		expiry.mu.Lock()
-		defer expiry.mu.Unlock()
-		return record{addrs: addrs, until: cmp.Or(expiry.first, time.Now().Add(unstatedLifetime))}, err
+		seen.mu.Lock()
+		defer seen.mu.Unlock()
+		// When a query for IPv4 fails, Go may report only the answer about IPv6, or about the next
+		// name of the search list. That does not show that the name has no IPv4 address.
+		dns, failed := errors.AsType[*net.DNSError](err)
+		if hasIPv4 := slices.ContainsFunc(addrs, func(a netip.Addr) bool { return a.Unmap().Is4() }); !hasIPv4 && len(seen.open) > 0 && (err == nil || failed && dns.IsNotFound) {
+			return record{}, &net.DNSError{Err: "the name server gave no answer about IPv4", Name: host, IsTemporary: true}
+		}
+		return record{addrs: addrs, until: cmp.Or(seen.expiry, time.Now().Add(unstatedLifetime))}, err
 	}
 }
 
@@ -175,24 +183,34 @@ func Absolute(host string) string {
 	return host + "."
 }
 
-// expiry is when the shortest-lived record of a lookup ends.
-type expiry struct {
-	mu    sync.Mutex
-	first time.Time
+// transcript has what Go's resolver does not report about one lookup.
+type transcript struct {
+	mu     sync.Mutex
+	expiry time.Time       // of the shortest-lived record
+	open   map[string]bool // the names whose query for IPv4 no server has answered
 }
 
-// note takes the lifetimes in a name server's answer.
-func (e *expiry) note(answer []byte) {
+// note takes a query or a reply. It ignores one that is not whole.
+func (t *transcript) note(packed []byte) {
 	var message dnsmessage.Message
-	if message.Unpack(answer) != nil {
+	if message.Unpack(packed) != nil {
 		return
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, q := range message.Questions {
+		switch name := strings.ToLower(q.Name.String()); {
+		case q.Type != dnsmessage.TypeA:
+		case !message.Response:
+			t.open[name] = true
+		case message.RCode == dnsmessage.RCodeSuccess, message.RCode == dnsmessage.RCodeNameError:
+			delete(t.open, name)
+		}
+	}
 	for _, r := range message.Answers {
 		until := time.Now().Add(min(time.Duration(r.Header.TTL)*time.Second, maxNameLifetime))
-		if e.first.IsZero() || until.Before(e.first) {
-			e.first = until
+		if t.expiry.IsZero() || until.Before(t.expiry) {
+			t.expiry = until
 		}
 	}
 }
@@ -200,7 +218,7 @@ func (e *expiry) note(answer []byte) {
 // nameSocket carries one query to one name server.
 type nameSocket struct {
 	*net.UDPConn
-	expiry   *expiry
+	seen     *transcript
 	patience time.Duration
 }
 
@@ -211,24 +229,33 @@ func (s *nameSocket) SetDeadline(t time.Time) error {
 	return s.UDPConn.SetDeadline(t)
 }
 
+func (s *nameSocket) Write(p []byte) (int, error) {
+	s.seen.note(p)
+	return s.UDPConn.Write(p)
+}
+
 func (s *nameSocket) Read(p []byte) (int, error) {
 	n, err := s.UDPConn.Read(p)
-	s.expiry.note(p[:n])
+	s.seen.note(p[:n])
 	return n, err
 }
 
-// nameStream carries one query over TCP, where an answer follows two bytes of length.
+// nameStream carries one query over TCP, where a message follows two bytes of length.
 type nameStream struct {
 	net.Conn
-	expiry   *expiry
+	seen     *transcript
 	received []byte
 }
 
+func (s *nameStream) Write(p []byte) (int, error) {
+	s.seen.note(p[min(lengthBytes, len(p)):])
+	return s.Conn.Write(p)
+}
+
 func (s *nameStream) Read(p []byte) (int, error) {
-	const lengthBytes = 2
 	n, err := s.Conn.Read(p)
 	if s.received = append(s.received, p[:n]...); len(s.received) > lengthBytes {
-		s.expiry.note(s.received[lengthBytes:]) // it ignores an answer that is not yet whole
+		s.seen.note(s.received[lengthBytes:])
 	}
 	return n, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -145,12 +146,47 @@ func TestTheZoneOfAPublicNameIsOneThatItsOwnerCannotInfluence(t *testing.T) {
 		"http://пример.рф":                    "xn--p1ai",
 		"http://p.team.svc.cluster.local":     "team.svc.cluster.local",
 		"http://nas.lan":                      "lan",
-		"http://nas:7500":                     "",
 		"http://" + someV4:                    "",
 		"http://[" + someV6 + "]:80":          "",
 	} {
 		if got := ZoneOf(url); got != want {
 			t.Errorf("the zone of %s is %q, want %q", url, got, want)
 		}
+	}
+}
+
+func TestANameWithNoDotIsTestedInItsSearchDomain(t *testing.T) {
+	for query, want := range map[string]string{
+		"nas.team.svc.cluster.local.": "team.svc.cluster.local",
+		"nas.corp.example.com.":       "corp.example.com",
+		"nas.":                        "", // there is no search list, or ndots is 0
+		"":                            "", // it is in the hosts file
+	} {
+		if got := zoneOf("http://nas:7500", func(string) string { return query }); got != want {
+			t.Errorf("where it is looked up as %q, its zone is %q, want %q", query, got, want)
+		}
+	}
+}
+
+// The name server of attic.internal is on the provider's machine, and has died with it.
+// See journal/bug-private-zone.md.
+//
+// Known issue (harm): A provider under a private top-level domain, such as `p.attic.internal`, does not fail
+// while the name servers of `attic.internal` are down. If they go down with it, it stays unverified and then becomes unproven.
+// To avoid it: List such a provider by address, or in the auditors' hosts files.
+func TestKnownBugAProviderCanHideBehindThePrivateZoneThatItServes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := New(Config{Resolve: func(_ context.Context, host string) ([]netip.Addr, error) {
+			return nil, &net.DNSError{Err: "no answer", Name: host, IsNotFound: !strings.Contains(host, ".attic.")}
+		}})
+		if !f.Resolves(t.Context(), ZoneOf("http://p.attic.org"), time.Second) {
+			t.Fatal("its reads do not count under a public name either")
+		}
+		if f.Resolves(t.Context(), ZoneOf("http://p.attic.internal"), time.Second) {
+			t.Fatal("the known bug did not show")
+		}
+	})
+	if !t.Failed() {
+		t.Skip("known bug: its reads do not count")
 	}
 }

@@ -13,15 +13,19 @@ import (
 
 // A probe shows an auditor that it can open a connection and fetch a reply of a challenge's
 // size. A full queue may drop large packets and still pass a handshake's small ones.
-// A probe has no TLS, so it costs the peer little, and anyone may send one.
+// A probe has no TLS handshake, so it costs the peer little, and anyone may send one.
 const (
-	probeRequest    = "PROBE" // as long as the header of a TLS record
+	// probeRequest is the header of a TLS record that is too long. Go's TLS server
+	// answers it with an alert, so even a peer that knows no probes sends something.
+	probeRequest    = "\x16\x03\x01\xff\xff"
+	tlsAlert        = 0x15 // the first byte of that alert
 	probeReplyBytes = 2 << 10
 )
 
 var (
-	probeReply = make([]byte, probeReplyBytes)
-	errProbed  = errors.New("the connection was a probe")
+	probeReply  = make([]byte, probeReplyBytes)
+	errProbed   = errors.New("the connection was a probe")
+	errNotAPeer = errors.New("the reply to a probe is not a peer's")
 )
 
 // Addresses returns where an auditor may be listening.
@@ -36,9 +40,9 @@ func (n *Network) Addresses(a *mesh.Auditor) []string {
 	return []string{a.Peer}
 }
 
-// Probe sends a probe on a new connection to a peer's port, and closes that. It fails
-// only if the peer does not react within the given time. A peer that hangs up has reacted: it
-// may be crowded, or older than probes, and neither is the caller's trouble.
+// Probe sends a probe on a new connection to a peer's port, and closes that. The reply must
+// begin with the alert, since a firewall or proxy can accept a connection and then hang up.
+// It must also end within the given time. A peer may end it early by hanging up.
 func Probe(conn net.Conn, within time.Duration) error {
 	defer conn.Close()
 	if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
@@ -48,10 +52,16 @@ func Probe(conn net.Conn, within time.Duration) error {
 	if err == nil {
 		_, err = io.WriteString(conn, probeRequest)
 	}
+	var first [1]byte
 	if err == nil {
-		_, err = io.CopyN(io.Discard, conn, probeReplyBytes)
+		_, err = io.ReadFull(conn, first[:])
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if err != nil {
+		return err
+	} else if first[0] != tlsAlert {
+		return errNotAPeer
+	}
+	if _, err := io.CopyN(io.Discard, conn, probeReplyBytes-1); errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
 	return nil
@@ -63,7 +73,7 @@ func isProbe(err error) bool {
 	return ok && string(header.RecordHeader[:]) == probeRequest
 }
 
-// answerProbe replies, and waits for the caller to hang up. It returns errProbed.
+// answerProbe sends what follows the alert, and waits for the caller to hang up. It returns errProbed.
 func answerProbe(conn net.Conn) error {
 	if _, err := conn.Write(probeReply); err == nil {
 		_, _ = conn.Read(make([]byte, 1))

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -22,21 +23,22 @@ func TestAProbeGetsItsReplyAndIsNoRefusedHandshake(t *testing.T) {
 	}
 }
 
-func TestAProbeFailsOnlyIfThePeerDoesNotReactInTime(t *testing.T) {
+func TestAProbePassesOnlyIfThePeerItselfRepliesInTime(t *testing.T) {
+	skipRequest := func(conn net.Conn) { _, _ = io.ReadFull(conn, make([]byte, len(probeRequest))) }
+	refuse := func(conn net.Conn) { _ = tls.Server(conn, new(tls.Config)).Handshake() }
 	for name, c := range map[string]struct {
 		react func(net.Conn)
 		want  error
 	}{
-		"it hangs up":        {func(conn net.Conn) { _ = conn.Close() }, nil},
-		"it is silent":       {func(net.Conn) {}, os.ErrDeadlineExceeded},
-		"the reply is short": {func(conn net.Conn) { _, _ = conn.Write(probeReply[1:]) }, os.ErrDeadlineExceeded},
+		"a peer that knows no probes": {func(conn net.Conn) { refuse(conn); _ = conn.Close() }, nil},
+		"a firewall that hangs up":    {func(conn net.Conn) { skipRequest(conn); _ = conn.Close() }, io.EOF},
+		"a proxy's error page":        {func(conn net.Conn) { skipRequest(conn); _, _ = io.WriteString(conn, "HTTP/1.1 503") }, errNotAPeer},
+		"silence":                     {skipRequest, os.ErrDeadlineExceeded},
+		"a reply whose end is lost":   {func(conn net.Conn) { refuse(conn); _, _ = conn.Write(probeReply[:probeReplyBytes/2]) }, os.ErrDeadlineExceeded},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
-			go func() {
-				_, _ = io.ReadFull(theirs, make([]byte, len(probeRequest)))
-				c.react(theirs)
-			}()
+			go c.react(theirs)
 			if err := Probe(ours, time.Second); !errors.Is(err, c.want) {
 				t.Errorf("%s: got %v", name, err)
 			}
