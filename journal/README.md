@@ -151,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 
 - [accept-loss-other-disk](bug-accept-loss-other-disk.md): `accept-loss` also unlinked a disk that was only unmounted.
 - [accept-loss-sudo](bug-accept-loss-sudo.md): `accept-loss` did not bring a provider back, under sudo or for a bucket.
+- [admission-unconfirmed](bug-admission-unconfirmed.md): Auditors carried an admission that nothing confirmed.
 - [admissions-crowded-out](bug-admissions-crowded-out.md): One provider kept all others' admissions out.
 - [adoption-slips](bug-adoption-slips.md): A change that arrived at cutoff kept the epoch's earlier ones from being adopted.
 - [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
@@ -209,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
 - [empty-auditor-follows-retired](bug-empty-auditor-follows-retired.md): An auditor with an empty folder followed retired auditors.
 - [empty-founders](bug-empty-founders.md): Founders with empty folders found the mesh again.
+- [empty-volume](bug-empty-volume.md): An empty volume was taken for the deletion of all its files.
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
@@ -239,7 +241,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [get-ignores-signals](bug-get-ignores-signals.md): `get` ignored SIGINT and SIGTERM while its pipe was full.
 - [get-slow-winner](bug-get-slow-winner.md): `get` stayed with a slow holder while a fast one was idle.
 - [get-to-stdout-link](bug-get-to-stdout-link.md): `get -o` replaced a link to standard output.
+- [half-an-answer](bug-half-an-answer.md): Half of a resolver's answer was taken for all of it.
+- [half-done-move-raises-copies](bug-half-done-move-raises-copies.md): An upgrade in the middle of a move raised the number of copies.
 - [handover-head-deleted](bug-handover-head-deleted.md): One failed read deleted the head of a handover for good.
+- [hang-up-passed-probe](bug-hang-up-passed-probe.md): A firewall that reset connections after the handshake passed every probe.
 - [hash-copy-same-size](bug-hash-copy-same-size.md): `hash --copy` left a damaged copy of the right size.
 - [hash-keeps-damaged-upload](bug-hash-keeps-damaged-upload.md): `provider hash` listed an item whose stored upload was damaged.
 - [hash-own-inventory](bug-hash-own-inventory.md): `provider hash .` overwrote the owner's own `inventory.csv`.
@@ -263,9 +268,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [interpreter-too-large](bug-interpreter-too-large.md): A cheat was never convicted on a module that was too large to interpret.
 - [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
+- [inventory-mark-not-stored](bug-inventory-mark-not-stored.md): After `recover`, `drop PATH` gave up an item that an inventory had listed.
 - [inventory-misread](bug-inventory-misread.md): Inventories were imported with rows missing, or with wrong hashes or sizes.
 - [inventory-rows-above-header](bug-inventory-rows-above-header.md): An inventory's rows above its header were dropped.
 - [job-commands-omit](bug-job-commands-omit.md): `export` omitted held job pay, and `job batch` did not warn of a late verdict.
+- [job-inputs-fill-the-disk](bug-job-inputs-fill-the-disk.md): Job inputs filled the disks of all auditors, and stopped the mesh.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
@@ -273,9 +280,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
 - [key-in-backup](bug-key-in-backup.md): A secret key inside a tar, gzip or zip file was published.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
+- [key-in-xz-zstd-bzip2](bug-key-in-xz-zstd-bzip2.md): A secret key inside a zstd, xz or bzip2 file was published.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
 - [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
 - [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
+- [killed-place-fills-providers](bug-killed-place-fills-providers.md): After a killed place, the next run found no room.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
 - [late-moves-interfere](bug-late-moves-interfere.md): Other commands between the two runs of a late `move` upset it.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
@@ -294,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [memory-by-epoch](bug-memory-by-epoch.md): An auditor's peak memory seemed to rise by about 1 MB an epoch.
+- [mending-undoes-commands](bug-mending-undoes-commands.md): Mending undid moves, trimmed surplus copies, and never used a new provider.
 - [messages-name-wrong-cause](bug-messages-name-wrong-cause.md): Two messages gave advice that could not be followed.
 - [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
 - [mirror-in-app-site](bug-mirror-in-app-site.md): A mirror gave no proofs in a site that answers every path with its front page.
@@ -308,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
 - [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
 - [multipart-after-kill](bug-multipart-after-kill.md): A killed daemon left the parts of an upload in its bucket.
+- [name-with-no-dot](bug-name-with-no-dot.md): A broken resolver failed every provider whose name has no dot.
 - [named-server-unheard](bug-named-server-unheard.md): History was called absent without the word of the server that had it.
 - [names-lose-copies](bug-names-lose-copies.md): `place --copies 1` cut all the archive's names to one copy.
 - [names-without-items](bug-names-without-items.md): `place` skipped files that `archive files` lists.
@@ -338,6 +349,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [place-eio-loses-schedule](bug-place-eio-loses-schedule.md): One failed sync during `place` called off scheduled parameters.
 - [place-ignores-patience](bug-place-ignores-patience.md): `place` moved the copies of a provider that `repair` was waiting for.
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
+- [pool-member-admitted](bug-pool-member-admitted.md): A pool with one disk unmounted had its copies admitted as lost.
+- [private-zone](bug-private-zone.md): A provider can hide behind the private zone that it serves.
 - [probe-on-thin-line](bug-probe-on-thin-line.md): The archive gave up on sound idle providers over a thin line.
 - [proof-from-rival](bug-proof-from-rival.md): A server could remember a proof from a rival catalog.
 - [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
@@ -352,6 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [raise-lost-in-a-kill](bug-raise-lost-in-a-kill.md): A kill while a raise was signed again left the old rules.
 - [reaching-providers](bug-reaching-providers.md): Datagrams failed providers that connections would pass.
 - [readd-new-key](bug-readd-new-key.md): A new key by `remove` and `add` took an auditor out of its seat before adoption.
+- [readers-starve-a-held-input](bug-readers-starve-a-held-input.md): The fetchers of a held input could starve each other for good.
 - [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
 - [record-cut-off](bug-record-cut-off.md): Job records that only cut-off auditors hold are never paid.
 - [records-accepted-ahead](bug-records-accepted-ahead.md): Records that were accepted for a later epoch go unpaid after a change of charter.
@@ -368,6 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
+- [release-beside-move](bug-release-beside-move.md): Beside a move, release called a spare copy the only one.
 - [release-by-late-verdict](bug-release-by-late-verdict.md): `release` gave up the last real copy by a verdict that it knew to be late.
 - [release-hides-reports](bug-release-hides-reports.md): One release hid the reports of auditors that heard of it late.
 - [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
@@ -383,6 +398,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
 - [restore-is-not-the-import](bug-restore-is-not-the-import.md): `restore` gave a folder that never existed, or nothing.
+- [restore-mixes-deleted-folder](bug-restore-mixes-deleted-folder.md): `restore` of a deleted folder mixed old files into a newer subfolder.
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
 - [restore-over-new-file](bug-restore-over-new-file.md): `restore` overwrote files without `--overwrite`.
 - [restore-part-file](bug-restore-part-file.md): `restore` gave a truncated file if an unfinished read of it had been imported.
@@ -404,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
 - [samples-cleared-losses](bug-samples-cleared-losses.md): Samples and a provider's word cleared proved losses.
 - [samples-starve-claims](bug-samples-starve-claims.md): A backlog of sampled re-runs kept a caught cheat from being barred.
+- [search-and-word-ended-early](bug-search-and-word-ended-early.md): A search or the archive's word still allowed a second root.
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
@@ -454,5 +471,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
+- [whole-copy-stays-lost-at-daemon](bug-whole-copy-stays-lost-at-daemon.md): A whole copy stayed lost at a daemon that does not withdraw.
 - [wiped-called-outage](bug-wiped-called-outage.md): A wiped provider looked like an outage.
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
