@@ -40,6 +40,7 @@ func serveMesh(t *testing.T, epochs float64) *servedMesh {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
 	}))
 	t.Cleanup(holder.Close)
+	providers[0].URL = "http://127.0.0.1:1" // it is down, and a name would be sent to the machine's resolver
 	providers[1].Kind, providers[1].URL = catalog.Stock, holder.URL
 	m, founders := &servedMesh{t: t}, meshtest.New(4)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
