@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -24,10 +25,14 @@ import (
 // settle has a read meet any trouble with data, and waits for the tree files that are then built.
 func (d *daemon) settle(data []byte) {
 	d.serves(data)
+	d.awaitRebuilds()
+}
+
+func (d *daemon) awaitRebuilds() {
 	d.rebuilds.mu.Lock()
-	attempt := d.rebuilds.pending[content.ID(data)]
+	attempts := maps.Clone(d.rebuilds.pending)
 	d.rebuilds.mu.Unlock()
-	if attempt != nil {
+	for _, attempt := range attempts {
 		<-attempt.done
 	}
 }
@@ -116,6 +121,7 @@ func (v *volunteer) intact(i int) bool {
 
 // disturb makes one random change, and names it.
 func (v *volunteer) disturb() string {
+	v.awaitRebuilds() // a tree file that is still being built would race with the change
 	i := v.random.IntN(len(v.data))
 	write := func(path string, data []byte) { check(v.t, ignoreMissing(os.WriteFile(path, data, 0o644))) }
 	switch tree := v.folder.path(content.TreePath(v.id(i))); v.random.IntN(9) {

@@ -23,6 +23,7 @@ func simulate(t *testing.T, epochs mesh.Epoch, scenarios map[string]scenario, go
 	if testing.Short() && epochs > holdEpochs {
 		t.Skip("each scenario takes tens of seconds")
 	}
+	t.Parallel()
 	for name, sc := range scenarios {
 		if *design != "" {
 			sc.edit = func(f *Fetch) {
@@ -81,6 +82,7 @@ func TestAnHonestProviderWithASlowLineIsPaidAt300Auditors(t *testing.T) {
 // epochs. With a third of the auditors lying for it, that can be dozens of epochs.
 // To avoid it: Keep a second copy of every item on which jobs run.
 func TestKnownBugLiarsKeepACheatThatStallsPaid(t *testing.T) {
+	t.Parallel()
 	cheat := scenario{uplink: 2 * mbit, jobs: 20, wrongPercent: 50, stalls: true, liars: 99, lie: batch.Unserved}
 	s := newSim(1, cheat).run(2 * docket.Lifetime)
 	if s.barred+s.firstHeld != 0 {
@@ -93,6 +95,7 @@ func TestKnownBugLiarsKeepACheatThatStallsPaid(t *testing.T) {
 // uplink cannot send one input in about an epoch.
 // To avoid it: Keep a second copy of every item on which jobs run, or take no jobs on such a line.
 func TestKnownBugAnHonestSoleHolderOnAVerySlowLineForfeitsItsPay(t *testing.T) {
+	t.Parallel()
 	s := newSim(0, scenario{uplink: mbit / 5, jobs: 20}).run(2 * holdEpochs)
 	if s.forfeited == 0 {
 		t.Fatalf("the known bug did not show: %v", s)
