@@ -341,6 +341,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [one-stall-hides-history](bug-one-stall-hides-history.md): After one stalled request, a mirror skipped all older history.
 - [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
+- [packed-files-refused](bug-packed-files-refused.md): The search for keys refuses two kinds of harmless file.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [passed-over-change-unlisted](bug-passed-over-change-unlisted.md): `status` saw no problem while verdicts passed over a change.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
