@@ -71,7 +71,7 @@ func showMirrored(cmd *cobra.Command, result client.MirrorResult) error {
 	return show(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "The mirror is at epoch %d, with %d new verdicts.\n", result.Latest, result.Copied)
 		if result.Deleted > 0 {
-			fmt.Fprintf(w, "Deleted %d verdicts that were older than --keep.\n", result.Deleted)
+			fmt.Fprintf(w, "It deleted %d verdicts that were older than --keep.\n", result.Deleted)
 		}
 		if result.Mended > 0 {
 			fmt.Fprintf(w, "Mended %d damaged or incomplete verdicts and catalog files.\n", result.Mended)

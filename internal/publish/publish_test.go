@@ -151,6 +151,9 @@ func TestRetentionKeepsWhatRecomputingAndFollowingNeed(t *testing.T) {
 	if got, want := files(m.Root), strings.Fields("2/head 5/head 5/inputs 5/table 6/head 6/inputs 6/table"); !slices.Equal(got, want) {
 		t.Errorf("kept %v", got)
 	}
+	if first, again := m.Published.TakeDeleted(), m.Published.TakeDeleted(); first != 1 || again != 0 {
+		t.Errorf("since it was opened it counts %d deleted verdicts, and then %d; only verdict 4 was", first, again)
+	}
 	if w := request(m.Handler(), http.MethodGet, layout.Proof(1)+"?provider=0"); w.Code != http.StatusNotFound {
 		t.Errorf("a proof of a dropped epoch gets %d", w.Code)
 	}
