@@ -252,6 +252,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
 - [hash-takes-sibling-prefix](bug-hash-takes-sibling-prefix.md): `hash films --bucket` also published `films-private/`.
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
+- [health-check-outlives-daemon](bug-health-check-outlives-daemon.md): A health check wrote to the store after the daemon was closed.
 - [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
 - [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
 - [held-job-too-slow](bug-held-job-too-slow.md): A held job that is too slow for auditors is never freed.

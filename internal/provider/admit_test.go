@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -212,11 +213,21 @@ func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
 	}
 }
 
-// crash puts a new daemon, on the same store and notes, in the old one's place.
+// crash puts a new daemon on the same store in the old one's place. It gets a copy of the
+// notes as they are now, since the old one saves its own again as it stops, at some later moment.
 func (o *owning) crash() {
+	folder, config := o.folder, o.config
+	config.Notes = o.t.TempDir()
+	notes, err := os.ReadDir(o.config.Notes)
+	check(o.t, ignoreMissing(err))
+	for _, note := range notes {
+		data, err := os.ReadFile(filepath.Join(o.config.Notes, note.Name()))
+		if check(o.t, ignoreMissing(err)); err == nil { // a temporary file may have gone
+			check(o.t, os.WriteFile(filepath.Join(config.Notes, note.Name()), data, 0o600))
+		}
+	}
 	o.stop()
 	o.Server.Close()
-	folder, config := o.folder, o.config
 	o.daemon = start(o.t, func(c *Config) { *c = config })
 	o.folder, o.address = folder, o.source.URL
 	o.admitter = o.newAdmitter(o.fakeVerdicts, o.admitter.schedule, o.admitter.log)

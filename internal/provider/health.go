@@ -23,6 +23,9 @@ const (
 // probePath is what the daemon writes to see whether its store takes uploads.
 const probePath = scratchDir + "/probe"
 
+// healthCheck is the key under which callers share one check.
+const healthCheck = "health"
+
 // readiness is what health checks carry from one to the next.
 type readiness struct {
 	doubtsWrites atomic.Bool // an upload has failed, and no probe has been written since
@@ -33,7 +36,7 @@ type readiness struct {
 // health returns why the daemon is not ready, if it is not. It returns in time
 // even if the store hangs.
 func (s *Server) health(ctx context.Context) error {
-	result := s.checking.DoChan("health", func() (any, error) {
+	result := s.checking.DoChan(healthCheck, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthLimit)
 		defer cancel()
 		if err := s.config.Store.health(ctx); err != nil {
@@ -54,6 +57,14 @@ func (s *Server) health(ctx context.Context) error {
 		return unavailable("the store has not answered for %v", healthLimit)
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// awaitHealthCheck waits for a check that has outlived its caller, unless the store hangs.
+func (s *Server) awaitHealthCheck() {
+	select {
+	case <-s.checking.DoChan(healthCheck, func() (any, error) { return nil, nil }):
+	case <-time.After(healthLimit):
 	}
 }
 

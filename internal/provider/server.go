@@ -124,9 +124,10 @@ func NewServer(config Config) *Server {
 	return s
 }
 
-// Close ends the processes that were kept for further jobs, and the building of tree files.
+// Close ends the processes that were kept for further jobs, and waits for the work that can still write to the store.
 func (s *Server) Close() {
 	s.sandbox.Close()
+	s.awaitHealthCheck()
 	s.rebuilds.close()
 }
 
