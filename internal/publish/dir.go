@@ -36,6 +36,9 @@ const preparedFile = "prepared/inputs"
 // Dir is a folder of published verdicts. One process may write it at a time.
 // Its methods are safe for concurrent use.
 type Dir struct {
+	// Bulletins is served beside the files.
+	Bulletins Board
+
 	deleted atomic.Int64 // see TakeDeleted
 
 	root    string

@@ -200,6 +200,12 @@ func (f *Follower) Charter(hash mesh.Hash, src Source) (*mesh.Charter, error) {
 	return s.charter, err
 }
 
+// Panel returns the panel of the charter with the given hash, from memory or from src.
+func (f *Follower) Panel(hash mesh.Hash, src Source) (*Panel, error) {
+	s, err := f.seat(hash, src)
+	return s.panel, err
+}
+
 func (f *Follower) seat(hash mesh.Hash, src Source) (seated, error) {
 	if s, ok := f.recall(hash); ok {
 		return s, nil
