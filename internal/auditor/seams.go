@@ -37,6 +37,8 @@ type Seams struct {
 	// Incoming sees each message from a peer before the protocol does, and
 	// reports whether to pass it on. It must not change msg.
 	Incoming func(from mesh.AuditorID, msg []byte) bool
+	// OutgoingOn is Outgoing for alarms and bulletins, which neither hook above sees.
+	OutgoingOn func(channel peer.Channel, to mesh.AuditorID, msg []byte) []byte
 
 	// OpenStore replaces store.Open. It is called again after every failure.
 	OpenStore func(dir string) (Store, store.Replay, error)
@@ -67,6 +69,8 @@ type Store interface {
 type Handle interface {
 	// Send queues raw bytes for a peer, past Seams.Outgoing.
 	Send(to mesh.AuditorID, lane peer.Lane, msg []byte)
+	// SendOn is Send for a channel, past Seams.OutgoingOn.
+	SendOn(channel peer.Channel, to mesh.AuditorID, msg []byte)
 	// Traffic returns the totals since the start.
 	Traffic() Traffic
 	// Audit returns the counts of reads since the start.

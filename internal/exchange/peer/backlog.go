@@ -17,6 +17,8 @@ type backlog struct {
 	own, common int
 	excess      int // the part of own that is counted in Network.excess
 	ignored     int // bytes sent since the peer last took a whole message
+	// channels count towards none of the totals above.
+	channels [channels]channelQueue
 }
 
 type parcel struct {

@@ -20,12 +20,13 @@ const (
 )
 
 // A frame is a kind, a big-endian 16-bit length and that many bytes. The kind
-// is a lane, with more set unless the frame ends its message. A ping and its
+// is a lane or a channel, with more set unless the frame ends its message. A ping and its
 // answer have their round in place of a length, and nothing more. A heartbeat is
 // any three bytes whose first two bits are 01.
 const (
 	headerSize    = 3
 	more          = 0x80
+	frameKinds    = lanes + Lane(channels)
 	kindPing      = 0x10
 	kindAnswer    = 0x11
 	kindHeartbeat = 0x40
@@ -53,8 +54,8 @@ type frameReader struct {
 	maxMessage int
 	pinged     func(kind byte, round uint16)
 	header     [headerSize]byte
-	partial    [lanes][][]byte // whole chunks
-	size       int             // of the last frame
+	partial    [frameKinds][][]byte // whole chunks
+	size       int                  // of the last frame
 }
 
 // next reads one frame. If that completes a message, msg is not nil.
@@ -72,11 +73,15 @@ func (f *frameReader) next() (lane Lane, msg []byte, err error) {
 		return 0, nil, nil
 	}
 	lane = Lane(kind &^ more)
-	if lane >= lanes || size > chunkSize || (kind&more != 0 && size != chunkSize) {
+	if lane >= frameKinds || size > chunkSize || (kind&more != 0 && size != chunkSize) {
 		return 0, nil, fmt.Errorf("malformed frame: kind %#x with %d bytes", kind, size)
 	}
-	if len(f.partial[lane])*chunkSize+size > f.maxMessage {
-		return 0, nil, fmt.Errorf("message is over the limit of %d bytes", f.maxMessage)
+	limit := f.maxMessage
+	if lane >= lanes {
+		limit = MaxChannelMessage
+	}
+	if len(f.partial[lane])*chunkSize+size > limit {
+		return 0, nil, fmt.Errorf("message is over the limit of %d bytes", limit)
 	}
 	f.size, msg = size, make([]byte, size)
 	if _, err := io.ReadFull(f.r, msg); err != nil {

@@ -6,20 +6,26 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
 	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// protocolPrefix carries the version of the frame format. With the mesh's ID
-// it is the ALPN name, which both ends must share.
-const protocolPrefix = "auditmesh/1/"
+// A prefix carries the version of the frame format. With the mesh's ID it is an
+// ALPN name, of which both ends must share one. Version 2 adds the channels.
+const (
+	protocolPrefix = "auditmesh/1/"
+	channelsPrefix = "auditmesh/2/"
+)
 
 var (
 	errStranger   = errors.New("key is not in the roster")
@@ -38,7 +44,11 @@ func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
 // tlsConfig accepts the other end if check accepts its key. TLS itself proves
 // that the other end holds that key.
 func (n *Network) tlsConfig(check func(key keys.SignKey) error) *tls.Config {
-	protocol := fmt.Sprintf("%s%x", protocolPrefix, n.cfg.Mesh[:])
+	id := hex.EncodeToString(n.cfg.Mesh[:])
+	protocols := []string{channelsPrefix + id, protocolPrefix + id}
+	if n.cfg.withoutChannels {
+		protocols = protocols[1:]
+	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	var certs []tls.Certificate
@@ -50,11 +60,11 @@ func (n *Network) tlsConfig(check func(key keys.SignKey) error) *tls.Config {
 		Certificates:           certs,
 		ClientAuth:             tls.RequireAnyClientCert,
 		InsecureSkipVerify:     true, // the roster vouches for keys, in VerifyConnection
-		NextProtos:             []string{protocol},
+		NextProtos:             protocols,
 		CurvePreferences:       []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != protocol {
+			if !slices.Contains(protocols, state.NegotiatedProtocol) {
 				return errors.New("peer belongs to another mesh or speaks another version")
 			}
 			key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -80,7 +90,7 @@ func (n *Network) call(r *remote, addr string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLink(r, sock, conn), nil
+	return negotiatedLink(r, sock, conn), nil
 }
 
 // Identify returns the key that a member of this mesh shows at an address. It
@@ -149,7 +159,14 @@ func (n *Network) answer(ctx context.Context, raw net.Conn) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLink(r, sock, conn), nil
+	return negotiatedLink(r, sock, conn), nil
+}
+
+// negotiatedLink returns the link for a finished handshake.
+func negotiatedLink(r *remote, sock *socket, conn *tls.Conn) *link {
+	l := newLink(r, sock, conn)
+	l.hasChannels = strings.HasPrefix(conn.ConnectionState().NegotiatedProtocol, channelsPrefix)
+	return l
 }
 
 // shake runs steps within the handshake's time limit, and closes the socket if they fail.

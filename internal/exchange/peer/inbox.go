@@ -102,6 +102,17 @@ func (in *inbox) deliver(ctx context.Context, peer mesh.AuditorID, lane Lane, ms
 	return nil
 }
 
+// offer queues a channel's message, or drops it if the peer is over its quota.
+func (in *inbox) offer(peer mesh.AuditorID, msg []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if box := in.boxes[peer]; box.size < channelQuota {
+		box.queues[Urgent] = append(box.queues[Urgent], msg)
+		box.size += len(msg) + messageOverhead
+		in.schedule(box)
+	}
+}
+
 // awaitRoom waits until the peer is within its quota.
 func (in *inbox) awaitRoom(ctx context.Context, peer mesh.AuditorID) error {
 	in.mu.Lock()
@@ -172,10 +183,12 @@ func (in *inbox) resume(box *mailbox) {
 // Rest holds back a peer's further events for a time. Call it while handling
 // one of them. Once its quota is full, nothing more is read from the peer,
 // and it gets no new connection.
-func (n *Network) Rest(peer mesh.AuditorID, d time.Duration) {
-	n.inbox.mu.Lock()
-	defer n.inbox.mu.Unlock()
-	n.inbox.boxes[peer].rest = d
+func (n *Network) Rest(peer mesh.AuditorID, d time.Duration) { n.inbox.setRest(peer, d) }
+
+func (in *inbox) setRest(peer mesh.AuditorID, d time.Duration) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.boxes[peer].rest = d
 }
 
 // take returns the peer's next event, or the zero Event if it has none.

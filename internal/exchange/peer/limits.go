@@ -21,6 +21,10 @@ const (
 	// inboxQuota is what one peer may have waiting to be handled, besides the
 	// message being read. Past it we stop reading, and TCP pushes back.
 	inboxQuota = 32 << 10
+	// A channel's message is dropped if channelBacklog bytes of that channel wait
+	// to be sent to the peer, or channelQuota bytes from it wait to be handled.
+	channelBacklog = 2 * MaxChannelMessage
+	channelQuota   = 128 << 10
 	// messageOverhead is added to a message's size in both queues, so that
 	// empty messages are not free.
 	messageOverhead = 64

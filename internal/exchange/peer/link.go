@@ -20,6 +20,8 @@ type link struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
+	// hasChannels says that both ends know the frames of channels.
+	hasChannels bool
 
 	// stalled is set while we are the ones not reading.
 	stalled atomic.Bool
@@ -103,10 +105,17 @@ func (l *link) takeFrames(dst []byte) []byte {
 		dst, l.beatDue = append(dst, heartbeat...), false
 	}
 	dst = l.pings.takeFrames(dst, l.remote.network.round.Load())
-	for lane := range lanes {
-		for len(l.backlog.queues[lane]) > 0 && len(dst) < chunkSize {
-			dst = l.backlog.takeFrame(dst, lane)
+	b := &l.backlog
+	for len(b.queues[Urgent]) > 0 && len(dst) < chunkSize {
+		dst = b.takeFrame(dst, Urgent)
+	}
+	for c := range channels {
+		for len(b.channels[c].messages) > 0 && len(dst) < chunkSize {
+			dst = b.channels[c].takeFrame(dst, c)
 		}
+	}
+	for len(b.queues[Bulk]) > 0 && len(dst) < chunkSize {
+		dst = b.takeFrame(dst, Bulk)
 	}
 	l.account()
 	return dst
@@ -129,6 +138,12 @@ func (l *link) readLoop() error {
 		err = l.remote.budget.WaitN(l.ctx, frames.size+messageCost)
 		if l.remote.Standby {
 			msg = nil
+		}
+		if err == nil && msg != nil && lane >= lanes {
+			if l.hasChannels {
+				network.ports[lane-lanes].inbox.offer(l.remote.ID, msg)
+			}
+			undelivered, msg = undelivered-len(msg), nil
 		}
 		if err == nil && msg != nil {
 			err = network.inbox.deliver(l.ctx, l.remote.ID, lane, msg)

@@ -40,6 +40,9 @@ type Config struct {
 	// Heartbeat is how often each peer is sent a sign of life. All members must have the same.
 	Heartbeat time.Duration
 	Log       *slog.Logger
+
+	// withoutChannels makes a test's network offer only version 1 of the frames.
+	withoutChannels bool
 }
 
 // Network is one auditor's connections. Its methods are safe for concurrent use.
@@ -50,6 +53,7 @@ type Network struct {
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
 	inbox   *inbox
+	ports   [channels]Port
 	lobby   *crowd.Room
 	excess  atomic.Int64 // queued bytes beyond each link's own allowance
 	sent    atomic.Uint64
@@ -74,6 +78,9 @@ func Start(cfg Config) (*Network, error) {
 		cfg: cfg, inbox: newInbox(), lobby: crowd.NewRoom(maxHandshakes),
 		turnstile: crowd.NewTurnstile(handshakeRate, handshakeBurst),
 		certs:     map[keys.SignKey]*tls.Certificate{},
+	}
+	for c := range channels {
+		n.ports[c] = Port{network: n, channel: c, inbox: newInbox()}
 	}
 	for _, secret := range cfg.Secrets {
 		cert, err := selfSigned(secret.TLSKey())

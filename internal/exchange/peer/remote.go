@@ -122,8 +122,15 @@ func (r *remote) detach(l *link, why error) {
 
 // announce tells the layer above of the member's link, which is nil if it has none.
 func (r *remote) announce(l *link) {
-	if !r.Standby {
-		r.network.inbox.connected(r.ID, l)
+	if r.Standby {
+		return
+	}
+	r.network.inbox.connected(r.ID, l)
+	if l != nil && !l.hasChannels {
+		l = nil
+	}
+	for c := range channels {
+		r.network.ports[c].inbox.connected(r.ID, l)
 	}
 }
 
