@@ -60,9 +60,13 @@ func (w *walk) unmounted(old names.File) bool {
 	return w.emptyMounts[old.Mount]
 }
 
-// isBareMountPoint reports whether a folder that was found only stands in for the one in the manifest.
-func (w *walk) isBareMountPoint(old names.File) bool {
-	return old.IsFolder() && !w.assumeDeleted && w.unmounted(old) && isEmptyFolder(old.Path)
+// isBareMountPoint reports whether a folder that was found only stands in for the one that was imported.
+// An empty file system that is mounted does so only if the archive has files that it lacks.
+func (w *walk) isBareMountPoint(old names.File, hadFiles func(folder string) bool) bool {
+	if !old.IsFolder() || w.assumeDeleted || !w.unmounted(old) || !isEmptyFolder(old.Path) {
+		return false
+	}
+	return !w.mounts[old.Mount] || hadFiles(old.Path)
 }
 
 // wasDeleted reports whether an entry that the walk has passed without finding it was

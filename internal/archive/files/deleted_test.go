@@ -208,3 +208,17 @@ func TestAFolderThatIsImportedAnewInsideADeletedOneGetsNoOldFiles(t *testing.T) 
 	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("out/set")))
 	wantRestored(f, "out", false, "set set/new set/new/a z")
 }
+
+func TestImportRecordsANewModeOfAnEmptyMountPoint(t *testing.T) {
+	defer func(system func() map[string]bool) { *files.MountPoints = system }(*files.MountPoints)
+	f := archivetest.NewFixture(t, 0)
+	check(t, os.Mkdir(f.DataPath("volume"), 0o755))
+	mounts := map[string]bool{"/": true, must(filepath.EvalSymlinks(f.DataPath("volume"))): true}
+	*files.MountPoints = func() map[string]bool { return mounts }
+	f.Reimport()
+	check(t, os.Chmod(f.DataPath("volume"), 0o700))
+	f.Reimport()
+	if got := archivetest.Entries(f.Archive)[1]; got.Mode&0o777 != 0o700 {
+		t.Errorf("%s has the mode %o", got.Path, got.Mode)
+	}
+}

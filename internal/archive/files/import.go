@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -287,7 +289,7 @@ func (im *importer) pair(ctx context.Context, files iter.Seq[[]names.File], entr
 		case ctx.Err() != nil:
 		case found == nil:
 			e.deleted = im.walk.wasDeleted(old[0])
-		case old != nil && im.walk.isBareMountPoint(old[0]):
+		case old != nil && im.walk.isBareMountPoint(old[0], im.hadFiles):
 		case !found[0].IsRegular():
 			e.found = &found[0]
 		case old != nil && old[0].VouchesFor(found[0]):
@@ -301,6 +303,16 @@ func (im *importer) pair(ctx context.Context, files iter.Seq[[]names.File], entr
 		entries <- e
 	}
 	return err
+}
+
+// hadFiles reports whether the last import found anything in a folder. If the names cannot be read, it may have.
+func (im *importer) hadFiles(folder string) bool {
+	return names.Tree(im.archive, filepath.Clean(folder), func(f names.File) error {
+		if f.Path != folder && f.Deleted == 0 {
+			return fs.ErrExist
+		}
+		return nil
+	}) != nil
 }
 
 func (im *importer) hash(ctx context.Context, f *names.File) error {
