@@ -21,7 +21,7 @@ The daemon now stops only if another server answers in its place. The auditor wa
 | Count a 404 only with the daemon's header | Every provider that has not upgraded would fail for any large loss. |
 | Remove the daemon's own test | Only that test stops a forgotten daemon when a tunnel answers 404 for the new machine. |
 
-**Left open.** A forgotten daemon of an earlier release makes no such test, so that tunnel still confirms its admissions: `TestKnownBugATunnelsNotFoundConfirmsAForgottenDaemonsAdmission`.
+**Left open.** A forgotten daemon of an earlier release makes no such test, so that tunnel still confirms its admissions. [bug-tunnel-confirms-admission.md](bug-tunnel-confirms-admission.md) has since closed that.
 Auditors of an earlier release test nothing. An earlier daemon's admission is dropped if the sample has a copy that is damaged in the middle, which leaves those losses to the votes.
 
 **Tests.** `TestOnlyAnAnswerAtTheAddressConfirmsALossOrAReturn`, `TestADaemonThatCannotReachItsOwnAddressAdmitsAndWithdraws` and `TestAnAdmissionIsDroppedUnlessTheAddressConfirmsIt`.

@@ -18,4 +18,4 @@ In the same test, none of 18 copies was marked lost in four verdicts, and all 18
 **Cost.** A file that is really deleted from a pool waits for the archive's patience, or for `accept-loss`. The accepted copies are kept in memory only. A verdict that lists them keeps them lost,
 but a daemon that restarts is not ready until they are replaced or `accept-loss` is run again.
 
-**Left open.** A pool behind NFS, SMB or a virtual machine's shared folder looks like one disk: `TestKnownBugAPoolBehindAShareCountsAsOneDisk`.
+**Superseded** in part by [bug-pool-behind-share.md](bug-pool-behind-share.md): the daemon now lists the file systems that are whole, and not the pools.

@@ -146,7 +146,7 @@ func (a *admitter) step(ctx context.Context) error {
 	if own := &a.server.own; own.missedAt.Load() != nil && a.holdsAll(ctx, dueBy) {
 		own.missedAt.Store(nil) // a store that was begun here has been filled, as on a new machine
 	}
-	if a.acceptLosses(ctx) {
+	if a.acceptLosses(ctx, dueBy) {
 		a.nextScan = time.Time{}
 	}
 	if fresh := a.check(ctx, slices.Values(suspects), dueBy); fresh || !time.Now().Before(a.nextScan) {

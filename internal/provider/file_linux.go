@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
-	"slices"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -50,23 +48,4 @@ func stampOf(system unix.Fsid, inode uint64, born unix.StatxTimestamp) string {
 		return noStamp
 	}
 	return fmt.Sprintf("%x.%x-%d-%d.%d", uint32(system.Val[0]), uint32(system.Val[1]), inode, born.Sec, born.Nsec)
-}
-
-// poolTypes are the file systems that show several disks as one. shfs is Unraid's.
-var poolTypes = []string{"fuse.mergerfs", "fuse.mhddfs", "fuse.unionfs", "fuse.unionfs-fuse", "fuse.shfs"}
-
-// inPool reports whether a folder is on one of poolTypes.
-func inPool(dir string) (bool, error) {
-	var stat unix.Stat_t
-	var system unix.Statfs_t
-	if err := cmp.Or(unix.Stat(dir, &stat), unix.Statfs(dir, &system)); err != nil {
-		return false, &fs.PathError{Op: "stat", Path: dir, Err: err}
-	}
-	if system.Type != unix.FUSE_SUPER_MAGIC {
-		return false, nil
-	}
-	all, err := mountinfo.GetMounts(nil)
-	return slices.ContainsFunc(all, func(m *mountinfo.Info) bool {
-		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == stat.Dev && slices.Contains(poolTypes, m.FSType)
-	}), err
 }

@@ -29,6 +29,3 @@ func folderStamp(dir string) (string, error) {
 	}
 	return fmt.Sprintf("%d-%d", stat.Ino, stat.Btim.Nano()), nil
 }
-
-// inPool knows of no pools outside Linux.
-func inPool(string) (bool, error) { return false, nil }

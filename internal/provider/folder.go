@@ -20,6 +20,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/volume"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
@@ -30,8 +31,8 @@ type Folder struct {
 	root  string
 	disks *disks
 	trees trees
-	// inPool is replaced in tests, which cannot mount one.
-	inPool func(dir string) (bool, error)
+	// wholeVolume is volume.Whole. Tests replace it, since they cannot mount a share.
+	wholeVolume func(dir string) (bool, error)
 	// away is an item whose disk was absent, if one has been met.
 	away atomic.Pointer[mesh.ItemID]
 	// fromMemory is held by the one read that goes through no lane. Even memory can wait
@@ -65,7 +66,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), inPool: inPool}
+	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), wholeVolume: volume.Whole}
 	sweepScratch(f)
 	_ = makeFolder(f.path(pruneLockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil

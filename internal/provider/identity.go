@@ -93,9 +93,8 @@ type ownStore struct {
 	awaitedSince atomic.Pointer[time.Time]
 	marking      rate.Sometimes
 	changing     sync.Mutex // held while the identity or its note is written
-	// newlyAccepted is set from `accept-loss` until the admitter has filled acceptedLosses, a set of item IDs.
-	newlyAccepted  atomic.Bool
-	acceptedLosses sync.Map
+	// newlyAccepted is set from `accept-loss` until the admitter has withheld the copies that it covers.
+	newlyAccepted atomic.Bool
 }
 
 // predates reports whether the daemon's store had items before another was begun.

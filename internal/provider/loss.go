@@ -147,7 +147,6 @@ func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) err
 	}
 	if err == nil {
 		s.suspects.clear(id)
-		s.own.acceptedLosses.Delete(id)
 	}
 	return err
 }

@@ -6,11 +6,17 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/volume"
 )
+
+// mountedAs makes the store's file system seem to be of a type.
+func (d *daemon) mountedAs(kind string) {
+	d.folder.wholeVolume = func(string) (bool, error) { return volume.WholeType(kind, d.folder.root), nil }
+}
 
 func TestACopyThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
 	o := startOwning(t)
-	o.folder.inPool = func(string) (bool, error) { return true, nil }
+	o.mountedAs("fuse.mergerfs")
 	o.remove(0)
 	o.overwrite(content.ItemPath(o.id(1)), 40_000)
 	if absent, damaged := o.serves(o.data[0]), o.serves(o.data[1]); absent != mesh.NoAnswer || damaged != mesh.BadData {
@@ -40,7 +46,7 @@ func TestACopyThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
 func TestAHashedFileThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
 	d, data := start(t, func(c *Config) {
 		store := c.Store.(*Folder)
-		store.inPool = func(dir string) (bool, error) { return !within(dir, store.path("v1")), nil }
+		store.wholeVolume = func(dir string) (bool, error) { return within(dir, store.path("v1")), nil }
 	}), randomBytes(1, 3000)
 	check(t, os.Remove(d.hashBeside(data)))
 	d.expect("absent", data, mesh.NoAnswer, "unknown", false)
@@ -48,14 +54,37 @@ func TestAHashedFileThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing
 	d.expect("accepted", data, mesh.BadData, "lost", true)
 }
 
-// Known issue (harm): A daemon cannot see that its store is a pool of disks if it reaches the pool through a network
-// share or a virtual machine. It then admits the copies on a disk that is not mounted as lost.
-// To avoid it: Mount the pool only when all its disks are mounted.
-func TestKnownBugAPoolBehindAShareCountsAsOneDisk(t *testing.T) {
-	o := startOwning(t)
-	check(t, os.Rename(o.folder.path(content.ItemPath(o.id(0))), t.TempDir()+"/unmounted"))
-	if o.lost(o.data[0]) == "lost" {
-		t.Skip("known bug: a file on an absent disk looks like a deleted one")
+func TestAbsenceProvesALossOnlyOnAFileSystemThatIsKnownToBeWhole(t *testing.T) {
+	for want, kinds := range map[string][]string{
+		"lost":    {"ext4", "zfs", "fuseblk", "apfs"},
+		"unknown": {"nfs4", "cifs", "smbfs", "9p", "virtiofs", "vboxsf", "fuse.sshfs", "overlay", "one that is yet to be written"},
+	} {
+		for _, kind := range kinds {
+			o := startOwning(t)
+			o.mountedAs(kind)
+			check(t, os.Rename(o.folder.path(content.ItemPath(o.id(0))), t.TempDir()+"/unmounted"))
+			if got := o.lost(o.data[0]); got != want {
+				t.Errorf("a copy that is absent from %s is %s, want %s", kind, got, want)
+			}
+		}
 	}
-	t.Fatal("absence proves no loss: make this a test, and remove the known issue")
+}
+
+func TestALossThatWasAcceptedOnAShareOutlastsARestart(t *testing.T) {
+	o := startOwning(t)
+	o.mountedAs("nfs4")
+	o.remove(0)
+	_, err := o.folder.AcceptLoss(t.Context())
+	check(t, err)
+	check(t, o.identify(t.Context()))
+	o.expectAdmitted("after accept-loss", o.id(0))
+
+	o.remove(1)
+	restarted := NewServer(o.config)
+	defer restarted.Close()
+	for i, want := range []bool{true, false} {
+		if lost, err := restarted.Lost(t.Context(), o.id(i), 50_000); lost != want {
+			t.Errorf("copy %d: lost is %t, with %v", i, lost, err)
+		}
+	}
 }

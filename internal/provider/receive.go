@@ -66,7 +66,6 @@ func (s *Server) receive(w http.ResponseWriter, r *http.Request, id mesh.ItemID,
 		return err // the disk was changed meanwhile
 	}
 	s.suspects.clear(id)
-	s.own.acceptedLosses.Delete(id)
 	s.withheld.foundWhole(id)
 	s.metrics.stored.Add(float64(size))
 	w.WriteHeader(http.StatusNoContent)

@@ -21,9 +21,9 @@ import (
 // noStamp is the stamp of a folder whose file system has nothing to tell it from another disk's.
 const noStamp = "none"
 
-// stamp returns the stamp of a hashed folder. One in a pool has none, since it may lie on several disks.
+// stamp returns the stamp of a hashed folder. One that may lie on several disks has none.
 func (f *Folder) stamp(dir string) (string, error) {
-	if pooled, err := f.inPool(dir); pooled || err != nil {
+	if whole, err := f.wholeVolume(dir); !whole || err != nil {
 		return noStamp, err
 	}
 	return folderStamp(dir)

@@ -62,6 +62,14 @@ func (w *withheld) foundWhole(id mesh.ItemID) {
 	}
 }
 
+// has reports whether a copy is withheld.
+func (w *withheld) has(id mesh.ItemID) bool {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	_, known := w.sizes[id]
+	return known
+}
+
 func (w *withheld) isWhole(id mesh.ItemID) bool {
 	w.mu.RLock()
 	defer w.mu.RUnlock()

@@ -13,13 +13,13 @@ import (
 )
 
 // ConfirmLost returns nil if a provider's listed address calls each item missing or damaged. Silence
-// confirms nothing. A 404 without the daemon's header does, since earlier daemons send none.
+// confirms nothing. Nor does a 404 without the daemon's header, which a tunnel may have sent.
 func (n *Network) ConfirmLost(ctx context.Context, charter *mesh.Charter, listed *catalog.Provider, items []catalog.Item) error {
 	return n.challengeAll(ctx, charter, listed, items, func(err error) error {
 		switch {
 		case err == nil:
 			return errors.New("it is served")
-		case fetch.OutcomeOf(err) == mesh.BadData || fetch.Denied(err):
+		case fetch.OutcomeOf(err) == mesh.BadData:
 			return nil
 		}
 		return err

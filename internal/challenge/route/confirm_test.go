@@ -54,12 +54,22 @@ func TestOnlyAnAnswerAtTheAddressConfirmsALossOrAReturn(t *testing.T) {
 	}
 }
 
-// Known issue (harm): A daemon of an earlier release that still runs after a move can get intact copies marked lost,
-// if a tunnel answers 404 for the new machine while that is down.
-// To avoid it: Stop the old daemon, or have the archive list a new key.
-func TestKnownBugATunnelsNotFoundConfirmsAForgottenDaemonsAdmission(t *testing.T) {
-	if lost, _ := confirms(t, serving(t, http.NotFoundHandler()), catalog.Item{Size: 1}); lost {
-		t.Skip("known bug: a tunnel's 404 looks like that of an earlier daemon")
+// A daemon that still runs after a move may admit losses while the new machine is down.
+func TestATunnelsNotFoundConfirmsNoAdmission(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusGone, http.StatusForbidden} {
+		tunnel := serving(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		if lost, _ := confirms(t, tunnel, catalog.Item{Size: 1}); lost {
+			t.Errorf("status %d without the daemon's header confirms a loss", status)
+		}
 	}
-	t.Fatal("a bare 404 confirms nothing: make this a test, and remove the known issue")
+}
+
+func TestADaemonWhoseDiskIsNotMountedConfirmsNoAdmission(t *testing.T) {
+	unmounted := serving(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(content.NoStoreHeader, "1")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	if lost, _ := confirms(t, unmounted, catalog.Item{Size: 1}); lost {
+		t.Error("a missing store confirms a loss")
+	}
 }
