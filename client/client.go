@@ -88,6 +88,9 @@ type Client struct {
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
 
+	bulletins    *remote.Bulletins
+	bulletinMark *bulletinMark
+
 	// refreshing has room for one search on behalf of reads and jobs.
 	refreshing chan struct{}
 	// fullThrough is the last epoch for which auditors had no room for job records.
@@ -117,6 +120,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	}
 	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
 	c.state = &state{dir: o.StateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
+	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, mesh: c.pool.Origin().Mesh}
 	return c, nil
 }
 
@@ -144,8 +148,9 @@ func (o *Options) complete(g *Genesis) (err error) {
 	return err
 }
 
-// Close releases idle connections. The client remains usable.
+// Close ends requests for bulletins, and releases idle connections. The client remains usable.
 func (c *Client) Close() {
+	c.bulletins.Cancel()
 	c.guarded.CloseIdleConnections()
 	c.kept.CloseIdle()
 }

@@ -1,6 +1,9 @@
 package client
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+)
 
 // CallEveryCatalogLarge lasts until the test ends.
 func CallEveryCatalogLarge(t *testing.T) {
@@ -10,13 +13,11 @@ func CallEveryCatalogLarge(t *testing.T) {
 }
 
 // Other tests expect equal holders in the order of their IDs.
-func init() { drawMargin, realMargin = func() uint32 { return 0 }, drawMargin }
+func init() { drawWait = func() float64 { return 1 } }
 
-var realMargin func() uint32
-
-// RankByChance gives clients their real ranking until the test ends.
+// RankByChance gives clients their real ranking, with a fixed seed, until the test ends.
 func RankByChance(t *testing.T) {
-	fixed := drawMargin
-	drawMargin = realMargin
-	t.Cleanup(func() { drawMargin = fixed })
+	fixed := drawWait
+	drawWait = rand.New(rand.NewPCG(1, 2)).ExpFloat64
+	t.Cleanup(func() { drawWait = fixed })
 }

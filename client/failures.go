@@ -10,12 +10,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// A provider can serve auditors well and clients badly, and no verdict shows
-// that. So one that failed this client is tried after the other passing holders
-// for failedFor, and one that was slow for slowFor.
+// A provider can serve auditors well and clients badly, and no verdict shows that. So one
+// that failed this client is held back, behind the other passing holders: for firstHold, and
+// holdGrowth times as long for each further strike. One that was slow is held back for slowFor.
 const (
-	failedFor = 24 * time.Hour
-	slowFor   = time.Hour
+	firstHold   = 30 * time.Second
+	holdGrowth  = 4
+	maxStrikes  = 7
+	longestHold = 24 * time.Hour
+	slowFor     = time.Hour
 )
 
 // failures records when each provider last failed a client of this state folder,
@@ -25,6 +28,22 @@ type failures struct {
 	Mesh    Hash                     `json:"mesh"`
 	Last    map[ProviderID]time.Time `json:"last"`
 	Slow    map[ProviderID]time.Time `json:"slow"`
+	// Strikes counts failures, apart from those during a hold. Each later success takes one away.
+	Strikes map[ProviderID]int `json:"strikes"`
+
+	now time.Time
+}
+
+// heldSince returns when a provider that is held back last failed, or else the zero time.
+func (f failures) heldSince(p ProviderID) time.Time {
+	hold := firstHold
+	for range min(f.Strikes[p], maxStrikes) - 1 {
+		hold *= holdGrowth
+	}
+	if last := f.Last[p]; f.now.Sub(last).Abs() < min(hold, longestHold) {
+		return last
+	}
+	return time.Time{}
 }
 
 func (c *Client) failuresPath() string { return filepath.Join(c.options.StateDir, "failures.json") }
@@ -41,22 +60,49 @@ func (c *Client) loadFailures() failures {
 		maps.DeleteFunc(recent, func(_ ProviderID, at time.Time) bool { return now.Sub(at).Abs() > limit })
 		return recent
 	}
-	return failures{stateVersion, meshID, within(failedFor, f.Last), within(slowFor, f.Slow)}
+	last, strikes := within(2*longestHold, f.Last), map[ProviderID]int{}
+	for p := range last {
+		strikes[p] = max(f.Strikes[p], 1)
+	}
+	return failures{stateVersion, meshID, last, within(slowFor, f.Slow), strikes, now}
 }
 
-// remember records that p has just failed, or else was slow.
-func (c *Client) remember(p ProviderID, failed bool) {
+// noteFailure records that p has just failed.
+func (c *Client) noteFailure(p ProviderID) {
+	c.editFailures(func(f failures) {
+		if f.heldSince(p).IsZero() {
+			f.Strikes[p] = min(f.Strikes[p]+1, maxStrikes)
+		}
+		f.Last[p] = f.now
+	})
+}
+
+// noteSlowness records that p has just been slow.
+func (c *Client) noteSlowness(p ProviderID) {
+	c.editFailures(func(f failures) { f.Slow[p] = f.now })
+}
+
+// noteSuccess takes a strike from p, unless it is held back.
+func (c *Client) noteSuccess(p ProviderID) {
+	c.editFailures(func(f failures) {
+		if !f.heldSince(p).IsZero() {
+			return
+		}
+		if f.Strikes[p]--; f.Strikes[p] <= 0 {
+			delete(f.Strikes, p)
+			delete(f.Last, p)
+		}
+	})
+}
+
+func (c *Client) editFailures(edit func(failures)) {
 	unlock, err := lock(c.options.StateDir, "failures.lock")
 	if err != nil {
 		return
 	}
 	defer unlock()
 	f := c.loadFailures()
-	if failed {
-		f.Last[p] = c.options.Now()
-	} else {
-		f.Slow[p] = c.options.Now()
-	}
+	edit(f)
 	if data, err := json.Marshal(f); err == nil {
 		_ = durable.WriteFile(c.failuresPath(), data)
 	}

@@ -67,6 +67,7 @@ type JobRun struct {
 	Record    JobRecord `json:"record"`
 	Attempts  []Attempt `json:"attempts"`  // the last one ran it
 	Witnesses int       `json:"witnesses"` // auditors that took the record
+	Routing
 }
 
 // Run sends a job to the best passing holder of its input that takes jobs,
@@ -108,7 +109,7 @@ func (c *Client) hasRoom(charters *Charters) bool {
 }
 
 func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
-	v, item, err := c.route(ctx, j.Input)
+	v, item, routing, err := c.route(ctx, j.Input)
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +134,8 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	if !c.hasRoom(charters) {
 		return nil, ErrFull
 	}
-	run := &JobRun{Epoch: v.Epoch}
-	holders := slices.DeleteFunc(c.ranked(item.Passing()), func(h Holder) bool { return !h.Provider.TakesJobs() })
+	run := &JobRun{Epoch: v.Epoch, Routing: routing}
+	holders := slices.DeleteFunc(ranking{c.loadFailures(), routing.Bulletin}.order(item.Passing()), func(h Holder) bool { return !h.Provider.TakesJobs() })
 	if len(holders) == 0 {
 		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
 	}

@@ -8,39 +8,64 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/download"
 )
 
-// scoreMargin is how far apart two scores may be for either holder to come first.
-// Without it, one dropped challenge would send all of an item's work elsewhere.
-const scoreMargin = Unit / 100
+// Holders that are otherwise equal come first by chance, in proportion to a weight. Each
+// percent that a score lacks costs a tenth of the weight, down to leastWeight. So a provider
+// that passes again after an outage has over a third of its share at once.
+const (
+	weightPerScore = 10
+	leastWeight    = 0.4
+)
 
-// drawMargin returns a number below scoreMargin. Tests replace it.
-var drawMargin = func() uint32 { return rand.Uint32N(scoreMargin) }
+// drawWait returns an exponentially distributed number. Tests replace it.
+var drawWait = rand.ExpFloat64
 
-// ranked returns holders in the order to try them, for reads and jobs alike.
-func (c *Client) ranked(holders []Holder) []Holder { return c.loadFailures().rank(holders) }
+func weight(score uint32) float64 {
+	return max(1-weightPerScore*(1-float64(score)/Unit), leastWeight)
+}
 
-// rank orders holders by their tier, then by how long ago they failed this
-// client, then by the verdict. Close scores are ordered by chance.
-func (f failures) rank(holders []Holder) []Holder {
-	score := make(map[ProviderID]uint32, len(holders))
+// A ranking has what orders holders, beside the verdict.
+type ranking struct {
+	failures failures
+	bulletin *Bulletin // or nil
+}
+
+// order returns holders in the order to try them, for reads and jobs alike: by their tier,
+// then by the verdict and the bulletin, then by how long ago they failed this client, then by chance.
+func (r ranking) order(holders []Holder) []Holder {
+	wait := make(map[ProviderID]float64, len(holders))
 	for _, h := range holders {
-		score[h.Provider.ID] = h.Provider.Score + drawMargin()
+		wait[h.Provider.ID] = drawWait() / weight(h.Provider.Score)
 	}
 	return slices.SortedStableFunc(slices.Values(holders), func(a, b Holder) int {
 		p, q := a.Provider.ID, b.Provider.ID
-		return cmp.Or(cmp.Compare(f.tier(a), f.tier(b)), f.Last[p].Compare(f.Last[q]), cmp.Compare(doubt(a), doubt(b)), cmp.Compare(score[q], score[p]))
+		return cmp.Or(
+			cmp.Compare(r.tier(a), r.tier(b)), cmp.Compare(r.silence(a), r.silence(b)),
+			r.failures.heldSince(p).Compare(r.failures.heldSince(q)), cmp.Compare(doubt(a), doubt(b)), cmp.Compare(wait[p], wait[q]),
+		)
 	})
 }
 
-func (f failures) tier(h Holder) download.Tier {
-	_, failed := f.Last[h.Provider.ID]
-	_, slow := f.Slow[h.Provider.ID]
+func (r ranking) tier(h Holder) download.Tier {
+	p := h.Provider.ID
+	_, slow := r.failures.Slow[p]
 	switch {
-	case h.Status != CopyPassing && h.Status != CopySuspect:
+	case h.Status != CopyPassing && h.Status != CopySuspect || r.bulletin.Reason(p).Suspends():
 		return download.LastResort
-	case failed || slow || h.Status == CopySuspect:
+	case !r.failures.heldSince(p).IsZero() || slow || h.Status == CopySuspect:
 		return download.Backup
 	}
 	return download.Preferred
+}
+
+// silence orders holders by how sure auditors are that they will not serve the copy now.
+func (r ranking) silence(h Holder) int {
+	switch reason := r.bulletin.Reason(h.Provider.ID); {
+	case h.Status == CopyLost || h.Status == CopyUnavailable:
+		return 2
+	case reason == Down || reason != Answering && (h.Status == CopyProviderFailed || h.Status == CopyNotDue):
+		return 1
+	}
+	return 0
 }
 
 // likeliest has the statuses in the order that their copies are likely to be served.

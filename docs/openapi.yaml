@@ -52,6 +52,36 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Busy"}
+  /v1/bulletin:
+    get:
+      tags: [files]
+      operationId: getBulletin
+      summary: The newest bulletin, in which a quorum lists the suspended providers.
+      parameters:
+        - {name: Range, in: header, description: The head is within the first 1024 bytes., schema: {type: string}}
+      responses:
+        "200":
+          description: A head, and then about two bytes for each listed provider.
+          headers:
+            Cache-Control: {$ref: "#/components/headers/Revalidate"}
+          content: {application/octet-stream: {}}
+        "206": {description: The range that was asked for., content: {application/octet-stream: {}}}
+        "404": {$ref: "#/components/responses/Missing"}
+  /v1/suspensions:
+    get:
+      tags: [live]
+      operationId: getSuspensions
+      summary: The newest bulletin's head, and a proof of what it says about some providers.
+      parameters:
+        - {name: providers, in: query, required: true, description: "1 to 64 providers' numbers.", schema: {type: string, example: "7,12,40"}}
+      responses:
+        "200":
+          description: A head and a Merkle proof.
+          headers:
+            Cache-Control: {$ref: "#/components/headers/Revalidate"}
+          content: {application/octet-stream: {}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/Missing"}
   /v1/epochs/{epoch}/head:
     get:
       tags: [files]

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"io"
+
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -38,7 +40,14 @@ the catalog. A large one is downloaded only with --fetch-catalog.`,
 		if err := saveEvidence(cmd, *evidence, func() ([]byte, error) { return v.ProveExplanation(cmd.Context(), subject) }); err != nil {
 			return err
 		}
-		return show(cmd, x, x.WriteText)
+		view := struct {
+			*client.Explanation
+			news
+		}{x, f.news(cmd, v, p.ID)}
+		return show(cmd, view, func(w io.Writer) {
+			x.WriteText(w)
+			view.print(w, []client.Provider{*p})
+		})
 	})
 	cmd.Flags().Uint16Var(&search, "epochs", 8, "how many epochs to search for the item's last check; 0 needs no catalog")
 	cmd.Flags().BoolVar(&fetchCatalog, "fetch-catalog", false, "download the catalog for that search even if it has over a million copies")

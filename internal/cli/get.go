@@ -66,6 +66,7 @@ func (f *getFlags) get(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return asAnswer(err)
 	}
+	warnOfRouting(cmd, transfer.Routing)
 	if warnOfAttempts(cmd, transfer.Attempts); toStdout(f.out) {
 		return nil
 	}
@@ -93,6 +94,7 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 	if c, err = f.mesh.open(cmd); err != nil {
 		return nil, id, err
 	}
+	c.PrefetchBulletin()
 	v, err := f.mesh.choose(cmd, c) // the read goes by that verdict, so it must warn of a late one
 	if err == nil && a != nil {
 		id, err = f.lookUp(cmd, a, v, name)

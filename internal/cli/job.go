@@ -92,6 +92,7 @@ The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
 }
 
 func showJobRun(cmd *cobra.Command, run *client.JobRun) (err error) {
+	warnOfRouting(cmd, run.Routing)
 	warnOfAttempts(cmd, run.Attempts)
 	if wantsJSON(cmd) {
 		err = show(cmd, run, nil)

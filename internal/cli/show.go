@@ -58,6 +58,7 @@ The exit code is 3 if the entry is proved absent.`,
 				return client.Question{Kind: client.AskAccount, Provider: p.ID}, nil
 			}),
 		f.providersCommand(),
+		f.bulletinCommand(),
 		listCommand(f, "auditors", "List every auditor's trust", func(t *client.Table) []client.Auditor { return t.Auditors }, printAuditors),
 		listCommand(f, "findings", "List the copies that are lost or suspect", func(t *client.Table) []client.Finding { return t.Findings }, printFindings),
 	)
@@ -98,12 +99,18 @@ func (f *clientFlags) entryCommand(use, short, example string, args cobra.Positi
 		if err := saveEvidence(cmd, *evidence, func() ([]byte, error) { return v.Prove(cmd.Context(), q) }); err != nil {
 			return err
 		}
+		providers := providersIn(answer)
 		view := struct {
 			Epoch client.Epoch `json:"epoch"`
 			Found bool         `json:"found"`
 			*client.Answer
-		}{v.Epoch, !answer.Absent(), answer}
-		if err := show(cmd, view, func(w io.Writer) { printAnswer(w, v.Epoch, answer) }); err != nil || view.Found {
+			news
+		}{v.Epoch, !answer.Absent(), answer, f.newsOn(cmd, v, providers)}
+		err = show(cmd, view, func(w io.Writer) {
+			printAnswer(w, v.Epoch, answer)
+			view.print(w, providers)
+		})
+		if err != nil || view.Found {
 			return err
 		}
 		return fmt.Errorf("%s is %w of epoch %d", q, client.ErrNotFound, v.Epoch)

@@ -31,13 +31,13 @@ verifies under half of the providers, as when the auditors were split.`,
 				return err
 			}
 			if follow || wait {
-				return followVerdicts(cmd, c, follow)
+				return f.followVerdicts(cmd, c, follow)
 			}
 			v, err := f.choose(cmd, c)
 			if err != nil {
 				return err
 			}
-			return answerVerdict(cmd, v, f.epoch == 0 && v.Late())
+			return f.answerVerdict(cmd, v, f.epoch == 0 && v.Late())
 		},
 	}
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep running, and print each new verdict as it comes")
@@ -47,8 +47,8 @@ verifies under half of the providers, as when the auditors were split.`,
 }
 
 // answerVerdict prints a verdict, and makes its being late the exit code.
-func answerVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
-	if err := showVerdict(cmd, v, late); err != nil || !late {
+func (f *clientFlags) answerVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
+	if err := f.showVerdict(cmd, v, late); err != nil || !late {
 		return err
 	}
 	if !v.Overdue() {
@@ -61,7 +61,7 @@ func overdueAfter(e client.Epoch) error {
 	return negative(fmt.Errorf("the verdict after epoch %d is late", e))
 }
 
-func followVerdicts(cmd *cobra.Command, c *client.Client, follow bool) error {
+func (f *clientFlags) followVerdicts(cmd *cobra.Command, c *client.Client, follow bool) error {
 	var seen client.Epoch
 	v, err := c.Latest(cmd.Context())
 	if err != nil {
@@ -72,7 +72,7 @@ func followVerdicts(cmd *cobra.Command, c *client.Client, follow bool) error {
 	for {
 		if follow && v != nil {
 			warnIfStale(cmd, v)
-			if err := showVerdict(cmd, v, v.Late()); err != nil {
+			if err := f.showVerdict(cmd, v, v.Late()); err != nil {
 				return err
 			}
 		}
@@ -83,23 +83,27 @@ func followVerdicts(cmd *cobra.Command, c *client.Client, follow bool) error {
 		case err != nil:
 			return err
 		case !follow:
-			return answerVerdict(cmd, v, v.Late())
+			return f.answerVerdict(cmd, v, v.Late())
 		}
 		seen = v.Epoch
 	}
 }
 
-func showVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
+func (f *clientFlags) showVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
 	age := v.Age()
 	view := struct {
 		client.Summary
 		AgeSeconds float64 `json:"age_s"`
 		Late       bool    `json:"late"`
 		Confirmed  bool    `json:"confirmed"`
-	}{v.Summary, age.Round(time.Millisecond).Seconds(), late, v.Unconfirmed == nil}
+		news
+	}{v.Summary, age.Round(time.Millisecond).Seconds(), late, v.Unconfirmed == nil, f.news(cmd, v)}
 	return show(cmd, view, func(w io.Writer) {
 		printSummary(w, v.Summary)
 		fmt.Fprintf(w, "age\t%v%s\n", roundAge(age), map[bool]string{true: " (the next is LATE)"}[late && v.Overdue()])
+		if f.epoch == 0 {
+			fmt.Fprintf(w, "bulletin\t%s\n", view.summary())
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package bulletin
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -17,17 +18,27 @@ const MaxProofBytes = 128 << 10
 // Excerpt is what a bulletin says about some providers.
 type Excerpt struct {
 	Head Head
-	// Reasons has every provider that was asked about, listed or not.
-	Reasons map[mesh.ProviderID]Reason
+	// Entries has those of them that it lists, in rising order.
+	Entries []Entry
 }
 
 // Excerpt returns what b says about the providers.
 func (b *Bulletin) Excerpt(providers []mesh.ProviderID) *Excerpt {
-	e := &Excerpt{b.Head, make(map[mesh.ProviderID]Reason, len(providers))}
-	for _, p := range providers {
-		e.Reasons[p] = b.List.Reason(p)
+	e := &Excerpt{b.Head, []Entry{}}
+	for _, p := range distinct(providers) {
+		e.add(p, b.List.Reason(p))
 	}
 	return e
+}
+
+func (e *Excerpt) add(p mesh.ProviderID, reason Reason) {
+	if reason.Listed() {
+		e.Entries = append(e.Entries, Entry{p, reason})
+	}
+}
+
+func distinct(providers []mesh.ProviderID) []mesh.ProviderID {
+	return slices.Compact(slices.Sorted(slices.Values(providers)))
 }
 
 // Prove returns the head, and a proof of the presence or absence of at most MaxAsked providers.
@@ -58,11 +69,13 @@ func OpenProof(data []byte, providers []mesh.ProviderID) (*Excerpt, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the bulletin's proof: %w", err)
 	}
-	e := &Excerpt{head, make(map[mesh.ProviderID]Reason, len(providers))}
-	for _, p := range providers {
-		if e.Reasons[p], err = reasonIn(proved, p); err != nil {
+	e := &Excerpt{head, []Entry{}}
+	for _, p := range distinct(providers) {
+		reason, err := reasonIn(proved, p)
+		if err != nil {
 			return nil, fmt.Errorf("the bulletin's proof for provider %d: %w", p, err)
 		}
+		e.add(p, reason)
 	}
 	return e, nil
 }

@@ -5,14 +5,16 @@ package layout
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Paths that take no argument. Of them only Latest changes within a mesh.
+// Paths that take no argument. Of them only Latest and Bulletin change within a mesh.
 const (
 	Genesis  = "v1/genesis.json"
 	Latest   = "v1/latest"
+	Bulletin = "v1/bulletin"
 	Epochs   = "v1/epochs"
 	Charters = "v1/charters"
 	Changes  = "v1/changes"
@@ -51,4 +53,16 @@ func Tree(seq uint64) string { return Trees + "/" + strconv.FormatUint(seq, 10) 
 // version of the catalog, from the given one on.
 func Listing(seq uint64, p mesh.ProviderID, first int) string {
 	return fmt.Sprintf("%s/%d/%d?from=%d", Holdings, seq, p, first)
+}
+
+// Suspensions is where live servers prove what their bulletin says. It is not a file.
+const Suspensions = "v1/suspensions"
+
+// Suspension returns the path of that proof for some providers.
+func Suspension(providers []mesh.ProviderID) string {
+	numbers := make([]string, len(providers))
+	for i, p := range providers {
+		numbers[i] = strconv.FormatUint(uint64(p), 10)
+	}
+	return Suspensions + "?providers=" + strings.Join(numbers, ",")
 }

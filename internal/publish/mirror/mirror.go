@@ -41,6 +41,7 @@ type Mirror struct {
 	dir       *publish.Dir
 	store     *catalog.Store
 	scrub     scrub
+	posted    posted
 	trusted   *verdict.Head       // that of the last Sync
 	unoffered map[mesh.Epoch]bool // beyond a gap, by every named server
 	// Gradual spreads the checking of kept files over many calls of Sync, so that it

@@ -34,6 +34,8 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 	for pattern, handler := range map[string]http.HandlerFunc{
 		layout.Genesis:                        d.serveGenesis,
 		layout.Latest:                         func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
+		layout.Bulletin:                       d.serveBulletin,
+		layout.Suspensions:                    d.serveSuspensions,
 		layout.Charters + "/{hash}":           d.serveCharter,
 		layout.Epochs + "/{epoch}/{file}":     func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
 		layout.Changes + "/{seq}":             d.serveCatalog(store.ChangeFile),

@@ -1,0 +1,195 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+const (
+	// offerBytes is how much of its bulletin each server is asked for. That is the
+	// head, and the whole list if it has up to about 400 entries.
+	offerBytes = 1 << 10
+	// A round of requests begins at most once in roundInterval. Its answers serve for
+	// roundLifetime, so a caller that comes often never waits for a round.
+	roundInterval = time.Second
+	roundLifetime = 3 * time.Second
+	// roundPatience is how long callers wait for a round's slowest server. The first answer
+	// is not enough, since it may be a liar's old bulletin.
+	roundPatience = 750 * time.Millisecond
+	// sampleLifetime is how long the same auditors are asked, on the same connections.
+	// Without an end, liars that never fail would come to fill the sample.
+	sampleLifetime = 10 * time.Minute
+)
+
+// An offer is the start of a server's bulletin. It is not verified.
+type offer struct {
+	server Server
+	head   bulletin.Head
+	front  []byte
+}
+
+func (o offer) whole() bool { return len(o.front) < offerBytes }
+
+// offers asks the named servers and a random sample of auditors for their bulletins, in the background.
+type offers struct {
+	pool *Pool
+
+	mu       sync.Mutex
+	sample   []Server
+	drawn    time.Time
+	flying   map[Server]context.CancelFunc
+	received map[Server]offer
+	causes   map[Server]error // of the servers that gave no offer in the last round
+	began    time.Time        // the last round
+	ended    <-chan struct{}  // closed when callers need not wait for that round
+	heard    time.Time        // when the last round that has ended began
+}
+
+// refresh begins a round, unless one began just now.
+func (o *offers) refresh() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := o.pool.options.Now()
+	if o.ended != nil && now.Sub(o.began).Abs() < roundInterval {
+		return
+	}
+	ended, end := context.WithTimeout(context.Background(), roundPatience)
+	o.began, o.ended, o.causes = now, ended.Done(), map[Server]error{}
+	context.AfterFunc(ended, func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.heard = now
+	})
+	var requests sync.WaitGroup
+	for _, s := range o.choose(now) {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		o.flying[s] = cancel
+		requests.Go(func() {
+			defer cancel()
+			got, err := s.offerBulletin(ctx)
+			o.hear(s, got, err)
+		})
+	}
+	go func() {
+		requests.Wait()
+		end()
+	}()
+}
+
+// choose returns the servers to ask. An auditor that has yet to answer the last round is replaced.
+func (o *offers) choose(now time.Time) []Server {
+	if now.Sub(o.drawn).Abs() > sampleLifetime {
+		o.sample, o.drawn = nil, now
+	}
+	busy := func(s Server) bool { return o.flying[s] != nil }
+	named, servers := o.pool.Named(), slices.DeleteFunc(o.pool.Servers(), busy)
+	o.sample = slices.DeleteFunc(o.sample, func(s Server) bool { return !slices.Contains(servers, s) })
+	shuffle(servers)
+	for _, s := range servers {
+		if len(o.sample) < maxWatched && !slices.Contains(o.sample, s) && !slices.Contains(named, s) {
+			o.sample = append(o.sample, s)
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(named, o.sample), busy)
+}
+
+func (o *offers) hear(s Server, got offer, err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.flying, s)
+	if err == nil {
+		o.received[s] = got
+		return
+	}
+	o.causes[s] = err
+	if _, answered := errors.AsType[*StatusError](err); !answered {
+		o.replace(s)
+	}
+}
+
+func (o *offers) replace(s Server) {
+	o.sample = slices.DeleteFunc(o.sample, func(other Server) bool { return other == s })
+}
+
+// reject forgets the offer of a server that did not make it good.
+func (o *offers) reject(s Server, cause error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.received, s)
+	o.causes[s] = cause
+	o.replace(s)
+}
+
+// await returns once the offers are recent.
+func (o *offers) await(ctx context.Context) error {
+	o.refresh()
+	o.mu.Lock()
+	ended, recent := o.ended, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
+	o.mu.Unlock()
+	if !recent {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// newestFirst returns the last offer of each server.
+func (o *offers) newestFirst() (all []offer) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, got := range o.received {
+		all = append(all, got)
+	}
+	slices.SortFunc(all, func(a, b offer) int { return b.head.Compare(a.head.Serial) })
+	return all
+}
+
+// unserved says why there are no offers.
+func (o *offers) unserved() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	failures := new(Unserved)
+	for s, err := range o.causes {
+		failures.add(s, err)
+	}
+	for s := range o.flying {
+		failures.add(s, errors.New("it has not answered yet"))
+	}
+	return failures
+}
+
+// cancel ends the requests that are under way.
+func (o *offers) cancel() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, cancel := range o.flying {
+		cancel()
+	}
+}
+
+func (s Server) offerBulletin(ctx context.Context) (offer, error) {
+	body, err := s.doOnce(ctx, http.MethodGet, layout.Bulletin, http.Header{"Range": {fmt.Sprint("bytes=0-", offerBytes-1)}}, nil, patience)
+	if err != nil {
+		return offer{}, err
+	}
+	defer body.Close()
+	front, err := io.ReadAll(io.LimitReader(body, offerBytes))
+	if err != nil {
+		return offer{}, err
+	}
+	r := wire.NewReader("bulletin", front)
+	head := bulletin.ReadHead(r)
+	return offer{s, head, front}, r.Err()
+}

@@ -1,0 +1,210 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+var errOlderBulletin = fmt.Errorf("%w: a newer bulletin has been seen", ErrStale)
+
+// Bulletins finds the newest bulletin of a mesh. It is safe for concurrent use.
+type Bulletins struct {
+	pool   *Pool
+	offers offers
+	turn   chan struct{} // has room for one caller that fetches
+
+	mu     sync.Mutex
+	kept   *bulletin.Bulletin // the newest that was fetched whole
+	proved bool               // a proof has been fetched
+}
+
+// NewBulletins returns a reader of the bulletins on a pool's servers. It makes no request.
+func NewBulletins(p *Pool) *Bulletins {
+	return &Bulletins{
+		pool: p, turn: make(chan struct{}, 1),
+		offers: offers{pool: p, flying: map[Server]context.CancelFunc{}, received: map[Server]offer{}},
+	}
+}
+
+// Prefetch begins the requests that Whole and About wait for. It needs no verdict, and does not block.
+func (b *Bulletins) Prefetch() { b.offers.refresh() }
+
+// Cancel ends the requests that run in the background. The reader remains usable.
+func (b *Bulletins) Cancel() { b.offers.cancel() }
+
+// Whole returns the newest bulletin that a trusted verdict's rosters signed. It is no older than floor, and may be stale.
+func (b *Bulletins) Whole(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial) (*bulletin.Bulletin, error) {
+	got, err := b.find(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor})
+	return got.whole, err
+}
+
+// About is Whole for a caller that wants the news on a few providers. The first call
+// fetches at most a proof. A caller that comes again is better served by the whole list.
+func (b *Bulletins) About(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
+	search := bulletinSearch{pool: b.pool, trusted: trusted, floor: floor}
+	b.mu.Lock()
+	if !b.proved && len(providers) <= bulletin.MaxAsked {
+		search.providers, b.proved = providers, true
+	}
+	b.mu.Unlock()
+	got, err := b.find(ctx, search)
+	if got.whole != nil {
+		return got.whole.Excerpt(providers), err
+	}
+	return got.excerpt, err
+}
+
+// find fetches the newest offer that is newer than the kept bulletin. The kept one answers
+// if there is none, if none is made good, or while another caller is fetching.
+func (b *Bulletins) find(ctx context.Context, search bulletinSearch) (fetchedBulletin, error) {
+	if err := b.offers.await(ctx); err != nil {
+		return fetchedBulletin{}, err
+	}
+	select {
+	case b.turn <- struct{}{}:
+	default:
+		if kept := b.usable(search); kept != nil {
+			return fetchedBulletin{whole: kept}, nil
+		}
+		select {
+		case b.turn <- struct{}{}:
+		case <-ctx.Done():
+			return fetchedBulletin{}, ctx.Err()
+		}
+	}
+	defer func() { <-b.turn }()
+
+	kept, offered := b.usable(search), b.offers.newestFirst()
+	if kept == nil && len(offered) == 0 {
+		return fetchedBulletin{}, b.offers.unserved()
+	}
+	got, err := b.fetch(ctx, search, kept, offered)
+	switch {
+	case err != nil && kept != nil:
+		return fetchedBulletin{whole: kept}, nil
+	case got.whole != nil:
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.kept = got.whole
+	}
+	return got, err
+}
+
+// usable returns the kept bulletin, if it can answer a search.
+func (b *Bulletins) usable(search bulletinSearch) *bulletin.Bulletin {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.kept == nil || search.admits(&b.kept.Head) != nil {
+		return nil
+	}
+	return b.kept
+}
+
+// fetch races the offers, newest first. Servers that come before the winner have failed or stalled, and are rejected.
+func (b *Bulletins) fetch(ctx context.Context, search bulletinSearch, kept *bulletin.Bulletin, offered []offer) (fetchedBulletin, error) {
+	servers := make([]Server, len(offered))
+	for i, o := range offered {
+		servers[i] = o.server
+	}
+	type won struct {
+		fetchedBulletin
+		place int
+	}
+	winner, err := race(ctx, new(Pool), servers, Small, func(ctx context.Context, s Server) (won, error) {
+		place := slices.Index(servers, s)
+		if kept != nil && offered[place].head.Compare(kept.Head.Serial) <= 0 {
+			return won{fetchedBulletin{whole: kept}, place}, nil
+		}
+		got, err := search.take(ctx, offered[place])
+		return won{got, place}, err
+	})
+	losers, cause := servers, err
+	if err == nil {
+		losers, cause = servers[:winner.place], errors.New("it did not deliver the bulletin that it offered")
+	}
+	for _, s := range losers {
+		b.offers.reject(s, cause)
+	}
+	return winner.fetchedBulletin, err
+}
+
+// A fetchedBulletin is verified, and has one of its fields.
+type fetchedBulletin struct {
+	whole   *bulletin.Bulletin
+	excerpt *bulletin.Excerpt
+}
+
+// A bulletinSearch says which bulletins a caller takes.
+type bulletinSearch struct {
+	pool      *Pool
+	trusted   *verdict.Header
+	floor     bulletin.Serial
+	providers []mesh.ProviderID // if there are any, a proof about them will do
+}
+
+func (q bulletinSearch) admits(head *bulletin.Head) error {
+	if head.Compare(q.floor) < 0 {
+		return errOlderBulletin
+	}
+	return head.Follows(q.trusted)
+}
+
+func (q bulletinSearch) verify(ctx context.Context, o offer, head *bulletin.Head) error {
+	if head.Compare(o.head.Serial) < 0 {
+		return errors.New("it sent an older bulletin than it offered")
+	}
+	if err := q.admits(head); err != nil {
+		return err
+	}
+	panel, err := q.pool.Panel(head.Charter, source{ctx, o.server})
+	if err != nil {
+		return err
+	}
+	return head.Verify(panel)
+}
+
+// take fetches what an offer lacks, and verifies it.
+func (q bulletinSearch) take(ctx context.Context, o offer) (got fetchedBulletin, err error) {
+	// If another client has used a newer bulletin than the offer, the server may have that by now.
+	suffices := o.whole() && o.head.Compare(q.floor) >= 0
+	if !suffices && len(q.providers) > 0 {
+		got.excerpt, err = q.takeProof(ctx, o)
+		if !errors.Is(err, fs.ErrNotExist) { // a static mirror builds no proofs
+			return got, err
+		}
+	}
+	data := o.front
+	if !suffices {
+		if data, err = o.server.Get(ctx, layout.Bulletin, bulletin.MaxBytes); err != nil {
+			return got, err
+		}
+	}
+	if got.whole, err = bulletin.Decode(data); err != nil {
+		return got, err
+	}
+	return got, q.verify(ctx, o, &got.whole.Head)
+}
+
+func (q bulletinSearch) takeProof(ctx context.Context, o offer) (*bulletin.Excerpt, error) {
+	data, err := o.server.Get(ctx, layout.Suspension(q.providers), bulletin.MaxProofBytes)
+	if err != nil {
+		return nil, err
+	}
+	excerpt, err := bulletin.OpenProof(data, q.providers)
+	if err != nil {
+		return nil, err
+	}
+	if err := q.verify(ctx, o, &excerpt.Head); err != nil {
+		return nil, err
+	}
+	return excerpt, nil
+}
