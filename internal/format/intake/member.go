@@ -131,7 +131,7 @@ func (m *member) copy(unpacked io.Reader) bool {
 func (m *member) withWindow(wanted uint64, decode func(window uint64) (ended bool)) bool {
 	s, before := m.outer.search, m.written
 	free := windowMemory - min(s.windows, windowMemory)
-	window := min(wanted, max(minWindow, uint64(1)<<bits.Len64(free)/4)) // a power of two, up to half of what is free
+	window := min(wanted, maxWindow, max(minWindow, uint64(1)<<bits.Len64(free)/2)) // a power of two, up to what is free
 	s.windows += window
 	ended := decode(window)
 	s.windows -= window

@@ -3,17 +3,13 @@ package intake
 import (
 	"bytes"
 	"encoding/hex"
-	"errors"
 	"io"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
 )
 
-// Known issue (delay): A large file made by `zstd --long` can be refused as unsearchable once it lies inside a zstd or xz file,
-// since the inner layer then gets a window of only 64 MiB. That also keeps `place` from uploading one that an earlier release imported.
-// To avoid it: Unpack the outer layer, or make it with gzip.
-func TestKnownBugALongWindowInsideAnotherZstdIsRefused(t *testing.T) {
+func TestALongWindowInsideAnotherZstdIsSearched(t *testing.T) {
 	// 300 random bytes, 70 MiB of zeros and the same 300 bytes, through `zstd --long | zstd -19`.
 	outer := must(hex.DecodeString("28b52ffd0468b50c00141728b52ffd0488c40900e412f5b165224a58b791df6af1d8303e61cdc4bb86c3d1c427103c344c4189eb2f1e7bd5d47e446fcec2a3d811736110e578" +
 		"1bcccea696762e6116c6e9c92d99bf358c2e0718822ce47ca8c74107e66cb0e4b2b3f4d58d82ca6386d2c96e760e819b85c924c3597164c4a6058a00581a22b22de50472433d" +
@@ -26,23 +22,18 @@ func TestKnownBugALongWindowInsideAnotherZstdIsRefused(t *testing.T) {
 	if err := hash(must(io.ReadAll(decoder))); err != nil {
 		t.Fatalf("the inner file alone: %v", err)
 	}
-	if err := hash(outer); !errors.Is(err, ErrUnsearchable) {
-		t.Fatalf("the known bug did not show: %v", err)
+	if err := hash(outer); err != nil {
+		t.Fatalf("a whole file with no key is refused: %v", err)
 	}
-	t.Skip("known bug: a whole file with no key is refused")
 }
 
-// Known issue (delay): A zstd, xz or bzip2 file that is nearly all zeros, such as the image of an empty disk, is refused as
-// unsearchable if it unpacks to more than about 16 GiB. That also keeps `place` from uploading one that an earlier release imported.
-// To avoid it: Pack it with gzip, or encrypt it.
-func TestKnownBugOneLayerOfZstdCanExceedTheBudget(t *testing.T) {
+func TestOneLayerOfZstdNeedsNoBaseBudget(t *testing.T) {
 	data := zstded(make([]byte, 16<<20))
 	s := newSearch(uint64(len(data)))
 	s.budget -= baseBudget // to save the test's time
 	l := &layer{search: s}
 	l.write(data)
-	if l.end(); !errors.Is(s.result, ErrUnsearchable) {
-		t.Fatalf("the known bug did not show: %v", s.result)
+	if l.end(); s.result != nil {
+		t.Fatalf("a whole file with no key is refused: %v", s.result)
 	}
-	t.Skip("known bug: one layer needs more than its size allows")
 }

@@ -15,15 +15,16 @@ import (
 // The bounds against decompression bombs. A file that exceeds one gets ErrUnsearchable.
 const (
 	// The search unpacks at most baseBudget plus budgetPerByte for each byte of the file.
-	// Deflate packs at most 1,032 bytes into one, so a single layer of it always fits.
+	// Zstd packs at most 32,768 bytes into one, and deflate and xz fewer, so a single layer of those always fits.
 	baseBudget    = 16 << 30
-	budgetPerByte = 1100
+	budgetPerByte = 33_000
 	// maxOpen is how many members may be in the middle of unpacking. It bounds the depth
 	// of nesting, and the memory: a member needs about 180 KiB, or 4 MiB with bzip2.
 	maxOpen = 64
-	// The windows of open zstd and xz members share windowMemory. Each gets at most half of
+	// The windows of open zstd and xz members share windowMemory. Each gets at most maxWindow of
 	// what is free, but minWindow in any case.
 	windowMemory = 256 << 20
+	maxWindow    = 128 << 20
 	minWindow    = 1 << 20
 )
 
