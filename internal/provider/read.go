@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	_ "github.com/auditmesh/auditmesh/internal/format/content/simd" // for faster proofs
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

@@ -1,33 +1,23 @@
 package content
 
-import (
-	_ "unsafe" // for go:linkname
+// GroupChunks is the hashes of the chunks of one whole group.
+type GroupChunks = [GroupSize / ChunkSize]cv
 
-	"lukechampine.com/blake3/guts"
-)
-
-// groupChunks is the hashes of the chunks of one whole group.
-type groupChunks = [GroupSize / ChunkSize]cv
-
-// compressChunks hashes n chunks side by side. The library exports only the root above
-// them, and getting a proof's four siblings that way takes four passes, or a fifth of
-// the daemon's time. Check this signature when go.mod changes the library's version.
-//
-//go:linkname compressChunks lukechampine.com/blake3/guts.compressChunks
-//go:noescape
-func compressChunks(hashes *groupChunks, group *[GroupSize]byte, n int, key *cv, counter uint64, flags uint32)
+// HashChunks, if it is set, hashes all chunks of a group in one pass. A proof takes four
+// passes without it. Only package simd sets it.
+var HashChunks func(hashes *GroupChunks, group *[GroupSize]byte, firstChunk uint64)
 
 // withinGroup returns the hash of a node that is smaller than a group.
 func (s *stored) withinGroup(node span) (cv, error) {
 	data, err := s.leaf(node)
 	if err != nil {
 		return cv{}, err
-	} else if s.loaded.len() < GroupSize {
+	} else if s.loaded.len() < GroupSize || HashChunks == nil {
 		return hashLeaf(data, node.start, 0), nil
 	}
 	if s.hashed != s.loaded {
 		s.hashed = s.loaded
-		compressChunks(&s.chunks, &s.group, len(s.chunks), &guts.IV, s.loaded.start/ChunkSize, 0)
+		HashChunks(&s.chunks, &s.group, s.loaded.start/ChunkSize)
 	}
 	return merge(s.chunks[(node.start-s.loaded.start)/ChunkSize:][:node.len()/ChunkSize], 0), nil
 }

@@ -135,7 +135,7 @@ type stored struct {
 	loaded  span
 	group   [GroupSize]byte
 	hashed  span // the group that chunks is of
-	chunks  groupChunks
+	chunks  GroupChunks
 	scratch [2 * cvSize]byte
 }
 
