@@ -35,9 +35,17 @@ func (s *Store) Dropped(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]uint64
 // EditedSince calls visit for each item that a change after seq lists or drops, once for each such change.
 func (s *Store) EditedSince(seq uint64, visit func(mesh.ItemID)) error {
 	for seq++; seq <= s.Head().Seq; seq++ {
-		if err := s.edits(seq, func(id mesh.ItemID, _ []byte) { visit(id) }); err != nil {
-			return fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
+		if err := s.EditedBy(seq, visit); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// EditedBy calls visit for each item that one change lists or drops.
+func (s *Store) EditedBy(seq uint64, visit func(mesh.ItemID)) error {
+	if err := s.edits(seq, func(id mesh.ItemID, _ []byte) { visit(id) }); err != nil {
+		return fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
 	}
 	return nil
 }

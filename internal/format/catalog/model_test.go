@@ -132,6 +132,14 @@ func (m model) compare(t *testing.T, v *catalog.Version) {
 		totals.Bytes += uint64(len(it.Holders)) * it.Size
 		return nil
 	}))
+	for i := 0; i < len(ids); i += 1 + len(ids)/4 {
+		prefix := ids[i][:[]int{1, 2, 32}[i%3]]
+		var got []mesh.ItemID
+		check(t, v.ItemsWithPrefix(prefix, func(it catalog.Item) error { got = append(got, it.ID); return nil }))
+		if !slices.Equal(got, slices.DeleteFunc(slices.Clone(ids), func(id mesh.ItemID) bool { return !slices.Equal(id[:len(prefix)], prefix) })) {
+			t.Fatalf("the items that begin with %x are %v", prefix, got)
+		}
+	}
 	if totals != v.Totals() || int(totals.Items) != len(ids) {
 		t.Fatalf("totals %v, counted %v, want %d items", v.Totals(), totals, len(ids))
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 
@@ -121,6 +122,17 @@ func (v *Version) Items(visit func(Item) error) error {
 	return scanItems(v.trees, v.tree.Items, func(it Item, _ trie.Loc) error { return visit(it) })
 }
 
+// ItemsWithPrefix is Items for those whose IDs begin with some bytes. It reads hardly any others.
+func (v *Version) ItemsWithPrefix(prefix []byte, visit func(Item) error) error {
+	defer runtime.KeepAlive(v)
+	return visitItems(trie.ScanNear(v.trees, v.tree.Items, prefix), func(it Item, _ trie.Loc) error {
+		if !bytes.HasPrefix(it.ID[:], prefix) {
+			return nil
+		}
+		return visit(it)
+	})
+}
+
 // HeldBy calls visit for each item placed on p, due or not, until it returns an error.
 func (v *Version) HeldBy(p mesh.ProviderID, visit func(Placement) error) error {
 	all, err := v.Holdings(p, Eventually)
@@ -144,8 +156,11 @@ func (v *Version) HeldBy(p mesh.ProviderID, visit func(Placement) error) error {
 }
 
 func scanItems(src pack.Source, t trie.Tree, visit func(Item, trie.Loc) error) error {
+	return visitItems(trie.Scan(src, t), visit)
+}
+
+func visitItems(cursor *trie.Cursor, visit func(Item, trie.Loc) error) error {
 	var it Item
-	cursor := trie.Scan(src, t)
 	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
 		if err := it.decode(*r.Key, r.Value); err != nil {
 			return damaged(err)

@@ -1,0 +1,106 @@
+package nametree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// The published names are a tree in a log of their own. Its keys are paths such as "films/2019/a.mkv".
+
+const (
+	publicVersion = 1
+	// MaxPublicHead bounds the item that holds a PublicHead.
+	MaxPublicHead = 16 << 20
+)
+
+// A PublicHead opens the published names. It is stored as an item, unencrypted.
+type PublicHead struct {
+	Packs Packs
+	Root  Ref
+}
+
+// Encode returns the head's item.
+func (h PublicHead) Encode() []byte {
+	var w wire.Writer
+	w.Uint(publicVersion)
+	h.Packs.Encode(&w)
+	h.Root.Encode(&w)
+	return w.Buf
+}
+
+// DecodePublicHead is the inverse of PublicHead.Encode.
+func DecodePublicHead(item []byte) (PublicHead, error) {
+	r := wire.NewReader("head of the published names", item)
+	r.Version(publicVersion)
+	h := PublicHead{Packs: DecodePacks(r), Root: DecodeRef(r)}
+	return h, r.Close()
+}
+
+// A PublicFile is all that is published of a file, besides its path.
+type PublicFile struct {
+	ID       mesh.ItemID
+	Size     uint64
+	Modified time.Time // in whole seconds
+}
+
+// Encode returns the file's value in the tree.
+func (f PublicFile) Encode() []byte {
+	var w wire.Writer
+	w.Fixed(f.ID[:])
+	w.Uint(f.Size)
+	w.Uint(uint64(f.Modified.Unix()))
+	return w.Buf
+}
+
+// DecodePublicFile is the inverse of PublicFile.Encode.
+func DecodePublicFile(value []byte) (f PublicFile, err error) {
+	r := wire.NewReader("published file", value)
+	r.Fixed(f.ID[:])
+	f.Size = r.UintUpTo(catalog.MaxItemSize)
+	f.Modified = time.Unix(int64(r.Uint()), 0).UTC()
+	return f, r.Close()
+}
+
+// The catalog points at the public head through entries that have fixed IDs and no holders, since
+// a client can have any entry proved whose ID it knows. Their sizes spell the head's ID.
+// No change may alter a size, so there are two sets: a change drops one, and lists the other.
+const (
+	PointerSets  = 2
+	PointerWords = 7
+
+	pointerPrefix = "auditmesh/published/1/"
+	wordBytes     = 5
+)
+
+// PointerID returns the ID of one entry of a set.
+func PointerID(set, word int) (id mesh.ItemID) {
+	copy(id[:], pointerPrefix)
+	id[30], id[31] = byte(set), byte(word)
+	return id
+}
+
+// IsPointer reports whether an ID is that of such an entry.
+func IsPointer(id mesh.ItemID) bool { return bytes.HasPrefix(id[:], []byte(pointerPrefix)) }
+
+// PointerTo returns the entries by which a set points at a head.
+func PointerTo(set int, head mesh.ItemID) (entries []catalog.Item) {
+	for word := range PointerWords {
+		var number [8]byte
+		copy(number[8-wordBytes:], head[word*wordBytes:])
+		entries = append(entries, catalog.Item{ID: PointerID(set, word), Size: 1 + binary.BigEndian.Uint64(number[:])})
+	}
+	return entries
+}
+
+// PointedAt returns the head that the sizes of a set spell.
+func PointedAt(sizes [PointerWords]uint64) (head mesh.ItemID) {
+	for word, size := range sizes {
+		copy(head[word*wordBytes:], binary.BigEndian.AppendUint64(nil, size-1)[8-wordBytes:])
+	}
+	return head
+}

@@ -1,0 +1,198 @@
+package nametree
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// cachedNodes bounds a Cache to some tens of megabytes.
+const cachedNodes = 512
+
+// A Cache keeps decoded nodes, of any logs. The zero value is ready, and it is safe for concurrent use.
+type Cache struct {
+	mu    sync.Mutex
+	nodes map[Ref][]entry
+}
+
+func (c *Cache) get(ref Ref) []entry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[ref]
+}
+
+func (c *Cache) put(ref Ref, entries []entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.nodes == nil || len(c.nodes) >= cachedNodes {
+		c.nodes = map[Ref][]entry{}
+	}
+	c.nodes[ref] = entries
+}
+
+// A Tree maps keys to values, in the byte order of the keys. Neither is ever empty.
+// Callers must not modify the values that it gives them.
+type Tree struct {
+	Root Ref
+	// Read fills into with the bytes of the log from an offset on.
+	Read  func(into []byte, offset uint64) error
+	Cache *Cache
+}
+
+// At returns the tree with another root in the same log.
+func (t Tree) At(root Ref) Tree {
+	t.Root = root
+	return t
+}
+
+// A NodeError means that a node could not be read. The keys after Last may still be readable.
+type NodeError struct {
+	Last string // empty if the node is the root
+	Err  error
+}
+
+func (e *NodeError) Error() string { return e.Err.Error() }
+func (e *NodeError) Unwrap() error { return e.Err }
+
+// rootLevel is the level of the entry that stands for a root, whose true level is not known yet.
+const rootLevel = maxLevel + 1
+
+func (t Tree) children(parent entry) (entries []entry, err error) {
+	ref := parent.child
+	if entries = t.Cache.get(ref); entries == nil {
+		stored := make([]byte, ref.Length)
+		if err = t.Read(stored, ref.Offset); err == nil {
+			entries, err = openNode(ref, stored)
+		}
+		if err != nil {
+			return nil, &NodeError{parent.key, err}
+		}
+		t.Cache.put(ref, entries)
+	}
+	if last := entries[len(entries)-1]; parent.level != rootLevel && (last.level != parent.level-1 || last.key != parent.key) {
+		return nil, &NodeError{parent.key, fmt.Errorf("%w: the node at byte %d does not fit its parent", ErrDamaged, ref.Offset)}
+	}
+	return entries, nil
+}
+
+// A cursor goes through a tree in order. It reads a node only when told to descend into it.
+type cursor struct {
+	tree  Tree
+	stack [][]entry // what is left of each node on the way down; none is empty
+}
+
+func (t Tree) cursor() *cursor {
+	c := &cursor{tree: t}
+	if t.Root != (Ref{}) {
+		c.stack = [][]entry{{{level: rootLevel, child: t.Root}}}
+	}
+	return c
+}
+
+// peek returns the next entry, or nil at the end.
+func (c *cursor) peek() *entry {
+	if len(c.stack) == 0 {
+		return nil
+	}
+	return &c.stack[len(c.stack)-1][0]
+}
+
+func (c *cursor) atLast() bool { return len(c.stack) == 1 && len(c.stack[0]) == 1 }
+
+func (c *cursor) skip() {
+	top := len(c.stack) - 1
+	c.stack[top] = c.stack[top][1:]
+	if len(c.stack[top]) == 0 {
+		c.stack = c.stack[:top]
+	}
+}
+
+// descend replaces the next entry by its children, less those that end before from.
+func (c *cursor) descend(from string) error {
+	entries, err := c.tree.children(*c.peek())
+	if err != nil {
+		return err
+	}
+	c.skip()
+	first, _ := slices.BinarySearchFunc(entries, from, func(e entry, key string) int { return strings.Compare(e.key, key) })
+	if first < len(entries) {
+		c.stack = append(c.stack, entries[first:])
+	}
+	return nil
+}
+
+// ErrStop ends a scan without an error, if its visitor returns it.
+var ErrStop = errors.New("stop the scan")
+
+// Scan visits the records from a key on, until visit returns an error.
+func (t Tree) Scan(from string, visit func(key string, value []byte) error) (err error) {
+	c := t.cursor()
+	for e := c.peek(); e != nil && err == nil; e = c.peek() {
+		if e.level > 0 {
+			err = c.descend(from)
+		} else {
+			c.skip()
+			err = visit(e.key, e.value)
+		}
+	}
+	if errors.Is(err, ErrStop) {
+		return nil
+	}
+	return err
+}
+
+// ScanPrefix visits the records whose keys begin with prefix.
+func (t Tree) ScanPrefix(prefix string, visit func(key string, value []byte) error) error {
+	return t.Scan(prefix, func(key string, value []byte) error {
+		if !strings.HasPrefix(key, prefix) {
+			return ErrStop
+		}
+		return visit(key, value)
+	})
+}
+
+// Get returns the value of a key, or nil if it has none. It reads one node of each level.
+func (t Tree) Get(key string) (value []byte, err error) {
+	err = t.Scan(key, func(next string, v []byte) error {
+		if next == key {
+			value = v
+		}
+		return ErrStop
+	})
+	return value, err
+}
+
+// Diff visits in order the keys whose values differ between two trees. A missing value is nil.
+// It skips the nodes that the trees share, so it costs about what the edits between them did.
+func Diff(before, after Tree, visit func(key string, was, is []byte) error) (err error) {
+	left, right := before.cursor(), after.cursor()
+	for err == nil {
+		switch l, r := left.peek(), right.peek(); {
+		case l == nil && r == nil:
+			return nil
+		case l != nil && r != nil && l.level > 0 && l.child == r.child:
+			left.skip()
+			right.skip()
+		case l != nil && l.level > 0 && (r == nil || l.level >= r.level):
+			err = left.descend("")
+		case r != nil && r.level > 0:
+			err = right.descend("")
+		case r == nil || l != nil && l.key < r.key:
+			left.skip()
+			err = visit(l.key, l.value, nil)
+		case l == nil || r.key < l.key:
+			right.skip()
+			err = visit(r.key, nil, r.value)
+		default:
+			left.skip()
+			right.skip()
+			if !bytes.Equal(l.value, r.value) {
+				err = visit(l.key, l.value, r.value)
+			}
+		}
+	}
+	return err
+}
