@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -87,7 +88,8 @@ func newProviderServeCommand() *cobra.Command {
 
 With --key it also takes uploads and jobs, from the archive and the clients that
 it has authorized, which it learns from the mesh's verdicts. Before there is a
-genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
+genesis, --archive-key lets the archive upload. Without --key it is read-only.
+The archive can also assign it copies, which it fetches from other providers.`,
 		Example: `  auditmesh provider serve --dir /srv/items --key provider.key --genesis genesis.json --jobs 2
   auditmesh provider serve --bucket https://s3.example.org/items`,
 		Args: cobra.NoArgs,
@@ -108,6 +110,7 @@ genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
 	flags.Var((*byteCount)(&f.config.Capacity), "capacity", "most bytes of uploads to hold, whoever sends them (default: the capacity in the archive's catalog)")
 	flags.Var((*byteCount)(&f.config.DownloadRate), "download-rate", "most bytes a second for all downloads together, such as 2MB (default: what the link has to spare)")
 	flags.Var((*byteCount)(&f.config.MonthlyDownloads), "monthly-downloads", "refuse downloads after this many bytes in a calendar month (default: no limit)")
+	flags.Var((*byteCount)(&f.config.ReceiveRate), "receive-rate", "most bytes a second for new copies, uploaded or fetched (default: what the link has to spare)")
 	cmd.MarkFlagsMutuallyExclusive("genesis", "archive-key")
 	return cmd
 }
@@ -115,6 +118,10 @@ genesis, --archive-key lets the archive upload. Without --key it is read-only.`,
 func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	if err := f.check(cmd); err != nil {
 		return usageError(err)
+	}
+	f.config.Fetch = new(fetch.Config)
+	if f.config.Fetch.Allow, err = fetch.ParseAllow(f.mesh.allow); err != nil {
+		return usageError(fmt.Errorf("--allow: %w", err))
 	}
 	ctx := cmd.Context()
 	log, flush := startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)

@@ -37,6 +37,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	if err := f.note(provider.MeshUser(c.Genesis().Name)); err != nil {
 		return err
 	}
+	f.config.Fetch.Allow = c.Allowed()
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
 	own := ownRow{key: f.config.Secret.Public().Sign}
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {

@@ -129,6 +129,12 @@ func (a *Authority) expectsNothing() error {
 	return nil
 }
 
+// authorizes reports whether a key may act now. known is false while there is no charter to go by.
+func (a *Authority) authorizes(key keys.SignKey) (authorized, known bool) {
+	_, err := a.admit(key)
+	return err == nil, !errors.Is(err, errNoCharter)
+}
+
 // admit returns the limits on key's jobs, if the running epoch's charter lets it act.
 // A client that has yet to learn of a lower limit is held to the one before.
 func (a *Authority) admit(key keys.SignKey) (*mesh.Params, error) {

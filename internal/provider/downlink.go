@@ -1,9 +1,16 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"net"
+	"net/netip"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 )
 
 // leastOffer is the window, in segments, that a sender always has. With
@@ -12,15 +19,81 @@ const leastOffer = spareSegments + 1
 
 // downlink keeps the queue before the provider's downlink short, since a challenge waits
 // there twice. It offers each sender the window that a download would allow itself.
-type downlink struct{ queue routerQueue }
+type downlink struct {
+	queue   routerQueue
+	limiter *rate.Limiter // the operator's limit, or nil
+}
 
 // receive returns a request's body, paced.
 func (d *downlink) receive(ctx context.Context, body io.Reader) io.Reader {
-	conn := connectionOf(ctx)
-	if conn == nil {
-		return body
+	return d.pace(ctx, connectionOf(ctx), body)
+}
+
+// pace returns a paced reader of what comes in on conn. That is nil if the system says nothing about it.
+func (d *downlink) pace(ctx context.Context, conn *connection, in io.Reader) io.Reader {
+	if conn != nil {
+		in = &pacedBody{body: in, downlink: d, conn: conn}
 	}
-	return &pacedBody{body: body, downlink: d, conn: conn}
+	if d.limiter != nil {
+		in = limitedBody{ctx, in, d.limiter}
+	}
+	return in
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dialer returns a fetch.Config.Dial whose connections are paced as uploads are. A nil dial stands for the system's.
+func (d *downlink) dialer(dial dialFunc) dialFunc {
+	if dial == nil {
+		dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			target, err := netip.ParseAddrPort(address)
+			if err != nil {
+				return nil, err
+			}
+			return fetch.Connect(ctx, target)
+		}
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		var known *connection
+		if s := socketOf(conn); s != nil {
+			known = &connection{socket: s}
+		}
+		open, closed := context.WithCancel(context.Background())
+		return &pacedConn{Conn: conn, in: d.pace(open, known, conn), closed: closed}, nil
+	}
+}
+
+// pacedConn is a connection to another provider.
+type pacedConn struct {
+	net.Conn
+	in     io.Reader
+	closed context.CancelFunc
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) { return c.in.Read(p) }
+
+// Close resets the connection, as package fetch does with its own.
+func (c *pacedConn) Close() error {
+	c.closed()
+	if tcp, ok := c.Conn.(fetch.Socket); ok {
+		_ = tcp.SetLinger(0) // it only frees the port sooner
+	}
+	return c.Conn.Close()
+}
+
+type limitedBody struct {
+	ctx     context.Context
+	body    io.Reader
+	limiter *rate.Limiter
+}
+
+func (b limitedBody) Read(p []byte) (int, error) {
+	n, err := b.body.Read(p[:min(len(p), ratePiece)])
+	return n, cmp.Or(err, b.limiter.WaitN(b.ctx, n))
 }
 
 type pacedBody struct {

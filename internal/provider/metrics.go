@@ -17,7 +17,9 @@ const metricPrefix = "auditmesh_provider_"
 
 type metrics struct {
 	registry     *prometheus.Registry
+	add          promauto.Factory
 	requests     *prometheus.CounterVec
+	assignments  *prometheus.CounterVec
 	seconds      *prometheus.HistogramVec
 	sent, stored prometheus.Counter
 	free, ready  prometheus.Gauge
@@ -35,16 +37,24 @@ func newMetrics(authority *Authority, downloads *traffic) *metrics {
 		func() float64 { return float64(downloads.used(time.Now())) })
 	m := &metrics{
 		registry: registry,
+		add:      add,
+		assignments: add.NewCounterVec(prometheus.CounterOpts{Name: "assignments_total", Help: "Assignments that have ended, by result."},
+			[]string{"result"}),
 		requests: add.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Requests by kind and result."},
 			[]string{"kind", "result"}),
 		seconds: add.NewHistogramVec(prometheus.HistogramOpts{Name: "request_seconds", Help: "Time to answer."},
 			[]string{"kind"}),
 		sent:   add.NewCounter(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Bytes of slices sent."}),
-		stored: add.NewCounter(prometheus.CounterOpts{Name: "stored_bytes_total", Help: "Bytes of items uploaded."}),
+		stored: add.NewCounter(prometheus.CounterOpts{Name: "stored_bytes_total", Help: "Bytes of items uploaded or fetched."}),
 		free:   add.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Free space on the disk that takes uploads."}),
 		ready:  add.NewGauge(prometheus.GaugeOpts{Name: "ready", Help: "1 while /readyz answers 200."}),
 	}
 	return m
+}
+
+// gauge adds a metric whose value is read at each scrape.
+func (m *metrics) gauge(name, help string, value func() float64) {
+	m.add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 }
 
 func oneIf(is bool) float64 {

@@ -1,8 +1,10 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
@@ -23,70 +25,118 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkPermit(r.Header.Get(upload.Header), id, size); err != nil {
 		return err
 	}
-	err = s.receive(w, r, id, size)
-	if err != nil && !errors.As(err, new(refusal)) && r.Context().Err() == nil {
-		s.readiness.doubtsWrites.Store(true)
+	in := incoming{id: id, size: size}
+	if err := in.readTerms(r.Header); err != nil {
+		return err
 	}
+	err = s.receive(w, r, in)
+	s.noteFailedWrite(r.Context(), err)
 	return err
 }
 
+// incoming is a copy that is about to be uploaded or fetched.
+type incoming struct {
+	id   mesh.ItemID
+	size uint64
+	kept uint64 // of size, what an earlier try has left on the disk
+	// What the sender says, as in upload.Uploader.
+	basis    upload.Basis
+	capacity uint64
+	holds    bool
+}
+
+// readTerms takes what the sender says from an upload's headers.
+func (in *incoming) readTerms(header http.Header) (err error) {
+	in.holds = header.Get(upload.HoldsHeader) != ""
+	if text := header.Get(upload.CapacityHeader); text != "" {
+		if in.capacity, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return refuse(http.StatusBadRequest, "header %s: %w", upload.CapacityHeader, err)
+		}
+	}
+	if text := header.Get(upload.BasisHeader); text != "" {
+		if in.basis, err = upload.ParseBasis(text); err != nil {
+			return refuse(http.StatusBadRequest, "header %s: %w", upload.BasisHeader, err)
+		}
+	}
+	return nil
+}
+
+// noteFailedWrite makes the next health check write to the store, if err may be the store's fault.
+func (s *Server) noteFailedWrite(ctx context.Context, err error) {
+	if err != nil && !errors.As(err, new(refusal)) && ctx.Err() == nil {
+		s.readiness.doubtsWrites.Store(true)
+	}
+}
+
 // receive stores the body of an upload that is permitted.
-func (s *Server) receive(w http.ResponseWriter, r *http.Request, id mesh.ItemID, size uint64) error {
-	if err := s.identifyForUpload(r.Context(), r.Header.Get(upload.HoldsHeader) != ""); err != nil {
-		return err // an upload would land on the wrong disk
-	}
-	if err := s.makeScratch(); err != nil {
-		return err
-	}
-	s.sweeps.Do(func() { sweepScratch(s.config.Store) })
-	capacity, err := s.capacityFor(r.Header.Get(upload.CapacityHeader))
-	if err != nil {
-		return err
-	}
-	room, err := s.reserve(r.Context(), id, size, capacity)
+func (s *Server) receive(w http.ResponseWriter, r *http.Request, in incoming) error {
+	room, err := s.prepareFor(r.Context(), in)
 	if err != nil {
 		return err
 	}
 	defer s.uploads.end(room)
 
-	if err := s.noteBasis(id, r.Header.Get(upload.BasisHeader)); err != nil {
-		return err
-	}
 	body := newPatientBody(w, s.downlink.receive(r.Context(), r.Body))
 	_ = body.control.SetWriteDeadline(time.Time{})
-	if err := put(r.Context(), s.config.Store, id, size, body); errors.Is(err, content.ErrMismatch) {
+	if err := put(r.Context(), s.config.Store, in.id, in.size, body); errors.Is(err, content.ErrMismatch) {
 		return refusal{http.StatusUnprocessableEntity, err}
 	} else if isMissing(err) {
 		return unavailable("the store vanished during an upload: %v", err)
 	} else if err != nil {
 		return err
 	}
-	room.filled = true
-	if err := s.identify(r.Context()); err != nil {
-		return err // the disk was changed meanwhile
+	if err := s.confirmStored(r.Context(), in, room); err != nil {
+		return err
 	}
-	s.suspects.clear(id)
-	s.withheld.foundWhole(id)
-	s.metrics.stored.Add(float64(size))
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
 
-// noteBasis keeps an upload's basis for prune. That works only on a folder.
-func (s *Server) noteBasis(id mesh.ItemID, header string) error {
+// prepareFor checks that the store can take a copy, and reserves its room, which uploads.end must take back.
+func (s *Server) prepareFor(ctx context.Context, in incoming) (*room, error) {
+	if err := s.identifyForUpload(ctx, in.holds); err != nil {
+		return nil, err // the copy would land on the wrong disk
+	}
+	if err := s.makeScratch(); err != nil {
+		return nil, err
+	}
+	s.sweeps.Do(func() {
+		sweepScratch(s.config.Store)
+		sweepDrafts(s.config.Store)
+	})
+	room, err := s.reserve(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.noteBasis(in.id, in.basis); err != nil {
+		s.uploads.end(room)
+		return nil, err
+	}
+	return room, nil
+}
+
+// confirmStored puts a copy that has just been installed into service, unless the disk was changed meanwhile.
+func (s *Server) confirmStored(ctx context.Context, in incoming, room *room) error {
+	room.filled = true
+	if err := s.identify(ctx); err != nil {
+		return err
+	}
+	s.suspects.clear(in.id)
+	s.withheld.foundWhole(in.id)
+	s.metrics.stored.Add(float64(in.size))
+	return nil
+}
+
+// noteBasis keeps a copy's basis for prune. That works only on a folder.
+func (s *Server) noteBasis(id mesh.ItemID, basis upload.Basis) error {
 	folder, prunable := s.config.Store.(*Folder)
 	if !prunable {
 		return nil
 	}
-	if header == "" {
-		if known := s.config.Authority.basis(); known.Seq > 0 {
-			return folder.noteBasis(id, known)
+	if basis == (upload.Basis{}) {
+		if basis = s.config.Authority.basis(); basis.Seq == 0 {
+			return nil
 		}
-		return nil
-	}
-	basis, err := upload.ParseBasis(header)
-	if err != nil {
-		return refuse(http.StatusBadRequest, "header %s: %w", upload.BasisHeader, err)
 	}
 	return folder.noteBasis(id, basis)
 }

@@ -59,7 +59,7 @@ func explain(err error) (status int, result, message string) {
 		return http.StatusNotFound, "missing", "no such item"
 	case errors.Is(err, content.ErrMismatch):
 		return http.StatusGone, "damaged", "the stored item is damaged"
-	case errors.Is(err, syscall.ENOSPC):
+	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return http.StatusInsufficientStorage, "error", "the provider's disk is full"
 	}
 	return http.StatusInternalServerError, "error", "the provider's storage failed"

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -42,37 +41,35 @@ type uploads struct {
 // room is what one upload was promised.
 type room struct {
 	need, growth uint64
-	filled       bool // the upload was stored
+	drafts       uint64 // what unfinished assignments took at the time, beside their own room
+	filled       bool   // the upload was stored
 }
 
 // footprint returns the bytes that an item takes, with its tree file.
 func footprint(size uint64) uint64 { return size + content.TreeSize(size) }
 
-// capacityFor returns the lesser of the daemon's own bound and the one in an upload's header, or 0 for none.
-func (s *Server) capacityFor(header string) (uint64, error) {
-	if header == "" {
-		return s.config.Capacity, nil
-	}
-	listed, err := strconv.ParseUint(header, 10, 64)
-	if err != nil {
-		return 0, refuse(http.StatusBadRequest, "header %s: %w", upload.CapacityHeader, err)
-	}
+// capacityFor returns the lesser of the daemon's own bound and the one that a sender names, or 0 for none.
+func (s *Server) capacityFor(listed uint64) uint64 {
 	if own := s.config.Capacity; listed == 0 || own > 0 && own < listed {
-		return own, nil
+		return own
 	}
-	return listed, nil
+	return listed
 }
 
 // reserve promises an upload its room, which uploads.end must take back.
 // Replacing a copy takes no more of the capacity, so a full provider can be repaired.
-func (s *Server) reserve(ctx context.Context, id mesh.ItemID, size, capacity uint64) (*room, error) {
+func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 	store, u := s.config.Store, &s.uploads
+	id, size, capacity := in.id, in.size, s.capacityFor(in.capacity)
 	if _, remote := store.(*Bucket); remote {
 		if _, _, _, err := minio.OptimalPartInfo(int64(size), 0); err != nil {
 			return nil, refuse(http.StatusInsufficientStorage, "a bucket takes no object of %d bytes", size)
 		}
 	}
-	r := &room{need: footprint(size), growth: footprint(size)}
+	r := &room{need: footprint(size) - in.kept, growth: footprint(size)}
+	if s.pulls != nil {
+		r.drafts = s.pulls.IdleBytes()
+	}
 	if capacity > 0 {
 		r.growth -= min(r.growth, footprint(store.ownSize(ctx, id)))
 		if u.needsCount(r, capacity) {
@@ -93,7 +90,7 @@ func (s *Server) reserve(ctx context.Context, id mesh.ItemID, size, capacity uin
 	case free < s.config.MinFree || free-s.config.MinFree < u.promised+r.need:
 		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes", r.need)
 	case capacity > 0 && !u.fits(r, capacity):
-		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth)
+		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth+r.drafts)
 	}
 	u.running++
 	u.promised += r.need
@@ -102,7 +99,7 @@ func (s *Server) reserve(ctx context.Context, id mesh.ItemID, size, capacity uin
 }
 
 func (u *uploads) fits(r *room, capacity uint64) bool {
-	return r.growth == 0 || u.used+u.growth+r.growth <= capacity
+	return r.growth == 0 || u.used+u.growth+r.drafts+r.growth <= capacity
 }
 
 // needsCount reports whether the count is old, or would refuse an upload that prune may have made room for.

@@ -16,10 +16,12 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -55,6 +57,10 @@ type Config struct {
 	// DownloadRate caps all downloads together, in bytes a second, and
 	// MonthlyDownloads their bytes in a calendar month. Zero means no limit.
 	DownloadRate, MonthlyDownloads uint64
+	// ReceiveRate caps uploads and assigned copies together, in bytes a second. Zero means no limit.
+	ReceiveRate uint64
+	// Fetch says how to reach other providers. With it and an Authority, the daemon takes assignments.
+	Fetch *fetch.Config
 	// Notes is a folder outside the store for what the daemon must remember
 	// about it. With none, a restart forgets.
 	Notes string
@@ -69,6 +75,7 @@ type Server struct {
 	metrics   *metrics
 	logRate   *rate.Limiter
 	uploads   uploads
+	pulls     *pull.Queue    // nil if it takes no assignments
 	sweeps    rate.Sometimes // of scratch files, which are too new to go at a prompt restart
 	turns     *turns
 	sandbox   sandbox.Pool
@@ -98,6 +105,7 @@ func NewServer(config Config) *Server {
 		turns:   newTurns(config.Jobs),
 
 		uplink:   newUplink(config.DownloadRate),
+		downlink: downlink{limiter: newLimiter(config.ReceiveRate)},
 		traffic:  &traffic{limit: config.MonthlyDownloads},
 		suspects: newSuspects(),
 		rebuilds: newRebuilds(),
@@ -117,6 +125,9 @@ func NewServer(config Config) *Server {
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
+	if config.Fetch != nil && config.Authority != nil {
+		s.startAssignments()
+	}
 	s.routes.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header()["Cache-Control"] = noCaching
 		fmt.Fprint(w, healthAnswer)
@@ -127,6 +138,7 @@ func NewServer(config Config) *Server {
 // Close ends the processes that were kept for further jobs, and waits for the work that can still write to the store.
 func (s *Server) Close() {
 	s.sandbox.Close()
+	s.stopAssignments()
 	s.awaitHealthCheck()
 	s.rebuilds.close()
 }

@@ -79,15 +79,20 @@ func Put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.
 	return put(ctx, store, id, size, data)
 }
 
-// put is Put into a store that has been identified. The tree goes in first, so a
-// crash never leaves an item that cannot be proved.
+// put is Put into a store that has been identified.
 func put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.Reader) error {
 	item, err := newScratch(store)
 	if err != nil {
 		return err
 	}
 	defer item.discard()
-	got, tree, err := hashToScratch(store, content.Hash, io.TeeReader(data, item), size)
+	return installVerified(ctx, store, id, size, item.File, io.TeeReader(data, item))
+}
+
+// installVerified installs a scratch file as item id, if data hashes to that. Once data has been read, the
+// file must hold those bytes. The tree goes in first, so a crash never leaves an item that cannot be proved.
+func installVerified(ctx context.Context, store Store, id mesh.ItemID, size uint64, file *os.File, data io.Reader) error {
+	got, tree, err := hashToScratch(store, content.Hash, data, size)
 	if err != nil {
 		return err
 	}
@@ -98,7 +103,7 @@ func put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.
 	if err := installTree(ctx, store, id, size, tree); err != nil {
 		return err
 	}
-	return store.install(ctx, content.ItemPath(id), item.File, size)
+	return store.install(ctx, content.ItemPath(id), file, size)
 }
 
 // scratchFile is a temporary file. The zero value stands for none.

@@ -36,11 +36,15 @@ type uplink struct {
 }
 
 func newUplink(bytesPerSecond uint64) *uplink {
-	u := &uplink{turn: semaphore.NewWeighted(1)}
-	if bytesPerSecond > 0 {
-		u.limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(ratePiece, int(bytesPerSecond/10)))
+	return &uplink{limiter: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1)}
+}
+
+// newLimiter returns a limiter that can grant a ratePiece at once, or nil for a rate of zero.
+func newLimiter(bytesPerSecond uint64) *rate.Limiter {
+	if bytesPerSecond == 0 {
+		return nil
 	}
-	return u
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(ratePiece, int(bytesPerSecond/10)))
 }
 
 // download returns the writer for an answer that the operator's limits cover.

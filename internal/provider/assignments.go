@@ -1,0 +1,191 @@
+package provider
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/assign"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/pull"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// This file joins package pull to the daemon: it checks orders, and gives the queue its store.
+
+const (
+	// assignmentsNote is the folder of the queue's records, in Config.Notes.
+	assignmentsNote = "assignments"
+	// draftPrefix begins the name of an assignment's unfinished file, in the store's scratch folder.
+	draftPrefix = "assigned-auditmesh-"
+	// draftAbandonedAfter is when a draft is deleted though no record names it.
+	draftAbandonedAfter = assign.MaxWithin + 24*time.Hour
+)
+
+// startAssignments resumes the saved assignments, and adds the route for orders.
+func (s *Server) startAssignments() {
+	network := *s.config.Fetch
+	network.Timeout = cmp.Or(network.Timeout, stallLimit)
+	network.Dial = s.downlink.dialer(network.Dial)
+	config := pull.Config{
+		Store: assignedStore{s}, Reader: fetch.New(network), Authorized: s.config.Authority.authorizes, Log: s.config.Log,
+		Ended: func(status assign.Status) {
+			s.metrics.assignments.WithLabelValues(cmp.Or(string(status.Cause), string(status.State))).Inc()
+		},
+	}
+	if s.config.Notes != "" {
+		config.Dir = filepath.Join(s.config.Notes, assignmentsNote)
+	}
+	s.pulls = pull.Open(config)
+	s.pulls.Start()
+	s.metrics.gauge("active_assignments", "Assigned copies that are being fetched, or wait for that.", func() float64 { return float64(s.pulls.Active()) })
+	s.route("order", "POST "+assign.Path, s.takeOrder)
+}
+
+// stopAssignments ends the copying, and waits for that unless a disk hangs.
+func (s *Server) stopAssignments() {
+	if s.pulls == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), healthLimit)
+	defer cancel()
+	_, _ = orGiveUp(ctx, func() (any, error) { s.pulls.Close(); return nil, nil })
+}
+
+// takeOrder answers a signed order with the status of its item.
+func (s *Server) takeOrder(w http.ResponseWriter, r *http.Request) error {
+	w.Header().Set(assign.Header, strconv.Itoa(assign.Version))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, assign.MaxOrder))
+	if err != nil {
+		return refuse(http.StatusBadRequest, "reading the order: %w", err)
+	}
+	order, err := assign.Decode(body)
+	if err != nil {
+		return refusal{http.StatusBadRequest, err}
+	}
+	if _, err := s.config.Authority.admit(order.Key); err != nil {
+		return err
+	}
+	own := s.config.Secret.Public().Sign
+	if !order.SignedFor(own) {
+		return refuse(http.StatusForbidden, "the order is not signed for this provider, whose key is %x", own)
+	}
+	if order.Expires < uint64(time.Now().Unix()) {
+		return refuse(http.StatusForbidden, "the order has expired; check both clocks")
+	}
+	status, err := s.pulls.Take(order, order.Digest(own))
+	if err != nil {
+		return refusal{http.StatusServiceUnavailable, err}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(w).Encode(status)
+}
+
+// assignedStore is the daemon's pull.Store. An assigned copy goes through the same checks as an upload.
+type assignedStore struct{ server *Server }
+
+func (a assignedStore) draftPath(name string) string {
+	return filepath.Join(a.server.config.Store.scratch(), draftPrefix+name)
+}
+
+func sweepDrafts(store Store) {
+	durable.RemoveStale(store.scratch(), draftPrefix+"*", draftAbandonedAfter)
+}
+
+func (a assignedStore) Discard(name string) {
+	_ = os.Remove(a.draftPath(name)) // sweepDrafts deletes one that stays
+}
+
+func (a assignedStore) Begin(ctx context.Context, order assign.Assignment, name string) (pull.Draft, error) {
+	s, path := a.server, a.draftPath(name)
+	in := incoming{id: order.Item, size: order.Size, basis: order.Basis, capacity: order.Capacity, holds: order.Holds}
+	if info, err := os.Lstat(path); err == nil {
+		in.kept = min(uint64(info.Size()), in.size)
+	}
+	room, err := s.prepareFor(ctx, in)
+	if err != nil {
+		return nil, a.explain(ctx, err)
+	}
+	d := &draft{store: a, incoming: in, room: room}
+	if d.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600); err == nil {
+		err = d.file.Truncate(int64(in.kept))
+	}
+	if err != nil {
+		d.Close()
+		return nil, a.explain(ctx, err)
+	}
+	return d, nil
+}
+
+// explain turns an error of the store into one that package pull knows, if there is such.
+func (a assignedStore) explain(ctx context.Context, err error) error {
+	a.server.noteFailedWrite(ctx, err)
+	switch status, _, message := explain(err); {
+	case status == http.StatusInsufficientStorage:
+		return fmt.Errorf("%w: %s", upload.ErrNoRoom, message)
+	case status == http.StatusServiceUnavailable && errors.As(err, new(refusal)):
+		return upload.ErrBusy
+	}
+	return err
+}
+
+func (a assignedStore) ReadOwn(ctx context.Context, w io.Writer, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
+	var written byteCounter
+	for uint64(written) < length {
+		r := content.Range{Offset: offset + uint64(written), Length: min(length-uint64(written), content.MaxRead)}
+		item, release, err := a.server.config.Store.open(ctx, id, r)
+		if err != nil {
+			return uint64(written), err
+		}
+		if item.Size == size {
+			err = item.Copy(io.MultiWriter(w, &written), id, r)
+		} else {
+			err = fmt.Errorf("the copy has %d bytes, want %d", item.Size, size)
+		}
+		release()
+		if err != nil {
+			return uint64(written), err
+		}
+	}
+	return length, nil
+}
+
+// draft is a pull.Draft.
+type draft struct {
+	store assignedStore
+	incoming
+	room *room
+	file *os.File
+}
+
+func (d *draft) Kept() uint64 { return d.kept }
+
+func (d *draft) Finish(ctx context.Context, rest io.Reader) error {
+	s, kept := d.store.server, int64(d.kept)
+	whole := io.MultiReader(interruptible{ctx, io.NewSectionReader(d.file, 0, kept)}, io.TeeReader(rest, io.NewOffsetWriter(d.file, kept)))
+	err := installVerified(ctx, s.config.Store, d.id, d.size, d.file, whole)
+	if err == nil {
+		err = s.confirmStored(ctx, d.incoming, d.room)
+	}
+	if err != nil {
+		return d.store.explain(ctx, err)
+	}
+	return nil
+}
+
+func (d *draft) Close() {
+	_ = d.file.Close() // Finish has synced what is to last
+	d.store.server.uploads.end(d.room)
+}
