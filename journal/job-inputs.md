@@ -1,5 +1,7 @@
 # Job inputs go to disk first, and pass between auditors
 
+**Superseded in part by [job-pay-waits.md](job-pay-waits.md),** for holds under rules 5.
+
 **Problem.** A re-run streamed its input into the running job, under one deadline. So a timeout could not tell a slow line from a slow job or a cheat, an unfinished download was thrown away,
 and each claim sent every voter to the same holder. At 300 auditors a conviction takes 100 downloads: 16 GB for an input of 160 MB, or 3.6 hours of a 10 Mbit/s uplink, by calculation.
 Three schedulers had grown around this, and the last, a rota, was switched off above 16 auditors. Tests showed an honest provider forfeiting its pay, a cheat that was never held, and a held job that was never freed.

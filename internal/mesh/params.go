@@ -40,6 +40,10 @@ func (p *Params) Revised() bool { return p.Rules >= 4 }
 // Under earlier rules, votes on a few ranges do.
 func (p *Params) NeedsWholeReads() bool { return p.Rules >= 5 }
 
+// HoldsAwaitReruns reports whether held job pay waits for re-runs however long they take, as from rules 5 on.
+// Under rules 4 it is forfeited after a time.
+func (p *Params) HoldsAwaitReruns() bool { return p.Rules >= 5 }
+
 // MayFollow reports whether a mesh that has adopted some rules may go on to p's.
 // From version 4 on they never fall. Programs that know only older ones allow it.
 func (p *Params) MayFollow(adopted uint64) bool {

@@ -158,8 +158,14 @@ func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
 		s.epoch, s.result = cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if s.reaches(t, 40, func(r *rig) bool { return forfeits(r) || isBarred(r) }) {
-				t.Error("the provider loses its pay")
+			var lastPaid mesh.Epoch
+			if s.reaches(t, 40, func(r *rig) bool {
+				if len(r.state.HeldJobs) == 0 {
+					lastPaid = r.table.Epoch
+				}
+				return forfeits(r) || isBarred(r) || r.table.Epoch > lastPaid+24
+			}) {
+				t.Error("the provider loses its pay, or waits a day for it")
 			}
 		})
 	}

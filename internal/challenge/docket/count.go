@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -83,7 +84,7 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // countJobs counts each job that a client vouched for once. Honest auditors
 // check what they carry, so after one forgery its author's records are not read:
 // otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
-func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings) Paid {
+func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
 	counting, lists, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid}, [][]paidJob{}, 0
 	vouchers := in.Vouchers
 	if vouchers == nil {
@@ -96,6 +97,9 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 				break
 			}
 			lists, records = append(lists, found.jobs), records+len(found.jobs)
+			if len(found.jobs) > 0 {
+				e.carriers = append(e.carriers, carrier{b, found.jobs})
+			}
 		}
 	}
 	paid := make([]uint64, 0, records)
@@ -103,14 +107,42 @@ func countJobs(in Input, authors [][]*batch.Batch, providers []ProviderFindings)
 		if in.Charter.Params.Revised() && in.Prev.Paid.hasSince(j.id, j.ran) {
 			continue
 		}
-		if paid = append(paid, j.short); int(j.provider) < len(providers) {
-			providers[j.provider].Jobs++
+		if paid = append(paid, j.short); int(j.provider) < len(e.Providers) {
+			e.Providers[j.provider].Jobs++
+			e.counted = append(e.counted, j.paidJob)
 		}
 	}
 	if batch.VersionUnder(in.Charter) == batch.V1 {
 		return nil
 	}
 	return in.Prev.Paid.then(in.Charter, in.Plan.Epoch, paid)
+}
+
+// carrier is a batch, and those of its jobs that a client has vouched for.
+type carrier struct {
+	batch *batch.Batch
+	jobs  []paidJob
+}
+
+// JobsOf returns the records that count for some providers, in the order of the batches that first carry them.
+func (e *Evidence) JobsOf(providers map[mesh.ProviderID]bool) map[mesh.ProviderID][]job.Record {
+	wanted := map[mesh.Hash]bool{}
+	for _, j := range e.counted {
+		if providers[j.provider] {
+			wanted[j.id] = true
+		}
+	}
+	found := map[mesh.ProviderID][]job.Record{}
+	for _, c := range e.carriers {
+		records := sync.OnceValue(c.batch.Jobs.Records)
+		for _, j := range c.jobs {
+			if wanted[j.id] {
+				found[j.provider] = append(found[j.provider], records()[j.index])
+				delete(wanted, j.id)
+			}
+		}
+	}
+	return found
 }
 
 // sortedJob is a job with the start of its ID at hand, which nearly always decides its place.

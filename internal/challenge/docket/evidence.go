@@ -65,6 +65,9 @@ type Evidence struct {
 	Ballots    []*Ballot // the filings that are open in the epoch, oldest first
 	Admissions []Carried // by author and slot
 	Paid       Paid      // the lists for the new verdict
+
+	counted  []*paidJob
+	carriers []carrier // by author and slot
 }
 
 // Carried is a signed admission or withdrawal, with the catalog version that its batch names.
@@ -82,7 +85,7 @@ func Count(in Input) *Evidence {
 	authors := byAuthor(in.Charter.Roster, in.Batches)
 	e := &Evidence{Findings: Findings{Providers: make([]ProviderFindings, in.Plan.Providers()), Idle: findIdle(in, authors)}}
 	countShutOuts(authors, e.Providers)
-	e.Paid = countJobs(in, authors, e.Providers)
+	e.Paid = e.countJobs(in, authors)
 	e.Ballots = hold(in, authors)
 	for _, batches := range authors {
 		account := NewAccount(len(authors))

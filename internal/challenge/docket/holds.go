@@ -14,12 +14,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// A Hold is a job whose input, by the word of more than f auditors, no holder serves. It
+// A Hold is a job whose input, by the word of more than f auditors, no holder serves, or
+// from rules 5 on a job that a verdict drew while its provider had such a hold. It
 // convicts nobody, but none of its provider's jobs is paid until a re-run finds it right.
 // Otherwise an item's only holder could sign any result, and keep it from being checked.
 type Hold struct {
 	Record job.Record
-	Since  mesh.Epoch // moved on by each thin verdict
+	Since  mesh.Epoch // under rules 4, moved on by each thin verdict
 	Owed   bool       // the provider was a holder of the input when the hold began
 	id     mesh.Hash  // of the job
 }

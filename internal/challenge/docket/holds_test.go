@@ -1,6 +1,9 @@
 package docket
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -18,8 +21,10 @@ func newRevisedCourt(t *testing.T) *court {
 }
 
 // jobOn returns the record of a job on item i, by its holder.
-func (c *court) jobOn(i int) job.Record {
-	j := c.record(c.items[i].Holders[0].Provider, "a").Job
+func (c *court) jobOn(i int) job.Record { return c.jobWithArg(i, "a") }
+
+func (c *court) jobWithArg(i int, arg string) job.Record {
+	j := c.record(c.items[i].Holders[0].Provider, arg).Job
 	j.Input = c.items[i].ID
 	rec := job.Sign(catalogtest.ProviderKey(j.Provider), c.id, j, job.Digest{})
 	if err := rec.Countersign(c.Archive, c.id, c.epoch); err != nil {
@@ -62,8 +67,12 @@ func TestAJobWhoseInputIsAlreadyDroppedIsNotHeld(t *testing.T) {
 }
 
 func TestOnlyARerunFreesAProviderThatWithheldItsOwnCopy(t *testing.T) {
-	for _, how := range []struct{ releasedFirst, served bool }{{false, false}, {true, false}, {false, true}} {
-		c := newRevisedCourt(t)
+	for _, how := range []struct {
+		rules                 uint64
+		releasedFirst, served bool
+	}{{4, false, false}, {4, true, false}, {4, false, true}, {5, false, false}, {5, true, false}, {5, false, true}} {
+		c := newCourt(t)
+		c.Genesis.Charter.Params.Rules = how.rules
 		held := c.jobOn(1)
 		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
 		c.carryJobs(0, held)
@@ -80,14 +89,21 @@ func TestOnlyARerunFreesAProviderThatWithheldItsOwnCopy(t *testing.T) {
 			pay := c.settle().Providers[1].JobPay
 			forfeited = forfeited || pay != nil && pay.Forfeits
 		}
-		if forfeited == how.served || len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
+		waits := !how.served && how.rules >= 5
+		if forfeited != (!how.served && !waits) || len(c.state.Holds) > 0 != waits || len(c.state.HeldJobs) > 0 != waits {
 			t.Errorf("%+v: forfeited is %v, and the state keeps %v", how, forfeited, c.state.HeldJobs)
 		}
 	}
 }
 
-func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
-	c := newRevisedCourt(t)
+func TestFAuditorsNeitherHoldNorFreePayAndOnlyRules4ForfeitItInTime(t *testing.T) {
+	t.Run("rules 4", func(t *testing.T) { testHoldWithNoRerun(t, 4) })
+	t.Run("rules 5", func(t *testing.T) { testHoldWithNoRerun(t, 5) })
+}
+
+func testHoldWithNoRerun(t *testing.T, rules uint64) {
+	c := newCourt(t)
+	c.Genesis.Charter.Params.Rules = rules
 	held, slandered := c.jobOn(1), c.jobOn(2)
 	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 4, 3)
 	c.vote(c.accuse(8, 1, batch.ClaimOnJob(batch.Unserved, &slandered)), 3, 3, 0)
@@ -108,7 +124,7 @@ func TestAHoldTakesMoreThanFAuditorsAndEndsUnpaidIfNoRerunDoes(t *testing.T) {
 			t.Fatalf("verdict %d has %+v", c.epoch-1, pay)
 		}
 	}
-	if !forfeited || len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
+	if forfeited != (rules == 4) || len(c.state.Holds)+len(c.state.HeldJobs) > 0 == forfeited {
 		t.Errorf("the state keeps %v and %v", c.state.Holds, c.state.HeldJobs)
 	}
 }
@@ -149,5 +165,61 @@ func TestDroppingItsInputDoesNotEndAHoldersHold(t *testing.T) {
 	}
 	if _, listed, err := c.Version.Item(held.Input); err != nil || listed || !holdsOneJob(c.settle().Providers[1].JobPay) {
 		t.Fatalf("the hold has ended, or the item is still listed: %v", err)
+	}
+}
+
+func TestHeldPayIsForfeitedOnceTheArchiveGivesUpAnInputThatItsHolderLost(t *testing.T) {
+	c := newRevisedCourt(t)
+	held := c.jobOn(1)
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
+	c.vote(c.accuse(8, 1, c.claim(batch.Lost, 1)), 3, 7, 0)
+	c.carryJobs(0, held)
+	for range 3 {
+		if pay := c.settle().Providers[1].JobPay; !holdsOneJob(pay) {
+			t.Fatalf("while the copy may be restored, the verdict has %+v", pay)
+		}
+	}
+	c.Version = c.Change(t, catalog.Draft{Drop: []mesh.ItemID{held.Input}})
+	if pay := c.settle().Providers[1].JobPay; pay == nil || !pay.Forfeits || c.settle().Providers[1].JobPay != nil {
+		t.Errorf("the verdict has %+v, and the state keeps %v", pay, c.state.HeldJobs)
+	}
+}
+
+// A provider's first job is held. It goes on taking jobs, and auditors find held ones right at random times.
+func TestHeldPayIsFreedOnlyAndAlwaysOnceEveryDrawnJobIsRerun(t *testing.T) {
+	for seed := range uint64(5) {
+		c, r := newRevisedCourt(t), rand.New(rand.NewPCG(seed, 0))
+		first := c.jobOn(1)
+		c.carryJobs(0, first)
+		c.settle()
+		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &first)), 2, 7, 0)
+		for jobs := 0; ; {
+			added := make([]job.Record, 1+r.IntN(4))
+			for i := range added {
+				added[i] = c.jobWithArg(1, fmt.Sprint(jobs+i))
+			}
+			c.carryJobs(0, append(added, c.jobWithArg(2, fmt.Sprint(jobs)))...)
+			before := c.state.Holds
+			unjudged := before
+			if len(before) > 0 && r.IntN(2) == 0 {
+				c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.RightJob, &before[0].Record)), 2, 7, 0)
+				unjudged = before[1:]
+			}
+			found := c.settle().Providers
+			if slices.ContainsFunc(unjudged, func(h Hold) bool { return !c.state.Holding(&h.Record) }) || found[2].JobPay != nil {
+				t.Fatalf("seed %d: a hold ended with no re-run, or another provider's pay is held", seed)
+			}
+			if jobs == 0 && !slices.ContainsFunc(added, func(rec job.Record) bool { return c.state.Holding(&rec) }) {
+				t.Fatalf("seed %d: the first verdict draws no job", seed)
+			}
+			jobs += len(added)
+			pay := found[1].JobPay
+			if pay == nil && len(before)+len(c.state.Holds) == 0 {
+				break
+			}
+			if pay == nil || *pay != (verdict.JobPay{Jobs: uint32(jobs)}) || c.epoch > 100 {
+				t.Fatalf("seed %d: after %d jobs, verdict %d has %+v", seed, jobs, c.epoch-1, pay)
+			}
+		}
 	}
 }

@@ -55,6 +55,7 @@ func lookUp(clients job.Clients, tag job.ClientTag) lookup {
 type paidJob struct {
 	id       mesh.Hash
 	provider mesh.ProviderID
+	index    int32      // in its batch
 	ran      mesh.Epoch // no earlier verdict can have counted it
 }
 
@@ -107,7 +108,7 @@ func (v *Vouchers) gather(meshID mesh.Hash, by Counting, b *batch.Batch) (record
 			found.clients = append(found.clients, l)
 		}
 		if claim, known := rec.ClientClaim(meshID, by.Clients); known {
-			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider, rec.Epoch})
+			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider, int32(i), rec.Epoch})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)
 			}

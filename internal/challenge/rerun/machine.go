@@ -246,9 +246,18 @@ var votes = map[finding]map[batch.ClaimKind]agenda.Vote{
 	endless: {batch.WrongJob: agenda.NoResult, batch.Unserved: agenda.Dismiss, batch.RightJob: agenda.Confirm},
 }
 
+// conclusion returns the finding to act on. A verdict can draw a record that its provider
+// never signed, since it checks only the client's signature. Auditors then end that hold.
+func (e *entry) conclusion() finding {
+	if e.finding == unsigned && e.held != 0 {
+		return endless
+	}
+	return e.finding
+}
+
 func (e *entry) voteOn(kind batch.ClaimKind) (vote agenda.Vote, known bool) {
 	if e.state == judged {
-		return votes[e.finding][kind], true
+		return votes[e.conclusion()][kind], true
 	}
 	return agenda.Confirm, kind == batch.Unserved && e.input.unserved
 }
@@ -269,7 +278,7 @@ func (m *Machine) accuse(e *entry) {
 		kind = batch.WrongJob
 	}
 	switch {
-	case e.finding == unsigned || e.claimed(kind):
+	case e.conclusion() == unsigned || e.claimed(kind):
 	case held && m.slot.Rand.IntN(m.slot.Charter.Roster.Quorum()) < accusersPerSlot, !held && kind == batch.WrongJob:
 		m.host.Accuse(kind, &e.record)
 	}

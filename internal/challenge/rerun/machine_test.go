@@ -3,6 +3,7 @@ package rerun
 import (
 	"flag"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,14 +58,15 @@ func TestACheatThatStallsIsHeldAndNeverPaidAt300Auditors(t *testing.T) {
 	simulate(t, holdEpochs+6, map[string]scenario{
 		"alone":      {uplink: 10 * mbit, jobs: 20, wrongPercent: 100, stalls: true},
 		"with liars": {uplink: 10 * mbit, jobs: 20, wrongPercent: 100, stalls: true, liars: 99},
-	}, func(s *sim) bool { return s.firstHeld <= 4 && s.forfeited != 0 })
+	}, func(s *sim) bool { return s.firstHeld <= 4 && s.lastPaid < s.firstHeld && s.holdsWrongResult() })
 }
 
 func TestACheatThatStallsCannotHideBehindRightJobs(t *testing.T) {
 	simulate(t, 3*holdEpochs, map[string]scenario{
-		"that liars call unserved": {uplink: 2 * mbit, jobs: 20, wrongPercent: 50, stalls: true, liars: 99, lie: batch.Unserved},
-		"that are held":            {uplink: 2 * mbit, jobs: 100, wrongPercent: 100, honestUntil: 3, downUntil: 3, stalls: true},
-	}, func(s *sim) bool { return s.forfeited != 0 })
+		"that liars call unserved": {uplink: 2 * mbit, jobs: 20, wrongPercent: 50, stalls: true, liars: 99, lie: batch.Unserved, until: (*sim).holdsWrongResult},
+		"that liars call wrong":    {uplink: 2 * mbit, jobs: 20, wrongPercent: 50, stalls: true, liars: 99, lie: batch.WrongJob, until: (*sim).holdsWrongResult},
+		"that are held":            {uplink: 2 * mbit, jobs: 100, wrongPercent: 100, honestUntil: 3, downUntil: 3, stalls: true, until: (*sim).holdsWrongResult},
+	}, (*sim).holdsWrongResult)
 }
 
 func TestAnHonestProviderWithASlowLineIsPaidAt300Auditors(t *testing.T) {
@@ -75,32 +77,42 @@ func TestAnHonestProviderWithASlowLineIsPaidAt300Auditors(t *testing.T) {
 		"liars call all wrong":        {uplink: 2 * mbit, jobs: 10, liars: 99, lie: batch.WrongJob},
 		"it is down, and liars go on": {uplink: 2 * mbit, jobs: 20, liars: 99, lie: batch.Unserved, downUntil: 4},
 		"it is down, with many jobs":  {uplink: 2 * mbit, jobs: 360, downUntil: 4},
-	}, func(s *sim) bool { return s.barred+s.forfeited == 0 && s.longestWait <= holdEpochs })
+	}, func(s *sim) bool { return s.barred == 0 && s.longestWait <= holdEpochs })
 }
 
-// Known issue (harm): A cheat that sends the inputs of its wrong results slowly, and never whole, is paid for two or three
-// epochs. With a third of the auditors lying for it, that can be dozens of epochs.
-// To avoid it: Keep a second copy of every item on which jobs run.
-func TestKnownBugLiarsKeepACheatThatStallsPaid(t *testing.T) {
-	t.Parallel()
-	cheat := scenario{uplink: 2 * mbit, jobs: 20, wrongPercent: 50, stalls: true, liars: 99, lie: batch.Unserved}
-	s := newSim(1, cheat).run(2 * docket.Lifetime)
-	if s.barred+s.firstHeld != 0 {
-		t.Fatalf("the known bug did not show: %v", s)
+// Any cheat is paid until one of its wrong results is sampled. Stalling must add little to that.
+func TestACheatThatStallsIsPaidForUnderOneEpochOnAverage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each scenario takes seconds")
 	}
-	t.Skipf("known bug: its first wrong results can no longer be claimed, and it was never held: %v", s)
+	t.Parallel()
+	for name, cheat := range map[string]scenario{
+		"alone":          {uplink: 10 * mbit, wrongPercent: 100},
+		"2 Mbit, liars":  {uplink: 2 * mbit, wrongPercent: 50, liars: 99, lie: batch.Unserved},
+		"10 Mbit, liars": {uplink: 10 * mbit, wrongPercent: 50, liars: 99, lie: batch.Unserved},
+	} {
+		cheat.jobs, cheat.stalls, cheat.until = 20, true, (*sim).holdsWrongResult
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runs, paidEpochs := max(*seeds, 30), 0
+			for seed := range runs {
+				s := newSim(seed, cheat).run(holdEpochs / 2)
+				if !s.holdsWrongResult() {
+					t.Fatalf("seed %d: %v", seed, s)
+				}
+				paidEpochs += s.paid / cheat.jobs
+			}
+			t.Logf("it is paid for %d epochs in %d runs", paidEpochs, runs)
+			if paidEpochs >= int(runs) {
+				t.Fail()
+			}
+		})
+	}
 }
 
-// Known issue (harm): An honest provider forfeits its pay for jobs if it is the only holder of their inputs, and its
-// uplink cannot send one input in about an epoch.
-// To avoid it: Keep a second copy of every item on which jobs run, or take no jobs on such a line.
-func TestKnownBugAnHonestSoleHolderOnAVerySlowLineForfeitsItsPay(t *testing.T) {
-	t.Parallel()
-	s := newSim(0, scenario{uplink: mbit / 5, jobs: 20}).run(2 * holdEpochs)
-	if s.forfeited == 0 {
-		t.Fatalf("the known bug did not show: %v", s)
-	}
-	t.Skipf("known bug: %v", s)
+func TestAnHonestSoleHolderOnAVerySlowLineIsPaidWhileItsJobsGoOn(t *testing.T) {
+	freed := func(s *sim) bool { return s.firstHeld != 0 && s.paid == s.made }
+	simulate(t, 4*holdEpochs, map[string]scenario{"0.2 Mbit": {uplink: mbit / 5, jobs: 20, until: freed}}, freed)
 }
 
 // lone is the host of a single machine.
@@ -112,7 +124,7 @@ type lone struct {
 
 func (l *lone) Accuse(kind batch.ClaimKind, _ *job.Record) { l.accused = append(l.accused, kind) }
 func (l *lone) Claimable(*job.Record) bool                 { return true }
-func (l *lone) Holding(*job.Record) bool                   { return false }
+func (l *lone) Holding(*job.Record) bool                   { return len(l.slot.Holds) > 0 }
 func (l *lone) PayWaits(mesh.ProviderID) bool              { return false }
 func (l *lone) Reaching() bool                             { return !l.cutOff }
 
@@ -205,6 +217,30 @@ func TestAStarvedFetcherOfAHeldInputMostlyLeavesTheHoldersAlone(t *testing.T) {
 		}
 		if starved && (ofHolders > fetches/4 || ofHolders < fetches/longestRest) || !starved && ofHolders != fetches {
 			t.Errorf("starved: %v; %d of %d fetches ask the holders", starved, ofHolders, fetches)
+		}
+	}
+}
+
+func TestAHeldJobThatNobodyCanRunIsFreed(t *testing.T) {
+	for name, c := range map[string]struct {
+		err           error
+		cutOff, freed bool
+	}{
+		"no module":                 {err: ErrNoModule, freed: true},
+		"no module while it is cut": {err: ErrNoModule, cutOff: true},
+		"no signature":              {err: ErrUnsigned, freed: true},
+		"no input":                  {err: ErrRefused},
+	} {
+		l := newLone()
+		l.cutOff, l.slot.Holds = c.cutOff, []docket.Hold{docket.NewHold(*numbered(1), 1)}
+		l.BeginSlot(l.slot)
+		for now := time.Unix(0, 0); now.Before(time.Unix(3600, 0)); now = now.Add(10 * time.Second) {
+			if task := l.Next(now); task != nil {
+				l.Finish(task, Outcome{Err: c.err})
+			}
+		}
+		if slices.Contains(l.accused, batch.RightJob) != c.freed {
+			t.Errorf("%s: it claims %v", name, l.accused)
 		}
 	}
 }

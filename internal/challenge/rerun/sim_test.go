@@ -11,11 +11,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 // This file simulates 300 auditors and one provider, which is the only holder of its jobs' inputs.
 // The honest auditors are real Machines. Lines are shared equally by their readers. The verdict is
-// a model of package docket's rules for jobs; the tests of package audit use the real ones.
+// a model of rules 5 for jobs, with their real draw; the tests of package audit use the real ones.
 
 const (
 	simAuditors = 300
@@ -42,6 +43,8 @@ type scenario struct {
 	liars int
 	// lie is what liars claim of every right job, unless it is 0.
 	lie batch.ClaimKind
+	// until, if not nil, ends the run early.
+	until func(*sim) bool
 	// edit, if not nil, changes each fetch, to try another design.
 	edit func(*Fetch)
 }
@@ -79,15 +82,18 @@ type sim struct {
 	epoch     mesh.Epoch
 	slot      mesh.Slot
 	beacon    uint64
-	made      int         // jobs so far
-	raised    []*simClaim // not yet heard
+	made      int           // jobs so far
+	counted   []*job.Record // in this epoch
+	raised    []*simClaim   // not yet heard
 	open      []*simClaim
 	doubted   map[mesh.AuditorID]bool
 	holds     []docket.Hold
 	transfers []transfer
 
 	// What came of it.
-	barred, firstHeld, forfeited mesh.Epoch
+	barred, firstHeld mesh.Epoch
+	lastPaid          mesh.Epoch // the last verdict that paid for jobs
+	unpaid, paid      int        // jobs
 	// waiting counts the verdicts for which pay has waited. It is paid by the second verdict without a hold.
 	waiting, longestWait  int
 	heldEpochs, mostHolds int
@@ -143,9 +149,9 @@ func (s *sim) raise(kind batch.ClaimKind, rec *job.Record, by mesh.AuditorID) {
 	s.raised = append(s.raised, c)
 }
 
-// run goes on until the provider is barred or forfeits its pay, or for so many epochs.
+// run goes on until the provider is barred, or for so many epochs.
 func (s *sim) run(epochs mesh.Epoch) *sim {
-	for s.epoch = 1; s.epoch <= epochs && s.barred+s.forfeited == 0; s.epoch++ {
+	for s.epoch = 1; s.epoch <= epochs && s.barred == 0 && (s.until == nil || !s.until(s)); s.epoch++ {
 		for s.slot = 0; int(s.slot) < s.schedule.Slots; s.slot++ {
 			now, end := s.schedule.SlotStart(s.epoch, s.slot), s.schedule.SlotStart(s.epoch, s.slot+1)
 			for s.beginSlot(now); now.Before(end); now = now.Add(simTick) {
@@ -196,6 +202,7 @@ func (s *sim) addJob() {
 	} else if s.lie != 0 {
 		s.raise(s.lie, rec, s.liarIDs[s.made%s.liars])
 	}
+	s.counted = append(s.counted, rec)
 	for _, a := range s.honest {
 		if draw := s.rand.IntN(1000 * s.charter.Roster.Quorum()); draw < 90 {
 			a.Sample(rec, draw*s.jobs < 1000)
@@ -305,23 +312,37 @@ func (s *sim) verdict() {
 		}
 		return true
 	})
-	if s.waiting++; !wasHeld && len(s.holds) == 0 {
-		s.waiting = 0
-	}
-	if s.longestWait = max(s.longestWait, s.waiting); len(s.holds) == 0 {
+	counted := s.counted
+	s.counted = nil
+	if s.barred != 0 {
 		return
 	}
+	if !wasHeld && len(s.holds) == 0 {
+		s.paid += s.unpaid + len(counted)
+		s.waiting, s.unpaid, s.lastPaid = 0, 0, s.epoch
+		return
+	}
+	for _, at := range v5.DrawJobs(mesh.Sum("seed", fmt.Append(nil, s.beacon)), 0, uint32(s.unpaid), uint32(len(counted))) {
+		if !s.holding(counted[at]) {
+			s.holds = append(s.holds, docket.Hold{Record: *counted[at], Since: s.epoch})
+		}
+	}
+	s.unpaid += len(counted)
+	s.waiting++
+	s.longestWait = max(s.longestWait, s.waiting)
 	s.heldEpochs, s.mostHolds = s.heldEpochs+1, max(s.mostHolds, len(s.holds))
 	if s.firstHeld == 0 {
 		s.firstHeld = s.epoch
 	}
-	if s.epoch > s.holds[0].Since+holdEpochs {
-		s.forfeited = s.epoch
-	}
+}
+
+// holdsWrongResult reports whether the provider's pay waits for a re-run that can only convict it.
+func (s *sim) holdsWrongResult() bool {
+	return slices.ContainsFunc(s.holds, func(h docket.Hold) bool { return h.Record.Result == wrongDigest })
 }
 
 func (s *sim) String() string {
 	epochs := float64(s.epoch - 1)
-	return fmt.Sprintf("barred in %d, first held in %d, forfeits in %d; held in %d of %.0f epochs, by up to %d holds; pay waits up to %d; %.1f inputs sent and %.0f runs an epoch",
-		s.barred, s.firstHeld, s.forfeited, s.heldEpochs, epochs, s.mostHolds, s.longestWait, s.holderBytes/inputBytes/epochs, float64(s.runs)/epochs)
+	return fmt.Sprintf("barred in %d, first held in %d, last paid in %d, for %d of %d jobs; held in %d of %.0f epochs, by up to %d holds; pay waits up to %d; %.1f inputs sent and %.0f runs an epoch",
+		s.barred, s.firstHeld, s.lastPaid, s.paid, s.made, s.heldEpochs, epochs, s.mostHolds, s.longestWait, s.holderBytes/inputBytes/epochs, float64(s.runs)/epochs)
 }

@@ -21,10 +21,10 @@ import (
 // is fetched from the holders. Auditors order the first two lines alike, and only a few of them
 // fetch from the holders. All ask their peers, so an input that reaches one honest auditor reaches all.
 //
-// An input is unserved if its holders refuse it, or if it has been first in its line for most of an
-// epoch. It stays first until the verdict, so however many jobs are claimed, a provider gains about one hold in an epoch.
-// While its pay is held, its other lines stand still in most epochs. Holds then end faster than
-// they begin, and the pay is freed, even if the line carries little more than one input in an epoch.
+// An input is unserved if its holders refuse it, or keep it or the claims behind it waiting for too long.
+// It stays first until the verdict, which holds it. While a provider's pay is held, auditors confirm no more
+// such claims, and the verdicts draw the jobs that it must show. Its other lines mostly stand still
+// until those have come. See journal/job-pay-waits.md.
 
 const (
 	// peersAsked is how many peers one fetch asks. They are chosen at random, so the auditors
@@ -34,10 +34,14 @@ const (
 	roundsPerSlot = 4
 	// slowUplink is the bytes a second that a holder is expected to have at least.
 	slowUplink = 256 << 10
-	// patiencePercent of an epoch is how long an input may take. The votes on it then fit into that epoch.
-	patiencePercent = 80
+	// patiencePercent of an epoch is how long an input may take. A sample's wait and the voters' wait then
+	// fit into one epoch. Under rules 4 a hold can cost an honest provider its pay, so auditors wait longer.
+	patiencePercent       = 20
+	rules4PatiencePercent = 80
 	// One in openEpochs, at random, lets other jobs be fetched while a provider's pay is held.
 	openEpochs = 4
+	// staleEpochs is how old a hold is when its input is no longer expected soon.
+	staleEpochs = 24
 	// probesPerRound is about how many auditors probe the holders of an input in a round.
 	probesPerRound = 32
 	// longestRest is for how many turns, at most, a starved fetcher leaves the holders alone.
@@ -47,6 +51,7 @@ const (
 // progress is how the fetching of a job's input stands.
 type progress struct {
 	waited    time.Duration // as the first of a line
+	queued    time.Duration // anywhere in the line of claimed jobs
 	lastRound time.Time     // when the last fetch ended, if its time counted
 	fetcher   bool          // this auditor has asked the holders for all of it
 	probed    bool
@@ -86,7 +91,10 @@ func (m *Machine) compare(a, b *entry) int {
 	case heldLine:
 		return cmp.Or(cmp.Compare(a.held, b.held), bytes.Compare(a.key[:], b.key[:]))
 	case claimedLine:
-		return cmp.Or(last(a.doubted, b.doubted), cmp.Compare(m.rank(a), m.rank(b)), a.firstClaim().Compare(b.firstClaim()), bytes.Compare(a.key[:], b.key[:]))
+		if order := cmp.Or(last(a.doubted, b.doubted), cmp.Compare(m.rank(a), m.rank(b))); order != 0 {
+			return order
+		}
+		return cmp.Or(a.firstClaim().Compare(b.firstClaim()), bytes.Compare(a.key[:], b.key[:]))
 	}
 	return cmp.Or(last(a.state != fetching, b.state != fetching), last(!a.urgent, !b.urgent), cmp.Compare(a.tries, b.tries))
 }
@@ -121,13 +129,13 @@ type lines struct {
 	// reserved has the inputs that are being fetched, as true, and those of the first contested jobs.
 	// A job that is not first in its line leaves all of these alone.
 	reserved map[mesh.ItemID]bool
-	tasks    map[bool]int // that are under way or ready, by whether their jobs are contested
-	patience time.Duration
-	due      []*entry // longest due first
+	tasks    map[bool]int  // that are under way or ready, by whether their jobs are contested
+	slow     time.Duration // a claimed input that has taken longer goes before samples
+	due      []*entry      // longest due first
 }
 
 func (m *Machine) lines() *lines {
-	ls := &lines{first: map[line]*entry{}, reserved: map[mesh.ItemID]bool{}, tasks: map[bool]int{}, patience: m.patience()}
+	ls := &lines{first: map[line]*entry{}, reserved: map[mesh.ItemID]bool{}, tasks: map[bool]int{}, slow: m.schedule.EpochLength() * patiencePercent / 100}
 	for _, e := range m.queue {
 		if e.state == fetching {
 			ls.reserved[e.record.Input] = true
@@ -145,7 +153,7 @@ func (m *Machine) lines() *lines {
 		}
 	}
 	maps.DeleteFunc(ls.first, func(l line, _ *entry) bool {
-		return l.kind != heldLine && m.host.PayWaits(l.provider) && !m.isOpen(l.provider)
+		return l.kind != heldLine && m.savesUplink(ls, l.provider) && !m.isOpen(l.provider)
 	})
 	for _, e := range ls.first {
 		if _, taken := ls.reserved[e.record.Input]; e.contested() && !taken {
@@ -153,10 +161,26 @@ func (m *Machine) lines() *lines {
 		}
 	}
 	slices.SortStableFunc(ls.due, func(a, b *entry) int {
-		return cmp.Or(last(a.contested() && a.doubted, b.contested() && b.doubted), a.next.Compare(b.next))
+		return cmp.Or(last(m.unpromising(a), m.unpromising(b)), a.next.Compare(b.next))
 	})
 	return ls
 }
+
+// unpromising reports whether a job's fetches go after all others. Holds on inputs
+// that never come pile up, and must not delay the claims about other providers.
+func (m *Machine) unpromising(e *entry) bool {
+	return e.contested() && e.doubted || e.held != 0 && m.slot.Epoch > e.held+staleEpochs
+}
+
+// savesUplink reports whether a provider's uplink is kept for its held jobs.
+func (m *Machine) savesUplink(ls *lines, p mesh.ProviderID) bool {
+	if m.holdsAwaitReruns() {
+		return ls.first[line{p, heldLine}] != nil
+	}
+	return m.host.PayWaits(p) // so that holds end faster than they begin
+}
+
+func (m *Machine) holdsAwaitReruns() bool { return m.slot.Charter.Params.HoldsAwaitReruns() }
 
 // isOpen reports whether, under the latest verdict, a provider's other jobs are fetched although
 // its pay is held. Auditors agree on that, and a cheat cannot know it when it signs a result.
@@ -176,7 +200,7 @@ func (ls *lines) mayFetch(e *entry) bool {
 	}
 	// Samples make way for a contested input only once that is slow to come. Otherwise liars' claims would stop them.
 	claimed := ls.first[line{p, claimedLine}]
-	makesWay := ls.first[line{p, heldLine}] != nil || claimed != nil && claimed.input.waited > ls.patience/4
+	makesWay := ls.first[line{p, heldLine}] != nil || claimed != nil && claimed.input.waited > ls.slow
 	return isFirst && (e.urgent || !makesWay)
 }
 
@@ -218,17 +242,22 @@ func (m *Machine) sources(e *entry, isFirst bool) *Fetch {
 //
 // The auditor in place k joins after k² steps. So the first has the line alone for a while, and
 // later ones make up for liars. Four have joined before a claim is confirmed. A held job
-// has more time, and its steps are longer. Places go by the provider and the job's due
-// epoch, which leaves liars few orders to choose from.
+// has more time, and its steps are longer.
 func (m *Machine) joins(e *entry) bool {
-	longest := m.schedule.EpochLength() / 16
+	longest := m.patience() / 13
 	if e.held != 0 {
 		longest = m.schedule.EpochLength() / 4
 	}
 	step := min(longest, time.Duration(e.record.InputSize/(slowUplink/1000))*time.Millisecond)
+	place := m.place(e)
+	return e.input.waited >= step*time.Duration(place*place)
+}
+
+// place returns this auditor's place among those that fetch a job's input. Places go by
+// the provider and the job's due epoch, which leaves liars few orders to choose from.
+func (m *Machine) place(e *entry) int {
 	order := rand.New(rand.NewPCG(uint64(e.record.Provider), uint64(e.record.Due))).Perm(len(m.slot.Charter.Roster))
-	place := time.Duration(order[m.slot.Seat])
-	return e.input.waited >= step*place*place
+	return order[m.slot.Seat]
 }
 
 // rested reports whether a fetcher's rest is over. One that ends far ahead began before the clock went back.
@@ -239,9 +268,16 @@ func (m *Machine) rested(e *entry) bool {
 
 // rest has a fetcher leave the holders alone for a random time, which doubles while it gets nothing.
 // A line can be so narrow that all of its readers time out. One of them then soon has it alone.
-func (m *Machine) rest(in *progress, starved bool) {
+//
+// Fetchers do not share what they have, so the line is best spent on one. Once an input has taken an
+// epoch, the fetcher in place k rests for k turns after each of its own.
+func (m *Machine) rest(e *entry, starved bool) {
+	in := &e.input
 	if !starved {
 		in.restTurns = 0
+		if in.waited > m.schedule.EpochLength() {
+			in.restUntil = m.now.Add(time.Duration(min(m.place(e), longestRest)) * m.turn())
+		}
 		return
 	}
 	in.restTurns = min(max(2*in.restTurns, 2), longestRest)
@@ -265,8 +301,13 @@ func (m *Machine) peers(e *entry) []mesh.AuditorID {
 	return peers
 }
 
-// patience returns how long an input may be first in its line before it is unserved.
-func (m *Machine) patience() time.Duration { return m.schedule.EpochLength() * patiencePercent / 100 }
+// patience returns how long an input may be waited for before it is unserved.
+func (m *Machine) patience() time.Duration {
+	if m.holdsAwaitReruns() {
+		return m.schedule.EpochLength() * patiencePercent / 100
+	}
+	return m.schedule.EpochLength() * rules4PatiencePercent / 100
+}
 
 // turn returns how long one fetch may go on before others get a chance. It is long enough for holders to time out.
 func (m *Machine) turn() time.Duration {
@@ -300,38 +341,55 @@ func (m *Machine) finishFetch(t *Task, o Outcome) {
 		in.givers, in.fetcher = o.Givers, in.fetcher || t.Fetch.Holders
 	}
 	if e.held != 0 && t.Fetch.Holders && !t.Fetch.Probe {
-		m.rest(in, o.Starved && errors.Is(o.Err, ErrIncomplete))
+		m.rest(e, o.Starved && errors.Is(o.Err, ErrIncomplete))
 	}
 	if !t.awaited || !m.host.Reaching() || errors.Is(o.Err, ErrOwnTrouble) {
 		in.lastRound = time.Time{}
 		return
 	}
-	m.countWait(t)
-	if refused || in.waited >= m.patience() {
+	if waited := m.countWait(t); refused || waited >= m.patience() {
 		m.noteUnserved(t, refused)
 	}
 }
 
 // countWait adds a fetch and the pause before it to the time that an input has been waited for.
 // It leaves out any further time for which this auditor was busy with other inputs.
-func (m *Machine) countWait(t *Task) {
+//
+// It returns the longest wait in the input's line. Otherwise a cheat could serve
+// the right jobs that liars claim, each just in time, and never get to a wrong one.
+func (m *Machine) countWait(t *Task) time.Duration {
 	in := &t.entry.input
-	in.waited += min(max(m.now.Sub(t.began), 0), 2*t.Fetch.Turn)
+	passed := min(max(m.now.Sub(t.began), 0), 2*t.Fetch.Turn)
 	if !in.lastRound.IsZero() {
-		in.waited += min(max(t.began.Sub(in.lastRound), 0), m.schedule.SlotLength()/2)
+		passed += min(max(t.began.Sub(in.lastRound), 0), m.schedule.SlotLength()/2)
 	}
 	in.lastRound = m.now
+	in.waited += passed
+	longest, own := in.waited, t.entry.line()
+	if own.kind != claimedLine || !m.holdsAwaitReruns() {
+		return longest
+	}
+	for _, e := range m.queue {
+		if e.state == lacking && !e.doubted && e.line() == own {
+			e.input.queued += passed
+			longest = max(longest, e.input.queued)
+		}
+	}
+	return longest
 }
 
 // noteUnserved confirms the claims that an input is unserved. If there is none, an
 // auditor that has itself asked the holders makes one.
 func (m *Machine) noteUnserved(t *Task, refused bool) {
 	e := t.entry
-	if e.input.fetcher && e.held == 0 && !e.claimed(batch.Unserved) && m.slot.Charter.Params.Revised() {
+	// More holds would come as fast as a slow line could end them, and the verdicts draw enough.
+	drawing := m.holdsAwaitReruns() && m.host.PayWaits(e.record.Provider)
+	worthAClaim := !drawing || refused || e.urgent // which can be confirmed once the pay is freed
+	if worthAClaim && e.input.fetcher && e.held == 0 && !e.claimed(batch.Unserved) && m.slot.Charter.Params.Revised() {
 		m.host.Accuse(batch.Unserved, &e.record)
 	}
 	if t.contested {
-		e.input.unserved = true
+		e.input.unserved = !drawing
 		m.vote(e)
 		return
 	}

@@ -24,6 +24,8 @@ var (
 	ErrRefused = errors.New("no holder served the job's input")
 	// ErrOwnTrouble means that this auditor's own machine or network failed the task.
 	ErrOwnTrouble = errors.New("the trouble is this auditor's own")
+	// ErrNoModule means that no auditor served the job's module.
+	ErrNoModule = errors.New("no auditor served the job's module")
 	// ErrEndless means that the job, with its input on disk, ran out of time, stack or memory, or is no valid module.
 	ErrEndless = errors.New("the job gives no result here")
 )
@@ -138,6 +140,8 @@ func (m *Machine) Finish(t *Task, o Outcome) {
 	switch e := t.entry; {
 	case errors.Is(o.Err, ErrUnsigned):
 		m.judge(e, unsigned)
+	case errors.Is(o.Err, ErrNoModule) && e.held != 0 && m.host.Reaching():
+		m.noteEndless(e) // The module is the client's to hand over, and the provider must not wait for it for good.
 	case t.Fetch != nil:
 		m.finishFetch(t, o)
 	default:
@@ -160,13 +164,18 @@ func (m *Machine) finishRun(t *Task, o Outcome) {
 	case errors.Is(o.Err, ErrOwnTrouble): // as when the input has gone from the disk
 		e.state, e.next = lacking, m.now.Add(m.pause())
 	case errors.Is(o.Err, ErrEndless):
-		// The tries are a slot apart. By the last, the load may have passed, and faster auditors have judged the job.
-		if e.endlessRuns++; e.endlessRuns >= maxTries {
-			m.judge(e, endless)
-		} else {
-			m.fail(e)
-		}
+		m.noteEndless(e)
 	default:
+		m.fail(e)
+	}
+}
+
+// noteEndless counts a try that gave no result, through no fault of the provider's. The tries are
+// a slot apart. By the last, the load may have passed, and faster auditors have judged the job.
+func (m *Machine) noteEndless(e *entry) {
+	if e.endlessRuns++; e.endlessRuns >= maxTries {
+		m.judge(e, endless)
+	} else {
 		m.fail(e)
 	}
 }

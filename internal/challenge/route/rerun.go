@@ -175,7 +175,7 @@ func (n *Network) module(ctx context.Context, params mesh.Params, rec *job.Recor
 	}
 	module, err := n.Module(ctx, rec.Module, params.JobModuleBytes)
 	if err != nil {
-		return nil, fmt.Errorf("getting module %s: %w", rec.Module.Short(), err)
+		return nil, fmt.Errorf("%w, %s: %w", rerun.ErrNoModule, rec.Module.Short(), err)
 	}
 	return module, rec.CheckModule(module, params)
 }

@@ -132,7 +132,7 @@ func (x *Explanation) writeJobs(w io.Writer) {
 		fmt.Fprintln(w, "\nThe pay for jobs that earlier verdicts held is forfeited: auditors did not find those jobs right.")
 	}
 	if pay := x.JobPay; pay != nil && (!pay.Forfeits || pay.Jobs > 0) {
-		fmt.Fprintf(w, "\nIts pay for jobs is held, because no holder served the input of one to the auditors. It is paid once they have re-run that job and found it right.\n"+
+		fmt.Fprintf(w, "\nIts pay for jobs is held, because no holder served the input of one to the auditors. It is paid once they have re-run the held jobs and found them right.\n"+
 			"  Jobs held: %d. Those of this epoch earned %.4g%% of the reward.\n", pay.Jobs, percent(pay.Share, verdict.Whole))
 	}
 	if until := x.Provider.BarredUntil; until != 0 {

@@ -35,7 +35,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
-	d.carryHolds()
+	d.next.Holds = slices.Clone(d.Prev.Holds)
 	admissions := d.takeWithdrawals(evidence.Admissions)
 	ballots, open := evidence.Ballots, 0
 	for _, b := range ballots {
@@ -51,6 +51,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 		return err
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
+	d.drawHolds(evidence)
 	if err := d.settleHolds(); err != nil {
 		return err
 	}
