@@ -136,6 +136,8 @@ type node struct {
 	modules    modules
 	jobInputs  *cache.Cache
 
+	bulletins bulletins
+
 	records     *carry.Book
 	recordFiles recordFiles
 	receipts    chan *exchange.Receipt
@@ -164,6 +166,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 		records:     carry.New(cfg.Genesis.Schedule),
 		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir)},
 		words:       make(chan offeredWord),
+		bulletins:   bulletins{due: make(chan struct{}, 1)},
 		download:    semaphore.NewWeighted(1),
 		brake:       newBrake(), metrics: metrics,
 	}
@@ -214,7 +217,7 @@ func (n *node) run(ctx context.Context) error {
 	wait.Signal(n.gaps)
 	for _, task := range []func(context.Context){
 		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention,
-		n.keepReceipts, n.expireJobInputs, n.probeAuditors,
+		n.keepReceipts, n.expireJobInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins,
 	} {
 		start(task)
 	}
@@ -267,6 +270,7 @@ func (n *node) advance(h *held) {
 		time.AfterFunc(min(quietAfterFinal, n.schedule.SlotLength()/4), func() { n.runner.Learn(h.table) })
 	}
 	wait.Signal(n.catalogDue)
+	wait.Signal(n.bulletins.due)
 	if !n.historyTried.Load() {
 		wait.Signal(n.gaps)
 	}

@@ -82,6 +82,16 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	gauge("cut_off", "1 if the auditor fails to reach most providers while its peers reach them.", flag[s.Audit.CutOff])
 	gauge("problems", "Problems that the status command would list.", float64(len(s.Problems)))
 
+	b := s.Bulletins
+	gauge("bulletin_age_seconds", "Time since the newest bulletin was made, or since the auditor started if it has none.", n.bulletinAge(b).Seconds())
+	gauge("reporting_auditors", "Auditors whose findings this one has, itself included. A bulletin needs a quorum.", float64(b.Reporting))
+	for reason, listed := range map[string]int{"down": b.Down, "flaky": b.Flaky, "answering": b.Answering} {
+		emit(prometheus.GaugeValue, "bulletin_providers", "Providers in the newest bulletin.", float64(listed), prometheus.Labels{"reason": reason})
+	}
+	for step, total := range map[string]uint64{"proposed": b.Proposed, "signed": b.Signed, "certified": b.Certified} {
+		count("bulletins_total", "Bulletins that this auditor proposed, signed, and accepted as certified.", total, prometheus.Labels{"step": step})
+	}
+
 	count("batches_total", "Own batches signed.", s.Audit.Batches, nil)
 	count("voided_challenges_total", "Challenges that do not count, because the auditor's own network was not proven to work around them.", s.Audit.Voided, nil)
 	count("skipped_challenges_total", "Challenges that were not made, to relieve the auditor's own network.", s.Audit.Skipped, nil)

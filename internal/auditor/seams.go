@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -71,6 +72,8 @@ type Handle interface {
 	Send(to mesh.AuditorID, lane peer.Lane, msg []byte)
 	// SendOn is Send for a channel, past Seams.OutgoingOn.
 	SendOn(channel peer.Channel, to mesh.AuditorID, msg []byte)
+	// Find changes what the auditor says of providers for bulletins, until its own trials change it again.
+	Find(changes []bulletin.Entry)
 	// Traffic returns the totals since the start.
 	Traffic() Traffic
 	// Audit returns the counts of reads since the start.

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/agree/suspend"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
@@ -52,6 +53,9 @@ type Status struct {
 	Problems    []string      `json:"problems"`
 	Unreachable []Unreachable `json:"unreachable"`
 
+	// Bulletins is nil in the status of a release that has none.
+	Bulletins *suspend.Status `json:"bulletins,omitempty"`
+
 	Audit    audit.Stats `json:"audit"`
 	Link     link.Health `json:"link"`
 	DiskFree uint64      `json:"disk_free_bytes"`
@@ -88,6 +92,7 @@ func (n *node) status() Status {
 		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.historyTried.Load(),
 		NewestRules: cmp.Or(n.seams.NewestRules, score.NewestRules), Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
 		Problems: n.problems(), Audit: n.runner.Stats(), Link: n.runner.Health(), Traffic: n.Traffic(),
+		Bulletins: new(n.bulletins.current()),
 	}
 	s.Problems = append(s.Problems, networkProblems(s.Link, s.Audit.CutOff)...)
 	if asksNobody(s.Audit, n.schedule.Slots) {
