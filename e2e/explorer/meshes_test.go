@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -67,6 +68,7 @@ func troubledMesh(t *testing.T) (*publishtest.Mesh, mesh.ItemID) {
 		}
 		m.Close(epoch)
 	}
+	m.Published.Bulletins.Post(m.Bulletin(time.Now(), bulletin.Entry{Provider: 7, Reason: bulletin.Down}))
 	return m, lost.ID
 }
 

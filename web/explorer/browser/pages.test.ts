@@ -31,6 +31,17 @@ for (const [source, address] of Object.entries(SOURCES)) {
       await page.locator("output").getByText(passing).waitFor();
     });
 
+    test("a suspended provider is marked until the bulletin is stale", async (t) => {
+      const page = await visitor(t);
+      await page.goto(address);
+      await card(page, "Suspended now").getByRole("link", { name: "provider-7" }).waitFor();
+      await shoot(page, "suspended");
+      await card(page, "Suspended now").getByRole("link").click();
+      await page.locator(".heading").getByText("suspended: down").waitFor();
+      await page.clock.setFixedTime(Date.now() + 6 * 60_000);
+      await page.getByText("suspended: down").waitFor({ state: "detached" });
+    });
+
     test("the grid tells colluders, an outage, data loss and slander apart", async (t) => {
       const page = await visitor(t);
       const readings = ["Answered everyone", "answering only colluders", "an outage", "data loss", "slander"];

@@ -13,6 +13,7 @@ import { ItemsPage } from "./pages/items.js";
 import { OverviewPage } from "./pages/overview.js";
 import { ProviderPage } from "./pages/provider.js";
 import { ProvidersPage } from "./pages/providers.js";
+import { WithBulletins } from "./parts/bulletin.js";
 import { Checked, Notice, Problem, Waiting } from "./parts/ui.js";
 import { checkPin, type Pin } from "./pin.js";
 import { link, parseNumber, type Route, useRoute } from "./route.js";
@@ -113,7 +114,11 @@ function Following({ mesh, pin, route }: { mesh: Mesh; pin: Pin; route: Route })
           The server cannot be asked for a newer one, so check your connection. The page keeps trying.
         </Notice>
       )}
-      {view && <Page mesh={mesh} view={view} route={route} />}
+      {view && (
+        <WithBulletins root={view.root}>
+          <Page mesh={mesh} view={view} route={route} />
+        </WithBulletins>
+      )}
     </>
   );
 }

@@ -122,6 +122,7 @@ export async function openService(server: string, onBytes: (count: number) => vo
       return describe(verdict);
     },
 
+    bulletin: (root: string) => verifier.bulletin(under(root)),
     totals: (root: string) => totalsOf(under(root)),
     totalsHistory: (root: string) => overTime(root, totalsOf),
 

@@ -13,13 +13,13 @@ export function browserMemory(name: string): Memory {
     request.onerror = () => reject(request.error ?? new Error("IndexedDB did not open"));
   });
 
-  /** Reads the entry and raises it in one transaction, so that a slower tab cannot lower it. */
-  async function exchange(entry?: Remembered): Promise<Remembered | undefined> {
+  /** Reads an entry and raises it in one transaction, so that a slower tab cannot lower it. */
+  async function exchange<T>(key: string, entry?: T, isBelow?: (kept: T) => boolean): Promise<T | undefined> {
     const transaction = (await database).transaction(STORE, entry ? "readwrite" : "readonly", { durability: "strict" });
     const store = transaction.objectStore(STORE);
-    const read = store.get(name) as IDBRequest<Remembered | undefined>;
+    const read = store.get(key) as IDBRequest<T | undefined>;
     read.onsuccess = () => {
-      if (entry && entry.epoch > (read.result?.epoch ?? -1)) store.put(entry, name);
+      if (entry && (read.result === undefined || isBelow?.(read.result))) store.put(entry, key);
     };
     return new Promise((resolve, reject) => {
       transaction.oncomplete = () => resolve(read.result);
@@ -28,9 +28,13 @@ export function browserMemory(name: string): Memory {
   }
 
   return {
-    load: () => exchange(),
+    load: () => exchange<Remembered>(name),
     async raise(entry) {
-      await exchange(entry);
+      await exchange(name, entry, (kept) => kept.epoch < entry.epoch);
+    },
+    async raiseBulletin(serial) {
+      const kept = (await exchange(`${name} bulletin`, serial, (kept) => kept < serial)) ?? "";
+      return kept > serial ? kept : serial;
     },
   };
 }

@@ -4,7 +4,7 @@ import { type Charter, decodeCharter } from "./charter.js";
 import { KeyRing } from "./crypto.js";
 import { check } from "./errors.js";
 import { cutoff, type Genesis } from "./genesis.js";
-import { checkCertificate, decodeHead, type Head, type Header } from "./head.js";
+import { type Aggregate, checkCertificate, checkQuorum, decodeHead, type Head, type Header } from "./head.js";
 import type { Hex } from "./wire.js";
 
 /** How many more handovers a chain may have than epochs have passed, since the clock may be slow. */
@@ -33,6 +33,11 @@ export class Follower {
     check(charter.hash === hash, "a charter is not the one that the verdict names");
     this.charters.set(hash, charter);
     return charter;
+  }
+
+  /** Refuses a signature unless a quorum of a trusted charter's roster made it. */
+  async checkQuorum(digest: Hex, aggregate: Aggregate, charter: Hex): Promise<void> {
+    checkQuorum(digest, aggregate, await this.charter(charter), this.ring);
   }
 
   /** Refuses a head unless it is newer than `trusted` and signed by the roster that `trusted` leads to. */

@@ -31,11 +31,16 @@ export interface Header {
   sections: ({ name: string } & Commitment)[];
 }
 
+/** The sum of several seats' signatures. `signers` has a bit for each seat. */
+export interface Aggregate {
+  signers: Uint8Array;
+  signature: Hex;
+}
+
 export interface Head {
   encoded: Uint8Array;
   header: Header;
-  /** `signers` has a bit for each seat. */
-  certificate: { epoch: number; root: Hex; signers: Uint8Array; signature: Hex };
+  certificate: { epoch: number; root: Hex } & Aggregate;
 }
 
 export const readCatalogRef = (r: Reader): CatalogRef => ({ seq: r.uint(), root: r.hex() });
@@ -94,26 +99,33 @@ export function origin({ id, schedule, catalog, charter }: Genesis): Header {
 }
 
 /** The seats that a certificate lists as signers. */
-export function signingSeats({ certificate }: Head): number[] {
-  return [...certificate.signers].flatMap((byte, i) =>
+export const signingSeats = ({ certificate }: Head): number[] => seatsOf(certificate);
+
+function seatsOf({ signers }: Aggregate): number[] {
+  return [...signers].flatMap((byte, i) =>
     [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * i + bit),
   );
 }
 
 /** Refuses a head unless a quorum of the charter's roster signed it. */
-export function checkCertificate(head: Head, { roster }: Charter, ring: KeyRing): void {
+export function checkCertificate(head: Head, charter: Charter, ring: KeyRing): void {
   const { header, certificate } = head;
   check(
     certificate.epoch === header.epoch && certificate.root === header.root,
     "the certificate is for another verdict",
   );
+  const digest = sum("certificate", fromHex(header.mesh), fromHex(header.root), encode.uint(header.epoch));
+  checkQuorum(digest, certificate, charter, ring);
+}
+
+/** Refuses a signature on a digest unless it is that of a quorum of the charter's roster. */
+export function checkQuorum(digest: Hex, certificate: Aggregate, { roster }: Charter, ring: KeyRing): void {
   check(certificate.signers.length === Math.ceil(roster.length / 8), "the list of signers does not fit the roster");
-  const keys = signingSeats(head).map((seat) => {
+  const keys = seatsOf(certificate).map((seat) => {
     const auditor = roster[seat];
     check(auditor, "a signer is not on the roster");
     return auditor.keys.bls;
   });
   check(keys.length >= quorum(roster.length), `${keys.length} of ${roster.length} signers are not a quorum`);
-  const digest = sum("certificate", fromHex(header.mesh), fromHex(header.root), encode.uint(header.epoch));
   check(ring.verify(keys, digest, certificate.signature), "the certificate's signature is false");
 }

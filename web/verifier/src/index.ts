@@ -1,4 +1,5 @@
 export type { Batch, SignedHeader } from "./batch.js";
+export { type Bulletin, isStale, type Reason } from "./bulletin.js";
 export { type Auditor, type Charter, quorum } from "./charter.js";
 export { isMissing, Refused, Unavailable } from "./errors.js";
 export { cutoff, type Genesis, isLate, parseGenesis, type Schedule } from "./genesis.js";

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import type { Memory } from "./memory.js";
 
 const HEAD_FILE = /^(0|[1-9]\d{0,14})\.head$/;
+const BULLETIN = ".bulletin";
 
 /**
  * Remembers in a folder. Each head has a file named after its epoch and the highest counts, so processes can share the
@@ -17,8 +18,21 @@ export function folderMemory(folder: string): Memory {
     await mkdir(folder, { recursive: true, mode: 0o700 });
     return (await readdir(folder)).filter((name) => HEAD_FILE.test(name)).map((name) => parseInt(name));
   }
+  async function sync(): Promise<void> {
+    const directory = await open(folder);
+    await directory.sync().finally(() => directory.close());
+  }
 
   return {
+    async raiseBulletin(serial) {
+      await mkdir(folder, { recursive: true, mode: 0o700 });
+      await writeFile(join(folder, serial + BULLETIN), "");
+      await sync();
+      const names = (await readdir(folder)).filter((name) => name.endsWith(BULLETIN)).sort();
+      const newest = names.pop()?.slice(0, -BULLETIN.length) ?? serial;
+      await Promise.all(names.map((name) => rm(join(folder, name), { force: true })));
+      return newest;
+    },
     async load() {
       for (;;) {
         const epoch = Math.max(...(await epochs()));
@@ -36,8 +50,7 @@ export function folderMemory(folder: string): Memory {
       const draft = join(folder, `${randomUUID()}.tmp`);
       await writeFile(draft, head, { flush: true });
       await rename(draft, path(epoch));
-      const directory = await open(folder);
-      await directory.sync().finally(() => directory.close());
+      await sync();
       await Promise.all(older.map((other) => rm(path(other), { force: true })));
     },
   };

@@ -1,5 +1,6 @@
 // An auditor's HTTP server or a static mirror (protocol.md, "HTTP"). It only fetches: nothing here is trusted.
 
+import { MAX_BULLETIN } from "./bulletin.js";
 import { check, Refused, Unavailable } from "./errors.js";
 import type { PathSource } from "./follow.js";
 import { decodeHead, MAX_HEAD } from "./head.js";
@@ -55,6 +56,10 @@ export class Site implements PathSource {
   /** With `after`, a live server waits a while for a newer head. */
   latest(after?: number): Promise<Uint8Array> {
     return this.get(after === undefined ? LATEST : `${LATEST}?after=${after}`, MAX_HEAD);
+  }
+
+  bulletin(): Promise<Uint8Array> {
+    return this.get("v1/bulletin", MAX_BULLETIN);
   }
 
   head(epoch: number): Promise<Uint8Array> {

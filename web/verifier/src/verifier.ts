@@ -1,12 +1,13 @@
 // Follows one mesh through one server, and never goes back.
 
+import { type Bulletin, charterOf, decodeBulletin, serialOf } from "./bulletin.js";
 import type { Charter } from "./charter.js";
 import { verifyPossession } from "./crypto.js";
 import { check, isMissing } from "./errors.js";
 import { Follower } from "./follow.js";
 import type { Genesis } from "./genesis.js";
 import { decodeHead, type Head, type Header, origin, signingSeats } from "./head.js";
-import type { Memory } from "./memory.js";
+import { type Memory, volatileMemory } from "./memory.js";
 import type { Site } from "./site.js";
 import { Verdict } from "./verdict.js";
 import type { Hex } from "./wire.js";
@@ -36,6 +37,7 @@ export class Verifier {
   private readonly roots = new Map<number, Hex>();
   private readonly follower: Follower;
   private readonly origin: Header;
+  private readonly ownMemory = volatileMemory();
 
   constructor(
     readonly genesis: Genesis,
@@ -59,6 +61,23 @@ export class Verifier {
     const verdict = await this.certified(isKnown ? known : offered);
     await this.recall(offered.header); // another call may have gone further while this one waited
     return verdict;
+  }
+
+  /**
+   * Returns the server's newest bulletin, once it is checked against the latest verdict's roster and remembered. It
+   * refuses one that is older than the memory's. The caller must check `isStale`.
+   */
+  async bulletin(latest: Verdict): Promise<Bulletin> {
+    const { bulletin, charter, digest, aggregate } = decodeBulletin(await this.site.bulletin(), this.genesis.id);
+    check(
+      charter === charterOf(bulletin, latest.header),
+      "the bulletin's roster is not the one that the verdict names",
+    );
+    await this.follower.checkQuorum(digest, aggregate, charter);
+    const serial = serialOf(bulletin);
+    const newest = await (this.memory.raiseBulletin?.(serial) ?? this.ownMemory.raiseBulletin?.(serial));
+    check(newest === serial, "the server offers an older bulletin than one that was already verified");
+    return bulletin;
   }
 
   /** Returns the remembered head, if it is of this mesh. It refuses an offer that the memory rules out. */

@@ -4,6 +4,7 @@ import { UNIT } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
 import { bytes, count, parseHash, percent, plural } from "../format.js";
+import { Suspension } from "../parts/bulletin.js";
 import { Findings } from "../parts/findings.js";
 import { HashForm } from "../parts/hashform.js";
 import { Badge, Card, Checked, Heading, Notice, Table } from "../parts/ui.js";
@@ -66,7 +67,9 @@ function Holders({ item: { size, holders } }: { item: Item }) {
               <bdi>{provider.name}</bdi>
             </a>,
             <Badge status={status} />,
-            <Badge status={provider.standing} />,
+            <>
+              <Badge status={provider.standing} /> <Suspension id={provider.id} />
+            </>,
             percent(provider.score, UNIT),
             finding
               ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers}`

@@ -4,6 +4,7 @@ import { useCall } from "../client.js";
 import { type Shown, useNow } from "../follow.js";
 import { bytes, count, duration, percent, plural, short, time } from "../format.js";
 import type { Result } from "../messages.js";
+import { BulletinCard } from "../parts/bulletin.js";
 import { Bars, epochAxis, Split } from "../parts/charts.js";
 import { Card, Checked, Heading, Notice, Stat, Table } from "../parts/ui.js";
 import { link } from "../route.js";
@@ -41,6 +42,7 @@ export function OverviewPage({ mesh, view, isLatest }: Shown & { isLatest: boole
                   {count(totals.passingCopies)} of {count(totals.copies)} · {bytes(totals.passingBytes)}
                 </Stat>
               </div>
+              <BulletinCard root={view.root} />
               <Breakdown totals={totals} unallocated={view.unallocated} />
               <History root={view.root} />
             </>

@@ -2,6 +2,7 @@ import { hasFailed, type JobPay, type ProviderRow, UNIT, WHOLE } from "../../../
 import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
 import { bytes, count, percent, plural, short } from "../format.js";
+import { Suspension } from "../parts/bulletin.js";
 import { Bars, epochAxis, Legend } from "../parts/charts.js";
 import { Findings } from "../parts/findings.js";
 import { Grid } from "../parts/grid.js";
@@ -48,6 +49,7 @@ function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow & Earnin
   const badges = (
     <>
       <Badge status={row.standing} />
+      <Suspension id={row.id} />
       {row.disputed && <Badge status="disputed" />}
       {row.unverified && row.runs > 0 && <span class="badge warn">unverified</span>}
       {row.barredUntil > epoch && <span class="badge bad">barred from jobs</span>}

@@ -1,7 +1,7 @@
 // Small pieces that every page uses.
 
 import type { ComponentChildren } from "preact";
-import type { AuditorRow, CopyStatus, Standing } from "../../../verifier/src/index.js";
+import type { AuditorRow, CopyStatus, Reason, Standing } from "../../../verifier/src/index.js";
 import { type Outcome, useReceived } from "../client.js";
 import { bytes } from "../format.js";
 import type { Failure } from "../messages.js";
@@ -137,7 +137,7 @@ export function Table({ columns, rows }: { columns: string[]; rows: ComponentChi
   );
 }
 
-type Status = Standing | CopyStatus | AuditorRow["doubt"];
+type Status = Standing | Reason | CopyStatus | AuditorRow["doubt"];
 
 const STATUSES: Record<Status, [Tone, string]> = {
   passing: ["good", "passing"],
@@ -146,6 +146,9 @@ const STATUSES: Record<Status, [Tone, string]> = {
   "failed-rate": ["bad", "failed: rate"],
   "failed-runs": ["bad", "failed: runs"],
   "failed-shut-out": ["bad", "failed: shut out"],
+  down: ["bad", "suspended: down"],
+  flaky: ["bad", "suspended: drops reads"],
+  answering: ["warn", "answers again"],
   lost: ["bad", "lost"],
   unavailable: ["bad", "unavailable"],
   "provider-failed": ["bad", "provider failed"],
