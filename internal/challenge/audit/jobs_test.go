@@ -67,3 +67,19 @@ func TestABacklogOfSamplesDelaysNoConviction(t *testing.T) {
 		}
 	})
 }
+
+// On a bad day each of 16 auditors is the first witness of about 4,000 records in an epoch.
+func TestOneAuditorCarriesItsShareOfABadDayIntoTheVerdict(t *testing.T) {
+	const records = 4000
+	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 4, 5, 19, func(g *mesh.Genesis) { g.Charter.Params.RerunPercent = 1 }) // 19 runs, as in a roster of 16
+	onRig(t, m, func(r *rig) {
+		r.startAll()
+		r.until(1, 0.5)
+		for n := range records {
+			r.carry(r.record(0, n, job.Digest{1}, 1), 0)
+		}
+		if r.verdict(); r.rows[0].Jobs != records {
+			r.t.Errorf("the verdict counts %d jobs", r.rows[0].Jobs)
+		}
+	})
+}

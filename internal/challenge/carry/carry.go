@@ -93,7 +93,7 @@ func New(schedule mesh.Schedule) *Book {
 // thirds of the room for results. A run is reported only until it ends, so over
 // an epoch results need under a third of theirs, though one slot's may need all.
 func usable(c *mesh.Charter) int {
-	return min((batch.Limit(c)-batch.Reserved(c))*2/3, batch.MaxJobs*leastWeight-job.MaxRecordBytes)
+	return min((batch.Limit(c)-batch.Reserved(c))*2/3, batch.JobLimit(c)*leastWeight-job.MaxRecordBytes)
 }
 
 // Accept promises to carry a record whose countersignature the caller has
@@ -264,7 +264,7 @@ func (b *Book) Take(epoch mesh.Epoch, slot mesh.Slot, c *mesh.Charter, room int,
 			if e.carried == epoch || urgent && (e.roomIn != epoch || b.reserved[epoch] <= later) || !urgent && b.turn(e, epoch) > int(slot) {
 				continue
 			}
-			if e.weight > room || len(records) == batch.MaxJobs {
+			if e.weight > room || len(records) == batch.JobLimit(c) {
 				break
 			}
 			records, room = append(records, e.Record), room-e.weight

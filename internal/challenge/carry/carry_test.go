@@ -47,7 +47,7 @@ func TestEveryAcceptedRecordIsCarriedInItsEpochUnderOlderRules(t *testing.T) {
 				}
 				room := usable(c) + job.MaxRecordBytes
 				records, _ := book.Take(epoch, slot, c, room, never)
-				if size := len(encode(records)); size > room || len(records) > batch.MaxJobs {
+				if size := len(encode(records)); size > room || len(records) > batch.JobLimit(c) {
 					t.Fatalf("seed %d: a batch has %d records in %d bytes", seed, len(records), size)
 				}
 				for _, rec := range records {
@@ -117,7 +117,7 @@ func TestEveryAcceptedRecordIsCountedWhateverBecomesOfOtherBatches(t *testing.T)
 					if final := epoch - 1 - lag; slot == 1 && epoch > 1+lag {
 						book.Learn(final, func(id mesh.Hash) bool { return paidIn[id] != 0 && paidIn[id] <= final })
 					}
-					for n := r.IntN(600); n > 0 && epoch <= busyEpochs; n-- {
+					for n := r.IntN(600 * batch.JobLimit(c) / 256); n > 0 && epoch <= busyEpochs; n-- {
 						made++
 						rec, rank := record(made, r.IntN(2)*r.IntN(240), epoch+mesh.Epoch(r.IntN(2))), r.IntN(3)
 						if book.Accept(rec, rank, c, schedule.SlotStart(epoch, slot)) == nil {
@@ -126,7 +126,7 @@ func TestEveryAcceptedRecordIsCountedWhateverBecomesOfOtherBatches(t *testing.T)
 					}
 					room := usable(c) + job.MaxRecordBytes
 					records, _ := book.Take(epoch, slot, c, room, func(id mesh.Hash) bool { return id[0] <= shown })
-					if size := len(encode(records)); size > room || len(records) > batch.MaxJobs {
+					if size := len(encode(records)); size > room || len(records) > batch.JobLimit(c) {
 						t.Fatalf("seed %d: a batch has %d records in %d bytes", seed, len(records), size)
 					}
 					for _, rec := range records {

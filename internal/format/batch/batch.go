@@ -279,6 +279,9 @@ func (sc Scope) Open(raw []byte) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	if limit := JobLimit(sc.Charter); b.Jobs.Len() > limit {
+		return nil, fmt.Errorf("%w: %d job records are over the limit of %d", ErrInvalid, b.Jobs.Len(), limit)
+	}
 	if b.id, err = sc.Verify(&b.Signed); err != nil {
 		return nil, err
 	}

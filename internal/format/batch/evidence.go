@@ -11,7 +11,7 @@ const (
 	// MaxClaims is the cap per accuser: all that the mesh may claim in a slot
 	// can be rechecked in the next, so no flood crowds a true claim out.
 	MaxClaims  = 32
-	MaxJobs    = 256
+	MaxJobs    = 1024 // under any charter; see JobLimit
 	MaxTickets = 128
 )
 

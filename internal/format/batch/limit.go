@@ -27,3 +27,12 @@ func Reserved(c *mesh.Charter) int { return 4096 + VoteBytes(c) }
 
 // VoteBytes returns the part of Reserved that is for votes.
 func VoteBytes(c *mesh.Charter) int { return 24 * len(c.Roster) }
+
+// JobLimit returns the most job records that a batch may have. It binds only in a small
+// mesh, whose few batches are large. In a mesh of 300, Limit allows fewer.
+func JobLimit(c *mesh.Charter) int {
+	if c.Params.Rules < 5 {
+		return 256
+	}
+	return MaxJobs
+}

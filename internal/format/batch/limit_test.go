@@ -3,9 +3,11 @@ package batch
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -53,6 +55,23 @@ func TestHonestResultsFitTheLimit(t *testing.T) {
 func TestLiarsThatFillEveryBatchCostUnder35MB(t *testing.T) {
 	if total := mesh.Faulty(300) * mesh.StandardSlots * Limit(charterOf(300, 300)); total > 35e6 {
 		t.Errorf("they cost %d bytes", total)
+	}
+}
+
+func TestOnlyRules5AllowOver256JobRecords(t *testing.T) {
+	m, one := meshtest.New(4), someEvidence().Jobs.Records()[:1]
+	for _, c := range []struct {
+		rules   uint64
+		records int
+		valid   bool
+	}{{4, 256, true}, {4, 257, false}, {5, 1024, true}, {5, 1025, false}} {
+		m.Genesis.Charter.Params.Rules = c.rules
+		sc := Scope{m.Genesis.ID(), mesh.StandardSlots, m.Genesis.Charter}
+		body := Body{Evidence: Evidence{Jobs: NewJobList(slices.Repeat(one, c.records)...)}}
+		b := Sign(m.Auditors[0], sc.Mesh, Header{Version: V2, Epoch: 3}, body)
+		if _, err := sc.Open(b.Bytes()); (err == nil) != c.valid {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }
 

@@ -23,6 +23,14 @@ func NewJobList(records ...job.Record) JobList {
 	return JobList{w.Buf}
 }
 
+// Len returns how many records the list has.
+func (l JobList) Len() int {
+	if l.data == nil {
+		return 0
+	}
+	return wire.NewReader("jobs", l.data).Count(MaxJobs)
+}
+
 // Records unpacks the list.
 func (l JobList) Records() []job.Record {
 	if l.data == nil {
