@@ -11,6 +11,6 @@ The providers failed undisputed 6 times of 6, and `status` listed no problem. Th
 That takes 42 µs for a name where it took 28, once an epoch, on a busy machine.
 
 **Not chosen.** Looking up a random name with no dot. Go reports the error of the bare name, and a sound resolver may fail for bare names that it does not know. Then no read would ever count.
-For the same reason, a name that is first tried bare still has no test. That is a documented limit.
+For the same reason, a name that is first tried bare still has no test. *Superseded: [bug-private-zone](bug-private-zone.md) gives it one.*
 
 **Tests.** `TestANameWithNoDotIsTestedInItsSearchDomain`.

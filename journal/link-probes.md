@@ -20,7 +20,7 @@ Probes of a panel of peers are a second condition of each round of pings. While 
 | A refusal takes 24 passes. | Treat it as a late probe. | A read has about five tries against loss and one against a refusal. So 8% of refusals would fail providers and pass the probes (calculated). |
 | Fetch 2 KiB. | Only connect. | A queue that is limited in bytes drops large packets first. We did not measure the difference. |
 | The peer port, with no TLS. | The HTTP port. | A flood of clients slows that one on purpose, and would break the link. |
-| Probe from the `--source` addresses. | Keep them secret from peers. | Otherwise the path that reads take is not tested. |
+| Probe from the `--source` addresses. | Keep them secret from peers. | Otherwise the path that reads take is not tested. [Peers on a VPN](bug-source-cannot-reach-peers.md) needed an exception. |
 | Shed only when probes fail. | Shed whenever the link is down. | In a split the line is sound, and reads should go on finding lost copies. |
 
 ## What went wrong on the way
@@ -49,6 +49,14 @@ The 43 have this cause. A few reads fail before probes show the trouble. The lin
 With most honest passes missing, slander fails the provider, and one honest accuser makes that undisputed. Only scoring can mend that.
 Rules 5 do: in 600 seeds under them, none of 9,795 good providers failed, with or without slander. 753 of 839 dead ones were verified as failed.
 Seed 175 breaks the check of recovery. The throttle took most of a 50 s epoch to return to the whole plan, and a dead provider was still only disputed in the next. That is open.
+A line that has been mended and one that is still full look alike until the auditor reads more, and each such try on a full line voids reads. We tried more often, in the simulation of a slow line above:
+
+| longest doubling, in times to answer | share of the line that counts, 10 auditors | 300 auditors | seed 175 |
+|---|---|---|---|
+| 24, which we kept | 62% | 52% | breaks |
+| 12 | 51% | 37% | breaks |
+| 6 | 37% | 19% | holds |
+| 2 | 14% | 0% | holds |
 
 In 300 of the older runs, with splits and crashes, good providers had 4,058 verified passes before and 4,045 after.
 
@@ -64,5 +72,5 @@ Those epochs end before the throttle has settled. We did not run it for longer o
 ## Not solved
 
 A firewall that blocks providers by port and admits peers passes every probe. No test that ignores outcomes can see it.
-Scoring already discounts such an auditor, so we only added the diagnosis for `status`.
+Scoring already discounts such an auditor, so we only added the diagnosis for `status`. [A later rule](bug-firewall-admits-only-peers.md) covers most auditors at once.
 One late round still unverifies a one-minute epoch that has no auditor to spare: that needs a change to the batch, as [its entry](bug-one-late-round.md) says.

@@ -24,7 +24,7 @@ A read of a name counts only if a lookup of a random name in the same zone, begu
 | Look up only while a zone is read, at most twice a second. | Every few beats, for each zone in the catalog. | A zone with one provider is read once in six minutes. The fixed rate would send it 70 times as many useless queries (calculated). |
 | Test for every read. | Test only after a failed lookup. | That excuses failures and keeps passes. Where the test fails and real names work, a provider could hide every outage behind its name server. |
 | Decide in `audit.Machine`. | Hold each outcome in `route` until the test ends. | The wait would look like a slow provider. And bad data would have lost its claim, so a missing copy at a cached name would stay unmarked. |
-| A private name's zone is its parent. | Its top-level domain, or a setting. | No server may know `internal`, and then nothing would count. The public suffix list tells the two kinds apart. |
+| A private name's zone is its parent. | Its top-level domain, or a setting. | No server may know `internal`, and then nothing would count. The public suffix list tells the two kinds apart. *Superseded by [bug-private-zone](bug-private-zone.md).* |
 | Names in the hosts file, and names with no dot, need no test. | Test them too. | They may work on a machine whose resolver answers nothing else. [A later fix](bug-name-with-no-dot.md) tests the second kind in its search domain. |
 
 **A wrong guess.** We first asked the public suffix list about the top-level domain alone. It has no rule for `za`, only for `co.za`, so such a provider would have owned its test's zone. It is now asked about the whole name.

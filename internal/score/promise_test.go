@@ -332,8 +332,8 @@ func slowSilentAway(layout Layout, s said) (silent []bool, askedHalf bool) {
 }
 
 func FuzzStandingMatchesBruteForce(f *testing.F) {
-	const calmSeeds = 500
-	for seed := range uint64(700) {
+	const calmSeeds, blockedSeeds = 500, 700
+	for seed := range uint64(1000) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -348,10 +348,13 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				all[seat] = steady(layout, dead, r.IntN(16))
 			}
 		}
+		if seed >= blockedSeeds && seed%3 > 0 {
+			blockMost(r, all)
+		}
 		faulty := mesh.Faulty(len(all))
 		rows, released := gradeUnder(4, freshRows(len(all), 8), layout, all), gradeUnder(3, freshRows(len(all), 8), layout, all)
 		newest := grade(freshRows(len(all), 8), layout, all)
-		cutOff := slowCutOff(layout, all)
+		cutOff, blocked := slowCutOff(layout, all), slowBlocked(layout, all, rows.Providers)
 		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want || len(released.Coverage.CutOff) != want {
 			t.Fatalf("%d auditors are cut off, and %d under rules 3, want %d", len(rows.Coverage.CutOff), len(released.Coverage.CutOff), want)
 		}
@@ -367,7 +370,10 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 					silent, askedHalf := slowSilentAway(layout, s)
 					away := slices.DeleteFunc(silent[layout[p]:layout[p+1]], func(met bool) bool { return !met })
 					if !askedHalf || 2*int64(len(away)) <= tally.Failures {
-						notLate, provers = notLate+min(tally.Failures, 1), provers+min(e, 1)
+						notLate += min(tally.Failures, 1)
+						if !blocked(seat, p) {
+							provers += min(e, 1)
+						}
 					}
 				}
 			}

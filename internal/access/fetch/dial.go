@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -31,6 +32,8 @@ type dialer struct {
 	config  Config
 	names   *names
 	traffic traffic
+	connect func(ctx context.Context, source, target netip.AddrPort, deadline time.Time) (Socket, error)
+	worked  sync.Map // each way on which a connection has ever been made
 }
 
 // dial connects to one of the permitted addresses of host:port. If the provider
@@ -156,7 +159,10 @@ func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, deadline ti
 		defer cancel()
 		conn, err = d.config.Dial(ctx, "tcp", target.String())
 	} else if source, err = d.source(target.Addr()); err == nil {
-		conn, err = connect(ctx, source, target, deadline)
+		conn, err = d.connect(ctx, source, target, deadline)
+	}
+	if err == nil && source.IsValid() {
+		d.worked.LoadOrStore(way{source: source.Addr()}, true)
 	}
 	// No packet gives these errors, except that an ICMPv6 message can give the second.
 	if errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EACCES) && target.Addr().Is4() {

@@ -80,7 +80,7 @@ type Fetcher struct {
 // New returns a Fetcher.
 func New(config Config) *Fetcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config)}, arrivals: new(arrivals)}
+	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config), connect: connect}, arrivals: new(arrivals)}
 }
 
 // Within returns a Fetcher that gives providers another time to answer, and

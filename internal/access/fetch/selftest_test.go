@@ -3,8 +3,10 @@ package fetch
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -97,12 +99,12 @@ func TestAProviderWhoseNameServerIsDeadFailsAtOnce(t *testing.T) {
 func TestAResolverThatAnswersOnlyFromItsCacheFailsItsTest(t *testing.T) {
 	cached := map[string][]string{"p.invalid": {someV4}}
 	onMachine(t, cached, func(m *machine) {
-		if !m.Resolves(m.t.Context(), "invalid", time.Second) {
+		if !new(ResolverTest).Passes(m.t.Context(), m.Fetcher, nil, "invalid", time.Second) {
 			m.t.Error("a resolver that denies a random name fails")
 		}
 		m.breakResolver(cached)
 		began := time.Now()
-		if m.Resolves(m.t.Context(), "invalid", time.Second) || time.Since(began) > time.Second {
+		if new(ResolverTest).Passes(m.t.Context(), m.Fetcher, nil, "invalid", time.Second) || time.Since(began) > time.Second {
 			m.t.Errorf("it passes, or the test took %v", time.Since(began))
 		}
 	})
@@ -145,11 +147,11 @@ func TestTheZoneOfAPublicNameIsOneThatItsOwnerCannotInfluence(t *testing.T) {
 		"http://a.b.example.co.za":            "za",
 		"http://пример.рф":                    "xn--p1ai",
 		"http://p.team.svc.cluster.local":     "team.svc.cluster.local",
-		"http://nas.lan":                      "lan",
+		"http://nas.lan":                      privateZone,
 		"http://" + someV4:                    "",
 		"http://[" + someV6 + "]:80":          "",
 	} {
-		if got := ZoneOf(url); got != want {
+		if got := NewZones([]string{"http://p.team.svc.cluster.local", "http://q.team.svc.cluster.local", "http://nas.lan"}, nil).Of(url); got != want {
 			t.Errorf("the zone of %s is %q, want %q", url, got, want)
 		}
 	}
@@ -159,34 +161,176 @@ func TestANameWithNoDotIsTestedInItsSearchDomain(t *testing.T) {
 	for query, want := range map[string]string{
 		"nas.team.svc.cluster.local.": "team.svc.cluster.local",
 		"nas.corp.example.com.":       "corp.example.com",
-		"nas.":                        "", // there is no search list, or ndots is 0
-		"":                            "", // it is in the hosts file
+		"nas.":                        bareZone, // there is no search list, or ndots is 0
+		"":                            "",       // it is in the hosts file
 	} {
-		if got := zoneOf("http://nas:7500", func(string) string { return query }); got != want {
+		if got := new(Zones).of("http://nas:7500", func(string) string { return query }); got != want {
 			t.Errorf("where it is looked up as %q, its zone is %q, want %q", query, got, want)
 		}
 	}
 }
 
-// The name server of attic.internal is on the provider's machine, and has died with it.
+// site is one auditor's view of a mesh's names.
+type site struct {
+	t     *testing.T
+	zones *Zones
+	test  ResolverTest
+}
+
+func onSite(t *testing.T, providers, peers string, test func(*site)) {
+	var urls []string
+	for host := range strings.FieldsSeq(providers) {
+		urls = append(urls, "http://"+host)
+	}
+	bubble.Test(t, func(t *testing.T) { test(&site{t: t, zones: NewZones(urls, strings.Fields(peers))}) })
+}
+
+// counts reports whether a read of host counts, with no search list, while the resolver answers only for names that match a pattern.
+func (s *site) counts(host, pattern string) bool {
+	f := New(Config{Resolve: func(_ context.Context, name string) ([]netip.Addr, error) {
+		return nil, &net.DNSError{Err: "no answer", Name: name, IsNotFound: regexp.MustCompile(pattern).MatchString(name)}
+	}})
+	defer time.Sleep(time.Second) // for the lookups that are left
+	zone := s.zones.of("http://"+host, Absolute)
+	return zone == "" || s.test.Passes(s.t.Context(), f, s.zones, zone, time.Second)
+}
+
+const noName = "^$"
+
+// The first provider goes down and up with its name server, and the resolver breaks and mends, in a random order.
+func TestReadsOfPrivateNamesCountExactlyWhileTheResolverWorks(t *testing.T) {
+	for name, c := range map[string]struct{ providers, peers, up, down, broken string }{
+		"its own zone":                  {"p.attic.internal", "", ".", `com$|^\w+\.internal$`, noName},
+		"its own top-level domain":      {"p.attic q.barn", "", ".", "com$|barn$", noName},
+		"half of the providers":         {"p.attic q.attic r.org s.org", "", ".", "com$|org$", noName},
+		"no public DNS":                 {"p.attic.internal", "", "internal$", `^\w+\.internal$`, noName},
+		"only providers' zones":         {"p.attic.internal q.barn.internal", "", `\.attic|\.barn`, `\.barn`, noName},
+		"only its zone and the peers'":  {"p.attic.internal", "a.hq.internal:7400", `\.attic|\.hq`, `\.hq`, noName},
+		"no dot":                        {"p0 p1", "", ".", "^p1$|...", noName},
+		"no dot, and unknown ones fail": {"p0", "", `^p0$|\.com$`, `\.com$`, noName},
+		"no dot, and only containers":   {"p0", "a0:7400", "^(p0|a0)$", "^a0$", noName},
+		"no dot, and the hosts file":    {"p0 p1", "localhost:7400", "^p.$|localhost", "^p1$|localhost", "localhost"},
+	} {
+		onSite(t, c.providers, c.peers, func(s *site) {
+			for seed := range uint64(10) {
+				s.test = ResolverTest{}
+				r := rand.New(rand.NewPCG(seed, 0))
+				for step := range 30 {
+					pattern := []string{c.up, c.down, c.broken}[r.IntN(3)]
+					if got := s.counts(strings.Fields(c.providers)[0], pattern); got != (pattern != c.broken) {
+						s.t.Errorf("%s, seed %d, step %d: while %q resolves, the read counts: %v", name, seed, step, pattern, got)
+						return
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAResolverThatLosesItsUpstreamFailsNoPrivateName(t *testing.T) {
+	onSite(t, "p.attic.test", "", func(s *site) {
+		if !s.counts("p.attic.test", ".") || s.counts("p.attic.test", `^\w+\.test$`) {
+			s.t.Error("a domain that the resolver denies by itself passes the test, or a sound resolver fails it")
+		}
+	})
+	onSite(t, "p0 p1", "", func(s *site) {
+		if !s.counts("p0", ".") || s.counts("p0", "^p1$") {
+			s.t.Error("a cached name passes the test, or a sound resolver fails it")
+		}
+	})
+}
+
+// Every lookup meets what it would in a closed network of containers where p0 has died.
 // See journal/bug-private-zone.md.
 //
-// Known issue (harm): A provider under a private top-level domain, such as `p.attic.internal`, does not fail
-// while the name servers of `attic.internal` are down. If they go down with it, it stays unverified and then becomes unproven.
-// To avoid it: List such a provider by address, or in the auditors' hosts files.
-func TestKnownBugAProviderCanHideBehindThePrivateZoneThatItServes(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		f := New(Config{Resolve: func(_ context.Context, host string) ([]netip.Addr, error) {
-			return nil, &net.DNSError{Err: "no answer", Name: host, IsNotFound: !strings.Contains(host, ".attic.")}
-		}})
-		if !f.Resolves(t.Context(), ZoneOf("http://p.attic.org"), time.Second) {
-			t.Fatal("its reads do not count under a public name either")
-		}
-		if f.Resolves(t.Context(), ZoneOf("http://p.attic.internal"), time.Second) {
-			t.Fatal("the known bug did not show")
+// Known issue (harm): A resolver that loses only some private names looks like the death of their providers, which fail if most auditors share it.
+// That takes a domain with at most half of the providers, or a resolver that has not answered for public names since the auditor started.
+// To avoid it: Put private names in one domain, or list the providers by address.
+func TestKnownBugAResolverThatWasHalfBrokenFromTheStartFailsPrivateNames(t *testing.T) {
+	onSite(t, "p0 p1", "", func(s *site) {
+		if !s.counts("p0", "^p1$") {
+			s.t.Fatal("the known bug did not show")
 		}
 	})
 	if !t.Failed() {
+		t.Skip("known bug: its reads count")
+	}
+}
+
+func TestLosingTheZoneOfMostProvidersFailsNobody(t *testing.T) {
+	onSite(t, "p.corp.internal q.corp.internal r.attic.internal", "", func(s *site) {
+		if s.counts("p.corp.internal", "com$") || !s.counts("r.attic.internal", "com$") || !s.counts("p.corp.internal", `\.corp`) {
+			s.t.Error("the shared zone does not decide for its providers, and for them alone")
+		}
+	})
+}
+
+// Every lookup meets what it would if the provider were sound and the auditor's resolver broken.
+// See journal/bug-private-zone.md.
+//
+// Known issue (harm): If a provider's machine is the only name server of a private domain that holds most providers, of the auditors' search domain, or of all that their resolvers know,
+// its outages look like a broken resolver. It does not fail, but stays unverified and then becomes unproven.
+// To avoid it: Give that domain a second name server, or list the provider by address.
+func TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified(t *testing.T) {
+	for providers, otherNames := range map[string]string{"p.attic.internal q.attic.internal r.org": "com$|org$", "p.attic.internal": noName} {
+		onSite(t, providers, "", func(s *site) {
+			if s.counts("p.attic.internal", otherNames) {
+				s.t.Fatal("the known bug did not show")
+			}
+		})
+	}
+	if !t.Failed() {
 		t.Skip("known bug: its reads do not count")
+	}
+}
+
+type pipeSocket struct{ net.Conn }
+
+func (pipeSocket) SetLinger(int) error { return nil }
+
+func TestProbesLeaveFromTheDefaultAddressOnlyForPeersThatAWorkingSourceNeverReached(t *testing.T) {
+	const provider, peer = someV4 + ":80", "10.8.0.2:7400"
+	for _, silent := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			f := New(Config{Allow: Anywhere, Sources: []netip.Addr{netip.MustParseAddr("198.51.100.9")}})
+			for _, step := range []struct {
+				when                          string
+				toProvider, toPeer, byDefault bool
+				passes                        bool
+			}{
+				{when: "the source reaches nothing", byDefault: true},
+				{when: "the peer is on a VPN", toProvider: true, byDefault: true, passes: true},
+				{when: "the providers have died", byDefault: true, passes: true},
+				{when: "no address reaches the peer", toProvider: true},
+				{when: "the source reaches the peer", toProvider: true, toPeer: true, byDefault: true, passes: true},
+				{when: "the source has lost its way", byDefault: true},
+			} {
+				f.dialer.connect = func(ctx context.Context, source, target netip.AddrPort, deadline time.Time) (Socket, error) {
+					ctx, cancel := context.WithDeadline(ctx, deadline)
+					defer cancel()
+					open := step.byDefault
+					if source.IsValid() {
+						open = map[string]bool{provider: step.toProvider, peer: step.toPeer}[target.String()]
+					}
+					var handshake <-chan time.Time
+					if open {
+						handshake = time.After(900 * time.Millisecond)
+					} else if !silent {
+						return nil, net.ErrClosed
+					}
+					select {
+					case <-handshake:
+						conn, _ := net.Pipe()
+						return pipeSocket{conn}, nil
+					case <-ctx.Done():
+						return nil, ctx.Err()
+					}
+				}
+				_, _ = f.dialer.dial(t.Context(), provider, time.Now().Add(time.Second))
+				if _, err := f.Probe(t.Context(), peer, time.Second); (err == nil) != step.passes {
+					t.Errorf("when %s, a probe gives %v", step.when, err)
+				}
+			}
+		})
 	}
 }

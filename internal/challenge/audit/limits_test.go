@@ -77,19 +77,3 @@ func TestLimitAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
 		t.Error("it does not pass with a share of the reward")
 	}
 }
-
-// Every probe passes, and the reports are those of providers that have all died. To excuse
-// these would be to excuse those. docs/challenges.md lists the limit.
-func TestLimitAFirewallThatAdmitsOnlyPeersAtEveryAuditorFailsTheProviders(t *testing.T) {
-	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(int, batch.Target) mesh.Outcome { return outcomeIf(r.during(2, 2), mesh.NoAnswer) }
-		r.startAll()
-		r.verdict()
-		r.verdict()
-		for _, row := range r.rows {
-			if !row.ProvenFailed() {
-				r.t.Errorf("provider %d does not fail undisputed", row.ID)
-			}
-		}
-	})
-}

@@ -128,3 +128,96 @@ func TestAnAuditorKnowsThatItIsCutOffOnlyIfItsPeersReachWhatItCannot(t *testing.
 		}
 	})
 }
+
+// All but f auditors, or all but one, reach only their peers for a time. Provider 3 is really dead.
+func TestAFirewallAtMostAuditorsProvesNoFailureOfAGoodProvider(t *testing.T) {
+	for _, c := range []struct {
+		open     int
+		from, to float64 // in slots of epoch 2
+	}{{2, 0, 20}, {1, 0, 20}, {2, 3.5, 14.5}, {2, 4.5, 6}} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
+				blocked := seat >= c.open && !r.now().Before(r.at(2, c.from)) && r.now().Before(r.at(2, c.to))
+				return outcomeIf(blocked || t.Provider == 3, mesh.NoAnswer)
+			}
+			r.startAll()
+			for epoch := 1; epoch <= 4; epoch++ {
+				r.verdict()
+				for _, row := range r.rows {
+					if row.ProvenFailed() != (row.ID == 3) {
+						r.t.Errorf("%+v: in epoch %d, provider %d fails undisputed: %v", c, epoch, row.ID, row.ProvenFailed())
+					}
+				}
+			}
+			r.expectFailed(3)
+		})
+	}
+}
+
+// Two liars report passes from every provider.
+func TestLiarsCannotPassOffDeadProvidersAsAFirewallWhileOneIsAlive(t *testing.T) {
+	for _, alive := range []mesh.ProviderID{0, 1} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
+				return outcomeIf(seat >= 2 && t.Provider >= alive && r.during(2, 2), mesh.NoAnswer)
+			}
+			r.startAll()
+			r.verdict()
+			r.verdict()
+			for _, row := range r.rows[alive:] {
+				if !row.Standing.Failed() || alive > 0 && row.Disputed {
+					r.t.Errorf("with %d alive, a dead provider has the row %+v", alive, row)
+				}
+			}
+		})
+	}
+}
+
+// Every probe passes, and the reports are those of providers that have all died.
+// See journal/bug-firewall-admits-only-peers.md.
+//
+// Known issue (harm): A firewall that lets peers through and blocks providers fails them undisputed if every auditor is behind it.
+// So it does if all but `f` are, and it lets some provider through or lasts for less than a slot. The reports are those of dead or flaky providers.
+// To avoid it: Put auditors in several networks, and change their firewalls a few at a time.
+func TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem(t *testing.T) {
+	for _, blocks := range []func(seat int, p mesh.ProviderID) bool{
+		func(int, mesh.ProviderID) bool { return true },
+		func(seat int, p mesh.ProviderID) bool { return seat >= 2 && p > 0 },
+	} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
+				return outcomeIf(blocks(seat, t.Provider) && r.during(2, 2), mesh.NoAnswer)
+			}
+			r.startAll()
+			r.verdict()
+			r.verdict()
+			for _, row := range r.rows {
+				if blocks(2, row.ID) && !row.ProvenFailed() {
+					r.t.Errorf("the known bug did not show: provider %d does not fail undisputed", row.ID)
+				}
+			}
+		})
+	}
+	// Whether a brief one fails anybody depends on the draws. It does in over half of all meshes.
+	var shown bool
+	for try := 0; try < 30 && !shown; try++ {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.answer = func(seat int, t batch.Target) mesh.Outcome {
+				blocked := seat >= 2 && !r.now().Before(r.at(2, 4.6)) && r.now().Before(r.at(2, 5.4))
+				return outcomeIf(blocked || t.Provider == 3, mesh.NoAnswer)
+			}
+			r.startAll()
+			r.verdict()
+			r.verdict()
+			for _, row := range r.rows[:3] {
+				shown = shown || row.ProvenFailed()
+			}
+		})
+	}
+	if !shown {
+		t.Error("the known bug did not show for a brief firewall")
+	}
+	if !t.Failed() {
+		t.Skip("known bug: good providers fail undisputed")
+	}
+}

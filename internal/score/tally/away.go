@@ -15,6 +15,10 @@ type absence struct {
 	skipped         bool  // a slot before its last batch
 	mostUnasked     int   // runs, in any one slot
 	silent          plane // the runs that ended in silence while it was away
+
+	// These count the runs that ended in silence, away or not.
+	lastSilences int // in its last report
+	mostSilences int // in any two reports in a row
 }
 
 // broke reports whether t's breaks were its auditor's own. A provider that has lost
@@ -64,6 +68,13 @@ func (s *slotSum) add(runs []batch.Word, res batch.Result) {
 // follow takes a slot of a plan with so many runs, with those that ended in silence
 // there, and whether the batch before it is missing.
 func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, tiles int) {
+	silences := 0
+	for _, w := range silent {
+		silences += bits.OnesCount64(w.Bits)
+	}
+	a.mostSilences = max(a.mostSilences, a.lastSilences+silences)
+	a.lastSilences = silences
+
 	isBreak := missedLine*slot.unasked > runs
 	a.skipped, a.mostUnasked = a.skipped || skipped, max(a.mostUnasked, slot.unasked)
 	if a.away = a.away || isBreak || skipped; !a.away {
@@ -120,3 +131,6 @@ func (s *Hearing) AskedHalf(seat int) bool {
 
 // SilentRuns counts the runs that ended in silence while an auditor was away.
 func (s *Hearing) SilentRuns(seat int) int { return s.testimonies[seat].silent.count() }
+
+// SilentAtOnce returns the most runs that ended in silence in two of an auditor's reports in a row.
+func (s *Hearing) SilentAtOnce(seat int) int { return s.testimonies[seat].mostSilences }

@@ -30,7 +30,7 @@ const (
 // A provider was reached if more than f auditors, and so an honest one, reported on
 // it without a failure. If all auditors come back from a break before the providers
 // do, no quorum has reached any, and those that the last verdict did not fail stand in. With no break, silence from every
-// provider is their outage, and nobody is cut off.
+// provider is their outage, unless some auditor says otherwise: see blocked.
 //
 // Providers need not all return at once. So an auditor is also no
 // accuser of a provider that was mostly silent to it while it was away. That spares one
@@ -47,8 +47,12 @@ type reach struct {
 
 	accused []int // by seat: of the providers that were reached
 
-	failed   []*verdict.ProviderRow // in this epoch
-	accusers []uint64               // for each of failed in turn, a bit for each seat
+	failed    []*verdict.ProviderRow // in this epoch
+	failedIDs []int
+	accusers  []uint64 // for each of failed in turn, a bit for each seat
+
+	steady  []uint64 // a bit for each seat that had no break
+	vouched []bool   // by provider: such a seat does not accuse it. It is kept only while none is reached.
 }
 
 // providerSet has some of a hearing's providers.
@@ -65,6 +69,7 @@ func newReach(s *tally.Hearing, rows *epoch.Rows) *reach {
 	c, providers := &reach{hearing: s, accused: make([]int, s.Seats)}, s.Layout.Providers()
 	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
 	c.mayBeLate, c.returned = make([]bool, providers), make([]bool, s.Seats)
+	c.vouched = make([]bool, providers)
 	for seat := range s.Seats {
 		c.returned[seat] = s.SilentRuns(seat) > 0 && s.Returned(seat) && s.AskedHalf(seat)
 	}
@@ -84,6 +89,7 @@ func tooMany(accused, of, percent int) bool {
 // add enters a judged provider, with its accusers as a bit for each seat.
 func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 	if int(row.Reporters-row.Accusers) <= mesh.Faulty(len(c.accused)) {
+		c.vouched[p] = c.reached.size == 0 && row.Reporters > row.Accusers && c.anySteadyBeside(accusers)
 		return
 	}
 	c.reached.add(p)
@@ -95,9 +101,52 @@ func (c *reach) add(p int, row *verdict.ProviderRow, accusers []uint64) {
 	}
 }
 
+// anySteadyBeside reports whether an auditor with no break is missing from the accusers.
+func (c *reach) anySteadyBeside(accusers []uint64) bool {
+	if c.steady == nil {
+		c.steady = make([]uint64, len(accusers))
+		for seat := range c.accused {
+			if !c.hearing.Returned(seat) {
+				c.steady[seat/64] |= 1 << (seat % 64)
+			}
+		}
+	}
+	for i, seats := range c.steady {
+		if seats&^accusers[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// blocked returns a bit for each auditor that may be behind a firewall with most of the others.
+//
+// No provider is then reached, the blocked auditors lose most of their runs at once, and the few
+// others vouch for the providers. Those few may be liars, so the providers still fail. The
+// dispute holds up no repair, since a mesh with no provider in reach has nowhere to copy to.
+func (c *reach) blocked() []uint64 {
+	seats := make([]uint64, (len(c.accused)+63)/64)
+	providers, runs := 0, 0
+	for k, row := range c.failed {
+		if c.vouched[c.failedIDs[k]] {
+			providers, runs = providers+1, runs+int(row.Runs)
+		}
+	}
+	if c.reached.size > 0 || providers < cutOffLeast {
+		return seats
+	}
+	for seat := range c.accused {
+		if tooMany(c.hearing.SilentAtOnce(seat), runs, cutOffPercent) {
+			seats[seat/64] |= 1 << (seat % 64)
+		}
+	}
+	return seats
+}
+
 // addFailure enters a provider that fails in this epoch, with a bit for each seat that can prove that.
 func (c *reach) addFailure(p int, row *verdict.ProviderRow, provers []uint64) {
 	c.failed, c.accusers = append(c.failed, row), append(c.accusers, provers...)
+	c.failedIDs = append(c.failedIDs, p)
 	c.spareLate(p, c.accusers[len(c.accusers)-len(provers):])
 }
 
@@ -127,9 +176,13 @@ func (c *reach) dispute() (cutOff []int) {
 			discounted[seat/64] |= 1 << (seat % 64)
 		}
 	}
+	blocked := c.blocked()
 	for k, row := range c.failed {
 		accusers := 0
 		for i, seats := range discounted {
+			if c.vouched[c.failedIDs[k]] {
+				seats |= blocked[i]
+			}
 			accusers += bits.OnesCount64(c.accusers[k*len(discounted)+i] &^ seats)
 		}
 		row.Disputed = accusers <= mesh.Faulty(len(c.accused))
