@@ -252,7 +252,10 @@ func (h *history) download() {
 	for i, got := range named {
 		h.expect(got.Name == h.rows[i].Name, "Parquet row %d is of %q", i, got.Name)
 	}
+	h.rewards(damagedEpoch).print("rewards, 3 epochs")
+}
 
+func (h *history) rewards(epochs int) cost {
 	var payout struct {
 		Payments []struct {
 			Amount int64 `json:",string"`
@@ -260,11 +263,12 @@ func (h *history) download() {
 		Unallocated int64 `json:",string"`
 	}
 	const budget = 1_000_000_007
-	h.run(&payout, "rewards", "--budget", budget, "--from", 1, "--to", damagedEpoch).print("rewards, 3 epochs")
+	took := h.run(&payout, "rewards", "--budget", budget, "--from", 1, "--to", epochs)
 	for _, p := range payout.Payments {
 		payout.Unallocated += p.Amount
 	}
 	h.expect(payout.Unallocated == budget, "the rewards sum to %d", payout.Unallocated)
+	return took
 }
 
 // recompute relies on verify's exit code, which says that the roots are equal.

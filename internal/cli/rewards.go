@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/reward"
@@ -98,15 +99,12 @@ func printPayoutCSV(w io.Writer, payout *reward.Payout) {
 // count adds up the range, and reads on for as long as any of its pay is held.
 func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Ledger, error) {
 	ledger := new(reward.Ledger)
-	for epoch := client.Epoch(f.from); epoch <= client.Epoch(f.to); epoch++ {
-		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", epoch, f.from, f.to))
-		charter, table, err := tableAt(ctx, c, epoch)
-		if err == nil {
-			err = ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.JobPay, table.Unallocated)
-		}
-		if err != nil {
-			return nil, err
-		}
+	err := eachTable(ctx, c, client.Epoch(f.from), client.Epoch(f.to), func(charter *mesh.Charter, table *client.Table) error {
+		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", table.Epoch, f.from, f.to))
+		return ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.JobPay, table.Unallocated)
+	})
+	if err != nil {
+		return nil, err
 	}
 	if !ledger.Waiting() {
 		return ledger, nil
@@ -124,6 +122,41 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 		ledger.Settle(charter, table.Providers, table.JobPay)
 	}
 	return ledger, nil
+}
+
+// tablesAhead is how many tables are fetched and checked at once.
+const tablesAhead = 6
+
+// eachTable calls use for each epoch of a range, in order, until the first error.
+func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, use func(*mesh.Charter, *client.Table) error) error {
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(tablesAhead)
+	next := make(chan struct{}) // closed when all epochs before the next have been used
+	close(next)
+	epoch := from
+	for ; epoch <= to && ctx.Err() == nil; epoch++ {
+		epoch, turn, used := epoch, next, make(chan struct{})
+		next = used
+		fetches.Go(func() error {
+			charter, table, err := tableAt(ctx, c, epoch)
+			select {
+			case <-turn:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if err == nil {
+				err = use(charter, table)
+			}
+			if err == nil {
+				close(used)
+			}
+			return err
+		})
+	}
+	if err := fetches.Wait(); err != nil || epoch > to {
+		return err
+	}
+	return context.Cause(ctx)
 }
 
 func tableAt(ctx context.Context, c *client.Client, epoch client.Epoch) (*mesh.Charter, *client.Table, error) {

@@ -95,6 +95,9 @@ func (p *Pool) SetRoster(roster mesh.Roster, announced ...mesh.Auditor) {
 	p.servers, p.faulty, p.newcomers = servers, roster.Faulty(), newcomers
 }
 
+// Now returns the time by the pool's clock.
+func (p *Pool) Now() time.Time { return p.options.Now() }
+
 // NewServer returns the server at a base URL.
 func NewServer(url string, client *http.Client) Server {
 	return Server{strings.TrimRight(url, "/"), client}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"time"
 
@@ -42,10 +43,12 @@ type Mirror struct {
 	store     *catalog.Store
 	scrub     scrub
 	posted    posted
+	checkedAt time.Time           // when an earlier run read all files, if they can still be trusted
 	trusted   *verdict.Head       // that of the last Sync
 	unoffered map[mesh.Epoch]bool // beyond a gap, by every named server
 	// Gradual spreads the checking of kept files over many calls of Sync, so that it
-	// holds up no new verdict for long. Otherwise the first call checks them all.
+	// holds up no new verdict for long. Otherwise the first call checks them all, unless
+	// an earlier run did so lately and nothing has touched them since.
 	Gradual bool
 	// Copying, if set, is told of each epoch before it is fetched.
 	Copying func(mesh.Epoch)
@@ -60,6 +63,7 @@ func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (
 	if err := checkVacant(root, g); err != nil {
 		return nil, err
 	}
+	m.checkedAt = lastCheck(root, pool.Now())
 	if m.dir, err = publish.OpenAt(root, g, keep, pool.Due()); err != nil {
 		return nil, err
 	}
@@ -96,10 +100,25 @@ type Result struct {
 func (m *Mirror) Sync(ctx context.Context, head *verdict.Head) (Result, error) {
 	p := &pass{Mirror: m, Result: Result{Latest: head.Epoch, Missing: []mesh.Epoch{}}, failed: map[remote.Server]int{}}
 	m.trusted = head
-	m.scrub.begin(m.Gradual)
+	began := m.pool.Now()
+	m.scrub.begin(m.checks())
 	err := p.run(ctx, head)
 	p.Deleted = m.dir.TakeDeleted()
-	return p.Result, cmp.Or(err, p.unserved)
+	if err = cmp.Or(err, p.unserved); err == nil && !m.Gradual && !m.scrub.knowsOfDamage() {
+		err = recordCheck(m.root, cmp.Or(m.checkedAt, began))
+	}
+	return p.Result, err
+}
+
+// checks returns how many kept files a pass may read again.
+func (m *Mirror) checks() int {
+	switch {
+	case m.Gradual:
+		return checksPerPass
+	case m.checkedAt.IsZero():
+		return math.MaxInt
+	}
+	return 0
 }
 
 // A pass is one call of Sync.

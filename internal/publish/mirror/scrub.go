@@ -2,7 +2,7 @@ package mirror
 
 import (
 	"maps"
-	"math"
+	"slices"
 )
 
 const (
@@ -21,14 +21,12 @@ type scrub struct {
 }
 
 // begin starts a pass, and a new round if the last pass ran out of things to check.
-func (s *scrub) begin(gradual bool) {
+func (s *scrub) begin(checks int) {
 	if s.allowed > 0 && s.passed >= leastRound {
 		maps.DeleteFunc(s.intact, func(_ string, intact bool) bool { return intact })
 		s.passed = 0
 	}
-	if s.passed, s.allowed = s.passed+1, math.MaxInt; gradual {
-		s.allowed = checksPerPass
-	}
+	s.passed, s.allowed = s.passed+1, checks
 }
 
 // turn reports whether this pass is to check name, and counts the check if so.
@@ -50,3 +48,7 @@ func (s *scrub) passes(name string, check func() error) bool {
 }
 
 func (s *scrub) note(name string, intact bool) { s.intact[name] = intact }
+
+func (s *scrub) knowsOfDamage() bool {
+	return slices.Contains(slices.Collect(maps.Values(s.intact)), false)
+}
