@@ -70,6 +70,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The latest verdict verified under half of the providers, so their standings are stale.
+      - alert: BulletinStale
+        # Auditors sign one each minute, and clients ignore one that is five minutes from their clocks.
+        expr: abs(auditmesh_bulletin_age_seconds) > 180 and auditmesh_reporting_auditors > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The auditor has no recent bulletin, so clients may go on trying dead providers. `auditmesh status` says why.
       - alert: QuorumAtRisk
         # More than half of the auditors that the mesh can spare are gone.
         expr: 2 * (auditmesh_roster_auditors - auditmesh_connected_auditors) > auditmesh_roster_auditors - auditmesh_quorum_auditors

@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/agree/suspend"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -80,6 +81,13 @@ func judgeStatus(s *auditor.Status) error {
 	return nil
 }
 
+func describeBulletins(b *suspend.Status) string {
+	if b.Newest.Millis == 0 {
+		return "none yet"
+	}
+	return fmt.Sprintf("of %s: %d down, %d flaky, %d answering again", b.Newest.Time().Format(time.RFC3339), b.Down, b.Flaky, b.Answering)
+}
+
 func printStatus(w io.Writer, s *auditor.Status) {
 	// The text comes from a server, and must not act on the terminal.
 	line := func(label, format string, args ...any) {
@@ -105,6 +113,12 @@ func printStatus(w io.Writer, s *auditor.Status) {
 	}
 	line("next verdict", "epoch %d, %s", s.Final+1, timing)
 	line("waiting for", "%s: %s", s.Phase, s.Why)
+	if b := s.Bulletins; b != nil {
+		line("bulletin", "%s", describeBulletins(b))
+		if b.Why != "" {
+			line("  STOPPED", "%s", b.Why)
+		}
+	}
 	line("connected", "%d of %d auditors; a quorum is %d", s.Connected, s.Auditors, s.Quorum)
 	for _, u := range s.Unreachable[:min(len(s.Unreachable), shownUnreachable)] {
 		line("  unreachable", "%s at %s: %s", u.Name, u.Peer, u.Why)

@@ -19,6 +19,12 @@ tests:
       - {series: 'auditmesh_verdict_late_seconds{job="auditmesh", instance="VerdictLate"}', values: 0+60x30}
       - {series: 'auditmesh_problems{job="auditmesh", instance="healthy"}', values: 0x15 1x5 0x10}
       - {series: 'auditmesh_problems{job="auditmesh", instance="AuditorHasAProblem"}', values: 1x30}
+      - {series: 'auditmesh_bulletin_age_seconds{job="auditmesh", instance="healthy"}', values: 60x30}
+      - {series: 'auditmesh_reporting_auditors{job="auditmesh", instance="healthy"}', values: 251x30}
+      - {series: 'auditmesh_bulletin_age_seconds{job="auditmesh", instance="BulletinStale"}', values: 0+60x30}
+      - {series: 'auditmesh_reporting_auditors{job="auditmesh", instance="BulletinStale"}', values: 200x30}
+      - {series: 'auditmesh_bulletin_age_seconds{job="auditmesh", instance="without a seat"}', values: 0+60x30}
+      - {series: 'auditmesh_reporting_auditors{job="auditmesh", instance="without a seat"}', values: 0x30}
       - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="healthy"}', values: 0x30}
       - {series: 'auditmesh_verdict_thin{job="auditmesh", instance="VerdictThin"}', values: 1x30}
       - {series: 'auditmesh_challenge_share{job="auditmesh", instance="healthy"}', values: 1x15 0.7x2 1x12}
@@ -69,6 +75,7 @@ tests:
           - {labels: '{alertname="ResolverFailing", instance="ResolverFailing"}', value: 1}
           - {labels: '{alertname="AuditorDown", instance="under another job name"}', value: 1}
           - {labels: '{alertname="VerdictThin", instance="VerdictThin"}', value: 1}
+          - {labels: '{alertname="BulletinStale", instance="BulletinStale"}', value: 1}
           - {labels: '{alertname="VerdictLate", instance="VerdictLate"}', value: 1}
           - {labels: '{alertname="ClockOff", instance="ClockOff"}', value: 1}
           - {labels: '{alertname="DiskLow", instance="DiskLow"}', value: 1}

@@ -81,8 +81,6 @@ type Machine struct {
 	peers []*peer // by seat, this auditor included
 	attendance
 	table table
-	// stale says that this auditor's conclusions must all be drawn again.
-	stale bool
 	reporting
 	clockError time.Duration
 
@@ -247,6 +245,9 @@ func (m *Machine) doChores() {
 		}
 		if m.now.Mono-p.heardAt > silence {
 			m.forget(seat)
+		}
+		if p.present && p.unknown > 0 && p.unknown <= len(m.table.rows) {
+			m.askForReport(seat)
 		}
 		m.payDebts(seat)
 	}

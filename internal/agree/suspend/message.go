@@ -24,8 +24,8 @@ const maxClock = 1 << 48
 
 // A Report tells every peer of an auditor's opinions.
 type Report struct {
-	// Full says that Remarks has all opinions as of report Seq. Otherwise it
-	// has those that changed after report Seq-1.
+	// Full says that Remarks has all opinions, and that report Seq+1 comes next.
+	// Otherwise it has those that changed after report Seq-1.
 	Full    bool
 	Seq     uint64
 	Remarks []Remark // in rising order of provider

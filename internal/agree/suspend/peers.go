@@ -45,9 +45,6 @@ func newPeer(self bool) *peer {
 func (m *Machine) reseat(formerSelf int) {
 	if formerSelf < 0 {
 		m.seats, m.quorumSince = nil, never
-		for r := range m.table.all() {
-			r.reported = 0
-		}
 	}
 	n, self := len(m.terms.Roster), m.terms.Self
 	peers, former, seats := make([]*peer, n), make([]int, n), make(map[mesh.AuditorID]int, n)
@@ -66,7 +63,7 @@ func (m *Machine) reseat(formerSelf int) {
 			peers[seat] = m.peers[former[seat]]
 		}
 	}
-	m.peers, m.seats = peers, seats
+	m.peers, m.seats, m.crossed = peers, seats, true
 	m.table.reseat(former)
 	m.countAttendance()
 }
@@ -77,9 +74,12 @@ type attendance struct {
 	warming []int // the seats that are present, and still warming up
 	// quorumSince is when a quorum was first present.
 	quorumSince time.Duration
+	// stale says that attendance has changed since refresh ran, and crossed that it has gained or lost a quorum.
+	stale, crossed bool
 }
 
 func (m *Machine) countAttendance() {
+	hadQuorum := m.present >= m.needs.quorum
 	m.present, m.warming, m.stale = 0, m.warming[:0], true
 	for seat, p := range m.peers {
 		if p.present {
@@ -89,7 +89,9 @@ func (m *Machine) countAttendance() {
 			m.warming = append(m.warming, seat)
 		}
 	}
-	if m.present >= m.needs.quorum {
+	hasQuorum := m.present >= m.needs.quorum
+	m.crossed = m.crossed || hasQuorum != hadQuorum
+	if hasQuorum {
 		m.quorumSince = min(m.quorumSince, m.now.Mono)
 	}
 }
@@ -103,11 +105,16 @@ func (m *Machine) forget(seat int) {
 		return
 	}
 	m.peers[seat].present = false
-	for r := range m.table.all() {
-		r.set(seat, 0)
-	}
-	m.charge(seat, len(m.table.rows)/16, false) // for that work
 	m.countAttendance()
+	rows := 0
+	for r := range m.table.all() {
+		rows++
+		if r.opinions[seat] != 0 {
+			r.set(seat, 0)
+			m.conclude(r)
+		}
+	}
+	m.charge(seat, rows/2, false) // or a message of ten bytes could cause all that work again and again
 }
 
 // endWarmup lets this auditor's silence about a provider count, once it has found and confirmed

@@ -43,10 +43,7 @@ func (m *Machine) report(proposal *bulletin.Header) {
 	msg.Proposal = proposal
 	slices.SortFunc(m.changed, func(a, b *row) int { return cmp.Compare(a.provider, b.provider) })
 	for _, r := range m.changed {
-		if o := r.opinions[m.terms.Self]; o != r.reported {
-			r.reported, msg.Remarks = o, append(msg.Remarks, Remark{r.provider, o})
-		}
-		r.queued = false
+		r.queued, msg.Remarks = false, append(msg.Remarks, Remark{r.provider, r.opinions[m.terms.Self]})
 	}
 	mono := m.now.Mono
 	m.changed, m.urgent, m.changedAt, m.reportedAt = m.changed[:0], false, never, mono
@@ -61,13 +58,12 @@ func (m *Machine) newReport() *Report {
 	return &Report{Seq: m.seq, Warming: m.peers[m.terms.Self].warming, Clock: millis(m.now.Wall), Newest: m.serial()}
 }
 
-// fullReport returns all that the reports so far add up to.
 func (m *Machine) fullReport() *Report {
 	msg := m.newReport()
 	msg.Full = true
 	for r := range m.table.all() {
-		if r.reported != 0 {
-			msg.Remarks = append(msg.Remarks, Remark{r.provider, r.reported})
+		if o := r.opinions[m.terms.Self]; o != 0 {
+			msg.Remarks = append(msg.Remarks, Remark{r.provider, o})
 		}
 	}
 	return msg
@@ -80,10 +76,8 @@ func (m *Machine) hearReport(seat int, msg *Report) error {
 	}
 	if msg.Full {
 		p.unknown = 0
-	} else if !p.present || p.unknown > 0 && p.unknown <= len(m.table.rows) {
+	} else if !p.present {
 		m.askForReport(seat)
-	}
-	if !msg.Full && !p.present {
 		return nil
 	}
 	p.seq, p.heardAt, p.clock = msg.Seq, m.now.Mono, time.UnixMilli(int64(msg.Clock))
@@ -109,9 +103,7 @@ func (m *Machine) hearRemark(seat int, remark Remark) {
 	}
 	r := m.table.row(remark.Provider)
 	m.record(r, seat, remark.Opinion)
-	if p.present { // a peer's arrival has all conclusions drawn again
-		m.conclude(r)
-	}
+	m.conclude(r)
 }
 
 // record stores a seat's opinion. What an absent or warming seat held before was no real opinion, so it leaves no trace.

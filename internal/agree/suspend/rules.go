@@ -44,7 +44,7 @@ func (r *row) support(s Stage, claim bulletin.Reason) int {
 }
 
 // conclude draws this auditor's conclusions about one provider, and queues any change for a report.
-// Without a quorum's reports it keeps the conclusions that it has.
+// Without a quorum's reports it keeps those that it has, for as long as its own finding bears them out.
 func (m *Machine) conclude(r *row) {
 	if !m.seated() {
 		return
@@ -54,6 +54,8 @@ func (m *Machine) conclude(r *row) {
 		m.own(r, Tally, m.tally(r))
 		m.own(r, Confirmation, m.confirmation(r))
 		m.own(r, Choice, m.choice(r))
+	} else {
+		m.dropUnfounded(r)
 	}
 	if differs := r.opinions[m.terms.Self].At(Choice) != r.listed; differs && !r.differs {
 		r.differs = true
@@ -61,6 +63,14 @@ func (m *Machine) conclude(r *row) {
 	} else if !differs && r.differs {
 		r.differs = false
 		m.table.differences--
+	}
+}
+
+func (m *Machine) dropUnfounded(r *row) {
+	for s := Tally; s <= Choice; s++ {
+		if !r.found.Listed() || r.found.Suspends() != r.opinions[m.terms.Self].At(s).Suspends() {
+			m.own(r, s, bulletin.Unlisted)
+		}
 	}
 }
 
@@ -72,14 +82,17 @@ func (m *Machine) own(r *row, s Stage, reason bulletin.Reason) {
 	}
 }
 
-// refresh draws all conclusions again, if the auditors that count have changed.
+// refresh draws again the conclusions that a change of attendance can affect.
 func (m *Machine) refresh() {
-	if m.stale {
-		m.stale = false
-		for r := range m.table.all() {
+	if !m.stale {
+		return
+	}
+	for r := range m.table.all() {
+		if m.crossed || r.listed.Listed() {
 			m.conclude(r)
 		}
 	}
+	m.stale, m.crossed = false, false
 }
 
 func (m *Machine) tally(r *row) bulletin.Reason {

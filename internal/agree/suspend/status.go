@@ -41,6 +41,8 @@ func (m *Machine) Status() Status {
 			m.present, len(m.peers), m.needs.quorum)
 	case !m.informed():
 		s.Why = "too many auditors have just started, and are trying the suspended providers again"
+	case s.Newest.Epoch == m.terms.Epoch && s.Newest.Time().Sub(m.time()) > proposalLife:
+		s.Why = "the newest bulletin is dated ahead of the clocks; bulletins resume at its time, or after the next verdict"
 	}
 	return s
 }

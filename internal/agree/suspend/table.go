@@ -46,10 +46,9 @@ type row struct {
 	// and between the two sweeps before. Either is nil if there are none.
 	left [2][]leftReasons
 
-	found    bulletin.Reason // by this auditor
-	reported Opinion         // this auditor's, as its peers have it
-	queued   bool            // for the next report
-	differs  bool            // it counts in table.differences
+	found   bulletin.Reason // by this auditor
+	queued  bool            // for the next report
+	differs bool            // it counts in table.differences
 
 	listed bulletin.Reason // in the newest bulletin
 }

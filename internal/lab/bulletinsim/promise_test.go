@@ -268,3 +268,19 @@ func TestWrongClocksNeitherStopBulletinsNorDateThemAhead(t *testing.T) {
 		expectProgress(t, w, bulletin.Down)
 	}
 }
+
+func TestAProviderThatRecoveredDuringASplitIsInNoLaterBulletin(t *testing.T) {
+	for seed := range uint64(10) {
+		w := settled(t, Config{Seed: seed, Auditors: 13, Liars: 4, Attack: Attack{Slander: dead, Propose: true}})
+		for side, group := range slices.Collect(slices.Chunk(w.Honest, 3)) {
+			w.Move(side, group...)
+		}
+		w.Run(time.Minute)
+		allFind(w, dead, bulletin.Unlisted)
+		w.Run(time.Minute)
+		always(t, w, dead, bulletin.Unlisted)
+		w.Move(0, w.Honest[3:]...)
+		w.Run(5 * time.Second)
+		expect(t, w, dead, bulletin.Unlisted)
+	}
+}
