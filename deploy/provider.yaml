@@ -15,5 +15,11 @@ dir: /srv/items
 # download-rate: 2MB
 # monthly-downloads: 500GB
 
-# Private networks that the auditors may be in.
+# Bytes a second for new copies.
+# receive-rate: 5MB
+
+# How often every byte is read, to find damage. A bucket is read only if this is set.
+# scrub-every: 30d
+
+# Private networks that the auditors and other providers may be in.
 # allow: [10.0.0.0/8]

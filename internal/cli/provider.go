@@ -8,7 +8,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -16,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -111,6 +114,8 @@ The archive can also assign it copies, which it fetches from other providers.`,
 	flags.Var((*byteCount)(&f.config.DownloadRate), "download-rate", "most bytes a second for all downloads together, such as 2MB (default: what the link has to spare)")
 	flags.Var((*byteCount)(&f.config.MonthlyDownloads), "monthly-downloads", "refuse downloads after this many bytes in a calendar month (default: no limit)")
 	flags.Var((*byteCount)(&f.config.ReceiveRate), "receive-rate", "most bytes a second for new copies, uploaded or fetched (default: what the link has to spare)")
+	flags.Var((*model.Duration)(&f.config.ScrubEvery), "scrub-every", "read every byte once in this time, to find damage; 0 turns that off (default: 30d for a folder, and off for a bucket)")
+	flags.Lookup("scrub-every").DefValue = "" // so that the help shows no second default
 	cmd.MarkFlagsMutuallyExclusive("genesis", "archive-key")
 	return cmd
 }
@@ -118,6 +123,9 @@ The archive can also assign it copies, which it fetches from other providers.`,
 func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	if err := f.check(cmd); err != nil {
 		return usageError(err)
+	}
+	if !cmd.Flag("scrub-every").Changed && f.store.bucket.URL == "" { // reading a bucket costs money
+		f.config.ScrubEvery = scrub.DefaultEvery
 	}
 	f.config.Fetch = new(fetch.Config)
 	if f.config.Fetch.Allow, err = fetch.ParseAllow(f.mesh.allow); err != nil {
@@ -171,6 +179,8 @@ func (f *providerServeFlags) check(cmd *cobra.Command) error {
 		return errors.New("taking uploads or jobs needs --key")
 	case f.config.Jobs != 0 && f.archiveKey != "":
 		return errors.New("--jobs needs --genesis, not --archive-key")
+	case f.config.ScrubEvery > 0 && f.config.ScrubEvery < 10*time.Second:
+		return errors.New("--scrub-every is too short; give a time such as 30d, or 0")
 	case f.config.Jobs < 0 || f.config.Connections < 1:
 		return errors.New("--jobs must not be negative, and --max-connections must be positive")
 	}

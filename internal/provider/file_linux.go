@@ -32,6 +32,10 @@ func (f file) pread(p []byte, offset int64) (int, error) {
 
 func (f file) readAhead() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_NORMAL) }
 
+func (f file) uncache(offset, length int64) {
+	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_DONTNEED)
+}
+
 // folderStamp tells a folder from any other that may come to have its path.
 func folderStamp(dir string) (string, error) {
 	var stat unix.Statx_t

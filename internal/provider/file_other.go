@@ -21,6 +21,8 @@ func (f file) pread(p []byte, offset int64) (int, error) { return unix.Pread(f.f
 
 func (file) readAhead() {} // it was never turned off
 
+func (file) uncache(_, _ int64) {} // the system has no such call
+
 // folderStamp tells a folder from any other that may come to have its path.
 func folderStamp(dir string) (string, error) {
 	var stat unix.Stat_t

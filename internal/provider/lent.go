@@ -61,3 +61,5 @@ func (Lent) read(context.Context, original) (io.ReadCloser, error) { return nil,
 func (Lent) existing(context.Context, string) iter.Seq2[original, error] {
 	return func(func(original, error) bool) {}
 }
+
+func (Lent) fan(context.Context, byte) ([]mesh.ItemID, error) { return nil, nil }

@@ -22,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
+	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	ReceiveRate uint64
 	// Fetch says how to reach other providers. With it and an Authority, the daemon takes assignments.
 	Fetch *fetch.Config
+	// ScrubEvery is the time within which Serve reads every byte of the store. Zero means never.
+	ScrubEvery time.Duration
 	// Notes is a folder outside the store for what the daemon must remember
 	// about it. With none, a restart forgets.
 	Notes string
@@ -75,8 +78,9 @@ type Server struct {
 	metrics   *metrics
 	logRate   *rate.Limiter
 	uploads   uploads
-	pulls     *pull.Queue    // nil if it takes no assignments
-	sweeps    rate.Sometimes // of scratch files, which are too new to go at a prompt restart
+	pulls     *pull.Queue     // nil if it takes no assignments
+	scrubber  *scrub.Scrubber // nil if it does not scrub
+	sweeps    rate.Sometimes  // of scratch files, which are too new to go at a prompt restart
 	turns     *turns
 	sandbox   sandbox.Pool
 
@@ -125,6 +129,9 @@ func NewServer(config Config) *Server {
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
+	if config.ScrubEvery > 0 {
+		s.scrubber = s.newScrubber()
+	}
 	if config.Fetch != nil && config.Authority != nil {
 		s.startAssignments()
 	}
@@ -171,6 +178,9 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { s.watch(watching) })
+	if s.scrubber != nil {
+		watcher.Go(func() { s.scrubber.Run(watching) })
+	}
 	defer func() { stopWatching(); watcher.Wait(); s.saveNotes() }()
 	var err error
 	select {

@@ -39,6 +39,8 @@ type Store interface {
 	health(ctx context.Context) error
 	// used reports whether the store holds items.
 	used(ctx context.Context) (bool, error)
+	// fan returns the items whose IDs begin with a byte, linked ones included. It may name one twice.
+	fan(ctx context.Context, first byte) ([]mesh.ItemID, error)
 	// usage returns the bytes of the store's own items and tree files. It lists them all.
 	usage(ctx context.Context) (uint64, error)
 	// ownSize returns the size of the store's own file for an item, or 0 if it finds none.
