@@ -28,6 +28,11 @@ func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
 	return c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.Latest(ctx, trusted) })
 }
 
+// Poll is Latest for a program that calls it every few minutes for as long as it runs. Its first call is
+// Latest. Later ones ask one server, and more only while the verdict that is due has not been found.
+// Just after a cutoff it first waits for a twelfth of a slot, which is 30 s with hourly epochs.
+func (c *Client) Poll(ctx context.Context) (*Verdict, error) { return c.survey(ctx, c.pool.Track(ctx)) }
+
 func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header) (*remote.Found, error)) (*Verdict, error) {
 	known, err := c.recorded(ctx)
 	if err != nil {

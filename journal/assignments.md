@@ -29,3 +29,19 @@
 | the source is nginx, or its disk is full | done |
 | the target is `840c2e0` | `ErrUnsupported` |
 
+**Challenges beside the copying.** The target paces its connections as it does uploads. We timed reads of 1 KiB while four copies were fetched through a router with a 2 s queue.
+Each row is one run of about 50 s, in network namespaces, with Reno. The time to answer a challenge is 5 s.
+
+| the slow line, and the sources | median and worst read | without the target's pacing |
+|---|---|---|
+| the target's 2 Mbit/s, three nginx servers | 0.66 s, 1.56 s | 1.66 s, 3.79 s |
+| the target's 20 Mbit/s, three nginx servers | 0.28 s, 0.52 s | 1.02 s, 1.72 s |
+| the target's 2 Mbit/s, three daemons | 0.54 s, 0.79 s | 0.62 s, 0.88 s |
+| the target's 20 Mbit/s, three daemons | 0.23 s, 0.34 s | 0.27 s, 0.44 s |
+| the 2 Mbit/s of one daemon that is the source | 0.35 s, 0.40 s | |
+
+The copies took 8% to 15% longer than the bare bytes would at the line's rate, headers included.
+
+Our first measurements had only daemons as sources, and showed no gain from pacing. We blamed BBR, and then the lack of a router. With both changed the gain was still small, since a daemon already paces what it sends.
+
+**Left open.** A source that sends 16 KiB every 29 s holds one of the four turns until the archive cancels, or the time runs out. The monthly limit counts only what a daemon sends, as before.

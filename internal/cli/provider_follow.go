@@ -41,7 +41,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
 	own := ownRow{key: f.config.Secret.Public().Sign}
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
-		v, err := c.Latest(ctx)
+		v, err := c.Poll(ctx)
 		if errors.Is(err, client.ErrState) {
 			err = fmt.Errorf("%w: %w", provider.ErrState, err)
 		}

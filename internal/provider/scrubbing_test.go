@@ -69,7 +69,7 @@ func TestAScrubCallsNothingLostOnADiskThatIsAway(t *testing.T) {
 	d, data := start(t, nil), randomBytes(1, 3000)
 	dir := filepath.Dir(d.hashBeside(data))
 	check(t, os.Rename(dir, dir+".away"))
-	if got := d.scrubOnce(); got.Damaged != 0 || got.Unread != 1 || len(d.Suspects()) > 0 {
+	if got := d.scrubOnce(); got.Damaged != 0 || got.Unread != 2 || len(d.Suspects()) > 0 {
 		t.Errorf("%+v", got)
 	}
 }

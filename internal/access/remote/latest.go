@@ -69,7 +69,7 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	o.wanted, o.doubted = min(faulty+1, o.wanted)+len(p.options.Servers), faulty+len(p.options.Servers)
 	o.announced = trusted.Epoch + notice
 	o.faulty, o.chosen = faulty, p.Named()
-	o.newest, o.due, o.walks, o.cut = trusted.Epoch, p.Due(), map[Server]*walk{}, map[Server]mesh.Epoch{}
+	o.newest, o.due, o.walks, o.cut = trusted.Epoch, max(o.due, p.Due()), map[Server]*walk{}, map[Server]mesh.Epoch{}
 
 	hear := func(servers []Server) error {
 		// Faulty auditors cannot take all the places.

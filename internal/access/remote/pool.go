@@ -39,6 +39,7 @@ type Pool struct {
 	options  Options
 	mirror   atomic.Pointer[mirror] // the last that gave a proof
 	checked  lastCheck
+	tracked  tracked
 	searched atomic.Pointer[searched]
 	hung     sync.Map // by URL, the time.Time at which a server timed out
 	roots    sync.Map // by epoch, the mesh.Hash that a later verdict fixes

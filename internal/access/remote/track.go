@@ -1,0 +1,114 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// Latest hears over a third of the auditors, since any fewer may all be holding a verdict back. But no verdict
+// exists before its cutoff, so a certified head of the epoch that is due is the newest, whoever sent it.
+// A caller that keeps looking therefore needs Latest only when it cannot find that head.
+//
+// A slow clock would hide that a verdict is due, so two things do not depend on the clock:
+// the time that has passed since earlier verdicts were seen, and one request to a random server at each look.
+
+const (
+	// trackOpinions is how many auditors may lack the verdict that is due before Latest is used.
+	// If a third hold it back, so many random ones all do once in 6,561 times.
+	trackOpinions = 8
+	// A look in the first 1/closeParts of a slot after a cutoff waits as long, for the auditors to publish.
+	closeParts = 12
+	// A machine's timer may gain 1/driftParts of the time that it measures.
+	driftParts = 1000
+)
+
+// tracked is what Track remembers from one look to the next.
+type tracked struct {
+	sync.Mutex
+	epoch mesh.Epoch
+	// cutoffBy is a monotonic time by which epoch's cutoff had passed. It is zero until Latest has succeeded.
+	cutoffBy time.Time
+}
+
+// saw notes that a verdict exists now.
+func (t *tracked) saw(e mesh.Epoch, epochLength time.Duration) {
+	t.Lock()
+	defer t.Unlock()
+	if e < t.epoch {
+		return
+	}
+	inferred := t.cutoffBy.Add(time.Duration(e-t.epoch) * (epochLength + epochLength/driftParts))
+	if now := time.Now(); t.cutoffBy.IsZero() || now.Before(inferred) {
+		inferred = now
+	}
+	t.epoch, t.cutoffBy = e, inferred
+}
+
+// due returns the newest epoch whose cutoff must have passed, whatever the clock says.
+func (t *tracked) due(epochLength time.Duration) (_ mesh.Epoch, known bool) {
+	t.Lock()
+	defer t.Unlock()
+	if t.cutoffBy.IsZero() {
+		return 0, false
+	}
+	return t.epoch + mesh.Epoch(time.Since(t.cutoffBy)/epochLength), true
+}
+
+// errUnsettled means that a few servers have not shown which verdict is the newest.
+var errUnsettled = errors.New("more servers must be heard")
+
+// Track returns a search like Latest, for one look of a caller that looks again and again. The caller
+// may repeat the search when it learns of more auditors. Once that has needed Latest, so do its repeats.
+func (p *Pool) Track(ctx context.Context) func(trusted *verdict.Header) (*Found, error) {
+	thorough := false
+	return func(trusted *verdict.Header) (found *Found, err error) {
+		if !thorough {
+			found, err = p.askFew(ctx, trusted)
+			thorough = errors.Is(err, errUnsettled)
+		}
+		if thorough {
+			found, err = p.Latest(ctx, trusted)
+		}
+		if found != nil {
+			p.tracked.saw(found.Head.Epoch, p.schedule.EpochLength())
+		} else if errors.Is(err, ErrNothingNewer) {
+			p.tracked.saw(trusted.Epoch, p.schedule.EpochLength())
+		}
+		return found, err
+	}
+}
+
+// askFew returns the verdict that is due, ErrNothingNewer if that is trusted, or else errUnsettled.
+func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header) (*Found, error) {
+	due, known := p.tracked.due(p.schedule.EpochLength())
+	due = max(due, p.Due())
+	announced := trusted.Epoch + notice // retired auditors could sign any later verdict
+	if !known || due > announced {
+		return nil, errUnsettled
+	}
+	servers := p.Servers()
+	shuffle(servers) // liars can earn the best ranks
+	leads := servers[:min(len(servers), trackOpinions)]
+	closing := p.schedule.SlotLength() / closeParts
+	if due <= trusted.Epoch {
+		if leads = p.Glance(ctx, trusted.Epoch, leads[:1]); leads == nil {
+			return nil, ErrNothingNewer
+		}
+	} else if p.options.Now().Sub(p.schedule.Cutoff(due)).Abs() < closing {
+		wait.For(ctx, closing)
+	}
+	found, err := p.search(ctx, trusted, &poll{wanted: trackOpinions, leads: leads, believesClock: true, due: due})
+	switch {
+	case found != nil && found.Head.Epoch >= due && found.Head.Epoch <= announced:
+		return found, nil
+	case errors.Is(err, ErrNothingNewer) && due <= trusted.Epoch: // the server's claim was false
+		return nil, err
+	}
+	return nil, errUnsettled
+}

@@ -1,0 +1,122 @@
+package remote_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// publishing is a mesh whose honest auditors publish each verdict 8 s after its cutoff. An answer takes 450 ms.
+type publishing struct {
+	history
+	faults   map[string]string // by URL
+	requests atomic.Int64
+}
+
+func (m *publishing) publishedAt(e mesh.Epoch) time.Time {
+	return m.genesis.Schedule.Cutoff(e).Add(8 * time.Second)
+}
+
+func (m *publishing) RoundTrip(r *http.Request) (*http.Response, error) {
+	m.requests.Add(1)
+	fault, delay, e := m.faults[fmt.Sprint(r.URL.Scheme, "://", r.URL.Host)], 450*time.Millisecond, mesh.Epoch(1)
+	for !time.Now().Before(m.publishedAt(e + 1)) {
+		e++
+	}
+	head := m.heads[e]
+	switch fault {
+	case "hold back":
+		head, delay = m.heads[e-1], 0
+	case "forge":
+		head, delay = &verdict.Head{Header: m.heads[e+1].Header, Certificate: m.heads[1].Certificate}, 0
+		head.Certificate.Epoch, head.Certificate.Root = head.Epoch, head.Root()
+	case "hang":
+		delay = time.Hour
+	}
+	if !wait.For(r.Context(), delay) {
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	_, _ = w.Write(head.Encode())
+	return w.Result(), nil
+}
+
+// steadyHistory has one charter throughout, and begins when a bubble does.
+func steadyHistory(auditors int, epochs mesh.Epoch) history {
+	g := meshtest.New(auditors).Genesis
+	g.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), time.Hour)
+	h := history{g, []*verdict.Head{{Header: verdict.Origin(g).Header}}}
+	for e := range epochs {
+		header := h.heads[0].Header
+		header.Epoch, header.Prev, header.Terms = e+1, h.heads[e].Root(), header.Next
+		h.heads = append(h.heads, publishtest.Certify(header, g.Charter.Roster, g.Charter.Roster.Quorum()))
+	}
+	return h
+}
+
+func TestATrackerLearnsEachVerdictInTimeWithFewRequests(t *testing.T) {
+	const first, epochs = 2, 24
+	auditors := 300
+	if testing.Short() {
+		auditors = 31
+	}
+	h := steadyHistory(auditors, first+epochs+2)
+	prompt := h.genesis.Schedule.SlotLength() + time.Minute
+	for _, c := range []struct {
+		name, fault string
+		faulty      int
+		clock       time.Duration
+		// The limits on the delay, and on the requests in an epoch. 27 are one a second on each of 300 auditors, from 40,000 daemons.
+		within time.Duration
+		most   float64
+	}{
+		{"a calm mesh", "", 0, 0, prompt, 27},
+		{"a third hold verdicts back", "hold back", (auditors - 1) / 3, 0, prompt, 27},
+		{"a third forge verdicts", "forge", (auditors - 1) / 3, 0, prompt, 54},
+		{"a third hang", "hang", (auditors - 1) / 3, 0, prompt, 27},
+		{"the clock is a day slow, and a third hold back", "hold back", (auditors - 1) / 3, -24 * time.Hour, time.Hour + prompt, 27},
+		{"the clock is ten minutes fast", "", 0, 10 * time.Minute, prompt, 2 * float64(auditors+27)}, // two looks in an epoch may ask all
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // for the searches' timers
+				m, random := &publishing{history: h, faults: map[string]string{}}, rand.New(rand.NewPCG(1, 0))
+				p := remote.New(h.genesis, remote.Options{RosterHTTP: &http.Client{Transport: m}, Now: func() time.Time { return time.Now().Add(c.clock) }})
+				for _, s := range p.Servers()[:c.faulty] { // those that are asked first
+					m.faults[s.URL] = c.fault
+				}
+				time.Sleep(time.Until(m.publishedAt(first).Add(50 * time.Minute)))
+				trusted, longest := &h.heads[first].Header, time.Duration(0)
+				_, _ = p.Track(t.Context())(trusted)
+				if m.requests.Swap(0) <= int64((auditors-1)/3) {
+					t.Error("the first look did not hear more auditors than may lie")
+				}
+				for trusted.Epoch < first+epochs {
+					time.Sleep(h.genesis.Schedule.SlotLength() + time.Duration(random.IntN(10))*time.Second)
+					if found, _ := p.Track(t.Context())(trusted); found != nil {
+						longest, trusted = max(longest, time.Since(m.publishedAt(trusted.Epoch+1))), &found.Head.Header
+					}
+					if time.Now().Before(m.publishedAt(trusted.Epoch)) || time.Since(m.publishedAt(trusted.Epoch+1)) > c.within {
+						t.Fatalf("it has verdict %d at %v", trusted.Epoch, time.Now())
+					}
+				}
+				each := float64(m.requests.Load()) / epochs
+				if t.Logf("%.1f requests an epoch; the longest delay is %v", each, longest); each > c.most || longest > c.within {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
