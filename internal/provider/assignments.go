@@ -38,7 +38,7 @@ const (
 func (s *Server) startAssignments() {
 	network := *s.config.Fetch
 	network.Timeout = cmp.Or(network.Timeout, stallLimit)
-	network.Dial = s.downlink.dialer(network.Dial)
+	network.Dial = s.downlink.Dialer(network.Dial)
 	config := pull.Config{
 		Store: assignedStore{s}, Reader: fetch.New(network), Authorized: s.config.Authority.authorizes, Log: s.config.Log,
 		Ended: func(status assign.Status) {

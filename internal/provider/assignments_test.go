@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
-	pieces "github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -26,7 +26,7 @@ func takingAssignments(c *Config) {
 func assignmentOf(data []byte, from ...fetch.Source) assign.Assignment {
 	a := assign.Assignment{Item: content.ID(data), Size: uint64(len(data))}
 	for _, source := range from {
-		a.Sources = append(a.Sources, pieces.Holder{Source: source, Name: source.URL})
+		a.Sources = append(a.Sources, download.Holder{Source: source, Name: source.URL})
 	}
 	return a
 }
@@ -114,7 +114,7 @@ func TestTheAddressGuardCoversAnAssignmentsSources(t *testing.T) {
 		}
 	})
 	a := assignmentOf(data, fetch.Source{URL: "http://10.2.0.1"}, fetch.Source{URL: "http://router.example"}, fetch.Source{URL: "http://10.1.0.1"})
-	a.Sources[2].Tier = pieces.LastResort
+	a.Sources[2].Tier = download.LastResort
 	got := target.assign(a)
 	if got.State != assign.Done || !strings.Contains(got.Sources[0].Error, "not allowed") || !strings.Contains(got.Sources[1].Error, "not allowed") {
 		t.Errorf("%+v", got)

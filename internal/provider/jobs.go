@@ -57,7 +57,7 @@ func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Re
 			<-stopped
 		}
 	}()
-	module, err := io.ReadAll(io.LimitReader(s.downlink.receive(ctx, r.Body), int64(params.JobModuleBytes)+1))
+	module, err := io.ReadAll(io.LimitReader(s.downlink.Receive(ctx, r.Body), int64(params.JobModuleBytes)+1))
 	if err == nil {
 		err = asked.CheckModule(module, params)
 	}
@@ -74,7 +74,7 @@ func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Re
 	}
 	reply := job.Reply(s.config.Secret, s.config.Authority.meshID, asked, result)
 	w.Header().Set("Content-Length", strconv.Itoa(len(reply))) // so that one cut short does not pass for whole
-	if _, err := s.uplink.yielding(ctx, &patientWriter{w: w}).Write(reply); err != nil {
+	if _, err := s.uplink.Yielding(ctx, flushing{&patientWriter{w: w}}).Write(reply); err != nil {
 		return fmt.Errorf("%w: %w", errCutOff, err)
 	}
 	return nil

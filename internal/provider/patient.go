@@ -37,3 +37,14 @@ func (p *patientWriter) Write(b []byte) (int, error) {
 	p.sent += len(b)
 	return p.w.Write(b)
 }
+
+// flushing hands each write to the system, since a window counts only what that has.
+type flushing struct{ *patientWriter }
+
+func (f flushing) Write(p []byte) (int, error) {
+	n, err := f.patientWriter.Write(p)
+	if err == nil {
+		err = http.NewResponseController(f.w).Flush()
+	}
+	return n, err
+}

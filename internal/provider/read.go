@@ -15,10 +15,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	_ "github.com/auditmesh/auditmesh/internal/format/content/simd" // for faster proofs
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/pace"
 )
 
 // answers buffer enough that a challenge is whole before its status is chosen, and whole turns of a download.
-var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 4*ratePiece) }}
+var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 4*pace.Piece) }}
 
 // isDownload reports whether r is more than a small read. Only downloads
 // fall under the operator's limits, and nothing but the length decides.
@@ -52,9 +53,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 				return err
 			}
 		}
-		out = s.uplink.download(r.Context(), patient, s.traffic)
+		out = s.uplink.Download(r.Context(), flushing{patient}, s.traffic.add)
 	} else if givesWay(want) {
-		out = s.uplink.yielding(r.Context(), patient)
+		out = s.uplink.Yielding(r.Context(), flushing{patient})
 	}
 	item, release, err := s.config.Store.open(r.Context(), id, want)
 	if err != nil {

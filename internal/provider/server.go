@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/pace"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
@@ -84,8 +85,8 @@ type Server struct {
 	turns     *turns
 	sandbox   sandbox.Pool
 
-	uplink    *uplink
-	downlink  downlink
+	uplink    *pace.Uplink
+	downlink  *pace.Downlink
 	traffic   *traffic
 	jobInputs jobInputs
 	suspects  *suspects
@@ -108,8 +109,8 @@ func NewServer(config Config) *Server {
 		sweeps:  rate.Sometimes{Interval: time.Minute},
 		turns:   newTurns(config.Jobs),
 
-		uplink:   newUplink(config.DownloadRate),
-		downlink: downlink{limiter: newLimiter(config.ReceiveRate)},
+		uplink:   pace.NewUplink(config.DownloadRate),
+		downlink: pace.NewDownlink(config.ReceiveRate),
 		traffic:  &traffic{limit: config.MonthlyDownloads},
 		suspects: newSuspects(),
 		rebuilds: newRebuilds(),
@@ -160,7 +161,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	start := func(l net.Listener, handler http.Handler) {
 		server := &http.Server{
 			Handler:           handler,
-			ConnContext:       withConnection,
+			ConnContext:       pace.WithConnection,
 			MaxHeaderBytes:    maxHeader,
 			ReadHeaderTimeout: headerLimit,
 			IdleTimeout:       headerLimit,

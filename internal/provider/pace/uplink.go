@@ -1,10 +1,11 @@
-package provider
+// Package pace keeps a provider's long transfers from filling its router's queues, where challenges would wait behind them.
+// It also applies the operator's limits on rate.
+package pace
 
 import (
 	"context"
 	"io"
 	"math"
-	"net/http"
 	"os"
 	"time"
 
@@ -18,15 +19,17 @@ import (
 const (
 	// pollEvery is how often a download with a full window looks for room.
 	pollEvery = 4 * time.Millisecond
+	// stallLimit is how long a download waits for its reader to take any bytes.
+	stallLimit = 30 * time.Second
 	// maxRoom is the most that a download sends before it looks at its window again.
 	maxRoom = 512 << 10
-	// ratePiece is what an answer sends in one turn, at the limit on rate or among the
+	// Piece is what an answer sends in one turn, at the limit on rate or among the
 	// senders. It holds a group and its proof, so each turn renews the reader's patience.
-	ratePiece = content.GroupSize + 3<<10
+	Piece = content.GroupSize + 3<<10
 )
 
-// uplink shares the provider's link among long answers, and leaves room for challenges.
-type uplink struct {
+// Uplink shares the provider's link among long answers, and leaves room for challenges.
+type Uplink struct {
 	limiter *rate.Limiter // nil for no limit
 	// turn is held by the one download that waits for the limiter. If all waited there,
 	// those that hang up would leave it in debt, and the link idle for as long.
@@ -35,53 +38,42 @@ type uplink struct {
 	senders senders
 }
 
-func newUplink(bytesPerSecond uint64) *uplink {
-	return &uplink{limiter: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1)}
+// NewUplink returns an Uplink with a limit on downloads. Zero means none.
+func NewUplink(bytesPerSecond uint64) *Uplink {
+	return &Uplink{limiter: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1)}
 }
 
-// newLimiter returns a limiter that can grant a ratePiece at once, or nil for a rate of zero.
+// newLimiter returns a limiter that can grant a Piece at once, or nil for a rate of zero.
 func newLimiter(bytesPerSecond uint64) *rate.Limiter {
 	if bytesPerSecond == 0 {
 		return nil
 	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(ratePiece, int(bytesPerSecond/10)))
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(Piece, int(bytesPerSecond/10)))
 }
 
-// download returns the writer for an answer that the operator's limits cover.
-func (u *uplink) download(ctx context.Context, w *patientWriter, counted *traffic) io.Writer {
-	return &download{ctx: ctx, uplink: u, w: flushing{w}, conn: connectionOf(ctx), counted: counted}
+// Download returns the writer for an answer that the operator's limit covers. It tells count of the bytes that it sends.
+// ctx is the request's, and w must hand each write to the system.
+func (u *Uplink) Download(ctx context.Context, w io.Writer, count func(bytes int)) io.Writer {
+	return &download{ctx: ctx, uplink: u, w: w, conn: connectionOf(ctx), count: count}
 }
 
-// yielding returns the writer for an answer that gives way to challenges, and has no other limit.
-func (u *uplink) yielding(ctx context.Context, w *patientWriter) io.Writer {
-	return u.download(ctx, w, nil)
-}
-
-// flushing hands each write to the system, since a window counts only what that has.
-type flushing struct{ *patientWriter }
-
-func (f flushing) Write(p []byte) (int, error) {
-	n, err := f.patientWriter.Write(p)
-	if err == nil {
-		err = http.NewResponseController(f.w).Flush()
-	}
-	return n, err
-}
+// Yielding is Download for an answer that gives way to challenges, and has no other limit.
+func (u *Uplink) Yielding(ctx context.Context, w io.Writer) io.Writer { return u.Download(ctx, w, nil) }
 
 type download struct {
-	ctx     context.Context
-	uplink  *uplink
-	w       io.Writer
-	conn    *connection // or nil
-	counted *traffic    // nil if the operator's limits do not apply
-	room    int         // bytes that the window has granted, and that are not yet sent
-	seat    *seat       // nil between turns, so a slow disk or the limiter keeps no place
+	ctx    context.Context
+	uplink *Uplink
+	w      io.Writer
+	conn   *connection // or nil
+	count  func(int)   // nil if the operator's limits do not apply
+	room   int         // bytes that the window has granted, and that are not yet sent
+	seat   *seat       // nil between turns, so a slow disk or the limiter keeps no place
 }
 
 func (d *download) Write(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
-		n := min(len(p)-sent, ratePiece)
-		if d.counted != nil && d.uplink.limiter != nil {
+		n := min(len(p)-sent, Piece)
+		if d.count != nil && d.uplink.limiter != nil {
 			if err := d.awaitRate(n); err != nil {
 				return sent, err
 			}
@@ -89,8 +81,8 @@ func (d *download) Write(p []byte) (sent int, err error) {
 			n = len(p) - sent
 		}
 		n, err = d.sendTurn(p[sent : sent+n])
-		if sent += n; d.counted != nil {
-			d.counted.add(n)
+		if sent += n; d.count != nil {
+			d.count(n)
 		}
 	}
 	return sent, err

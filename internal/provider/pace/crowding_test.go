@@ -1,22 +1,16 @@
-package provider
+package pace
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
-	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -107,7 +101,7 @@ func (s *routedSocket) offer(int)                    {}
 // A rush is readers of one uplink, in virtual time.
 type rush struct {
 	ctx     context.Context
-	uplink  *uplink
+	uplink  *Uplink
 	router  *router
 	readers sync.WaitGroup
 
@@ -117,7 +111,7 @@ type rush struct {
 }
 
 func newRush(ctx context.Context, mbit int, holds time.Duration) *rush {
-	return &rush{ctx: ctx, uplink: newUplink(0), router: &router{bytesPerSecond: mbit * 125_000, holds: holds}, slowest: map[byte]time.Duration{}}
+	return &rush{ctx: ctx, uplink: NewUplink(0), router: &router{bytesPerSecond: mbit * 125_000, holds: holds}, slowest: map[byte]time.Duration{}}
 }
 
 func (r *rush) answer(source byte, s *routedSocket) *download {
@@ -127,7 +121,7 @@ func (r *rush) answer(source byte, s *routedSocket) *download {
 
 // read starts readers that fetch so many bytes over and over, each time on a new connection.
 func (r *rush) read(source byte, readers, size int, roundTrip time.Duration) {
-	piece := make([]byte, min(size, ratePiece))
+	piece := make([]byte, min(size, Piece))
 	for range readers {
 		r.readers.Go(func() {
 			for r.ctx.Err() == nil {
@@ -210,89 +204,12 @@ func TestReadersThatVanishKeepNoPlace(t *testing.T) {
 		for range 64 {
 			s := r.router.dial(0)
 			s.deaf = true
-			r.readers.Go(func() { _, _ = r.answer(1, s).Write(make([]byte, ratePiece)) })
+			r.readers.Go(func() { _, _ = r.answer(1, s).Write(make([]byte, Piece)) })
 		}
 		r.read(1, 1, 64<<20, 10*time.Millisecond)
 	})
 	if t.Log(r.slowest, used); r.slowest[1] > 4*time.Second || used < 0.7 {
 		t.Errorf("a group took %v, and %.2f of the link was used", r.slowest[1], used)
-	}
-}
-
-func TestOpeningDownloadsAndSmallReadsLeaveRoomOnTheDisk(t *testing.T) {
-	folder, err := OpenFolder(t.TempDir())
-	check(t, err)
-	for _, length := range []uint64{5 << 10, content.GroupSize, 1 << 20} {
-		bubble.Test(t, func(t *testing.T) {
-			folder.disks = newDisks(systemMounts)
-			hardDisk := make(fifoDisk, 1)
-			seek := func(string) error { _, err := hardDisk.ReadAt(nil, 0); return err }
-			read := func(ctx context.Context, r content.Range) error {
-				on, err := folder.openOnItsDisk(ctx, mesh.ItemID{}, r, content.ItemPath(mesh.ItemID{}), seek)
-				if err == nil {
-					_, err = queuedFile{ctx, on.laneFor(r), hardDisk}.ReadAt(make([]byte, content.GroupSize), 0)
-				}
-				return err
-			}
-			ctx, stop := context.WithCancel(t.Context())
-			defer func() { stop(); time.Sleep(time.Second) }()
-			for range 500 {
-				go func() {
-					for read(ctx, content.Range{Length: length}) == nil {
-					}
-				}()
-			}
-			synctest.Wait()
-			for range 20 {
-				began := time.Now()
-				if check(t, read(ctx, content.Range{Length: batch.MaxChunks * batch.ChunkBytes})); time.Since(began) > 250*time.Millisecond {
-					t.Fatalf("the longest of challenges took %v beside 500 reads of %d bytes", time.Since(began), length)
-				}
-			}
-		})
-	}
-}
-
-// askedSocket counts how often a connection is looked at, and keeps what it offers.
-type askedSocket struct {
-	looks  int
-	offers []int
-}
-
-func (s *askedSocket) sending() (sendState, bool) { s.looks++; return sendState{}, false }
-func (s *askedSocket) offer(bytes int)            { s.offers = append(s.offers, bytes) }
-func (s *askedSocket) receiving() (sendState, bool) {
-	return sendState{segment: testSegment}, true
-}
-
-type overSocket struct {
-	http.Handler
-	socket socket
-}
-
-func (o overSocket) RoundTrip(r *http.Request) (*http.Response, error) {
-	answer, conn := httptest.NewRecorder(), &connection{socket: o.socket}
-	o.ServeHTTP(answer, r.WithContext(context.WithValue(r.Context(), connectionKey{}, func() *connection { return conn })))
-	return answer.Result(), nil
-}
-
-func TestAllTransfersButChallengesGiveWayOnTheLine(t *testing.T) {
-	d, data, socket := start(t, nil), randomBytes(1, 100_000), new(askedSocket)
-	id, over := content.ID(data), &http.Client{Transport: overSocket{d.Server, socket}}
-	check(t, upload.Uploader{HTTP: over, Secret: d.Archive}.Upload(t.Context(), d.source.URL, own.Public().Sign, id, 100_000, bytes.NewReader(data)))
-	if len(socket.offers) == 0 || socket.offers[0] != leastOffer*testSegment {
-		t.Errorf("an upload was offered the windows %v", socket.offers)
-	}
-	for r, want := range map[content.Range]bool{
-		{Length: 1}: false, {Length: batch.MaxChunks * batch.ChunkBytes}: false,
-		{Length: 1, Grouped: true}: true, {Length: 5 << 10}: true, {Length: content.GroupSize}: true, {Length: 100_000}: true,
-	} {
-		socket.looks = 0
-		resp, err := over.Get(d.source.URL + string(content.AppendRead(nil, id, r)))
-		check(t, err)
-		if resp.Body.Close(); resp.StatusCode != http.StatusOK || socket.looks > 0 != want {
-			t.Errorf("%+v: status %d, after %d looks at its window", r, resp.StatusCode, socket.looks)
-		}
 	}
 }
 
@@ -322,13 +239,13 @@ func TestUploadsFillTheDownlinkAndKeepItsQueueShort(t *testing.T) {
 	for _, mbit := range []int{2, 20} {
 		for _, count := range []int{1, upload.MaxAtOnce} {
 			for _, roundTrip := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
-				var link downlink
+				var link Downlink
 				r, used := withRush(t, mbit, time.Minute, 20*time.Second, func(r *rush) {
 					for range count {
 						r.readers.Go(func() {
 							s := &uploadingSocket{r.router.dial(roundTrip), 1 << 20}
 							conn := &connection{socket: s}
-							body := link.receive(context.WithValue(r.ctx, connectionKey{}, func() *connection { return conn }), s)
+							body := link.Receive(context.WithValue(r.ctx, connectionKey{}, func() *connection { return conn }), s)
 							for r.ctx.Err() == nil {
 								_, _ = body.Read(nil)
 							}
@@ -346,31 +263,6 @@ func TestUploadsFillTheDownlinkAndKeepItsQueueShort(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-// routedAnswer sends an answer's body through a router.
-type routedAnswer struct {
-	*httptest.ResponseRecorder
-	socket *routedSocket
-}
-
-func (a routedAnswer) Write(p []byte) (int, error) { return a.socket.Write(p) }
-
-// A daemon that could tell these reads from challenges could serve auditors alone. docs/provider.md states the limit.
-func TestLimitAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
-	d := start(t, nil)
-	path := string(content.AppendRead(nil, d.add(randomBytes(1, 100_000)).ID, content.Range{Length: batch.MaxChunks * batch.ChunkBytes}))
-	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
-		for range 500 {
-			s := &routedSocket{router: r.router, state: sendState{segment: testSegment}}
-			conn := &connection{socket: s}
-			ctx := context.WithValue(r.ctx, connectionKey{}, func() *connection { return conn })
-			d.ServeHTTP(routedAnswer{httptest.NewRecorder(), s}, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
-		}
-	})
-	if r.router.longest <= fetch.DefaultTimeout {
-		t.Errorf("a challenge would wait only %v, so the limit in docs/provider.md is out of date", r.router.longest)
 	}
 }
 

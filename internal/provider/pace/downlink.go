@@ -1,4 +1,4 @@
-package provider
+package pace
 
 import (
 	"cmp"
@@ -17,20 +17,25 @@ import (
 // fewer, the system would hold back its acknowledgements.
 const leastOffer = spareSegments + 1
 
-// downlink keeps the queue before the provider's downlink short, since a challenge waits
+// Downlink keeps the queue before the provider's downlink short, since a challenge waits
 // there twice. It offers each sender the window that a download would allow itself.
-type downlink struct {
+type Downlink struct {
 	queue   routerQueue
 	limiter *rate.Limiter // the operator's limit, or nil
 }
 
-// receive returns a request's body, paced.
-func (d *downlink) receive(ctx context.Context, body io.Reader) io.Reader {
+// NewDownlink returns a Downlink with a limit on rate. Zero means none.
+func NewDownlink(bytesPerSecond uint64) *Downlink {
+	return &Downlink{limiter: newLimiter(bytesPerSecond)}
+}
+
+// Receive returns a request's body, paced.
+func (d *Downlink) Receive(ctx context.Context, body io.Reader) io.Reader {
 	return d.pace(ctx, connectionOf(ctx), body)
 }
 
 // pace returns a paced reader of what comes in on conn. That is nil if the system says nothing about it.
-func (d *downlink) pace(ctx context.Context, conn *connection, in io.Reader) io.Reader {
+func (d *Downlink) pace(ctx context.Context, conn *connection, in io.Reader) io.Reader {
 	if conn != nil {
 		in = &pacedBody{body: in, downlink: d, conn: conn}
 	}
@@ -42,8 +47,8 @@ func (d *downlink) pace(ctx context.Context, conn *connection, in io.Reader) io.
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// dialer returns a fetch.Config.Dial whose connections are paced as uploads are. A nil dial stands for the system's.
-func (d *downlink) dialer(dial dialFunc) dialFunc {
+// Dialer returns a fetch.Config.Dial whose connections are paced as uploads are. A nil dial stands for the system's.
+func (d *Downlink) Dialer(dial dialFunc) dialFunc {
 	if dial == nil {
 		dial = func(ctx context.Context, _, address string) (net.Conn, error) {
 			target, err := netip.ParseAddrPort(address)
@@ -92,13 +97,13 @@ type limitedBody struct {
 }
 
 func (b limitedBody) Read(p []byte) (int, error) {
-	n, err := b.body.Read(p[:min(len(p), ratePiece)])
+	n, err := b.body.Read(p[:min(len(p), Piece)])
 	return n, cmp.Or(err, b.limiter.WaitN(b.ctx, n))
 }
 
 type pacedBody struct {
 	body     io.Reader
-	downlink *downlink
+	downlink *Downlink
 	conn     *connection
 	offered  time.Time
 }

@@ -1,4 +1,4 @@
-package provider
+package pace
 
 import (
 	"context"
@@ -27,8 +27,9 @@ type connection struct {
 
 type connectionKey struct{}
 
-// withConnection puts off the work until a transfer needs it, which a challenge never does.
-func withConnection(ctx context.Context, conn net.Conn) context.Context {
+// WithConnection is an http.Server.ConnContext, without which nothing is paced.
+// It puts off the work until a transfer needs it, which a challenge never does.
+func WithConnection(ctx context.Context, conn net.Conn) context.Context {
 	var c *connection
 	return context.WithValue(ctx, connectionKey{}, func() *connection {
 		if c == nil {
@@ -40,8 +41,8 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 	})
 }
 
-// connectionOf returns a request's connection. It is nil under another server
-// than Serve's, or if the system says nothing about it.
+// connectionOf returns a request's connection. It is nil without
+// WithConnection, or if the system says nothing about it.
 func connectionOf(ctx context.Context) *connection {
 	if get, ok := ctx.Value(connectionKey{}).(func() *connection); ok {
 		return get()

@@ -1,4 +1,4 @@
-package provider
+package pace
 
 import (
 	"context"
@@ -9,9 +9,9 @@ import (
 
 func TestDownloadsThatHangUpDoNotUseUpTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		u := newUplink(ratePiece)
+		u := NewUplink(Piece)
 		await := func(ctx context.Context) error {
-			return (&download{ctx: ctx, uplink: u}).awaitRate(ratePiece)
+			return (&download{ctx: ctx, uplink: u}).awaitRate(Piece)
 		}
 		for range 64 {
 			ctx, hangUp := context.WithCancel(t.Context())
