@@ -27,26 +27,33 @@ func (q *Queue) run(ctx context.Context, t *task) {
 		return
 	}
 	defer q.turns.Release(1)
-	err := q.copyItem(ctx, t)
-	if errors.Is(err, content.ErrMismatch) { // the kept bytes were wrong, as they can be after a power cut
-		q.config.Store.Discard(t.Draft)
-		err = q.copyItem(ctx, t)
-	}
-	if err != nil && ctx.Err() == nil {
-		q.config.Log.Warn("cannot copy an assigned item", "item", t.item, "error", err)
-	}
-	q.update(ctx, func() {
-		switch {
-		case err == nil:
-			q.end(t, assign.Done, "", "")
-		case errors.Is(err, errNoSource):
-			q.end(t, assign.Failed, assign.NoSource, fmt.Sprintf("no source gave byte %d", t.Status.Bytes))
-		case errors.Is(err, upload.ErrNoRoom):
-			q.end(t, assign.Failed, assign.NoRoom, err.Error())
-		default: // the error may have local paths
-			q.end(t, assign.Failed, assign.StoreFailed, "the provider's store is unavailable; its log says why")
+	for ctx.Err() == nil { // ending the task ends ctx
+		err := q.copyItem(ctx, t)
+		if errors.Is(err, content.ErrMismatch) { // the kept bytes were wrong, as they can be after a power cut
+			q.config.Store.Discard(t.Draft)
+			err = q.copyItem(ctx, t)
 		}
-	})
+		if err != nil && ctx.Err() == nil {
+			q.config.Log.Warn("cannot copy an assigned item", "item", t.item, "error", err)
+		}
+		q.update(ctx, func() { q.conclude(t, err) })
+	}
+}
+
+// conclude ends a task by the result of copying, unless that must be repeated. The caller holds the lock.
+func (q *Queue) conclude(t *task, err error) {
+	switch {
+	case err == nil && t.begunUnder != t.order.Basis:
+		// An order with another basis came meanwhile. The store must note that, so the copy is made again from itself.
+	case err == nil:
+		q.end(t, assign.Done, "", "")
+	case errors.Is(err, errNoSource):
+		q.end(t, assign.Failed, assign.NoSource, fmt.Sprintf("no source gave byte %d", t.Status.Bytes))
+	case errors.Is(err, upload.ErrNoRoom):
+		q.end(t, assign.Failed, assign.NoRoom, err.Error())
+	default: // the error may have local paths
+		q.end(t, assign.Failed, assign.StoreFailed, "the provider's store is unavailable; its log says why")
+	}
 }
 
 // errNoSource wraps no source's error, so that none can be taken for the store's.
@@ -89,7 +96,7 @@ func (q *Queue) begin(ctx context.Context, t *task) (Draft, uint64, error) {
 		var ready bool
 		q.update(ctx, func() {
 			if ready = q.reviewOne(t); ready {
-				a = t.order.Assignment
+				a, t.begunUnder = t.order.Assignment, t.order.Basis
 				q.setIdle(t, 0) // the room that Begin reserves covers the draft
 			}
 		})

@@ -92,6 +92,8 @@ type task struct {
 	item mesh.ItemID
 	record
 	order assign.Order // the latest Fetch
+	// begunUnder is the basis that the store was last given.
+	begunUnder upload.Basis
 	// step is the latest work on the task's draft. See Queue.then.
 	step *step
 	// interrupt ends the current try, so that the next one takes new sources.

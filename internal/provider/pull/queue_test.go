@@ -43,8 +43,9 @@ type world struct {
 	drafts                 map[string][]byte
 	open                   map[string]bool
 	stored                 map[mesh.ItemID][]byte
-	sent                   int // by all sources
-	room                   int // for drafts, in bytes
+	basis                  upload.Basis // of the last call to Begin
+	sent                   int          // by all sources
+	room                   int          // for drafts, in bytes
 	rotated, lacksACharter bool
 }
 
@@ -141,6 +142,7 @@ func (w *world) Begin(_ context.Context, a assign.Assignment, name string) (d Dr
 			err = upload.ErrNoRoom
 			return
 		}
+		w.basis = a.Basis
 		w.open[name], d = true, memoryDraft{w, a.Item, name, uint64(len(w.drafts[name]))}
 	})
 	return d, err
@@ -290,6 +292,19 @@ func TestAnAssignmentThatCannotBeginFailsAtOnce(t *testing.T) {
 		w.after(0, 0, assign.Failed, assign.NoSource)
 		w.order(assign.Fetch, 1, time.Hour)
 		w.after(0, 1, assign.Failed, assign.NoSource)
+	})
+}
+
+// Otherwise prune could take a drop between the two orders for leave to delete the copy.
+func TestACopyIsStoredUnderTheBasisOfItsLatestOrder(t *testing.T) {
+	inWorld(t, func(w *world) {
+		later := w.order(assign.Fetch, 0, time.Hour, "sound").Assignment
+		w.after(2500*time.Millisecond, 0, assign.Fetching, "")
+		later.Basis.Seq++
+		w.send(assign.Sign(archive, daemonKey, assign.Fetch, later, time.Now()))
+		if w.after(time.Minute, 0, assign.Done, ""); w.basis != later.Basis || w.sentBytes() != itemSize {
+			t.Errorf("the basis is %v, after %d bytes", w.basis, w.sentBytes())
+		}
 	})
 }
 
