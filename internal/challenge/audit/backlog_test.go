@@ -91,6 +91,7 @@ func TestAClaimThatExpiresIsMadeAgain(t *testing.T) {
 	})
 }
 
+// An auditor that returns from an outage can have a verdict before the catalog version that it adopts.
 func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
 	for _, wasLost := range []bool{true, false} {
 		m := rigMesh(t, 1, 6, 1)
@@ -119,15 +120,33 @@ func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
 		latest.Epoch, latest.After.Catalog = 2, m.Change(t, catalog.Draft{Drop: dropped}).Ref()
 		m.Version = planned
 
-		s := setup(m.Mesh, 0)
-		s.Verdict = func(mesh.Epoch) (*verdict.Table, error) { return earlier, nil }
-		d := NewDesk(s)
-		d.Learn(latest, new(docket.State))
-		sheet := must(d.Open(3, 0))
-		ask, _ := sheet.Next(m.Genesis.Schedule.SlotStart(3, 1))
-		// Copies that are only being moved are paid for until they have been, so they are still asked for.
-		if _, err := sheet.Target(ask); errors.Is(err, challenge.ErrNothingToAsk) != wasLost {
-			t.Errorf("lost before their release: %v; drawing gave %v", wasLost, err)
+		for _, restarted := range []bool{true, false} {
+			for arrives := range mesh.Slot(3) { // the slot from which the release's version is at hand
+				s, slot := setup(m.Mesh, 0), mesh.Slot(0)
+				view := s.View
+				s.Verdict = func(mesh.Epoch) (*verdict.Table, error) { return earlier, nil }
+				s.View = func(e mesh.Epoch, seq uint64) (View, error) {
+					if seq == latest.After.Catalog.Seq && slot < arrives {
+						return View{}, errors.New("not fetched yet")
+					}
+					return view(e, seq)
+				}
+				d := NewDesk(s)
+				if !restarted {
+					d.Close(must(d.Open(2, 0)))
+					d.Learn(earlier, must(docket.Load(earlier)))
+				}
+				d.Learn(latest, new(docket.State))
+				for ; slot < 3; slot++ {
+					sheet := must(d.Open(3, slot))
+					ask, _ := sheet.Next(m.Genesis.Schedule.SlotStart(3, slot+1))
+					// Copies that are only being moved are paid for until they have been, so they are still asked for.
+					if _, err := sheet.Target(ask); errors.Is(err, challenge.ErrNothingToAsk) != wasLost {
+						t.Errorf("lost %v, restarted %v, version from slot %d: drawing in slot %d gave %v", wasLost, restarted, arrives, slot, err)
+					}
+					d.Close(sheet)
+				}
+			}
 		}
 	}
 }

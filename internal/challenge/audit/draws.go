@@ -132,17 +132,22 @@ func (d *Desk) keepsAny(p mesh.ProviderID) bool {
 func (d *Desk) learnLosses(epoch mesh.Epoch, adopted mesh.CatalogRef, state *docket.State) {
 	d.adopted = adopted
 	d.openNewest(epoch + 1)
-	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.now != nil && !d.spared(t) })
+	d.agenda.Learn(epoch, state, func(t batch.Target) bool { return d.knowsReleases() && !d.spared(t) })
 	d.exams.Learn(epoch, state)
 	if d.now != nil && d.recalled+1 == epoch {
 		d.recalled = epoch
 	}
 }
 
+// knowsReleases reports whether the desk can tell which copies the latest verdict releases.
+// Until it can, a loss that the verdict no longer lists counts as released and not as restored,
+// so the copy is not read. The next verdict corrects that for a copy that was restored.
+func (d *Desk) knowsReleases() bool { return d.now != nil && (d.adopted.Seq == 0 || d.hasNewest()) }
+
 // recallReleased finds the lost copies that were released while the desk was not
 // following the verdicts. The latest no longer lists them, but the plan may have them.
 func (d *Desk) recallReleased() {
-	if d.Verdict == nil || d.adopted.Seq > 0 && !d.hasNewest() {
+	if d.Verdict == nil {
 		return
 	}
 	for epoch := max(1, d.recalled, d.final-min(d.final, agenda.ReleaseEpochs)); epoch < d.final; epoch++ {
@@ -152,7 +157,7 @@ func (d *Desk) recallReleased() {
 		}
 		state, err := docket.Load(table)
 		if d.note(err); err == nil {
-			d.agenda.Recall(epoch, state, func(t batch.Target) bool { return !d.released(t) })
+			d.agenda.Recall(epoch, state, func(t batch.Target) bool { return d.knowsReleases() && !d.released(t) })
 		}
 	}
 	d.recalled = d.final
