@@ -49,7 +49,7 @@ func (g *Genesis) OpenReceipt(c *Charter, file []byte) (*Receipt, error) {
 
 func (g *Genesis) signed(c *Charter, r *reader) (s Signed) {
 	start := r.at
-	if version := r.uint(); version != 1 && (version != 2 || !c.Verifies()) && (version != 3 || !c.Revised()) {
+	if version := r.uint(); version != 1 && (version != 2 || !c.Verifies()) && (version != 3 || !c.Revised()) && (version != 4 || c.Params["rules"] < 5) {
 		r.refuse("a batch of version %d", version)
 	}
 	s.Epoch, s.Slot, s.Seat, s.Catalog = r.int(), r.upTo(g.Schedule.Slots-1), c.Seat(r.int()), r.int()

@@ -42,7 +42,7 @@ func plan(t *testing.T, m *catalogtest.Mesh, epoch mesh.Epoch) *challenge.Plan {
 
 func TestLargeProvidersAndSmallMeshesGetMoreRuns(t *testing.T) {
 	m, _ := found(t, 7, 1, 0, 2000, 2001, 6500)
-	for minRuns, want := range map[uint64][]int{7: {1, 0, 1, 2, 4}, 15: {3, 0, 3, 3, 4}, 300: {43, 0, 43, 43, 43}} {
+	for minRuns, want := range map[uint64][]int{7: {1, 0, 1, 2, 4}, 15: {3, 0, 3, 3, 7}, 300: {43, 0, 43, 43, 140}} {
 		m.SetParams(t, func(p *mesh.Params) { p.MinRuns, p.PlacementsPerRun = minRuns, 2000 })
 		p, next := plan(t, m, 1), 0
 		for id, runs := range want {

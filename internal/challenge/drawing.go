@@ -19,6 +19,7 @@ type Drawing struct {
 	seed    Seed
 	newest  Catalog // nil if it releases nothing
 	redraws map[int]uint8
+	share   *share // nil if no copies are dealt to the author
 }
 
 // NewDrawing returns the drawing of a slot with the given seed. Newest is the
@@ -42,6 +43,9 @@ func (p *Plan) Drawing(b *batch.Batch, at func(seq uint64) (Catalog, error)) (*D
 		}
 	}
 	d := p.NewDrawing(b.Seed(), newest)
+	if b.Version >= batch.V4 {
+		d = d.Dealt(b.Author, b.Turns)
+	}
 	if b.Redraws.Size() > 0 {
 		d.redraws = map[int]uint8{}
 		for r := range b.Redraws.All() {
@@ -60,7 +64,14 @@ func (d *Drawing) Newest() uint64 {
 }
 
 // Lot returns the lot of a challenge, which gives its moment and its ticket.
-func (d *Drawing) Lot(run, attempt int) Lot { return Cast(d.seed, run, attempt) }
+// The run must be in the plan.
+func (d *Drawing) Lot(run, attempt int) Lot {
+	lot := Cast(d.seed, run, attempt)
+	if d.share != nil && attempt == 0 {
+		d.share.steer(&lot, d.plan, run)
+	}
+	return lot
+}
 
 // Target returns what the batch asked at a position.
 func (d *Drawing) Target(run, attempt int) (batch.Target, error) {

@@ -45,7 +45,10 @@ type Plan struct {
 // after the epoch was audited, and must not move a result to another provider.
 func NewPlan(cat Catalog, epoch mesh.Epoch) (*Plan, error) {
 	providers, charter := cat.Providers(), cat.Charter()
-	p := &Plan{Catalog: cat, Epoch: epoch, version: min(batch.VersionUnder(charter), batch.V2), held: make([]catalog.Holdings, len(providers))}
+	p := &Plan{Catalog: cat, Epoch: epoch, version: batch.VersionUnder(charter), held: make([]catalog.Holdings, len(providers))}
+	if p.version == batch.V3 { // batch.Sign raises the batches that need it
+		p.version = batch.V2
+	}
 	runs, total := make([]uint64, len(providers)), uint64(0)
 	for id := range providers {
 		if providers[id].Retired {
@@ -80,8 +83,17 @@ func RunsFor(placements uint64, c *mesh.Charter) uint64 {
 	if placements == 0 {
 		return 0
 	}
-	return max(ceilDiv(placements, c.Params.PlacementsPerRun), ceilDiv(c.Params.MinRuns, uint64(len(c.Roster))))
+	seats := uint64(len(c.Roster))
+	fromAll := c.Params.MinRuns
+	if batch.VersionUnder(c) >= batch.V4 { // a small roster reads each copy as often as a large one
+		fromAll = max(fromAll, ceilDiv(fromAll*placements, max(c.Params.PlacementsPerRun, placementsPerMinRuns)))
+	}
+	return max(ceilDiv(placements, c.Params.PlacementsPerRun), ceilDiv(fromAll, seats))
 }
+
+// placementsPerMinRuns is the least number of copies for which a provider gets min_runs from the
+// whole mesh. It is fixed, so that lowering placements_per_run does not raise the load twice.
+const placementsPerMinRuns = 1800
 
 func ceilDiv(a, b uint64) uint64 { return (a + b - 1) / b }
 

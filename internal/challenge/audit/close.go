@@ -22,7 +22,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		d.stats.CutOff = d.cutOff(s.term)
 	}
 	results := s.results()
-	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest()}
+	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest(), Turns: s.turns}
 	body.Redraws = s.redrawn(results)
 	for run, result := range results {
 		m := &s.marks[run]
@@ -46,7 +46,9 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	body.Claims = d.exams.Raise(d.slotOf(s.term, s.Origin))
 	d.stats.Claims += uint64(len(body.Claims))
 
-	left := func() int { return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.Encode())-countBytes) }
+	left := func() int {
+		return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.EncodeAs(max(batch.V2, s.plan.Version())))-countBytes)
+	}
 	body.Jobs = d.recordsFor(s, left()-batch.VoteBytes(s.Charter))
 	body.Admissions = d.exams.Admissions(d.slotOf(s.term, s.Origin), left()-batch.VoteBytes(s.Charter)/2)
 	room := left()

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"encoding/binary"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -15,6 +17,7 @@ const redrawBytes = 6
 type draws struct {
 	desk    *Desk
 	drawing *challenge.Drawing
+	turns   batch.Turns
 	gone    func(batch.Target) bool
 	redraws map[[2]int]int // by run and attempt
 
@@ -23,9 +26,12 @@ type draws struct {
 	next int
 }
 
-func (d *Desk) newDraws(t *term, seed challenge.Seed) draws {
-	drawing, newest := t.plan.NewDrawing(seed, d.newest), d.newest
-	return draws{desk: d, drawing: drawing, redraws: map[[2]int]int{}, gone: func(t batch.Target) bool {
+func (d *Desk) newDraws(t *term, slot mesh.Slot, seed challenge.Seed) draws {
+	// This VRF output is never revealed, and is the same after a restart.
+	secret, _ := t.secret.Prove(mesh.Sum("private turns", d.mesh[:], binary.AppendUvarint(nil, uint64(t.plan.Epoch))))
+	turns := challenge.ShuffleTurns(secret, slot)
+	drawing, newest := t.plan.NewDrawing(seed, d.newest).Dealt(t.self, turns), d.newest
+	return draws{desk: d, drawing: drawing, turns: turns, redraws: map[[2]int]int{}, gone: func(t batch.Target) bool {
 		// A verdict in the middle of the slot may release more than the drawing knows of.
 		return d.agenda.Lost(t) || d.postponed(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
 	}}

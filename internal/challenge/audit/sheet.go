@@ -61,13 +61,13 @@ func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
 		window: challenge.NewWindow(schedule, origin.Epoch, origin.Slot), start: schedule.SlotStart(origin.Epoch, origin.Slot),
 		patience: t.Charter.Params.AnswerTime(), marks: make([]mark, len(quotas)),
 	}
-	s.draws = d.newDraws(t, s.seed)
+	s.draws = d.newDraws(t, origin.Slot, s.seed)
 	if d.generate == nil {
 		s.queue = make([]uint64, 0, len(quotas))
 	}
 	for run, q := range quotas {
 		if q.challenges > 0 {
-			s.marks[run] = mark{quota: q, lot: challenge.Cast(s.seed, run, 0)}
+			s.marks[run] = mark{quota: q, lot: s.drawing.Lot(run, 0)}
 		}
 		for attempt := range int(q.challenges) {
 			lot := s.Lot(Ask{Run: run, Attempt: attempt})
@@ -128,7 +128,7 @@ func (s *Sheet) Lot(a Ask) challenge.Lot {
 	if a.Attempt == 0 {
 		return s.marks[a.Run].lot
 	}
-	return challenge.Cast(s.seed, a.Run, a.Attempt)
+	return s.drawing.Lot(a.Run, a.Attempt)
 }
 
 // Target draws the range to ask for.

@@ -25,15 +25,22 @@ const (
 	// V3 is V2 with the claims that hold and free job pay, and with silent votes. Only a batch
 	// that has one is written as V3, so that older readers open the rest.
 	V3
+	// V4 is V3 with turns: half of its planned challenges ask for the copies that were dealt to its author.
+	V4
 )
 
 // firstRulesOfV2 is the first version of the scoring rules that reads V2. The
 // rules change only once a quorum knows them, so auditors can upgrade in turn.
 const firstRulesOfV2 = 3
 
+// firstRulesOfV4 is the same for V4.
+const firstRulesOfV4 = 5
+
 // VersionUnder returns the newest version that is valid under a charter.
 func VersionUnder(c *mesh.Charter) Version {
 	switch {
+	case c.Params.Rules >= firstRulesOfV4:
+		return V4
 	case c.Params.Revised():
 		return V3
 	case c.Params.Rules >= firstRulesOfV2:
@@ -104,10 +111,10 @@ func (s *Signed) Write(w *wire.Writer) {
 
 // ReadSigned is the inverse of Signed.Write.
 func ReadSigned(r *wire.Reader) (s Signed) {
-	if written := r.Uint(); written >= 1 && written <= uint64(V3)+1 {
+	if written := r.Uint(); written >= 1 && written <= uint64(V4)+1 {
 		s.Version = Version(written - 1)
 	} else {
-		r.Failf("format version is %d, and this build reads versions 1 to 3", written)
+		r.Failf("format version is %d, and this build reads versions 1 to 4", written)
 	}
 	s.Epoch = mesh.Epoch(r.Uint())
 	s.Slot = mesh.Slot(r.UintUpTo(mesh.MaxSlots - 1))
@@ -170,6 +177,8 @@ type Body struct {
 	Redraws    RedrawList    // challenges whose first draw was known to be lost
 	Admissions AdmissionList // carried for providers
 	Suspects   Set           // providers that seemed to refuse connections, in batches of the second release; no verdict depends on it
+
+	Turns Turns // from V4 on
 }
 
 // MaxSuspects bounds Body.Suspects.
@@ -189,6 +198,9 @@ func (b *Body) EncodeAs(v Version) []byte {
 		w.Bytes(b.Admissions.data)
 		b.Suspects.Write(&w)
 	}
+	if v >= V4 {
+		w.Fixed(b.Turns[:])
+	}
 	return w.Buf
 }
 
@@ -196,6 +208,9 @@ func readBody(r *wire.Reader, v Version) Body {
 	b := Body{Results: readResults(r), Evidence: readEvidence(r, v)}
 	if v >= V2 {
 		b.Newest, b.Redraws, b.Admissions, b.Suspects = r.Uint(), readRedraws(r), readAdmissions(r), ReadSet(r, MaxRuns)
+	}
+	if v >= V4 {
+		b.Turns = readTurns(r)
 	}
 	if b.Suspects.Len() > MaxSuspects {
 		r.Failf("%d suspects; the limit is %d", b.Suspects.Len(), MaxSuspects)
@@ -253,10 +268,13 @@ func seedInput(meshID mesh.Hash, epoch mesh.Epoch, slot mesh.Slot) mesh.Hash {
 // reveals the slot's seed, and raises h.Version if the claims or votes need V3. The caller keeps the size under Limit.
 func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
 	if body.Votes.silent || slices.ContainsFunc(body.Claims, func(c Claim) bool { return c.Kind.OfHold() }) {
-		h.Version = V3
+		h.Version = max(h.Version, V3)
 	}
 	if h.Version == V1 {
 		body = Body{Results: body.Results, Evidence: body.Evidence}
+	}
+	if h.Version < V4 {
+		body.Turns = Turns{}
 	}
 	b := &Batch{Body: body}
 	encoded := body.EncodeAs(h.Version)
