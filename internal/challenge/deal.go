@@ -2,7 +2,6 @@ package challenge
 
 import (
 	"encoding/binary"
-	"math/big"
 	"math/bits"
 	"math/rand/v2"
 
@@ -36,13 +35,20 @@ func (d *Drawing) Dealt(author mesh.AuditorID, turns batch.Turns) *Drawing {
 	if !seated || d.plan.version < batch.V4 {
 		return d
 	}
-	prime := int64(len(roster)) + 1
-	for !big.NewInt(prime).ProbablyPrime(0) { // exact below 2^64
-		prime++
-	}
 	dealt := *d
-	dealt.share = &share{turns, uint64(seat), uint64(len(roster)), uint64(prime)}
+	dealt.share = &share{turns, uint64(seat), uint64(len(roster)), primeAbove(uint64(len(roster)))}
 	return &dealt
+}
+
+// primeAbove returns the least prime above n, which is at least 1.
+func primeAbove(n uint64) uint64 {
+	n++
+	for divisor := uint64(2); divisor*divisor <= n; divisor++ {
+		if n%divisor == 0 {
+			return primeAbove(n)
+		}
+	}
+	return n
 }
 
 // ShuffleTurns returns the turns that an auditor's runs take in a slot. The secret must be
