@@ -97,7 +97,7 @@ func TestWithoutProbesAndLookupsTheirTroubleIsNoticed(t *testing.T) {
 // Known issue (delay): After an overload, auditors can take six minutes to make all their challenges again.
 // With short epochs, a dead provider may be only disputed until then.
 func TestKnownBugAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
-	_, err := Run(&Archives{Dir: t.TempDir()}, 175, Options{Lines: true})
+	_, err := Run(&Archives{Dir: t.TempDir()}, 175, Options{Lines: true, Punctual: true})
 	if err == nil || !strings.HasPrefix(err.Error(), "recovery:") {
 		t.Fatalf("the known bug did not show: %v", err)
 	}
