@@ -14,7 +14,7 @@ import (
 // A peer whose program has no channels is sent nothing on them, and causes no event.
 type Channel uint8
 
-// The channels. Their messages are sent after Urgent ones and before Bulk ones.
+// The channels. Their messages are sent only while neither lane has one waiting.
 const (
 	Alarms Channel = iota
 	Bulletins

@@ -75,3 +75,14 @@ func TestAPeerWithoutChannelsIsSentNothingOnThem(t *testing.T) {
 		newer.Port(Alarms).Next(func(e Event) { t.Errorf("it caused event %d on a channel", e.Kind) })
 	}
 }
+
+func TestTheVerdictsMessagesOvertakeAChannels(t *testing.T) {
+	l := newLink(&remote{network: startNode(t, 0, nil).Network}, nil, nil)
+	l.enqueueOn(Alarms, make([]byte, MaxChannelMessage))
+	if err := l.enqueue(Bulk, parcel{data: []byte("batch")}); err != nil {
+		t.Fatal(err)
+	}
+	if want, _ := appendFrame(nil, Bulk, []byte("batch")); !bytes.HasPrefix(l.takeFrames(nil), want) {
+		t.Error("a batch waited for a channel")
+	}
+}

@@ -106,16 +106,15 @@ func (l *link) takeFrames(dst []byte) []byte {
 	}
 	dst = l.pings.takeFrames(dst, l.remote.network.round.Load())
 	b := &l.backlog
-	for len(b.queues[Urgent]) > 0 && len(dst) < chunkSize {
-		dst = b.takeFrame(dst, Urgent)
+	for lane := range lanes {
+		for len(b.queues[lane]) > 0 && len(dst) < chunkSize {
+			dst = b.takeFrame(dst, lane)
+		}
 	}
 	for c := range channels {
 		for len(b.channels[c].messages) > 0 && len(dst) < chunkSize {
 			dst = b.channels[c].takeFrame(dst, c)
 		}
-	}
-	for len(b.queues[Bulk]) > 0 && len(dst) < chunkSize {
-		dst = b.takeFrame(dst, Bulk)
 	}
 	l.account()
 	return dst
