@@ -7,18 +7,29 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: Nothing is repairing or watching the archive's copies.
+          summary: The archive's service does not answer. Restart it, or take over on another machine.
+      - alert: RepairNotScraped
+        expr: absent(up{job="auditmesh-archive"})
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus knows of no archive service, so none of these alerts can fire.
+      - alert: AnotherFolderSigns
+        expr: increase(auditmesh_archive_catch_ups_total[1h]) > 0 and min_over_time(auditmesh_archive_standby[1h]) == 0
+        labels: {severity: warning}
+        annotations:
+          summary: Another folder signed with the archive's key while this service was in charge. If it is not yours, the key is stolen.
       - alert: ItemsWithNoCopy
         expr: auditmesh_archive_items{good_copies="0"} > 0
         labels: {severity: critical}
         annotations:
-          summary: Items have no good copy. `auditmesh repair list` names them; import their files again if you have them.
+          summary: Items have no good copy. `auditmesh repair status` names them; import their files again if you have them.
       - alert: ItemsDownToOneCopy
         expr: auditmesh_archive_items{good_copies="1"} > 0
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: Items have one good copy. `auditmesh repair list --copies 2` names them.
+          summary: Items have one good copy. `auditmesh repair status` names them.
       - alert: CopiesLost
         expr: auditmesh_archive_lost_copies > 0
         for: 2h
@@ -40,4 +51,4 @@ groups:
         expr: auditmesh_archive_epochs_behind > 1
         labels: {severity: critical}
         annotations:
-          summary: The other figures are old, because verdicts are late or one repair takes this long.
+          summary: The other figures are old, because verdicts are late or the service cannot fetch them.

@@ -9,8 +9,7 @@
 //	genesis.json    once the mesh is founded
 //	manifest.jsonl  which path held which item
 //	manifest-stored.json  which manifests in the mesh that one includes; it can be made anew
-//	copies.json     how many copies of each item to keep
-//	patience.json   the patience of the last repair
+//	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	clearing.json   briefly, restored copies that are still to be listed again
 //	founding-word.json  until a new mesh has been told to start
 //	owed.json       briefly, parameters that are still to be scheduled again

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -107,6 +108,14 @@ func (a *Archive) EachHeld(name string, ids []mesh.ItemID, visit func(catalog.It
 		}
 	}
 	return p.ID, nil
+}
+
+// Totals sums up the catalog, without the entries that are settings.
+func (a *Archive) Totals() catalog.Totals {
+	totals := a.Version.Totals()
+	entries, _ := settings.Count(a.Version) // whatever reads the items reports a damaged catalog
+	totals.Items -= entries
+	return totals
 }
 
 // Listed returns an item that must be in the catalog.

@@ -3,10 +3,12 @@ package archive_test
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -169,17 +171,33 @@ func TestAfterRotationOnlyTheNewKeySignsAndOneCommandAtATime(t *testing.T) {
 	}
 }
 
-func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
-	t.Parallel()
-	records := archivetest.AuditorRecords(4)
-	stores, servers := make([]*catalog.Store, 4), make([]*httptest.Server, 4)
-	for i := range records {
-		stores[i], servers[i] = archivetest.ServeChanges(t)
-		records[i].URL = servers[i].URL
+// direct hands requests to the handlers at their URLs, with no socket, so that time can be virtual.
+type direct map[string]http.Handler
+
+func (d direct) RoundTrip(r *http.Request) (*http.Response, error) {
+	handler, answer := d["http://"+r.URL.Host], httptest.NewRecorder()
+	if handler == nil {
+		return nil, errors.New("it is down")
 	}
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
+	records, stores, auditors := archivetest.AuditorRecords(4), make([]*catalog.Store, 4), direct{}
+	for i := range records {
+		store, server := archivetest.ServeChanges(t)
+		stores[i], records[i].URL, auditors[server.URL] = store, server.URL, server.Config.Handler
+	}
+	deliver.AuditorClient.Transport = auditors
+	defer func() { deliver.AuditorClient.Transport = nil }()
 	a := must(archive.Init(t.TempDir(), "", records...))
 	defer a.Close()
 	archivetest.FoundMesh(t, a)
+	synctest.Test(t, func(t *testing.T) { submitToFewerAndFewer(t, a, stores, func() { delete(auditors, records[1].URL) }) })
+}
+
+func submitToFewerAndFewer(t *testing.T, a *archive.Archive, stores []*catalog.Store, stopSecond func()) {
 	for _, changes := range []int{0, 1, 9, 0} {
 		for range changes {
 			check(t, a.SetParams(map[string]uint64{"cheat_epochs": a.Store.Head().Seq}, 0))
@@ -196,7 +214,7 @@ func TestSubmitSendsWhatIsMissingAndNeedsAQuorum(t *testing.T) {
 		t.Fatalf("with one auditor on another chain: %+v", d)
 	}
 	wantError(t, errors.New(d.Failed[0].Why), "someone else has the archive's key")
-	servers[1].Close()
+	stopSecond()
 	if d := must(deliver.Submit(t.Context(), a)); d.Enough || d.Accepted != 2 {
 		t.Errorf("with two of four: %+v", d)
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-const copiesHelp = "raise the archive's number of copies to this, or state it if the folder has none"
+const copiesHelp = "raise the archive's number of copies to this, or state it if it has none"
 
 // copyFlags are shared by the commands that upload.
 type copyFlags struct {
@@ -92,7 +92,7 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 		before, _ := place.StoredCopies(a) // the command reports a damaged file
 		got, err := run(cmd, a, args)
 		if now, _ := place.StoredCopies(a); now.Inferred && now != before {
-			cmd.PrintErrf("The archive's folder had no number of copies. It now keeps %d of each item, as the catalog suggests; 'archive place --copies' changes that.\n", now.Copies)
+			cmd.PrintErrf("The archive had no number of copies. It now keeps %d of each item, as the catalog suggests; 'archive place --copies' changes that.\n", now.Copies)
 		}
 		if err := cmp.Or(err, plan.Flush()); err != nil {
 			return outcome{}, err
@@ -148,26 +148,40 @@ func warnOfSpread(cmd *cobra.Command, got *place.Copied) {
 }
 
 // chooseCopies returns how many copies place is to make. With fewer, it lowers the archive's number to that.
-func chooseCopies(cmd *cobra.Command, a *archive.Archive, copies int, fewer, dryRun bool) (int, error) {
+func chooseCopies(cmd *cobra.Command, a *archive.Archive, copies int, folder string, fewer, dryRun bool) (int, error) {
 	switch given := cmd.Flags().Changed("copies"); {
 	case fewer && (!given || dryRun):
 		return 0, usageError(errors.New("--fewer needs --copies, and cannot be a dry run"))
+	case folder != "" && (!given || dryRun):
+		return 0, usageError(errors.New("--folder needs --copies, and cannot be a dry run"))
+	case folder != "":
+		if err := setFolderCopies(cmd, a, folder, copies); err != nil {
+			return 0, err
+		}
 	case fewer:
 		return copies, place.SetCopies(a, copies)
 	case given:
 		return copies, nil
 	}
-	stored, err := place.StoredCopies(a)
-	if stored.Inferred || stored.Copies == 0 {
-		return max(stored.Copies, place.DefaultCopies), err
+	return place.UsualCopies(a)
+}
+
+// setFolderCopies gives a folder a number of its own, which is no less than the archive's.
+func setFolderCopies(cmd *cobra.Command, a *archive.Archive, folder string, copies int) error {
+	usual, err := place.UsualCopies(a)
+	if err != nil {
+		return err
+	} else if copies < usual {
+		return fmt.Errorf("no folder can have fewer than the archive's %d copies; give the other folders that number, and then lower the archive's with --fewer", usual)
 	}
-	return stored.Copies, nil
+	return place.SetFolderCopies(cmd.Context(), a, folder, copies)
 }
 
 func (f *archiveFlags) placeCommand() *cobra.Command {
 	how := copyFlags{whole: true}
 	var copies int
 	var fewer bool
+	var folder string
 	cmd := &cobra.Command{
 		Use:   "place",
 		Short: "Upload items until each has enough copies",
@@ -179,14 +193,16 @@ if the signed catalog has all the copies, and with 3 if --max-bytes left some ou
 Run the command again to go on after an interruption.
 
 The archive remembers the highest --copies. 'repair' and 'move' keep every item at
-that number, and only --fewer lowers it.`,
-		Example: "  auditmesh archive place --copies 3",
+that number, and only --fewer lowers it. With --folder, --copies is the number for that
+folder alone, and for files that are imported into it later.`,
+		Example: "  auditmesh archive place\n  auditmesh archive place --copies 6 --folder /data/films/masters",
 		Args:    cobra.NoArgs,
 		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
-			copies, err := chooseCopies(cmd, a, copies, fewer, how.DryRun)
+			copies, err := chooseCopies(cmd, a, copies, folder, fewer, how.DryRun)
 			if err != nil {
 				return nil, err
 			}
+			how.Unstated = !cmd.Flags().Changed("copies")
 			how.followVerdicts(cmd, a)
 			got, err := place.PlaceWithNames(cmd.Context(), a, copies, how.Copying)
 			if err == nil {
@@ -195,35 +211,42 @@ that number, and only --fewer lowers it.`,
 			if stored, _ := place.StoredCopies(a); stored.Copies > copies && err == nil {
 				cmd.PrintErrf("warning: the archive keeps %d copies of each item, so 'repair' will add the rest; --fewer lowers that number\n", stored.Copies)
 			}
-			if err == nil && a.Version.Totals().Items+got.Relisted == 0 {
+			if err == nil && a.Totals().Items+got.Relisted == 0 {
 				cmd.PrintErrln("warning: the catalog has no items; 'archive import' lists files")
 			}
 			return got, err
 		}),
 	}
 	how.add(cmd)
-	cmd.Flags().IntVar(&copies, "copies", 0, "copies of each item (default: the archive's number, or 3)")
-	cmd.Flags().BoolVar(&fewer, "fewer", false, "lower the archive's number to --copies; no copy is released for that")
+	cmd.Flags().IntVar(&copies, "copies", 0, "copies of each item (default: the archive's number, or 4; 3 with under four providers)")
+	cmd.Flags().StringVar(&folder, "folder", "", "give --copies to this imported `folder` alone")
+	cmd.Flags().BoolVar(&fewer, "fewer", false, "lower the archive's number to --copies; 'repair --trim' then releases the extra copies")
 	return cmd
 }
 
 func (f *archiveFlags) moveCommand() *cobra.Command {
-	how := copyFlags{orElse: ", or wait for a verdict; run the command again to go on"}
+	how := copyFlags{orElse: ", or wait for a verdict; run the command again, or leave the rest to 'repair'"}
 	var to string
-	var noWait bool
+	var noWait, later, cancel bool
 	var copies int
 	cmd := takeProviderAndItems(&cobra.Command{
 		Use:   "move PROVIDER ITEM...|--all",
 		Short: "Copy items from a provider to others, then release the old copies",
 		Long: `An old copy is released once the item has the archive's number of others, at providers
 that the newest verdict has verified. A new provider is verified about three epochs
-after its first copy, and the command waits for that.
+after its first copy, and the command waits for that. What it leaves unfinished is
+recorded, and 'repair' or the service finishes it.
 ` + itemsHelp,
 		Example: "  auditmesh archive move attic --all\n  auditmesh archive move attic /data/films/trailer.mkv --to cellar",
 		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error) {
 			ids, err := names.Resolve(a, args[1:]...)
 			if err != nil {
 				return nil, err
+			}
+			if later {
+				return new(place.Copied), place.MoveLater(a, args[0], ids)
+			} else if cancel {
+				return new(place.Copied), place.CancelMove(a, args[0], ids)
 			}
 			if watch := how.followVerdicts(cmd, a); !noWait && !how.DryRun && how.Listed != nil {
 				how.awaitVerdicts(cmd, watch)
@@ -242,5 +265,10 @@ after its first copy, and the command waits for that.
 	cmd.Flags().StringVar(&to, "to", "", "the `provider` to move them to (default: any that have room)")
 	cmd.Flags().IntVar(&copies, "copies", 0, copiesHelp)
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "do not wait for a verdict; a later run releases the old copies")
+	cmd.Flags().BoolVar(&later, "later", false, "only record the move, for 'repair' or the service to carry out")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "take back a recorded move")
+	cmd.MarkFlagsMutuallyExclusive("later", "cancel", "to")
+	cmd.MarkFlagsMutuallyExclusive("later", "cancel", "dry-run")
+	cmd.MarkFlagsMutuallyExclusive("later", "cancel", "copies")
 	return cmd
 }

@@ -42,7 +42,7 @@ func (f *archiveFlags) showCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			view := archiveView{Catalog: v.Ref(), Scheduled: outlook.Scheduled, Totals: v.Totals(), Charter: outlook.Charter}
+			view := archiveView{Catalog: v.Ref(), Scheduled: outlook.Scheduled, Totals: a.Totals(), Charter: outlook.Charter}
 			for _, p := range v.Providers() {
 				held, err := v.Holdings(p.ID, catalog.Eventually)
 				if err != nil {

@@ -12,6 +12,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/service"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -31,6 +33,9 @@ type verdictWatch struct {
 	last   *health.Health // by the newest verdict so far
 	failed time.Time      // when it last got none
 	warned bool
+
+	bulletin *client.Bulletin // the newest so far
+	outages  health.Outages
 }
 
 func (f *meshFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
@@ -108,8 +113,24 @@ func (w *verdictWatch) by(v *client.Verdict) (_ *health.Health, err error) {
 	}
 	h := *w.last
 	h.Thin, h.Late = v.Thin, v.Overdue() || v.Unconfirmed != nil
+	h.News = w.news(v, &h)
 	h.Postponed, err = place.WithUnadopted(w.archive, h.Postponed, h.Epoch, v.CatalogVersion())
 	return &h, err
+}
+
+// news returns what the newest bulletin adds to a verdict, or nil if there is no fresh one.
+// If none can be fetched, the last one holds until it is stale.
+func (w *verdictWatch) news(v *client.Verdict, h *health.Health) map[mesh.ProviderID]health.News {
+	if v.Unconfirmed == nil {
+		if b, err := v.Bulletin(w.cmd.Context()); err == nil {
+			w.bulletin = b
+		}
+	}
+	if b := w.bulletin; b != nil && time.Since(b.Time).Abs() <= bulletin.MaxAge {
+		return w.outages.News(h, b.Entries, b.Time)
+	}
+	w.outages = health.Outages{}
+	return nil
 }
 
 func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
@@ -120,6 +141,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 	}
 	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed)
 	h.EpochLength, h.PassedEpochs = schedule.EpochLength(), table.Passed
+	h.Sleeps = service.Sleeps(w.archive)
 	// Without the old verdict no copy counts as long audited, which costs only reading.
 	if probation := mesh.Epoch(h.Epochs(health.Probation)); v.Epoch >= schedule.First+probation {
 		if old, err := w.client.At(ctx, v.Epoch-probation); err == nil {

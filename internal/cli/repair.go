@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -30,14 +31,16 @@ func newRepairCommand() *cobra.Command {
 		Use:   "repair",
 		Short: "Copy the items that have too few good copies, and update the catalog",
 		Long: `A copy is gone if the latest verdict confirms it lost, or if its provider has failed
-for several epochs in a row. Worst items first, each is read from a holder,
-verified, and uploaded to a provider that has room and does not fail. A lost copy
-is released once others cover it. An absent provider's copies stay listed for three
-weeks, and count again if it returns. The command is safe to interrupt and to repeat.
+for several epochs in a row. The fewer good copies an item has, the sooner it gets
+another. A provider that has room and does not fail fetches it from the other holders.
+A lost copy is released once others cover it. An absent provider's copies stay listed
+for three weeks, and count again if it returns. The command also finishes moves, and
+trims extra copies where room is short. It is safe to interrupt and to repeat.
 
-With --follow it does this after every verdict, and other commands can change the
-archive meanwhile. With --dry-run as well it needs no key, and only keeps --metrics.`,
-		Example: "  auditmesh repair list\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
+With --follow it is the archive's service, and does all this by itself. Other commands
+can change the archive meanwhile. Given --genesis and the key, it takes over on a machine
+that has no archive folder. With --dry-run it needs no key, and only keeps --metrics.`,
+		Example: "  auditmesh repair status\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
 		RunE: f.copies.copying(&f.archive, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
 			watch := f.watch(cmd, a)
@@ -45,7 +48,9 @@ archive meanwhile. With --dry-run as well it needs no key, and only keeps --metr
 			if err != nil {
 				return nil, err
 			}
-			f.copies.Verdict = watch.latestOrLate
+			if f.copies.Verdict = watch.latestOrLate; !f.copies.TrimAll {
+				f.copies.MayRead = place.ReadAllowance()
+			}
 			return place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
 		}),
 	}
@@ -56,13 +61,15 @@ archive meanwhile. With --dry-run as well it needs no key, and only keeps --metr
 		}
 		return once(cmd, args)
 	}
-	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running, and repair after each verdict; --max-bytes is then for each")
+	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running as the archive's service; --max-bytes is then for each verdict")
 	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)
-	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", health.DefaultPatience, "`epochs` in a row that a provider must fail before its copies count as gone")
-	cmd.AddCommand(&cobra.Command{
+	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", 0, fmt.Sprintf(
+		"`epochs` in a row that a provider must fail before its copies are replaced (default: %d, or %d while an item has three others)", health.DefaultPatience, health.DefaultLongPatience))
+	cmd.Flags().BoolVar(&f.copies.TrimAll, "trim", false, "release every extra copy, even where there is room for it")
+	cmd.AddCommand(f.statusCommand(), f.riskCommand(), &cobra.Command{
 		Use:     "list",
 		Short:   "List the items that have too few good copies, worst first",
 		Long:    "Exits with 3 if there are any.",
@@ -73,8 +80,8 @@ archive meanwhile. With --dry-run as well it needs no key, and only keeps --metr
 	return cmd
 }
 
-func (f *repairFlags) check(*cobra.Command, []string) error {
-	if f.policy.Patience == 0 || f.policy.Copies < 0 || f.policy.Copies > catalog.MaxHolders/2 {
+func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
+	if f.policy.Patience == 0 && cmd.Flags().Changed("patience") || f.policy.Copies < 0 || f.policy.Copies > catalog.MaxHolders/2 {
 		return fmt.Errorf("--patience must be 1 or more, and --copies at most %d", catalog.MaxHolders/2)
 	}
 	return nil
@@ -82,35 +89,32 @@ func (f *repairFlags) check(*cobra.Command, []string) error {
 
 func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
 	w := f.copies.mesh.watch(cmd, a)
-	w.patience = f.policy.Patience
+	stored, _ := settings.Read(a.Version) // the command reports a damaged catalog
+	w.patience = cmp.Or(f.policy.Patience, stored.Patience, health.DefaultPatience)
 	return w
 }
 
-// policyToJudge returns the policy with the archive's number of copies, for a look that changes
-// nothing. If the folder has no number, the one that most items list will do for that.
-func (f *repairFlags) policyToJudge(a *archive.Archive) (health.Policy, error) {
-	policy := f.policy
-	wanted, err := place.WantedCopies(a, policy.Copies)
-	if policy.Copies = wanted.Copies; errors.Is(err, place.ErrCopiesUnknown) {
-		return policy, nil
-	}
-	return policy, err
-}
-
-func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
+// judge opens the archive, and judges its copies by the latest verdict and bulletin.
+func (f *repairFlags) judge(cmd *cobra.Command) (*archive.Archive, *health.Judge, error) {
 	a, err := f.archive.open(cmd)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	state, err := f.watch(cmd, a).latest()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	policy, err := f.policyToJudge(a)
+	policy, err := place.PolicyToJudge(a, f.policy)
+	return a, state.Judge(policy), err
+}
+
+func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
+	a, judge, err := f.judge(cmd)
 	if err != nil {
 		return err
 	}
-	needs, err := health.RepairList(a.Version, state, policy)
+	state := judge.Health
+	needs, err := health.RepairList(a.Version, state, judge.Policy)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ tests:
       - {series: 'up{job="auditmesh-archive", instance="healthy"}', values: 1x130}
       - {series: 'auditmesh_archive_items{instance="healthy", good_copies="0"}', values: 0x130}
       - {series: 'auditmesh_archive_items{instance="healthy", good_copies="1"}', values: 0x120 5x10}
-      - {series: 'auditmesh_archive_items{instance="healthy", good_copies="2+"}', values: 9x130}
+      - {series: 'auditmesh_archive_items{instance="healthy", good_copies="4"}', values: 9x130}
       - {series: 'auditmesh_archive_lost_copies{instance="healthy"}', values: 0x120 5x10}
       - {series: 'auditmesh_archive_provider_failed_epochs{instance="healthy", provider="rebooted"}', values: 2x130}
       - {series: 'auditmesh_archive_repair_incomplete{instance="healthy"}', values: 0x130}
@@ -18,6 +18,10 @@ tests:
       - {series: 'auditmesh_archive_provider_failed_epochs{instance="ProviderFailing", provider="attic"}', values: 3x130}
       - {series: 'auditmesh_archive_repair_incomplete{instance="RepairIncomplete"}', values: 1x130}
       - {series: 'auditmesh_archive_epochs_behind{instance="ArchiveUnwatched"}', values: 2x130}
+      - {series: 'auditmesh_archive_catch_ups_total{instance="healthy"}', values: 0+1x130}
+      - {series: 'auditmesh_archive_standby{instance="healthy"}', values: 1x130}
+      - {series: 'auditmesh_archive_catch_ups_total{instance="AnotherFolderSigns"}', values: 0x120 1x10}
+      - {series: 'auditmesh_archive_standby{instance="AnotherFolderSigns"}', values: 0x120 1x10}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 125m
@@ -29,3 +33,10 @@ tests:
           - {labels: '{alertname="ProviderFailing", instance="ProviderFailing"}', value: 1}
           - {labels: '{alertname="RepairIncomplete", instance="RepairIncomplete"}', value: 1}
           - {labels: '{alertname="ArchiveUnwatched", instance="ArchiveUnwatched"}', value: 1}
+          - {labels: '{alertname="AnotherFolderSigns", instance="AnotherFolderSigns"}', value: 1}
+  - interval: 1m
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RepairNotScraped"}', value: 1}

@@ -51,3 +51,12 @@ func CheckCurrent(ctx context.Context, a *archive.Archive, anyRival bool) (confi
 	}
 	return s.quorum(s.rosters[0]), ctx.Err()
 }
+
+// CanAdopt is CheckCurrent before signing. It reports whether a quorum is on the folder's chain, or will come over to it.
+func CanAdopt(ctx context.Context, a *archive.Archive) (bool, error) {
+	s, err := newSurvey(ctx, a, a.Version.Charter().Roster)
+	if err != nil {
+		return false, err
+	}
+	return s.canAdopt(ctx, a, s.rosters[0]), ctx.Err()
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -14,6 +16,8 @@ const (
 	// DefaultPatience is how many epochs in a row a copy must go unserved before it is
 	// replaced. A reboot across the end of an epoch fails two.
 	DefaultPatience = 3
+	// DefaultLongPatience takes its place for a copy whose item has plan.MinPresent others.
+	DefaultLongPatience = 72
 	// DefaultGiveUp is how long a copy must go unserved before it is released.
 	DefaultGiveUp = 21 * 24 * time.Hour
 	// Probation is how long a provider must have passed to be established.
@@ -25,10 +29,33 @@ const (
 type Policy struct {
 	// Copies is the wanted number of copies of each item.
 	Copies int
-	// Patience replaces DefaultPatience.
+	// More, unless nil, has the items that are to have more copies than that.
+	More *Exceptions
+	// Patience replaces both DefaultPatience and DefaultLongPatience.
 	Patience uint32
+	// LongPatience replaces DefaultLongPatience, whatever Patience is.
+	LongPatience uint32
 	// GiveUp replaces DefaultGiveUp.
 	GiveUp time.Duration
+}
+
+// Exceptions has the wanted numbers of copies of some items.
+type Exceptions struct {
+	Copies map[mesh.ItemID]uint8
+	// Unknown means that they could not be read.
+	Unknown bool
+}
+
+// Wanted returns how many copies an item should have. Settings, and the note that a
+// rotation of the key leaves, are listed like items and have no bytes to copy.
+func (p Policy) Wanted(it catalog.Item) int {
+	switch {
+	case len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it)):
+		return 0
+	case p.More != nil:
+		return max(p.Copies, int(p.More.Copies[it.ID]))
+	}
+	return p.Copies
 }
 
 // Placed names one copy.
@@ -37,7 +64,7 @@ type Placed struct {
 	Provider mesh.ProviderID
 }
 
-// Health is what a verified verdict says about copies.
+// Health is what a verified verdict, and any fresh bulletin, say about copies.
 type Health struct {
 	Epoch       mesh.Epoch
 	EpochLength time.Duration         // an hour if it is 0
@@ -48,6 +75,15 @@ type Health struct {
 	Postponed    verdict.Postponed
 	// Unavailable has the copies that are not served and may be intact, with the first verdict that said so.
 	Unavailable map[Placed]mesh.Epoch
+	// Claimed has the copies that an auditor claims to be lost, and that no recheck has decided.
+	Claimed map[Placed]bool
+	// Suspect has the providers that are losing copies faster than auditors can mark them, with the
+	// first verdict that said so. None of their copies is good, though most may be intact.
+	Suspect map[mesh.ProviderID]mesh.Epoch
+	// News has what a fresh bulletin adds about providers; see [Outages.News].
+	News map[mesh.ProviderID]News
+	// Sleeps says, by provider ID, at which hours each is usually away. It may be short or nil.
+	Sleeps []plan.Hours
 	// Unreachable has the providers that verdicts have disputed for the whole patience,
 	// and that the archive cannot read from either.
 	Unreachable map[mesh.ProviderID]bool
@@ -63,12 +99,15 @@ type Health struct {
 
 // NewHealth takes a verdict's rows. A copy that is only suspect is not lost.
 func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []verdict.PlacementRow, postponed verdict.Postponed) *Health {
-	h := &Health{Epoch: epoch, Providers: providers, Lost: map[Placed]bool{}, Postponed: postponed, Unavailable: map[Placed]mesh.Epoch{}}
+	h := &Health{Epoch: epoch, Providers: providers, Lost: map[Placed]bool{}, Postponed: postponed, Unavailable: map[Placed]mesh.Epoch{}, Claimed: map[Placed]bool{}}
 	for _, row := range findings {
-		if row.Lost {
-			h.Lost[Placed{row.Item, row.Provider}] = true
-		} else if row.Unavailable {
-			h.Unavailable[Placed{row.Item, row.Provider}] = row.Since
+		switch placed := (Placed{row.Item, row.Provider}); {
+		case row.Lost:
+			h.Lost[placed] = true
+		case row.Unavailable:
+			h.Unavailable[placed] = row.Since
+		default:
+			h.Claimed[placed] = true
 		}
 	}
 	return h
@@ -99,12 +138,14 @@ func (h *Health) Usable(p mesh.ProviderID) bool { return !h.Row(p).Standing.Fail
 func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.Row(p).Unverified }
 
 // TakesCopies reports whether a provider may be given copies that an item relies on.
-func (h *Health) TakesCopies(p mesh.ProviderID) bool { return h.Usable(p) && !lapsed(h.Row(p)) }
+func (h *Health) TakesCopies(p mesh.ProviderID) bool {
+	return h.Usable(p) && !lapsed(h.Row(p)) && !h.News[p].Suspended && h.Suspect[p] == 0
+}
 
 // Vouches reports whether a provider's copies are good, unless something is known against one.
 func (h *Health) Vouches(p mesh.ProviderID) bool {
 	row := h.Row(p)
-	return h.Unaudited || row.Standing.Passes() && row.Verified() && !h.Late
+	return (h.Unaudited || row.Standing.Passes() && row.Verified() && !h.Late) && !h.News[p].Suspended && h.Suspect[p] == 0
 }
 
 // Passed returns for how many epochs verdicts have verified that a provider passes.
@@ -124,57 +165,12 @@ func (h *Health) Established(p mesh.ProviderID) bool { return h.Passed(p) >= h.E
 func (h *Health) Finished(holder catalog.Holder) bool { return h.Postponed.Due(holder.Due) <= h.Epoch }
 
 // Serves reports whether a copy that is not lost may be read.
-func (h *Health) Serves(c Placed) bool { return h.Usable(c.Provider) && h.Unavailable[c] == 0 }
+func (h *Health) Serves(c Placed) bool {
+	return h.Usable(c.Provider) && h.Unavailable[c] == 0 && !h.News[c.Provider].Suspended
+}
 
 // lapsed reports whether a provider that has had a score, and has copies to answer
 // for, has neither passed nor failed. It may be dead where the auditors cannot ask.
 func lapsed(row *verdict.ProviderRow) bool {
 	return row.Standing == verdict.Unproven && row.Runs > 0 && row.Score > 0
-}
-
-// Copies returns an item's copies with their states. None is leaving or proved.
-func (h *Health) Copies(it catalog.Item, policy Policy) []plan.Copy {
-	copies := make([]plan.Copy, len(it.Holders))
-	for i, holder := range it.Holders {
-		copies[i] = plan.Copy{Provider: holder.Provider, State: h.State(it.ID, holder, policy)}
-	}
-	return copies
-}
-
-// State classifies one copy. No other code judges a copy by a verdict.
-func (h *Health) State(id mesh.ItemID, holder catalog.Holder, policy Policy) plan.State {
-	placed, row := Placed{id, holder.Provider}, h.Row(holder.Provider)
-	unserved, patience := h.unserved(placed), cmp.Or(policy.Patience, DefaultPatience)
-	switch {
-	case h.Lost[placed]:
-		return plan.Lost
-	case unserved >= patience && unserved >= h.Epochs(cmp.Or(policy.GiveUp, DefaultGiveUp)):
-		return plan.Abandoned
-	case unserved >= patience || h.Unreachable[holder.Provider]:
-		return plan.Absent
-	case !h.Finished(holder):
-		return plan.Assigned
-	case !h.Serves(placed):
-		return plan.Failing
-	case lapsed(row):
-		return plan.Lapsed
-	case h.Vouches(holder.Provider):
-		return plan.Good
-	}
-	return plan.Unverified
-}
-
-// unserved returns for how many epochs in a row a copy is known not to have been served.
-// What may be the auditors' own fault does not count: a failure that is disputed or
-// unverified, and an unavailable copy whose holder a thin verdict missed.
-func (h *Health) unserved(c Placed) (epochs uint32) {
-	row := h.Row(c.Provider)
-	if row.ProvenFailed() && !row.Unverified {
-		epochs = row.FailedEpochs
-	}
-	missed := h.Thin && row.Unverified
-	if since := h.Unavailable[c]; since != 0 && since <= h.Epoch && !missed {
-		epochs = max(epochs, uint32(h.Epoch-since)+1)
-	}
-	return epochs
 }

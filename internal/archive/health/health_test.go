@@ -47,7 +47,7 @@ func TestTheStateOfACopy(t *testing.T) {
 		"unverified in a whole one": {row{Unverified: true}, Health{Unavailable: unavailable(998)}, 0, plan.Absent},
 	} {
 		c.h.Epoch, c.h.Providers = 1000, []row{c.row}
-		if got := c.h.State(placed.Item, catalog.Holder{Due: c.due}, Policy{}); got != c.want {
+		if got := c.h.Judge(Policy{}).Copy(&placed.Item, catalog.Holder{Due: c.due}).State; got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -48,20 +47,17 @@ func NeedOf(it catalog.Item, copies []plan.Copy, missing int) Need {
 	return need
 }
 
-// Wanted returns how many copies an item should have, if the archive wants so many of each.
-// The note that a rotation of the key leaves has no bytes to copy.
-func Wanted(it catalog.Item, copies int) int {
-	if sealed.IsNote(it) {
-		return 0
-	}
-	return copies
-}
+// Assess returns what repair would find for an item. To assess many, use a [Judge].
+func (h *Health) Assess(it catalog.Item, policy Policy) Need { return h.Judge(policy).Assess(it) }
 
 // Assess returns what repair would find for an item.
-func (h *Health) Assess(it catalog.Item, policy Policy) Need {
-	copies := h.Copies(it, policy)
-	return NeedOf(it, copies, plan.Item(copies, Wanted(it, policy.Copies)).Add)
+func (j *Judge) Assess(it catalog.Item) Need {
+	copies := j.AppendCopies(make([]plan.Copy, 0, usualCopies), it)
+	return NeedOf(it, copies, plan.Item(copies, j.Policy.Wanted(it)).Add)
 }
+
+// usualCopies is how many copies of an item are judged without allocating.
+const usualCopies = 8
 
 // A Rank says how soon an item is wanted. The least comes first.
 type Rank [3]int
@@ -69,15 +65,15 @@ type Rank [3]int
 // Compare orders ranks.
 func (r Rank) Compare(other Rank) int { return slices.Compare(r[:], other[:]) }
 
-// Rank puts first the item with fewest good copies, then fewest readable, then most missing.
-func (n Need) Rank() Rank { return Rank{n.Good, n.Readable, -n.Missing} }
+// Rank puts first the item with fewest readable copies, then fewest good, then most missing.
+func (n Need) Rank() Rank { return Rank{n.Readable, n.Good, -n.Missing} }
 
 // RepairList returns the items of v with too few good copies, by rank. v may be newer
 // than the verdict, so that what has been repaired is not listed again.
 func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
-	needs := []Need{}
+	needs, judge := []Need{}, h.Judge(policy)
 	err := v.Items(func(it catalog.Item) error {
-		if need := h.Assess(it, policy); need.Missing > 0 {
+		if need := judge.Assess(it); need.Missing > 0 {
 			need.Item.Holders = slices.Clone(it.Holders)
 			needs = append(needs, need)
 		}

@@ -29,7 +29,7 @@ func TestDroppingAPathKeepsTheOtherPathsToItsBytes(t *testing.T) {
 	f.WantNames("b c d e")
 	_, err := names.Drop(f.Archive, f.DataPath("b"), f.DataPath("a"))
 	wantError(t, err, "nor the path of an imported file")
-	if got := must(names.Drop(f.Archive, f.DataPath("b"), f.DataPath("c"), other.String())); got.Items != 2 || got.Names.Count != 4 || f.Version.Totals().Items != 0 {
+	if got := must(names.Drop(f.Archive, f.DataPath("b"), f.DataPath("c"), other.String())); got.Items != 2 || got.Names.Count != 4 || f.Totals().Items != 0 {
 		t.Errorf("%+v", got)
 	}
 	f.WantNames("")

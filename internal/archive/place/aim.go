@@ -25,13 +25,18 @@ type aim struct {
 	at func(mesh.ProviderID) bool
 	// optional marks upkeep, which the command does last and does not answer for.
 	optional bool
-	// mending marks the move of a misplaced copy. It goes only to an ideal provider, and is signed whole or not at all.
+	// mending marks the move of a misplaced copy.
+	// It goes only to an ideal provider. If the command may not read the other copies, the old one stays as a surplus.
 	mending bool
+	// recorded means that leaving comes from the moves in the settings.
+	recorded bool
+	// trimming marks the release of a surplus. It adds no copy.
+	trimming bool
 }
 
 // step returns an item's copies and what to do about them, given the holders whose copies are proved.
-func (a aim) step(h *health.Health, own *ownFindings, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {
-	copies := h.Copies(it, a.policy)
+func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {
+	copies := j.AppendCopies(make([]plan.Copy, 0, len(it.Holders)), it)
 	arrived := a.at == nil
 	for i := range copies {
 		c := &copies[i]
@@ -42,14 +47,29 @@ func (a aim) step(h *health.Health, own *ownFindings, it catalog.Item, proved []
 		c.Leaving, c.Proved = slices.Contains(a.leaving, c.Provider), slices.Contains(proved, c.Provider)
 		arrived = arrived || !c.Unwanted() && a.at(c.Provider)
 	}
-	step := plan.Item(copies, health.Wanted(it, a.policy.Copies))
-	if a.upTo > 0 && a.upTo < a.policy.Copies {
-		step.Add = plan.Item(copies, health.Wanted(it, a.upTo)).Add
+	wanted := a.policy.Wanted(it)
+	step := plan.Item(copies, wanted)
+	if a.trimming && a.policy.More != nil && a.policy.More.Unknown {
+		step = plan.Step{}
+	} else if a.trimming {
+		step.Add = 0
+	} else if a.upTo > 0 && a.upTo < a.policy.Copies {
+		step.Add = plan.Item(copies, min(wanted, a.upTo)).Add
 	}
 	if !arrived && len(copies) < catalog.MaxHolders {
 		step = plan.Step{Add: max(step.Add, 1)}
 	}
 	return copies, step
+}
+
+// step is aim.step by a verdict and the command's own findings.
+func (c *copier) step(a aim, h *health.Health, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {
+	j := c.judge.Load()
+	if j == nil || j.Health != h || j.Policy.Patience != a.policy.Patience {
+		j = h.Judge(a.policy)
+		c.judge.Store(j)
+	}
+	return a.step(j, &c.own, it, proved)
 }
 
 // owes reports whether a command would fall short if it left an item with these copies.
@@ -88,14 +108,4 @@ func (f *ownFindings) amend(c health.Placed, state plan.State) plan.State {
 		return max(state, plan.Failing)
 	}
 	return state
-}
-
-// holdersWith returns the providers of the copies that suit.
-func holdersWith(copies []plan.Copy, suits func(plan.Copy) bool) (holders []mesh.ProviderID) {
-	for _, c := range copies {
-		if suits(c) {
-			holders = append(holders, c.Provider)
-		}
-	}
-	return holders
 }

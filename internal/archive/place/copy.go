@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -31,6 +32,7 @@ var itemsPerRound = 250_000
 type Copied struct {
 	Copies   archive.Listing[transfer.Copy]   `json:"copies"`
 	Bytes    uint64                           `json:"bytes"`
+	Uploaded uint64                           `json:"uploaded"` // the bytes that the archive sent itself
 	Released uint64                           `json:"released"` // copies that were given up
 	Deferred uint64                           `json:"deferred"` // items left for later by MaxBytes
 	Failed   archive.Listing[archive.Problem] `json:"failed"`   // items that are not yet as asked
@@ -70,6 +72,9 @@ type copier struct {
 	archive  *archive.Archive
 	began    uint64                        // the newest change when the command began
 	health   atomic.Pointer[health.Health] // by the newest verdict that was asked for
+	judge    atomic.Pointer[health.Judge]  // a cache; see step
+	settings *settings.Settings            // as of this pass
+	policy   health.Policy                 // likewise
 	own      ownFindings
 	pool     *pool
 	networks map[string]string // by host
@@ -148,37 +153,78 @@ func (c *copier) runAll(ctx context.Context, tasks []task, later *[]task) error 
 	return err
 }
 
-// launch starts tasks as there is room for them, until ctx ends, and signs now
+// launch starts tasks as there is room for them, and waits for them until ctx ends. It signs now
 // and then what they have done. It leaves unpromising ones in later, unless that is nil.
+//
+// Few tasks use the archive's own line at once, while many may wait for their targets' fetches.
 func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, workers *sync.WaitGroup) error {
-	room := semaphore.NewWeighted(transfer.AtOnce(c.Parallel))
+	most := transfer.TasksAtOnce(c.Parallel, len(c.pool.inUse)+len(c.pool.idle))
+	running, line := semaphore.NewWeighted(most), semaphore.NewWeighted(transfer.AtOnce(c.Parallel))
 	for _, t := range tasks {
-		weight := transfer.Weigh(c.Parallel, t.item.Size)
-		if room.Acquire(ctx, weight) != nil {
+		if c.outOfTime() {
 			break
+		}
+		t.place = &linePlace{room: line, weight: transfer.Weigh(c.Parallel, t.item.Size)}
+		err := c.signWhile(ctx, func(ctx context.Context) error { return running.Acquire(ctx, 1) })
+		if err == nil {
+			err = c.signWhile(ctx, t.place.take)
+		}
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		end := func() { t.place.leave(); running.Release(1) }
+		if t = c.lessenByNews(t); !t.owed && !t.hasWork() {
+			end()
+			continue
 		}
 		if later != nil && c.unpromising(t) {
 			*later = append(*later, t)
-			room.Release(weight)
+			end()
 			continue
-		}
-		if !c.holdBack && c.changeIsDue() {
-			if err := c.sign(); err != nil {
-				return err
-			}
-			if c.Listed != nil && !c.DryRun {
-				c.Listed()
-			}
 		}
 		t.tries = c.admit(t, workers)
 		switch t.chosen = c.choose(t); {
 		case t.tries == 0 && t.step.Add > 0:
-			room.Release(weight)
+			end()
 		case c.DryRun: // in order, so that the plan is repeatable
 			c.run(ctx, t)
-			room.Release(weight)
+			end()
 		default:
-			workers.Go(func() { c.run(ctx, t); room.Release(weight) })
+			workers.Go(func() { c.run(ctx, t); end() })
+		}
+	}
+	return c.signWhile(ctx, func(ctx context.Context) error { return running.Acquire(ctx, most) })
+}
+
+func (c *copier) outOfTime() bool { return !c.Until.IsZero() && time.Now().After(c.Until) }
+
+// lessenByNews plans a task again if it now needs fewer copies, as when its holders have returned during a long pass.
+func (c *copier) lessenByNews(t task) task {
+	if t.by == nil || t.by == c.health.Load() {
+		return t
+	}
+	now := c.newTask(t.aim, t.item)
+	if now.step.Add >= t.step.Add {
+		return t
+	}
+	now.only, now.place = t.only, t.place
+	return now
+}
+
+// signWhile calls wait until it succeeds or ctx ends, and signs whenever a change is due. It fails only if signing does.
+func (c *copier) signWhile(ctx context.Context, wait func(context.Context) error) error {
+	for over := false; !over && ctx.Err() == nil; {
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		over = wait(brief) == nil
+		cancel()
+		if c.holdBack || !c.changeIsDue() {
+			continue
+		}
+		if err := c.sign(); err != nil {
+			return err
+		}
+		if c.Listed != nil && !c.DryRun {
+			c.Listed()
 		}
 	}
 	return nil
@@ -239,6 +285,9 @@ func (c *copier) readNewest() (err error) {
 	if err := c.noteBasis(); err != nil {
 		return err
 	}
+	if c.settings, err = settings.Read(a.Version); err != nil {
+		return err
+	}
 	c.known, c.uploader.Secret = a.Version.Providers(), a.Secret
 	c.reader, err = transfer.NewReader(a, c.Fetcher, nil)
 	return err
@@ -265,6 +314,7 @@ func (c *copier) admit(t task, underWay *sync.WaitGroup) int {
 	}
 	if c.left/size < uint64(t.step.Add) {
 		c.mu.Unlock()
+		t.place.leave() // they may need it
 		underWay.Wait()
 		c.mu.Lock()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -24,6 +25,10 @@ type goal struct {
 	aim  aim
 	// mend lets the command move copies that could lie better than they do.
 	mend bool
+	// tidy lets it carry on recorded moves, and trim surplus copies.
+	tidy bool
+	// checked, unless nil, hears after each look at the catalog which items were short of copies.
+	checked func(short []mesh.ItemID)
 }
 
 // reach works until the newest signed version is as a goal asks, and signs what
@@ -49,27 +54,31 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	if err := c.refresh(ctx); err != nil {
 		return false, err
 	}
-	stored, err := StoredCopies(c.archive) // another command may have raised it
-	if err != nil {
-		return false, err
-	}
-	g.aim.policy.Copies = max(g.aim.policy.Copies, stored.Copies)
+	g.aim.policy.Copies = max(g.aim.policy.Copies, c.settings.Copies) // another command may have raised it
+	g.aim.policy.More = Exceptions(c.archive)
+	c.policy = g.aim.policy
+	var shortIDs []mesh.ItemID
 	todo, short, r := newBacklog(c.archive.Dir), 0, &c.report
 	defer todo.close()
 	r.Shared, r.AtNewcomers = 0, 0
 	err = g.each(func(it catalog.Item) error {
 		t := c.taskFor(g, it)
 		if g.mend {
-			r.countSpread(c.pool.spread(holdersWith(t.copies, plan.Copy.Stays), g.aim.policy.Copies))
+			r.countSpread(c.pool.spread(plan.Holders(t.copies, plan.Copy.Stays), g.aim.policy.Wanted(it)))
 		}
 		if t.owed {
-			short++
+			if short++; short <= maxShortNoted+1 {
+				shortIDs = append(shortIDs, it.ID)
+			}
 		}
 		if t.owed || t.hasWork() && !giveUp {
 			return todo.add(it.ID, t.rank())
 		}
 		return nil
 	})
+	if err == nil && g.checked != nil {
+		g.checked(shortIDs)
+	}
 	if err != nil || r.Failed.Count > 0 && short == r.Failed.Count+int(r.Deferred+r.Outdated) {
 		return false, err // what the last pass failed at is not tried twice
 	}
@@ -82,23 +91,45 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	}
 	c.changed, c.awaiting = false, 0
 	err = c.work(ctx, todo, g)
-	return c.changed && !c.DryRun, err
+	return c.changed && !c.DryRun && !c.outOfTime(), err
 }
 
-// taskFor returns the work that a goal has for an item, which may be none.
+// taskFor returns the work that a goal has for an item, which may be none. Upkeep waits while the item is short of copies.
 func (c *copier) taskFor(g goal, it catalog.Item) task {
 	t := c.newTask(g.aim, it)
+	if leaving := leavingBy(c.settings, it); g.tidy && !t.owed && len(leaving) > 0 {
+		return c.newTask(aim{policy: g.aim.policy, leaving: leaving, optional: true, recorded: true}, it)
+	}
 	if !g.mend || t.hasWork() || slices.ContainsFunc(t.copies, func(c plan.Copy) bool { return c.Stays() && c.State != plan.Good }) {
 		return t
 	}
-	request := plan.Request{Size: it.Size, Staying: holdersWith(t.copies, plan.Copy.Stays), Barred: archive.HolderIDs(it)}
-	old, misplaced := c.pool.misplaced(request, g.aim.policy.Copies)
+	staying, wanted := plan.Holders(t.copies, plan.Copy.Stays), g.aim.policy.Wanted(it)
+	if g.tidy {
+		if spared := c.pool.surplus(staying, wanted, c.TrimAll); len(spared) > 0 {
+			return c.newTask(aim{policy: g.aim.policy, leaving: spared, optional: true, trimming: true}, it)
+		}
+	}
+	if c.pool.spread(staying, wanted) == (plan.Spread{}) { // the wanted copies lie well, whatever a surplus does
+		return t
+	}
+	request := plan.Request{Size: it.Size, Staying: staying, Barred: archive.HolderIDs(it)}
+	old, misplaced := c.pool.misplaced(request, wanted)
 	if !misplaced {
 		return t
 	}
 	policy := g.aim.policy
 	policy.Copies = len(request.Staying) // so that a surplus is kept
 	return c.newTask(aim{policy: policy, leaving: []mesh.ProviderID{old}, optional: true, mending: true}, it)
+}
+
+// leavingBy returns the holders that recorded moves take an item from.
+func leavingBy(s *settings.Settings, it catalog.Item) (leaving []mesh.ProviderID) {
+	for _, h := range it.Holders {
+		if s.Leaves(h.Provider, it.ID) {
+			leaving = append(leaving, h.Provider)
+		}
+	}
+	return leaving
 }
 
 // rank puts the items with fewest good copies first, and upkeep last.

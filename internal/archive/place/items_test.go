@@ -371,6 +371,7 @@ func TestALongPlaceSignsAsItGoesSoACrashWastesLittle(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	ids := f.ImportFiles(6)
+	check(t, SetCopies(f.Archive, 1))
 	var minutes atomic.Int64
 	start, before := time.Now(), f.Version.Ref().Seq
 	f.Now = func() time.Time { return start.Add(time.Duration(minutes.Load()) * time.Minute) }
@@ -415,7 +416,7 @@ func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
 	if held(f, 2) != 3 {
 		t.Errorf("of the other command's copies, %d are left", held(f, 2))
 	}
-	if f.Version.Totals().Items != 3 || f.Version.Providers()[0].Payee != "new" {
+	if f.Totals().Items != 3 || f.Version.Providers()[0].Payee != "new" {
 		t.Errorf("the other command's changes were undone: %+v", f.Version.Totals())
 	}
 }

@@ -110,7 +110,7 @@ func TestAMoveThatAnEarlierReleaseLeftHalfDoneIsFinished(t *testing.T) {
 	f, id := withOneCopy(t)
 	move(f, "p0", by(f, late(calm())))
 	check(t, os.WriteFile(f.Path("superseded.json"), []byte(`[{"item":"`+id.String()+`","provider":0,"by":1}]`), 0o600))
-	check(t, os.Remove(f.Path(copiesFile)))
+	forgetSettings(f)
 	f.Archive = must(archive.Open(f.Dir, ""))
 	wantAfter(f, move(f, "p0", by(f, calm())), 0, 1, 0, id, 1)
 }

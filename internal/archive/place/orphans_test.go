@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -33,7 +34,7 @@ func TestNamesThatWereUploadedAndNeverListedAreDropped(t *testing.T) {
 			t.Errorf("%d of %d uploads can be pruned", len(dropped), len(orphans))
 		}
 		check(t, f.Version.Items(func(it catalog.Item) error {
-			if len(it.Holders) != 2 {
+			if len(it.Holders) != 2 && !settings.Is(it) {
 				t.Errorf("the catalog has %+v", it)
 			}
 			return nil

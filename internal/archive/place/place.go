@@ -24,23 +24,32 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 	if err := checkCopies(copies); err != nil {
 		return nil, err
 	}
-	policy, err := beginWithLastPolicy(a, copies, how.DryRun)
+	asked := health.Policy{Copies: copies}
+	if how.Unstated && a.Totals().Items == 0 {
+		asked.Copies = 0
+	}
+	policy, err := AdoptPolicy(a, asked, how.DryRun)
 	if err != nil {
 		return nil, err
 	}
+	policy.Copies = max(policy.Copies, copies)
 	c := newCopier(a, how)
-	if err = c.reach(ctx, goal{prepare: prepare, each: eachItem(a), aim: aim{policy: policy, upTo: copies}, mend: true}); err == nil {
-		err = c.offerTrials(ctx, policy, func(mesh.ProviderID) bool { return true })
+	g := goal{prepare: prepare, aim: aim{policy: policy, upTo: copies}, mend: true}
+	var judge *health.Judge
+	g.each = func(visit func(catalog.Item) error) error {
+		judge = c.health.Load().Judge(c.policy)
+		return eachMaybeShort(a, judge, visit)
+	}
+	g.checked = func(short []mesh.ItemID) {
+		if copies >= c.policy.Copies && !how.DryRun {
+			NoteChecked(a, a.Version, judge, short)
+		}
+	}
+	if err = c.reach(ctx, g); err == nil {
+		g.each = eachItem(a)
+		err = c.offerTrials(ctx, g, func(mesh.ProviderID) bool { return true })
 	}
 	return &c.report, err
-}
-
-// beginWithLastPolicy is beginCopying for a command that has no patience of its own.
-func beginWithLastPolicy(a *archive.Archive, asked int, dryRun bool) (policy health.Policy, err error) {
-	if policy.Copies, err = beginCopying(a, asked, dryRun); err == nil {
-		policy.Patience, err = lastPatience(a)
-	}
-	return policy, err
 }
 
 // PlaceWithNames is Place for all that the manifest has: it first stores the names, and
@@ -79,9 +88,9 @@ func PlaceWithNames(ctx context.Context, a *archive.Archive, copies int, how tra
 
 // Move takes items off a provider, or all that it holds if there are no IDs. It adds copies
 // until the archive's number stay without the old one, and releases that once they cover it.
-// copies is 0, or raises the number as for Place.
+// copies is 0, or raises the number as for Place. What it leaves unfinished is recorded for repair, unless how.MaxBytes stopped it.
 func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemID, copies int, how transfer.Copying) (*Copied, error) {
-	policy, err := beginWithLastPolicy(a, copies, how.DryRun)
+	policy, err := AdoptPolicy(a, health.Policy{Copies: copies}, how.DryRun)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +100,9 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 	}
 	if err == nil && !how.DryRun {
 		err = beginLeaving(a, p.ID)
+	}
+	if err == nil && !how.DryRun && how.Insist {
+		err = cancelMoves(a, how.Targets)
 	}
 	if err != nil {
 		return nil, err
@@ -119,6 +131,9 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 	c := newCopier(a, how)
 	for {
 		if err := c.reach(ctx, g); err != nil || c.awaiting == 0 || how.AwaitVerdict == nil || !how.AwaitVerdict(c.awaiting) {
+			if !how.DryRun && c.report.Deferred == 0 && (err == nil || ctx.Err() != nil) {
+				err = cmp.Or(err, recordUnfinished(a, g, p.ID, len(ids) == 0))
+			}
 			return &c.report, cmp.Or(err, ctx.Err())
 		}
 		c.report.Failed = archive.Listing[archive.Problem]{}

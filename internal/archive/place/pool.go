@@ -3,7 +3,9 @@ package place
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -34,6 +37,7 @@ type pool struct {
 
 	// These change only in fill.
 	providers []catalog.Provider
+	offers    []plan.Provider
 	holding   []bool            // by provider: whether it has copies that are known to be complete
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
@@ -52,6 +56,8 @@ type record struct {
 	strikes   int
 	busySince time.Time // zero unless it has been busy since its last success
 	out       bool
+	// fetched and unfetched count the assignments that it has finished, and those for which it needed an upload.
+	fetched, unfetched int
 }
 
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
@@ -63,7 +69,10 @@ func (c *copier) fillPool(h *health.Health) error {
 	offers := make([]plan.Provider, len(p.providers))
 	for id, host := range p.providers {
 		offer := &offers[id]
-		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Network: c.networks[hostOf(host.URL)], Passed: h.Passed(host.ID)}
+		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Network: c.networks[hostOf(host.URL)], Passed: h.Passed(host.ID), Room: plan.Unlimited}
+		if id < len(h.Sleeps) {
+			offer.Sleeps = h.Sleeps[id]
+		}
 		if host.Retired || host.Kind != catalog.Daemon {
 			continue
 		}
@@ -76,13 +85,14 @@ func (c *copier) fillPool(h *health.Health) error {
 		if c.Targets != nil && !c.Targets(host.ID) || p.struckOut(host.ID) {
 			continue
 		}
-		offer.Open, offer.Room = p.insist || h.TakesCopies(host.ID), plan.Unlimited
+		offer.Open, offer.Held = p.insist || h.TakesCopies(host.ID), held.Bytes
 		if host.Capacity > 0 {
 			offer.Room = host.Capacity - min(held.Bytes, host.Capacity)
 		}
 		// Otherwise it would get back just what a move has taken off it.
-		offer.Draining = v.ReleasedSince(host.ID, c.began)
-		offer.NoMending = !leaving[host.ID].IsZero() || !h.Vouches(host.ID)
+		offer.Draining = v.ReleasedSince(host.ID, c.began) || c.settings.Moves[settings.Move{From: host.ID}]
+		offer.Leaving = !leaving[host.ID].IsZero() || c.settings.Moves[settings.Move{From: host.ID}]
+		offer.NoMending = offer.Leaving || !h.Vouches(host.ID)
 		switch {
 		case offer.Open && held.Placements == 0:
 			p.idle = append(p.idle, host.ID)
@@ -95,9 +105,11 @@ func (c *copier) fillPool(h *health.Health) error {
 			p.onTrial = append(p.onTrial, host.ID)
 		}
 	}
+	p.offers = offers
 	source := c.Random
 	if source == nil {
-		source = rand.NewChaCha8(v.Ref().Root)
+		totals := v.Totals() // which a change of the settings leaves as they are
+		source = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, c.uploader.Basis.Chain, totals.Placements, totals.Bytes)))
 	}
 	p.chooser = plan.NewChooser(offers, h.Epochs(health.Probation), rand.New(source))
 	return nil
@@ -162,11 +174,37 @@ func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failu
 		return nil, errors.New("its last uploads failed")
 	}
 	return func(failure error) {
-		if ctx.Err() == nil && !errors.Is(failure, errSpoiled) { // otherwise the fault is on this side
+		if ctx.Err() == nil && !errors.Is(failure, errSpoiled) && !errors.Is(failure, errCannotFetch) { // otherwise the fault is not its own
 			p.judge(id, failure)
 		}
 		<-turns
 	}, nil
+}
+
+// fetches reports whether a provider is worth an assignment. An old daemon takes none, and one
+// behind a strict firewall reaches no holder.
+func (p *pool) fetches(id mesh.ProviderID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := p.recordOf(id)
+	return r.unfetched <= r.fetched
+}
+
+// noteFetch records how an assignment has ended.
+func (p *pool) noteFetch(id mesh.ProviderID, failure error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if failure == nil {
+		p.recordOf(id).fetched++
+	} else if errors.Is(failure, errCannotFetch) {
+		p.recordOf(id).unfetched++
+	}
+}
+
+func (p *pool) surplus(good []mesh.ProviderID, wanted int, always bool) []mesh.ProviderID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.chooser.Surplus(good, wanted, always)
 }
 
 func (p *pool) struckOut(id mesh.ProviderID) bool {

@@ -4,12 +4,25 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// readsPerHour is how many bytes repair may read only to permit releases. That is enough to
+// keep a small archive tidy. A large one waits for audits, and keeps its line free.
+const readsPerHour = 32 << 20
+
+// ReadAllowance returns a transfer.Copying.MayRead that allows readsPerHour.
+func ReadAllowance() func(bytes uint64) bool {
+	limiter := rate.NewLimiter(rate.Limit(readsPerHour/time.Hour.Seconds()), readsPerHour)
+	return func(bytes uint64) bool { return bytes <= readsPerHour && limiter.AllowN(time.Now(), int(bytes)) }
+}
 
 // findSettled notes which of some tasks' items have been listed as they are for the whole
 // probation. It looks only at those that have a copy to give up.
@@ -30,6 +43,7 @@ func (c *copier) findSettled(tasks []task) error {
 // prove returns the holders whose copies a release may rely on. A copy at an established
 // provider needs no reading if the command has just uploaded it, or if it has been audited
 // for the whole probation. Others are read whole, but only while that can lead to a release.
+// That includes a copy that its holder says it has fetched.
 //
 // It adds to those that are known already. The error is that of the last copy that could not be read.
 func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, known []mesh.ProviderID) (proved []mesh.ProviderID, err error) {
@@ -40,12 +54,12 @@ func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, kn
 			proved = append(proved, holder.Provider)
 		}
 	}
-	for ctx.Err() == nil {
-		copies, step := a.step(h, &c.own, it, proved)
-		if step.Prove == 0 {
+	for allowed := c.MayRead == nil || c.DryRun; ctx.Err() == nil; allowed = true {
+		copies, step := c.step(a, h, it, proved)
+		if step.Prove == 0 || !allowed && !c.MayRead(uint64(step.Prove)*it.Size) {
 			break
 		}
-		next := holdersWith(copies, func(c plan.Copy) bool { return c.CanCover() && !c.Proved })[0]
+		next := plan.Holders(copies, func(c plan.Copy) bool { return c.CanCover() && !c.Proved })[0]
 		if failure := c.readWhole(ctx, it, next); failure == nil {
 			proved = append(proved, next)
 		} else {
@@ -80,18 +94,19 @@ func (c *copier) readWhole(ctx context.Context, it catalog.Item, holder mesh.Pro
 	return fmt.Errorf("the copy at %q cannot be read whole: %w", p.Name, err)
 }
 
-// findRestored returns up to most holders of one kind whose lost copies are whole again.
-func (c *copier) findRestored(ctx context.Context, t task, kind catalog.Kind, most int) (restored []mesh.ProviderID) {
+// findRestored returns the holders whose lost copies are whole again, up to the number that a task lacks.
+func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.ProviderID) {
 	h := c.health.Load()
 	for _, held := range t.copies {
-		p := held.Provider
-		if held.State != plan.Lost || held.Leaving || c.provider(p).Kind != kind || c.DryRun || len(restored) == most {
+		if held.State != plan.Lost || held.Leaving || c.DryRun || len(restored) == t.step.Add {
 			continue
 		}
-		mayBeUp := kind == catalog.Stock || h.Usable(p) || h.Untested(p) && !c.pool.struckOut(p)
-		if mayBeUp && c.readWhole(ctx, t.item, p) == nil {
-			c.own.note(health.Placed{Item: t.item.ID, Provider: p}, true)
-			restored = append(restored, p)
+		p := c.provider(held.Provider)
+		mayBeUp := p.Kind == catalog.Stock || h.Usable(p.ID) || h.Untested(p.ID) && !c.pool.struckOut(p.ID)
+		// A daemon with a key refuses at once to serve a copy that is still lost, so this costs it one request.
+		if mayBeUp && !c.reader.Line.Silent(p.URL) && c.readWhole(ctx, t.item, p.ID) == nil {
+			c.own.note(health.Placed{Item: t.item.ID, Provider: p.ID}, true)
+			restored = append(restored, p.ID)
 		}
 	}
 	return restored

@@ -51,7 +51,7 @@ func (r *release) signIfCovered(provider string, ids []mesh.ItemID) error {
 	r.known = a.Version.Providers()
 	h := r.askVerdict()
 	for _, it := range items {
-		switch copies, step := r.aim.step(h, &r.own, it, r.proved[it.ID]); {
+		switch copies, step := r.step(r.aim, h, it, r.proved[it.ID]); {
 		case r.onlyAssigned(h, it) || plan.Covered(copies, 1):
 		case step.Prove > 0:
 			return errProofsOutdated
@@ -125,7 +125,7 @@ func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.
 			known := r.proved[t.item.ID]
 			mu.Unlock()
 			proved, err := r.prove(ctx, r.aim, t.item, nil, known)
-			if _, step := r.aim.step(h, &r.own, t.item, proved); err != nil && len(step.Release) == 0 && ctx.Err() == nil {
+			if _, step := r.step(r.aim, h, t.item, proved); err != nil && len(step.Release) == 0 && ctx.Err() == nil {
 				return r.refusal(t.item, err.Error())
 			}
 			mu.Lock()

@@ -2,35 +2,76 @@ package place
 
 import (
 	"context"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// trialEvery is how many epochs apart repair offers trial copies to one provider. It runs
+// TrialEvery is how many epochs apart repair offers extra copies to one provider. It runs
 // after every verdict, and a provider may take copies only to lose them.
-const trialEvery = 12
+const TrialEvery = 12
 
-// Repair brings every item to the archive's number of copies, worst first. policy.Copies, if
-// it is higher, becomes that number. It goes by h, unless how can ask for newer verdicts.
+// Repair brings every item to its number of copies, worst first. policy.Copies, if it is higher,
+// becomes the archive's number. It goes by h, unless how can ask for newer verdicts.
+// It then does the upkeep: recorded moves, trimming, mending and trial copies.
 //
 // If no other provider has room, it overwrites a lost or unavailable copy where it is.
 func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy health.Policy, how transfer.Copying) (_ *Copied, err error) {
-	if policy.Copies, err = beginCopying(a, policy.Copies, how.DryRun); err != nil {
+	if policy, err = AdoptPolicy(a, policy, how.DryRun); err != nil {
 		return nil, err
-	}
-	if !how.DryRun {
-		notePatience(a, policy.Patience)
 	}
 	if how.Verdict == nil {
 		how.Verdict = func() *health.Health { return h }
 	}
 	_ = mendNames(ctx, a, h, policy, how) // what it leaves unmended fails below, like any other item
 	c := newCopier(a, how)
-	if err = c.reach(ctx, goal{each: eachItem(a), aim: aim{policy: policy}, mend: true}); err == nil {
-		err = c.offerTrials(ctx, policy, func(p mesh.ProviderID) bool { return (uint64(h.Epoch)+uint64(p))%trialEvery == 0 })
+	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
+}
+
+// A Round is one piece of the service's work.
+type Round struct {
+	Policy health.Policy
+	Items  []mesh.ItemID
+	// Upkeep adds what Repair does after its repairs. That goes by the same items, and those of recorded moves.
+	Upkeep bool
+	// With Upkeep, providers whose IDs are below FillBelow get extra copies up to their plan.Quota.
+	FillBelow mesh.ProviderID
+}
+
+// RepairSome is Repair for some items. Its work does not depend on how many others there are.
+func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.Copying) (*Copied, error) {
+	c := newCopier(a, how)
+	g := goal{aim: aim{policy: r.Policy}, each: func(visit func(catalog.Item) error) error {
+		ids := slices.Clone(r.Items)
+		if r.Upkeep {
+			if err := EachMoving(a.Version, c.settings, func(_ mesh.ProviderID, id mesh.ItemID) { ids = append(ids, id) }); err != nil {
+				return err
+			}
+		}
+		return eachOf(a.Version, health.Distinct(ids), visit)
+	}}
+	if !r.Upkeep {
+		return &c.report, c.reach(ctx, g)
 	}
-	return &c.report, err
+	_ = mendNames(ctx, a, c.askVerdict(), r.Policy, how) // as in Repair
+	return &c.report, c.repairAndKeepUp(ctx, g, r.FillBelow)
+}
+
+func (c *copier) repairAndKeepUp(ctx context.Context, g goal, fillBelow mesh.ProviderID) error {
+	g.mend, g.tidy = true, true
+	if err := c.reach(ctx, g); err != nil || c.DryRun {
+		return err
+	}
+	if err := forgetFinishedMoves(c.archive); err != nil {
+		return err
+	}
+	epoch := uint64(c.health.Load().Epoch)
+	if err := c.offerTrials(ctx, g, func(p mesh.ProviderID) bool { return (epoch+uint64(p))%TrialEvery == 0 }); err != nil {
+		return err
+	}
+	return c.fillNewcomers(ctx, g, fillBelow)
 }

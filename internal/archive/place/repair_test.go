@@ -243,7 +243,7 @@ func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
 
 // canSpare reports whether a verdict would let release give up a copy, if the others are whole.
 func canSpare(h *health.Health, it catalog.Item, p mesh.ProviderID) bool {
-	copies, _ := aim{leaving: []mesh.ProviderID{p}}.step(h, new(ownFindings), it, archive.HolderIDs(it))
+	copies, _ := aim{leaving: []mesh.ProviderID{p}}.step(h.Judge(health.Policy{}), new(ownFindings), it, archive.HolderIDs(it))
 	return plan.Covered(copies, 1)
 }
 
@@ -276,7 +276,7 @@ func TestRepairOffersTrialCopiesNowAndThen(t *testing.T) {
 	f.ImportFiles(3)
 	must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
 	var offers int
-	for epoch := range mesh.Epoch(trialEvery) {
+	for epoch := range mesh.Epoch(TrialEvery) {
 		if repair(f, emptied(epoch)); held(f, 1) > 0 {
 			offers++
 			check(t, ForceRelease(f.Archive, "p1", nil))

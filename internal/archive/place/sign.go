@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -29,6 +30,8 @@ type result struct {
 	aim  aim
 	// The providers that took a new copy, whose copies are proved, and whose lost copies are whole again.
 	added, proved, restored []mesh.ProviderID
+	// awaitsAudits means that a release lacks only proofs, which the command may not get by reading.
+	awaitsAudits bool
 }
 
 // An edit is what a result changes in the newest version.
@@ -40,7 +43,7 @@ type edit struct {
 func (c *copier) changeIsDue() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.done) >= itemsPerChange || c.archive.Now().Sub(c.signed) >= timePerChange
+	return len(c.done) >= itemsPerChange || len(c.done) > 0 && c.archive.Now().Sub(c.signed) >= cmp.Or(c.SignEvery, timePerChange)
 }
 
 // sign lists the copies that are confirmed so far, and releases those that they cover.
@@ -66,14 +69,15 @@ func (c *copier) sign() error {
 	return errors.Join(err, a.Close())
 }
 
-// merge signs results into the newest version, by the newest verdict and the folder's
-// present number of copies. The caller holds the folder.
+// merge signs results into the newest version, by the newest verdict and the archive's
+// present settings. The caller holds the folder.
 func (c *copier) merge(done []result) error {
 	a, h := c.archive, c.askVerdict()
-	stored, err := StoredCopies(a)
+	stored, err := settings.Read(a.Version)
 	if err != nil {
 		return err
 	}
+	more := Exceptions(a)
 	c.mu.Lock()
 	c.known = a.Version.Providers()
 	c.mu.Unlock()
@@ -89,7 +93,10 @@ func (c *copier) merge(done []result) error {
 		} else if !listed {
 			continue
 		}
-		r.aim.policy.Copies = max(r.aim.policy.Copies, stored.Copies)
+		r.aim.policy.Copies, r.aim.policy.More = max(r.aim.policy.Copies, stored.Copies), more
+		if r.aim.recorded { // the move may have been cancelled meanwhile
+			r.aim.leaving = leavingBy(stored, it)
+		}
 		e := c.apply(h, it, r)
 		if len(e.added)+len(e.released) > 0 {
 			edits, items = append(edits, e), append(items, e.item)
@@ -119,14 +126,14 @@ func (c *copier) merge(done []result) error {
 func (c *copier) apply(h *health.Health, it catalog.Item, r result) edit {
 	e := edit{item: it}
 	e.item.Holders = slices.Clone(it.Holders)
-	_, step := r.aim.step(h, &c.own, e.item, r.proved)
+	_, step := c.step(r.aim, h, e.item, r.proved)
 	for _, p := range r.added {
 		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && !c.provider(p).Retired {
 			e.item.Holders, e.added = append(e.item.Holders, catalog.Holder{Provider: p}), append(e.added, p)
-			_, step = r.aim.step(h, &c.own, e.item, r.proved)
+			_, step = c.step(r.aim, h, e.item, r.proved)
 		}
 	}
-	if r.aim.mending && len(step.Release) == 0 { // a later run could not tell the old copy from a surplus
+	if r.aim.mending && len(step.Release) == 0 && !r.awaitsAudits { // the new copy would only be a surplus
 		return edit{item: it}
 	}
 	e.released = step.Release
@@ -157,6 +164,7 @@ func (c *copier) askVerdict() *health.Health {
 		h = &health.Health{Epoch: a.Epoch(), Late: VerdictIsDue(a), Unaudited: !VerdictIsDue(a)}
 	}
 	c.health.Store(h)
+	c.judge.Store(nil)
 	return h
 }
 

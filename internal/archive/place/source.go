@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -22,6 +23,10 @@ type source struct {
 	fetched  *os.File
 	err      error
 
+	// copiedTo are the providers that the task has given a copy, and uploadedTo those of them that got it from the archive.
+	copiedTo, uploadedTo []mesh.ProviderID
+	stalls               int // of targets' fetches
+
 	filesTried   int
 	holdersTried bool
 	why          []error // of each attempt
@@ -29,7 +34,10 @@ type source struct {
 
 // find makes the bytes ready. Imported files come first, unless some disk hangs.
 func (s *source) find(ctx context.Context) error {
-	for s.original == nil && s.fetched == nil && s.err == nil {
+	if err := s.task.place.take(ctx); err != nil {
+		return err
+	}
+	for !s.ready() && s.err == nil {
 		switch paths := s.copier.files[s.task.item.ID][s.filesTried:]; {
 		case !s.holdersTried && (len(paths) == 0 || transfer.HungReads.Load() > 0 && len(s.task.item.Holders) > 0):
 			s.holdersTried = true
@@ -50,6 +58,8 @@ func (s *source) find(ctx context.Context) error {
 	}
 	return s.err
 }
+
+func (s *source) ready() bool { return s.original != nil || s.fetched != nil }
 
 // spoiled reports whether the imported file in use does not have the item's bytes, or
 // no longer. If so, find moves on from it.

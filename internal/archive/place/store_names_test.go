@@ -72,8 +72,8 @@ func TestNoPartOfUnreadNamesIsDropped(t *testing.T) {
 	check(t, fetchNames(f))
 	must(names.Resolve(f.Archive, f.DataPath("thesis")))
 	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	if _, parts := f.StoredNames(); f.Version.Totals().Items != uint64(2+1+len(parts)) {
-		t.Errorf("%d items are left beside %d parts", f.Version.Totals().Items, len(parts))
+	if _, parts := f.StoredNames(); f.Totals().Items != uint64(2+1+len(parts)) {
+		t.Errorf("%d items are left beside %d parts", f.Totals().Items, len(parts))
 	}
 }
 

@@ -35,6 +35,7 @@ const (
 type task struct {
 	item   catalog.Item
 	aim    aim
+	by     *health.Health
 	copies []plan.Copy
 	step   plan.Step
 	// owed means that the command falls short unless the task succeeds.
@@ -45,11 +46,14 @@ type task struct {
 	chosen []mesh.ProviderID
 	// only, unless nil, has the providers of the new copies, in place of a choice.
 	only []mesh.ProviderID
+	// place must be held to move bytes over the archive's own line.
+	place *linePlace
 }
 
 func (c *copier) newTask(a aim, it catalog.Item) task {
-	copies, step := a.step(c.health.Load(), &c.own, it, nil)
-	return task{item: it, aim: a, copies: copies, step: step, owed: a.owes(copies, step)}
+	h := c.health.Load()
+	copies, step := c.step(a, h, it, nil)
+	return task{item: it, aim: a, by: h, copies: copies, step: step, owed: a.owes(copies, step)}
 }
 
 func (t task) hasWork() bool { return t.step.Add > 0 || t.step.Prove > 0 }
@@ -58,13 +62,13 @@ func (t task) hasWork() bool { return t.step.Add > 0 || t.step.Prove > 0 }
 // holder is worth a try when it is the last hope. So is a lost copy, which may lack only what
 // another has. A provider that is leaving is the likeliest to be down.
 func (t task) doubtful() []mesh.ProviderID {
-	return holdersWith(t.copies, func(c plan.Copy) bool { return c.Leaving || c.State > plan.Unverified })
+	return plan.Holders(t.copies, func(c plan.Copy) bool { return c.Leaving || c.State > plan.Unverified })
 }
 
 // run makes a task's copies, and proves those that a release would rely on. It decides
 // nothing about the catalog: it leaves a result for sign.
 func (c *copier) run(ctx context.Context, t task) {
-	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t, catalog.Stock, t.step.Add)}
+	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t)}
 	need := max(t.tries-len(r.restored), 0)
 	proved, unreadable := c.proveBeforeMending(ctx, t)
 	if unreadable != nil {
@@ -75,13 +79,10 @@ func (c *copier) run(ctx context.Context, t task) {
 	var rewritten []mesh.ProviderID
 	var failure error
 	if r.added, failure = c.addCopies(ctx, source, need, r.restored); len(r.added) < need {
-		// Most daemons withdraw a loss by themselves, so their copies are read only if nobody else has room.
-		whole := c.findRestored(ctx, t, catalog.Daemon, need-len(r.added))
-		r.restored, need = append(r.restored, whole...), need-len(whole)
-		rewritten = c.rewrite(ctx, source, need-len(r.added), whole)
+		rewritten = c.rewrite(ctx, source, need-len(r.added), r.restored)
 	}
 	made := slices.Concat(r.added, rewritten)
-	c.noteUploads(t, made)
+	c.noteCopies(t, made, source.uploadedTo)
 	c.count([]edit{{item: t.item, added: rewritten}}) // they are listed already
 
 	after := t.item
@@ -89,11 +90,12 @@ func (c *copier) run(ctx context.Context, t task) {
 	for _, p := range r.added {
 		after.Holders = append(after.Holders, catalog.Holder{Provider: p})
 	}
-	if unreadable == nil {
-		r.proved, unreadable = c.prove(ctx, t.aim, after, r.added, proved)
+	if unreadable == nil && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) && t.place.take(ctx) == nil {
+		r.proved, unreadable = c.prove(ctx, t.aim, after, source.uploadedTo, proved)
 	}
 	h := c.health.Load()
-	copies, step := t.aim.step(h, &c.own, after, r.proved)
+	copies, step := c.step(t.aim, h, after, r.proved)
+	r.awaitsAudits = step.Prove > 0 && unreadable == nil && ctx.Err() == nil
 	useful := len(r.added)+len(r.restored)+len(step.Release) > 0
 
 	var why string
@@ -122,20 +124,21 @@ func (c *copier) run(ctx context.Context, t task) {
 	}
 }
 
-// noteUploads reports a task's uploads, and gives back the bytes of those that it did not make.
-func (c *copier) noteUploads(t task, made []mesh.ProviderID) {
+// noteCopies reports a task's copies, and gives back the bytes of those that it did not make.
+func (c *copier) noteCopies(t task, made, uploaded []mesh.ProviderID) {
 	h := c.health.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, id := range made {
 		if c.uploads, c.uploaded = c.uploads+1, c.uploaded+t.item.Size; c.Made != nil {
-			c.Made(transfer.Copy{Item: t.item.ID, Size: t.item.Size, Provider: c.known[id].Name})
+			c.Made(transfer.Copy{Item: t.item.ID, Size: t.item.Size, Provider: c.known[id].Name, Uploaded: slices.Contains(uploaded, id)})
 		}
 		placed := health.Placed{Item: t.item.ID, Provider: id}
 		if _, holds := t.item.Holder(id); holds || h.Lost[placed] || h.Unavailable[placed] != 0 {
 			c.own.note(placed, true)
 		}
 	}
+	c.report.Uploaded += uint64(len(uploaded)) * t.item.Size
 	c.left += uint64(max(t.tries-len(made), 0)) * t.item.Size
 	c.archive.Progress(c.uploads, c.uploaded)
 }
@@ -145,12 +148,10 @@ var errNoTarget = errors.New("no other provider has room and takes uploads, of t
 // request asks for the provider of a task's next copy, given those that it has so far.
 func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 	// A copy that is being mended counts as staying, so that the new one lies apart from it too.
-	staying := holdersWith(t.copies, func(c plan.Copy) bool { return c.Stays() || t.aim.mending && c.Leaving })
-	// A copy at a newcomer would hold up a release until a verdict has verified it.
-	releases := slices.ContainsFunc(t.copies, plan.Copy.Unwanted)
+	staying := plan.Holders(t.copies, func(c plan.Copy) bool { return c.Stays() || t.aim.mending && c.Leaving })
 	return plan.Request{
 		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: slices.Concat(archive.HolderIDs(t.item), have, barred),
-		AllowNewcomer: !releases && len(have) == t.step.Add-1, Mending: t.aim.mending,
+		AllowNewcomer: plan.MayGoToNewcomer(t.copies, len(have) == t.step.Add-1), Mending: t.aim.mending, NoLeaving: t.aim.optional,
 	}
 }
 
@@ -170,12 +171,12 @@ func (c *copier) choose(t task) (chosen []mesh.ProviderID) {
 	return chosen
 }
 
-// addCopies uploads to new providers, moving on from any that fails. If only busy ones
+// addCopies copies to new providers, moving on from any that fails. If only busy ones
 // are left, it waits for those. The error says why there are fewer than need.
 func (c *copier) addCopies(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (added []mesh.ProviderID, why error) {
 	t := source.task
 	if t.only != nil && need > 0 {
-		if why = c.upload(ctx, source, t.only[0]); why != nil {
+		if why = c.copyTo(ctx, source, t.only[0]); why != nil {
 			return nil, why
 		}
 		return t.only, nil
@@ -202,7 +203,7 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 			busy, pause = nil, min(2*pause, longestPause)
 			continue
 		}
-		err := c.upload(ctx, source, target)
+		err := c.copyTo(ctx, source, target)
 		if err == nil {
 			added = append(added, target)
 			continue
@@ -225,7 +226,7 @@ func (c *copier) rewrite(ctx context.Context, source *source, need int, restored
 		p := held.Provider
 		up := (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
 		gone := held.State.Gone() && !held.Leaving && !slices.Contains(restored, p)
-		if len(rewritten) < need && gone && up && source.task.owed && c.upload(ctx, source, p) == nil {
+		if len(rewritten) < need && gone && up && source.task.owed && c.copyTo(ctx, source, p) == nil {
 			rewritten = append(rewritten, p)
 		}
 	}
@@ -235,11 +236,8 @@ func (c *copier) rewrite(ctx context.Context, source *source, need int, restored
 // errSpoiled means that an upload failed through no fault of the provider.
 var errSpoiled = errors.New("the imported file changed or failed during the upload")
 
-// upload stores a source's item at a provider.
+// upload sends a source's item to a provider, over the archive's own line.
 func (c *copier) upload(ctx context.Context, source *source, target mesh.ProviderID) error {
-	if c.DryRun {
-		return nil
-	}
 	for {
 		if err := c.tryUpload(ctx, source, c.provider(target)); !errors.Is(err, errSpoiled) {
 			return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -23,21 +22,61 @@ const trialsInView = 16
 // so no item rests on them. due says whose turn it is.
 //
 // A new provider gets them too, of items that it could mend. Mending waits until it has passed.
-func (c *copier) offerTrials(ctx context.Context, policy health.Policy, due func(mesh.ProviderID) bool) error {
+func (c *copier) offerTrials(ctx context.Context, g goal, due func(mesh.ProviderID) bool) error {
 	if c.DryRun {
 		return nil
 	}
 	failed := slices.DeleteFunc(slices.Clone(c.pool.onTrial), func(p mesh.ProviderID) bool { return !due(p) })
-	err := c.giveTrials(ctx, policy, failed, func(mesh.ProviderID, []mesh.ProviderID) bool { return true })
+	enough := func(_ mesh.ProviderID, got catalog.Holdings) bool { return got.Placements >= trialCopies }
+	err := c.giveExtras(ctx, g, extras{failed, func(mesh.ProviderID, catalog.Item) bool { return true }, enough})
 	if err != nil || c.report.Shared == 0 {
 		return err
 	}
-	return c.giveTrials(ctx, policy, c.pool.unused, c.pool.wouldSpread)
+	spreads := func(p mesh.ProviderID, it catalog.Item) bool { return c.pool.wouldSpread(p, archive.HolderIDs(it)) }
+	return c.giveExtras(ctx, g, extras{c.pool.unused, spreads, enough})
 }
 
-// giveTrials gives up to trialCopies to each of some providers, if it answers. suits says whether one may join an item's holders.
-func (c *copier) giveTrials(ctx context.Context, policy health.Policy, to []mesh.ProviderID, suits func(mesh.ProviderID, []mesh.ProviderID) bool) error {
-	waiting := c.answering(ctx, slices.DeleteFunc(slices.Clone(to), c.pool.struckOut))
+// fillNewcomers gives extra copies to the providers below an ID that hold less than their quota. One
+// that has never held any gets trialCopies. No item gets more than one, and each saves a later repair.
+func (c *copier) fillNewcomers(ctx context.Context, g goal, below mesh.ProviderID) error {
+	if below == 0 {
+		return nil
+	}
+	if err := c.refresh(ctx); err != nil {
+		return err
+	}
+	totals, offers := c.archive.Version.Totals(), c.pool.offers
+	if len(c.pool.inUse) == 0 {
+		return nil
+	}
+	wantedShare := min(float64(totals.Items)*float64(c.policy.Copies)/float64(totals.Placements), 1)
+	mean := uint64(wantedShare * float64(totals.Bytes) / float64(len(c.pool.inUse)))
+	enough := func(p mesh.ProviderID, got catalog.Holdings) bool {
+		offer := offers[p]
+		if offer.Held == 0 {
+			return got.Placements >= trialCopies
+		}
+		halfFull := offer.Room != plan.Unlimited && offer.Held+2*got.Bytes >= offer.Room
+		return halfFull || offer.Held+got.Bytes >= plan.Quota(mean, offer.Passed) || got.Placements >= trialCopies
+	}
+	filling := slices.DeleteFunc(slices.Clone(c.pool.inUse), func(p mesh.ProviderID) bool {
+		return offers[p].NoMending || offers[p].Draining || enough(p, catalog.Holdings{})
+	})
+	to := slices.DeleteFunc(append(filling, c.pool.unused...), func(p mesh.ProviderID) bool { return p >= below })
+	hasNoSurplus := func(_ mesh.ProviderID, it catalog.Item) bool { return len(it.Holders) <= c.policy.Wanted(it) }
+	return c.giveExtras(ctx, g, extras{to, hasNoSurplus, enough})
+}
+
+// extras says who is to get copies beyond those that items need.
+type extras struct {
+	to     []mesh.ProviderID
+	suits  func(mesh.ProviderID, catalog.Item) bool
+	enough func(p mesh.ProviderID, got catalog.Holdings) bool
+}
+
+// giveExtras gives copies of a goal's items to those of the providers that answer.
+func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
+	waiting := c.answering(ctx, slices.DeleteFunc(slices.Clone(e.to), c.pool.struckOut))
 	if len(waiting) == 0 {
 		return nil
 	}
@@ -45,32 +84,32 @@ func (c *copier) giveTrials(ctx context.Context, policy health.Policy, to []mesh
 		return err
 	}
 	var tasks []task
-	given, bytes, enough := map[mesh.ProviderID]int{}, map[mesh.ProviderID]uint64{}, errors.New("every provider has enough")
-	err := c.reader.Version.Items(func(it catalog.Item) error {
+	given, errEnough := map[mesh.ProviderID]catalog.Holdings{}, errors.New("every provider has enough")
+	err := g.each(func(it catalog.Item) error {
 		if len(waiting) == 0 {
-			return enough
+			return errEnough
 		}
-		holders := archive.HolderIDs(it)
-		turn := slices.IndexFunc(waiting[:min(len(waiting), trialsInView)], func(p mesh.ProviderID) bool { return suits(p, holders) })
+		turn := slices.IndexFunc(waiting[:min(len(waiting), trialsInView)], func(p mesh.ProviderID) bool { return e.suits(p, it) })
 		if turn < 0 {
 			return nil
 		}
 		p := waiting[turn]
 		it.Holders = slices.Clone(it.Holders)
-		t := c.newTask(aim{policy: policy, at: func(id mesh.ProviderID) bool { return id == p }, optional: true}, it)
-		capacity := c.provider(p).Capacity
-		if it.Size == 0 || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || capacity > 0 && bytes[p]+it.Size > capacity {
+		t := c.newTask(aim{policy: c.policy, at: func(id mesh.ProviderID) bool { return id == p }, optional: true}, it)
+		_, holds := it.Holder(p)
+		got := catalog.Holdings{Placements: given[p].Placements + 1, Bytes: given[p].Bytes + it.Size}
+		if it.Size == 0 || holds || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || got.Bytes > c.pool.offers[p].Room {
 			return nil
 		}
-		t.only, bytes[p] = []mesh.ProviderID{p}, bytes[p]+it.Size
+		t.only, given[p] = []mesh.ProviderID{p}, got
 		tasks = append(tasks, t)
 		waiting = slices.Delete(waiting, turn, turn+1)
-		if given[p]++; given[p] < trialCopies {
+		if !e.enough(p, got) {
 			waiting = append(waiting, p) // in turn, so that a small catalog is shared
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, enough) {
+	if err != nil && !errors.Is(err, errEnough) {
 		return err
 	}
 	return c.round(ctx, tasks)

@@ -59,7 +59,8 @@ func TestAnItemThatRestsOnALapsedPassGetsACopyThatIsAudited(t *testing.T) {
 	if needs := must(health.RepairList(f.Version, h, health.Policy{})); len(needs) != 1 || needs[0].Good != 0 || needs[0].Missing != 1 {
 		t.Errorf("the list is %+v", needs)
 	}
-	if census := must(h.Census(f.Version, health.Policy{})); census.ByGood != [3]uint64{1, 0, 0} {
+	var census health.Census
+	if check(t, census.Update(f.Store, f.Version, h.Judge(health.Policy{}))); census.ByGood != [6]int64{1} {
 		t.Errorf("the census is %+v", census)
 	}
 	if got := must(Repair(t.Context(), f.Archive, h, health.Policy{}, f.How)); got.Failed.Count != 0 || !slices.Equal(archive.HolderIDs(f.Item(id)), []mesh.ProviderID{0, 2}) {

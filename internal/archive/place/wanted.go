@@ -1,28 +1,30 @@
 package place
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
 const (
-	// copiesFile has the number of copies that the archive wants of each item.
-	copiesFile = "copies.json"
-	// patienceFile has the patience of the last repair, so that other commands give up on no provider sooner.
+	// patienceFile is where earlier releases noted the patience of the last repair. It moves into the settings.
 	patienceFile = "patience.json"
 	// DefaultCopies is the number of copies in an archive that has never stated one.
-	DefaultCopies = 3
+	// See journal/choosing-the-defaults.md.
+	DefaultCopies = 4
 )
 
-// ErrCopiesUnknown means that the folder has no number of copies, and the catalog does not show one.
-var ErrCopiesUnknown = errors.New("the archive's folder does not say how many copies to keep")
+// ErrCopiesUnknown means that the settings have no number of copies, and the items do not show one.
+var ErrCopiesUnknown = errors.New("the archive has not said how many copies to keep")
 
 // Wanted is the number of copies that the archive keeps of each item. The catalog cannot
 // stand in for it: three holders may be three wanted, or two with one half moved.
@@ -32,16 +34,43 @@ type Wanted struct {
 	Inferred bool `json:"inferred,omitempty"`
 }
 
-// StoredCopies returns the folder's number, which is 0 if it has none.
-func StoredCopies(a *archive.Archive) (w Wanted, err error) {
-	found, err := a.ReadNote(copiesFile, &w)
-	if found {
-		err = checkCopies(w.Copies)
+// StoredCopies returns the number in the archive's settings, which is 0 if they have none.
+func StoredCopies(a *archive.Archive) (Wanted, error) {
+	s, err := settings.Read(a.Version)
+	return Wanted{s.Copies, s.Inferred}, err
+}
+
+// UsualCopies returns how many copies place makes if it is given no number. A mesh with too few daemons for DefaultCopies gets one less.
+func UsualCopies(a *archive.Archive) (int, error) {
+	w, err := WantedCopies(a, 0)
+	if errors.Is(err, ErrCopiesUnknown) {
+		err = nil
 	}
-	if err != nil {
-		return Wanted{}, fmt.Errorf("%w; 'auditmesh archive place --copies N --fewer' writes %s anew", err, copiesFile)
+	daemons := 0
+	for _, p := range a.Version.Providers() {
+		if p.Kind == catalog.Daemon && !p.Retired {
+			daemons++
+		}
 	}
-	return w, nil
+	switch {
+	case !w.Inferred:
+		return w.Copies, err
+	case w.Copies == 0 && daemons >= DefaultCopies: // an archive that has copies is not raised to it unasked
+		return DefaultCopies, err
+	}
+	return max(w.Copies, DefaultCopies-1), err
+}
+
+// editSettings takes the folder, and signs the change that edit makes to the settings, if it makes any.
+func editSettings(a *archive.Archive, edit func(*settings.Settings) error) error {
+	if err := a.Begin(); err != nil {
+		return errors.Join(err, a.Close())
+	}
+	d, changed, err := settings.Edit(a.Version, edit)
+	if changed {
+		err = a.Commit(d)
+	}
+	return errors.Join(err, a.Close())
 }
 
 // SetCopies stores a number, even one that is lower than before.
@@ -49,11 +78,10 @@ func SetCopies(a *archive.Archive, copies int) error {
 	if err := checkCopies(copies); err != nil {
 		return err
 	}
-	err := a.Begin()
-	if err == nil {
-		err = a.WriteNote(copiesFile, Wanted{Copies: copies})
-	}
-	return errors.Join(err, a.Close())
+	return editSettings(a, func(s *settings.Settings) error {
+		s.Copies, s.Inferred = copies, false
+		return nil
+	})
 }
 
 // ForgetInferredCopies removes a number that nobody stated, after an inventory has changed
@@ -62,14 +90,19 @@ func ForgetInferredCopies(a *archive.Archive) error {
 	if w, err := StoredCopies(a); err != nil || !w.Inferred {
 		return err
 	}
-	return a.RemoveNote(copiesFile)
+	return editSettings(a, func(s *settings.Settings) error {
+		if s.Inferred {
+			s.Copies = 0
+		}
+		return nil
+	})
 }
 
 // WantedCopies returns the number of copies to keep, once a command has asked for some, or
 // for 0 if it names no number. Asking never lowers the number.
 //
-// A folder has none if an earlier release or recover made it. The number then comes from the
-// catalog. With ErrCopiesUnknown, it is what most items list, and some would lose copies by it.
+// A catalog has none if an earlier release or only inventories made it. The number then comes from its
+// items. With ErrCopiesUnknown, it is what most items list, and some would lose copies by it.
 func WantedCopies(a *archive.Archive, asked int) (Wanted, error) {
 	w, err := StoredCopies(a)
 	if err == nil && w.Copies == 0 {
@@ -104,25 +137,43 @@ func copiesInCatalog(a *archive.Archive, asked int) (int, error) {
 	return usual, nil
 }
 
-// beginCopying checks that changes can be signed, stores the number of copies that a command
-// leaves in force, and returns it. A dry run needs neither lock nor key, and stores nothing.
-func beginCopying(a *archive.Archive, asked int, dryRun bool) (copies int, err error) {
-	if asked != 0 {
-		if err := checkCopies(asked); err != nil {
-			return 0, err
+// AdoptPolicy returns the policy that a command works by, given what it asks for. It stores a number
+// of copies that is higher than before, and a patience that is longer than the default. A shorter
+// patience holds only for this command, and takes back a stored one.
+//
+// It also checks that changes can be signed. A dry run needs neither lock nor key, and stores nothing.
+func AdoptPolicy(a *archive.Archive, asked health.Policy, dryRun bool) (health.Policy, error) {
+	if asked.Copies != 0 {
+		if err := checkCopies(asked.Copies); err != nil {
+			return asked, err
 		}
 	}
-	if !dryRun {
-		if err := a.Begin(); err != nil {
-			return 0, errors.Join(err, a.Close())
-		}
-		defer func() { err = errors.Join(err, a.Close()) }()
+	policy := asked
+	adopt := func(s *settings.Settings) error {
+		w, errCopies := WantedCopies(a, asked.Copies)
+		stored, errPatience := lastPatience(a)
+		policy.Copies, policy.Patience = w.Copies, cmp.Or(asked.Patience, stored)
+		s.Copies, s.Inferred, s.Patience = w.Copies, w.Inferred, longerThanDefault(policy.Patience)
+		return cmp.Or(errCopies, errPatience)
 	}
-	w, err := WantedCopies(a, asked)
-	if stored, _ := StoredCopies(a); err == nil && !dryRun && w.Copies > 0 && w != stored {
-		err = a.WriteNote(copiesFile, w)
+	if dryRun {
+		err := adopt(new(settings.Settings))
+		return policy, err
 	}
-	return w.Copies, err
+	if err := editSettings(a, adopt); err != nil {
+		return policy, err
+	}
+	return policy, archive.IgnoreAbsent(os.Remove(a.Path(patienceFile)))
+}
+
+// PolicyToJudge is AdoptPolicy for a look that changes nothing, with the numbers of folders.
+// If the archive has no number, the one that most items list will do for that.
+func PolicyToJudge(a *archive.Archive, asked health.Policy) (health.Policy, error) {
+	policy, err := AdoptPolicy(a, asked, true)
+	if policy.More = Exceptions(a); errors.Is(err, ErrCopiesUnknown) {
+		err = nil
+	}
+	return policy, err
 }
 
 func checkCopies(copies int) error {
@@ -132,15 +183,18 @@ func checkCopies(copies int) error {
 	return nil
 }
 
-// notePatience tells later commands with what patience the archive is being repaired.
-func notePatience(a *archive.Archive, epochs uint32) {
-	if was, err := lastPatience(a); err != nil || was != max(epochs, health.DefaultPatience) {
-		_ = a.WriteNote(patienceFile, epochs) // a full disk must not stop a repair here
+// lastPatience returns the archive's stored patience, or 0 for the defaults.
+func lastPatience(a *archive.Archive) (uint32, error) {
+	s, err := settings.Read(a.Version)
+	if err == nil && s.Patience == 0 {
+		_, err = a.ReadNote(patienceFile, &s.Patience)
 	}
+	return longerThanDefault(s.Patience), err
 }
 
-// lastPatience returns the last repair's patience, or the default if that is longer.
-func lastPatience(a *archive.Archive) (epochs uint32, err error) {
-	_, err = a.ReadNote(patienceFile, &epochs)
-	return max(epochs, health.DefaultPatience), err
+func longerThanDefault(patience uint32) uint32 {
+	if patience <= health.DefaultPatience {
+		return 0
+	}
+	return patience
 }

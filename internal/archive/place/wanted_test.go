@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -34,14 +36,14 @@ func TestAFolderWithNoNumberOfCopiesTakesItFromTheCatalogOrAsks(t *testing.T) {
 			}
 		}
 		must(f.ImportInventory(t.Context(), strings.NewReader(rows.String()), archive.Inventory{}))
-		_, err := beginCopying(f.Archive, c.asked, false)
+		_, err := AdoptPolicy(f.Archive, health.Policy{Copies: c.asked}, false)
 		if got := must(StoredCopies(f.Archive)).Copies; got != c.want || errors.Is(err, ErrCopiesUnknown) != (c.want == 0) {
 			t.Errorf("%+v: stored %d, with %v", c, got, err)
 		}
 	}
 }
 
-func TestTheNumberOfCopiesOutlivesTheFolder(t *testing.T) {
+func TestACatalogOfAnEarlierReleaseTakesItsNumberFromTheStoredNames(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(4)
@@ -49,7 +51,7 @@ func TestTheNumberOfCopiesOutlivesTheFolder(t *testing.T) {
 	for _, name := range []string{"p0", "p1", "p2"} { // one item with more holders does not raise it
 		listAt(f, name, mesh.ItemID{1})
 	}
-	check(t, os.Remove(f.Path(copiesFile)))
+	forgetSettings(f)
 	if got, err := WantedCopies(f.Archive, 0); got.Copies != 2 || err != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -88,28 +90,28 @@ func TestAnInventoryCanChangeOnlyANumberThatNobodyStated(t *testing.T) {
 	for asked, want := range map[int]int{0: 2, 1: 1} {
 		f := archivetest.NewFixture(t, 2)
 		listAt(f, "p0", mesh.ItemID{1})
-		must(beginCopying(f.Archive, asked, false))
+		must(AdoptPolicy(f.Archive, health.Policy{Copies: asked}, false))
 		listAt(f, "p1", mesh.ItemID{1})
 		check(t, ForgetInferredCopies(f.Archive))
-		if got := must(beginCopying(f.Archive, 0, false)); got != want {
+		if got := must(AdoptPolicy(f.Archive, health.Policy{}, false)).Copies; got != want {
 			t.Errorf("after asking for %d, the number is %d", asked, got)
 		}
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-half-done-move-raises-copies.md.
-//
-// Known issue (delay): A folder from `recover` counts the copies of an absent provider when it takes its number of
-// copies from the catalog. If that provider held most items, `repair` then gives every item a copy too many.
-// To avoid it: After `recover`, run `archive place --copies N --fewer` before `repair`.
-func TestKnownBugAnAbsentProviderRaisesTheNumberOfARecoveredFolder(t *testing.T) {
+// forgetSettings makes the catalog one that an earlier release could have signed.
+func forgetSettings(f *archivetest.Fixture) {
+	check(f.T, editSettings(f.Archive, func(s *settings.Settings) error { *s = settings.Settings{}; return nil }))
+}
+
+func TestAFolderWithOnlyTheCatalogHasTheNumberOfCopiesWhoeverIsAbsent(t *testing.T) {
 	t.Parallel()
 	f, id := withOneCopy(t)
 	absent := archivetest.NewHealth(9, 0, 0, 0)
-	wantAfter(f, repair(f, absent), 1, 0, 0, id, 0, 1)
-	check(t, os.Remove(f.Path(copiesFile)))
-	if repair(f, absent); must(StoredCopies(f.Archive)).Copies != 2 {
-		t.Fatal("the known bug did not show")
+	wantAfter(f, must(Repair(t.Context(), f.Archive, absent, health.Policy{Patience: 5}, f.How)), 1, 0, 0, id, 0, 1)
+	dir := t.TempDir()
+	check(t, os.CopyFS(filepath.Join(dir, archive.CatalogDir), os.DirFS(f.Path(archive.CatalogDir))))
+	if got := must(AdoptPolicy(must(archive.Open(dir, "")), health.Policy{}, true)); got != (health.Policy{Copies: 1, Patience: 5}) {
+		t.Errorf("it works by %+v", got)
 	}
-	t.Skip("known bug: the archive wanted one copy, and now keeps two")
 }

@@ -23,8 +23,14 @@ type Provider struct {
 	// Open means that it may be given copies, and Room is how many more bytes it offers.
 	Open bool
 	Room uint64
+	// Held is how many bytes it has.
+	Held uint64
+	// Sleeps has the hours of the day at which it is usually away.
+	Sleeps Hours
 	// Draining marks one that another command is emptying. Others are preferred.
 	Draining bool
+	// Leaving marks one that the archive has asked to give up copies, now or lately.
+	Leaving bool
 	// NoMending marks one that no misplaced copy may move to.
 	NoMending bool
 }
@@ -40,13 +46,16 @@ type Request struct {
 	AllowNewcomer bool
 	// Mending asks for no provider at all, unless one meets every preference and allows mending.
 	Mending bool
+	// NoLeaving asks for no provider at all, rather than one that is leaving.
+	NoLeaving bool
 }
 
 // A Chooser picks providers for new copies. Among those with room it prefers, in this order:
 //
 //  1. those that share a payee or a network with the fewest staying copies;
 //  2. those that are not draining;
-//  3. those that have passed longest, unless the copy is the item's one at a newcomer.
+//  3. those that have passed longest, unless the copy is the item's one at a newcomer;
+//  4. those that do not sleep at the same hours as the holder of a staying copy.
 //
 // Among equals it picks at random, weighted by room. The weight is capped at the median,
 // because capacity is only a provider's word. It goes through the providers like a
@@ -60,7 +69,8 @@ type Chooser struct {
 	probation uint32
 	median    uint64
 	deck      []mesh.ProviderID
-	next      int // in deck
+	next      int  // in deck
+	short     bool // whether the whole mesh is short of room
 }
 
 type seat struct {
@@ -76,12 +86,14 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 	payees, networks := map[string]int32{}, map[string]int32{}
 	var rooms []uint64
 	var longest uint32
+	var held, room float64
 	for id, p := range providers {
 		c.seats[id] = seat{Provider: p, payee: number(payees, p.Payee), network: number(networks, p.Network)}
 		if !p.Open {
 			continue
 		}
 		c.deck = append(c.deck, mesh.ProviderID(id))
+		held, room = held+float64(p.Held), room+float64(p.Room)
 		if p.Room > 0 {
 			longest = max(longest, p.Passed)
 		}
@@ -102,6 +114,7 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 			c.seats[id].tier++
 		}
 	}
+	c.short = shortOfRoom(held, room)
 	c.shuffle()
 	return c
 }
@@ -124,6 +137,8 @@ func (c *Chooser) shuffle() {
 type flaw uint32
 
 const (
+	flawSleeps   flaw = 1
+	flawTier     flaw = 1 << 1 // for each
 	flawDraining flaw = 1 << 8 // above any tier
 	flawShared   flaw = 1 << 9 // for each payee or network
 	unfit        flaw = math.MaxUint32
@@ -131,12 +146,15 @@ const (
 
 func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
 	s := &c.seats[id]
-	if !s.Open || s.Room < r.Size || r.Mending && s.NoMending || slices.Contains(r.Barred, id) {
+	if !s.Open || s.Room < r.Size || r.Mending && s.NoMending || r.NoLeaving && s.Leaving || slices.Contains(r.Barred, id) {
 		return unfit
 	}
 	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining))
 	if !r.AllowNewcomer {
-		f += flaw(s.tier)
+		f += flawTier * flaw(s.tier)
+	}
+	if s.Sleeps != 0 && slices.ContainsFunc(r.Staying, func(p mesh.ProviderID) bool { return c.seats[p].Sleeps&s.Sleeps != 0 }) {
+		f += flawSleeps
 	}
 	return f
 }
@@ -221,4 +239,11 @@ func (c *Chooser) Refused(id mesh.ProviderID, size uint64) {
 }
 
 // Close stops a provider from being chosen.
-func (c *Chooser) Close(id mesh.ProviderID) { c.seats[id].Open = false }
+func (c *Chooser) Close(id mesh.ProviderID) { c.SetOpen(id, false) }
+
+// SetOpen closes a provider, or opens it again. One that was not open when the Chooser was made is never chosen.
+func (c *Chooser) SetOpen(id mesh.ProviderID, open bool) {
+	if int(id) < len(c.seats) {
+		c.seats[id].Open = open
+	}
+}

@@ -13,6 +13,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -24,12 +26,13 @@ type State uint8
 const (
 	// Good means that the newest verdict verified the holder as passing, and has nothing against the copy.
 	Good State = iota
-	// Unverified means that nothing is known against the copy, and nothing recent for it.
-	// Its holder is new, or the verdict is late or did not verify the holder.
+	// Unverified means that nothing is proved against the copy, and nothing recent for it. Its holder is
+	// new, or the verdict is late or did not verify the holder, or one auditor claims that it is lost.
 	Unverified
 	// Assigned means that the holder still has time to get the copy.
 	Assigned
-	// Failing means that the copy is not served just now, which may be a reboot.
+	// Failing means that the copy may not be served just now: its holder has failed or is
+	// suspended, which may be a reboot.
 	Failing
 	// Lapsed means that the holder used to pass, and auditors can no longer ask it.
 	Lapsed
@@ -50,10 +53,31 @@ func (s State) String() string { return stateNames[s] }
 // Gone reports whether a copy in this state needs a replacement.
 func (s State) Gone() bool { return s >= Absent }
 
+// An Outage says for how long a Failing copy is known not to have been served.
+type Outage uint8
+
+// The outages. What liars alone could have said is NoOutage.
+const (
+	NoOutage    Outage = iota
+	BriefOutage        // it may be a reboot
+	LongOutage
+)
+
+// An item waits longer for a missing copy the more others it has. These are the two lower steps.
+const (
+	// MinServed copies should be served at every moment.
+	MinServed = 2
+	// MinPresent copies should not be Absent. Further ones are waited for while they are Awaited.
+	MinPresent = 3
+)
+
 // A Copy is one listed copy of an item.
 type Copy struct {
 	Provider mesh.ProviderID
 	State    State
+	Outage   Outage
+	// Awaited marks an Absent copy whose holder is still likely to return.
+	Awaited bool
 	// Leaving marks a copy that a command was asked to give up.
 	Leaving bool
 	// Proved means that the archive has just read the copy whole, or that it has been
@@ -106,9 +130,9 @@ type Step struct {
 }
 
 // Item returns the step that brings an item closer to the wanted number of copies.
-// A surplus of sound copies is left alone.
+// A surplus of sound copies is left alone; see [Chooser.Surplus].
 func Item(copies []Copy, wanted int) Step {
-	var staying, doubtful, lapsed, good, proved int
+	var staying, awaited, doubtful, lapsed, good, proved int
 	var unwanted []mesh.ProviderID
 	leaving := false
 	for _, c := range copies {
@@ -122,14 +146,19 @@ func Item(copies []Copy, wanted int) Step {
 			lapsed += count(c.State == Lapsed)
 			good += count(c.CanCover())
 			proved += count(c.CanCover() && c.Proved)
+		case c.Awaited:
+			awaited++
 		}
 	}
-	if leaving { // a move could not finish on doubtful copies
-		staying -= doubtful
+	if leaving { // a move could not finish on doubtful or absent copies
+		staying, awaited = staying-doubtful, 0
 	}
-	step := Step{Add: max(wanted-staying, 0)}
+	step := Step{Add: max(wanted-staying-awaited, min(wanted, MinPresent)-staying, 0)}
 	if lapsed > 0 && lapsed == staying && !leaving { // no item may rest only on copies that nobody audits
 		step.Add = max(step.Add, 1)
+	}
+	if left, outage := served(copies); left+step.Add == 1 && outage && wanted >= MinServed { // it is down to its last copy
+		step.Add++
 	}
 	step.Add = min(step.Add, catalog.MaxHolders-len(copies))
 	switch needed := max(wanted, 1); {
@@ -140,6 +169,40 @@ func Item(copies []Copy, wanted int) Step {
 		step.Prove = needed - proved
 	}
 	return step
+}
+
+// served counts the copies that are not known to be down or gone. It also reports whether
+// others have an outage that a single reboot cannot explain.
+func served(copies []Copy) (left int, outage bool) {
+	var brief, long int
+	for _, c := range copies {
+		switch {
+		case c.State == Failing && c.Outage == LongOutage:
+			long++
+		case c.State == Failing && c.Outage == BriefOutage:
+			brief++
+		case !c.State.Gone():
+			left++
+		}
+	}
+	return left, long > 0 || brief > 1
+}
+
+// MayGoToNewcomer reports whether an item's new copy may go to a provider on probation. Only the last
+// of a step may, and not if a release waits for it, or if an outage has left the item one copy.
+func MayGoToNewcomer(copies []Copy, last bool) bool {
+	left, outage := served(copies)
+	return last && !slices.ContainsFunc(copies, Copy.Unwanted) && (left != 1 || !outage)
+}
+
+// Holders returns the providers of the copies that suit.
+func Holders(copies []Copy, suits func(Copy) bool) (holders []mesh.ProviderID) {
+	for _, c := range copies {
+		if suits(c) {
+			holders = append(slices.Grow(holders, len(copies)-len(holders)), c.Provider)
+		}
+	}
+	return holders
 }
 
 func count(is bool) int {

@@ -3,12 +3,14 @@ package plan
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // copiesOf reads one copy from each word: a state's name, after "-" if it is leaving or "+" if it is proved.
+// "brief" and "long" are failing with such an outage, and "awaited" is absent.
 func copiesOf(words ...string) (copies []Copy) {
 	for i, word := range words {
 		c := Copy{Provider: mesh.ProviderID(i), Leaving: word[0] == '-', Proved: word[0] == '+'}
@@ -16,6 +18,14 @@ func copiesOf(words ...string) (copies []Copy) {
 			word = word[1:]
 		}
 		c.State = State(slices.Index(stateNames[:], word))
+		switch word {
+		case "brief":
+			c.State, c.Outage = Failing, BriefOutage
+		case "long":
+			c.State, c.Outage = Failing, LongOutage
+		case "awaited":
+			c.State, c.Awaited = Absent, true
+		}
 		copies = append(copies, c)
 	}
 	return copies
@@ -50,6 +60,29 @@ func TestTheStepForAnItem(t *testing.T) {
 	}
 }
 
+func TestTheFewerCopiesAnItemHasLeftTheSoonerItGetsAnother(t *testing.T) {
+	for words, want := range map[string]int{
+		"good good good awaited":       0,
+		"good good good absent":        1,
+		"good good awaited awaited":    1,
+		"good good long long":          0,
+		"good brief brief brief":       1,
+		"good brief":                   0,
+		"good long":                    1,
+		"good failing failing failing": 0,
+		"good assigned long long":      0,
+		"long long long long":          0,
+		"good awaited awaited awaited": 2,
+		"good good awaited":            1,
+		"good good awaited -good":      2,
+	} {
+		copies := copiesOf(strings.Fields(words)...)
+		if got := Item(copies, len(copies)).Add; got != want {
+			t.Errorf("%s: adds %d, want %d", words, got, want)
+		}
+	}
+}
+
 // Commands with any wishes take one step each, while the states change at random.
 func TestNoSequenceOfStepsGivesUpANeededCopyAndCalmEndsWithTheWantedNumber(t *testing.T) {
 	for seed := range uint64(5000) {
@@ -75,6 +108,7 @@ func TestNoSequenceOfStepsGivesUpANeededCopyAndCalmEndsWithTheWantedNumber(t *te
 			for i := range copies {
 				if copies[i].Leaving, copies[i].Proved = r.IntN(5) == 0, r.IntN(3) > 0; r.IntN(2) == 0 {
 					copies[i].State = State(r.IntN(len(stateNames)) * r.IntN(2))
+					copies[i].Outage, copies[i].Awaited = Outage(seed%3), copies[i].State == Absent && seed%2 == 1
 				}
 			}
 			apply()

@@ -10,7 +10,7 @@ import (
 type Spread struct {
 	// Shared means that two share a payee or a network, and that the item needs both.
 	Shared bool
-	// Newcomers means that more than one is at a provider on probation.
+	// Newcomers means that more than one is at a provider on probation, and that the item needs them.
 	Newcomers bool
 }
 
@@ -21,7 +21,7 @@ func (c *Chooser) Spread(staying []mesh.ProviderID, wanted int) Spread {
 		apart += count(c.shared(id, staying[:i]) == 0)
 		newcomers += count(c.seats[id].Passed < c.probation)
 	}
-	return Spread{Shared: apart < min(len(staying), wanted), Newcomers: newcomers > 1}
+	return Spread{Shared: apart < min(len(staying), wanted), Newcomers: newcomers-max(len(staying)-wanted, 0) > 1}
 }
 
 // Misplaced returns the holder of a copy that should move, so that an item which was placed

@@ -67,7 +67,7 @@ func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
 		h.Authority.Update(f.Version.Charter())
 	}
 	placeTwoCopies(f)
-	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.Version.Totals().Items != 3+2 {
+	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.Totals().Items != 3+2 {
 		t.Errorf("recovered %+v from %+v", archivetest.Entries(a), f.Version.Totals())
 	}
 	_, err = f.RecoverWith(second)

@@ -18,6 +18,8 @@ const (
 	LargeAtOnce = 8
 	smallAtOnce = 64
 	smallItem   = 1 << 20
+	// maxFetches bounds the fetches that the archive follows at once. Each costs it a request every few seconds.
+	maxFetches = 1024
 )
 
 // Copying says how new copies are made.
@@ -39,9 +41,9 @@ type Copying struct {
 	// or fails, each name counts as a network of its own.
 	Lookup func(ctx context.Context, host string) ([]netip.Addr, error)
 	// Random, unless nil, drives the choice of providers. By default the catalog's
-	// newest change seeds it, so that a dry run makes the same choices each time.
+	// totals seed it, so that a dry run makes the same choices each time.
 	Random rand.Source
-	// MaxBytes caps the bytes uploaded, unless it is 0. An item that does not fit
+	// MaxBytes caps the bytes copied, unless it is 0. An item that does not fit
 	// is left for later, and smaller ones after it still go.
 	MaxBytes uint64
 	// DryRun chooses providers, but sends and signs nothing.
@@ -52,23 +54,44 @@ type Copying struct {
 	Listed func()
 	// Parallel is how many items are copied at once. The default goes by their size.
 	Parallel int
-	// Stall is how long an upload may make no progress before the provider is
+	// Stall is how long an upload or a fetch may make no progress before the provider is
 	// given up on. The default is two minutes.
 	Stall time.Duration
+	// MayRead, unless nil, is asked before so many bytes are read only to permit a release. If it
+	// refuses, the release waits until audits have proved the other copies.
+	MayRead func(bytes uint64) bool
+	// Unstated means that the number of copies is only the default. An empty catalog does not store it.
+	Unstated bool
+	// TrimAll makes a repair release every surplus copy, even where there is room for it.
+	TrimAll bool
+	// Until, unless it is zero, is when to start no more copies.
+	Until time.Time
+	// SignEvery is how often the copies made so far are signed. The default is ten minutes.
+	SignEvery time.Duration
 	// Busy is how long a provider may say that it is busy before it is given up on. The default is 30 seconds.
 	Busy time.Duration
 }
 
-// Copy is one upload.
+// Copy is one new copy.
 type Copy struct {
 	Item     mesh.ItemID `json:"item"`
 	Size     uint64      `json:"size"`
 	Provider string      `json:"provider"`
+	// Uploaded tells Copying.Made that the archive sent the bytes itself.
+	Uploaded bool `json:"-"`
 }
 
 // AtOnce returns the room for items under way, given what the user asked for, if
 // anything, and weigh how much of it an item takes.
 func AtOnce(parallel int) int64 { return int64(cmp.Or(max(parallel, 0), smallAtOnce)) }
+
+// TasksAtOnce returns how many items may be under way, including those that providers fetch from each other.
+func TasksAtOnce(parallel, providers int) int64 {
+	if parallel > 0 {
+		return int64(parallel)
+	}
+	return int64(min(smallAtOnce+providers, maxFetches))
+}
 
 func Weigh(parallel int, size uint64) int64 {
 	if parallel <= 0 && size > smallItem {

@@ -1,0 +1,112 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// lookupCost is about how many items a scan reads in the time that finding and looking up one takes.
+const lookupCost = 16
+
+// Touched returns the items that the changes after number since edit, and those that some providers
+// hold in v. They may repeat. It reports false instead if there are so many that a scan of v is quicker.
+func Touched(store *catalog.Store, since uint64, v *catalog.Version, providers []mesh.ProviderID) (ids []mesh.ItemID, few bool, err error) {
+	const leastEditBytes = uint64(len(mesh.ItemID{}))
+	providers = slices.DeleteFunc(providers, func(p mesh.ProviderID) bool { return int(p) >= len(v.Providers()) })
+	var most uint64
+	for _, p := range providers {
+		held, err := v.Holdings(p, catalog.Eventually)
+		if err != nil {
+			return nil, false, err
+		}
+		most += held.Placements
+	}
+	for seq := since + 1; seq <= store.Head().Seq; seq++ {
+		change, err := store.Header(seq)
+		if err != nil {
+			return nil, false, err
+		}
+		most += change.ItemBytes / leastEditBytes
+	}
+	if most > v.Totals().Items/lookupCost {
+		return nil, false, nil
+	}
+	for _, p := range providers {
+		if err := v.HeldBy(p, func(held catalog.Placement) error { ids = append(ids, held.Item); return nil }); err != nil {
+			return nil, false, err
+		}
+	}
+	err = store.EditedSince(since, func(id mesh.ItemID) { ids = append(ids, id) })
+	return ids, true, err
+}
+
+// Distinct sorts IDs in place, and removes repeats.
+func Distinct(ids []mesh.ItemID) []mesh.ItemID {
+	slices.SortFunc(ids, catalog.CompareIDs)
+	return slices.Compact(ids)
+}
+
+// WithFindings returns the items of which the verdict names a copy. They may repeat.
+func (h *Health) WithFindings() (ids []mesh.ItemID) {
+	h.eachFinding(func(c Placed) { ids = append(ids, c.Item) })
+	return ids
+}
+
+// changedSince returns the providers whose copies an earlier judge gave another state, findings apart.
+func (j *Judge) changedSince(old *Judge, providers int) (changed []mesh.ProviderID) {
+	for p := range mesh.ProviderID(providers) {
+		was, is := old.standing(p).plain, j.standing(p).plain
+		// Good and unverified copies count alike, except for a release. A late verdict turns all of one into the other.
+		if was != is && max(was.State, is.State) > plan.Unverified {
+			changed = append(changed, p)
+		}
+	}
+	return changed
+}
+
+// Absences has the providers whose copies may need replacing, each with a level that rises as it gets worse.
+type Absences map[mesh.ProviderID]int
+
+// The levels after those of plan.Outage. A lapse counts in its own way, so it is neither better nor worse than the others.
+const (
+	levelAwaited = int(plan.LongOutage) + 1 + iota
+	levelGone
+	levelLapsed
+)
+
+// Absences returns the judge's.
+func (j *Judge) Absences() Absences {
+	absences := Absences{}
+	for i, s := range j.providers {
+		switch p := mesh.ProviderID(i); {
+		case s.plain.Awaited:
+			absences[p] = levelAwaited
+		case s.plain.State.Gone():
+			absences[p] = levelGone
+		case s.plain.State == plan.Lapsed:
+			absences[p] = levelLapsed
+		case s.plain.Outage != plan.NoOutage:
+			absences[p] = int(s.plain.Outage)
+		}
+	}
+	return absences
+}
+
+// WorseSince returns the providers whose absence is new or has got worse.
+func (j *Judge) WorseSince(old Absences) (worse []mesh.ProviderID) {
+	for p, level := range j.Absences() {
+		if level > old[p] || level < old[p] && old[p] == levelLapsed {
+			worse = append(worse, p)
+		}
+	}
+	return worse
+}
+
+// IsShort reports whether an item needs a copy. It is quick for the many whose copies are all served.
+func (j *Judge) IsShort(it catalog.Item) bool {
+	urgency, _, _ := new(Counts).add(j, it, 1)
+	return urgency >= Short
+}

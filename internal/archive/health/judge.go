@@ -1,0 +1,139 @@
+package health
+
+import (
+	"cmp"
+
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A Judge gives copies their states, by one Health and one Policy. No other code judges a copy.
+// It judges each provider once, so most copies cost one look into a slice. It is safe for concurrent use.
+type Judge struct {
+	Health *Health
+	Policy Policy
+
+	patience, longPatience, giveUp uint32
+	// providers is by ID. Its last entry stands for all that are newer than the verdict.
+	providers []standing
+}
+
+// A standing is what holds for all of a provider's copies.
+type standing struct {
+	plain plan.Copy // of a finished copy with no finding; its Provider is unset
+	// findings reports whether the verdict names some of its copies.
+	findings bool
+}
+
+// Judge returns a judge by h, which must not change afterwards. It takes time in proportion to the providers and findings.
+func (h *Health) Judge(policy Policy) *Judge {
+	j := &Judge{Health: h, Policy: policy, patience: cmp.Or(policy.Patience, DefaultPatience)}
+	j.longPatience = cmp.Or(policy.LongPatience, policy.Patience, DefaultLongPatience)
+	j.giveUp = max(h.Epochs(cmp.Or(policy.GiveUp, DefaultGiveUp)), j.patience)
+	known := len(h.Providers)
+	h.eachFinding(func(c Placed) { known = max(known, int(c.Provider)+1) })
+	for p := range h.News {
+		known = max(known, min(int(p)+1, catalog.MaxProviders))
+	}
+	j.providers = make([]standing, known+1)
+	for p := range j.providers {
+		j.providers[p].plain = j.judge(mesh.ProviderID(p), finding{}, true)
+	}
+	h.eachFinding(func(c Placed) { j.providers[c.Provider].findings = true })
+	return j
+}
+
+// A finding is what a verdict says of one copy. It is zero for most.
+type finding struct {
+	lost, claimed    bool
+	unavailableSince mesh.Epoch
+}
+
+func (h *Health) eachFinding(visit func(Placed)) {
+	for c := range h.Lost {
+		visit(c)
+	}
+	for c := range h.Claimed {
+		visit(c)
+	}
+	for c := range h.Unavailable {
+		visit(c)
+	}
+}
+
+func (j *Judge) standing(p mesh.ProviderID) standing {
+	return j.providers[min(int(p), len(j.providers)-1)]
+}
+
+// AppendCopies appends an item's copies with their states. None is leaving or proved.
+func (j *Judge) AppendCopies(copies []plan.Copy, it catalog.Item) []plan.Copy {
+	for _, holder := range it.Holders {
+		copies = append(copies, j.Copy(&it.ID, holder))
+	}
+	return copies
+}
+
+// Copy judges one copy.
+func (j *Judge) Copy(id *mesh.ItemID, holder catalog.Holder) plan.Copy {
+	s := j.standing(holder.Provider)
+	c := s.plain
+	if s.findings || holder.Due != 0 {
+		h, placed := j.Health, Placed{*id, holder.Provider}
+		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Unavailable[placed]}, h.Finished(holder))
+	}
+	c.Provider = holder.Provider
+	return c
+}
+
+func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
+	h := j.Health
+	unserved, news := h.unserved(p, f), h.News[p]
+	suspected := h.epochsSince(h.Suspect[p])
+	missing := max(unserved, suspected)
+	switch {
+	case f.lost:
+		return plan.Copy{State: plan.Lost}
+	case unserved >= j.giveUp:
+		return plan.Copy{State: plan.Abandoned}
+	case h.Unreachable[p]:
+		return plan.Copy{State: plan.Absent}
+	case missing >= j.patience:
+		return plan.Copy{State: plan.Absent, Awaited: missing < j.longPatience}
+	case !finished:
+		return plan.Copy{State: plan.Assigned}
+	case suspected > 0:
+		return plan.Copy{State: plan.Failing, Outage: plan.LongOutage}
+	case unserved > 0 && !news.Answering:
+		return plan.Copy{State: plan.Failing, Outage: max(news.Outage, plan.BriefOutage)}
+	case !h.Usable(p) || news.Suspended || f.unavailableSince != 0:
+		return plan.Copy{State: plan.Failing, Outage: news.Outage}
+	case lapsed(h.Row(p)):
+		return plan.Copy{State: plan.Lapsed}
+	case h.Vouches(p) && !f.claimed:
+		return plan.Copy{State: plan.Good}
+	}
+	return plan.Copy{State: plan.Unverified}
+}
+
+// unserved returns for how many epochs in a row a copy is known not to have been served.
+// What may be the auditors' own fault does not count: a failure that is disputed or
+// unverified, and an unavailable copy whose holder a thin verdict missed.
+func (h *Health) unserved(p mesh.ProviderID, f finding) (epochs uint32) {
+	row := h.Row(p)
+	if row.ProvenFailed() && !row.Unverified {
+		epochs = row.FailedEpochs
+	}
+	if missed := h.Thin && row.Unverified; !missed {
+		epochs = max(epochs, h.epochsSince(f.unavailableSince))
+	}
+	return epochs
+}
+
+// epochsSince counts the epochs from first to the verdict's. It returns 0 if first is 0.
+func (h *Health) epochsSince(first mesh.Epoch) uint32 {
+	if first == 0 || first > h.Epoch {
+		return 0
+	}
+	return uint32(h.Epoch-first) + 1
+}

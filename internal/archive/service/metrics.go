@@ -1,0 +1,92 @@
+package service
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+type metrics struct {
+	handler http.Handler
+	epoch   atomic.Uint64
+	trouble sync.Map // a set of the loops whose last work failed
+
+	items, failing                    *prometheus.GaugeVec
+	toRepair, lost, toMove, standby   prometheus.Gauge
+	copies, bytes, uploaded, catchUps prometheus.Counter
+}
+
+func newMetrics(schedule mesh.Schedule) *metrics {
+	registry := prometheus.NewRegistry()
+	add := promauto.With(registry)
+	gauge := func(name, help string) prometheus.GaugeOpts {
+		return prometheus.GaugeOpts{Name: "auditmesh_archive_" + name, Help: help}
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return add.NewCounter(prometheus.CounterOpts(gauge(name, help)))
+	}
+	m := &metrics{
+		handler:  promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		items:    add.NewGaugeVec(gauge("items", "Items, by how many good copies they have."), []string{"good_copies"}),
+		failing:  add.NewGaugeVec(gauge("provider_failed_epochs", "Epochs in a row that a provider with copies has failed. Those that pass are left out."), []string{"provider"}),
+		toRepair: add.NewGauge(gauge("items_to_repair", "Items with too few good copies.")),
+		lost:     add.NewGauge(gauge("lost_copies", "Copies that are confirmed lost, and not yet replaced.")),
+		toMove:   add.NewGauge(gauge("copies_to_move", "Copies that recorded moves have yet to release.")),
+		standby:  add.NewGauge(gauge("standby", "1 while this service leaves the work to another folder.")),
+		copies:   counter("repaired_copies_total", "Copies that this process has had made."),
+		bytes:    counter("repaired_bytes_total", "The bytes of those copies."),
+		uploaded: counter("uploaded_bytes_total", "Those of the bytes that the archive sent itself."),
+		catchUps: counter("catch_ups_total", "How often it found changes that another folder had signed."),
+	}
+	m.epoch.Store(uint64(schedule.First - 1))
+	add.NewGaugeFunc(gauge("verdict_epoch", "The epoch of the verdict that the other figures are from."), func() float64 { return float64(m.epoch.Load()) })
+	add.NewGaugeFunc(gauge("epochs_behind", "Epochs that have begun since the one after that verdict's. Up to 1 is normal."), func() float64 {
+		now, _, _ := schedule.At(time.Now())
+		return max(float64(now)-float64(m.epoch.Load())-1, 0)
+	})
+	add.NewGaugeFunc(gauge("repair_incomplete", "1 if the last repair failed, left items short, or was not delivered."), func() (incomplete float64) {
+		m.trouble.Range(func(_, _ any) bool { incomplete = 1; return false })
+		return incomplete
+	})
+	return m
+}
+
+func (m *metrics) setTrouble(loop string, err error) {
+	if err != nil {
+		m.trouble.Store(loop, true)
+	} else {
+		m.trouble.Delete(loop)
+	}
+}
+
+func (m *metrics) setCensus(c *health.Census) {
+	for good, items := range c.ByGood {
+		m.items.WithLabelValues(c.Label(good)).Set(float64(items))
+	}
+	m.toRepair.Set(float64(c.ToRepair))
+	m.lost.Set(float64(c.Lost))
+	m.epoch.Store(uint64(c.Judge.Health.Epoch))
+}
+
+func (m *metrics) setFailing(failing map[string]uint32) {
+	m.failing.Reset()
+	for name, epochs := range failing {
+		m.failing.WithLabelValues(name).Set(float64(epochs))
+	}
+}
+
+func (m *metrics) count(c transfer.Copy) {
+	m.copies.Inc()
+	if m.bytes.Add(float64(c.Size)); c.Uploaded {
+		m.uploaded.Add(float64(c.Size))
+	}
+}
