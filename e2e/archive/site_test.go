@@ -48,25 +48,34 @@ type site struct {
 // newSite goes from nothing to a mesh of auditors a0 to a3 and providers p0 to
 // p3, with two copies of each file, by the steps of docs/archive.md.
 func newSite(t *testing.T, foundFlags ...string) *site {
+	return newSiteOf(t, shape{providers: 4, copies: 2, files: 8, size: 50_000}, foundFlags...)
+}
+
+type shape struct{ providers, copies, files, size int }
+
+func newSiteOf(t *testing.T, of shape, foundFlags ...string) *site {
 	s := &site{T: t, dir: t.TempDir(), hosts: map[string]string{}, running: map[string]*exec.Cmd{}}
 	s.subnet, s.program = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), stage.Build(t, "auditmesh")
 	t.Cleanup(s.shutDown)
 	var records []string
 	for i := range 4 {
-		records = append(records, s.auditorKeys(fmt.Sprint("a", i)), s.providerKeys(fmt.Sprint("p", i)))
+		records = append(records, s.auditorKeys(fmt.Sprint("a", i)))
+	}
+	for i := range of.providers {
+		records = append(records, s.providerKeys(fmt.Sprint("p", i)))
 	}
 	s.run(append([]string{"archive", "init"}, records...)...)
-	for i := range 4 {
+	for i := range of.providers {
 		s.startProvider(fmt.Sprint("p", i))
 	}
 	s.check(os.Mkdir(s.path("files"), 0o755))
-	for i := range 8 {
-		data := bytes.Repeat([]byte{byte(i)}, 50_000)
+	for i := range of.files {
+		data := bytes.Repeat([]byte{byte(i)}, of.size)
 		s.check(os.WriteFile(s.path("files", fmt.Sprint(i)), data, 0o644))
 		s.items = append(s.items, content.ID(data))
 	}
 	s.run("archive", "import", "files")
-	s.run("archive", "place", "--copies", "2", "--allow", "127.0.0.0/8")
+	s.run("archive", "place", "--copies", fmt.Sprint(of.copies), "--allow", "127.0.0.0/8")
 	s.found(foundFlags, "a0", "a1", "a2", "a3")
 	return s
 }
@@ -111,7 +120,7 @@ func (s *site) providerKeys(name string) (record string) {
 func (s *site) startProvider(name string) {
 	var view struct{ Charter struct{ Archive string } }
 	s.check(json.Unmarshal([]byte(s.run("archive", "show", "--json")), &view))
-	s.start(name, ":7500", "provider", "serve", "--dir", name, "--key", name+".key", "--archive-key", view.Charter.Archive)
+	s.start(name, ":7500", "provider", "serve", "--dir", name, "--key", name+".key", "--archive-key", view.Charter.Archive, "--allow", "127.0.0.0/8")
 }
 
 func (s *site) startAuditor(name string, flags ...string) {

@@ -12,7 +12,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -89,8 +88,7 @@ func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
 
 func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
 	w := f.copies.mesh.watch(cmd, a)
-	stored, _ := settings.Read(a.Version) // the command reports a damaged catalog
-	w.patience = cmp.Or(f.policy.Patience, stored.Patience, health.DefaultPatience)
+	w.patience = cmp.Or(f.policy.Patience, health.DefaultPatience)
 	return w
 }
 

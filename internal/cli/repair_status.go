@@ -156,7 +156,11 @@ func (f *repairFlags) risk(cmd *cobra.Command, s year.Scenario) error {
 	if err != nil {
 		return err
 	}
-	s.Policy = health.Policy{Copies: cmp.Or(f.policy.Copies, own.Copies, place.DefaultCopies), Patience: own.Patience}
+	stored, err := settings.Read(a.Version)
+	if err != nil {
+		return err
+	}
+	s.Policy = health.Policy{Copies: cmp.Or(f.policy.Copies, own.Copies, place.DefaultCopies), Patience: cmp.Or(own.Patience, stored.Patience)}
 	for _, p := range a.Version.Providers() {
 		if !p.Retired && s.Providers < mostSimulatedProviders {
 			s.Providers++

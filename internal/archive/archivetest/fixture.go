@@ -57,7 +57,11 @@ type host struct {
 	Authority *provider.Authority
 }
 
-func NewFixture(t *testing.T, providers int) *Fixture {
+// NewFixture has daemons that take only uploads, as those of earlier releases do.
+func NewFixture(t *testing.T, providers int) *Fixture { return NewFetching(t, providers, nil) }
+
+// NewFetching has daemons that fetch assigned copies as fetching says, unless that is nil.
+func NewFetching(t *testing.T, providers int, fetching *fetch.Config) *Fixture {
 	f := &Fixture{T: t, Data: t.TempDir(), How: transfer.Copying{Fetcher: fetch.New(fetch.Config{Allow: fetch.Loopback}), Random: inTurn{}}}
 	f.Archive = must(archive.Init(t.TempDir(), "", AuditorRecords(4)...))
 	t.Cleanup(func() { f.Close() })
@@ -65,7 +69,7 @@ func NewFixture(t *testing.T, providers int) *Fixture {
 		h, name := &host{dir: t.TempDir(), Authority: provider.ArchiveOnly(f.Version.Charter().Archive)}, fmt.Sprint("p", i)
 		daemon := provider.NewServer(provider.Config{
 			Store: must(provider.OpenFolder(h.dir)), Secret: meshtest.Key(name),
-			Authority: h.Authority, Log: slog.New(slog.DiscardHandler),
+			Fetch: fetching, Authority: h.Authority, Log: slog.New(slog.DiscardHandler),
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if h.Hung.Load() {

@@ -79,9 +79,9 @@ type copier struct {
 	pool     *pool
 	networks map[string]string // by host
 	reader   *transfer.Reader
-	files    map[mesh.ItemID][]string // of this round's items
-	outdated map[mesh.ItemID]bool     // of those, the ones that are only earlier versions
-	settled  map[mesh.ItemID]bool     // see findSettled
+	files    map[mesh.ItemID][]string          // of this round's items
+	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier versions
+	settled  map[mesh.ItemID][]mesh.ProviderID // see findSettled
 	uploader upload.Uploader
 	probed   bool
 	holdBack bool // sign nothing midway: the caller lists what was done

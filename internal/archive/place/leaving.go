@@ -36,7 +36,7 @@ func noteLeaving(a *archive.Archive, p mesh.ProviderID) error {
 
 // beginLeaving is noteLeaving for a caller that does not hold the folder.
 func beginLeaving(a *archive.Archive, p mesh.ProviderID) error {
-	err := a.Exclude()
+	err := a.Begin()
 	if err == nil {
 		err = noteLeaving(a, p)
 	}

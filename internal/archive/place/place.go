@@ -24,11 +24,11 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 	if err := checkCopies(copies); err != nil {
 		return nil, err
 	}
-	asked := health.Policy{Copies: copies}
+	asked := copies
 	if how.Unstated && a.Totals().Items == 0 {
-		asked.Copies = 0
+		asked = 0
 	}
-	policy, err := AdoptPolicy(a, asked, how.DryRun)
+	policy, err := adoptWithLastPatience(a, asked, how.DryRun)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func PlaceWithNames(ctx context.Context, a *archive.Archive, copies int, how tra
 // until the archive's number stay without the old one, and releases that once they cover it.
 // copies is 0, or raises the number as for Place. What it leaves unfinished is recorded for repair, unless how.MaxBytes stopped it.
 func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemID, copies int, how transfer.Copying) (*Copied, error) {
-	policy, err := AdoptPolicy(a, health.Policy{Copies: copies}, how.DryRun)
+	policy, err := adoptWithLastPatience(a, copies, how.DryRun)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -24,14 +25,14 @@ func ReadAllowance() func(bytes uint64) bool {
 	return func(bytes uint64) bool { return bytes <= readsPerHour && limiter.AllowN(time.Now(), int(bytes)) }
 }
 
-// findSettled notes which of some tasks' items have been listed as they are for the whole
-// probation. It looks only at those that have a copy to give up.
+// findSettled notes the holders of those of some tasks' items that have been listed as they are
+// for the whole probation. It looks only at items that have a copy to give up.
 func (c *copier) findSettled(tasks []task) error {
-	c.settled = map[mesh.ItemID]bool{}
+	c.settled = map[mesh.ItemID][]mesh.ProviderID{}
 	since := c.health.Load().Settled
 	for _, t := range tasks {
 		if since > 0 && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
-			c.settled[t.item.ID] = true
+			c.settled[t.item.ID] = archive.HolderIDs(t.item)
 		}
 	}
 	if len(c.settled) == 0 {
@@ -50,7 +51,7 @@ func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, kn
 	h, proved := c.health.Load(), slices.Clone(known)
 	for _, holder := range it.Holders {
 		longDue := holder.Due == 0 || h.Postponed.Due(holder.Due)+mesh.Epoch(h.Epochs(health.Probation)) <= h.Epoch
-		if h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || c.settled[it.ID] && longDue) {
+		if h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || slices.Contains(c.settled[it.ID], holder.Provider) && longDue) {
 			proved = append(proved, holder.Provider)
 		}
 	}

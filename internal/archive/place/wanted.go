@@ -1,7 +1,6 @@
 package place
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -137,9 +136,8 @@ func copiesInCatalog(a *archive.Archive, asked int) (int, error) {
 	return usual, nil
 }
 
-// AdoptPolicy returns the policy that a command works by, given what it asks for. It stores a number
-// of copies that is higher than before, and a patience that is longer than the default. A shorter
-// patience holds only for this command, and takes back a stored one.
+// AdoptPolicy returns the policy that a repair works by, given what it asks for. It stores a number of
+// copies that is higher than before. It also stores the patience, so that place and move give up on no provider sooner.
 //
 // It also checks that changes can be signed. A dry run needs neither lock nor key, and stores nothing.
 func AdoptPolicy(a *archive.Archive, asked health.Policy, dryRun bool) (health.Policy, error) {
@@ -150,11 +148,10 @@ func AdoptPolicy(a *archive.Archive, asked health.Policy, dryRun bool) (health.P
 	}
 	policy := asked
 	adopt := func(s *settings.Settings) error {
-		w, errCopies := WantedCopies(a, asked.Copies)
-		stored, errPatience := lastPatience(a)
-		policy.Copies, policy.Patience = w.Copies, cmp.Or(asked.Patience, stored)
+		w, err := WantedCopies(a, asked.Copies)
+		policy.Copies = w.Copies
 		s.Copies, s.Inferred, s.Patience = w.Copies, w.Inferred, longerThanDefault(policy.Patience)
-		return cmp.Or(errCopies, errPatience)
+		return err
 	}
 	if dryRun {
 		err := adopt(new(settings.Settings))
@@ -164,6 +161,15 @@ func AdoptPolicy(a *archive.Archive, asked health.Policy, dryRun bool) (health.P
 		return policy, err
 	}
 	return policy, archive.IgnoreAbsent(os.Remove(a.Path(patienceFile)))
+}
+
+// adoptWithLastPatience is AdoptPolicy for a command that has no patience of its own.
+func adoptWithLastPatience(a *archive.Archive, copies int, dryRun bool) (health.Policy, error) {
+	patience, err := lastPatience(a)
+	if err != nil {
+		return health.Policy{}, err
+	}
+	return AdoptPolicy(a, health.Policy{Copies: copies, Patience: patience}, dryRun)
 }
 
 // PolicyToJudge is AdoptPolicy for a look that changes nothing, with the numbers of folders.

@@ -111,7 +111,7 @@ func TestAFolderWithOnlyTheCatalogHasTheNumberOfCopiesWhoeverIsAbsent(t *testing
 	wantAfter(f, must(Repair(t.Context(), f.Archive, absent, health.Policy{Patience: 5}, f.How)), 1, 0, 0, id, 0, 1)
 	dir := t.TempDir()
 	check(t, os.CopyFS(filepath.Join(dir, archive.CatalogDir), os.DirFS(f.Path(archive.CatalogDir))))
-	if got := must(AdoptPolicy(must(archive.Open(dir, "")), health.Policy{}, true)); got != (health.Policy{Copies: 1, Patience: 5}) {
+	if got := must(adoptWithLastPatience(must(archive.Open(dir, "")), 0, true)); got != (health.Policy{Copies: 1, Patience: 5}) {
 		t.Errorf("it works by %+v", got)
 	}
 }

@@ -181,6 +181,9 @@ func (s *Service) submit(ctx context.Context, a *archive.Archive) error {
 }
 
 func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round) error {
+	if err := a.Ready(); err != nil {
+		return err
+	}
 	stored, err := place.StoredCopies(a)
 	if err != nil {
 		return err

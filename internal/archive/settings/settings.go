@@ -50,7 +50,7 @@ type Settings struct {
 	// stated it, and that it was taken from a catalog that had no number.
 	Copies   int
 	Inferred bool
-	// Patience is for how many epochs a copy may go unserved before it is replaced.
+	// Patience is that of the last repair, if it was longer than the default.
 	Patience uint32
 	// Moves has the moves that are not finished.
 	Moves map[Move]bool
