@@ -47,6 +47,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Repairs fail, or do not reach the auditors. The log says why.
+      - alert: RepairStuck
+        expr: auditmesh_archive_items_to_repair > 0 and changes(auditmesh_archive_items_to_repair[1h]) == 0
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: Items need repair, and none is being repaired. The log says why; if it does not, restart the service.
       - alert: ArchiveUnwatched
         expr: auditmesh_archive_epochs_behind > 1
         labels: {severity: critical}

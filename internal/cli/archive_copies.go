@@ -36,7 +36,7 @@ type copyFlags struct {
 func (f *copyFlags) add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.DryRun, "dry-run", false, "say what would be copied, and change nothing")
 	cmd.Flags().Var((*byteCount)(&f.MaxBytes), "max-bytes", "upload at most this much, such as 500GB (default: no limit)")
-	cmd.Flags().IntVar(&f.Parallel, "parallel", 0, "items copied at once (default: 8, or 64 of up to 1 MiB)")
+	cmd.Flags().IntVar(&f.Parallel, "parallel", 0, "items copied at once (default: 8 uploads, or 64 of up to 1 MiB, and up to 1024 fetches)")
 	f.mesh.add(cmd)
 }
 

@@ -22,6 +22,8 @@ tests:
       - {series: 'auditmesh_archive_standby{instance="healthy"}', values: 1x130}
       - {series: 'auditmesh_archive_catch_ups_total{instance="AnotherFolderSigns"}', values: 0x120 1x10}
       - {series: 'auditmesh_archive_standby{instance="AnotherFolderSigns"}', values: 0x120 1x10}
+      - {series: 'auditmesh_archive_items_to_repair{instance="healthy"}', values: 200-1x130}
+      - {series: 'auditmesh_archive_items_to_repair{instance="RepairStuck"}', values: 7x130}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 125m
@@ -33,6 +35,7 @@ tests:
           - {labels: '{alertname="ProviderFailing", instance="ProviderFailing"}', value: 1}
           - {labels: '{alertname="RepairIncomplete", instance="RepairIncomplete"}', value: 1}
           - {labels: '{alertname="ArchiveUnwatched", instance="ArchiveUnwatched"}', value: 1}
+          - {labels: '{alertname="RepairStuck", instance="RepairStuck"}', value: 1}
           - {labels: '{alertname="AnotherFolderSigns", instance="AnotherFolderSigns"}', value: 1}
   - interval: 1m
     promql_expr_test:

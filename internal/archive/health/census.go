@@ -59,7 +59,8 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 			}
 			if held.State == plan.Assigned {
 				finished--
-			} else if held.State == plan.Lost {
+			}
+			if held.State == plan.Lost {
 				lost++
 			}
 			if held.State == plan.Assigned || held.Unwanted() {
