@@ -23,7 +23,8 @@ type entry struct {
 	silentOn           uint32 // of those confirmed, where the copy met only silence
 	unsaid             uint32 // decided, and not yet in a batch
 	// reached is the slot, on Agenda.tick, in which each claim first had its turn, or 0.
-	reached [batch.MaxClaims]int32
+	reached   [batch.MaxClaims]int32
+	screeners seatOrder // its first seats screen the claims; see screenedBy
 	tally
 	earlier *counts // the last epoch's
 }
@@ -63,6 +64,7 @@ type Agenda struct {
 	// alarmists made a claim about a hold that came to nothing. A provider can
 	// cause that, so their others are put last, and not ignored.
 	alarmists  map[mesh.AuditorID]mesh.Epoch
+	screenings map[mesh.ProviderID]*screening
 	suspicions map[subject]*suspicion
 	// claimed has, for each copy, the oldest reliable claim by an accuser in good
 	// standing. Only that one is rechecked, or the votes would be split. backlog
@@ -83,7 +85,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		mesh: meshID, vouchers: vouchers, state: new(docket.State), tick: 1,
 		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, alarmists: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
-		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{},
+		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{}, screenings: map[mesh.ProviderID]*screening{},
 		claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
 	}
 }
@@ -200,6 +202,7 @@ func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
 	for _, e := range a.entries {
 		e.tried = 0
 	}
+	a.updateScreenings(epoch)
 	a.recount(epoch)
 }
 
@@ -217,7 +220,7 @@ func (a *Agenda) countBacklog(e *entry, epoch mesh.Epoch) {
 		return
 	}
 	for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
-		if !a.reliable(e.claim(i)) {
+		if !a.reliable(e.claim(i)) || a.screenedOut(e.claim(i)) {
 			continue
 		}
 		c := &e.Claims[i]
@@ -301,6 +304,9 @@ func (a *Agenda) noteMistake(e *entry, c *batch.Claim) {
 	if c.Kind.OfHold() {
 		a.alarmists[e.Author] = max(a.alarmists[e.Author], e.Epoch)
 		return
+	}
+	if c.Kind == batch.Lost && !a.doubts(e.Author, e.Epoch) { // a doubted accuser goes last everywhere
+		a.noteFalseClaim(c.Provider, e.Author, e.Epoch)
 	}
 	m := a.wrong[e.Author]
 	if e.Epoch > m.since {

@@ -99,7 +99,7 @@ func newHanded() handed {
 // Due hands out the claims to recheck now. The caller answers each with Conclude.
 //
 // Every accuser in good standing has an equal share of the budget, so liars cannot bury
-// a true claim. Losses go before restorations. Otherwise the oldest go first, so that all
+// a true claim. Those that this auditor screens go first. Losses go before restorations. Otherwise the oldest go first, so that all
 // auditors work on the same claims.
 //
 // What is left goes to shaky claims, since liars and a few unlucky rechecks can make a
@@ -126,21 +126,24 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 		}
 	}
 	share := max(RecheckReads, budget.Reads/at.Auditors)
-	undecided := func(c Case) bool { return c.entry.shaky&c.bit == 0 }
+	shaky := func(c Case) bool { return c.entry.shaky&c.bit != 0 }
+	undecided := func(c Case) bool { return !shaky(c) && !a.screenedOut(c) }
 	loss := func(c Case) bool { return undecided(c) && c.Kind == batch.Lost }
+	d.deal(trusted, share, func(c Case) bool { return undecided(c) && a.mustScreen(at, c) })
 	d.deal(trusted, share, func(c Case) bool { // first losses, and restorations where no loss waits
 		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored && a.backlog[c.Provider] == 0 || a.Losses(c.Provider) == 0)
 	})
 	d.deal(trusted, share, loss)
 	d.deal(trusted, share, undecided)
 	d.deal(trusted, budget.Reads, undecided)
-	shaky := func(c Case) bool { return !undecided(c) }
 	d.deal(doubted, budget.Reads, shaky)
 	d.deal(trusted, budget.Reads, shaky)
 	// Where one copy is back others are likely to be, and looking for them needs the last of the room.
-	d.deal(doubted, share, func(c Case) bool {
-		return undecided(c) && (a.Losses(c.Provider) == 0 || a.pending[c.Provider] == a.backlog[c.Provider] || d.room[c.Provider] > RecheckReads)
-	})
+	last := func(c Case) bool {
+		return !shaky(c) && (a.Losses(c.Provider) == 0 || a.pending[c.Provider] == a.backlog[c.Provider] || d.room[c.Provider] > RecheckReads)
+	}
+	d.deal(trusted, share, func(c Case) bool { return a.screenedOut(c) && last(c) })
+	d.deal(doubted, share, last)
 	return d.due
 }
 
@@ -174,13 +177,18 @@ func (d *dealer) deal(entries []*entry, share int, only func(Case) bool) {
 				room = d.Room(c.Provider)
 				d.room[c.Provider] = room
 			}
+			if room <= 0 || !only(c) {
+				continue
+			}
+			screens := d.mustScreen(d.Occasion, c)
 			// The recheck of a loss that has to wait for room halfway takes more reads, so only the first may.
-			if room <= 0 || room < RecheckReads && c.Kind == batch.Lost && d.handed.copies[c.Provider] > 0 || !only(c) {
+			// Screening mostly takes one read.
+			if room < RecheckReads && c.Kind == batch.Lost && d.handed.copies[c.Provider] > 0 && !screens {
 				continue
 			}
 			e.tried |= c.bit
 			first := d.claimed[subjectOf(c.Claim)]
-			if e.shaky&c.bit == 0 && (first != nil && first != e || d.moot(c.Claim, e.Epoch, d.Epoch)) || !d.inWave(d.Occasion, e, i) {
+			if e.shaky&c.bit == 0 && (first != nil && first != e || d.moot(c.Claim, e.Epoch, d.Epoch)) || !screens && !d.inWave(d.Occasion, e, i) {
 				continue
 			}
 			d.room[c.Provider], d.Left, spent = room-RecheckReads, d.Left-RecheckReads, spent+RecheckReads
@@ -243,13 +251,21 @@ func (e *entry) missing(i, yes, no, auditors int) int {
 // place returns the auditor's place in a wave. Every seat has another, so a wave has
 // the size that is meant.
 func (e *entry) place(at Occasion, wave int) int {
-	draw, n := rand.NewPCG(binary.BigEndian.Uint64(e.Batch[:]), uint64(wave)), uint64(at.Auditors)
-	start, stride := int(draw.Uint64()%n), int(draw.Uint64()%n)
-	for gcd(stride, at.Auditors) != 1 {
-		stride++
-	}
-	return (start + at.Seat*stride) % at.Auditors
+	return newSeatOrder(rand.NewPCG(binary.BigEndian.Uint64(e.Batch[:]), uint64(wave)), at.Auditors).place(at.Seat)
 }
+
+// seatOrder is an order of a roster's seats.
+type seatOrder struct{ start, stride, seats int }
+
+func newSeatOrder(draw *rand.PCG, seats int) seatOrder {
+	o := seatOrder{int(draw.Uint64() % uint64(seats)), int(draw.Uint64() % uint64(seats)), seats}
+	for gcd(o.stride, seats) != 1 {
+		o.stride++
+	}
+	return o
+}
+
+func (o seatOrder) place(seat int) int { return (o.start + seat*o.stride) % o.seats }
 
 func gcd(a, b int) int {
 	for b != 0 {

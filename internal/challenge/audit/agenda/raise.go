@@ -212,7 +212,7 @@ func (a *Agenda) queue(c *mesh.Charter, epoch mesh.Epoch, self mesh.AuditorID, r
 			continue
 		}
 		for i := range docket.Members(e.Open &^ (e.refuted | e.falls)) {
-			if s := a.suspicions[subjectOf(&e.Claims[i])]; s != nil && (e.Author == self || a.reliable(e.claim(i))) {
+			if s := a.suspicions[subjectOf(&e.Claims[i])]; s != nil && (e.Author == self || a.reliable(e.claim(i)) && !a.screenedOut(e.claim(i))) {
 				s.echoes = max(s.echoes, 1+int(e.confirmed>>i&1))
 			}
 		}

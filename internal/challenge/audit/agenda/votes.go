@@ -109,6 +109,7 @@ type tally struct {
 type counts struct {
 	confirmers, refuters [batch.MaxClaims]uint16
 	silent               [batch.MaxClaims]uint16 // of the confirmers
+	screenedOut          [batch.MaxClaims]uint8  // of the refuters, those that are screeners
 	voted                []uint32                // by seat
 }
 
@@ -170,6 +171,8 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 		if confirmed>>i&1 != 0 {
 			votes = &e.confirmers[i]
 			e.silent[i] += uint16(v.Silent >> i & 1)
+		} else if e.screenedBy(seat, auditors) {
+			e.screenedOut[i]++
 		}
 		if *votes++; *votes >= least || e.stands>>i&1 != 0 {
 			a.decide(e, i, by.Epoch, auditors)

@@ -1,0 +1,82 @@
+package agenda
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Refuting a claim takes over f reads, and a small provider has room for about 15 claims an epoch.
+// So one false claim from each liar could keep its real losses from ever being rechecked.
+//
+// Once a claim of loss at a provider has proved false, the others there are screened: a few
+// auditors, whom the accuser cannot choose, recheck each before anything else. If most of them
+// refute it, the accuser's claims of loss at that provider go last. Screening decides no claim.
+const (
+	// screeners is how many auditors screen a claim. A third of the roster is most of them one time in 12.
+	screeners = 15
+	// screeningEpochs is for how long a provider's claims are screened.
+	screeningEpochs = 24
+)
+
+// screening is what the auditor knows of false claims of loss at one provider.
+type screening struct {
+	since    mesh.Epoch
+	accusers []mesh.AuditorID // who made them, in rising order
+}
+
+// noteFalseClaim records that an accuser was wrong about a loss at p.
+func (a *Agenda) noteFalseClaim(p mesh.ProviderID, accuser mesh.AuditorID, epoch mesh.Epoch) {
+	s := a.screenings[p]
+	// A provider can make honest accusers wrong, by refusing a copy once. Some must stay in good standing.
+	if s == nil || len(s.accusers) >= 2*a.faulty {
+		s = &screening{since: epoch}
+		a.screenings[p] = s
+	}
+	if at, known := slices.BinarySearch(s.accusers, accuser); !known {
+		s.accusers = slices.Insert(s.accusers, at, accuser)
+	}
+}
+
+// screenedOut reports whether c is a claim of loss whose accuser has been wrong about that provider.
+func (a *Agenda) screenedOut(c Case) bool {
+	s := a.screenings[c.Provider]
+	if s == nil || c.Kind != batch.Lost {
+		return false
+	}
+	_, wrong := slices.BinarySearch(s.accusers, c.Accuser)
+	return wrong
+}
+
+// mustScreen reports whether this auditor is to recheck c ahead of other claims.
+func (a *Agenda) mustScreen(at Occasion, c Case) bool {
+	return c.Kind == batch.Lost && a.screenings[c.Provider] != nil && c.entry.screenedBy(at.Seat, at.Auditors) &&
+		!a.screenedOut(c) && !a.doubts(c.Accuser, at.Epoch)
+}
+
+// screenedBy reports whether a seat is among the screeners of e's claims.
+func (e *entry) screenedBy(seat, auditors int) bool {
+	if e.screeners.seats != auditors {
+		e.screeners = newSeatOrder(rand.NewPCG(uint64(e.Epoch), uint64(e.Author)), auditors)
+	}
+	return e.screeners.place(seat) < screeners
+}
+
+// updateScreenings ends those that are over, and applies the screeners' votes heard so far.
+func (a *Agenda) updateScreenings(epoch mesh.Epoch) {
+	maps.DeleteFunc(a.screenings, func(_ mesh.ProviderID, s *screening) bool { return epoch >= s.since+screeningEpochs })
+	for _, e := range a.entries {
+		if e.counts == nil || a.doubts(e.Author, epoch) {
+			continue
+		}
+		for i := range docket.Members(e.undecided() & e.losses &^ e.confirmed) {
+			if c := e.claim(i); 2*e.screenedOut[i] > screeners && a.screenings[c.Provider] != nil && !a.screenedOut(c) {
+				a.noteFalseClaim(c.Provider, e.Author, epoch)
+			}
+		}
+	}
+}
