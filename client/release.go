@@ -194,7 +194,8 @@ func (v *Verdict) spare(store *catalog.Store, table *Table, p ProviderID, items 
 		sound := func(other catalog.Holder) bool {
 			checked, _ := audited.Holds(other.Provider, id, v.Epoch) // false on an error
 			row := &table.Providers[other.Provider]
-			return checked && table.Postponed.Due(other.Due) <= v.Epoch && row.Standing.Passes() && !row.Unverified && !slices.Contains(doubted[id], other.Provider)
+			suspect := table.LargeLosses[other.Provider] != 0 || slices.Contains(doubted[id], other.Provider)
+			return checked && table.Postponed.Due(other.Due) <= v.Epoch && row.Standing.Passes() && !row.Unverified && !suspect
 		}
 		if !listed {
 			unlisted = append(unlisted, id)

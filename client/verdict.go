@@ -168,6 +168,8 @@ type Table struct {
 	JobPay JobPays `json:"job_pay,omitempty"`
 	// Postponed has the due epochs that are later than the catalog lists them.
 	Postponed Postponed `json:"postponed,omitempty"`
+	// LargeLosses has the providers all of whose copies are suspect, with the epoch since when.
+	LargeLosses map[ProviderID]Epoch `json:"large_losses,omitempty"`
 
 	heldInputs map[ItemID]bool // of the jobs that are held
 }
@@ -197,6 +199,9 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 		return nil, err
 	}
 	if t.Passed, err = whole.PassedEpochs(); err != nil {
+		return nil, err
+	}
+	if t.LargeLosses, err = verdict.FindLargeLosses(whole, verdict.AllLargeLosses); err != nil {
 		return nil, err
 	}
 	if t.JobPay, err = whole.JobPays(); err != nil {

@@ -118,7 +118,7 @@ func (h *History) holders(v *verdict, item string) (holders []holder) {
 			status = "copying"
 		case p.Standing != "passing":
 			status = "unproven"
-		case found:
+		case found || v.table.LargeLosses[id] != 0:
 			status = "suspect"
 		}
 		holders = append(holders, holder{status, p})

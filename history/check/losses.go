@@ -11,6 +11,9 @@ import (
 // owningUp is how many whole epochs a daemon may take to have its losses in a verdict.
 const owningUp = 2
 
+// leastLargeLoss is how many copies a provider must have lost before its others become suspect.
+const leastLargeLoss = 8
+
 // listed reports whether an epoch's verdict still lists a copy. A release clears a loss.
 func (h *History) listed(v *verdict, held format.Copy) bool {
 	catalog := h.catalogs[v.After.Catalog]
@@ -105,10 +108,17 @@ func intactItemsPass(h *History, r *Result) {
 	erased := h.erased()
 	for _, v := range h.accountable() {
 		of := h.conducts(h.g.Start(h.g.Schedule.FirstEpoch), h.g.Cutoff(v.Epoch))
+		losses := map[int]int{}
 		for held, lost := range v.table.Lost {
 			c, at := of(held.Provider), erased[held]
 			r.expect(!lost || slices.Contains(c.missing, held.Item) || !at.IsZero() && at.Before(v.seen) || len(h.pulses) == 0 && c.dropped() > 0,
 				"epoch %d has item %.12s lost on provider %d, which never refused it", v.Epoch, held.Item, held.Provider)
+			if lost {
+				losses[held.Provider]++
+			}
+		}
+		for id, since := range v.table.LargeLosses {
+			r.expect(since < v.Epoch || losses[id] >= leastLargeLoss, "epoch %d makes all copies of provider %d suspect, for %d losses", v.Epoch, id, losses[id])
 		}
 	}
 }

@@ -72,6 +72,7 @@ type Table struct {
 	Providers   []Provider
 	Auditors    []Trust
 	Lost        map[Copy]bool  // false for a copy that is only suspect
+	LargeLosses map[int]int    // by provider: since when all its copies are suspect
 	Unavailable map[Copy]bool  // those of Lost that met only silence
 	Cheats      []int          // the provider of each wrong job
 	Held        map[int]int    // the share that waits, by provider
@@ -92,7 +93,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 	if len(parts) != 1+len(h.sections) || Sum("verdict", parts[0]) != h.Root {
 		return nil, errors.New("the table is of another header")
 	}
-	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, Held: map[int]int{}, Passed: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
+	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, LargeLosses: map[int]int{}, Held: map[int]int{}, Passed: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -125,6 +126,9 @@ func (t *Table) add(section string, row row) error {
 		t.Lost[Copy{hex.EncodeToString(key.take(32)), key.be32()}] = r.upTo(1) == 1
 	case "unavailable":
 		t.Unavailable[Copy{hex.EncodeToString(key.take(32)), key.be32()}] = true
+	case "large losses":
+		r.version()
+		t.LargeLosses[key.be32()] = r.int()
 	case "held":
 		r.version()
 		t.Held[key.be32()] = r.int()

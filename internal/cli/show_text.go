@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -140,6 +141,9 @@ func doubtText(a *client.Auditor) string {
 
 func printFindings(w io.Writer, t *client.Table, rows []client.Finding) {
 	fmt.Fprintln(w, "ITEM\tPROVIDER\tSTATUS\tSINCE EPOCH\tCONFIRMERS")
+	for _, p := range slices.Sorted(maps.Keys(t.LargeLosses)) {
+		fmt.Fprintf(w, "all others, after a large loss\t%s\t%s\t%d\t-\n", t.Providers[p].Name, client.CopySuspect, t.LargeLosses[p])
+	}
 	for _, f := range rows {
 		status := client.CopySuspect
 		if f.Lost {

@@ -52,6 +52,7 @@ type ProviderFindings struct {
 	Lost        uint32 // copies
 	Suspect     uint32 // copies, with the unavailable
 	Unavailable uint32 // copies
+	Expired     bool   // a claim of loss ran out of time undecided; from rules 5 on
 	Jobs        uint32 // recorded in this epoch
 	LostBytes   uint64 // with those unavailable, or on trial
 	// JobPay is nil unless its pay for jobs is held or forfeited. Scoring works out the Share.

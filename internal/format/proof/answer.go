@@ -44,8 +44,10 @@ type Holder struct {
 	Status   CopyStatus          `json:"status"`
 	Provider verdict.ProviderRow `json:"provider"`
 	Due      mesh.Epoch          `json:"due"` // the first epoch in which the copy is audited
-	// Finding is the range in question, if the copy is lost, unavailable or suspect.
+	// Finding is the range in question, if the copy is lost or unavailable, or is claimed to be.
 	Finding *verdict.PlacementRow `json:"finding,omitempty"`
+	// LargeLoss is the epoch since which all of the provider's copies are suspect, or 0.
+	LargeLoss mesh.Epoch `json:"large_loss,omitzero"`
 }
 
 // CopyStatus says whether clients should read a copy, and if not, why.
@@ -59,7 +61,7 @@ const (
 	ProviderFailed CopyStatus = "provider-failed" // its provider failed the audit
 	Copying        CopyStatus = "copying"         // it is not due yet
 	Unproven       CopyStatus = "unproven"        // its provider has neither passed nor failed
-	Suspect        CopyStatus = "suspect"         // it passes, but a claim that it is lost is open
+	Suspect        CopyStatus = "suspect"         // it passes, but is claimed lost, or its provider has lost many others
 	Passing        CopyStatus = "passing"
 )
 
@@ -80,15 +82,17 @@ func (h *Holder) status(epoch mesh.Epoch) CopyStatus {
 		return Copying
 	case !h.Provider.Standing.Passes():
 		return Unproven
-	case h.Finding != nil:
+	case h.suspect():
 		return Suspect
 	}
 	return Passing
 }
 
+func (h *Holder) suspect() bool { return h.Finding != nil || h.LargeLoss != 0 }
+
 // Doubt ranks the copies that clients may read: those with less go first.
 func (h *Holder) Doubt() (n int) {
-	for _, doubt := range [...]bool{h.Status == Disputed, h.Finding != nil, h.Provider.Unverified} {
+	for _, doubt := range [...]bool{h.Status == Disputed, h.suspect(), h.Provider.Unverified} {
 		if n *= 2; doubt {
 			n++
 		}

@@ -106,7 +106,7 @@ func (f Files) item(id mesh.ItemID) (queries []verdict.Query, listing []byte, er
 	}
 	queries = verdict.FindingQueries(id[:])
 	for _, h := range item.Holders {
-		if queries = append(queries, verdict.ProviderQuery(h.Provider)); h.Due > 0 {
+		if queries = append(queries, verdict.ProviderQuery(h.Provider), verdict.LargeLossQuery(h.Provider)); h.Due > 0 {
 			queries = append(queries, verdict.PostponedQuery(h.Due))
 		}
 	}

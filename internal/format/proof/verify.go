@@ -124,6 +124,11 @@ func (v Verifier) item(table verdict.Reader, id mesh.ItemID, listing []byte) (*I
 			}
 			h.Due = postponed.Due(h.Due)
 		}
+		large, err := verdict.FindLargeLosses(table, verdict.LargeLossQuery(placed.Provider))
+		if err != nil {
+			return nil, err
+		}
+		h.LargeLoss = large[placed.Provider]
 		h.Status = h.status(v.Header.Epoch)
 	}
 	return it, nil

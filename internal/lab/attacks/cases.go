@@ -28,7 +28,9 @@ type CaseOptions struct {
 	// OneRun gives a small mesh the parameters of a large one, so that most providers
 	// get one run from each auditor, and the cap on their load is at its tightest.
 	OneRun bool
-	Seed   uint64
+	// Defaults leaves a small mesh the default parameters. Otherwise placements_per_run is lowered with the roster.
+	Defaults bool
+	Seed     uint64
 	// Progress, if not nil, is told as each epoch of a simulation starts.
 	Progress func(simulation string, epoch mesh.Epoch)
 }
@@ -48,7 +50,7 @@ func Cases(o CaseOptions) (rows []CaseRow, err error) {
 	if o.Liars < 0 || o.Liars > mesh.Faulty(o.Auditors) {
 		return nil, fmt.Errorf("%d auditors tolerate 0 to %d liars, not %d", o.Auditors, mesh.Faulty(o.Auditors), o.Liars)
 	}
-	for _, simulate := range []func(CaseOptions, string) ([]CaseRow, error){caseSteady, caseMassLoss, caseDrops, caseAdmissions, caseCheats} {
+	for _, simulate := range []func(CaseOptions, string) ([]CaseRow, error){caseSteady, caseMassLoss, caseDrops, caseAdmissions, caseCheats, caseSingleLosses, caseLostDisks} {
 		dir, err := os.MkdirTemp("", "auditmesh-cases-")
 		if err != nil {
 			return nil, err

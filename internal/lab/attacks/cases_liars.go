@@ -19,6 +19,8 @@ import (
 type caseLiars struct {
 	victims  []*caseProvider // whose intact copies they claim lost
 	framed   []int           // providers that they say shut them out
+	quiet    bool            // they make no claims but those at the shielded providers
+	shielded []*caseProvider // at each of which every liar claims one intact copy lost, as an epoch begins
 	rightJob *job.Record
 	flood    int // claims in a batch; 0 means all that it may hold
 }
@@ -40,7 +42,7 @@ func (m *caseMesh) lie(plan *challenge.Plan, slot mesh.Slot, batches []*batch.Ba
 			copied := batches[seat%len(m.honest)]
 			body.Results, body.Tickets = copied.Results, copied.Tickets
 		}
-		body.Claims, body.Votes = m.falseClaims(), m.falseVotes(seat, slot)
+		body.Claims, body.Votes = m.falseClaims(slot), m.falseVotes(seat, slot)
 		if slot == 0 {
 			body.ShutOut, body.Idle = batch.NewSet(m.liars.framed), batch.NewSet(honestSeats)
 		}
@@ -58,7 +60,15 @@ func (m *caseMesh) guessTickets(runs int) batch.Set {
 	return batch.NewSet(slices.Compact(guessed))
 }
 
-func (m *caseMesh) falseClaims() (claims []batch.Claim) {
+func (m *caseMesh) falseClaims(slot mesh.Slot) (claims []batch.Claim) {
+	if slot == 0 {
+		for _, p := range m.liars.shielded {
+			claims = append(claims, m.slander(p))
+		}
+	}
+	if m.liars.quiet {
+		return claims
+	}
 	if rec := m.liars.rightJob; rec != nil {
 		claims = append(claims, batch.Claim{Kind: batch.WrongJob, Provider: rec.Provider, Job: rec})
 	}
@@ -66,11 +76,15 @@ func (m *caseMesh) falseClaims() (claims []batch.Claim) {
 		claims = append(claims, docket.ClaimOn(batch.Restored, rows[m.rand.IntN(len(rows))].Target))
 	}
 	for len(claims) < min(cmp.Or(m.liars.flood, batch.MaxClaims), batch.MaxClaims) && len(m.liars.victims) > 0 {
-		p := m.liars.victims[m.rand.IntN(len(m.liars.victims))]
-		intact := p.items[len(p.losses):]
-		claims = append(claims, batch.Claim{Kind: batch.Lost, Provider: p.id, Item: intact[m.rand.IntN(len(intact))].ID, Chunks: 1})
+		claims = append(claims, m.slander(m.liars.victims[m.rand.IntN(len(m.liars.victims))]))
 	}
 	return claims
+}
+
+// slander returns a claim that one of p's intact copies is lost.
+func (m *caseMesh) slander(p *caseProvider) batch.Claim {
+	intact := p.items[len(p.losses):]
+	return batch.Claim{Kind: batch.Lost, Provider: p.id, Item: intact[m.rand.IntN(len(intact))].ID, Chunks: 1}
 }
 
 // falseVotes votes on the last slot's claims, and again on those carried over.

@@ -83,7 +83,7 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	test.Genesis.Charter.Params.Rules = foundingRules
 	if o.OneRun {
 		test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
-	} else { // each provider gets the runs that it would from a full roster, and so the same cap on its load
+	} else if !o.Defaults { // each provider gets the runs that it would from a full roster, and so the same cap on its load
 		params := &test.Genesis.Charter.Params
 		params.PlacementsPerRun = max(leastPlacementsPerRun, params.PlacementsPerRun/uint64(max(1, (caseAuditors+o.Auditors/2)/o.Auditors)))
 	}

@@ -2,6 +2,7 @@ package attacks
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -21,6 +22,8 @@ type caseProvider struct {
 	runsJobs   bool   // and so has a key
 	withdraws  bool   // its losses, once they are repaired
 	sizes      uint64 // if not 0, providers that share it have items of the same sizes
+	itemBytes  uint64 // if not 0, the size of all its items but the tiny ones
+	tiny       int    // how many of its first items have one KiB
 	items      []catalog.Item
 
 	drops     float64      // share of requests
@@ -65,9 +68,13 @@ func caseCatalog(r *rand.Rand, providers []*caseProvider) (listed []catalog.Prov
 		if p.sizes != 0 {
 			sizes = rand.New(rand.NewPCG(p.sizes, 0))
 		}
-		for range p.placements {
+		for n := range p.placements {
 			itemID := mesh.Sum("case item", binary.BigEndian.AppendUint64(nil, r.Uint64()))
-			p.items = append(p.items, catalog.Item{ID: mesh.ItemID(itemID), Size: uint64(4096 * math.Exp2(8*sizes.Float64())), Holders: holders})
+			size := cmp.Or(p.itemBytes, uint64(4096*math.Exp2(8*sizes.Float64())))
+			if n < p.tiny {
+				size = batch.ChunkBytes
+			}
+			p.items = append(p.items, catalog.Item{ID: mesh.ItemID(itemID), Size: size, Holders: holders})
 		}
 		items = append(items, p.items...)
 	}
@@ -83,7 +90,7 @@ func (p *caseProvider) answer(a *caseAuditor, t batch.Target) (mesh.Outcome, *ca
 	if p.drops > 0 && a.m.tick >= p.dropsFrom && a.rand.Float64() < p.drops {
 		return mesh.NoAnswer, nil
 	}
-	if loss := p.losses[t.Item]; loss != nil && loss.repaired == 0 && t.Offset+t.Length > loss.from {
+	if loss := p.losses[t.Item]; loss != nil && a.m.tick >= loss.lost && loss.repaired == 0 && t.Offset+t.Length > loss.from {
 		return loss.outcome, loss
 	}
 	return mesh.Pass, nil

@@ -181,3 +181,20 @@ func playGrowth(b *testing.B, o CaseOptions) {
 		}
 	}
 }
+
+// BenchmarkHiddenLosses measures how long a bad copy stays listed, while a third of the roster covers for its provider.
+func BenchmarkHiddenLosses(b *testing.B) {
+	for name, play := range map[string]func(CaseOptions, string) ([]CaseRow, error){"copy": caseSingleLosses, "disk": caseLostDisks} {
+		for _, auditors := range []int{16, 300} {
+			b.Run(fmt.Sprintf("%s/auditors=%d", name, auditors), func(b *testing.B) {
+				rows, err := play(CaseOptions{Auditors: auditors, Liars: mesh.Faulty(auditors), LostAtOnce: 30_000, Defaults: true, Seed: 1}, b.TempDir())
+				if err != nil {
+					b.Fatal(err)
+				}
+				for _, row := range rows {
+					b.Logf("%s: %s", row.Name, row.Measured)
+				}
+			})
+		}
+	}
+}

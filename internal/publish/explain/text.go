@@ -77,7 +77,7 @@ func (x *Explanation) writeReason(w io.Writer) {
 		fmt.Fprintf(w, "The failure is disputed: %d auditors may lie, and no more than that accuse it.\n", f)
 	}
 	if p.Lost > 0 || p.Suspect > 0 {
-		fmt.Fprintf(w, "Copies known to be lost: %d. Copies unavailable or being rechecked: %d.\n", p.Lost, p.Suspect)
+		fmt.Fprintf(w, "Copies known to be lost: %d. Copies unavailable or suspect: %d.\n", p.Lost, p.Suspect)
 	}
 	switch {
 	case p.Standing.Failed() && p.Runs == 0:
@@ -194,6 +194,9 @@ func describe(h *proof.Holder) string {
 		return fmt.Sprintf("is UNAVAILABLE here: in epoch %d, %d auditors got no answer for bytes %d to %d. It may be intact, and passes again once they read it back.",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
 	case proof.Suspect:
+		if f == nil {
+			return fmt.Sprintf("passes here, but is suspect: since epoch %d the provider has had more lost copies than auditors could confirm.", h.LargeLoss)
+		}
 		return fmt.Sprintf("passes here, but is suspect: since epoch %d auditors have been rechecking bytes %d to %d.", f.Since, f.Offset, f.Offset+f.Length-1)
 	case proof.Disputed:
 		return "is read here only after the copies that pass, because the provider's failure is disputed."

@@ -63,6 +63,10 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 // sections returns the sections that hold the graded rows and the docket.
 func (e *scoring) sections(rows *epoch.Rows, settled *docket.Findings) (map[verdict.SectionName]*merkle.Map, error) {
 	sections := settled.State.Sections()
+	var err error
+	if sections[verdict.LargeLossSection], err = e.markLargeLosses(rows.Providers, settled); err != nil {
+		return nil, err
+	}
 	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
 	sections[verdict.Names] = verdict.NameSection(rows.Providers, e.Prev)
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)

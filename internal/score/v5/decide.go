@@ -127,7 +127,10 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 		}
 		if stands {
 			standing |= 1 << i
-		} else if no > f || d.Plan.Epoch+1 >= b.Epoch+lifetime(c) {
+		} else if no > f {
+			continue
+		} else if d.Plan.Epoch+1 >= b.Epoch+lifetime(c) {
+			d.expire(c)
 			continue
 		}
 		if c.Kind != batch.Lost && d.apply(c, uint32(yes), stands) {
@@ -152,6 +155,13 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 		d.next.Filings = append(d.next.Filings, carried)
 	}
 	return err
+}
+
+// expire notes a claim that ran out of time.
+func (d *decider) expire(c *batch.Claim) {
+	if c.Kind == batch.Lost && int(c.Provider) < len(d.providers) && d.Prev.Loss(c.Provider, c.Item) == nil {
+		d.providers[c.Provider].Expired = true
+	}
 }
 
 func lifetime(c *batch.Claim) mesh.Epoch {

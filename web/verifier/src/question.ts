@@ -29,7 +29,8 @@ export type CopyStatus =
 export interface Item {
   id: Hex;
   size: number;
-  holders: { status: CopyStatus; provider: rows.ProviderRow; due: number; finding?: rows.Finding }[];
+  /** `largeLoss` is the epoch since which all of the provider's copies are suspect. */
+  holders: { status: CopyStatus; provider: rows.ProviderRow; due: number; finding?: rows.Finding; largeLoss?: number }[];
 }
 
 /** A field that the question asks for is missing only if it is proved absent. */
@@ -169,7 +170,9 @@ async function item(facts: Facts, { epoch }: Header, id: Hex): Promise<Item | un
     const due = await dueEpoch(facts, listed);
     const row = await listedProvider(facts, holder);
     const finding = findings.find((candidate) => candidate.provider === holder);
-    return { status: copyStatus(row, finding, due > epoch), provider: row, due, finding };
+    const [large] = await facts.query("large losses", { key: encode.be32(holder) });
+    const copy = { provider: row, due, finding, ...(large && { largeLoss: rows.decodeNumber(large) }) };
+    return { status: copyStatus(copy, epoch), ...copy };
   });
   return { id, size: listing.size, holders: await Promise.all(holders) };
 }
@@ -184,17 +187,16 @@ async function dueEpoch(facts: Facts, listed: number): Promise<number> {
 }
 
 function copyStatus(
-  { standing, disputed }: rows.ProviderRow,
-  finding: rows.Finding | undefined,
-  copying: boolean,
+  { provider: { standing, disputed }, due, finding, largeLoss }: Omit<Item["holders"][number], "status">,
+  epoch: number,
 ): CopyStatus {
   if (finding?.lost) return "lost";
   if (finding?.unavailable) return "unavailable";
   if (disputed) return "disputed";
   if (rows.hasFailed(standing)) return "provider-failed";
-  if (copying) return "copying";
+  if (due > epoch) return "copying";
   if (standing !== "passing") return "unproven";
-  return finding ? "suspect" : "passing";
+  return finding || largeLoss ? "suspect" : "passing";
 }
 
 async function report(

@@ -14,6 +14,7 @@ export type SectionName =
   | "auditors"
   | "placements"
   | "unavailable"
+  | "large losses"
   | "wrong jobs"
   | "totals"
   | "coverage"
