@@ -4,10 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/auditmesh/auditmesh/internal/access/remote"
-	"github.com/auditmesh/auditmesh/internal/challenge"
-	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
 )
 
@@ -57,21 +53,10 @@ func (v *Verdict) Explain(ctx context.Context, s Subject) (*Explanation, error) 
 		return nil, err
 	}
 	x := explain.New(epoch, answers)
-	if x.Copy == nil || x.Copy.Holder == nil || s.SearchEpochs <= 0 {
+	if x.Copy == nil || x.Copy.Holder == nil {
 		return x, nil
 	}
-	if !s.FetchCatalog && !v.client.hasCatalog() {
-		totals, err := v.Totals(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if x.Copy.NeedsCatalog = totals.Copies > smallCatalog; x.Copy.NeedsCatalog {
-			return x, nil
-		}
-	}
-	return x, v.client.withCatalog(ctx, v.head.Next.Catalog, func(store *catalog.Store) error {
-		return v.client.searchChecks(ctx, x.Copy, epoch, s.SearchEpochs, store)
-	})
+	return x, v.findChecks(ctx, []*CheckedCopy{x.Copy}, epoch, s.SearchEpochs, s.FetchCatalog)
 }
 
 // ProveExplanation returns an evidence file with every auditor's signed
@@ -93,32 +78,4 @@ func (v *Verdict) ProveExplanation(ctx context.Context, s Subject) ([]byte, erro
 func (v *Verdict) withInputs(ctx context.Context) (explain.Epoch, error) {
 	set, err := v.client.pool.Inputs(ctx, &v.head.Header, v.charter)
 	return explain.Epoch{Schedule: v.client.genesis.Schedule, Header: &v.head.Header, Charter: v.charter, Inputs: set}, err
-}
-
-// searchChecks goes back from epoch until it finds a check of the copy, or the
-// end of the history that servers keep.
-func (c *Client) searchChecks(ctx context.Context, held *explain.Copy, epoch explain.Epoch, limit int, store *catalog.Store) error {
-	catalogAt := func(seq uint64) (challenge.Catalog, error) { return store.At(seq) }
-	for {
-		if err := held.Search(epoch, catalogAt); err != nil {
-			return err
-		}
-		e := epoch.Header.Epoch
-		if limit--; limit == 0 || len(held.Checks) > 0 || e == c.genesis.Schedule.First {
-			return nil
-		}
-		if f := held.Holder.Finding; f != nil && f.Fails() && batch.VersionUnder(epoch.Charter) >= batch.V2 {
-			e = min(e, f.Since+2) // it has not been drawn since auditors learnt of that verdict
-		}
-		c.options.Progress(fmt.Sprint("searching epoch ", e-1))
-		earlier, err := c.At(ctx, e-1)
-		if err == nil {
-			epoch, err = earlier.withInputs(ctx)
-		}
-		if remote.Absent(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
 }

@@ -148,6 +148,7 @@ func (u *user) explain() {
 	u.run(0, `(?s)FAILED in epoch.* 0 got no answer, [1-9]\d* got bad data.*The line is 10%.*X`, "explain %s --epoch %d", m.Emptied, m.Epoch)
 	u.run(0, `(?s)is LOST here.*last checked at .*bad data`, "explain %s %s --epoch %d --evidence why.json", m.Corrupted, m.Item, m.Epoch)
 	u.run(0, `(?s)The evidence holds.*By slot.*is LOST here`, "check why.json")
+	u.run(0, `(?s)LAST READ.* lost .*bad data`, "show checks %s --epoch %d", m.Item, m.Epoch)
 	u.run(3, "not in the verdict", "explain nobody")
 }
 

@@ -57,6 +57,7 @@ The exit code is 3 if the entry is proved absent.`,
 				}
 				return client.Question{Kind: client.AskAccount, Provider: p.ID}, nil
 			}),
+		f.checksCommand(),
 		f.providersCommand(),
 		f.bulletinCommand(),
 		listCommand(f, "auditors", "List every auditor's trust", func(t *client.Table) []client.Auditor { return t.Auditors }, printAuditors),
