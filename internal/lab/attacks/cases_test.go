@@ -62,7 +62,7 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 // a provider's load rules out where several losses are hit late in an epoch. See journal/bug-losses-and-repairs-late.md.
 //
 // Known issue (delay): Where several lost copies at a small provider are hit late in an epoch, some are marked one
-// verdict late: 1 to 3% with 31 auditors, and 16% with 300. So is about one in 1,000 first losses, with 31.
+// verdict late: 1 to 4% with 31 auditors, and 16% with 300. So is about one in 1,000 first losses, with 31.
 func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
@@ -195,6 +195,19 @@ func BenchmarkHiddenLosses(b *testing.B) {
 					b.Logf("%s: %s", row.Name, row.Measured)
 				}
 			})
+		}
+	}
+}
+
+// With 61 auditors, one false claim from each liar is more than an epoch's rechecks at a provider with one run.
+func TestLiarsCannotShieldALostDiskByFillingItsRechecks(t *testing.T) {
+	rows, err := caseLostDisks(CaseOptions{Auditors: 61, Liars: 20, OneRun: true, Seed: 1}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range rows {
+		if !row.Met {
+			t.Errorf("%s: %s", row.Name, row.Measured)
 		}
 	}
 }

@@ -30,7 +30,13 @@ export interface Item {
   id: Hex;
   size: number;
   /** `largeLoss` is the epoch since which all of the provider's copies are suspect. */
-  holders: { status: CopyStatus; provider: rows.ProviderRow; due: number; finding?: rows.Finding; largeLoss?: number }[];
+  holders: {
+    status: CopyStatus;
+    provider: rows.ProviderRow;
+    due: number;
+    finding?: rows.Finding;
+    largeLoss?: number;
+  }[];
 }
 
 /** A field that the question asks for is missing only if it is proved absent. */
