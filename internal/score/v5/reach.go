@@ -69,7 +69,7 @@ func newReach(s *tally.Hearing, rows *epoch.Rows) *reach {
 	c, providers := &reach{hearing: s, accused: make([]int, s.Seats)}, s.Layout.Providers()
 	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
 	c.mayBeLate, c.returned = make([]bool, providers), make([]bool, s.Seats)
-	c.vouched = make([]bool, providers)
+	c.vouched = make([]bool, len(last)) // which also has the providers that this verdict adds
 	for seat := range s.Seats {
 		c.returned[seat] = s.SilentRuns(seat) > 0 && s.Returned(seat) && s.AskedHalf(seat)
 	}
