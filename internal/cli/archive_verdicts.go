@@ -141,6 +141,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 	}
 	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed)
 	h.EpochLength, h.PassedEpochs = schedule.EpochLength(), table.Passed
+	h.Suspect = table.LargeLosses
 	h.Sleeps = service.Sleeps(w.archive)
 	// Without the old verdict no copy counts as long audited, which costs only reading.
 	if probation := mesh.Epoch(h.Epochs(health.Probation)); v.Epoch >= schedule.First+probation {
