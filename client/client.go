@@ -87,6 +87,7 @@ type Client struct {
 	guarded  *http.Client // for addresses that the mesh lists
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
+	names    publishedNames
 
 	bulletins    *remote.Bulletins
 	bulletinMark *bulletinMark

@@ -1,5 +1,7 @@
 # Version 4 of the manifest has a checksum on each line
 
+Superseded by [snapshots.md](snapshots.md).
+
 This entry supersedes the fix in [bug-recover-keeps-misplaced-lines](bug-recover-keeps-misplaced-lines.md), and completes [bug-import-loses-after-starting-again](bug-import-loses-after-starting-again.md).
 
 **Problem.** `recover` guessed which lines were damaged from their order. It kept a changed line that was still in order, and left out sound lines beside a damaged one or in a sorted file.

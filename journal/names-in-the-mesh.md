@@ -1,5 +1,7 @@
 # Keeping the names in the mesh
 
+Superseded by [snapshots.md](snapshots.md).
+
 ## The problem
 
 Names were only in `manifest.jsonl`, on one machine, and the documented way to rebuild it was to import the original files again. Whoever

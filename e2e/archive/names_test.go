@@ -3,10 +3,13 @@
 package archive
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/client"
 )
 
 func TestImportAndDropKeepTheStoredNamesAndABackupIsNotTakenForCurrent(t *testing.T) {
@@ -75,4 +78,46 @@ func TestAnInventoryKeepsAnImportedItemAlsoAfterTheFolderIsLost(t *testing.T) {
 	if !strings.Contains(s.run("archive", "export", "--archive", "new"), s.items[0].String()) {
 		t.Error("dropping a path gave up an item that an inventory had listed")
 	}
+}
+
+func TestAStrangerReadsPublishedNamesAndNoOthersAndOldSnapshotsRestore(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.check(os.CopyFS(s.path("open", "2019"), os.DirFS(s.path("files"))))
+	s.check(os.WriteFile(s.path("open", "notes"), []byte("public notes"), 0o644))
+	s.run("archive", "import", "open")
+	s.refused("archive place", "archive", "publish", "open")
+	s.run("archive", "place")
+	s.run("archive", "publish", "open", "--as", "films")
+	untilListing := func(want int) {
+		s.until("the published names change", func(*client.Verdict, *client.Table) bool {
+			code, _, _ := s.try("ls", "films/2019", "--genesis", "archive/genesis.json")
+			return code == want
+		})
+	}
+	untilListing(0)
+
+	s.check(os.Mkdir(s.path("stranger"), 0o755))
+	stranger := func(args ...string) (string, int) {
+		cmd := s.command(append(args, "--genesis", s.path("archive", "genesis.json"))...)
+		cmd.Dir = s.path("stranger")
+		out, _ := cmd.Output()
+		return string(out), cmd.ProcessState.ExitCode()
+	}
+	if out, code := stranger("get", "films/notes"); out != "public notes" || code != 0 {
+		t.Errorf("get gave %q, and exited with %d", out, code)
+	}
+	if out, _ := stranger("ls", "films"); strings.Count(out, "\n") != 2 || !strings.Contains(out, " films/2019/\n") {
+		t.Errorf("ls gave %q", out)
+	}
+	if _, code := stranger("get", "files/0"); code != 3 {
+		t.Errorf("get of a private path exited with %d", code)
+	}
+
+	before := fmt.Sprint(strings.Count(s.run("archive", "snapshots"), "\n"))
+	s.refused("--recursive", "archive", "drop", "open")
+	s.run("archive", "drop", "--recursive", "open")
+	s.refused("1 paths were not restored", "restore", "open", "old", "--at", before)
+	must(os.Stat(s.path("old", "2019", "0")))
+	untilListing(3)
 }

@@ -78,6 +78,29 @@ func carriesOn(s *site) {
 		s.run("verify", "--epoch", strconv.Itoa(epoch+1))
 	}
 	s.checksInTypeScript("http://" + subnet + "10:28401")
+	s.convertsItsNames()
+}
+
+// convertsItsNames checks that the names are whole before and after place turns the manifest into a snapshot.
+func (s *site) convertsItsNames() {
+	recovered := func(folder string) []file {
+		s.run("archive", "recover", "--archive", folder, "--genesis", "genesis.json", "--archive-secret", "archive/archive.key")
+		return ask[[]file](s, "archive", "files", "--archive", folder)
+	}
+	if _, absent := os.Stat(s.path("archive/manifest-stored.json")); absent == nil { // the first release stored none
+		if got := recovered("from-manifest"); !slices.Equal(got, s.files()) {
+			s.Errorf("the stored manifest gives %v, want %v", got, s.files())
+		}
+	}
+	before := s.run("archive", "files", "--all", "--json")
+	s.run("archive", "place", "--copies", "3")
+	if after := s.run("archive", "files", "--all", "--json"); after != before {
+		s.Errorf("the manifest had\n%s\nand the snapshot has\n%s", before, after)
+	}
+	s.check(os.Remove(s.path("archive/manifest.jsonl.converted")))
+	if got := recovered("from-snapshot"); !slices.Equal(got, s.files()) {
+		s.Errorf("the stored snapshot gives %v, want %v", got, s.files())
+	}
 }
 
 func (s *site) latest() int { return ask[verdict](s, "verdict").Epoch }

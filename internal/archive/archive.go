@@ -7,8 +7,8 @@
 //	archive.key     the secret that signs changes (it may be kept elsewhere)
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
-//	manifest.jsonl  which path held which item
-//	manifest-stored.json  which manifests in the mesh that one includes; it can be made anew
+//	names/          a cache of the items that say which path held which item
+//	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	clearing.json   briefly, restored copies that are still to be listed again
 //	founding-word.json  until a new mesh has been told to start
@@ -37,7 +37,7 @@ const (
 	KeyFile      = "archive.key"
 	CatalogDir   = "catalog"
 	GenesisFile  = "genesis.json"
-	ManifestFile = "manifest.jsonl"
+	ManifestFile = "manifest.jsonl" // of earlier releases
 	owedFile     = "owed.json"
 )
 
@@ -55,6 +55,10 @@ type Archive struct {
 	// bytes are done so far. Progress is called from one goroutine at a time.
 	Now      func() time.Time
 	Progress func(items, bytes uint64)
+	// Expect hears how many items and bytes Progress will reach, or zeros once that is not known.
+	Expect func(items, bytes uint64)
+	// Warn hears of something that the user should know, and that fails no command.
+	Warn func(text string)
 	// Wait is called while another command holds a lock, and reports whether to
 	// try again. By default it does not.
 	Wait func() bool
@@ -71,8 +75,6 @@ type Archive struct {
 	Dir, KeyPath string
 	Secret       *keys.Secret
 	lock         *flock.Flock
-	// displaced, unless nil, hears of each name that a rewriting of the manifest makes an earlier version, because it clashes.
-	Displaced func(path string)
 }
 
 // Open opens the archive in dir. The key is read from keyPath, or from the
@@ -99,6 +101,7 @@ func OpenEmpty(dir, keyPath string) (*Archive, error) {
 	}
 	a := &Archive{Dir: dir, KeyPath: keyPath, Now: time.Now, Progress: func(_, _ uint64) {}}
 	a.Wait, a.Guard = func() bool { return false }, func(mesh.Roster) error { return nil }
+	a.Expect, a.Warn = func(_, _ uint64) {}, func(string) {}
 	return a, a.Reload()
 }
 

@@ -139,7 +139,7 @@ func byName(providers []catalog.Provider) map[string]*catalog.Provider {
 // mergeListed adds an inventory's holders of an item to those in the catalog.
 func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.Item, changed bool, err error) {
 	merged, known, err := a.Version.Item(it.ID)
-	if err != nil {
+	if err := cmp.Or(err, checkHoldable(it.ID)); err != nil {
 		return merged, false, err
 	}
 	if !known {

@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -22,7 +25,8 @@ func (a *Archive) Assign(to string, ids []mesh.ItemID) (due mesh.Epoch, err erro
 	}
 	items := make([]catalog.Item, len(ids))
 	for i, id := range ids {
-		if items[i], err = a.Listed(id); err != nil {
+		items[i], err = a.Listed(id)
+		if err := cmp.Or(err, checkHoldable(id)); err != nil {
 			return 0, err
 		}
 	}
@@ -110,10 +114,13 @@ func (a *Archive) EachHeld(name string, ids []mesh.ItemID, visit func(catalog.It
 	return p.ID, nil
 }
 
-// Totals sums up the catalog, without the entries that are settings.
+// Totals sums up the catalog, without the entries that are settings or that point at the names.
 func (a *Archive) Totals() catalog.Totals {
 	totals := a.Version.Totals()
 	entries, _ := settings.Count(a.Version) // whatever reads the items reports a damaged catalog
+	for _, prefix := range []string{sealed.MarkerPrefix, nametree.PointerPrefix} {
+		_ = a.Version.ItemsWithPrefix([]byte(prefix), func(catalog.Item) error { entries++; return nil })
+	}
 	totals.Items -= entries
 	return totals
 }

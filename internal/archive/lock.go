@@ -14,9 +14,9 @@ import (
 
 // Two locks keep commands apart. The folder's is held while a change is worked
 // out and signed, since two from one version could undo one another. The
-// manifest's is held while names are rewritten, and is always taken first. Long
+// names' is held while names are rewritten, and is always taken first. Long
 // work, such as hashing and copying, never holds the folder's.
-const manifestLockFile = "manifest.lock"
+const namesLockFile = "manifest.lock"
 
 // ErrBusy means that another command holds a lock.
 var ErrBusy = errors.New("another command is changing the archive")
@@ -53,12 +53,12 @@ func (a *Archive) Exclude() error {
 	return a.Reload()
 }
 
-// LockManifest takes the manifest until the returned lock is closed.
-func (a *Archive) LockManifest() (*flock.Flock, error) {
+// LockNames takes the names until the returned lock is closed.
+func (a *Archive) LockNames() (*flock.Flock, error) {
 	if err := a.Close(); err != nil {
 		return nil, err
 	}
-	lock := flock.New(a.Path(manifestLockFile))
+	lock := flock.New(a.Path(namesLockFile))
 	return lock, a.take(lock)
 }
 

@@ -84,13 +84,16 @@ func (a *Archive) Commit(d catalog.Draft) error {
 	return a.commitBefore(o.Scheduled, o, d, a.Secret)
 }
 
-// commitStream is commit for the items that list adds, by rising ID. If it adds
-// none or fails, nothing is signed.
+// commitStream is commit for the items that list adds, by rising ID. If it fails,
+// or adds none and d drops none, nothing is signed.
 func (a *Archive) commitStream(d catalog.Draft, list func(add func(catalog.Item) error) error) error {
 	var err error
 	d.Err = func() error { return err }
 	d.Items = func(yield func(catalog.Item) bool) {
-		ifNone := ErrNoChange
+		var ifNone error
+		if len(d.Drop) == 0 {
+			ifNone = ErrNoChange
+		}
 		err = list(func(it catalog.Item) error {
 			if ifNone = nil; !yield(it) {
 				return errors.New("the change was abandoned")

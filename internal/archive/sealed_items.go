@@ -1,40 +1,77 @@
 package archive
 
 import (
+	"bytes"
+	"cmp"
+	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// SealedItems is what a catalog has of sealed manifests.
-type SealedItems struct {
-	Heads, Notes []catalog.Item
-	// Of the heads, the local manifest includes those that are merged. The unread
-	// may be ours, and could not be merged in full. All others are under another key.
-	Merged []mesh.ItemID
-	Unread []Problem
+// A Marker is the entry of the catalog that names the head of a snapshot.
+type Marker struct {
+	ID, Head mesh.ItemID
+	Seq      uint64 // of the change that listed both
 }
 
-func FindSealed(v *catalog.Version) (*SealedItems, error) {
-	found := new(SealedItems)
-	return found, v.Items(func(it catalog.Item) error {
-		if entry := (catalog.Item{ID: it.ID, Size: it.Size}); sealed.IsNote(it) {
-			found.Notes = append(found.Notes, entry)
-		} else if sealed.MayBeHead(it) && len(it.Holders) > 0 {
-			found.Heads = append(found.Heads, entry)
+// FindMarkers returns the markers whose heads a catalog lists, newest first.
+func FindMarkers(v *catalog.Version) (markers []Marker, err error) {
+	err = v.ItemsWithPrefix([]byte(sealed.MarkerPrefix), func(marker catalog.Item) error {
+		if !sealed.IsNote(marker) {
+			return nil
+		}
+		seq, prefix := sealed.ReadMarker(marker.ID)
+		return v.ItemsWithPrefix(prefix, func(head catalog.Item) error {
+			markers = append(markers, Marker{ID: marker.ID, Head: head.ID, Seq: seq})
+			return nil
+		})
+	})
+	slices.Reverse(markers)
+	return markers, err
+}
+
+// FindHeads returns the items with holders that look like the head of a snapshot or a manifest, under any key.
+func FindHeads(v *catalog.Version) (heads []catalog.Item, err error) {
+	err = v.ItemsWithPrefix([]byte(sealed.HeadMark), func(it catalog.Item) error {
+		if sealed.MayBeHead(it) && len(it.Holders) > 0 {
+			heads = append(heads, catalog.Item{ID: it.ID, Size: it.Size, Holders: slices.Clone(it.Holders)})
 		}
 		return nil
 	})
+	return heads, err
+}
+
+// FindKeyNotes returns the notes that rotations of the key have left. It reads the whole catalog.
+func FindKeyNotes(v *catalog.Version) (notes []catalog.Item, err error) {
+	err = v.Items(func(it catalog.Item) error {
+		if sealed.IsKeyNote(it) {
+			notes = append(notes, catalog.Item{ID: it.ID, Size: it.Size})
+		}
+		return nil
+	})
+	return notes, err
+}
+
+// checkHoldable refuses a holder for an ID that is kept for markers and pointers. It would end their meaning.
+func checkHoldable(id mesh.ItemID) error {
+	if bytes.HasPrefix(id[:], []byte(sealed.MarkerPrefix)) || nametree.IsPointer(id) {
+		return fmt.Errorf("%s is not the hash of a file: the archive keeps that ID for finding its names", id)
+	}
+	return nil
 }
 
 // keyNote returns what a change of key must list for the next key to read the
-// manifests that are in the mesh, or nil if none is.
+// names that are in the catalog, or nil if none are.
 func (a *Archive) keyNote(next *keys.Secret) (iter.Seq[catalog.Item], error) {
-	found, err := FindSealed(a.Version)
-	if err != nil || len(found.Heads) == 0 {
+	heads, errHeads := FindHeads(a.Version)
+	markers, errMarkers := FindMarkers(a.Version)
+	if err := cmp.Or(errHeads, errMarkers); err != nil || len(heads)+len(markers) == 0 {
 		return nil, err
 	}
 	return catalog.Sorted(sealed.KeyOf(next).Note(sealed.KeyOf(a.Secret), a.Version.Ref().Seq+1)), nil

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -49,9 +48,10 @@ it, and it takes force two epochs later.`,
 		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Items:", []*cobra.Command{
-			f.importCommand(), f.filesCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
+			f.importCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
 			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(),
 		}},
+		{"Names:", []*cobra.Command{f.filesCommand(), f.snapshotsCommand(), f.publishCommand(), f.unpublishCommand(), f.publishedCommand()}},
 	} {
 		cmd.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, sub := range group.commands {
@@ -88,10 +88,9 @@ func (f *archiveFlags) open(cmd *cobra.Command) (*archive.Archive, error) {
 
 // connect gives an archive the command's progress, patience and view of the mesh.
 func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.Archive {
-	progress := progressPace()
-	a.Progress = func(items, bytes uint64) {
-		progress.Do(func() { cmd.PrintErrf("%s done so far, %s\n", humanize.Comma(int64(items)), humanize.IBytes(bytes)) })
-	}
+	progress := newWorkProgress(cmd)
+	a.Progress, a.Expect = progress.report, progress.expect
+	a.Warn = func(text string) { cmd.PrintErrf("warning: %s\n", printable(text)) }
 	var waiting sync.Once
 	a.Wait = func() bool {
 		waiting.Do(func() { cmd.PrintErrf("waiting for another command that is changing %s\n", f.dir) })

@@ -187,7 +187,7 @@ func (f *archiveFlags) placeCommand() *cobra.Command {
 		Short: "Upload items until each has enough copies",
 		Long: `Each copy goes to a provider daemon that has room, chosen at random, apart from the
 item's other copies. It is listed only once the provider has confirmed it.
-The manifest is stored too, encrypted, so that 'archive recover' can get it back.
+The names are stored too, encrypted, so that 'archive recover' can get them back.
 Copies that the latest verdict knows to be gone do not count. It exits with 0 only
 if the signed catalog has all the copies, and with 3 if --max-bytes left some out.
 Run the command again to go on after an interruption.

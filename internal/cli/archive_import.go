@@ -17,7 +17,7 @@ func (f *archiveFlags) importCommand() *cobra.Command {
 	cmd := names.add(&cobra.Command{
 		Use:   "import FOLDER",
 		Short: "Hash a folder's files and list them in the catalog",
-		Long: `Names stay in the archive's manifest; the catalog has only IDs and sizes. Run it
+		Long: `Names go into an encrypted snapshot; the catalog has only IDs and sizes. Run it
 again after an interruption or a change, and it reads only new and changed files.
 What a changed or deleted file held stays in the archive. A file that holds a secret
 key of auditmesh is left out.

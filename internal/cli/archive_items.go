@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -22,86 +19,6 @@ import (
 )
 
 const itemsHelp = "An ITEM is an ID, or the path of an imported file."
-
-func (f *archiveFlags) filesCommand() *cobra.Command {
-	var all, stale bool
-	var reach meshFlags
-	cmd := &cobra.Command{
-		Use:     "files",
-		Short:   "List the imported files with their item IDs",
-		Example: "  auditmesh archive files | grep trailer",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			a, err := f.open(cmd)
-			if err != nil {
-				return err
-			}
-			fetcher, err := reach.fetcher(a)
-			if err != nil {
-				return err
-			}
-			if err := refuseStale(cmd, checkNames(cmd, a, fetcher), stale); err != nil {
-				return err
-			}
-			w, list, each := bufio.NewWriter(cmd.OutOrStdout()), listFiles, func(visit func(names.File) error) error { return names.Files(a, visit) }
-			if wantsJSON(cmd) {
-				list = listFilesAsJSON
-			}
-			if all {
-				each = func(visit func(names.File) error) error { return names.Entries(a, visit) }
-			}
-			return cmp.Or(list(w, each), w.Flush())
-		},
-	}
-	cmd.Flags().BoolVar(&all, "all", false, "list earlier versions, links and folders too")
-	cmd.Flags().BoolVar(&stale, "stale", false, "list what the folder knows, even if the mesh has newer changes")
-	cmd.Flags().StringSliceVar(&reach.allow, "allow", nil, "loopback or private `network` of providers, for names that the folder lacks")
-	return cmd
-}
-
-func listFiles(w io.Writer, each func(visit func(names.File) error) error) error {
-	return each(func(file names.File) error {
-		_, err := fmt.Fprintln(w, describeFile(file))
-		return err
-	})
-}
-
-func describeFile(file names.File) string {
-	id, name := file.ID.String(), file.Path
-	if printable(name) != name {
-		name = strconv.Quote(name)
-	}
-	if !file.IsRegular() {
-		id = ""
-	}
-	if file.Link != "" {
-		name += " -> " + strconv.Quote(file.Link)
-	}
-	if file.Earlier {
-		name += "  (earlier version, modified " + file.ModTime().UTC().Format(time.RFC3339) + ")"
-	} else if file.Deleted != 0 {
-		name += "  (deleted by " + time.Unix(0, file.Deleted).UTC().Format(time.RFC3339) + ")"
-	}
-	return fmt.Sprintf("%64s  %12d  %s", id, file.Size, name)
-}
-
-// listFilesAsJSON writes an array that would not fit in memory.
-func listFilesAsJSON(w io.Writer, each func(visit func(names.File) error) error) error {
-	fmt.Fprint(w, "[")
-	separator := ""
-	err := each(func(file names.File) error {
-		line, err := json.Marshal(file)
-		if err == nil {
-			_, err = fmt.Fprintf(w, "%s\n  %s", separator, line)
-		}
-		separator = ","
-		return err
-	})
-	if err == nil {
-		fmt.Fprintln(w, "\n]")
-	}
-	return err
-}
 
 func (f *archiveFlags) inventoryCommand() *cobra.Command {
 	var how archive.Inventory
@@ -265,26 +182,32 @@ audited for a week, it is first read whole.
 }
 
 func (f *archiveFlags) dropCommand() *cobra.Command {
+	var recursive bool
 	paths := nameKeeper{archive: f}
-	return paths.add(&cobra.Command{
+	cmd := paths.add(&cobra.Command{
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",
 		Long: `The path of an imported file gives up that name. Its item goes too, unless another
 file has the same bytes or an inventory listed it. An ID gives up the item, with all
-its names. The names in the mesh are brought up to date; if that fails, the exit code is 3.`,
-		Example: "  auditmesh archive drop /data/films/draft.mkv",
+its names. Older snapshots still list the names, but cannot restore a dropped item.
+The names in the mesh are brought up to date; if that fails, the exit code is 3.`,
+		Example: "  auditmesh archive drop /data/films/draft.mkv\n  auditmesh archive drop --recursive /data/films/scratch",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			if err := paths.prepare(cmd, a); err != nil {
 				return outcome{}, err
 			}
-			got, err := names.Drop(a, args...)
+			drop := names.Drop
+			if recursive {
+				drop = names.DropFolders
+			}
+			got, err := drop(cmd.Context(), a, args...)
 			if errors.Is(err, names.ErrUnreadNames) {
 				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(paths.behind, err))
 			} else if err != nil {
 				return outcome{}, err
 			}
-			if got.Names.Count > 0 {
+			if got.Names.Count > 0 || paths.behind != nil {
 				got.NamesKept = paths.store(cmd, a)
 			}
 			return outcome{details: got, shortfall: paths.shortfall(got.NamesKept), text: func(w io.Writer) {
@@ -294,7 +217,12 @@ its names. The names in the mesh are brought up to date; if that fails, the exit
 					return fmt.Sprintf("kept %s, which an inventory listed; drop that ID to give it up", id)
 				})
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
+				if got.Gaps > 0 {
+					fmt.Fprintln(w, "Some names could not be read, and are lost or as an older snapshot had them. Import their folders again.")
+				}
 			}}, nil
 		}),
 	})
+	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "give up all that is under a path, earlier versions too")
+	return cmd
 }

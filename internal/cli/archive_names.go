@@ -13,7 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 )
 
-// A nameKeeper keeps the manifest in step with the mesh, around a command that edits it.
+// A nameKeeper keeps the names in step with the mesh, around a command that edits them.
 type nameKeeper struct {
 	archive *archiveFlags
 	copies  copyFlags
@@ -39,14 +39,20 @@ func (k *nameKeeper) prepare(cmd *cobra.Command, a *archive.Archive) error {
 
 // store brings the names in the mesh up to date, if it has any. The edit stands even
 // if no provider can be reached, as on a machine that keeps the key offline.
-func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept names.NamesKept) {
-	keeps, err := names.KeepsNames(a)
-	if keeps {
-		if !k.archive.noSubmit {
-			k.copies.followVerdicts(cmd, a)
-		}
-		kept.NamesStored, err = place.UpdateNames(cmd.Context(), a, k.copies.Copying)
+func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) names.NamesKept {
+	if keeps, err := names.KeepsNames(a); !keeps && err == nil {
+		return names.NamesKept{}
 	}
+	return k.storeAlways(cmd, a)
+}
+
+// storeAlways is store even if the mesh has no names yet.
+func (k *nameKeeper) storeAlways(cmd *cobra.Command, a *archive.Archive) (kept names.NamesKept) {
+	if !k.archive.noSubmit {
+		k.copies.followVerdicts(cmd, a)
+	}
+	var err error
+	kept.NamesStored, err = place.UpdateNames(cmd.Context(), a, k.copies.Copying)
 	if err != nil {
 		kept.NamesFailed = err.Error()
 		cmd.PrintErrf("warning: the names in the mesh are not up to date until 'archive place' succeeds: %s\n", printable(kept.NamesFailed))

@@ -62,7 +62,7 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *meshFlags) error {
 	return errors.Join(err, show(cmd, got, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
 		if got.SetAside {
-			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals; run their commands again.")
+			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals. The names that they imported are kept, and 'archive place' lists them; run their other commands again.")
 		}
 		if got.Unsalvaged {
 			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,11 +17,11 @@ import (
 )
 
 type getFlags struct {
-	mesh           meshFlags
-	folder         archiveFlags
-	stale          bool
-	out            string
-	offset, length byteCount
+	mesh             meshFlags
+	folder           archiveFlags
+	stale, published bool
+	out              string
+	offset, length   byteCount
 }
 
 func newGetCommand() *cobra.Command {
@@ -33,10 +34,10 @@ slow or fails. The other holders are tried last, with a warning. Every byte is
 checked against the ID before it is written. If a read into a file is interrupted,
 the same command goes on from where it stopped.
 
-A PATH is that of an imported file, and is looked up in the archive's folder, which
-must be up to date.
+A PATH is one that the archive has published, as 'auditmesh ls' lists them. Where the
+archive's folder is, it is that of an imported file, and the folder must be up to date.
 
-The exit code is 3 if the item is not listed, or if no holder passes and no other serves it.`,
+The exit code is 3 if the item or published path is not listed, or if no holder passes and no other serves it.`,
 		Example: `  auditmesh get $ID -o report.pdf
   auditmesh get $ID | tar x
   auditmesh get /data/films/trailer.mkv --offset 1MiB --length 512 | xxd`,
@@ -48,6 +49,7 @@ The exit code is 3 if the item is not listed, or if no holder passes and no othe
 	cmd.Flags().Var(&f.length, "length", "read at most this much (default: to the end)")
 	addArchiveFlag(cmd.Flags(), &f.folder.dir)
 	cmd.Flags().BoolVar(&f.stale, "stale", false, "look up a PATH even if the archive's folder is out of date")
+	cmd.Flags().BoolVar(&f.published, "published", false, "look up a PATH in the published names, even where the archive's folder is")
 	return f.mesh.clientFlags.add(cmd)
 }
 
@@ -79,11 +81,12 @@ func (f *getFlags) get(cmd *cobra.Command, args []string) error {
 	})
 }
 
-// resolve returns a client, and the item that an ID or a path names. A path brings its archive's genesis.
+// resolve returns a client, and the item that an ID or a path names. An imported path brings its archive's genesis.
 func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, id client.ItemID, err error) {
 	var a *archive.Archive
 	id, notID := client.ParseItemID(name)
-	if notID != nil {
+	published := notID != nil && f.isPublished(cmd, name)
+	if notID != nil && !published {
 		if a, err = f.folder.open(cmd); err != nil {
 			return nil, id, usageError(fmt.Errorf("%w; to read by path, give --archive: %w", notID, err))
 		}
@@ -99,7 +102,22 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 	if err == nil && a != nil {
 		id, err = f.lookUp(cmd, a, v, name)
 	}
-	return c, id, err
+	if err != nil || !published {
+		return c, id, err
+	}
+	file, err := c.Lookup(cmd.Context(), publicPath(name))
+	if err != nil {
+		return nil, id, asAnswer(err)
+	}
+	return c, file.ID, nil
+}
+
+// isPublished reports whether a path is to be looked up in the published names.
+// Those paths are relative and have a folder, which tells them from imported paths and mistyped IDs.
+func (f *getFlags) isPublished(cmd *cobra.Command, path string) bool {
+	_, err := os.Stat(filepath.Join(f.folder.dir, archive.CatalogDir))
+	noArchive := err != nil && !cmd.Flags().Changed("archive")
+	return f.published || noArchive && strings.Index(path, "/") > 0
 }
 
 // lookUp returns the item at a path. A folder that is behind v may have only an earlier version.

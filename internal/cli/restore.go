@@ -17,6 +17,7 @@ func newRestoreCommand() *cobra.Command {
 	var reach meshFlags
 	var how files.Restoring
 	var stale bool
+	var at snapshotFlag
 	cmd := &cobra.Command{
 		Use:   "restore FOLDER TARGET",
 		Short: "Get an imported folder back, with its links, permissions and times",
@@ -24,9 +25,12 @@ func newRestoreCommand() *cobra.Command {
 All that its last import found appears in TARGET, and nothing is written elsewhere. Every byte
 is verified. Run it again after an interruption, and it fetches only what is missing.
 
+With --at it goes by an older snapshot. A file whose item has been dropped since cannot
+come back: it is reported, the others are restored, and the exit code is 1.
+
 It needs the archive's folder, but neither its key nor an auditor. If the folder is
 lost or out of date, 'auditmesh archive recover' makes it anew.`,
-		Example: "  auditmesh restore /data/films /mnt/new/films",
+		Example: "  auditmesh restore /data/films /mnt/new/films\n  auditmesh restore /data/films /mnt/old/films --at 2026-03-31",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a, err := folder.open(cmd)
@@ -37,6 +41,9 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 				return err
 			}
 			if err := refuseStale(cmd, checkNames(cmd, a, how.Fetcher), stale); err != nil {
+				return err
+			}
+			if how.Snapshot, err = at.choose(cmd, a); err != nil {
 				return err
 			}
 			how.Health = reach.healthIfAny(cmd, a)
@@ -69,6 +76,7 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 	cmd.Flags().BoolVar(&how.Deleted, "deleted", false, "restore also the files that were deleted before the last import")
 	cmd.Flags().IntVar(&how.Parallel, "parallel", 0, "files fetched at once (default: 8, or 64 of up to 1 MiB)")
 	cmd.Flags().BoolVar(&stale, "stale", false, "restore what the archive's folder knows, even if the mesh has newer changes")
+	at.add(cmd)
 	reach.add(cmd)
 	return cmd
 }

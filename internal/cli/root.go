@@ -46,6 +46,7 @@ func commands() []*cobra.Command {
 		newShowCommand(),
 		newCheckCommand(),
 		newGetCommand(),
+		newLsCommand(),
 		newJobCommand(),
 		newExplainCommand(),
 		newVerifyCommand(),

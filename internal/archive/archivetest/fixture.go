@@ -15,7 +15,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -97,12 +96,13 @@ func (f *Fixture) Write(name string, data []byte) mesh.ItemID {
 	return content.ID(data)
 }
 
-// ImportFiles imports n different files of 40,000 bytes.
+// ImportFiles imports n different files of 40,000 bytes. It calls UnlistNames, so the catalog gets only those.
 func (f *Fixture) ImportFiles(n int) (ids []mesh.ItemID) {
 	for i := range n {
 		ids = append(ids, f.Write(fmt.Sprint(i), bytes.Repeat([]byte{byte(i)}, 40_000)))
 	}
-	must(files.ImportFolder(f.T.Context(), f.Archive, f.Data))
+	f.Reimport()
+	f.UnlistNames()
 	return ids
 }
 

@@ -4,12 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -126,7 +124,7 @@ func (f *Fixture) Names() string {
 func (f *Fixture) WantNames(want string) {
 	f.T.Helper()
 	if got := f.Names(); got != want {
-		f.T.Errorf("the manifest has %q, want %q", got, want)
+		f.T.Errorf("the names are %q, want %q", got, want)
 	}
 }
 
@@ -185,16 +183,6 @@ func (f *Fixture) SetDown(down bool, providers ...mesh.ProviderID) {
 	for _, p := range providers {
 		f.Hosts[p].Down.Store(down)
 	}
-}
-
-func (f *Fixture) StoredNames() (head mesh.ItemID, parts []mesh.ItemID) {
-	f.T.Helper()
-	merged := must(names.LoadStored(f.Archive)).Merged
-	if len(merged) != 1 {
-		f.T.Fatalf("%d manifests are stored", len(merged))
-	}
-	head = slices.Collect(maps.Keys(merged))[0]
-	return head, merged[head]
 }
 
 // A Keeper is the part of an auditor that takes and serves changes, and can be down.

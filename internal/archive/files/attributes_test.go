@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
@@ -61,7 +60,7 @@ func TestRestoreNamesTheAttributesThatItCannotGiveAndStillWritesTheFile(t *testi
 	must(place.Place(t.Context(), f.Archive, 1, f.How))
 	tooLong := "user." + strings.Repeat("x", 300)
 	line := `{"path":"/file","id":"` + id.String() + `","size":4,"mode":33184,"modified":5,"attributes":"` + tooLong + `=AA","attributes_left":"security.capability"}`
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(line), 0o600))
+	f.UseManifest(f.Version2(line))
 	target := t.TempDir()
 	got := must(files.Restore(t.Context(), f.Archive, f.Data, target, files.Restoring{Fetcher: f.How.Fetcher}))
 	if got.Files != 1 || got.Failed.Count != 0 || got.Incomplete.Count != 1 || got.AttributesLeft.Count != 1 {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -62,7 +63,8 @@ func TestRestoreGivesTheFolderAsItWasLastImportedAndNoItemIsLost(t *testing.T) {
 		anyName := func() string {
 			return filepath.Join([]string{"a", "b", "a.b"}[r.IntN(3)], []string{"", "a", "b"}[r.IntN(3)], []string{"", "", "c"}[r.IntN(3)])
 		}
-		var backup string // an older copy of the manifest
+		var backup func()                      // puts back an older cache
+		past := map[uint64]map[string]string{} // by snapshot
 		for round := range 8 {
 			for range 5 { // an edit that the folder does not allow is left out
 				path := f.DataPath(anyName())
@@ -78,20 +80,58 @@ func TestRestoreGivesTheFolderAsItWasLastImportedAndNoItemIsLost(t *testing.T) {
 					_ = errors.Join(os.RemoveAll(path), os.WriteFile(path, fmt.Append(nil, r.IntN(6)), 0o644))
 				}
 			}
-			items := f.Version.Totals().Items
+			before := archivetest.Entries(f.Archive)
 			f.Reimport()
-			if backup != "" {
-				check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) error {
-					return names.ReadManifest(f.Archive, "the backup", strings.NewReader(backup), nil, visit)
-				}))
+			if backup != nil {
+				must(place.StoreNames(t.Context(), f.Archive, 1, f.How))
+				backup()
+				check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 			}
 			if r.IntN(2) == 0 {
-				backup = string(must(os.ReadFile(f.Path(archive.ManifestFile))))
+				backup = f.KeepNames()
 			}
-			if got, want := restored(f, "", false), onDisk(t, f.Data); !maps.Equal(got, want) || f.Version.Totals().Items < items {
+			for _, file := range before {
+				if file.IsRegular() {
+					must(f.Listed(file.ID))
+				}
+			}
+			past[must(names.SnapshotAt(f.Archive, f.Now())).Number] = onDisk(t, f.Data)
+			if got, want := restored(f, "", false), onDisk(t, f.Data); !maps.Equal(got, want) {
 				t.Fatalf("seed %d, round %d: got %v, want %v", seed, round, got, want)
 			}
 		}
+		for snapshot, want := range past {
+			target := t.TempDir()
+			must(files.Restore(t.Context(), f.Archive, f.Data, target, files.Restoring{Fetcher: f.How.Fetcher, Snapshot: snapshot}))
+			if got := onDisk(t, target); !maps.Equal(got, want) {
+				t.Errorf("seed %d, snapshot %d: got %v, want %v", seed, snapshot, got, want)
+			}
+		}
+	}
+}
+
+func TestAnOldSnapshotRestoresAllButTheItemsThatWereDroppedSince(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	for name, text := range map[string]string{"set/gone": "gone", "set/twin": "kept", "set.txt": "kept"} {
+		f.Write(name, []byte(text))
+	}
+	monday := time.Now().Add(-48 * time.Hour)
+	f.Now = func() time.Time { return monday }
+	placeTwoCopies(f)
+	f.Now = time.Now
+	f.Write("set/gone", []byte("a second version"))
+	placeTwoCopies(f)
+	if got := must(names.DropFolders(t.Context(), f.Archive, f.DataPath("set"))); got.Items != 2 || got.Names.Count != 4 {
+		t.Errorf("%+v", got)
+	}
+	f.WantNames("set.txt")
+	_, err := names.SnapshotAt(f.Archive, monday.Add(-time.Minute))
+	wantError(t, err, "no snapshot was made by")
+	target, old := t.TempDir(), must(names.SnapshotAt(f.Archive, monday.Add(time.Hour))).Number
+	got := must(files.Restore(t.Context(), f.Archive, f.DataPath("set"), target, files.Restoring{Fetcher: f.How.Fetcher, Snapshot: old}))
+	if got.Files != 1 || got.Failed.Count != 1 || !strings.Contains(got.Failed.First[0].Why, "dropped since") {
+		t.Errorf("%+v", got)
 	}
 }
 

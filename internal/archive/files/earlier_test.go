@@ -45,7 +45,7 @@ func TestCatchingUpBringsNoDroppedNameBackToACopiedFolderOfTheLastRelease(t *tes
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	kept := archivetest.FileLine("/kept", 2, `"mode":33188`)
-	head := storeAsItIs(f, f.Version2(archivetest.FileLine("/dropped", 1, `"mode":33188`), kept))
+	head := f.StoreManifest(f.Version2(archivetest.FileLine("/dropped", 1, `"mode":33188`), kept))
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(kept), 0o600))
 	check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":"1-2-3"}`, head), 0o600))
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))

@@ -1,19 +1,8 @@
 package files_test
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
-	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
-	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func must[T any](v T, err error) T {
@@ -35,20 +24,4 @@ func wantError(t *testing.T, err error, reason string) {
 	if err == nil || !strings.Contains(err.Error(), reason) {
 		t.Errorf("want an error with %q, got %v", reason, err)
 	}
-}
-
-// storeAsItIs puts a manifest's text in the mesh, unknown to the folder, and returns its head.
-func storeAsItIs(f *archivetest.Fixture, text []byte) mesh.ItemID {
-	key := sealed.KeyOf(f.Secret)
-	part, item := key.SealPart(text)
-	head := key.SealHead([]sealed.Part{part})
-	st := &place.Storing{
-		Archive: f.Archive, How: f.How, Copies: 2, Dir: f.T.TempDir(), Key: key, Head: content.ID(head), Parts: []mesh.ItemID{part.ID},
-		Found: new(archive.SealedItems), Stored: must(names.LoadStored(f.Archive)),
-	}
-	check(f.T, errors.Join(
-		os.WriteFile(filepath.Join(st.Dir, part.ID.String()), item, 0o600), os.WriteFile(filepath.Join(st.Dir, st.Head.String()), head, 0o600),
-		st.Upload(f.T.Context()), st.List(), os.Remove(f.Path(names.StoredFile)),
-	))
-	return st.Head
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -16,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -42,7 +40,7 @@ type Imported struct {
 	// Displaced are names that a file or link now has in place of a folder, or the
 	// reverse, and the names under such a folder. They too stay, as earlier versions.
 	Displaced archive.Listing[string] `json:"displaced"`
-	// Deleted are the paths that the manifest has and the folder no longer does. Their
+	// Deleted are the paths that the archive has and the folder no longer does. Their
 	// names and items stay, but restore leaves them out.
 	Deleted archive.Listing[string] `json:"deleted"`
 	// Skipped are devices, key files and the archive's own files.
@@ -62,74 +60,65 @@ func ImportFolder(ctx context.Context, a *archive.Archive, root string) (*Import
 	return Import(ctx, a, root, Importing{})
 }
 
-// Import records every file, link and folder under root in the manifest, and adds the items
+// Import makes a snapshot with every file, link and folder under root, and adds the items
 // that are new to the catalog, with no holders yet. It marks the names of deleted files,
 // and takes none away.
-// A file whose stamp is unchanged is not read again, so an interrupted import resumes.
+// A file whose stamp is unchanged is not read again. An interrupted import keeps what
+// it has hashed as a draft, so it resumes.
 //
-// The folder and the old manifest are merged as two streams, and the new items
+// The folder and its old names are merged as two streams, and the new items
 // are sorted on disk, so memory does not grow with the number of files.
 func Import(ctx context.Context, a *archive.Archive, root string, how Importing) (*Imported, error) {
-	lock, err := a.LockManifest()
+	root, err := names.Absolute(root)
 	if err != nil {
 		return nil, err
 	}
-	defer lock.Close()
-	if err := a.Ready(); err != nil {
-		return nil, err
-	}
-	im := &importer{archive: a, items: inventory.NewSorter(a.Dir), began: a.Now().UnixNano()}
-	defer im.items.Close()
-	if im.revision, err = names.NextRevision(a); err != nil {
-		return nil, err
-	}
-	unmerged, err := names.UnmergedHeads(a)
-	if err != nil {
-		return nil, err
-	}
-	im.behind = len(unmerged) > 0
-	files, err := im.startWalk(ctx, root, how)
-	if err != nil {
-		return nil, err
-	}
-	a.Displaced = im.report.Displaced.Add
-	defer func() { a.Displaced = nil }()
-	err = names.ReplaceManifest(a, im.revision, func(write func(names.File) error) error { return im.merge(ctx, files, write) })
-	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return nil, err
-	}
-	if err := im.completeDrops(); err != nil {
-		return nil, err
-	}
-	if err := a.Begin(); err != nil {
-		return nil, err
-	}
-	im.report.NewItems, err = a.ListHashed(ctx, im.items)
-	return &im.report, err
+	im := &importer{archive: a, began: a.Now().UnixNano()}
+	return &im.report, names.Change(ctx, a, func(edit *names.Edit) error {
+		unread, err := names.Unread(a)
+		if err != nil {
+			return err
+		}
+		im.edit, im.before, im.behind = edit, edit.View(), len(unread) > 0
+		files, err := im.startWalk(ctx, root, how)
+		if err != nil {
+			return err
+		}
+		stop := estimate(ctx, a, func(add func(size uint64) error) error { return measure(root, add) })
+		err = edit.Update(func(put func(string, []names.File) error) error { return im.merge(ctx, files, put) })
+		if stop(); err == nil {
+			err = edit.SettleClashes(root, im.report.Displaced.Add)
+		}
+		if err != nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return cmp.Or(edit.SaveDraft("import "+root+" (interrupted)"), ctx.Err())
+		}
+		im.report.NewItems, err = edit.Commit(ctx, "import "+root)
+		return err
+	})
 }
 
 type importer struct {
-	archive  *archive.Archive
-	walk     *walk
-	items    *inventory.Sorter
-	began    int64
-	revision uint64
-	// behind means that the mesh has names that the manifest lacks. What looks
+	archive *archive.Archive
+	edit    *names.Edit
+	before  names.View
+	walk    *walk
+	began   int64
+	// behind means that the mesh has names that the folder lacks. What looks
 	// unchanged here may then be news to those.
 	behind bool
-	// unlisted are the items of version 1's lines that the catalog lacks.
-	unlisted []mesh.ItemID
 
 	mu     sync.Mutex
 	report Imported
 }
 
+// A source visits the versions of each path, by rising path.
+type source = func(visit func([]names.File) error) error
+
 // startWalk lists what is under root, which may itself be a link, until ctx ends.
-func (im *importer) startWalk(ctx context.Context, root string, how Importing) (iter.Seq[[]names.File], error) {
-	root, err := names.Absolute(root)
-	if err != nil {
-		return nil, err
-	}
+func (im *importer) startWalk(ctx context.Context, root string, how Importing) (source, error) {
 	info, err := os.Stat(root)
 	if err != nil {
 		return nil, err
@@ -143,22 +132,28 @@ func (im *importer) startWalk(ctx context.Context, root string, how Importing) (
 			w.private = append(w.private, info)
 		}
 	}
-	return func(yield func([]names.File) bool) {
-		w.files(root, info, func(f names.File) bool { return ctx.Err() == nil && yield([]names.File{f}) })
+	return func(visit func([]names.File) error) (err error) {
+		w.files(root, info, func(f names.File) bool {
+			if err = ctx.Err(); err == nil {
+				err = visit([]names.File{f})
+			}
+			return err == nil
+		})
+		return err
 	}, nil
 }
 
-// An entry is one path of the new manifest.
+// An entry is one path under the root.
 type entry struct {
-	old     []names.File // its versions in the old manifest
+	old     []names.File // its versions in the last snapshot
 	found   *names.File  // by this import, if it did
 	failure error        // why found could not be hashed
 	deleted bool
 	hashing sync.WaitGroup
 }
 
-// merge writes the old manifest with files in their places.
-func (im *importer) merge(ctx context.Context, files iter.Seq[[]names.File], write func(names.File) error) error {
+// merge puts the paths that differ between files and the last snapshot. It stops without an error when ctx ends.
+func (im *importer) merge(ctx context.Context, files source, put func(string, []names.File) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	entries := make(chan *entry, importAhead)
@@ -169,49 +164,51 @@ func (im *importer) merge(ctx context.Context, files iter.Seq[[]names.File], wri
 	}()
 	for e := range entries {
 		if e.hashing.Wait(); writeErr == nil {
-			writeErr = im.record(e, write)
+			writeErr = im.record(e, put)
 		}
 		if writeErr != nil {
 			cancel()
 		}
 	}
+	if errors.Is(readErr, ctx.Err()) {
+		return writeErr
+	}
 	return cmp.Or(writeErr, readErr)
 }
 
-// record writes a path's versions, with what was found as the newest.
-func (im *importer) record(e *entry, write func(names.File) error) error {
-	versions := e.old
-	switch f := e.found; {
+// record puts a path's versions, with what was found as the newest, if that changes them.
+func (im *importer) record(e *entry, put func(string, []names.File) error) (err error) {
+	switch {
 	case e.deleted:
-		versions[0].Deleted = im.began
-		im.report.Deleted.Add(versions[0].Path)
+		e.old[0].Deleted = im.began
+		im.report.Deleted.Add(e.old[0].Path)
+		return put(e.old[0].Path, e.old)
 	case e.failure != nil:
-		if err := im.reportFailure(e); err != nil {
+		return im.reportFailure(e)
+	case e.found == nil:
+		return nil
+	}
+	f, lists := e.found, false
+	if f.AttributesLeft != "" {
+		im.note(&im.report.AttributesLeft, f.Path, f.AttributesLeft)
+	}
+	if f.IsRegular() {
+		if lists, err = im.edit.List(f); err != nil {
 			return err
 		}
-	case f != nil:
-		if f.AttributesLeft != "" {
-			im.note(&im.report.AttributesLeft, f.Path, f.AttributesLeft)
-		}
-		if versions = im.withNewest(*f, e.old); f.IsRegular() {
-			if err := im.items.Add(inventory.Row{ID: f.ID, Size: f.Size}, 0); err != nil {
-				return err
+	}
+	if f.Imported = im.began; len(e.old) > 0 && e.old[0].IsCurrent() {
+		if last := e.old[0]; !last.SameContent(*f) {
+			im.report.Replaced.Add(f.Path)
+		} else {
+			f.Imported, f.Revision, f.Inherited, f.Inventoried, f.Added = last.Imported, last.Revision, last.Inherited, last.Inventoried, last.Added
+			if *f == last && !lists && !im.behind && f.Revision > 0 {
+				return nil
 			}
 		}
 	}
-	for _, v := range versions {
-		if err := write(v); err != nil {
-			return err
-		}
-		if ofVersion1(v) {
-			if _, listed, err := im.archive.Version.Item(v.ID); err != nil {
-				return err
-			} else if !listed {
-				im.unlisted = append(im.unlisted, v.ID)
-			}
-		}
-	}
-	return nil
+	f.Revision, f.Inherited = im.edit.Revision(), 0
+	return put(f.Path, names.MergeVersions(append(e.old, *f)))
 }
 
 // reportFailure notes why a file that was found is not imported. Its old versions stay as they are.
@@ -247,46 +244,16 @@ func (im *importer) exposed(e *entry) (id mesh.ItemID, listed bool, err error) {
 	return id, false, nil
 }
 
-func ofVersion1(f names.File) bool {
-	return f.Mode == 0 && f.Revision == 0 && f.IsRegular() && !f.Dropped
-}
-
-// completeDrops takes away the names of items that the first release dropped. It left them in the manifest.
-func (im *importer) completeDrops() error {
-	dropped, err := im.archive.Store.Dropped(im.archive.Version.Ref().Seq, im.unlisted)
-	if len(dropped) == 0 {
-		return err
-	}
-	return names.MarkDropped(im.archive, func(f names.File) bool { return ofVersion1(f) && dropped[f.ID] > 0 }, false)
-}
-
-// withNewest returns the versions of a path at which f was found.
-func (im *importer) withNewest(f names.File, old []names.File) []names.File {
-	if f.Imported = im.began; len(old) > 0 && old[0].IsCurrent() {
-		if last := old[0]; !last.SameContent(f) {
-			im.report.Replaced.Add(f.Path)
-		} else {
-			f.Imported, f.Revision, f.Inherited, f.Inventoried = last.Imported, last.Revision, last.Inherited, last.Inventoried
-			if f == last && !im.behind && f.Revision > 0 {
-				return old
-			}
-		}
-	}
-	f.Revision, f.Inherited = im.revision, 0
-	return names.MergeVersions(append(old, f))
-}
-
 // pair sends an entry for each path in order, and has new and changed files hashed.
-// When ctx ends it takes no more files, but still sends the rest of the old manifest.
-func (im *importer) pair(ctx context.Context, files iter.Seq[[]names.File], entries chan<- *entry) (err error) {
+func (im *importer) pair(ctx context.Context, files source, entries chan<- *entry) error {
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
-	for old, found := range names.PairPaths(names.ByPath(names.AllLines(im.archive), &err), files) {
+	before := func(visit func([]names.File) error) error { return im.before.PathsUnder(im.walk.root, visit) }
+	return names.PairPaths(before, files, func(old, found []names.File) error {
 		e := &entry{old: old}
 		switch {
-		case err != nil:
-			return err
 		case ctx.Err() != nil:
+			return ctx.Err()
 		case found == nil:
 			e.deleted = im.walk.wasDeleted(old[0])
 		case old != nil && im.walk.isBareMountPoint(old[0], im.hadFiles):
@@ -301,13 +268,13 @@ func (im *importer) pair(ctx context.Context, files iter.Seq[[]names.File], entr
 			hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.hash(ctx, e.found); return nil })
 		}
 		entries <- e
-	}
-	return err
+		return nil
+	})
 }
 
 // hadFiles reports whether the last import found anything in a folder. If the names cannot be read, it may have.
 func (im *importer) hadFiles(folder string) bool {
-	return names.Tree(im.archive, filepath.Clean(folder), func(f names.File) error {
+	return im.before.Tree(filepath.Clean(folder), func(f names.File) error {
 		if f.Path != folder && f.Deleted == 0 {
 			return fs.ErrExist
 		}

@@ -34,6 +34,8 @@ type Restoring struct {
 	Overwrite bool
 	// Deleted restores also the files that an import found deleted.
 	Deleted bool
+	// Snapshot is the number of the snapshot to restore, or 0 for the newest.
+	Snapshot uint64
 	// Parallel is how many files are fetched at once. The default goes by their size.
 	Parallel int
 }
@@ -74,19 +76,36 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 		return nil, err
 	}
 	r.room = semaphore.NewWeighted(transfer.AtOnce(how.Parallel))
-	var folderDeleted int64
-	var existing string // the outermost folder around f that is not deleted, though one above it may be
-	err = names.Tree(a, folder, func(f names.File) error {
-		if filepath.Clean(f.Path) == folder {
-			folderDeleted = f.Deleted
-		}
-		inExisting := existing != "" && strings.HasPrefix(f.Path, existing)
-		if f.IsFolder() && f.Deleted == 0 && !inExisting {
-			existing = f.Path
-		}
-		if f.Deleted != 0 && (f.Deleted != folderDeleted || inExisting) && !how.Deleted {
+	if err := names.Read(a, how.Snapshot, func(v names.View) error { return r.restore(ctx, a, v, folder) }); err != nil {
+		return &r.report, err
+	}
+	return &r.report, ctx.Err()
+}
+
+// errDropped is the failure of a file in an old snapshot whose item the catalog no longer lists.
+var errDropped = errors.New("its item has been dropped since, so providers no longer keep it")
+
+func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View, folder string) error {
+	defer estimate(ctx, a, func(add func(size uint64) error) error {
+		deleted := names.DeletedFrom(folder)
+		return v.Tree(folder, func(f names.File) error {
+			if deleted(f) && !r.Deleted || !f.IsRegular() {
+				return nil
+			}
+			return add(f.Size)
+		})
+	})()
+	deleted := names.DeletedFrom(folder)
+	err := v.Tree(folder, func(f names.File) error {
+		if deleted(f) && !r.Deleted {
 			r.report.Deleted.Add(f.Path)
 			return nil
+		}
+		if r.Snapshot != 0 && f.IsRegular() {
+			if _, listed, err := a.Version.Item(f.ID); !listed {
+				r.note(ctx, wanted{File: f}, cmp.Or(err, errDropped))
+				return nil
+			}
 		}
 		if f.AttributesLeft != "" {
 			r.report.AttributesLeft.Add(archive.Problem{What: f.Path, Why: f.AttributesLeft})
@@ -94,15 +113,16 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 		name := cmp.Or(f.Path[len(folder):], filepath.Base(folder))
 		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
 	})
-	if r.tree == nil {
-		return nil, cmp.Or(err, fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder))
+	if r.tree != nil {
+		defer r.tree.close()
+		r.finish(ctx, a, v)
+	} else if err == nil && r.report.Failed.Count == 0 {
+		err = fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder)
 	}
-	defer r.tree.close()
-	r.finish(ctx, a)
-	return &r.report, cmp.Or(err, ctx.Err())
+	return err
 }
 
-// wanted is an entry of the manifest with its name in the target.
+// wanted is an entry of a snapshot with its name in the target.
 type wanted struct {
 	names.File
 	name string
@@ -216,11 +236,8 @@ func (r *Restorer) start(ctx context.Context, w wanted, first string) {
 
 // fallBack restores the newest version that has a holder, of each file whose newest has none, as when
 // the archive's machine was lost between import and place. It replaces nothing, and the file fails all the same.
-func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive) {
-	if len(r.copyless) == 0 {
-		return
-	}
-	err := names.Entries(a, func(f names.File) error {
+func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive, v names.View) {
+	earlier := func(f names.File) error {
 		newest, lacks := r.copyless[f.Path]
 		if !lacks || !f.Earlier || !f.IsRegular() || names.Holders(a, f.ID) == 0 {
 			return ctx.Err()
@@ -232,7 +249,8 @@ func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive) {
 			r.start(ctx, wanted{f, newest.name}, "")
 		}
 		return nil
-	})
+	}
+	err := v.At(slices.Sorted(maps.Keys(r.copyless)), earlier)
 	r.workers.Wait()
 	r.note(ctx, wanted{File: names.File{Path: r.target}}, err)
 	for _, path := range slices.Sorted(maps.Keys(r.copyless)) {
@@ -240,7 +258,7 @@ func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive) {
 	}
 }
 
-func (r *Restorer) finish(ctx context.Context, a *archive.Archive) {
+func (r *Restorer) finish(ctx context.Context, a *archive.Archive, v names.View) {
 	r.workers.Wait()
 	for _, w := range r.parts {
 		r.takeFile(ctx, w)
@@ -251,7 +269,7 @@ func (r *Restorer) finish(ctx context.Context, a *archive.Archive) {
 		r.start(ctx, w, firsts[inodeOf(w.File)])
 	}
 	r.workers.Wait()
-	if r.fallBack(ctx, a); ctx.Err() != nil {
+	if r.fallBack(ctx, a, v); ctx.Err() != nil {
 		return
 	}
 	for _, w := range r.links {

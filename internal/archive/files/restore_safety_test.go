@@ -122,13 +122,10 @@ func TestRestoreKeepsApartFilesOfTwoDisksWithOneStamp(t *testing.T) {
 		{Path: "/disks/two/a", ID: two}, {Path: "/disks/two/b", ID: two},
 		{Path: "/disks/two2/a", ID: two, Device: 1}, {Path: "/disks/two2/b", ID: two, Device: 1},
 	}
-	check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) (err error) {
-		for _, file := range found {
-			file.Size, file.Stamp, file.Linked = 3, "1-1-1", true
-			err = errors.Join(err, visit(file))
-		}
-		return err
-	}))
+	for i := range found {
+		found[i].Size, found[i].Stamp, found[i].Linked = 3, "1-1-1", true
+	}
+	f.PutNames(found...)
 	target := t.TempDir()
 	must(files.Restore(t.Context(), f.Archive, "/disks", target, files.Restoring{Fetcher: f.How.Fetcher}))
 	for _, file := range found {

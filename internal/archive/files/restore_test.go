@@ -120,12 +120,10 @@ func TestRestoreNeverWritesOutsideItsTarget(t *testing.T) {
 	victim, target := filepath.Join(outside, "file"), filepath.Join(outside, "target")
 	check(t, errors.Join(os.WriteFile(victim, []byte("mine"), 0o400), os.Mkdir(target, 0o755),
 		os.Symlink("..", filepath.Join(target, "folder")), os.Symlink(victim, filepath.Join(target, "file"))))
-	check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) error {
-		return errors.Join(
-			visit(names.File{Path: f.Data + "/../", Mode: 0o777}), visit(names.File{Path: f.Data + "/../new", ID: id, Size: 4}),
-			visit(names.File{Path: f.Data + "/out", Link: outside}), visit(names.File{Path: f.Data + "/out/file", Link: "x"}),
-		)
-	}))
+	f.PutNames(
+		names.File{Path: f.Data + "/../", Mode: 0o777}, names.File{Path: f.Data + "/../new", ID: id, Size: 4},
+		names.File{Path: f.Data + "/out", Link: outside}, names.File{Path: f.Data + "/out/file", Link: "x"},
+	)
 	inTarget := func(path, _ string) bool { return strings.HasPrefix(path, "/target") }
 	before := describe(t, outside)
 	maps.DeleteFunc(before, inTarget)

@@ -1,8 +1,12 @@
 package names
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -12,113 +16,190 @@ import (
 // Dropped says what Drop did.
 type Dropped struct {
 	Items int                     `json:"items"` // taken out of the catalog
-	Names archive.Listing[string] `json:"names"` // taken out of the manifest
+	Names archive.Listing[string] `json:"names"` // that the new snapshot lacks
 	// Kept are the other names of those paths' bytes, and the earlier versions of
 	// those paths. Their items stay.
 	Kept archive.Listing[File] `json:"kept"`
 	// Inventoried are the items that lost their last name and stay, since an inventory listed them.
 	Inventoried archive.Listing[mesh.ItemID] `json:"inventoried"`
+	// Gaps counts the stretches of names that were given up with an unreadable head.
+	Gaps int `json:"gaps,omitempty"`
 	NamesKept
 }
 
 // Drop gives up items and files. An ID takes the item out of the catalog, with all its
 // names. A path takes that name away. Its item goes too, unless it has another name or
-// an inventory listed it.
-// Drop refuses while the mesh has names that the folder lacks; see CatchUp.
-func Drop(a *archive.Archive, names ...string) (*Dropped, error) {
-	lock, err := a.LockManifest()
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	if err := a.Begin(); err != nil {
-		return nil, err
-	}
-	files, err := lookUp(a, names)
-	if err == nil {
-		err = KnowsAllNames(a, files)
-	}
-	if err != nil {
-		return nil, err
-	}
-	d := newDrop(files)
-	if err := lines(a, d.consider); err != nil {
-		return nil, err
-	}
-	ids, err := d.itemsThatGo(a)
-	if err != nil {
-		return nil, err
-	}
-	// The catalog goes first. If a crash leaves the names, the same command removes them.
-	if d.report.Items = len(ids); len(ids) > 0 {
-		if err := a.Commit(catalog.Draft{Drop: ids}); err != nil {
-			return nil, err
+// an inventory listed it. Older snapshots keep the names, but not the items.
+//
+// While the mesh has names that the folder lacks, Drop takes only the IDs of their heads, and gives those names up.
+func Drop(ctx context.Context, a *archive.Archive, names ...string) (*Dropped, error) {
+	return dropNames(ctx, a, names, false)
+}
+
+// DropFolders is Drop, in which a path stands for every version of everything at and under it.
+func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dropped, error) {
+	return dropNames(ctx, a, names, true)
+}
+
+func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
+	d := &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
+	return &d.report, Change(ctx, a, func(e *Edit) error {
+		unread, err := Unread(a)
+		if d.Edit = e; err == nil && len(unread) > 0 {
+			err = d.giveUpHeads(ctx, names, unread)
+		} else if err == nil {
+			err = d.takeAway(names)
 		}
+		if err != nil {
+			return err
+		}
+		command := "drop " + strings.Join(names[:min(len(names), 1)], "")
+		if len(names) > 1 {
+			command += fmt.Sprintf(" and %d more", len(names)-1)
+		}
+		_, err = e.Commit(ctx, command)
+		return err
+	})
+}
+
+// knowsAllNames fails if the mesh has names that the folder lacks.
+func knowsAllNames(a *archive.Archive) error {
+	unread, err := Unread(a)
+	if len(unread) > 0 {
+		return unreadError(unread[0], errNotFetched)
 	}
-	if d.report.Names.Count == 0 {
-		return &d.report, nil
-	}
-	return &d.report, MarkDropped(a, d.takes, true)
+	return err
 }
 
 // A drop works out what one call of Drop takes away.
 type drop struct {
-	paths  map[string]bool
-	items  map[mesh.ItemID]*candidate
-	report Dropped
+	*Edit
+	recursive bool
+	paths     map[string]bool
+	items     map[mesh.ItemID]*candidate
+	report    Dropped
 }
 
 // A candidate is an item that a drop names, by its ID or by a path.
 type candidate struct {
-	byID        bool
-	losesName   bool
-	keepsName   bool
-	inventoried uint64 // the highest File.Inventoried of its lines
+	byID, losesName, keepsName bool
+	// These report whether any of its names has the mark.
+	inventoried, added bool
 }
 
-func newDrop(files []File) *drop {
-	d := &drop{paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
-	for _, f := range files {
+func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.ItemID) error {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		id, notID := mesh.ParseItemID(name)
+		if notID != nil || !slices.Contains(unread, id) {
+			return unreadError(unread[0], errNotFetched)
+		}
+		d.report.Items++
+		i := slices.IndexFunc(d.from.unread, func(m archive.Marker) bool { return m.Head == id })
+		if i < 0 { // it is the head of a stored manifest
+			d.drop = append(d.drop, id)
+			continue
+		}
+		gaps, err := d.giveUp(ctx, d.from.unread[i])
+		if err != nil {
+			return err
+		}
+		d.report.Gaps += gaps
+	}
+	if d.next.paths != d.from.current.paths {
+		d.orphans = nil // a salvaged name may be theirs
+	}
+	_, err := d.relist(ctx)
+	return err
+}
+
+func (d *drop) takeAway(names []string) error {
+	if err := d.choose(names); err != nil {
+		return err
+	}
+	concerned := slices.Collect(maps.Keys(d.paths))
+	err := pathsOf(d.archive, slices.Collect(maps.Keys(d.items)), func(versions []File) error {
+		if slices.ContainsFunc(versions, func(f File) bool { return d.items[f.ID] != nil }) {
+			concerned = append(concerned, versions[0].Path)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(concerned)
+	concerned = slices.Compact(concerned)
+	if err := d.View().each(concerned, d.consider); err != nil {
+		return err
+	}
+	if d.drop, err = d.itemsThatGo(); err != nil {
+		return err
+	}
+	d.report.Items = len(d.drop)
+	return d.remove(concerned)
+}
+
+// choose finds the paths and items that the user named.
+func (d *drop) choose(names []string) error {
+	add := func(f File) error {
 		if f.IsRegular() && d.items[f.ID] == nil {
 			d.items[f.ID] = new(candidate)
 		}
 		if f.Path != "" {
 			d.paths[f.Path] = true
-		} else {
-			d.items[f.ID].byID = true
+			return nil
 		}
+		if d.items[f.ID].byID = true; d.holdsNames(f.ID) || isNote(d.archive, f.ID) {
+			return fmt.Errorf("item %s is part of the archive's names, and goes by itself once it is not needed", f.ID)
+		}
+		return nil
 	}
-	return d
+	if d.recursive {
+		return d.View().lookUpFolders(names, add)
+	}
+	files, err := d.View().lookUp(names)
+	for _, f := range files {
+		err = cmp.Or(err, add(f))
+	}
+	return err
 }
 
-// takes reports whether the drop takes an entry out of the manifest.
+// holdsNames reports whether an item belongs to a listed head.
+func (d *drop) holdsNames(id mesh.ItemID) bool {
+	_, found := d.named[id]
+	return found
+}
+
+// takes reports whether the drop takes a version away.
 func (d *drop) takes(f File) bool {
 	c := d.items[f.ID]
-	return f.IsRegular() && c != nil && c.byID || d.paths[f.Path] && !f.Earlier
+	return f.IsRegular() && c != nil && c.byID || d.paths[f.Path] && !f.Dropped && (d.recursive || !f.Earlier)
 }
 
-// consider takes in one line of the manifest.
-func (d *drop) consider(f File) error {
-	c, concerned := d.items[f.ID]
-	if !concerned || !f.IsRegular() {
-		c = new(candidate)
-	}
-	c.inventoried = max(c.inventoried, f.Inventoried)
-	switch {
-	case f.Dropped:
-	case d.takes(f):
-		d.report.Names.Add(f.Path)
-		c.losesName = true
-	case f.IsRegular() && (concerned || d.paths[f.Path]):
-		d.report.Kept.Add(f)
-		c.keepsName = true
+// consider takes in the versions of a path that the drop concerns.
+func (d *drop) consider(versions []File) error {
+	for _, f := range versions {
+		c, concerned := d.items[f.ID]
+		if !concerned || !f.IsRegular() {
+			c = new(candidate)
+		}
+		c.inventoried, c.added = c.inventoried || f.Inventoried, c.added || f.Added
+		switch {
+		case f.Dropped:
+		case d.takes(f):
+			d.report.Names.Add(f.Path)
+			c.losesName = true
+		case f.IsRegular() && (concerned || d.paths[f.Path]):
+			d.report.Kept.Add(f)
+			c.keepsName = true
+		}
 	}
 	return nil
 }
 
-// itemsThatGo returns the items to take out of the catalog, once every line has been considered.
-func (d *drop) itemsThatGo(a *archive.Archive) (ids []mesh.ItemID, err error) {
-	var nameless []mesh.ItemID
+// itemsThatGo returns the items to take out of the catalog, once every version has been considered.
+func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
+	a := d.archive
+	var doubtful []mesh.ItemID // only the chain says how these were first listed
 	for _, id := range slices.SortedFunc(maps.Keys(d.items), catalog.CompareIDs) {
 		_, listed, err := a.Version.Item(id)
 		switch c := d.items[id]; {
@@ -127,19 +208,21 @@ func (d *drop) itemsThatGo(a *archive.Archive) (ids []mesh.ItemID, err error) {
 		case !listed && !c.losesName:
 			_, err := a.Listed(id) // which words the error
 			return nil, err
-		case !listed, c.keepsName:
-		case c.byID:
+		case !listed, c.keepsName, d.holdsNames(id):
+		case c.byID, c.added && !c.inventoried:
 			ids = append(ids, id)
+		case c.inventoried:
+			d.report.Inventoried.Add(id)
 		default:
-			nameless = append(nameless, id)
+			doubtful = append(doubtful, id)
 		}
 	}
-	arrivals, err := a.Store.Arrivals(a.Version.Ref().Seq, nameless)
+	arrivals, err := a.Store.Arrivals(a.Version.Ref().Seq, doubtful)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range nameless {
-		if inventoried(arrivals[id], d.items[id].inventoried) {
+	for _, id := range doubtful {
+		if len(arrivals[id].Holders) > 0 {
 			d.report.Inventoried.Add(id)
 		} else {
 			ids = append(ids, id)
@@ -148,30 +231,40 @@ func (d *drop) itemsThatGo(a *archive.Archive) (ids []mesh.ItemID, err error) {
 	return ids, nil
 }
 
-// KnowsAllNames fails if a drop of files could take an item from a name that only
-// the mesh has. The stored names that are out of reach may themselves be given up.
-func KnowsAllNames(a *archive.Archive, files []File) error {
-	unmerged, err := UnmergedHeads(a)
-	other := func(f File) bool { return f.Path != "" || !slices.Contains(unmerged, f.ID) }
-	if len(unmerged) > 0 && slices.ContainsFunc(files, other) {
-		return UnreadError(archive.Problem{What: unmerged[0].String(), Why: "they have not been fetched"})
-	}
-	return err
-}
-
-// MarkDropped leaves a record of the drop in place of each entry that goes. fresh is false
-// for a drop by an earlier release, since the path may have been imported again after that.
-func MarkDropped(a *archive.Archive, goes func(File) bool, fresh bool) error {
-	revision, err := NextRevision(a)
+// remove takes the versions out of the snapshot, and out of the published names.
+// The first name that an item keeps gets the marks of those that go. If it keeps
+// none and an inventory listed it, a record of the drop keeps that mark.
+func (d *drop) remove(concerned []string) error {
+	var removed []File
+	before := d.View()
+	err := d.Update(func(put func(string, []File) error) error {
+		return before.each(concerned, func(versions []File) error {
+			var kept []File
+			for _, f := range versions {
+				c, taken := d.items[f.ID], d.takes(f)
+				if taken && len(d.next.public.folders) > 0 {
+					removed = append(removed, f)
+				}
+				switch {
+				case c == nil || !f.IsRegular() || f.Dropped:
+				case !taken:
+					f.Inventoried, f.Added = f.Inventoried || c.inventoried, f.Added || c.added
+					c.inventoried, c.added = false, false
+				case f.Inventoried && !c.keepsName && !c.byID:
+					kept = append(kept, File{Path: f.Path, ID: f.ID, Revision: d.Revision(), Inventoried: true, Dropped: true})
+				}
+				if !taken {
+					kept = append(kept, f)
+				}
+			}
+			if slices.Equal(kept, versions) {
+				return nil
+			}
+			return put(versions[0].Path, kept)
+		})
+	})
 	if err != nil {
 		return err
 	}
-	return ReplaceManifest(a, revision, func(write func(File) error) error {
-		return lines(a, func(f File) error {
-			if !f.Dropped && goes(f) {
-				f = File{Path: f.Path, ID: f.ID, Link: f.Link, Inventoried: f.Inventoried, Revision: revision, Dropped: true, Last: fresh && f.IsCurrent()}
-			}
-			return write(f)
-		})
-	})
+	return d.withdraw(removed)
 }

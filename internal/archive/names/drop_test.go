@@ -3,7 +3,6 @@ package names_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"testing"
 
@@ -22,7 +21,7 @@ func TestAnItemIsListedExactlyWhileItHasANameOrAnInventoryListedIt(t *testing.T)
 	for seed := range uint64(8) {
 		f, r := archivetest.NewFixture(t, 2), rand.New(rand.NewPCG(seed, 0))
 		named, inventoried := map[string]bool{}, false
-		var backup string // an older copy of the manifest
+		var backup func() // puts back an older cache
 		for step := range 30 {
 			name := fmt.Sprint(r.IntN(2))
 			switch op := r.IntN(12); {
@@ -31,21 +30,21 @@ func TestAnItemIsListedExactlyWhileItHasANameOrAnInventoryListedIt(t *testing.T)
 				must(files.ImportFolder(t.Context(), f.Archive, f.DataPath(name)))
 				named[name] = true
 			case op < 8 && named[name]:
-				must(names.Drop(f.Archive, f.DataPath(name)))
+				must(names.Drop(t.Context(), f.Archive, f.DataPath(name)))
 				delete(named, name)
 			case op == 8:
 				_, _, _ = names.ImportInventory(t.Context(), f.Archive, strings.NewReader(id.String()+",4,p1\n"), archive.Inventory{}) // it may change nothing
 				inventoried = true
 			case op == 9 && (inventoried || len(named) > 0):
-				must(names.Drop(f.Archive, id.String()))
+				must(names.Drop(t.Context(), f.Archive, id.String()))
 				named, inventoried = map[string]bool{}, false
 			case op == 10 && len(named) > 0:
-				must(place.Place(t.Context(), f.Archive, 1, f.How))
-				backup = string(must(os.ReadFile(f.Path(archive.ManifestFile))))
-			case op == 11 && backup != "":
-				check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) error {
-					return names.ReadManifest(f.Archive, "the backup", strings.NewReader(backup), nil, visit)
-				}))
+				must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
+				backup = f.KeepNames()
+			case op == 11 && backup != nil:
+				must(place.StoreNames(t.Context(), f.Archive, 1, f.How))
+				backup()
+				check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 			}
 			if _, err := f.Listed(id); (err == nil) != (inventoried || len(named) > 0) {
 				t.Fatalf("seed %d, step %d: with the names %v, and inventoried %v: %v", seed, step, named, inventoried, err)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -50,21 +51,22 @@ type File struct {
 	// folder to import was named through one.
 	Through int `json:"through,omitempty"`
 	// Revision is that of the last import or drop that changed the line, or 0 if that
-	// was before version 3; see nextRevision.
+	// was before version 3; see revisionsPerChange.
 	Revision uint64 `json:"revision,omitempty"`
 	// Inherited is the revision that the line had before the archive started again.
 	// It orders the lines to which that has given the same Revision.
 	Inherited uint64 `json:"inherited,omitempty"`
-	// Inventoried is the newest change at the last time that an inventory listed the item,
-	// if it had this name by then. Such an item outlives its names; see Drop.
-	Inventoried uint64 `json:"inventoried,omitempty"`
+	// Inventoried marks a name whose item an inventory has listed since. Such an item outlives its names; see Drop.
+	Inventoried bool `json:"inventoried,omitempty"`
+	// Added marks a name whose import listed the item, so that no inventory had.
+	Added bool `json:"-"`
 	// Deleted is the time of the first import that found the path gone, in nanoseconds since
 	// 1970. The version stays current, but restore leaves it out.
 	Deleted int64 `json:"deleted,omitempty"`
 	// Earlier marks a version that a later import found replaced.
 	Earlier bool `json:"earlier,omitempty"`
-	// Dropped marks the record of a drop, which keeps any older copy of the manifest
-	// from bringing the version back.
+	// Dropped marks the record of a drop. A manifest has those so that no older copy of it
+	// brings the version back. A snapshot makes one only to keep Inventoried.
 	Dropped bool `json:"dropped,omitempty"`
 	// Last marks the record of a drop that took the path's current version.
 	Last bool `json:"last,omitempty"`
@@ -135,7 +137,7 @@ func MergeVersions(versions []File) (merged []File) {
 	ended := slices.ContainsFunc(versions, func(v File) bool { return v.Last })
 	for _, v := range versions {
 		if i := slices.IndexFunc(merged, v.SameContent); i >= 0 {
-			merged[i].Inventoried = max(merged[i].Inventoried, v.Inventoried)
+			merged[i].Inventoried = merged[i].Inventoried || v.Inventoried
 		} else {
 			v.Earlier = v.Earlier || v.IsCurrent() && (ended && v.undated() || slices.ContainsFunc(merged, File.IsCurrent))
 			merged = append(merged, v)
@@ -143,4 +145,35 @@ func MergeVersions(versions []File) (merged []File) {
 	}
 	slices.SortStableFunc(merged, func(a, b File) int { return a.stage() - b.stage() })
 	return merged
+}
+
+// revisionsPerChange is the room for revisions between two changes of the catalog. Revisions rise
+// with the catalog, so they order the edits of two folders, and no clock has a part in that.
+const revisionsPerChange = 1_000_000
+
+func leastRevision(a *archive.Archive) uint64 { return a.Version.Ref().Seq * revisionsPerChange }
+
+// chainOf returns the root of the archive's first change. It is zero if that
+// cannot be read, which must not keep the names from being read.
+func chainOf(a *archive.Archive) (root mesh.Hash) {
+	if first, err := a.Store.Header(1); err == nil {
+		root = first.Ref().Root
+	}
+	return root
+}
+
+// isOtherChain reports whether names were written under another chain, as those are that an archive brings when it starts again.
+func isOtherChain(a *archive.Archive, chain mesh.Hash) bool {
+	ours, unknown := chainOf(a), mesh.Hash{}
+	return chain != ours && chain != unknown && ours != unknown
+}
+
+// inherit renumbers a version from another chain to come before this chain's first change.
+// It keeps the order of the edits, and gives the same for every copy of a version.
+func (f *File) inherit() {
+	f.Inventoried, f.Added = false, false // they speak of the other chain
+	if f.Revision > 0 {
+		f.Inherited = cmp.Or(f.Inherited, f.Revision)
+		f.Revision = min(1+f.Revision/revisionsPerChange, revisionsPerChange-1)
+	}
 }

@@ -1,19 +1,13 @@
 package names_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
-	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
-	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func must[T any](v T, err error) T {
@@ -45,18 +39,10 @@ func placeTwoCopies(f *archivetest.Fixture) {
 	}
 }
 
-// storeAsItIs puts a manifest's text in the mesh, unknown to the folder, and returns its head.
-func storeAsItIs(f *archivetest.Fixture, text []byte) mesh.ItemID {
-	key := sealed.KeyOf(f.Secret)
-	part, item := key.SealPart(text)
-	head := key.SealHead([]sealed.Part{part})
-	st := &place.Storing{
-		Archive: f.Archive, How: f.How, Copies: 2, Dir: f.T.TempDir(), Key: key, Head: content.ID(head), Parts: []mesh.ItemID{part.ID},
-		Found: new(archive.SealedItems), Stored: must(names.LoadStored(f.Archive)),
+// overlay copies the files of one flat folder into another, as unpacking a backup does.
+func overlay(t *testing.T, to, from string) {
+	check(t, os.MkdirAll(to, 0o700))
+	for _, entry := range must(os.ReadDir(from)) {
+		check(t, os.WriteFile(filepath.Join(to, entry.Name()), must(os.ReadFile(filepath.Join(from, entry.Name()))), 0o600))
 	}
-	check(f.T, errors.Join(
-		os.WriteFile(filepath.Join(st.Dir, part.ID.String()), item, 0o600), os.WriteFile(filepath.Join(st.Dir, st.Head.String()), head, 0o600),
-		st.Upload(f.T.Context()), st.List(), os.Remove(f.Path(names.StoredFile)),
-	))
-	return st.Head
 }

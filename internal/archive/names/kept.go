@@ -1,41 +1,24 @@
 package names
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// NamesKept says what became of the manifest in the mesh after an edit.
+// NamesKept says what became of the names in the mesh after an edit.
 type NamesKept struct {
-	// NamesStored reports that a new manifest is in the mesh, and NamesFailed why one is not.
+	// NamesStored reports that a new snapshot is in the mesh, and NamesFailed why one is not.
 	NamesStored bool   `json:"names_stored,omitempty"`
 	NamesFailed string `json:"names_failed,omitempty"`
 }
 
-// KeepsNames reports whether the mesh has a manifest of this archive, which each
-// later edit should then bring up to date.
+// KeepsNames reports whether providers hold names of this archive, which each later edit should then bring up to date.
 func KeepsNames(a *archive.Archive) (bool, error) {
-	found, s, err := findNames(a)
-	if err != nil {
-		return false, err
-	}
-	return CopiesOfNames(a, found, s) > 0, nil
-}
-
-// CopiesOfNames returns the most holders that a head of this archive has.
-func CopiesOfNames(a *archive.Archive, found *archive.SealedItems, s *Stored) int {
-	return copiesOfNames(a, found, s, nil)
-}
-
-func copiesOfNames(a *archive.Archive, found *archive.SealedItems, s *Stored, extra map[mesh.ItemID]int) (copies int) {
-	for _, head := range found.Heads {
-		if !slices.Contains(s.Foreign, head.ID) {
-			copies = max(copies, Holders(a, head.ID)-extra[head.ID])
-		}
-	}
-	return copies
+	copies, err := CopiesOfOwnNames(a, nil)
+	return copies > 0, err
 }
 
 // Holders counts an item's holders. One that is not listed has none.
@@ -44,11 +27,25 @@ func Holders(a *archive.Archive, id mesh.ItemID) int {
 	return len(it.Holders)
 }
 
-// CopiesOfOwnNames is CopiesOfNames for the archive's newest version, less so many extra copies of each item.
-func CopiesOfOwnNames(a *archive.Archive, extra map[mesh.ItemID]int) (int, error) {
-	found, s, err := findNames(a)
+// CopiesOfOwnNames returns the most holders that a head of this archive has, less so many extra copies of each item.
+func CopiesOfOwnNames(a *archive.Archive, extra map[mesh.ItemID]int) (copies int, err error) {
+	heads, err := archive.FindHeads(a.Version)
+	if err != nil || len(heads) == 0 {
+		return 0, err
+	}
+	notes, err := readStored(a)
 	if err != nil {
 		return 0, err
 	}
-	return copiesOfNames(a, found, s, extra), nil
+	holders := map[mesh.ItemID]int{}
+	for _, it := range heads {
+		if !slices.Contains(notes.Foreign, it.ID) {
+			holders[it.ID] = len(it.Holders) - extra[it.ID]
+		}
+	}
+	err = FilesOf(a, slices.Collect(maps.Keys(holders)), func(f File) error { delete(holders, f.ID); return nil })
+	for _, n := range holders {
+		copies = max(copies, n)
+	}
+	return copies, err
 }

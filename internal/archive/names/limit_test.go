@@ -18,7 +18,7 @@ func TestLimitARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	head, _ := f.StoredNames()
 	retired, next, path := sealed.KeyOf(f.Secret), meshtest.Key("next"), f.CopyPath(f.Item(head).Holders[0].Provider, head)
 	check(t, f.RotateKey(next))
-	if _, err := retired.OpenHead(must(os.ReadFile(path))); err != nil {
+	if _, err := retired.OpenSnapshot(must(os.ReadFile(path))); err != nil {
 		t.Error("the retired key does not open the names that were stored under it:", err)
 	}
 }

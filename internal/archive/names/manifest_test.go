@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
@@ -41,7 +41,7 @@ func wantTree(f *archivetest.Fixture, name, want string) {
 	}
 }
 
-func TestEveryEditSurvivesAMergeWithAnOlderCopyWhateverTheClockSays(t *testing.T) {
+func TestEveryEditSurvivesAnOlderCacheWhateverTheClockSays(t *testing.T) {
 	t.Parallel()
 	for name, edit := range map[string]func(f *archivetest.Fixture){
 		"new bytes": func(f *archivetest.Fixture) { f.Write("a", []byte("new")) },
@@ -54,11 +54,11 @@ func TestEveryEditSurvivesAMergeWithAnOlderCopyWhateverTheClockSays(t *testing.T
 			check(t, errors.Join(os.Rename(f.DataPath("d"), f.DataPath("e")), os.Symlink("e", f.DataPath("d"))))
 		},
 		"a dropped name": func(f *archivetest.Fixture) {
-			must(names.Drop(f.Archive, f.DataPath("twin")))
+			must(names.Drop(t.Context(), f.Archive, f.DataPath("twin")))
 			check(t, os.Remove(f.DataPath("twin")))
 		},
 		"a dropped item": func(f *archivetest.Fixture) {
-			must(names.Drop(f.Archive, f.DataPath("d/b")))
+			must(names.Drop(t.Context(), f.Archive, f.DataPath("d/b")))
 			check(t, os.Remove(f.DataPath("d/b")))
 		},
 	} {
@@ -69,40 +69,42 @@ func TestEveryEditSurvivesAMergeWithAnOlderCopyWhateverTheClockSays(t *testing.T
 			f.Write("d/b", []byte("b"))
 			f.Now = func() time.Time { return time.Now().Add(24 * time.Hour) }
 			placeTwoCopies(f)
-			backup := f.Keep(archive.ManifestFile, names.StoredFile)
+			backup := f.KeepNames()
+			older := t.TempDir()
+			check(t, os.CopyFS(older, os.DirFS(f.Path(names.CacheDir))))
 			f.Now = time.Now
 			edit(f)
 			f.Reimport()
 			want := archivetest.Entries(f.Archive)
 
-			check(t, os.Remove(f.Path(names.StoredFile))) // so the older copy in the mesh is merged again
+			overlay(t, f.Path(names.CacheDir), older)
 			must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 			if got := archivetest.Entries(f.Archive); !slices.Equal(got, want) {
-				t.Errorf("after merging the older copy:\n%+v\nwant\n%+v", got, want)
+				t.Errorf("with the older cache unpacked over it:\n%+v\nwant\n%+v", got, want)
 			}
 			backup()
 			check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 			if got := archivetest.Entries(f.Archive); !slices.Equal(got, want) {
-				t.Errorf("after merging into the older copy:\n%+v\nwant\n%+v", got, want)
+				t.Errorf("from the older cache:\n%+v\nwant\n%+v", got, want)
 			}
 		})
 	}
 }
 
-func TestAnImportIntoAnOldManifestComesAfterWhatTheMeshHas(t *testing.T) {
+func TestAnImportIntoAnOldCacheComesAfterWhatTheMeshHas(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("a", []byte("first"))
 	f.Write("kept", []byte("kept"))
 	f.Write("twin", []byte("kept"))
 	placeTwoCopies(f)
-	backup := f.Keep(archive.ManifestFile, names.StoredFile)
+	backup := f.KeepNames()
 	for i := range 3 {
 		f.Write("a", fmt.Append(nil, i))
 		f.Write("d/x", fmt.Append(nil, i))
 		f.Reimport()
 	}
-	must(names.Drop(f.Archive, f.DataPath("twin")))
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("twin")))
 	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
 	backup()
 	last := f.Write("a", []byte("last"))
@@ -115,15 +117,16 @@ func TestAnImportIntoAnOldManifestComesAfterWhatTheMeshHas(t *testing.T) {
 	}
 }
 
-func TestAManifestThatWasCutShortDoesNotReplaceTheMeshsNames(t *testing.T) {
+func TestACacheThatWasCutShortDoesNotReplaceTheMeshsNames(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(3)
 	placeTwoCopies(f)
-	lines := strings.SplitAfter(string(must(os.ReadFile(f.Path(archive.ManifestFile)))), "\n")
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(strings.Join(lines[:3], "")), 0o600))
-	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
-	f.WantNames("0 1 2")
+	for _, path := range must(filepath.Glob(f.Path(names.CacheDir) + "/*")) {
+		check(t, os.Truncate(path, 100))
+		must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
+		f.WantNames("0 1 2")
+	}
 }
 
 func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
@@ -131,7 +134,7 @@ func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
 	f := archivetest.NewFixture(t, 2)
 	id := f.Write("a", []byte("same"))
 	placeTwoCopies(f)
-	backup := f.Keep(archive.ManifestFile, names.StoredFile)
+	backup := f.KeepNames()
 	f.Write("b", []byte("same"))
 	placeTwoCopies(f)
 	backup()
@@ -139,19 +142,20 @@ func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
 	if err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher); !errors.Is(err, deliver.ErrStale) {
 		t.Errorf("catching up with no provider: %v", err)
 	}
-	if _, err := names.Drop(f.Archive, f.DataPath("a")); !errors.Is(err, names.ErrUnreadNames) {
+	if _, err := names.Drop(t.Context(), f.Archive, f.DataPath("a")); !errors.Is(err, names.ErrUnreadNames) {
 		t.Errorf("dropping: %v", err)
 	}
 	f.SetDown(false, 0, 1)
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
-	must(names.Drop(f.Archive, f.DataPath("a")))
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
 	f.WantNames("b")
 	f.WantCopies(2, id)
 
-	// Names whose holders are gone for good can be given up.
+	// Names that reached no provider can be given up.
 	backup()
-	must(names.Drop(f.Archive, must(names.UnmergedHeads(f.Archive))[0].String()))
-	must(names.Drop(f.Archive, f.DataPath("a")))
+	wantError(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher), "never reached a provider")
+	must(names.Drop(t.Context(), f.Archive, must(names.Unread(f.Archive))[0].String()))
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
 }
 
 func TestAFolderAndALinkOfOneNameGiveTheNewestTree(t *testing.T) {
@@ -208,14 +212,9 @@ func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
 	hashedAgain := func(after time.Duration) bool {
 		f.Now = func() time.Time { return modified.Add(after) }
 		f.Reimport()
-		check(t, names.ReplaceManifest(f.Archive, must(names.NextRevision(f.Archive)), func(write func(names.File) error) error {
-			return names.Entries(f.Archive, func(file names.File) error {
-				if file.ID == id {
-					file.ID = mesh.ItemID{byte(after / time.Second), 1}
-				}
-				return write(file)
-			})
-		}))
+		file := archivetest.Entries(f.Archive)[1]
+		file.ID = mesh.ItemID{byte(after / time.Second), 1}
+		f.PutNames(file)
 		f.Now = func() time.Time { return modified.Add(time.Hour) }
 		f.Reimport()
 		return must(names.Resolve(f.Archive, f.DataPath("a")))[0] == id
@@ -269,7 +268,7 @@ func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
 		folder, archivetest.FileLine("/latest/page", 4, `"imported":10`), archivetest.FileLine("/mode", 5, `"mode":33152,"imported":10`))
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), newer, 0o600))
 	want := archivetest.Entries(f.Archive)
-	head := storeAsItIs(f, newer)
+	f.StoreManifest(newer)
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), backup, 0o600))
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 	if got := archivetest.Entries(f.Archive); len(got) != 8 || !slices.Equal(got, want) {
@@ -278,16 +277,20 @@ func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
 	wantTree(f, "", "/clock /kind/x /latest /mode")
 
 	// A drop that the last release made has no record, so it rests on that release's notes.
+	f = archivetest.NewFixture(t, 2)
+	stored := f.Version2(archivetest.FileLine("/clock", 2, `"imported":20`), archivetest.FileLine("/dropped", 3, `"imported":20`))
+	head := f.StoreManifest(stored)
+	part, _ := sealed.KeyOf(f.Secret).SealPart(stored)
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(archivetest.FileLine("/clock", 2, `"imported":20`)), 0o600))
 	info := must(os.Stat(f.Path(archive.ManifestFile)))
-	notes := fmt.Sprintf(`{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(info))
+	notes := fmt.Sprintf(`{"merged":{"%s":["%s"]},"local":%q}`, head, part.ID, stamp.Of(info))
 	check(t, os.WriteFile(f.Path(names.StoredFile), []byte(notes), 0o600))
 	f.Keep(archive.ManifestFile)()
 	check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, info.ModTime()))
 	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
 	f.WantNames("clock")
-	if heads := slices.Collect(maps.Keys(must(names.LoadStored(f.Archive)).Merged)); len(heads) != 1 || heads[0] == head {
-		t.Errorf("the stored manifests are %v", heads)
+	if heads := must(archive.FindHeads(f.Version)); len(heads) != 1 || heads[0].ID == head || f.FileItems() != 1 {
+		t.Errorf("the catalog has the heads %v, and %d other items", heads, f.FileItems())
 	}
 }
 
@@ -296,25 +299,22 @@ func TestWithoutTheKeyACopiedFolderIsKnownToBeCurrentOrNot(t *testing.T) {
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(1)
 	placeTwoCopies(f)
-	backup := f.Keep(archive.ManifestFile)
+	backup := f.KeepNames()
 	f.ImportFiles(2)
 	placeTwoCopies(f)
-	head, _ := f.StoredNames()
 	keyless := must(archive.Open(f.Dir, f.Path("absent.key")))
-	f.Keep(archive.ManifestFile, names.StoredFile)()
+	f.KeepNames()()
 	check(t, names.CatchUp(t.Context(), keyless, f.How.Fetcher))
 	backup()
 	if err := names.CatchUp(t.Context(), keyless, f.How.Fetcher); !errors.Is(err, deliver.ErrStale) {
-		t.Errorf("with an old manifest: %v", err)
+		t.Errorf("with an old cache: %v", err)
 	}
-	check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":"1-2-3"}`, head), 0o600))
-	check(t, names.CatchUp(t.Context(), keyless, f.How.Fetcher))
 }
 
 func TestAStoredManifestOfVersion1OpensWhole(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
-	storeAsItIs(f, fmt.Appendf(nil, "{\"manifest_version\":1}\n{\"path\":%q,\"id\":\"%s\",\"size\":3,\"modified\":5}\n", f.DataPath("a"), mesh.ItemID{1}))
+	f.StoreManifest(fmt.Appendf(nil, "{\"manifest_version\":1}\n{\"path\":%q,\"id\":\"%s\",\"size\":3,\"modified\":5}\n", f.DataPath("a"), mesh.ItemID{1}))
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 	f.WantNames("a")
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -13,6 +14,22 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 )
+
+// ofLastRelease returns a founded archive whose manifest has some files. The mesh has the names of those with a name of one letter.
+func ofLastRelease(t *testing.T, files ...string) (f *archivetest.Fixture, manifest []byte) {
+	f = archivetest.NewFounded(t)
+	manifest = []byte(`{"manifest_version":3}` + "\n")
+	stored := bytes.Clone(manifest)
+	for i, name := range files {
+		line := archivetest.FileLine(f.DataPath(name), byte(i+1), `"mode":33188,"revision":7`) + "\n"
+		if manifest = append(manifest, line...); len(name) == 1 {
+			stored = append(stored, line...)
+		}
+	}
+	f.StoreManifest(stored)
+	must(deliver.Submit(t.Context(), f.Archive))
+	return f, manifest
+}
 
 func TestRecoverMendsADamagedManifest(t *testing.T) {
 	t.Parallel()
@@ -24,17 +41,12 @@ func TestRecoverMendsADamagedManifest(t *testing.T) {
 		"empty":         {func([]byte) []byte { return nil }, "0 1 2"},
 		"head":          {func(text []byte) []byte { return text[5:] }, "0 0-unstored 1 2"},
 		"zeros": {func(text []byte) []byte {
-			return slices.Insert(text, bytes.Index(text, []byte(`/0"`)), make([]byte, 2*names.MaxManifestLine)...)
+			return slices.Insert(text, bytes.Index(text, []byte(`/0"`)), make([]byte, 2<<20)...)
 		}, "0 0-unstored 1 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := archivetest.NewFounded(t)
-			f.ImportFiles(3)
-			placeTwoCopies(f)
-			f.Write("0-unstored", []byte("only the folder has this name"))
-			f.Reimport()
-			must(deliver.Submit(t.Context(), f.Archive))
-			damaged := tc.damage(must(os.ReadFile(f.Path(archive.ManifestFile))))
+			f, manifest := ofLastRelease(t, "0", "0-unstored", "1", "2")
+			damaged := tc.damage(manifest)
 			check(t, os.WriteFile(f.Path(archive.ManifestFile), damaged, 0o600))
 			_, err := f.RecoverInPlace(f.Genesis)
 			check(t, err)
@@ -60,7 +72,7 @@ func TestRecoverTakesNoManifestOfALaterReleaseForDamaged(t *testing.T) {
 	}
 }
 
-func TestRecoverMendsAManifestWhoseDamagedLinesDecode(t *testing.T) {
+func TestRecoverLosesNoNameOfAManifestWhoseDamagedLinesDecode(t *testing.T) {
 	t.Parallel()
 	at := func(text []byte, name string) int { return bytes.Index(text, []byte("/"+name+`"`)) + len(name) + 2 }
 	for name, damage := range map[string]func(text []byte) []byte{
@@ -73,18 +85,16 @@ func TestRecoverMendsAManifestWhoseDamagedLinesDecode(t *testing.T) {
 		"a path": func(text []byte) []byte { return bytes.Replace(text, []byte(`/3"`), []byte(`/s"`), 1) },
 		"a key":  func(text []byte) []byte { return bytes.Replace(text, []byte(`"path"`), []byte(`"patx"`), 1) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := archivetest.NewFounded(t)
-			f.ImportFiles(9)
-			placeTwoCopies(f)
-			must(deliver.Submit(t.Context(), f.Archive))
-			want := archivetest.Entries(f.Archive)
-			check(t, os.WriteFile(f.Path(archive.ManifestFile), damage(must(os.ReadFile(f.Path(archive.ManifestFile)))), 0o600))
-			_, err := f.RecoverInPlace(f.Genesis)
-			if check(t, err); !slices.Equal(archivetest.Entries(f.Archive), want) {
-				t.Errorf("the manifest has %v, not %v", archivetest.Entries(f.Archive), want)
-			}
-		})
+		f, manifest := ofLastRelease(t, strings.Split("012345678", "")...)
+		f.UseManifest(manifest)
+		want := archivetest.Entries(f.Archive)
+		f.UseManifest(damage(manifest))
+		must(f.RecoverInPlace(f.Genesis))
+		// Those manifests have no checksums, so nothing shows that the path "s", or a line that was spliced from two, was never imported.
+		got := slices.DeleteFunc(archivetest.Entries(f.Archive), func(file names.File) bool { return file.Earlier || file.Path == f.DataPath("s") })
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: the names are %v, not %v", name, got, want)
+		}
 	}
 }
 
@@ -92,53 +102,38 @@ func TestNamesThatWereStoredOutOfOrderAreMergedInOrder(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	a, b := archivetest.FileLine("/a", 1, `"mode":33188`), archivetest.FileLine("/b", 2, `"mode":33188`)
-	storeAsItIs(f, f.Version2(b, a, b))
+	f.StoreManifest(f.Version2(b, a, b))
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 	f.WantNames("a b")
 }
 
-func TestRecoverReplacesADamagedLineThatIsInOrder(t *testing.T) {
+func TestNoFlippedBitInTheCacheOrTheIndexGivesAWrongAnswerAndRecoverMendsIt(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
-	f.ImportFiles(2)
+	ids := f.ImportFiles(12)
+	f.Write("3", []byte("a second version"))
 	placeTwoCopies(f)
 	must(deliver.Submit(t.Context(), f.Archive))
-	damaged := bytes.Replace(must(os.ReadFile(f.Path(archive.ManifestFile))), []byte(`/1"`), []byte(`/3"`), 1)
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), damaged, 0o600))
-	_, err := f.RecoverInPlace(f.Genesis)
-	check(t, err)
-	f.WantNames("0 1")
-}
-
-func TestMendingKeepsExactlyTheSoundLinesWhateverTheirOrder(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 0)
-	f.ImportFiles(12)
-	f.Write("3", []byte("a second version"))
-	f.Reimport()
-	path, all := f.Path(archive.ManifestFile), archivetest.Entries(f.Archive)
-	text := must(os.ReadFile(path))
-	for seed := range uint64(60) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		lines := slices.Collect(bytes.Lines(bytes.Clone(text))) // the head, and then one for each entry
-		damaged, want := r.IntN(len(lines)), slices.Clone(all)
-		if seed%4 > 0 {
-			line := lines[damaged]
-			line[r.IntN(len(line)-1)] ^= 1 << r.IntN(8)
-			if damaged > 0 {
-				want = slices.Delete(want, damaged-1, damaged)
-			}
+	want, r := archivetest.Entries(f.Archive), rand.New(rand.NewPCG(1, 0))
+	for range 30 {
+		paths := slices.DeleteFunc(must(filepath.Glob(f.Path("names*/*"))), func(path string) bool { return strings.HasSuffix(path, "lock") })
+		path := paths[r.IntN(len(paths))]
+		data := must(os.ReadFile(path))
+		data[r.IntN(len(data))] ^= 1 << r.IntN(8)
+		check(t, os.WriteFile(path, data, 0o600))
+		var got []names.File
+		err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher)
+		if err == nil {
+			err = names.FilesOf(f.Archive, ids, func(file names.File) error { got = append(got, file); return nil })
 		}
-		if seed%2 == 0 {
-			r.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		if err != nil {
+			wantError(t, err, "archive recover")
+		} else if len(got) != len(ids) || slices.ContainsFunc(got, func(file names.File) bool { return !slices.Contains(want, file) }) {
+			t.Fatalf("with %s damaged, the names are %+v", path, got)
 		}
-		check(t, os.WriteFile(path, bytes.Join(lines, nil), 0o600))
-		if names.Entries(f.Archive, func(names.File) error { return nil }) == nil {
-			t.Fatalf("seed %d: the damage was not noticed", seed)
-		}
-		must(names.MendManifest(f.Archive))
+		must(f.RecoverInPlace(f.Genesis))
 		if got := archivetest.Entries(f.Archive); !slices.Equal(got, want) {
-			t.Fatalf("seed %d: got\n%+v\nwant\n%+v", seed, got, want)
+			t.Fatalf("after mending %s, the names are %+v", path, got)
 		}
 	}
 }

@@ -2,6 +2,8 @@ package names
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -9,7 +11,7 @@ import (
 
 // lookUp returns what each name stands for: an ID as a File with no path, and a
 // path as the newest file or link that was imported there.
-func lookUp(a *archive.Archive, names []string) ([]File, error) {
+func (v View) lookUp(names []string) ([]File, error) {
 	files, wanted := make([]File, len(names)), map[string][]int{}
 	for i, name := range names {
 		var notID error
@@ -21,29 +23,57 @@ func lookUp(a *archive.Archive, names []string) ([]File, error) {
 			files[i].ID, wanted[path] = mesh.ItemID{}, append(wanted[path], i)
 		}
 	}
-	if len(wanted) == 0 {
-		return files, nil
-	}
-	err := Entries(a, func(f File) error {
-		if indexes := wanted[f.Path]; indexes != nil && !f.Earlier {
-			for _, i := range indexes {
+	err := v.each(slices.Sorted(maps.Keys(wanted)), eachVersion(func(f File) error {
+		if !f.Earlier && !f.IsFolder() {
+			for _, i := range wanted[f.Path] {
 				files[i] = f
 			}
 			delete(wanted, f.Path)
 		}
 		return nil
+	}))
+	if err != nil || len(wanted) == 0 {
+		return files, err
+	}
+	path := slices.Min(slices.Collect(maps.Keys(wanted)))
+	advice := "'auditmesh archive files --all' lists them"
+	_ = v.each([]string{path + "/"}, func([]File) error {
+		advice = "it is a folder, which 'restore' and 'archive drop --recursive' take"
+		return nil
 	})
-	for _, missing := range wanted {
-		if err == nil {
-			err = fmt.Errorf("%q is neither an item ID nor the path of an imported file; 'auditmesh archive files --all' lists them", names[missing[0]])
+	return nil, fmt.Errorf("%q is neither an item ID nor the path of an imported file; %s", names[wanted[path][0]], advice)
+}
+
+// lookUpFolders visits what each name stands for: an ID as a File with no path, and a path as every version at and under it.
+func (v View) lookUpFolders(names []string, visit func(File) error) error {
+	for _, name := range names {
+		id, notID := mesh.ParseItemID(name)
+		path, err := Absolute(name)
+		found := notID == nil
+		switch {
+		case found:
+			err = visit(File{ID: id})
+		case err == nil && name != "": // an empty shell variable must not mean the present folder
+			err = v.Under(path, func(f File) error { found = true; return visit(f) })
+		}
+		if err != nil {
+			return err
+		} else if !found {
+			return fmt.Errorf("nothing was imported under %q; 'auditmesh archive files --all' lists what was", name)
 		}
 	}
-	return files, err
+	return nil
 }
 
 // Resolve turns item IDs, and paths of imported files, into distinct IDs.
 func Resolve(a *archive.Archive, names ...string) (ids []mesh.ItemID, err error) {
-	files, err := lookUp(a, names)
+	err = Read(a, 0, func(v View) (err error) { ids, err = v.Resolve(names...); return err })
+	return ids, err
+}
+
+// Resolve is the function of that name for one snapshot.
+func (v View) Resolve(names ...string) (ids []mesh.ItemID, err error) {
+	files, err := v.lookUp(names)
 	if err != nil {
 		return nil, err
 	}

@@ -21,19 +21,20 @@ func TestDroppingAPathKeepsTheOtherPathsToItsBytes(t *testing.T) {
 	f.Write("c", []byte("same"))
 	f.Write("e", []byte("other"))
 	f.Reimport()
+	f.UnlistNames()
 	must(place.Place(t.Context(), f.Archive, 1, f.How))
-	if got := must(names.Drop(f.Archive, f.DataPath("a"))); got.Items != 0 || got.Kept.Count != 2 {
+	if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("a"))); got.Items != 0 || got.Kept.Count != 2 {
 		t.Errorf("%+v", got)
 	}
 	f.WantCopies(1, same)
 	f.WantNames("b c d e")
-	_, err := names.Drop(f.Archive, f.DataPath("b"), f.DataPath("a"))
+	_, err := names.Drop(t.Context(), f.Archive, f.DataPath("b"), f.DataPath("a"))
 	wantError(t, err, "nor the path of an imported file")
-	if got := must(names.Drop(f.Archive, f.DataPath("b"), f.DataPath("c"), other.String())); got.Items != 2 || got.Names.Count != 4 || f.Totals().Items != 0 {
+	if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("b"), f.DataPath("c"), other.String())); got.Items != 2 || got.Names.Count != 4 || f.FileItems() != 0 {
 		t.Errorf("%+v", got)
 	}
 	f.WantNames("")
-	_, err = names.Drop(f.Archive, other.String())
+	_, err = names.Drop(t.Context(), f.Archive, other.String())
 	wantError(t, err, "not in the catalog")
 }
 
@@ -63,7 +64,7 @@ func TestAFileThatIsOverwrittenKeepsItsEarlierVersions(t *testing.T) {
 
 	f.Write("a", []byte("third"))
 	f.Reimport()
-	must(names.Drop(f.Archive, f.DataPath("a")))
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
 	f.WantNames("a* a*")
 	f.WantCopies(1, good)
 }

@@ -3,7 +3,6 @@ package names_test
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
-	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -43,7 +41,7 @@ func TestPlaceDoesNotUndoADropByTheFirstRelease(t *testing.T) {
 	dropped, unlisted := f.ImportFiles(1)[0], f.Write("b", []byte("b"))
 	check(t, f.Commit(catalog.Draft{Drop: []mesh.ItemID{dropped}}))
 	const text = `{"manifest_version":1}` + "\n" + `{"path":%q,"id":"%s","size":40000}` + "\n" + `{"path":%q,"id":"%s","size":1}` + "\n"
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), fmt.Appendf(nil, text, f.DataPath("0"), dropped, f.DataPath("b"), unlisted), 0o600))
+	f.UseManifest(fmt.Appendf(nil, text, f.DataPath("0"), dropped, f.DataPath("b"), unlisted))
 	must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
 	f.WantCopies(1, unlisted)
 	_, err := f.Listed(dropped)
@@ -54,16 +52,15 @@ func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T)
 	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
 	id := f.ImportFiles(1)[0]
-	stale := f.Keep(archive.ManifestFile)
-	must(names.Drop(f.Archive, f.DataPath("0")))
-	stale()
-	_, err := place.PlaceWithNames(t.Context(), f.Archive, 1, f.How)
-	wantError(t, err, "import it again to keep it, or drop it")
-	_, err = f.Listed(id)
-	wantError(t, err, "not in the catalog")
-	f.WantNames("0")
-	must(names.Drop(f.Archive, f.DataPath("0")))
+	check(t, f.Commit(catalog.Draft{Drop: []mesh.ItemID{id}}))
+	f.UseManifest(fmt.Appendf(nil, `{"manifest_version":3}`+"\n"+`{"path":%q,"id":"%s","size":40000,"revision":1000000}`, f.DataPath("0"), id))
+	var warning string
+	f.Warn = func(text string) { warning = text }
 	must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
+	wantError(t, errors.New(warning), "import it again to keep it")
+	_, err := f.Listed(id)
+	wantError(t, err, "not in the catalog")
+	f.WantNames("0*")
 
 	unblock := f.Obstruct(f.Store.Head().Seq + 1)
 	if _, err := files.ImportFolder(t.Context(), f.Archive, f.Data); err == nil {
@@ -76,7 +73,7 @@ func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T)
 
 func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 	t.Parallel()
-	for failing := range uint64(5) { // the drop, the schedule, the listing, the schedule, or none
+	for failing := range uint64(7) { // the drop, the listing or the snapshot, the schedule after each, or none
 		t.Run(fmt.Sprint(failing), func(t *testing.T) {
 			f := archivetest.NewFixture(t, 1)
 			check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "stock", URL: "http://p.invalid", Kind: catalog.Stock}))
@@ -85,7 +82,7 @@ func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 			must(f.ImportInventory(t.Context(), strings.NewReader(id.String()+",8,stock\n"), archive.Inventory{Copying: true}))
 			check(t, f.SetParams(map[string]uint64{"rerun_percent": 37}, 900))
 			unblock := f.Obstruct(f.Store.Head().Seq + 1 + failing)
-			if _, err := files.ImportFolder(t.Context(), f.Archive, f.Data); (err == nil) != (failing == 4) {
+			if _, err := files.ImportFolder(t.Context(), f.Archive, f.Data); (err == nil) != (failing == 6) {
 				t.Fatal(err)
 			}
 			unblock()

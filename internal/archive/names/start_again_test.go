@@ -1,7 +1,6 @@
 package names_test
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -13,7 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 )
 
-// startAgain returns a new archive with the manifest of one whose chain is longer, and what copies that in again.
+// startAgain returns a new archive with the names of one whose chain is longer, and what copies that in again.
 func startAgain(t *testing.T) (f *archivetest.Fixture, inherit func()) {
 	old, f := archivetest.NewFixture(t, 2), archivetest.NewFixture(t, 2)
 	old.Data = f.Data
@@ -21,9 +20,7 @@ func startAgain(t *testing.T) (f *archivetest.Fixture, inherit func()) {
 		old.Write("a", fmt.Append(nil, "version ", i))
 		old.Reimport()
 	}
-	inherit = func() {
-		check(t, os.WriteFile(f.Path(archive.ManifestFile), must(os.ReadFile(old.Path(archive.ManifestFile))), 0o600))
-	}
+	inherit = func() { overlay(t, f.Path(names.CacheDir), old.Path(names.CacheDir)) }
 	inherit()
 	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 	return f, inherit
@@ -32,7 +29,7 @@ func startAgain(t *testing.T) (f *archivetest.Fixture, inherit func()) {
 func TestAnImportOutranksTheStoredNamesAfterStartingAgain(t *testing.T) {
 	t.Parallel()
 	f, inherit := startAgain(t)
-	check(t, os.Remove(f.Path(archive.ManifestFile)))
+	check(t, os.RemoveAll(f.Path(names.CacheDir)))
 	edit := f.Write("a", []byte("the edit"))
 	f.Reimport()
 	for range 2 {
@@ -41,22 +38,22 @@ func TestAnImportOutranksTheStoredNamesAfterStartingAgain(t *testing.T) {
 			t.Fatalf("the current version is %s, and not the edit", got)
 		}
 		f.WantCopies(2, edit)
-		inherit() // The old archive's manifest stays older than any edit.
+		inherit() // The old archive's names stay older than any edit.
 	}
 }
 
-func TestPlaceUndoesNoDropThatAnInheritedManifestLacks(t *testing.T) {
+func TestCopyingTheOldNamesAgainUndoesNoDrop(t *testing.T) {
 	t.Parallel()
-	f, _ := startAgain(t)
-	stale := f.Keep(archive.ManifestFile, names.StoredFile)
-	must(names.Drop(f.Archive, f.DataPath("a")))
-	stale()
-	_, err := place.PlaceWithNames(t.Context(), f.Archive, 2, f.How)
-	wantError(t, err, "import it again to keep it, or drop it")
+	f, inherit := startAgain(t)
+	must(names.DropFolders(t.Context(), f.Archive, f.Data))
+	inherit()
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	if f.WantNames(""); f.FileItems() != 0 {
+		t.Errorf("the catalog has %d items", f.FileItems())
+	}
 }
 
-// No change is signed between the edits, so their revisions differ only in what starting again cannot keep.
-func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
+func TestEditsKeepTheirOrderAfterStartingAgain(t *testing.T) {
 	t.Parallel()
 	for _, want := range []string{"a", "a b"} {
 		for _, newerFirst := range []bool{false, true} {
@@ -64,24 +61,26 @@ func TestEditsBetweenTwoChangesKeepTheirOrderAfterStartingAgain(t *testing.T) {
 			old.Data = f.Data
 			old.Write("a", []byte("shared"))
 			old.Reimport()
-			edit := func() []byte {
+			edit := func() string {
 				if _, err := names.Resolve(old.Archive, old.DataPath("b")); err == nil {
-					must(names.Drop(old.Archive, old.DataPath("b")))
+					must(names.Drop(t.Context(), old.Archive, old.DataPath("b")))
 				} else {
 					old.Write("b", []byte("shared"))
 					old.Reimport()
 				}
-				return must(os.ReadFile(old.Path(archive.ManifestFile)))
+				dir := t.TempDir()
+				overlay(t, dir, old.Path(names.CacheDir))
+				return dir
 			}
 			if want == "a b" {
 				edit()
 			}
-			manifests := [][]byte{edit(), edit()}
+			caches := []string{edit(), edit()}
 			if newerFirst {
-				slices.Reverse(manifests)
+				slices.Reverse(caches)
 			}
-			for _, manifest := range manifests {
-				check(t, os.WriteFile(f.Path(archive.ManifestFile), manifest, 0o600))
+			for _, cache := range caches {
+				overlay(t, f.Path(names.CacheDir), cache)
 				must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 			}
 			f.WantNames(want)
@@ -100,13 +99,13 @@ func TestAnImportOutranksOlderNamesAfterStartingAgainWithTheSameKeyAndRecords(t 
 	}
 	edit := f.Write("a", []byte("the edit"))
 	f.Reimport()
-	check(t, names.MergeManifest(f.Archive, func(visit func(names.File) error) error {
-		return names.ReadManifest(f.Archive, "the old one", bytes.NewReader(must(os.ReadFile(old.Path(archive.ManifestFile)))), nil, visit)
-	}))
+	overlay(t, f.Path(names.CacheDir), old.Path(names.CacheDir))
+	must(names.Settle(t.Context(), f.Archive, false))
+	f.WantNames("a a* a* a*")
 	if must(names.Resolve(f.Archive, f.DataPath("a")))[0] != edit {
 		t.Error("the old chain's revisions outrank the edit")
 	}
-	if items := f.Version.Totals().Items; items != 1 {
+	if items := f.FileItems(); items != 1 {
 		t.Errorf("the catalog has %d items", items)
 	}
 }

@@ -1,10 +1,10 @@
 package names_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -42,17 +42,20 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 			return fmt.Sprintf(`{"path":%q,"id":"%s","size":%d,"mode":33188,"imported":10}`, f.DataPath(fmt.Sprint(i)), ids[i], must(f.Listed(ids[i])).Size)
 		}
 		kept, header := line(0)+"\n", `{"manifest_version":2}`+"\n"
-		head := storeAsItIs(f, []byte(header+kept+line(1)+"\n"))
+		f.UseManifest(nil)
+		head := f.StoreManifest([]byte(header + kept + line(1) + "\n"))
 		check(t, f.Commit(catalog.Draft{Drop: ids[1:]}))
 		check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(header+kept), 0o600))
 		info := must(os.Stat(f.Path(archive.ManifestFile)))
 		check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(info)), 0o600))
 		check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, modified(info.ModTime())))
-		if unmerged := must(names.UnmergedHeads(f.Archive)); (len(unmerged) == 0) != (how == "tar") {
+		if unmerged := must(names.Unread(f.Archive)); (len(unmerged) == 0) != (how == "tar") {
 			t.Errorf("after %s, %d stored manifests are to be merged", how, len(unmerged))
 		}
 		check(t, names.CatchUpToEdit(t.Context(), f.Archive, f.How.Fetcher))
-		check(t, names.KnowsAllNames(f.Archive, []names.File{{Path: f.DataPath("0")}}))
+		if unread := must(names.Unread(f.Archive)); len(unread) > 0 {
+			t.Errorf("after %s, %v are unread", how, unread)
+		}
 		must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 		f.WantNames("0")
 		_, err := f.Listed(ids[1])
@@ -66,9 +69,12 @@ func folderThatBecomesALink(t *testing.T) string {
 	f.Write("cur/a", []byte("old"))
 	check(t, os.Chtimes(f.DataPath("cur/a"), time.Time{}, time.Unix(1e9, 0)))
 	f.Reimport()
-	text := regexp.MustCompile(`,"revision":\d+|,"searched":true|,"mount":"[^"]*"|,"crc":"\w+"`).ReplaceAll(must(os.ReadFile(f.Path(archive.ManifestFile))), nil)
-	_, lines, _ := strings.Cut(string(text), "\n")
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(`{"manifest_version":2}`+"\n"+lines), 0o600))
+	text := []byte(`{"manifest_version":2}`)
+	for _, file := range archivetest.Entries(f.Archive) {
+		file.Revision, file.Searched, file.Mount = 0, false, ""
+		text = append(append(text, '\n'), must(json.Marshal(file))...)
+	}
+	f.UseManifest(text)
 	f.Reimport()
 	check(t, errors.Join(os.RemoveAll(f.DataPath("cur")), os.Symlink("elsewhere", f.DataPath("cur"))))
 	f.Reimport()

@@ -25,7 +25,7 @@ import (
 // these, only files that look unchanged are.
 const maxPaths = 8
 
-// itemsPerRound bounds the tasks and paths in memory. Each round reads the manifest.
+// itemsPerRound bounds the tasks and paths in memory.
 var itemsPerRound = 250_000
 
 // Copied says which copies were signed into the catalog, or in a dry run would be.
@@ -46,7 +46,7 @@ type Copied struct {
 	Outdated uint64 `json:"outdated"`
 	// Relisted counts the imported files' items that the catalog lacked, or had with a wrong size.
 	Relisted uint64 `json:"relisted,omitempty"`
-	// NamesStored reports that a new manifest is in the mesh, and NamesFailed why one is not.
+	// NamesStored reports that a new snapshot is in the mesh, and NamesFailed why one is not.
 	NamesStored bool   `json:"names_stored,omitempty"`
 	NamesFailed string `json:"names_failed,omitempty"`
 	// StruckOut is the providers that were given up on, each with its last error.
@@ -84,7 +84,6 @@ type copier struct {
 	settled  map[mesh.ItemID][]mesh.ProviderID // see findSettled
 	uploader upload.Uploader
 	probed   bool
-	holdBack bool // sign nothing midway: the caller lists what was done
 
 	mu                sync.Mutex
 	known             []catalog.Provider
@@ -217,7 +216,7 @@ func (c *copier) signWhile(ctx context.Context, wait func(context.Context) error
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		over = wait(brief) == nil
 		cancel()
-		if c.holdBack || !c.changeIsDue() {
+		if !c.changeIsDue() {
 			continue
 		}
 		if err := c.sign(); err != nil {
@@ -239,14 +238,22 @@ func (c *copier) provider(id mesh.ProviderID) *catalog.Provider {
 
 func (c *copier) findFiles(ctx context.Context, tasks []task) error {
 	c.files, c.outdated = make(map[mesh.ItemID][]string, len(tasks)), map[mesh.ItemID]bool{}
-	for _, t := range tasks {
-		c.files[t.item.ID] = nil
+	cached, err := names.Cached(c.archive)
+	if err != nil {
+		return err
 	}
-	wanted := func(id mesh.ItemID) bool { paths, asked := c.files[id]; return asked && len(paths) < maxPaths }
-	return names.FilesOf(c.archive, wanted, func(f names.File) error {
+	var ids []mesh.ItemID
+	for _, t := range tasks {
+		if path, holdsNames := cached[t.item.ID]; holdsNames {
+			c.files[t.item.ID] = []string{path}
+		} else {
+			ids = append(ids, t.item.ID)
+		}
+	}
+	return names.FilesOf(c.archive, ids, func(f names.File) error {
 		if paths := c.files[f.ID]; f.Earlier {
 			c.outdated[f.ID] = true
-		} else if len(paths) < maxPaths/2 || looksUnchanged(ctx, f) {
+		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {
 			c.files[f.ID] = append(paths, f.Path)
 		}
 		return nil

@@ -327,7 +327,7 @@ func TestAnInterruptedImportKeepsTheOldManifestAndWhatItHashed(t *testing.T) {
 	if lost := slices.DeleteFunc(old, func(file names.File) bool { return slices.Contains(kept, file) }); len(lost) > 0 || len(kept) <= 100 {
 		t.Errorf("the manifest has %d files, and lost %v", len(kept), lost)
 	}
-	if got := must(files.ImportFolder(t.Context(), f.Archive, f.Data)); got.Files != 200 || got.NewItems != 100 || len(must(allFiles(f.Archive))) != 200 {
+	if got := must(files.ImportFolder(t.Context(), f.Archive, f.Data)); got.Files != 200 || f.FileItems() != 200 || len(must(allFiles(f.Archive))) != 200 {
 		t.Errorf("the next import gave %+v", got)
 	}
 }
@@ -345,26 +345,6 @@ func TestPlaceFindsTheOneIntactFileAmongManyDuplicates(t *testing.T) {
 	}
 	must(Place(t.Context(), f.Archive, 1, f.How))
 	f.WantCopies(1, id)
-}
-
-func FuzzManifest(f *testing.F) {
-	f.Add(`{"manifest_version":1}` + "\n" + `{"path":"/a","size":1,"path_bytes":"/w=="}`)
-	f.Add(`{"manifest_version":1}` + "\r\n\r\n" + `{"path":"/,\"id\":\"` + strings.Repeat("1", 64) + `"}`)
-	f.Fuzz(func(t *testing.T, text string) {
-		a := &archive.Archive{Dir: t.TempDir()}
-		check(t, os.WriteFile(a.Path(archive.ManifestFile), []byte(text), 0o600))
-		files, err := allFiles(a)
-		if (names.ReplaceManifest(a, 0, func(visit func(names.File) error) error { return names.Entries(a, visit) }) == nil) != (err == nil) || err == nil && !slices.Equal(must(allFiles(a)), files) {
-			t.Errorf("rewriting changed the manifest; reading it gave %v", err)
-		}
-		for i := 0; i < len(files) && err == nil; i++ {
-			found := false
-			check(t, names.FilesOf(a, func(id mesh.ItemID) bool { return id == files[i].ID }, func(f names.File) error { found = found || f == files[i]; return nil }))
-			if !found {
-				t.Errorf("%+v is not found by its ID", files[i])
-			}
-		}
-	})
 }
 
 func TestALongPlaceSignsAsItGoesSoACrashWastesLittle(t *testing.T) {
@@ -404,7 +384,7 @@ func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
 	f.How.Parallel, f.How.Made = 1, func(c transfer.Copy) {
 		if dropped == (mesh.ItemID{}) {
 			dropped = c.Item
-			must(names.Drop(other, dropped.String()))
+			must(names.Drop(t.Context(), other, dropped.String()))
 			check(t, other.EditProvider("p0", func(p *catalog.Provider) { p.Payee = "new" }))
 			how := transfer.Copying{Fetcher: f.How.Fetcher, Targets: func(p mesh.ProviderID) bool { return p == 2 }}
 			must(Place(t.Context(), other, 1, how))
@@ -413,10 +393,10 @@ func TestALongPlaceLocksNobodyOutAndUndoesNothing(t *testing.T) {
 	f.How.Targets = func(p mesh.ProviderID) bool { return p != 2 }
 	must(Place(t.Context(), f.Archive, 1, f.How))
 	f.WantCopies(1, slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return id == dropped })...)
-	if held(f, 2) != 3 {
+	if int(held(f, 2)) != 3+len(must(names.Items(f.Archive))) {
 		t.Errorf("of the other command's copies, %d are left", held(f, 2))
 	}
-	if f.Totals().Items != 3 || f.Version.Providers()[0].Payee != "new" {
+	if f.FileItems() != 3 || f.Version.Providers()[0].Payee != "new" {
 		t.Errorf("the other command's changes were undone: %+v", f.Version.Totals())
 	}
 }

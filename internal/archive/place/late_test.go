@@ -161,6 +161,7 @@ func TestTwoLateMovesBothFinish(t *testing.T) {
 	f, id := withOneCopy(t)
 	other := f.Write("other", []byte("other"))
 	f.Reimport()
+	f.UnlistNames()
 	must(Place(t.Context(), f.Archive, 1, only(f.How, 1)))
 	for _, from := range []string{"p0", "p1"} {
 		move(f, from, only(by(f, late(calm())), 2))

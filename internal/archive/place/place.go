@@ -52,30 +52,29 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 	return &c.report, err
 }
 
-// PlaceWithNames is Place for all that the manifest has: it first stores the names, and
-// lists the files that the catalog lacks. The names go first, since placing may take
-// days, and trouble with them does not hold up the data. Both steps are repeated if
-// the manifest changes meanwhile.
+// PlaceWithNames is Place that first stores the names. They go first, since placing may take days, and
+// trouble with them does not hold up the data. That step is repeated if the names change meanwhile.
 func PlaceWithNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying) (*Copied, error) {
 	var (
 		stored   bool
 		namesErr error
 		listed   uint64
-		seen     *mesh.ItemID // the hash of the manifest for which both steps are done
+		seen     *mesh.ItemID // the newest head when the names were last stored
 	)
 	got, err := placeAll(ctx, a, copies, how, func() error {
-		hash, _, err := names.IdentifyManifest(a)
-		if err != nil || seen != nil && *seen == hash && namesErr == nil {
+		head, err := names.Identify(a)
+		if err != nil || seen != nil && *seen == head && namesErr == nil {
 			return err
 		}
-		if seen = &hash; !how.DryRun {
-			var changed bool
-			changed, namesErr = StoreNames(ctx, a, copies, how)
-			stored = stored || changed
+		seen = &head
+		if how.DryRun {
+			listed, err = names.Settle(ctx, a, true)
+			return err
 		}
-		n, err := names.ListFiles(ctx, a, how.DryRun)
-		listed += n
-		return err
+		var now storedNames
+		now, namesErr = storeNames(ctx, a, copies, how)
+		stored, listed = stored || now.uploaded, listed+now.listed
+		return nil
 	})
 	if got == nil {
 		return nil, err

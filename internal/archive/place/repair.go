@@ -27,7 +27,6 @@ func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy he
 	if how.Verdict == nil {
 		how.Verdict = func() *health.Health { return h }
 	}
-	_ = mendNames(ctx, a, h, policy, how) // what it leaves unmended fails below, like any other item
 	c := newCopier(a, how)
 	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
 }
@@ -57,7 +56,7 @@ func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.C
 	if !r.Upkeep {
 		return &c.report, c.reach(ctx, g)
 	}
-	_ = mendNames(ctx, a, c.askVerdict(), r.Policy, how) // as in Repair
+	keepUpNames(ctx, a, how)
 	return &c.report, c.repairAndKeepUp(ctx, g, r.FillBelow)
 }
 

@@ -14,14 +14,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// placeInParts stores a manifest of many parts, and returns its head and those.
+// placeInParts stores names in many packs, and returns its head and those.
 func placeInParts(f *archivetest.Fixture) (head mesh.ItemID, parts []mesh.ItemID) {
-	was := LinesPerPart
-	LinesPerPart = 2
-	f.T.Cleanup(func() { LinesPerPart = was })
+	node, pack := nametree.NodeSize, nametree.PackSize
+	nametree.NodeSize, nametree.PackSize = 700, 600
+	f.T.Cleanup(func() { nametree.NodeSize, nametree.PackSize = node, pack })
 	for i := range 60 {
 		f.Write(fmt.Sprint("m", i), nil)
 	}
@@ -45,16 +46,16 @@ func hide(f *archivetest.Fixture, id mesh.ItemID) (putBack func()) {
 	return func() { write(data) }
 }
 
-// fetchNames loses the local manifest, and gets back what it can.
+// fetchNames loses the cache, and gets back what it can.
 func fetchNames(f *archivetest.Fixture) error {
-	check(f.T, os.Remove(f.Path(archive.ManifestFile)))
+	check(f.T, os.RemoveAll(f.Path(names.CacheDir)))
 	return names.CatchUp(f.T.Context(), f.Archive, f.How.Fetcher)
 }
 
 func TestNoPartOfUnreadNamesIsDropped(t *testing.T) {
 	f := archivetest.NewFixture(t, 2)
 	placeInParts(f)
-	backup := f.Keep(archive.ManifestFile, names.StoredFile)
+	backup := f.KeepNames()
 	f.Write("thesis", nil)
 	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("thesis")))
 	must(StoreNames(t.Context(), f.Archive, 2, f.How))
@@ -72,8 +73,8 @@ func TestNoPartOfUnreadNamesIsDropped(t *testing.T) {
 	check(t, fetchNames(f))
 	must(names.Resolve(f.Archive, f.DataPath("thesis")))
 	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	if _, parts := f.StoredNames(); f.Totals().Items != uint64(2+1+len(parts)) {
-		t.Errorf("%d items are left beside %d parts", f.Totals().Items, len(parts))
+	if _, parts := f.StoredNames(); f.FileItems() != 2 {
+		t.Errorf("%d items are left beside %d parts", f.Version.Totals().Items, len(parts))
 	}
 }
 
@@ -111,17 +112,27 @@ func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 	}
 }
 
-func TestALostPartCostsOnlyItsOwnNames(t *testing.T) {
-	f := archivetest.NewFixture(t, 2)
-	_, parts := placeInParts(f)
-	all := len(archivetest.Entries(f.Archive))
-	hide(f, parts[0])
-	hide(f, parts[1])
-	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("fetching: %v", err)
-	}
-	if got := len(archivetest.Entries(f.Archive)); got >= all || got < len(parts)-3 {
-		t.Errorf("%d of %d entries are back from %d parts", got, all, len(parts))
+func TestALostPackCostsOnlyItsOwnNames(t *testing.T) {
+	for _, lose := range []string{"first", "last"} {
+		f := archivetest.NewFixture(t, 2)
+		placeInParts(f)
+		for i := range 3 {
+			f.Write("m1", fmt.Append(nil, i))
+			placeTwoCopies(f)
+		}
+		head, packs := f.StoredNames()
+		all := len(archivetest.Entries(f.Archive))
+		hide(f, map[string]mesh.ItemID{"first": packs[0], "last": packs[len(packs)-1]}[lose])
+		if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
+			t.Errorf("fetching: %v", err)
+		}
+		must(names.Drop(t.Context(), f.Archive, head.String()))
+		if got := len(archivetest.Entries(f.Archive)); got < all*2/3 || got == all && lose == "first" {
+			t.Errorf("without the %s of %d packs, %d of %d entries are back", lose, len(packs), got, all)
+		}
+		must(StoreNames(t.Context(), f.Archive, 2, f.How))
+		check(t, fetchNames(f))
+		f.StoredNames()
 	}
 }
 
@@ -157,7 +168,7 @@ func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
 	placeTwoCopies(f)
 	f.SetDown(true, 0, 1)
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
-	must(names.Drop(f.Archive, f.DataPath("lookalike")))
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("lookalike")))
 }
 
 func TestAFolderLearnsThatItIsOutOfDate(t *testing.T) {

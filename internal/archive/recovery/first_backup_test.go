@@ -2,10 +2,8 @@ package recovery_test
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
@@ -23,7 +21,7 @@ func editedUnderVersion1(f *archivetest.Fixture) (ids []mesh.ItemID, only func(v
 	}
 	only = func(version int) {
 		const text = `{"manifest_version":1}` + "\n" + `{"path":%q,"id":"%s","size":3}` + "\n"
-		check(f.T, os.WriteFile(f.Path(archive.ManifestFile), fmt.Appendf(nil, text, f.DataPath("a"), ids[version]), 0o600))
+		f.UseManifest(fmt.Appendf(nil, text, f.DataPath("a"), ids[version]))
 	}
 	only(1)
 	return ids, only
@@ -33,7 +31,7 @@ func TestABackupOfVersion1DoesNotBringADroppedPathBack(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	_, only := editedUnderVersion1(f)
-	must(names.Drop(f.Archive, f.DataPath("a")))
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
 	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
 	only(0)
 	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
@@ -55,7 +53,7 @@ func TestDroppingWhatABackupOfVersion1HadKeepsTheCurrentVersion(t *testing.T) {
 		}
 		check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 		if !late {
-			must(names.Drop(f.Archive, ids[0].String()))
+			must(names.Drop(t.Context(), f.Archive, ids[0].String()))
 			must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
 			only(0)
 			check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))

@@ -142,7 +142,7 @@ func TestImportTakesAwayTheNamesThatTheFirstReleaseDropped(t *testing.T) {
 	for _, file := range []names.File{{Path: "dropped", ID: dropped}, {Path: "kept", ID: kept}, {Path: "never listed", ID: mesh.ItemID{1}}} {
 		manifest += fmt.Sprintf("\n"+`{"path":%q,"id":"%s","size":3,"modified":5}`, f.DataPath(file.Path), file.ID)
 	}
-	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(manifest), 0))
+	f.UseManifest([]byte(manifest))
 	check(t, os.RemoveAll(f.DataPath("dropped")))
 	f.Reimport()
 	var paths []string

@@ -43,7 +43,7 @@ type Recovered struct {
 	DamagedManifest string `json:"damaged_manifest,omitempty"`
 	// Confirmed reports that a quorum of auditors has no further change.
 	Confirmed bool `json:"confirmed"`
-	// Manifests counts those in the mesh whose names the folder now has.
+	// Manifests counts the heads of names that providers hold.
 	Manifests int    `json:"manifests"`
 	Files     uint64 `json:"files"`
 }
@@ -121,7 +121,7 @@ func succeeds(g, old *mesh.Genesis) bool {
 // names that were dropped.
 // If only the names fail, it returns what it did together with the error.
 func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered, error) {
-	lock, err := a.LockManifest()
+	lock, err := a.LockNames()
 	if err != nil {
 		return nil, err
 	}
@@ -254,26 +254,23 @@ func PollNext(ctx context.Context, a *archive.Archive, last mesh.CatalogRef, cha
 	return next, held[next], answers >= charter.Roster.Quorum()
 }
 
-// recoverNames merges the manifests in the mesh, and counts what the folder then has.
+// recoverNames fetches the names in the mesh, and counts what the folder then has.
 func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, got *Recovered) error {
 	if err := names.LoadAnyKey(a); err != nil {
 		return err
 	}
-	found, _, err := names.MergeNames(ctx, a, fetcher)
-	if err != nil {
+	unread := names.Recover(ctx, a, fetcher)
+	if err := cmp.Or(names.Files(a, func(names.File) error { got.Files++; return ctx.Err() }), unread); err != nil {
 		return err
 	}
-	got.Manifests = len(found.Merged)
-	if err := cmp.Or(names.Files(a, func(names.File) error { got.Files++; return nil }), names.UnreadError(found.Unread...)); err != nil {
+	heads, errHeads := archive.FindHeads(a.Version)
+	ours, errOurs := names.KeepsNames(a)
+	if err := cmp.Or(errHeads, errOurs); err != nil || len(heads) == 0 {
 		return err
 	}
-	if got.Manifests > 0 || len(found.Heads) == 0 {
-		return nil
+	if !ours {
+		return names.WrongKeyError(a)
 	}
-	current := a.Version.Charter().Archive
-	why := fmt.Sprintf("the archive's current key has the public half %x", current)
-	if a.Secret.Public().Sign == current {
-		why = "another archive stored them, and this one has not run 'archive place' with a manifest since"
-	}
-	return fmt.Errorf("%s does not open the names that the mesh holds; %s", a.KeyPath, why)
+	got.Manifests = len(heads)
+	return nil
 }

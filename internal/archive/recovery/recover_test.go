@@ -3,7 +3,6 @@ package recovery_test
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -67,27 +67,28 @@ func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
 		h.Authority.Update(f.Version.Charter())
 	}
 	placeTwoCopies(f)
-	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.Totals().Items != 3+2 {
+	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.FileItems() != 3 {
 		t.Errorf("recovered %+v from %+v", archivetest.Entries(a), f.Version.Totals())
 	}
 	_, err = f.RecoverWith(second)
 	wantError(t, err, "does not open the names")
 }
 
-func TestAFolderThatLostItsManifestDoesNotReplaceTheMeshsNames(t *testing.T) {
+func TestAFolderThatLostItsCacheDoesNotReplaceTheMeshsNames(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.Write("old", []byte("old"))
 	placeTwoCopies(f)
-	check(t, errors.Join(os.Remove(f.Path(archive.ManifestFile)), os.Remove(f.DataPath("old"))))
+	check(t, errors.Join(os.RemoveAll(f.Path(names.CacheDir)), os.Remove(f.DataPath("old"))))
 	f.Write("new", []byte("new"))
 	placeTwoCopies(f)
 	f.WantNames("new old")
 
-	backup := must(os.ReadFile(f.Path(archive.ManifestFile)))
+	backup := f.KeepNames()
 	f.Write("newer", []byte("newer"))
 	placeTwoCopies(f)
-	check(t, errors.Join(os.WriteFile(f.Path(archive.ManifestFile), backup, 0o600), os.Remove(f.DataPath("newer"))))
+	backup()
+	check(t, os.Remove(f.DataPath("newer")))
 	placeTwoCopies(f)
 	f.WantNames("new newer old")
 }
@@ -108,7 +109,7 @@ func TestNamesThatCannotBeStoredOrReadLeaveTheOldOnesInPlace(t *testing.T) {
 	_, err := f.RecoverWith(f.Secret)
 	wantError(t, err, "cannot be read")
 
-	// The new manifest gets one copy, so the old one keeps its two.
+	// The new snapshot gets one copy, so the old one keeps its two.
 	f.Hosts[0].Down.Store(false)
 	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
 	f.Hosts[0].Down.Store(true)
@@ -119,8 +120,8 @@ func TestNamesThatCannotBeStoredOrReadLeaveTheOldOnesInPlace(t *testing.T) {
 }
 
 func TestASmallImportStoresLittle(t *testing.T) {
-	defer func(was uint32) { place.LinesPerPart = was }(place.LinesPerPart)
-	place.LinesPerPart = 4
+	defer func(node int, pack uint64) { nametree.NodeSize, nametree.PackSize = node, pack }(nametree.NodeSize, nametree.PackSize)
+	nametree.NodeSize, nametree.PackSize = 300, 1500
 	f := archivetest.NewFounded(t)
 	for i := range 100 {
 		f.Write(fmt.Sprint(i), nil)
@@ -129,13 +130,13 @@ func TestASmallImportStoresLittle(t *testing.T) {
 	if must(place.StoreNames(t.Context(), f.Archive, 2, f.How)) {
 		t.Error("the same names were stored again")
 	}
-	before := must(names.LoadStored(f.Archive)).Parts()
+	_, before := f.StoredNames()
 	f.Write("50", []byte("edited"))
 	placeTwoCopies(f)
-	after := must(names.LoadStored(f.Archive))
-	fresh := slices.DeleteFunc(slices.Collect(maps.Keys(after.Parts())), func(id mesh.ItemID) bool { return before[id] })
-	if a := must(f.RecoverWith(f.Secret)); len(fresh) > 3 || len(after.Merged) != 1 || !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) {
-		t.Errorf("%d of %d parts are new", len(fresh), len(after.Parts()))
+	_, after := f.StoredNames()
+	fresh := slices.DeleteFunc(slices.Clone(after), func(id mesh.ItemID) bool { return slices.Contains(before, id) })
+	if a := must(f.RecoverWith(f.Secret)); len(fresh) > 3 || len(after) < 8 || !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) {
+		t.Errorf("%d of %d parts are new", len(fresh), len(after))
 	}
 }
 

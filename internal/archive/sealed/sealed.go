@@ -1,13 +1,10 @@
-// Package sealed is the form in which an archive keeps its manifest in the mesh:
-// as ordinary items that only the archive's key can read.
+// Package sealed encrypts the head of an archive's names, so that only the archive's key opens it.
 //
-// The text is cut into parts. The same text under the same key gives the same
-// part, so a small edit uploads little. A head lists the parts, and is known in
-// the catalog by its ID and size alone. When the archive's key is rotated, a note
-// in the catalog lets the new key read what the old one sealed.
+// A marker in the catalog says which items are heads. When the archive's key is rotated, a note
+// in the catalog lets the new key read what the old one sealed. The package also reads the form
+// in which earlier releases stored their manifest: a head that lists parts.
 //
-// All encryption is AES-256-GCM, under keys from HKDF-SHA-256. docs/archive.md
-// has the layout.
+// All encryption is AES-256-GCM, under keys from HKDF-SHA-256. docs/names-format.md has the layout.
 package sealed
 
 import (
@@ -16,23 +13,30 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+
+	"lukechampine.com/blake3/guts"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 const (
-	headVersion = 1
-	// A head's ID begins with headMark, and its size is headRemainder more than a
+	// The head of a manifest has version 1, and that of a snapshot version 2.
+	headVersion     = 1
+	snapshotVersion = 2
+	// A head's ID begins with HeadMark, and its size is headRemainder more than a
 	// multiple of headBlock. One other item in 67 million looks like that.
-	headMark      = "\xa7\x4e"
+	HeadMark      = "\xa7\x4e"
 	headBlock     = 1024
 	headRemainder = 677
 	maxHead       = 16 << 20
@@ -50,6 +54,12 @@ type Key [16]byte
 
 // KeyOf returns the key that goes with an archive's secret.
 func KeyOf(secret *keys.Secret) Key { return Key(secret.Derive("manifest", len(Key{}))) }
+
+// RandomKey returns a key that nobody else has.
+func RandomKey() (k Key) {
+	must(rand.Read(k[:]))
+	return k
+}
 
 type subkey = [32]byte
 
@@ -106,32 +116,86 @@ func (p Part) Open(item []byte) (io.Reader, error) {
 
 // MayBeHead reports whether an item looks like a head, under any key.
 func MayBeHead(it catalog.Item) bool {
-	return it.Size%headBlock == headRemainder && it.Size <= maxHead && string(it.ID[:len(headMark)]) == headMark
+	return it.Size%headBlock == headRemainder && it.Size <= maxHead && string(it.ID[:len(HeadMark)]) == HeadMark
 }
 
-// SealHead returns the item that lists parts. It hashes it about 65,000 times.
+// SealHead returns the head of a manifest, which lists parts. Only tests of the conversion still make one.
 func (k Key) SealHead(parts []Part) []byte {
 	text := binary.BigEndian.AppendUint32([]byte{headVersion}, uint32(len(parts)))
 	for _, p := range parts {
 		text = append(append(text, p.ID[:]...), p.key[:]...)
 	}
+	return k.seal(text)
+}
+
+// SealSnapshot returns the item for the head of a snapshot. It looks like the head of a manifest,
+// so that an earlier release reports names that it cannot read, and drops nothing.
+func (k Key) SealSnapshot(head []byte) []byte {
+	return k.seal(append(binary.BigEndian.AppendUint32([]byte{snapshotVersion}, uint32(len(head))), head...))
+}
+
+// OpenSnapshot is the inverse of SealSnapshot. It returns ErrNotOurs for an item under another key.
+func (k Key) OpenSnapshot(item []byte) ([]byte, error) {
+	text, err := k.open(item)
+	if err != nil {
+		return nil, err
+	}
+	if len(text) < 5 || text[0] != snapshotVersion || uint64(binary.BigEndian.Uint32(text[1:])) > uint64(len(text)-5) {
+		return nil, fmt.Errorf("their head is not of version %d, which this build reads", snapshotVersion)
+	}
+	return text[5:][:binary.BigEndian.Uint32(text[1:])], nil
+}
+
+func (k Key) open(item []byte) ([]byte, error) {
+	text, err := k.headCipher().Open(nil, nil, item[:max(len(item)-counterSize, 0)], nil)
+	if err != nil {
+		return nil, ErrNotOurs
+	}
+	return text, nil
+}
+
+func (k Key) seal(text []byte) []byte {
 	aead := k.headCipher()
 	for (len(text)+aead.Overhead()+counterSize)%headBlock != headRemainder {
 		text = append(text, 0)
 	}
 	item := append(aead.Seal(nil, nil, text, nil), make([]byte, counterSize)...)
-	for counter := uint64(0); ; counter++ {
-		binary.BigEndian.PutUint64(item[len(item)-counterSize:], counter)
-		if id := content.ID(item); string(id[:len(headMark)]) == headMark {
-			return item
+	giveMark(item)
+	return item
+}
+
+// giveMark raises the counter at the end of a head until its ID has the mark. That takes about 65,000
+// tries, so each hashes only the last block and the nodes above it in BLAKE3's tree.
+func giveMark(item []byte) {
+	chunks := len(item) / guts.ChunkSize
+	var left [][8]uint32 // the roots of the whole subtrees before the last chunk
+	for i := range chunks {
+		root := guts.ChainingValue(guts.CompressSlice(item[i*guts.ChunkSize:][:guts.ChunkSize], &guts.IV, uint64(i), 0))
+		for n := i; n%2 == 1; n, left = n/2, left[:len(left)-1] {
+			root = guts.ChainingValue(guts.ParentNode(left[len(left)-1], root, &guts.IV, 0))
+		}
+		left = append(left, root)
+	}
+	last := guts.CompressSlice(item[chunks*guts.ChunkSize:], &guts.IV, uint64(chunks), 0)
+	at := (len(item) - 4) &^ 3 // a whole word inside the counter
+	for word := &last.Block[at%guts.BlockSize/4]; ; *word++ {
+		node := last
+		for _, sibling := range slices.Backward(left) {
+			node = guts.ParentNode(sibling, guts.ChainingValue(node), &guts.IV, 0)
+		}
+		node.Flags |= guts.FlagRoot
+		if uint16(guts.ChainingValue(node)[0]) == binary.LittleEndian.Uint16([]byte(HeadMark)) {
+			binary.LittleEndian.PutUint32(item[at:], *word)
+			return
 		}
 	}
 }
 
-// OpenHead returns the parts that a head lists, in order, or ErrNotOurs.
+// OpenHead returns the parts that the head of a manifest lists, in order. It returns ErrNotOurs
+// for an item under another key, and for the head of a snapshot, which counts only with a marker.
 func (k Key) OpenHead(item []byte) ([]Part, error) {
-	text, err := k.headCipher().Open(nil, nil, item[:max(len(item)-counterSize, 0)], nil)
-	if err != nil {
+	text, err := k.open(item)
+	if err != nil || len(text) > 0 && text[0] == snapshotVersion {
 		return nil, ErrNotOurs
 	}
 	return decodeHead(text)
@@ -159,9 +223,29 @@ func (k Key) Note(before Key, seq uint64) catalog.Item {
 	return catalog.Item{ID: mesh.ItemID(k.noteCipher(size).Seal(nil, zeroNonce, before[:], nil)), Size: size}
 }
 
-// IsNote reports whether an entry of the catalog is a note, and no item to store.
+// IsNote reports whether an entry of the catalog is no item to store: the note of
+// a rotation, a marker, or part of the pointer to the published names.
 func IsNote(it catalog.Item) bool {
-	return it.Size > catalog.MaxItemSize-noteSizes && len(it.Holders) == 0
+	return len(it.Holders) == 0 && (it.Size > catalog.MaxItemSize-noteSizes || nametree.IsPointer(it.ID))
+}
+
+// IsKeyNote reports whether an entry of the catalog is the note of a rotation.
+func IsKeyNote(it catalog.Item) bool {
+	return IsNote(it) && !nametree.IsPointer(it.ID) && !bytes.HasPrefix(it.ID[:], []byte(MarkerPrefix))
+}
+
+// MarkerPrefix begins the ID of every marker.
+const MarkerPrefix = "am-names"
+
+// Marker returns the entry by which change seq names an item as the head of a snapshot. It has no
+// bytes and no holders. Its ID is MarkerPrefix, seq, and the first half of the head's ID.
+func Marker(seq uint64, head mesh.ItemID) catalog.Item {
+	return catalog.Item{ID: mesh.ItemID(append(binary.BigEndian.AppendUint64([]byte(MarkerPrefix), seq), head[:]...)), Size: catalog.MaxItemSize}
+}
+
+// ReadMarker is the inverse of Marker.
+func ReadMarker(id mesh.ItemID) (seq uint64, headPrefix []byte) {
+	return binary.BigEndian.Uint64(id[len(MarkerPrefix):]), id[len(MarkerPrefix)+8:]
 }
 
 // OpenNote returns the key in a note, if the note is for k.

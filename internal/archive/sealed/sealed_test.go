@@ -56,3 +56,19 @@ func FuzzHead(f *testing.F) {
 		}
 	})
 }
+
+func TestTheHeadOfASnapshotHasTheMarkAtAnySizeAndIsNoManifest(t *testing.T) {
+	key := RandomKey()
+	for size := 0; size < 40_000; size += 1 + size/3 {
+		head := bytes.Repeat([]byte{7}, size)
+		item := key.SealSnapshot(head)
+		got, err := key.OpenSnapshot(item)
+		if err != nil || !bytes.Equal(got, head) || !MayBeHead(catalog.Item{ID: content.ID(item), Size: uint64(len(item))}) {
+			t.Fatalf("%d bytes became item %s: %v", size, content.ID(item), err)
+		}
+		_, errManifest := key.OpenHead(item)
+		if _, errKey := RandomKey().OpenSnapshot(item); !errors.Is(errKey, ErrNotOurs) || errManifest == nil {
+			t.Fatalf("under another key: %v; as a manifest: %v", errKey, errManifest)
+		}
+	}
+}

@@ -3,6 +3,8 @@ package nametree
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -73,19 +75,19 @@ const (
 	PointerSets  = 2
 	PointerWords = 7
 
-	pointerPrefix = "auditmesh/published/1/"
+	PointerPrefix = "auditmesh/published/1/"
 	wordBytes     = 5
 )
 
 // PointerID returns the ID of one entry of a set.
 func PointerID(set, word int) (id mesh.ItemID) {
-	copy(id[:], pointerPrefix)
+	copy(id[:], PointerPrefix)
 	id[30], id[31] = byte(set), byte(word)
 	return id
 }
 
 // IsPointer reports whether an ID is that of such an entry.
-func IsPointer(id mesh.ItemID) bool { return bytes.HasPrefix(id[:], []byte(pointerPrefix)) }
+func IsPointer(id mesh.ItemID) bool { return bytes.HasPrefix(id[:], []byte(PointerPrefix)) }
 
 // PointerTo returns the entries by which a set points at a head.
 func PointerTo(set int, head mesh.ItemID) (entries []catalog.Item) {
@@ -103,4 +105,33 @@ func PointedAt(sizes [PointerWords]uint64) (head mesh.ItemID) {
 		copy(head[word*wordBytes:], binary.BigEndian.AppendUint64(nil, size-1)[8-wordBytes:])
 	}
 	return head
+}
+
+// List visits in order the paths that have a prefix and come after a given one. Unless it is recursive,
+// it visits in place of the paths with a further slash their folder, once, with a nil value.
+// It reads no more of such a folder than its first path.
+func (t Tree) List(prefix, after string, recursive bool, visit func(path string, value []byte) error) error {
+	for from := max(prefix, after+"\x00"); ; {
+		var folder string
+		err := t.Scan(from, func(path string, value []byte) error {
+			rest, inside := strings.CutPrefix(path, prefix)
+			if !inside {
+				return ErrStop
+			}
+			if name, _, deeper := strings.Cut(rest, "/"); deeper && !recursive {
+				folder = prefix + name + "/"
+				return ErrStop
+			}
+			return visit(path, value)
+		})
+		if err == nil && folder > after {
+			err = visit(folder, nil)
+		}
+		if errors.Is(err, ErrStop) {
+			return nil
+		} else if err != nil || folder == "" {
+			return err
+		}
+		from = strings.TrimSuffix(folder, "/") + string(rune('/'+1))
+	}
 }

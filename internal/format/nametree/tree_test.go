@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -178,4 +179,45 @@ func FuzzDecoders(f *testing.F) {
 			t.Error("a file changed")
 		}
 	})
+}
+
+func TestPagesOfAListingGiveEachNameOnceInByteOrder(t *testing.T) {
+	withNodeSize(t, 40)
+	r, log, all := rand.New(rand.NewPCG(1, 0)), new(memoryLog), map[string]string{}
+	word := func(most int) (w string) {
+		for range r.IntN(most + 1) {
+			w += []string{"a", "a/", "a.", "a0", "\xff", "\xff/"}[r.IntN(6)]
+		}
+		return w
+	}
+	for range 400 {
+		all[word(4)+"a"] = "file"
+	}
+	tree := log.tree(log.edit(Ref{}, all))
+	for range 200 {
+		prefix, recursive, limit := word(2), r.IntN(3) == 0, 1+r.IntN(4)
+		var want, got []string
+		for path := range all {
+			if rest, inside := strings.CutPrefix(path, prefix); inside && recursive {
+				want = append(want, path)
+			} else if inside {
+				want = append(want, prefix+strings.SplitAfter(rest, "/")[0])
+			}
+		}
+		slices.Sort(want)
+		for after, more := "", true; more; {
+			end := len(got) + limit
+			more = false
+			must(0, tree.List(prefix, after, recursive, func(path string, _ []byte) error {
+				if more = len(got) == end; more {
+					return ErrStop
+				}
+				got, after = append(got, path), path
+				return nil
+			}))
+		}
+		if !slices.Equal(got, slices.Compact(want)) {
+			t.Fatalf("under %q: %q, want %q", prefix, got, want)
+		}
+	}
 }

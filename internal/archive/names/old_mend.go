@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,11 +21,11 @@ import (
 // errDamagedLine marks a line that was read, and is not one of a manifest.
 var errDamagedLine = errors.New("it is damaged, and 'auditmesh archive recover' mends the folder's manifest")
 
-// MendManifest leaves out the damaged lines of the local manifest and sorts the others, so that the
-// mesh's names can be merged into it. If it changes anything, it keeps the file as it was, and returns where.
-// The caller holds the manifest's lock.
+// MendManifest leaves out the damaged lines of the local manifest and sorts the others, so that it
+// can be converted. If it changes anything, it keeps the file as it was, and returns where.
+// The caller holds the names' lock.
 func MendManifest(a *archive.Archive) (kept string, err error) {
-	if err := lines(a, func(File) error { return nil }); !errors.Is(err, errDamagedLine) {
+	if err := allLines(a)(func(File) error { return nil }); !errors.Is(err, errDamagedLine) {
 		return "", err
 	}
 	damaged, err := os.Open(a.Path(archive.ManifestFile))
@@ -45,19 +46,15 @@ func MendManifest(a *archive.Archive) (kept string, err error) {
 	if err := copySoundLines(sound, damaged); err != nil {
 		return "", err
 	}
-	read, err := ordered(func(visit func(File) error) error { return ReadManifest(a, kept, fromStart(sound), nil, visit) })
+	read, err := ordered(func(visit func(File) error) error { return readManifest(a, kept, fromStart(sound), visit) })
 	if err != nil {
 		return "", err
 	}
-	revision := a.Version.Ref().Seq * revisionsPerChange
-	if err := read(func(f File) error { revision = max(revision, f.Revision); return nil }); err != nil {
-		return "", err
-	}
 	// What is left may no longer include any manifest of the mesh.
-	if err := writeStored(a, &Stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}); err != nil {
+	if err := writeStored(a, &stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}); err != nil {
 		return "", err
 	}
-	return kept, ReplaceManifest(a, revision, read)
+	return kept, replaceManifest(a, read)
 }
 
 // ordered returns read if its paths rise. Otherwise it holds the lines in memory,
@@ -70,14 +67,18 @@ func ordered(read func(visit func(File) error) error) (func(visit func(File) err
 	if err := read(func(f File) error { lines = append(lines, f); return nil }); err != nil {
 		return nil, err
 	}
-	lines = slices.DeleteFunc(lines, func(f File) bool { return f.Path == "" })
+	lines = slices.DeleteFunc(lines, func(f File) bool { return !filepath.IsAbs(f.Path) })
 	slices.SortStableFunc(lines, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return func(visit func(File) error) error {
 		for start, end := 0, 0; start < len(lines); start = end {
 			for end < len(lines) && lines[end].Path == lines[start].Path {
 				end++
 			}
-			for _, f := range MergeVersions(lines[start:end]) {
+			// Two lines may both be current, if one was spliced from others. The stored manifest then decides.
+			for i, f := range lines[start:end] {
+				if slices.Contains(lines[start:start+i], f) {
+					continue
+				}
 				if err := visit(f); err != nil {
 					return err
 				}
@@ -91,20 +92,18 @@ func ordered(read func(visit func(File) error) error) (func(visit func(File) err
 // line, since the lines may have been sorted, and makes one up if none is left.
 func copySoundLines(out io.Writer, in *os.File) error {
 	var head manifestHead
-	hasChecksums := false
 	err := eachLine(in, func(text []byte) {
-		hasChecksums = hasChecksums || checkLine(text, true) == nil
 		if head.Version == 0 {
-			head, _ = decodeHead(text) // it stays zero unless this line is one
+			head, _ = decodeManifestHead(text) // it stays zero unless this line is one
 		}
 	})
 	if err != nil {
 		return err
 	}
 	w := bufio.NewWriter(out)
-	_, _ = w.Write(uncheckedHead(head)) // Flush reports the error
+	_, _ = w.Write(head.line()) // Flush reports the error
 	err = eachLine(in, func(text []byte) {
-		if f, err := decodeFile(text); err == nil && f.Path != "" && checkLine(text, hasChecksums) == nil {
+		if f, err := decodeLine(text); err == nil && filepath.IsAbs(f.Path) {
 			_, _ = w.Write(append(text, '\n'))
 		}
 	})
@@ -116,7 +115,7 @@ func eachLine(in *os.File, visit func(text []byte)) error {
 	lines := bufio.NewReader(userfile.Text(fromStart(in)))
 	for {
 		text, err := lines.ReadBytes('\n')
-		if len(text) < MaxManifestLine {
+		if len(text) < maxManifestLine {
 			visit(bytes.TrimSpace(text))
 		}
 		if errors.Is(err, io.EOF) {

@@ -16,12 +16,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
+// StoredFile has the notes of earlier releases on the manifests in the mesh.
 const StoredFile = "manifest-stored.json"
 
-// Stored is what the folder knows of the manifests in the mesh. Losing it costs
+// stored is what the folder knows of the manifests in the mesh. Losing it costs
 // only a download: a manifest that it does not list is merged before it is replaced,
 // and merging one twice changes nothing.
-type Stored struct {
+type stored struct {
 	// Merged has the parts of each head whose names the local manifest took in.
 	Merged map[mesh.ItemID][]mesh.ItemID `json:"merged"`
 	// Foreign are the items that look like heads, and that the archive's key does not open.
@@ -33,13 +34,13 @@ type Stored struct {
 	Stamp string `json:"local,omitempty"`
 }
 
-func (s *Stored) knows(head mesh.ItemID) bool {
+func (s *stored) knows(head mesh.ItemID) bool {
 	_, merged := s.Merged[head]
 	return merged || slices.Contains(s.Foreign, head)
 }
 
 // Parts returns the set of the parts of all merged heads.
-func (s *Stored) Parts() map[mesh.ItemID]bool {
+func (s *stored) Parts() map[mesh.ItemID]bool {
 	all := map[mesh.ItemID]bool{}
 	for _, parts := range s.Merged {
 		for _, id := range parts {
@@ -49,23 +50,23 @@ func (s *Stored) Parts() map[mesh.ItemID]bool {
 	return all
 }
 
-// ReadStored returns the notes as they are, whichever manifest they are about.
-func ReadStored(a *archive.Archive) (*Stored, error) {
+// readStored returns the notes as they are, whichever manifest they are about.
+func readStored(a *archive.Archive) (*stored, error) {
 	data, err := os.ReadFile(a.Path(StoredFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s := new(Stored)
+	s := new(stored)
 	if json.Unmarshal(data, s) != nil || s.Merged == nil {
-		s = &Stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}
+		s = &stored{Merged: map[mesh.ItemID][]mesh.ItemID{}}
 	}
 	return s, nil
 }
 
-// LoadStored returns what is known to be true of the local manifest.
-func LoadStored(a *archive.Archive) (*Stored, error) {
-	hash, modified, errLocal := IdentifyManifest(a)
-	s, errStored := ReadStored(a)
+// loadStored returns what is known to be true of the local manifest.
+func loadStored(a *archive.Archive) (*stored, error) {
+	hash, modified, errLocal := identifyManifest(a)
+	s, errStored := readStored(a)
 	if err := cmp.Or(errLocal, errStored); err != nil {
 		return nil, err
 	}
@@ -84,13 +85,13 @@ func LoadStored(a *archive.Archive) (*Stored, error) {
 // A plain copy of the folder voids the stamp, and merging the heads again would
 // bring back the names that were dropped since, so this is all there is to go by.
 func notedBeforeVersion3(a *archive.Archive, heads []mesh.ItemID) bool {
-	s, err := ReadStored(a)
+	s, err := readStored(a)
 	return err == nil && s.Stamp != "" && !slices.ContainsFunc(heads, func(id mesh.ItemID) bool { return !s.knows(id) })
 }
 
-// SaveStored notes that s is true of the local manifest as it is now.
-func SaveStored(a *archive.Archive, s *Stored) error {
-	hash, _, err := IdentifyManifest(a)
+// saveStored notes that s is true of the local manifest as it is now.
+func saveStored(a *archive.Archive, s *stored) error {
+	hash, _, err := identifyManifest(a)
 	if err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func SaveStored(a *archive.Archive, s *Stored) error {
 
 // carryStored notes that s is true as well of a file that is about to replace the
 // manifest, so that it holds whichever of the two a crash leaves.
-func carryStored(a *archive.Archive, s *Stored, next *os.File) error {
+func carryStored(a *archive.Archive, s *stored, next *os.File) error {
 	if len(s.Merged) == 0 {
 		return nil
 	}
@@ -112,7 +113,7 @@ func carryStored(a *archive.Archive, s *Stored, next *os.File) error {
 	return writeStored(a, s)
 }
 
-func writeStored(a *archive.Archive, s *Stored) error {
+func writeStored(a *archive.Archive, s *stored) error {
 	data, err := json.Marshal(s)
 	if err != nil {
 		return err
@@ -120,8 +121,8 @@ func writeStored(a *archive.Archive, s *Stored) error {
 	return durable.WriteFile(a.Path(StoredFile), data)
 }
 
-// IdentifyManifest is identify for the local manifest. It returns zeros if there is none.
-func IdentifyManifest(a *archive.Archive) (hash mesh.ItemID, modified int64, err error) {
+// identifyManifest is identify for the local manifest. It returns zeros if there is none.
+func identifyManifest(a *archive.Archive) (hash mesh.ItemID, modified int64, err error) {
 	f, err := os.Open(a.Path(archive.ManifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return hash, 0, nil

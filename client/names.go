@@ -1,0 +1,194 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+)
+
+// Name is a published file or folder. Its path begins with the name under which
+// the archive published a folder, as in "films/2019/trailer.mkv". It need not be UTF-8.
+type Name struct {
+	Path string `json:"path"` // a folder's ends in a slash, and it has no other field
+	ID   ItemID `json:"id,omitzero"`
+	Size uint64 `json:"size"`
+	// Modified is the file's time of modification, in whole seconds.
+	Modified time.Time `json:"modified,omitzero"`
+}
+
+// IsFolder reports whether the name stands for the paths under it.
+func (n Name) IsFolder() bool { return strings.HasSuffix(n.Path, "/") }
+
+// Lookup returns the published file at a path, or ErrNotFound if it is proved that there is none.
+// The latest verdict vouches for the answer, and Get reads the file by its ID.
+func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
+	return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Name, error) { return lookUpName(tree, v, path) })
+}
+
+func lookUpName(tree nametree.Tree, v *Verdict, path string) (*Name, error) {
+	value, err := tree.Get(path)
+	if err != nil {
+		return nil, err
+	} else if value == nil {
+		return nil, v.notFound(fmt.Sprintf("a published file at %q", path))
+	}
+	name, err := decodeName(path, value)
+	return &name, err
+}
+
+func decodeName(path string, value []byte) (Name, error) {
+	f, err := nametree.DecodePublicFile(value)
+	return Name{Path: path, ID: f.ID, Size: f.Size, Modified: f.Modified}, err
+}
+
+// DefaultListLimit is the length of a page, unless ListOptions gives one.
+const DefaultListLimit = 1000
+
+// ListOptions selects a page of published names.
+type ListOptions struct {
+	// Prefix begins every path. To list a folder, end it with a slash. Empty lists the published folders.
+	Prefix string
+	// After leaves out the names up to and including this path. Give Page.Next to get the next page.
+	After string
+	// Recursive lists every file. Otherwise the paths with a further slash after Prefix are listed as their folder.
+	Recursive bool
+	// Limit is the most names on the page.
+	Limit int
+}
+
+// Page is some published names, in the byte order of their paths.
+type Page struct {
+	Names []Name `json:"names"`
+	// Next is empty on the last page.
+	Next string `json:"next,omitempty"`
+	// Epoch is that of the verdict which vouches for the page. A later page may go by a later one.
+	Epoch Epoch `json:"epoch"`
+}
+
+// List returns a page of the published names. None can be left out or made up without an error.
+// Its cost depends on the length of the page, and not on the size of any folder.
+func (c *Client) List(ctx context.Context, o ListOptions) (*Page, error) {
+	if o.Limit <= 0 {
+		o.Limit = DefaultListLimit
+	}
+	return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Page, error) { return listNames(tree, v, o) })
+}
+
+func listNames(tree nametree.Tree, v *Verdict, o ListOptions) (*Page, error) {
+	page := &Page{Names: []Name{}, Epoch: v.Epoch}
+	err := tree.List(o.Prefix, o.After, o.Recursive, func(path string, value []byte) (err error) {
+		if len(page.Names) == o.Limit {
+			page.Next = page.Names[o.Limit-1].Path
+			return nametree.ErrStop
+		}
+		name := Name{Path: path}
+		if value != nil {
+			name, err = decodeName(path, value)
+		}
+		page.Names = append(page.Names, name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// publishedNames is what a Client remembers of the published names.
+type publishedNames struct {
+	head  atomic.Pointer[publishedHead]
+	nodes nametree.Cache
+}
+
+type publishedHead struct {
+	nametree.PublicHead
+	epoch Epoch
+}
+
+// readPublished calls read with the published names by the latest verdict. A newer
+// verdict may drop their items meanwhile, so after a failure it starts over if there is one.
+func readPublished[T any](ctx context.Context, c *Client, read func(nametree.Tree, *Verdict) (*T, error)) (result *T, failure error) {
+	for tried := Epoch(0); ; {
+		v, err := c.recent(ctx)
+		if err != nil || failure != nil && v.Epoch == tried {
+			return nil, cmp.Or(failure, err)
+		}
+		var tree nametree.Tree
+		if tree, failure = c.publishedTree(ctx, v); failure == nil {
+			result, failure = read(tree, v)
+		}
+		if failure == nil || errors.Is(failure, ErrNotFound) {
+			return result, failure
+		}
+		tried = v.Epoch
+	}
+}
+
+// publishedTree returns the published names by a verdict. The tree is empty if there are none.
+func (c *Client) publishedTree(ctx context.Context, v *Verdict) (_ nametree.Tree, err error) {
+	head := c.names.head.Load()
+	if head == nil || head.epoch != v.Epoch {
+		head = &publishedHead{epoch: v.Epoch}
+		if head.PublicHead, err = c.fetchPublicHead(ctx, v); err != nil {
+			return nametree.Tree{}, err
+		}
+		c.names.head.Store(head)
+	}
+	read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error {
+		data, err := c.readNames(ctx, p.ID, offset, uint64(len(into)))
+		copy(into, data)
+		return err
+	})
+	return nametree.Tree{Root: head.Root, Read: read, Cache: &c.names.nodes}, nil
+}
+
+// readNames reads part of an item of the names. Its absence says nothing of any path, so that is not ErrNotFound.
+func (c *Client) readNames(ctx context.Context, id ItemID, offset, length uint64) ([]byte, error) {
+	var data bytes.Buffer
+	if _, err := c.GetRange(ctx, id, offset, length, &data); ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		return nil, fmt.Errorf("the published names cannot be read: %s", err.Error())
+	}
+	return data.Bytes(), nil
+}
+
+func (c *Client) fetchPublicHead(ctx context.Context, v *Verdict) (nametree.PublicHead, error) {
+	var sizes [nametree.PointerSets][nametree.PointerWords]uint64
+	var asking errgroup.Group
+	for set := range sizes {
+		for word := range sizes[set] {
+			asking.Go(func() error {
+				item, err := v.Item(ctx, nametree.PointerID(set, word))
+				if err == nil {
+					sizes[set][word] = item.Size
+				} else if !errors.Is(err, ErrNotFound) {
+					return err
+				}
+				return nil
+			})
+		}
+	}
+	if err := asking.Wait(); err != nil {
+		return nametree.PublicHead{}, err
+	}
+	for _, set := range sizes {
+		if set[0] > 0 {
+			item, err := c.readNames(ctx, nametree.PointedAt(set), 0, nametree.MaxPublicHead)
+			if err != nil {
+				return nametree.PublicHead{}, err
+			}
+			return nametree.DecodePublicHead(item)
+		}
+	}
+	return nametree.PublicHead{}, nil
+}

@@ -1,0 +1,77 @@
+package names
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A file or link clashes with whatever there is under its name, as if it
+// were a folder. Imports and replays can both bring that about, and the newer of the
+// two then stays current. A link does not clash with what was imported through it.
+
+// leaves follows the current entries by rising path, and keeps the files and links
+// that later entries may lie under.
+type leaves []File
+
+// above returns the files and links that f lies under, and then takes f in.
+func (l *leaves) above(f File) (above []File) {
+	if !f.IsCurrent() {
+		return nil
+	}
+	*l = slices.DeleteFunc(*l, func(leaf File) bool { return !strings.HasPrefix(f.Path, leaf.Path) })
+	for _, leaf := range *l {
+		if strings.HasPrefix(f.Path[len(leaf.Path):], "/") {
+			above = append(above, leaf)
+		}
+	}
+	if !f.IsFolder() {
+		*l = append(*l, f)
+	}
+	return above
+}
+
+// clashes is above for those that clash with f. Before version 3 it was not
+// recorded whether an import went through a link, so such a line clashes with none.
+// Nor do two lines of version 1, of which nothing says which is newer: both stay current.
+func (l *leaves) clashes(f File) []File {
+	return slices.DeleteFunc(l.above(f), func(leaf File) bool {
+		return leaf.Link != "" && (len(leaf.Path) <= f.Through || f.Revision == 0) || leaf.undated() && f.undated()
+	})
+}
+
+// SettleClashes makes an earlier version of the older of any two entries that clash, at, under or above
+// an absolute path. It calls displaced for each. That takes a second pass, but only if some clash.
+func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
+	var above []string
+	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		above = slices.Insert(above, 0, dir)
+	}
+	v := e.View()
+	around := func(visit func([]File) error) error {
+		if err := v.each(above, visit); err != nil {
+			return err
+		}
+		return v.PathsUnder(path, visit)
+	}
+	var seen leaves
+	outdone := map[string]bool{} // for each file or link that clashes, whether something under it is newer
+	err := around(eachVersion(func(f File) error {
+		for _, leaf := range seen.clashes(f) {
+			outdone[leaf.Path] = outdone[leaf.Path] || newestFirst(f, leaf) <= 0
+		}
+		return nil
+	}))
+	if err != nil || len(outdone) == 0 {
+		return err
+	}
+	seen = nil
+	return e.amend(around, func(f *File) error {
+		replaced := slices.ContainsFunc(seen.clashes(*f), func(leaf File) bool { return newestFirst(leaf, *f) < 0 })
+		if f.IsCurrent() && (replaced || outdone[f.Path]) {
+			f.Earlier = true
+			displaced(f.Path)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,83 @@
+package names
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// The history is a tree with a record for each snapshot that a head descends from. It has a key with the value
+// present for each other source of names that was taken in, so that none is taken in twice.
+
+// A Snapshot is the names as one command left them.
+type Snapshot struct {
+	Number  uint64    `json:"number"`
+	Time    time.Time `json:"time"`
+	Command string    `json:"command"`
+
+	key   string
+	paths nametree.Ref
+}
+
+// historyKey tells apart the snapshots that two folders have made with one number. A manifest has the number 0.
+func historyKey(number uint64, stamp []byte) string {
+	return string(append(binary.BigEndian.AppendUint64(nil, number), stamp...))
+}
+
+func (h *head) key() string { return historyKey(h.number, h.stamp[:]) }
+
+func (s Snapshot) encode() []byte {
+	var w wire.Writer
+	w.Uint(uint64(s.Time.Unix()))
+	w.Bytes([]byte(s.Command))
+	s.paths.Encode(&w)
+	return w.Buf
+}
+
+// eachSnapshot visits the snapshots of a history whose keys have a prefix, oldest first.
+func eachSnapshot(history nametree.Tree, prefix string, visit func(Snapshot) error) error {
+	return history.ScanPrefix(prefix, func(key string, record []byte) error {
+		if bytes.Equal(record, present) {
+			return nil
+		}
+		r := wire.NewReader("record of a snapshot", record)
+		s := Snapshot{Number: binary.BigEndian.Uint64([]byte(key)), key: key}
+		s.Time, s.Command, s.paths = time.Unix(int64(r.Uint()), 0).UTC(), string(r.Bytes(len(record))), nametree.DecodeRef(r)
+		if err := r.Close(); err != nil {
+			return err
+		}
+		return visit(s)
+	})
+}
+
+// Snapshots visits every snapshot, oldest first.
+func Snapshots(a *archive.Archive, visit func(Snapshot) error) error {
+	return with(a, func(s *state) error { return eachSnapshot(s.paths.At(s.current.history), "", visit) })
+}
+
+func (s *state) snapshot(number uint64) (found Snapshot, err error) {
+	err = eachSnapshot(s.paths.At(s.current.history), historyKey(number, nil), func(s Snapshot) error { found = s; return nil })
+	if err == nil && found.Number == 0 {
+		err = fmt.Errorf("there is no snapshot %d; 'auditmesh archive snapshots' lists them", number)
+	}
+	return found, err
+}
+
+// SnapshotAt returns the last snapshot that was made no later than a time.
+func SnapshotAt(a *archive.Archive, at time.Time) (found Snapshot, err error) {
+	err = Snapshots(a, func(s Snapshot) error {
+		if !s.Time.After(at) {
+			found = s
+		}
+		return nil
+	})
+	if err == nil && found.Number == 0 {
+		err = fmt.Errorf("no snapshot was made by %s; 'auditmesh archive snapshots' lists them", at.Format(time.RFC3339))
+	}
+	return found, err
+}

@@ -1,0 +1,142 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// unmergedManifests returns the items that may be heads of stored manifests, and whose names the folder lacks.
+func (s *state) unmergedManifests() (heads []mesh.ItemID, notes *stored, err error) {
+	a := s.archive
+	found, err := archive.FindHeads(a.Version)
+	for _, it := range found {
+		marked := slices.ContainsFunc(s.markers, func(m archive.Marker) bool { return m.Head == it.ID })
+		if !marked && !s.accountsFor(it.ID) && s.cached(it.ID) == nil && !s.current.needs(it.ID) {
+			heads = append(heads, it.ID)
+		}
+	}
+	if err != nil || len(heads) == 0 {
+		return nil, nil, err
+	}
+	if notes, err = loadStored(a); err != nil {
+		return nil, nil, err
+	}
+	heads = slices.DeleteFunc(heads, notes.knows)
+	err = FilesOf(a, slices.Clone(heads), func(f File) error { // an imported file may look like a head
+		heads = slices.DeleteFunc(heads, func(id mesh.ItemID) bool { return id == f.ID })
+		return nil
+	})
+	return heads, notes, err
+}
+
+// mergeManifests takes into the local manifest each one in the mesh whose names the folder lacks, and notes that it has.
+func (f *fetching) mergeManifests(ctx context.Context, s *state) error {
+	a := f.archive
+	heads, notes, err := s.unmergedManifests()
+	if err != nil || len(heads) == 0 {
+		return err
+	}
+	var unread error
+	for _, id := range heads {
+		switch parts, err := f.mergeHead(ctx, id, notes); {
+		case err == nil:
+			notes.Merged[id] = parts
+		case !errors.Is(err, sealed.ErrNotOurs):
+			unread = cmp.Or(unread, unreadError(id, err))
+		case a.Secret.Public().Sign == a.Version.Charter().Archive:
+			notes.Foreign = append(notes.Foreign, id)
+		default: // a retired key cannot tell
+			unread = cmp.Or(unread, WrongKeyError(a))
+		}
+	}
+	return cmp.Or(saveStored(a, notes), ctx.Err(), unread)
+}
+
+// mergeHead merges the manifest that a head lists, and returns its parts. If some
+// cannot be read it fails, but merges the others first.
+func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (ids []mesh.ItemID, err error) {
+	a, r := f.archive, f.reader
+	item, err := r.Whole(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var parts []sealed.Part
+	if err := f.withKeys(func(key sealed.Key) (err error) { parts, err = key.OpenHead(item); return err }); err != nil {
+		return nil, err
+	}
+	text, err := durable.Nameless(a.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer text.Close()
+	var missing error
+	included := s.Parts()
+	for i, part := range parts {
+		ids = append(ids, part.ID)
+		var lines []byte
+		if !included[part.ID] {
+			if lines, err = fetchPart(ctx, r, part); err != nil {
+				missing = cmp.Or(missing, fmt.Errorf("part %s: %w", part.ID, err))
+			}
+		}
+		if i == 0 && lines == nil { // every part is whole lines, and the first begins with the head line
+			lines = manifestHead{Chain: chainOf(a)}.line()
+		}
+		if _, err := text.Write(lines); err != nil || ctx.Err() != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		}
+	}
+	// An earlier release may have stored lines out of order.
+	read, err := ordered(func(visit func(File) error) error {
+		return readManifest(a, "the stored manifest", fromStart(text), visit)
+	})
+	if err == nil {
+		err = mergeManifest(a, read)
+	}
+	return ids, cmp.Or(err, missing)
+}
+
+// fetchPart returns all of a part's text, or none.
+func fetchPart(ctx context.Context, r *transfer.Reader, part sealed.Part) ([]byte, error) {
+	item, err := r.Whole(ctx, part.ID)
+	if err != nil {
+		return nil, err
+	}
+	text, err := part.Open(item)
+	if err != nil {
+		return nil, err
+	}
+	lines, err := io.ReadAll(text)
+	if err != nil {
+		return nil, err
+	}
+	return lines, nil
+}
+
+// mergeManifest adds the lines of another manifest to the local one. Where the two differ, the later revision counts.
+func mergeManifest(a *archive.Archive, other func(visit func(File) error) error) error {
+	local := func(visit func([]File) error) error { return byPath(allLines(a), visit) }
+	fetched := func(visit func([]File) error) error { return byPath(other, visit) }
+	return replaceManifest(a, func(write func(File) error) error {
+		return PairPaths(local, fetched, func(ours, others []File) error {
+			// Lines without revisions can tie. The local manifest does not descend from
+			// the other, so it is the likelier to be old.
+			for _, f := range MergeVersions(append(others, ours...)) {
+				if err := write(f); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}

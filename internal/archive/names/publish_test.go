@@ -1,0 +1,95 @@
+package names_test
+
+import (
+	"bytes"
+	"maps"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// readPublic reads the published names as a stranger would: from the catalog and the providers' disks.
+// It also returns the bytes of their items.
+func readPublic(f *archivetest.Fixture) (paths []string, items []byte) {
+	held := func(id mesh.ItemID) []byte {
+		data := must(os.ReadFile(f.CopyPath(f.Item(id).Holders[0].Provider, id)))
+		items = append(items, data...)
+		return data
+	}
+	for set := range nametree.PointerSets {
+		var sizes [nametree.PointerWords]uint64
+		for word := range sizes {
+			it, _ := f.Listed(nametree.PointerID(set, word))
+			sizes[word] = it.Size
+		}
+		if sizes[0] == 0 {
+			continue
+		}
+		head := must(nametree.DecodePublicHead(held(nametree.PointedAt(sizes))))
+		read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error { copy(into, held(p.ID)[offset:]); return nil })
+		check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.Scan("", func(path string, value []byte) error {
+			paths = append(paths, path+"="+string(held(must(nametree.DecodePublicFile(value)).ID)))
+			return nil
+		}))
+	}
+	return paths, items
+}
+
+func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
+	t.Parallel()
+	f, ctx := archivetest.NewFounded(t), t.Context()
+	want := func(paths string) {
+		t.Helper()
+		must(place.StoreNames(ctx, f.Archive, 2, f.How))
+		if got, items := readPublic(f); strings.Join(got, " ") != paths || bytes.Contains(items, []byte("secret")) {
+			t.Fatalf("readers see %q, want %q", got, paths)
+		}
+	}
+	for name, text := range map[string]string{"open/a": "1", "open/d/\xff": "2", "open/deleted": "3", "open-secret": "1", "more/b": "4"} {
+		f.Write(name, []byte(text))
+	}
+	check(t, os.Symlink("../open-secret", f.DataPath("open/link")))
+	f.Reimport()
+	_, err := names.Publish(ctx, f.Archive, f.DataPath("open"), "")
+	wantError(t, err, "no provider holds")
+	placeTwoCopies(f)
+	check(t, os.Remove(f.DataPath("open/deleted")))
+	placeTwoCopies(f)
+	must(names.Publish(ctx, f.Archive, f.DataPath("open"), ""))
+	if got, _ := readPublic(f); got != nil {
+		t.Errorf("the catalog points at names that no provider holds")
+	}
+	want("open/a=1 open/d/\xff=2")
+
+	f.Write("open/a", []byte("5"))
+	f.Write("open/new", []byte("6"))
+	placeTwoCopies(f)
+	want("open/a=1 open/d/\xff=2")
+	_, err = names.Publish(ctx, f.Archive, f.DataPath("more"), "open")
+	wantError(t, err, "already")
+	if got := must(names.Publish(ctx, f.Archive, f.DataPath("open"), "")); got.Files != 3 || got.Changed != 2 {
+		t.Errorf("%+v", got)
+	}
+	check(t, names.SetFolderCopies(ctx, f.Archive, f.DataPath("more"), 2))
+	want("open/a=5 open/d/\xff=2 open/new=6")
+
+	f.Archive = must(f.RecoverWith(f.Secret))
+	if got := must(names.FolderCopies(f.Archive)); !maps.Equal(got, map[string]int{f.DataPath("more"): 2}) {
+		t.Errorf("the recovered folder wants %v", got)
+	}
+	must(names.Publish(ctx, f.Archive, f.DataPath("more"), "other"))
+	must(names.DropFolders(ctx, f.Archive, f.DataPath("open/d"), f.DataPath("open/new")))
+	want("open/a=5 other/b=4")
+	must(names.Unpublish(ctx, f.Archive, "open"))
+	want("other/b=4")
+	must(names.Unpublish(ctx, f.Archive, "other"))
+	if want(""); f.FileItems() != 4 {
+		t.Errorf("%d items are left", f.FileItems())
+	}
+}

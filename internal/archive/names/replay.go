@@ -1,0 +1,180 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+)
+
+// A folder can have names that the snapshot which it continues lacks:
+//
+//   - a manifest of an earlier release
+//   - a head that was never signed, or whose change recover has set aside as a rival
+//   - a listed head, if the names were edited while that one could not be read
+//
+// Each is taken in once, by replaying what it changed since the last snapshot that both have.
+
+// takeInOthers replays all such names that the cache has.
+func (e *Edit) takeInOthers(ctx context.Context) error {
+	s := e.from
+	if err := e.joinChain(); err != nil {
+		return err
+	}
+	// Listed heads go first, since only their drops are replayed.
+	for _, listed := range []bool{true, false} {
+		for _, h := range s.heads {
+			if h == s.current || s.lists(h) != listed {
+				continue
+			}
+			included, err := e.includes(h.key())
+			switch {
+			case err != nil:
+			case included:
+				e.changed = e.changed || listed && !s.accountsFor(h.item.ID)
+				e.replace(h)
+			case isComplete(e.archive, h):
+				err = e.takeIn(ctx, h)
+			case len(s.unread) == 0: // so the mesh does not have the rest of it
+				_, err = e.salvage(ctx, h)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return e.convert(ctx)
+}
+
+func (e *Edit) includes(key string) (bool, error) {
+	if slices.Contains(e.taken, key) {
+		return true, nil
+	}
+	return e.from.includes(key)
+}
+
+// joinChain renumbers the names that an archive has brought from another chain, by starting again.
+func (e *Edit) joinChain() error {
+	h := &e.next
+	if !isOtherChain(e.archive, e.from.current.chain) {
+		return nil
+	}
+	all := func(visit func([]File) error) error { return e.View().PathsUnder("/", visit) }
+	err := e.amend(all, func(f *File) error { f.inherit(); return nil })
+	h.revision, h.copies.revision, h.public.revision, h.converted = leastRevision(e.archive), 0, 0, h.paths
+	return err
+}
+
+// A changeSource visits, by rising path, the versions that a path had and has.
+type changeSource func(visit func(path string, was, is []File) error) error
+
+// takeIn replays a complete head.
+func (e *Edit) takeIn(ctx context.Context, h *head) error {
+	theirs, closeLog := openPaths(e.archive, h)
+	defer closeLog()
+	base, listed := theirs.At(nametree.Ref{}), e.from.lists(h)
+	foreign := isOtherChain(e.archive, h.chain)
+	renumber := renumbering(foreign)
+	var lacked []string
+	err := eachSnapshot(theirs.At(h.history), "", func(s Snapshot) error {
+		included, err := e.includes(s.key)
+		if included {
+			base.Root = s.paths
+		} else {
+			lacked = append(lacked, s.key)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	changes := func(visit func(string, []File, []File) error) error {
+		return diffVersions(base, theirs, func(path string, was, is []File) error { return visit(path, renumber(was), renumber(is)) })
+	}
+	if base.Root == (nametree.Ref{}) {
+		changes = e.sinceConversion(listed, func(visit func([]File) error) error {
+			return View{paths: theirs}.PathsUnder("/", func(versions []File) error { return visit(renumber(versions)) })
+		})
+	}
+	if listed && h.copies.revision > e.next.copies.revision {
+		e.next.copies = h.copies
+	}
+	if listed && h.public.revision > e.next.public.revision {
+		e.next.public = h.public
+	}
+	e.taken = append(e.taken, lacked...)
+	e.replace(h)
+	return e.replay(ctx, listed || foreign, changes)
+}
+
+// renumbering returns a function that gives versions revisions of this chain, if they are from another.
+func renumbering(foreign bool) func([]File) []File {
+	return func(versions []File) []File {
+		for i := 0; foreign && i < len(versions); i++ {
+			versions[i].inherit()
+		}
+		return versions
+	}
+}
+
+// replay applies changes that were made to another copy of the names. Where both copies have
+// changed a path, the later revision is current, and the other stays as an earlier version.
+// Drops are replayed only if a catalog lists that copy. The drop of a rival must be repeated, so that its items go too.
+func (e *Edit) replay(ctx context.Context, listed bool, changes changeSource) error {
+	before, folder := e.paths(), ""
+	var count, bytes uint64
+	err := e.Update(func(put func(string, []File) error) error {
+		return changes(func(path string, was, is []File) error {
+			ours, err := versionsAt(before, path)
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			versions := replayed(ours, was, is, listed)
+			if slices.Equal(versions, ours) {
+				return nil
+			}
+			for _, f := range versions {
+				e.next.revision = max(e.next.revision, f.Revision)
+				bytes += f.Size
+			}
+			for folder = cmp.Or(folder, filepath.Clean(path)); !Within(path, folder) && folder != filepath.Dir(folder); {
+				folder = filepath.Dir(folder)
+			}
+			count++
+			e.archive.Progress(count, bytes)
+			return put(path, versions)
+		})
+	})
+	if err != nil || folder == "" {
+		return err
+	}
+	return e.SettleClashes(folder, func(string) {})
+}
+
+// replayed returns our versions of a path, after the change from was to is.
+func replayed(ours, was, is []File, listed bool) []File {
+	news := slices.DeleteFunc(slices.Clone(is), func(f File) bool { return slices.Contains(was, f) })
+	kept := slices.DeleteFunc(slices.Clone(ours), func(f File) bool {
+		notImportedSince := func(old File) bool { return old.SameContent(f) && old.Revision == f.Revision }
+		return listed && slices.ContainsFunc(was, notImportedSince) && !slices.ContainsFunc(is, f.SameContent)
+	})
+	// A version that we have dropped comes back only if it was imported again, and not for a new mark.
+	news = slices.DeleteFunc(news, func(f File) bool {
+		onlyMarked := func(old File) bool { return old.SameContent(f) && newestFirst(old, f) == 0 }
+		return slices.ContainsFunc(was, onlyMarked) && !slices.ContainsFunc(ours, f.SameContent)
+	})
+	if len(news) == 0 || len(kept) == 0 {
+		return append(kept, news...)
+	}
+	return mergeWith(kept, news, listed)
+}
+
+// mergeWith is MergeVersions for two lists. Versions from before revisions can tie, and those that the mesh has then win.
+func mergeWith(ours, theirs []File, listed bool) []File {
+	if listed {
+		ours, theirs = theirs, ours
+	}
+	return MergeVersions(slices.Concat(ours, theirs))
+}

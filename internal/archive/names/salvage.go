@@ -1,0 +1,79 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// salvage takes in what can be read of a head that lacks some pack, and counts the
+// stretches of paths that it had to take from an older snapshot, or to leave out.
+func (e *Edit) salvage(ctx context.Context, h *head) (gaps int, err error) {
+	theirs, closeLog := openPaths(e.archive, h)
+	defer closeLog()
+	roots := append(slices.Clone(h.fallbacks), h.paths)
+	e.taken = append(e.taken, h.key())
+	e.replace(h)
+	renumber := renumbering(isOtherChain(e.archive, h.chain))
+	err = e.replay(ctx, false, func(visit func(string, []File, []File) error) (err error) {
+		gaps, err = scanReadable(theirs, roots, "", afterAllPaths, func(path string, record []byte) error {
+			versions, err := decodeVersions(path, record)
+			if err != nil {
+				return err
+			}
+			return visit(path, nil, renumber(versions))
+		})
+		return err
+	})
+	return gaps, err
+}
+
+// afterAllPaths is greater than any absolute path.
+const afterAllPaths = "\xff"
+
+// scanReadable visits the records from one key to another under the last of some roots. For the keys
+// under a missing or damaged node it goes to the root before, and it counts those nodes.
+func scanReadable(log nametree.Tree, roots []nametree.Ref, from, last string, visit func(string, []byte) error) (gaps int, err error) {
+	for n := len(roots) - 1; n >= 0 && from <= last; gaps++ {
+		var visitErr error
+		err := log.At(roots[n]).Scan(from, func(key string, record []byte) error {
+			if key > last {
+				return nametree.ErrStop
+			}
+			from, visitErr = key+"\x00", visit(key, record)
+			return visitErr
+		})
+		gap, isGap := errors.AsType[*nametree.NodeError](err)
+		if visitErr != nil || !isGap || !errors.Is(err, nametree.ErrDamaged) {
+			return gaps, err
+		}
+		end := min(cmp.Or(gap.Last, last), last)
+		if _, err := scanReadable(log, roots[:n], from, end, visit); err != nil {
+			return gaps, err
+		}
+		from = end + "\x00"
+	}
+	return gaps, nil
+}
+
+// giveUp stops waiting for a listed head that cannot be read in full. It keeps the names that can be.
+func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err error) {
+	e.changed = true
+	if h := e.from.cached(m.Head); h != nil {
+		return e.salvage(ctx, h)
+	}
+	e.next.replaces = append(e.next.replaces, m.Head)
+	// Its change also listed packs and files. Those that have neither a copy nor a name can never get one.
+	err = e.archive.Store.EditedBy(m.Seq, func(id mesh.ItemID) {
+		if it, err := e.archive.Listed(id); err == nil && len(it.Holders) == 0 && !sealed.IsNote(it) {
+			e.orphans = append(e.orphans, id)
+		}
+	})
+	return 1, err
+}

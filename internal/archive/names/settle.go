@@ -1,0 +1,124 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Settle signs a snapshot with the names that the folder has and the signed one lacks, if there are
+// any, and lists their items. The caller holds the names' lock, unless it is a dry run.
+func Settle(ctx context.Context, a *archive.Archive, dryRun bool) (listed uint64, err error) {
+	if !dryRun {
+		if err := a.Ready(); err != nil {
+			return 0, err
+		}
+	}
+	err = withEdit(a, func(e *Edit) (err error) {
+		if err := e.takeInOthers(ctx); err != nil {
+			return err
+		}
+		e.changed = e.changed || e.from.current != e.from.signed
+		command := "take in the folder's names"
+		if e.isEmpty() {
+			command = "rotate-key"
+		}
+		if !dryRun {
+			err = e.followRotation()
+		}
+		if err != nil || e.isEmpty() {
+			return err
+		}
+		if listed, err = e.relist(ctx); err == nil && !dryRun {
+			listed, err = e.Commit(ctx, command)
+		}
+		return err
+	})
+	if err != nil || dryRun {
+		return listed, err
+	}
+	return listed, setManifestAside(a)
+}
+
+// followRotation makes a new head if the signed one is not under the archive's present key.
+// That head replaces the notes which lead to retired keys, as does the first head of all.
+func (e *Edit) followRotation() error {
+	a := e.archive
+	if signed := e.from.signed; signed.number > 0 {
+		item, err := os.ReadFile(cachePath(a, signed.item.ID))
+		if _, notOurs := sealed.KeyOf(a.Secret).OpenSnapshot(item); err != nil || notOurs == nil {
+			return err
+		}
+		e.changed = true
+	} else if e.isEmpty() {
+		return nil
+	}
+	notes, err := archive.FindKeyNotes(a.Version)
+	for _, note := range notes {
+		e.next.replaces = append(e.next.replaces, note.ID)
+	}
+	return cmp.Or(err, a.LoadKey()) // the key must be no older than those notes
+}
+
+// relist lists the items of the current files that the signed head lacks, and counts those files.
+// It does not undo a drop: if the catalog has dropped an item since its import, the name becomes an earlier version.
+func (e *Edit) relist(ctx context.Context) (count uint64, err error) {
+	a := e.archive
+	signed, now := e.paths().At(e.from.signed.paths), e.paths()
+	var old []File // the signed versions of the path that is being visited
+	news := func(visit func([]File) error) error {
+		return diffVersions(signed, now, func(_ string, was, is []File) error {
+			old = was
+			return cmp.Or(ctx.Err(), visit(is))
+		})
+	}
+	var unlisted []mesh.ItemID
+	err = news(eachVersion(func(f File) error {
+		if !f.IsRegular() || !f.IsCurrent() {
+			return nil
+		}
+		_, listed, err := a.Version.Item(f.ID)
+		if !listed {
+			unlisted = append(unlisted, f.ID)
+		}
+		return err
+	}))
+	if err != nil {
+		return 0, err
+	}
+	dropped, err := a.Store.Dropped(a.Version.Ref().Seq, unlisted)
+	if err != nil {
+		return 0, err
+	}
+	err = e.amend(news, func(f *File) (err error) {
+		if !slices.Contains(old, *f) {
+			f.Added = false // it may speak of a change that was set aside
+		}
+		switch lists := false; {
+		case !f.IsRegular() || !f.IsCurrent():
+		case !f.precedes(dropped[f.ID]):
+			if lists, err = e.List(f); lists {
+				count++
+			}
+		case f.Revision == 0: // the first two releases could leave the name of a dropped item behind
+			*f = File{Path: f.Path, ID: f.ID, Revision: 1, Dropped: true}
+		default:
+			f.Earlier = true
+			a.Warn(fmt.Sprintf("change %d dropped the bytes of %q, so that name is now an earlier version; import it again to keep it", dropped[f.ID], f.Path))
+		}
+		return err
+	})
+	if e.next.converted == now.Root {
+		e.next.converted = e.next.paths
+	}
+	return count, err
+}
+
+// precedes reports whether a version was last imported before a change was signed.
+func (f File) precedes(change uint64) bool { return f.Revision < change*revisionsPerChange }
