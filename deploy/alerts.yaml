@@ -130,6 +130,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The provider's disk is nearly full. Uploads leave 1 GiB by default, so something else may be filling it.
+      - alert: ProviderScrubBehind
+        expr: auditmesh_provider_scrub_behind_seconds > 5 * 24 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The scrub is over five days behind its schedule, so damaged copies are found late.
       - alert: ProviderFailed
         expr: auditmesh_provider_failed == 1
         labels: {severity: critical}

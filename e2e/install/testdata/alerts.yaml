@@ -97,3 +97,13 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="NothingScraped"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'auditmesh_provider_ready{job="auditmesh-provider", instance="healthy"}', values: 1x90}
+      - {series: 'auditmesh_provider_scrub_behind_seconds{job="auditmesh-provider", instance="healthy"}', values: 86400x90}
+      - {series: 'auditmesh_provider_scrub_behind_seconds{job="auditmesh-provider", instance="ProviderScrubBehind"}', values: 500000x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples:
+          - {labels: '{alertname="ProviderScrubBehind", instance="ProviderScrubBehind"}', value: 1}
