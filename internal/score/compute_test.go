@@ -280,7 +280,7 @@ func TestExplainAddsUpToTheRow(t *testing.T) {
 
 func TestAVerdictAdoptsAProviderThatNoPlanHasYet(t *testing.T) {
 	c := newChain(t)
-	batches := c.audit(0, always, everyone...)
+	batches := c.audit(1, always, everyone...)
 	c.Change(t, catalog.Draft{Providers: catalogtest.Providers(5)[4:]})
 	if rows := c.finish(batches); len(rows) != 5 || rows[4].Standing != verdict.Unproven {
 		t.Errorf("the rows are %+v", rows)
