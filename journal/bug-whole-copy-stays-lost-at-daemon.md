@@ -15,3 +15,5 @@ A daemon needs `--key` and `--genesis` for that, and one of `840c2e0` withdraws 
 **What remains.** A copy that `repair` overwrites at such a daemon is cleared only by the next `repair`.
 
 **Test.** `TestALostCopyThatADaemonDoesNotWithdrawIsClearedByAWholeRead`.
+
+**Superseded** by [bug-keyless-copy-stays-lost.md](bug-keyless-copy-stays-lost.md): the archive now reads first.
