@@ -25,6 +25,20 @@ Each edit appends to a log the nodes of a B+ tree that it changes. One change li
 
 Only the chosen options were built.
 
+## Figures
+
+`go test ./internal/archive/names -run CostsLittle -v -names 12000000`, on four cores of a busy machine. It has 12 million made-up names and as many items, a million of them in one flat folder, where the edits are.
+Two real daemons hold the names over loopback. There are no auditors, and only four providers. Each step opens the archive afresh, in one process. These are all three rounds of one run.
+
+| | seconds |
+|---|---|
+| import one file, and store the names | 0.13, 0.09, 0.10 |
+| place it | 1.70 the first time, which scans the catalog; then 0.05, 0.06. That gain is from the planner's checkpoint. |
+| drop it, and store the names | 0.10, 0.12, 0.13 |
+| resolve a path; list a folder of 1,000 | 0.003; 0.002 to 0.003 |
+
+The names take 644 MB in 79 items, which is 54 bytes each. An edit of one name adds 38 kB.
+
 ## What did not go
 
 The plan was to delete all merging. One replay stays, in `replay.go`. Without it, an import in an out-of-date folder loses its names when `recover` sets its change aside, and no folder could import while the newest head is out of reach.
@@ -33,7 +47,7 @@ The old merge and mend also stay, smaller, for manifests that are not converted 
 
 ## What it costs
 
-- A flipped bit in names that no provider holds yet loses a node, about 100 names. A line with a checksum lost one.
+- A flipped bit spoils a node of about 100 names, where a line with a checksum lost one. So the cache keeps a spare of each item until a provider holds it.
 - Snapshots are never forgotten, so the log only grows, and dropped names stay in older snapshots.
 - A name whose item was dropped after its import becomes an earlier version, with a warning. Before, `place` failed until a person chose.
 
@@ -41,3 +55,4 @@ The old merge and mend also stay, smaller, for manifests that are not converted 
 
 - That a drop needs no record at all. The seeded test of inventories failed on: import, inventory, drop the name, import again, drop again. The mark had gone with the first name. Such a drop now leaves a record.
 - That copying a hasher makes the search for the head's ID cheap. Its state has 18 KiB, and the search took 44% of one test's processor time, besides collecting garbage. Each try now hashes only the last block.
+- That the lock on the names keeps the listed head still during an edit. The service fetches other folders' changes without it. An edit now checks the newest marker when it signs.

@@ -30,6 +30,7 @@ const CacheDir = "names"
 
 const (
 	openHeadSuffix = ".head"
+	spareSuffix    = ".spare"
 	damagedSuffix  = ".damaged"
 )
 
@@ -69,6 +70,15 @@ func writePrivate(path string, data []byte) error {
 func cacheItem(a *archive.Archive, data []byte) (nametree.Pack, error) {
 	p := nametree.Pack{ID: content.ID(data), Size: uint64(len(data))}
 	return p, writePrivate(cachePath(a, p.ID), data)
+}
+
+// cacheNewItem is cacheItem for an item that no provider holds yet. It also writes a spare, since one flipped bit spoils a whole node.
+func cacheNewItem(a *archive.Archive, data []byte) (nametree.Pack, error) {
+	p, err := cacheItem(a, data)
+	if err != nil {
+		return p, err
+	}
+	return p, writePrivate(cachePath(a, p.ID)+spareSuffix, data)
 }
 
 // writeChecked stores a small file that begins with the hash of the rest.
@@ -171,16 +181,24 @@ func withAdvice(err error) error {
 
 var errRecoverAdvice = errors.New("'auditmesh archive recover' fetches them again")
 
-// setDamagedAside hashes every item in the cache, and renames those that are wrong, so that they are fetched again.
-func setDamagedAside(ctx context.Context, a *archive.Archive) error {
+// mendCache hashes every item in the cache. Of an item and its spare, a sound one replaces
+// a damaged one. An item with neither is renamed, so that it is fetched again.
+func mendCache(ctx context.Context, a *archive.Archive) error {
 	paths, err := Cached(a)
 	if err != nil {
 		return err
 	}
 	for id, path := range paths {
 		data, err := os.ReadFile(path)
-		if err == nil && content.ID(data) != id || errors.Is(err, syscall.EIO) {
+		spare, errSpare := os.ReadFile(path + spareSuffix)
+		switch sound, soundSpare := content.ID(data) == id, content.ID(spare) == id; {
+		case err != nil && !errors.Is(err, syscall.EIO):
+		case !sound && soundSpare:
+			err = writePrivate(path, spare)
+		case !sound:
 			err = os.Rename(path, path+damagedSuffix)
+		case !soundSpare && errSpare == nil:
+			err = writePrivate(path+spareSuffix, data)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -212,6 +230,9 @@ func tidy(a *archive.Archive) {
 	}
 	paths, _ := Cached(a)
 	for id, path := range paths {
+		if !needed[id] || Holders(a, id) > 0 {
+			_ = os.Remove(path + spareSuffix)
+		}
 		if needed[id] {
 			path += damagedSuffix // it has been fetched again
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -108,7 +109,7 @@ func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.It
 	if d.next.paths != d.from.current.paths {
 		d.orphans = nil // a salvaged name may be theirs
 	}
-	_, err := d.relist(ctx)
+	_, err := d.relist(ctx, nametree.Ref{}) // all names, since the lost snapshots may have dropped their items
 	return err
 }
 

@@ -197,7 +197,7 @@ func (e *Edit) save(command string, key sealed.Key) (err error) {
 		_, listed, err := a.Version.Item(id)
 		return !listed && err == nil || slices.ContainsFunc(needed, func(p nametree.Pack) bool { return p.ID == id })
 	})
-	if h.item, err = cacheItem(a, key.SealSnapshot(h.encode())); err != nil {
+	if h.item, err = cacheNewItem(a, key.SealSnapshot(h.encode())); err != nil {
 		return err
 	}
 	return cacheHead(a, h)
@@ -248,6 +248,9 @@ func (e *Edit) Commit(ctx context.Context, command string) (listed uint64, err e
 	if err := a.Begin(); err != nil {
 		return 0, err
 	}
+	if err := e.checkNotOvertaken(); err != nil {
+		return 0, err
+	}
 	// Correcting a size takes two changes. They come first, so that no signed name has a wrong one.
 	resized, err := a.ListHashed(ctx, e.resize, nil, func(mesh.ItemID) {})
 	if err == nil && !e.isEmpty() {
@@ -267,6 +270,17 @@ func (e *Edit) Commit(ctx context.Context, command string) (listed uint64, err e
 		err = withEdit(a, func(e *Edit) error { return e.markInventoried(ctx, inventoried) })
 	}
 	return resized + listed - own, err
+}
+
+// checkNotOvertaken fails if the catalog's newest head is no longer the one that the edit began with.
+// The service may have fetched another folder's edit, which can drop or name the same items.
+func (e *Edit) checkNotOvertaken() error {
+	newest := func(markers []archive.Marker) []archive.Marker { return markers[:min(len(markers), 1)] }
+	now, err := archive.FindMarkers(e.archive.Version)
+	if err == nil && !slices.Equal(newest(now), newest(e.from.markers)) {
+		err = errors.New("another folder of the archive has changed the names meanwhile; run the command again")
+	}
+	return err
 }
 
 // listOwnItems adds the new head's marker and items to the change, and counts them.

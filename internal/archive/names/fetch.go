@@ -78,7 +78,7 @@ func catchUp(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, kn
 
 // Recover checks the cache, and fetches all that it lacks. The caller holds the names' lock.
 func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	if err := setDamagedAside(ctx, a); err != nil {
+	if err := mendCache(ctx, a); err != nil {
 		return err
 	}
 	return fetchToRead(ctx, a, fetcher)

@@ -166,7 +166,7 @@ func (e *Edit) editPublic(folders map[string]string, fill func(old nametree.Tree
 	}
 	p.Root = root
 	if p.Packs, err = log.save(a); err == nil {
-		_, err = cacheItem(a, p.Encode())
+		_, err = cacheNewItem(a, p.Encode())
 	}
 	return err
 }

@@ -33,6 +33,7 @@ func Items(a *archive.Archive) (items []catalog.Item, err error) {
 // as those, or the wanted number. copies counts the copies of an item that are not known to be gone.
 // The caller holds the names' lock.
 func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error {
+	defer tidy(a)
 	if idle, err := nothingToRetire(a); idle || err != nil {
 		return err
 	}
@@ -40,7 +41,6 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 	if err := a.Begin(); err != nil {
 		return err
 	}
-	defer tidy(a)
 	return with(a, func(s *state) error {
 		fewest := func(items nametree.Packs) int {
 			n := wanted

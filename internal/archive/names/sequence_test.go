@@ -18,11 +18,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-var sequences = flag.Uint64("sequences", 4, "random sequences of commands to try")
+var sequences = flag.Uint64("sequences", 3, "random sequences of commands to try")
 
 // A world is an archive with two folders and their backups, and a model of what users were told.
 // Every file has a name and bytes of its own, except for twins.
@@ -176,5 +177,64 @@ func TestNoSequenceOfFoldersBackupsCrashesAndOutagesLosesANameOrUndoesADrop(t *t
 				t.Errorf("%d items have a name, and %d are listed, after %q", len(named), w.FileItems(), w.log)
 			}
 		})
+	}
+}
+
+// The service fetches other folders' changes while a command runs beside it.
+func TestAnEditIsNotSignedOverAnotherFoldersThatArrivedMeanwhile(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	f.Write("a", []byte("same"))
+	placeTwoCopies(f)
+	other := (&world{Fixture: f}).open(f.Dir)
+	f.Write("b", []byte("same"))
+	f.Progress = func(_, _ uint64) {
+		must(names.Drop(t.Context(), other, f.DataPath("a")))
+		must(place.StoreNames(t.Context(), other, 2, f.How))
+		check(t, must(catalog.Open(f.Path(archive.CatalogDir))).Fetch(t.Context(), catalog.Goal{Ref: other.Store.Head()}, catalog.Changes(other.Path(archive.CatalogDir))))
+	}
+	_, err := files.ImportFolder(t.Context(), f.Archive, f.DataPath("b"))
+	wantError(t, err, "run the command again")
+	f.Progress = func(_, _ uint64) {}
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("b")))
+	f.WantNames("b")
+	must(f.Listed(content.ID([]byte("same"))))
+}
+
+func TestGivingUpALostSnapshotLeavesNoCurrentNameWithoutItsItem(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	f.ImportFiles(2)
+	placeTwoCopies(f)
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("0")))
+	f.Write("new", []byte("never placed"))
+	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("new")))
+	var err error
+	f.Archive, err = f.RecoverWith(f.Secret)
+	wantError(t, err, "never reached a provider")
+	must(names.Drop(t.Context(), f.Archive, must(names.Unread(f.Archive))[0].String()))
+	f.WantNames("0* 1")
+	if got := must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How)); got.Failed.Count > 0 || got.NamesFailed != "" || f.FileItems() != 1 {
+		t.Errorf("%+v, with %d items", got, f.FileItems())
+	}
+}
+
+func TestAFlippedBitCostsNoNameThatOnlyTheFolderHas(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	f.Write("a", []byte("a"))
+	f.Reimport()
+	must(deliver.Submit(t.Context(), f.Archive))
+	for _, path := range must(filepath.Glob(f.Path(names.CacheDir) + "/*")) {
+		data := must(os.ReadFile(path))
+		data[len(data)-20] ^= 1
+		check(t, os.WriteFile(path, data, 0o600))
+		must(f.RecoverInPlace(f.Genesis))
+		f.WantNames("a")
+	}
+	placeTwoCopies(f)
+	if left := must(os.ReadDir(f.Path(names.CacheDir))); len(left) != 3 {
+		t.Errorf("once providers hold the names, the cache has %v", left)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -35,7 +36,7 @@ func Settle(ctx context.Context, a *archive.Archive, dryRun bool) (listed uint64
 		if err != nil || e.isEmpty() {
 			return err
 		}
-		if listed, err = e.relist(ctx); err == nil && !dryRun {
+		if listed, err = e.relist(ctx, e.from.signed.paths); err == nil && !dryRun {
 			listed, err = e.Commit(ctx, command)
 		}
 		return err
@@ -66,17 +67,13 @@ func (e *Edit) followRotation() error {
 	return cmp.Or(err, a.LoadKey()) // the key must be no older than those notes
 }
 
-// relist lists the items of the current files that the signed head lacks, and counts those files.
+// relist lists the items of the current files that an earlier root lacks, and counts those files.
 // It does not undo a drop: if the catalog has dropped an item since its import, the name becomes an earlier version.
-func (e *Edit) relist(ctx context.Context) (count uint64, err error) {
+func (e *Edit) relist(ctx context.Context, since nametree.Ref) (count uint64, err error) {
 	a := e.archive
 	signed, now := e.paths().At(e.from.signed.paths), e.paths()
-	var old []File // the signed versions of the path that is being visited
 	news := func(visit func([]File) error) error {
-		return diffVersions(signed, now, func(_ string, was, is []File) error {
-			old = was
-			return cmp.Or(ctx.Err(), visit(is))
-		})
+		return diffVersions(now.At(since), now, func(_ string, _, is []File) error { return cmp.Or(ctx.Err(), visit(is)) })
 	}
 	var unlisted []mesh.ItemID
 	err = news(eachVersion(func(f File) error {
@@ -97,8 +94,9 @@ func (e *Edit) relist(ctx context.Context) (count uint64, err error) {
 		return 0, err
 	}
 	err = e.amend(news, func(f *File) (err error) {
-		if !slices.Contains(old, *f) {
-			f.Added = false // it may speak of a change that was set aside
+		if f.Added { // unless it is signed, it may speak of a change that was set aside
+			versions, _ := versionsAt(signed, f.Path)
+			f.Added = slices.Contains(versions, *f)
 		}
 		switch lists := false; {
 		case !f.IsRegular() || !f.IsCurrent():
@@ -109,7 +107,7 @@ func (e *Edit) relist(ctx context.Context) (count uint64, err error) {
 		case f.Revision == 0: // the first two releases could leave the name of a dropped item behind
 			*f = File{Path: f.Path, ID: f.ID, Revision: 1, Dropped: true}
 		default:
-			f.Earlier = true
+			f.Earlier, f.Added = true, false
 			a.Warn(fmt.Sprintf("change %d dropped the bytes of %q, so that name is now an earlier version; import it again to keep it", dropped[f.ID], f.Path))
 		}
 		return err

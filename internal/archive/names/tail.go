@@ -59,7 +59,7 @@ func (t *tail) save(a *archive.Archive) (nametree.Packs, error) {
 		if err := t.read(data, at); err != nil {
 			return nil, err
 		}
-		p, err := cacheItem(a, data)
+		p, err := cacheNewItem(a, data)
 		if err != nil {
 			return nil, err
 		}
