@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -45,59 +45,79 @@ func (c *copier) copyTo(ctx context.Context, s *source, target mesh.ProviderID) 
 		return nil
 	}
 	err := errCannotFetch
-	if holders := s.holdersFor(target); len(holders) > 0 && c.pool.fetches(target) {
-		err = c.assignInTurn(ctx, s, c.provider(target), holders)
+	serving := s.servingHolders(target)
+	assigned := len(serving) > 0 && c.pool.fetches(target)
+	if assigned {
+		err = c.assignInTurn(ctx, s, c.provider(target), serving)
 	}
-	if errors.Is(err, errCannotFetch) {
-		if err = c.upload(ctx, s, target); err == nil {
-			s.uploadedTo = append(s.uploadedTo, target)
-		}
+	uploaded := errors.Is(err, errCannotFetch)
+	if uploaded {
+		err = c.upload(ctx, s, target)
 	}
-	if err == nil {
-		s.copiedTo = append(s.copiedTo, target)
-	} else if errors.Is(err, errFetchStalls) {
+	if errors.Is(err, errFetchStalls) {
 		s.stalls++
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	s.copiedTo = append(s.copiedTo, target)
+	if uploaded {
+		s.uploadedTo = append(s.uploadedTo, target)
+	}
+	if assigned {
+		c.pool.noteAssigned(target, uploaded)
+	}
+	return nil
 }
 
-// holdersFor returns the holders that a target should fetch from, best first, or nil if the archive should upload.
-func (s *source) holdersFor(target mesh.ProviderID) (holders []download.Holder) {
-	t := s.task
-	mayServe := func(c plan.Copy) bool {
-		return c.Provider != target && !c.State.Gone() && c.State != plan.Assigned && c.Outage == plan.NoOutage
-	}
-	if len(s.copiedTo) == 0 && !slices.ContainsFunc(t.copies, mayServe) || s.stalls >= maxStalls || t.item.Size <= tinyItem && s.ready() {
+// servingHolders returns the holders that a target can probably fetch from, or nil if the archive should upload.
+func (s *source) servingHolders(target mesh.ProviderID) []mesh.ProviderID {
+	if s.stalls >= maxStalls || s.task.item.Size <= tinyItem && s.ready() {
 		return nil
 	}
-	add := func(tier download.Tier, providers []mesh.ProviderID) {
-		for _, i := range rand.Perm(len(providers)) {
-			if p := s.copier.provider(providers[i]); p.ID != target {
-				holders = append(holders, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock, Key: p.Key}, Name: p.Name, Tier: tier})
+	mayServe := plan.Holders(s.task.copies, func(c plan.Copy) bool {
+		return c.Provider != target && !c.State.Gone() && c.State != plan.Assigned && c.Outage == plan.NoOutage
+	})
+	doubtful := s.task.doubtful()
+	sure := slices.DeleteFunc(slices.Concat(s.copiedTo, mayServe), func(p mesh.ProviderID) bool { return slices.Contains(doubtful, p) })
+	if len(sure) > 0 {
+		return sure
+	}
+	return mayServe
+}
+
+// sourcesFor lists all the holders for a target's assignment. It is to turn to the others only if the first fails it.
+func (s *source) sourcesFor(target, first mesh.ProviderID, serving []mesh.ProviderID) (sources []download.Holder) {
+	listed := []mesh.ProviderID{target}
+	add := func(tier download.Tier, providers ...mesh.ProviderID) {
+		for _, id := range providers {
+			if p := s.copier.provider(id); !slices.Contains(listed, id) {
+				listed = append(listed, id)
+				sources = append(sources, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock, Key: p.Key}, Name: p.Name, Tier: tier})
 			}
 		}
 	}
-	doubtful := t.doubtful()
-	add(download.Preferred, slices.Concat(s.copiedTo, plan.Holders(t.copies, func(c plan.Copy) bool { return !slices.Contains(doubtful, c.Provider) })))
-	add(download.LastResort, doubtful)
-	return holders
+	add(download.Preferred, first)
+	add(download.Backup, serving...)
+	add(download.LastResort, archive.HolderIDs(s.task.item)...)
+	return sources
 }
 
-// assignInTurn has a target fetch an item. The task leaves the archive's line to others meanwhile.
-func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provider, holders []download.Holder) error {
+// assignInTurn has a target fetch an item, once both it and a holder have time. The task leaves the archive's line to others meanwhile.
+func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provider, serving []mesh.ProviderID) error {
 	if s.fetched == nil { // otherwise the place also bounds the archive's temporary files
 		s.task.place.leave()
 	}
-	end, err := c.pool.takeTurn(ctx, to.ID)
+	first, served, err := c.pool.takeHolder(ctx, serving)
 	if err != nil {
-		return fmt.Errorf("provider %q: %w", to.Name, err)
+		return err
 	}
-	err = errCannotFetch
-	if c.pool.fetches(to.ID) { // another task may have found out meanwhile
-		err = c.assign(ctx, s.task.item, to, holders)
-		c.pool.noteFetch(to.ID, err)
+	defer served()
+	end, err := c.pool.takeTurn(ctx, to.ID)
+	if err == nil {
+		err = c.assign(ctx, s.task.item, to, s.sourcesFor(to.ID, first, serving))
+		end(err)
 	}
-	end(err)
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}

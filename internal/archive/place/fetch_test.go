@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,4 +129,21 @@ func TestAFetchIsGivenUpOnOnlyIfItStalls(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoHolderIsAskedForMoreFetchesThanAHomeLineCarries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := &pool{records: map[mesh.ProviderID]*record{}}, time.Now()
+		var fetches sync.WaitGroup
+		for range 6 * servedEach {
+			fetches.Go(func() {
+				_, served, _ := p.takeHolder(t.Context(), []mesh.ProviderID{0, 1})
+				time.Sleep(time.Minute)
+				served()
+			})
+		}
+		if fetches.Wait(); time.Since(began) != 3*time.Minute {
+			t.Errorf("two holders took %v", time.Since(began))
+		}
+	})
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
@@ -27,6 +29,8 @@ const (
 	// uploadsEach is how many uploads one provider gets at once. It refuses more
 	// than its limit, which others may be using too.
 	uploadsEach = upload.MaxAtOnce / 2
+	// servedEach is how many fetches one holder serves at once. On a line of 2 Mbit/s each then gets twice slowestFetch.
+	servedEach = 8
 )
 
 // A pool chooses providers for a command's new copies, and keeps track of how their
@@ -58,6 +62,9 @@ type record struct {
 	out       bool
 	// fetched and unfetched count the assignments that it has finished, and those for which it needed an upload.
 	fetched, unfetched int
+	// serving has a token for each fetch from it, and toServe also counts those that wait.
+	serving chan struct{}
+	toServe atomic.Int64
 }
 
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
@@ -153,7 +160,7 @@ func (p *pool) wouldSpread(id mesh.ProviderID, staying []mesh.ProviderID) bool {
 // recordOf returns a provider's record. The caller holds the lock.
 func (p *pool) recordOf(id mesh.ProviderID) *record {
 	if p.records[id] == nil {
-		p.records[id] = &record{turns: make(chan struct{}, uploadsEach)}
+		p.records[id] = &record{turns: make(chan struct{}, uploadsEach), serving: make(chan struct{}, servedEach)}
 	}
 	return p.records[id]
 }
@@ -190,14 +197,32 @@ func (p *pool) fetches(id mesh.ProviderID) bool {
 	return r.unfetched <= r.fetched
 }
 
-// noteFetch records how an assignment has ended.
-func (p *pool) noteFetch(id mesh.ProviderID, failure error) {
+// noteAssigned records that a provider got an assigned copy, and whether it needed an upload for that.
+func (p *pool) noteAssigned(id mesh.ProviderID, uploaded bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if failure == nil {
-		p.recordOf(id).fetched++
-	} else if errors.Is(failure, errCannotFetch) {
+	if uploaded {
 		p.recordOf(id).unfetched++
+	} else {
+		p.recordOf(id).fetched++
+	}
+}
+
+// takeHolder picks the least busy of an item's holders, and waits until it may serve another fetch. The caller must call served afterwards.
+func (p *pool) takeHolder(ctx context.Context, holders []mesh.ProviderID) (_ mesh.ProviderID, served func(), err error) {
+	p.mu.Lock()
+	id := slices.MinFunc(holders, func(a, b mesh.ProviderID) int {
+		return int(p.recordOf(a).toServe.Load() - p.recordOf(b).toServe.Load())
+	})
+	r := p.recordOf(id)
+	r.toServe.Add(1)
+	p.mu.Unlock()
+	select {
+	case r.serving <- struct{}{}:
+		return id, func() { r.toServe.Add(-1); <-r.serving }, nil
+	case <-ctx.Done():
+		r.toServe.Add(-1)
+		return 0, nil, ctx.Err()
 	}
 }
 
