@@ -5,4 +5,4 @@ The move then made a further copy of all 32 items. The test of this upgrade had 
 
 **Fix.** A folder that has no number yet leaves out the copies that its `superseded.json` lists as replaced.
 
-**Left open.** A folder from `recover` has no such note, and also counts the copies of absent providers. Its number can be too high, which costs room and loses nothing. `place --copies N --fewer` corrects it.
+**Left open,** and since fixed by [bug-recovered-folder-guesses-copies.md](bug-recovered-folder-guesses-copies.md). A folder from `recover` has no such note, and also counts the copies of absent providers. Its number can be too high, which costs room and loses nothing. `place --copies N --fewer` corrects it.

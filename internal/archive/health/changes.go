@@ -9,7 +9,7 @@ import (
 )
 
 // lookupCost is about how many items a scan reads in the time that finding and looking up one takes.
-const lookupCost = 16
+const lookupCost = 32
 
 // Touched returns the items that the changes after number since edit, and those that some providers
 // hold in v. They may repeat. It reports false instead if there are so many that a scan of v is quicker.
