@@ -48,7 +48,7 @@ groups:
         annotations:
           summary: Repairs fail, or do not reach the auditors. The log says why.
       - alert: RepairStuck
-        expr: auditmesh_archive_items_to_repair > 0 and changes(auditmesh_archive_items_to_repair[1h]) == 0
+        expr: auditmesh_archive_items_to_repair > auditmesh_archive_items_unplaced and changes(auditmesh_archive_items_to_repair[1h]) == 0
         for: 1h
         labels: {severity: critical}
         annotations:

@@ -24,6 +24,10 @@ tests:
       - {series: 'auditmesh_archive_standby{instance="AnotherFolderSigns"}', values: 0x120 1x10}
       - {series: 'auditmesh_archive_items_to_repair{instance="healthy"}', values: 200-1x130}
       - {series: 'auditmesh_archive_items_to_repair{instance="RepairStuck"}', values: 7x130}
+      - {series: 'auditmesh_archive_items_unplaced{instance="RepairStuck"}', values: 2x130}
+      - {series: 'auditmesh_archive_items_unplaced{instance="healthy"}', values: 2x130}
+      - {series: 'auditmesh_archive_items_to_repair{instance="only unplaced"}', values: 2x130}
+      - {series: 'auditmesh_archive_items_unplaced{instance="only unplaced"}', values: 2x130}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 125m

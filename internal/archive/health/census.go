@@ -17,6 +17,8 @@ type Counts struct {
 	ByGood [6]int64 `json:"items_by_good_copies"`
 	// ToRepair is the length of the repair list.
 	ToRepair int64 `json:"items_to_repair"`
+	// Unplaced counts those of them that have no listed copy, such as files that were imported and not yet placed.
+	Unplaced int64 `json:"items_unplaced"`
 	// Lost counts the copies that are confirmed lost, and not yet replaced.
 	Lost int64 `json:"lost_copies"`
 }
@@ -70,6 +72,9 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 		if plan.Item(copies, wanted).Add > 0 {
 			c.ToRepair += weight
 			c.Lost += weight * lost
+			if len(copies) == 0 {
+				c.Unplaced += weight
+			}
 			if urgency = Short; good == 1 {
 				urgency = LastCopy
 			}

@@ -58,6 +58,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	g.aim.policy.More = Exceptions(c.archive)
 	c.policy = g.aim.policy
 	var shortIDs []mesh.ItemID
+	allCopies, allBytes := c.uploads, c.uploaded
 	todo, short, r := newBacklog(c.archive.Dir), 0, &c.report
 	defer todo.close()
 	r.Shared, r.AtNewcomers = 0, 0
@@ -72,6 +73,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 			}
 		}
 		if t.owed || t.hasWork() && !giveUp {
+			allCopies, allBytes = allCopies+uint64(t.step.Add), allBytes+uint64(t.step.Add)*it.Size
 			return todo.add(it.ID, t.rank())
 		}
 		return nil
@@ -90,6 +92,10 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 		})
 	}
 	c.changed, c.awaiting = false, 0
+	if c.MaxBytes == 0 {
+		c.archive.Expect(allCopies, allBytes)
+		defer c.archive.Expect(0, 0)
+	}
 	err = c.work(ctx, todo, g)
 	return c.changed && !c.DryRun && !c.outOfTime(), err
 }

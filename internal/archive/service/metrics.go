@@ -20,9 +20,9 @@ type metrics struct {
 	epoch   atomic.Uint64
 	trouble sync.Map // a set of the loops whose last work failed
 
-	items, failing                    *prometheus.GaugeVec
-	toRepair, lost, toMove, standby   prometheus.Gauge
-	copies, bytes, uploaded, catchUps prometheus.Counter
+	items, failing                            *prometheus.GaugeVec
+	toRepair, unplaced, lost, toMove, standby prometheus.Gauge
+	copies, bytes, uploaded, catchUps         prometheus.Counter
 }
 
 func newMetrics(schedule mesh.Schedule) *metrics {
@@ -39,6 +39,7 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		items:    add.NewGaugeVec(gauge("items", "Items, by how many good copies they have."), []string{"good_copies"}),
 		failing:  add.NewGaugeVec(gauge("provider_failed_epochs", "Epochs in a row that a provider with copies has failed. Those that pass are left out."), []string{"provider"}),
 		toRepair: add.NewGauge(gauge("items_to_repair", "Items with too few good copies.")),
+		unplaced: add.NewGauge(gauge("items_unplaced", "Those of them that have no listed copy.")),
 		lost:     add.NewGauge(gauge("lost_copies", "Copies that are confirmed lost, and not yet replaced.")),
 		toMove:   add.NewGauge(gauge("copies_to_move", "Copies that recorded moves have yet to release.")),
 		standby:  add.NewGauge(gauge("standby", "1 while this service leaves the work to another folder.")),
@@ -73,6 +74,7 @@ func (m *metrics) setCensus(c *health.Census) {
 		m.items.WithLabelValues(c.Label(good)).Set(float64(items))
 	}
 	m.toRepair.Set(float64(c.ToRepair))
+	m.unplaced.Set(float64(c.Unplaced))
 	m.lost.Set(float64(c.Lost))
 	m.epoch.Store(uint64(c.Judge.Health.Epoch))
 }
