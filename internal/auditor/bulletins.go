@@ -205,6 +205,7 @@ func (h *bulletinHost) restore() {
 
 // keepSavingBulletins writes bulletinFile when the list or the verdict under it has changed.
 func (n *node) keepSavingBulletins(ctx context.Context) {
+	durable.RemoveStale(n.cfg.DataDir, "."+bulletinFile+"*", 0)
 	var saved bulletin.Header
 	for {
 		posting := n.shelf.Bulletins.Newest()
