@@ -166,12 +166,12 @@ func chooseCopies(cmd *cobra.Command, a *archive.Archive, copies int, folder str
 	return place.UsualCopies(a)
 }
 
-// setFolderCopies gives a folder a number of its own, which is no less than the archive's.
+// setFolderCopies gives a folder a number of its own, which is no less than the archive's. 0 takes it back.
 func setFolderCopies(cmd *cobra.Command, a *archive.Archive, folder string, copies int) error {
 	usual, err := place.UsualCopies(a)
 	if err != nil {
 		return err
-	} else if copies < usual {
+	} else if copies < usual && copies != 0 {
 		return fmt.Errorf("no folder can have fewer than the archive's %d copies; give the other folders that number, and then lower the archive's with --fewer", usual)
 	}
 	return place.SetFolderCopies(cmd.Context(), a, folder, copies)
@@ -219,7 +219,7 @@ folder alone, and for files that are imported into it later.`,
 	}
 	how.add(cmd)
 	cmd.Flags().IntVar(&copies, "copies", 0, "copies of each item (default: the archive's number, or 4; 3 with under four providers)")
-	cmd.Flags().StringVar(&folder, "folder", "", "give --copies to this imported `folder` alone")
+	cmd.Flags().StringVar(&folder, "folder", "", "give --copies to this imported `folder` alone; --copies 0 takes that back")
 	cmd.Flags().BoolVar(&fewer, "fewer", false, "lower the archive's number to --copies; 'repair --trim' then releases the extra copies")
 	return cmd
 }
@@ -244,6 +244,7 @@ recorded, and 'repair' or the service finishes it.
 				return nil, err
 			}
 			if later {
+				cmd.PrintErrln("The move is left to 'repair' or the service; 'repair status' shows how far it is.")
 				return new(place.Copied), place.MoveLater(a, args[0], ids)
 			} else if cancel {
 				return new(place.Copied), place.CancelMove(a, args[0], ids)

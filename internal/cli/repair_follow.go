@@ -74,7 +74,13 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		return nil, err
 	}
 	return service.New(cmd.Context(), service.Config{
-		Open:     func() (*archive.Archive, error) { return f.archive.open(cmd) },
+		Open: func() (*archive.Archive, error) {
+			a, err := f.archive.open(cmd)
+			if err == nil {
+				a.Progress, a.Warn = func(_, _ uint64) {}, func(text string) { log.Warn(text) }
+			}
+			return a, err
+		},
 		Verdicts: &sharedWatch{watch: watch},
 		Asked:    f.policy, How: f.copies.Copying, Offline: f.archive.noSubmit, Servers: f.copies.mesh.options.Servers, Log: log,
 		AfterVerdict: func(a *archive.Archive) {

@@ -2,6 +2,8 @@ package place
 
 import (
 	"context"
+	"fmt"
+	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
@@ -19,7 +21,19 @@ func LoadFolderCopies(a *archive.Archive) (FolderCopies, error) {
 }
 
 // SetFolderCopies gives a folder its own number of copies, or takes that back if copies is 0.
+// It refuses a folder with no imported file, since a mistyped path would protect nothing.
 func SetFolderCopies(ctx context.Context, a *archive.Archive, folder string, copies int) error {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return err
+	}
+	if copies != 0 {
+		if more, err := (FolderCopies{folder: copies}).Items(a); err != nil {
+			return err
+		} else if len(more.Copies) == 0 {
+			return fmt.Errorf("no imported file is under %q", folder)
+		}
+	}
 	return names.SetFolderCopies(ctx, a, folder, copies)
 }
 

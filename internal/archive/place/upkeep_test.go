@@ -47,6 +47,7 @@ func TestAFolderKeepsItsOwnNumberOfCopies(t *testing.T) {
 	plain, precious := f.Write("masters2/a", []byte("plain")), f.Write("masters/old/b", []byte("precious"))
 	placeTwoCopies(f)
 	check(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("masters"), 3))
+	wantError(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("master"), 3), "no imported file")
 	later := f.Write("masters/c", []byte("later"))
 	placeTwoCopies(f)
 	f.How.TrimAll = true
