@@ -22,6 +22,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -237,8 +238,9 @@ func TestManyFiles(t *testing.T) {
 	must(0, os.WriteFile(s.path("files/7/new"), []byte("new"), 0o600))
 	s.run(nil, "archive", "import", "files/7").print("archive import, a thousandth of them again")
 	var plan bytes.Buffer
-	s.run(&plan, "archive", "place", "--dry-run").print("archive place --dry-run, all of them")
-	s.expect(strings.Contains(plan.String(), fmt.Sprintf("Would make %d copies", 3*(n+1))), "the plan is not for 3 copies of each file")
+	s.run(&plan, "archive", "place", "--dry-run", "--copies", "3").print("archive place --dry-run, all of them")
+	items := n + 1 + len(must(names.Items(must(archive.Open(s.path("archive"), "")))))
+	s.expect(strings.Contains(plan.String(), fmt.Sprintf("Would make %d copies", 3*items)), "the plan is not for 3 copies of each file, and of the names")
 }
 
 // TestLargeItem hashes one file where it lies, and reads it back through a mesh.
