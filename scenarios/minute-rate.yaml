@@ -7,5 +7,6 @@ large_percent: 3
 epochs: 3
 epoch: 60s
 warmup: 10s
+farms: 8
 params: {min_runs: 4, placements_per_run: 180}
 clients: {count: 4}

@@ -90,7 +90,7 @@ type doctoring struct {
 	doctor     func(*History)
 }
 
-var doctorings = map[string][]doctoring{firstRules: ofAnyRules, newRules: ofNewRules}
+var doctorings = map[string][]doctoring{firstRules: ofAnyRules, newRules: slices.Concat(ofNewRules, ofBulletins)}
 
 var ofAnyRules = []doctoring{
 	{"one-root", "a second certified root", func(h *History) {

@@ -18,19 +18,21 @@ import (
 
 // History is a record with its files opened.
 type History struct {
-	g        *format.Genesis
-	run      *record.Run
-	script   record.Script  // empty unless the run was simulated
-	events   []record.Event // in order of time
-	verdicts map[int]*verdict
-	catalogs map[format.Ref]*format.Catalog
-	heads    []sighting
-	receipts []*format.Receipt
-	calls    []call
-	pulses   map[int][]record.Event // by machine
-	files    int                    // how many were served
-	invalid  []string               // why some did not verify
-	conduct  bool                   // whether it says what providers did
+	g         *format.Genesis
+	run       *record.Run
+	script    record.Script  // empty unless the run was simulated
+	events    []record.Event // in order of time
+	verdicts  map[int]*verdict
+	catalogs  map[format.Ref]*format.Catalog
+	heads     []sighting
+	receipts  []*format.Receipt
+	calls     []call
+	bulletins []*format.Bulletin
+	routes    []route                // in order of their ends
+	pulses    map[int][]record.Event // by machine
+	files     int                    // how many were served
+	invalid   []string               // why some did not verify
+	conduct   bool                   // whether it says what providers did
 }
 
 // verdict is an epoch's first certified head, with the files that match it.
@@ -80,6 +82,14 @@ type answer struct {
 		Amount json.Number
 	}
 	Witnesses int
+	Bulletin  *struct {
+		Epoch   int
+		Time    time.Time
+		Entries []struct {
+			Provider int
+			Reason   string
+		}
+	}
 }
 
 type attempt struct {
@@ -127,6 +137,9 @@ func Decode(events []record.Event) (*History, error) {
 				return nil, fmt.Errorf("output of %s: %w", c.Op, err)
 			}
 			h.calls = append(h.calls, c)
+			h.addRouteOf(c)
+		case e.Route != nil:
+			h.routes = append(h.routes, route{e.Route, e.Machine, e.Time})
 		}
 	}
 	if h.run == nil || h.run.Version != record.Version {
@@ -187,7 +200,7 @@ func (h *History) served(e record.Event, err error) {
 // openFiles opens heads first, since tables and input sets are checked against them.
 func (h *History) openFiles(blobs map[string][]byte) {
 	heads, opened := map[string]*format.Head{}, map[string]bool{}
-	for pass, files := range [][]string{{record.Latest, record.Head}, {record.Table, record.Inputs, record.Receipt}} {
+	for pass, files := range [][]string{{record.Latest, record.Head}, {record.Table, record.Inputs, record.Receipt, record.Bulletin}} {
 		for _, e := range h.events {
 			s := e.Served
 			if s == nil || s.Status != http.StatusOK || !slices.Contains(files, s.File) {
@@ -233,6 +246,12 @@ func (h *History) openFile(s *record.Served, data []byte) error {
 		receipt, err := h.g.OpenReceipt(h.charter(s.Epoch), data)
 		if err == nil {
 			h.receipts = append(h.receipts, receipt)
+		}
+		return err
+	case s.File == record.Bulletin:
+		b, err := h.g.OpenBulletin(data)
+		if err == nil {
+			h.bulletins = append(h.bulletins, b)
 		}
 		return err
 	case v == nil && s.Epoch > h.run.Epochs:

@@ -80,22 +80,34 @@ func (g *Genesis) OpenHead(file []byte) (*Head, error) {
 	if err := r.end(); err != nil {
 		return nil, err
 	}
-	for seat := range 8 * len(signers) {
-		if signers[seat/8]>>(seat%8)&1 == 1 {
-			h.Signers = append(h.Signers, seat)
-		}
-	}
+	h.Signers = seatsOf(signers)
 	switch h.Charter = g.Known(h.Terms.Charter); {
 	case h.mesh != g.mesh || h.Charter == nil:
 		return nil, errors.New("the head is of another mesh, or nobody served its charter")
 	case epoch != h.Epoch || root != h.Root:
 		return nil, errors.New("the certificate is of another header")
-	case len(h.Signers) < h.Quorum():
-		return nil, fmt.Errorf("%d signers are no quorum", len(h.Signers))
-	case len(signers) != (h.N()+7)/8 || h.Signers[len(h.Signers)-1] >= h.N():
-		return nil, errors.New("the signers are not of this roster")
 	}
-	return h, h.verifyAggregate(h.Signers, g.certifies(root, epoch), signature)
+	return h, h.verifyQuorum(signers, g.certifies(root, epoch), signature)
+}
+
+func seatsOf(signers []byte) (seats []int) {
+	for seat := range 8 * len(signers) {
+		if signers[seat/8]>>(seat%8)&1 == 1 {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
+func (c *Charter) verifyQuorum(signers []byte, message Hash, signature []byte) error {
+	seats := seatsOf(signers)
+	switch {
+	case len(seats) < c.Quorum():
+		return fmt.Errorf("%d signers are no quorum", len(seats))
+	case len(signers) != (c.N()+7)/8 || seats[len(seats)-1] >= c.N():
+		return errors.New("the signers are not of this roster")
+	}
+	return c.verifyAggregate(seats, message, signature)
 }
 
 func (c *Charter) verifyAggregate(seats []int, message Hash, signature []byte) error {

@@ -18,6 +18,9 @@ const Tick = 250 * time.Millisecond
 // Settle is how long a mesh gets to recover from a fault.
 const Settle = 3 * time.Second
 
+// MissPace is how long after a logged miss a simulated provider's further ones may go unlogged.
+const MissPace = time.Minute
+
 // EpochBudget is what the recorder has `rewards` pay out for each epoch.
 const EpochBudget = 1_000_000
 
@@ -42,6 +45,8 @@ type Event struct {
 	Flood   *Flood   `json:"flood,omitempty"`
 	Change  *Change  `json:"change,omitempty"`
 	Store   *Store   `json:"store,omitempty"`
+	Route   *Route   `json:"route,omitempty"`
+	Miss    *Miss    `json:"miss,omitempty"`
 }
 
 // Run says what was set up. Every recorder starts with it.
@@ -74,14 +79,15 @@ type Item struct {
 
 // The files that an auditor serves.
 const (
-	Latest  = "latest"
-	Head    = "head"
-	Table   = "table"
-	Inputs  = "inputs"
-	Receipt = "receipt"
-	Charter = "charter"
-	Changed = "change" // one of the archive's changes; its number stands for the epoch
-	Offer   = "offer"  // whether it has a table, which was not fetched
+	Latest   = "latest"
+	Head     = "head"
+	Table    = "table"
+	Inputs   = "inputs"
+	Receipt  = "receipt"
+	Charter  = "charter"
+	Bulletin = "bulletin"
+	Changed  = "change" // one of the archive's changes; its number stands for the epoch
+	Offer    = "offer"  // whether it has a table, which was not fetched
 )
 
 // Served is a file that the machine's auditor gave over HTTP.
@@ -112,6 +118,25 @@ type Command struct {
 	Output  json.RawMessage `json:"output,omitempty"`
 	Written string          `json:"written,omitempty"` // of the bytes that it delivered: an item's ID, or a result's SHA-256
 	Error   string          `json:"error,omitempty"`
+}
+
+// Route is how a client ordered the holders of a read that ended at the event's time.
+type Route struct {
+	Began time.Time `json:"began"`
+	// Client names its state folder among those of the machine. A negative one is used only once.
+	Client    int            `json:"client"`
+	Epoch     int            `json:"epoch"`     // of its verdict
+	Bulletin  *format.Serial `json:"bulletin"`  // nil if it said that it had no fresh one
+	Holders   []int          `json:"holders"`   // nil if they are not known
+	Suspended []int          `json:"suspended"` // the holders that it took to be
+	Tried     []int          `json:"tried"`
+}
+
+// Miss says that a simulated provider may have failed honest reads, from the event's time until MissPace later.
+type Miss struct {
+	Provider int `json:"provider"`
+	// Farm, if set, stands for all the providers of a farm that stalled, was down, or turned callers away.
+	Farm *int `json:"farm,omitempty"`
 }
 
 // Pulse is the state of a machine since its pulse before. Machines send each

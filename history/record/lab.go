@@ -1,10 +1,12 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/history/format"
@@ -17,6 +19,8 @@ type Script struct {
 	// Survivors lists the honest auditors whose troubles all end. They and the clients must reach the last verdict.
 	Survivors []int `json:"survivors"`
 	Clients   int   `json:"clients"`
+	// Begins is when the first real challenges were due. An earlier epoch was skipped.
+	Begins time.Time `json:"begins,omitzero"`
 	// Farms has the farm of each provider.
 	Farms []int `json:"farms"`
 	// Misbehaving lists the providers that have any act.
@@ -40,8 +44,17 @@ type labLine struct {
 	Kind, Hash, Item, Note     string
 	Who, Epoch, Slot, Provider int
 	Receipt                    []byte
-	Refusals                   struct{ Asked, Refused, Slots int } // Slots has a bit for each slot that had any
-	Review                     struct {
+	Read                       Route
+	Bulletin                   *struct {
+		format.Serial
+		File []byte
+	}
+	Load struct {
+		Over  time.Duration `json:"over_ns"`
+		Stall time.Duration `json:"stall_ns"`
+	}
+	Refusals struct{ Asked, Refused, Slots int } // Slots has a bit for each slot that had any
+	Review   struct {
 		Recomputed string `json:"recomputed_root"`
 	}
 }
@@ -73,6 +86,7 @@ func LoadRun(dir string) ([]Event, error) {
 			return nil, err
 		}
 	}
+	l.addMisses(lines)
 	l.addUnlogged(slices.DeleteFunc(lines, func(line labLine) bool { return line.Kind != "farm_started" && line.Kind != "served" }))
 	return inOrder(l.events), nil
 }
@@ -88,6 +102,16 @@ func (l *lab) add(line labLine) error {
 		return l.addReceipt(line)
 	case "followed", "witnessed":
 		return l.addAnswer(line)
+	case "posted":
+		served := &Served{Asked: line.Time, File: Bulletin, Epoch: line.Bulletin.Epoch, Status: http.StatusOK, Data: line.Bulletin.File}
+		l.events = append(l.events, Event{Time: line.Time, Machine: line.Who, Served: served})
+	case "routed":
+		route := line.Read
+		route.Client, route.Epoch = line.Who, line.Epoch
+		if line.Bulletin != nil {
+			route.Bulletin = &line.Bulletin.Serial
+		}
+		l.events = append(l.events, Event{Time: line.Time, Machine: -1, Route: &route})
 	case "misled":
 		l.call(line, &Command{Op: Misled, Error: line.Note})
 	case "no_witness":
@@ -107,6 +131,30 @@ func (l *lab) add(line labLine) error {
 		l.did(l.g.EpochAt(line.Time))
 	}
 	return nil
+}
+
+// addMisses adds the reads that providers logged failing, and the times in which their farms cannot tell.
+func (l *lab) addMisses(lines []labLine) {
+	ofFarm := func(farm int, at time.Time) { l.events = append(l.events, Event{Time: at, Miss: &Miss{Farm: &farm}}) }
+	begins := cmp.Or(l.Script.Begins, l.g.Start(l.g.Schedule.FirstEpoch))
+	lastSign := map[int]time.Time{} // of life, by farm
+	for _, line := range lines {
+		switch farm := strings.HasPrefix(line.Note, "farm-"); {
+		case line.Kind == "missed":
+			l.events = append(l.events, Event{Time: line.Time, Miss: &Miss{Provider: line.Provider}})
+		case line.Kind == "farm_started" && line.Time.After(begins), line.Kind == "overflowed" && farm:
+			ofFarm(line.Who, line.Time)
+		case line.Kind == "sampled" && farm:
+			began := line.Time.Add(-line.Load.Over)
+			if last, ok := lastSign[line.Who]; ok && (line.Load.Stall > l.g.Charter.AnswerTime()/2 || began.Sub(last) > Tick) {
+				ofFarm(line.Who, last)
+			}
+			lastSign[line.Who] = line.Time
+		}
+	}
+	for farm, last := range lastSign {
+		ofFarm(farm, last)
+	}
 }
 
 // addReceipt takes the author's word for a receipt that is not logged whole, as in a large mesh.

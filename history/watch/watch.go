@@ -52,6 +52,9 @@ func (w *Watcher) Run(ctx context.Context, last int, done func() error) error {
 		}
 		latest := int(w.latest.Load())
 		w.collect(ctx, have, latest, round%8 == 0 || latest >= last)
+		if round%4 == 0 && latest < last {
+			w.fetch(ctx, record.Bulletin, 0, "bulletin")
+		}
 		if latest >= last {
 			if err := done(); err != nil {
 				return err

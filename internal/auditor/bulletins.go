@@ -71,6 +71,9 @@ func (n *node) Find(changes []bulletin.Entry) { n.bulletins.find(changes) }
 // postBulletin serves a certified bulletin that is newer than all before it.
 func (n *node) postBulletin(b *bulletin.Bulletin) {
 	n.shelf.Bulletins.Post(b)
+	if n.seams.Posted != nil {
+		n.seams.Posted(b)
+	}
 	n.log.Debug("bulletin is certified", "time", b.Head.Time(), "providers", b.List.Len())
 }
 

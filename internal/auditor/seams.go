@@ -58,6 +58,8 @@ type Seams struct {
 	Started func(Handle)
 	// Observe is told of each step towards a verdict.
 	Observe func(Event)
+	// Posted is told of each bulletin that the auditor begins to serve.
+	Posted func(*bulletin.Bulletin)
 }
 
 // Store is the part of store.Log that an auditor uses.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -62,6 +63,11 @@ func runProcess(ctx context.Context, role run.Role, index int, out string) (err 
 		}
 		defer pprof.StopCPUProfile()
 	}
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	sampling.Go(func() { log.KeepSampling(ctx, name, index) })
 	switch role {
 	case run.Auditor:
 		return node.Run(ctx, w, g, mesh.AuditorID(index), plan.DataDir(name), log)

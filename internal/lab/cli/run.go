@@ -87,7 +87,7 @@ A real scenario's machines also need a copy of the --setup that --prepare made.`
 	flags.StringSliceVar(&hosts.Providers, "provider-hosts", nil, "machines that run providers")
 	flags.StringSliceVar(&hosts.Clients, "client-hosts", nil, "machines that run clients")
 	flags.StringVar(&o.Plan.Self, "self", "", "this machine's `name` in those lists")
-	flags.Int64Var(&start, "start", 0, "when epoch 1 begins, in Unix `seconds` (default: after the warm-up)")
+	flags.Int64Var(&start, "start", 0, "when the first epoch that is not skipped begins, in Unix `seconds` (default: after the warm-up)")
 	flags.IntVar(&hosts.Port, "port", 10000, "lowest port to use")
 	flags.StringSliceVar(&allow, "allow", []string{"127.0.0.0/8"}, "private `networks` that the hosts are in")
 	cmd.MarkFlagsRequiredTogether("auditor-hosts", "provider-hosts", "self")

@@ -31,12 +31,14 @@ type farm struct {
 	daemon  *provider.Server
 	sandbox *sandbox.Sandbox
 	ledger  *ledger
+	homes   *homes
 }
 
 // Run serves the providers of farm number index until ctx ends.
 func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *record.Log) error {
 	f := &farm{World: w, meshID: g.ID(), params: g.Charter.Params, sandbox: sandbox.New(sandbox.Native), ledger: newLedger(w, index, log)}
-	f.numbers = heldBy(w, index)
+	f.numbers, f.homes = heldBy(w, index), newHomes(w)
+	defer f.homes.log(index, log)
 	f.daemon = provider.NewServer(provider.Config{Store: provider.Lent(f.stored), Log: slog.New(slog.DiscardHandler)})
 	defer f.daemon.Close()
 	var keeping sync.WaitGroup
@@ -94,6 +96,12 @@ func (f *farm) react(ctx context.Context, req world.Request) (refusal string, tw
 	req.Size, req.Time = f.Content.Size(n), time.Now()
 	reaction := f.React(req)
 	f.ledger.note(req, reaction, reaction.Outcome(f.params.AnswerTime()))
+	if isAudit(req) {
+		reaction.Delay += f.homes.visit(req.Provider, req.Time, reaction.Refusal == "")
+	}
+	if reaction.Outcome(f.params.AnswerTime()).Failed() {
+		f.ledger.miss(req)
+	}
 	if reaction.Delay > 0 {
 		wait.Until(ctx, req.Time.Add(reaction.Delay))
 	}

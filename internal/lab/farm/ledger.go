@@ -27,6 +27,7 @@ type ledger struct {
 	mu       sync.Mutex
 	refusals map[providerEpoch]*record.Refusals
 	lost     map[record.Copy]bool
+	missed   []time.Time // by provider, when a miss was last logged
 }
 
 type providerEpoch struct {
@@ -37,6 +38,7 @@ type providerEpoch struct {
 func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 	l := &ledger{world: w, farm: farm, log: log, refusals: map[providerEpoch]*record.Refusals{}, lost: map[record.Copy]bool{}}
 	l.inSlot = make([][2]atomic.Uint32, w.Providers)
+	l.missed = make([]time.Time, w.Providers)
 	for door := range world.Door(w.Doors()) {
 		l.honest = append(l.honest, w.HonestDoor(door))
 	}
@@ -45,6 +47,21 @@ func newLedger(w *world.World, farm int, log *record.Log) *ledger {
 
 // longestAudit is the most that an auditor's read asks for. Clients read whole items, which are longer.
 const longestAudit = 4 * content.ChunkSize
+
+// isAudit reports whether a request is for a small part of an item.
+func isAudit(req world.Request) bool {
+	return req.Range.Length <= longestAudit && req.Range.Length < req.Size
+}
+
+// miss logs that a provider failed a read, if the reader was honest.
+func (l *ledger) miss(req world.Request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.honest[req.Door] && req.Time.Sub(l.missed[req.Provider]) >= record.MissedPace {
+		l.missed[req.Provider] = req.Time
+		l.log.Add(record.Entry{Time: req.Time, Kind: record.Missed, Who: l.farm, Provider: req.Provider})
+	}
+}
 
 // count takes a request for so many bytes.
 func (l *ledger) count(p mesh.ProviderID, length uint64, at time.Time) {

@@ -3,29 +3,76 @@ package farm
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // maxConnections keeps a farm inside 20,000 descriptors. Beyond it, the oldest
 // connection of the busiest caller is closed, as a daemon does.
 const maxConnections = 16_000
 
+// providersPerSocket is how many providers share a listening socket. The kernel queues only
+// 4,096 connections for each, and thousands of providers get that many in a short pause.
+const providersPerSocket = 250
+
 // serve answers on every door until ctx ends.
 func (f *farm) serve(ctx context.Context, first world.Address) error {
+	sockets := min(1+f.Providers/f.FarmCount()/providersPerSocket, mostSockets)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	doors, ctx := errgroup.WithContext(ctx)
+	var all []*net.TCPListener
 	for number := range f.Doors() {
 		d := &door{f, world.Door(number)}
-		doors.Go(func() error { return d.serveConnections(ctx, first.Plus(number).Listen()) })
+		for range sockets {
+			listener, err := listen(ctx, first.Plus(number).Listen())
+			if err != nil {
+				return err
+			}
+			all = append(all, listener)
+			doors.Go(func() error { return d.serveConnections(ctx, crowd.Listen(listener, maxConnections/f.Doors()/sockets)) })
+		}
 	}
+	f.logOverflows(ctx, all)
 	return doors.Wait()
+}
+
+func listen(ctx context.Context, address string) (*net.TCPListener, error) {
+	config := net.ListenConfig{KeepAlive: -1, Control: sharePort}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	saveAcknowledgements(listener.(*net.TCPListener))
+	return listener.(*net.TCPListener), nil
+}
+
+// logOverflows logs the callers that the sockets turn away, until ctx ends. The kernel counts overflows
+// only for the whole machine, and a socket's drops include harmless ones. So it logs the lesser count.
+func (f *farm) logOverflows(ctx context.Context, sockets []*net.TCPListener) {
+	index, dropsBefore, overflowsBefore := f.ledger.farm, 0, record.ListenOverflows()
+	for wait.For(ctx, time.Second) {
+		drops, overflows := 0, record.ListenOverflows()
+		for _, socket := range sockets {
+			drops += droppedPackets(socket)
+		}
+		if count := min(drops-dropsBefore, overflows-overflowsBefore); count > 0 {
+			f.ledger.log.Add(record.Entry{Kind: record.Overflowed, Who: index, Note: fmt.Sprint("farm-", index), Count: count})
+		}
+		dropsBefore, overflowsBefore = drops, overflows
+	}
 }
 
 // door is the farm as one group of auditors finds it.
@@ -35,17 +82,10 @@ type door struct {
 }
 
 // serveConnections outlasts a lack of descriptors, since net/http waits and accepts again.
-func (d *door) serveConnections(ctx context.Context, address string) error {
-	config := net.ListenConfig{KeepAlive: -1}
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	saveAcknowledgements(listener.(*net.TCPListener))
+func (d *door) serveConnections(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: d, ReadHeaderTimeout: d.patience(), IdleTimeout: d.patience()}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(crowd.Listen(listener, maxConnections/d.Doors())); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -76,6 +116,9 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 	case scenario.Wrong:
 		_ = twin.WriteSlice(w, want) // the caller may have left
+	case scenario.Hang:
+		_ = http.NewResponseController(w).Flush() // the caller may have left
+		fallthrough
 	case scenario.Silence:
 		<-r.Context().Done()
 		fallthrough

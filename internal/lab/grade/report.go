@@ -42,6 +42,15 @@ type Report struct {
 	Epochs   []Epoch                   `json:"epochs"`
 	Requests map[string]record.Latency `json:"requests"`
 
+	PerfectSuspended int               `json:"perfect_providers_suspended"`
+	GuessedBulletins int               `json:"reads_with_unlogged_bulletin"`
+	Groups           map[string]*Group `json:"groups"`
+	Periods          []Period          `json:"periods"`
+	Whole            Period            `json:"whole_run"`
+
+	Processes       map[string]Process `json:"processes"`
+	ListenOverflows map[string]int     `json:"listen_overflows"`
+
 	real   bool
 	record *check.History
 	rules  check.Report
@@ -137,7 +146,21 @@ func Grade(w *world.World, dir string) (*Report, error) {
 			r.MemoryBytesMax = max(r.MemoryBytesMax, e.Cost.MemoryBytes)
 		}
 	}
+	if !w.Real {
+		r.measureRouting(h)
+		r.Processes, r.ListenOverflows = h.processes(), h.overflows()
+	}
 	return r, nil
+}
+
+// measureRouting fills in how clients treated providers, and what that cost.
+func (r *Report) measureRouting(h *history) {
+	rs := h.routes()
+	r.Groups, r.Periods, r.Whole = h.groups(rs), h.periods(rs), h.period(rs, h.Begins(), h.Ends())
+	r.GuessedBulletins = rs.guessed
+	for _, g := range r.Groups {
+		r.PerfectSuspended += g.PerfectSuspended
+	}
 }
 
 // judge fills in what the judge's rules find.
@@ -226,6 +249,12 @@ func (r *Report) Print(out io.Writer) error {
 		l := r.Requests[kind]
 		fmt.Fprintf(w, "%s: %d done, %d failed; median %.1f ms, slowest 1%% %.1f ms, worst %.1f ms\n", kind, l.Done, l.Failed, l.P50, l.P99, l.Max)
 	}
+	r.printProcesses(w)
+	if r.Whole.Reads > 0 {
+		r.printPeriods(w)
+		r.printGroups(w)
+	}
+	fmt.Fprintln(w)
 	for _, v := range r.Violations {
 		if v.Promise > 0 {
 			fmt.Fprintf(w, "PROMISE %d BROKEN: %s (%s)\n", v.Promise, v.What, v.Rule)
@@ -233,7 +262,7 @@ func (r *Report) Print(out io.Writer) error {
 			fmt.Fprintf(w, "RULE BROKEN: %s (%s)\n", v.What, v.Rule)
 		}
 	}
-	fmt.Fprintf(w, "%d epochs final; %d promises broken; %d good providers failed; worst wait %.2f s; auditor memory %.0f MB\n",
-		r.EpochsFinalized, r.PromisesBroken, r.GoodProvidersFailed, r.VerdictWaitMax, float64(r.MemoryBytesMax)/1e6)
+	fmt.Fprintf(w, "%d epochs final; %d promises broken; %d good providers failed; %d perfect providers suspended; worst wait %.2f s; auditor memory %.0f MB\n",
+		r.EpochsFinalized, r.PromisesBroken, r.GoodProvidersFailed, r.PerfectSuspended, r.VerdictWaitMax, float64(r.MemoryBytesMax)/1e6)
 	return w.Flush()
 }

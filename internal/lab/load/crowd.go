@@ -30,6 +30,8 @@ const (
 type crowd struct {
 	*world.World
 	index   int
+	genesis *mesh.Genesis
+	dataDir string
 	params  mesh.Params
 	log     *record.Log
 	users   []*user
@@ -47,7 +49,7 @@ type user struct {
 func Crowd(ctx context.Context, w *world.World, g *mesh.Genesis, index int, dataDir string, log *record.Log) error {
 	// Each collection scans the stacks of all the clients, which no real one pays for.
 	debug.SetGCPercent(400)
-	c := &crowd{World: w, index: index, params: g.Charter.Params, log: log, sandbox: sandbox.New(sandbox.Native)}
+	c := &crowd{World: w, index: index, genesis: g, dataDir: dataDir, params: g.Charter.Params, log: log, sandbox: sandbox.New(sandbox.Native)}
 	for number := index; number < w.Clients.Count; number += w.CrowdCount() {
 		cl, err := client.New(g, client.Options{StateDir: filepath.Join(dataDir, strconv.Itoa(number)), Allow: w.Hosts.Allow})
 		if err != nil {
@@ -64,6 +66,7 @@ func Crowd(ctx context.Context, w *world.World, g *mesh.Genesis, index int, data
 		following.Go(func() { c.follow(ctx, u) })
 	}
 	following.Wait()
+	wait.Until(ctx, w.Ends())
 	stop()
 	requesting.Wait()
 	return nil

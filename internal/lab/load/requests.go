@@ -29,6 +29,7 @@ func (c *crowd) traffic() map[string]traffic {
 		"row":  {c.Clients.LookupsPerSecond / 2, false, c.lookUpProvider},
 		"item": {c.Clients.LookupsPerSecond / 2, false, c.lookUpItem},
 		"get":  {c.Clients.ReadsPerSecond, false, c.get},
+		"new":  {c.Clients.NewPerSecond, false, c.getAsNewClient},
 		"job":  {float64(c.Clients.JobsPerEpoch) / c.Epoch.Seconds(), true, c.runJob},
 	}
 }
@@ -74,16 +75,6 @@ func (c *crowd) lookUpItem(ctx context.Context, u *user, v *client.Verdict) erro
 		c.misled(u, "epoch %d: item %d has size %d and holders %v", v.Epoch, n, item.Size, got)
 	}
 	return nil
-}
-
-func (c *crowd) get(ctx context.Context, u *user, _ *client.Verdict) error {
-	n := c.small(hot(c.Items))
-	var got bytes.Buffer
-	_, err := u.Get(ctx, c.Content.ID(n), &got)
-	if want := c.Content.Bytes(n); !bytes.HasPrefix(want, got.Bytes()) || err == nil && got.Len() != len(want) {
-		c.misled(u, "item %d came back with other bytes", n)
-	}
-	return err
 }
 
 // small returns the first item from n on that is not large.

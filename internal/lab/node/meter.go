@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // meter measures this process. The kernel's own peak includes the mapped
@@ -34,13 +35,18 @@ func startMeter(ctx context.Context) *meter {
 }
 
 func (m *meter) cost(t auditor.Traffic, counts audit.Stats) *record.Cost {
-	c := &record.Cost{
+	return &record.Cost{
+		CPU: record.CPUTime(), SentBytes: t.Peers.Sent + t.Providers.Sent,
 		Started: m.started, MemoryBytes: m.peak.Load(), Reads: maps.Collect(counts.Reads.All), Voided: counts.Voided,
 		PeerBytes: t.Peers.Received, ProviderBytes: t.Providers.Received, ClientBytes: t.Clients.Sent,
 	}
-	if self, err := procfs.Self(); err == nil {
-		stat, _ := self.Stat()
-		c.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
+}
+
+// keepLoggingCosts logs the auditor's totals at each multiple of record.SamplePace from the run's beginning.
+func (n *node) keepLoggingCosts(ctx context.Context) {
+	for due := n.Begins(); wait.Until(ctx, due); due = due.Add(record.SamplePace) {
+		if h := n.handle.Load(); h != nil {
+			n.log.Add(record.Entry{Kind: record.Spent, Who: int(n.id), Cost: n.meter.cost((*h).Traffic(), (*h).Audit())})
+		}
 	}
-	return c
 }

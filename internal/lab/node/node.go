@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
@@ -36,14 +37,20 @@ type node struct {
 func Run(ctx context.Context, w *world.World, g *mesh.Genesis, id mesh.AuditorID, dataDir string, log *record.Log) error {
 	n := &node{World: w, id: id, genesis: g, acts: w.ActsBy(id), log: log, meter: startMeter(ctx)}
 	_, n.secret = meshtest.Auditor(id)
-	seams := auditor.Seams{Observe: n.observe, Started: func(h auditor.Handle) { n.handle.Store(&h) }}
+	seams := auditor.Seams{Observe: n.observe, Posted: n.logBulletins(), Started: func(h auditor.Handle) { n.handle.Store(&h) }}
 	var reports audit.Seams
 	n.addLinks(&seams)
 	n.addTroubles(&seams, &reports)
 	if !w.Honest(id) {
 		n.turn(ctx, &seams, &reports)
 	}
-	seams.Audit = func(c *audit.Config) { c.Generate, c.Edit = reports.Generate, reports.Edit }
+	seams.Audit = func(c *audit.Config) {
+		c.Generate, c.Edit = reports.Generate, reports.Edit
+		if w.SkipFirstEpoch {
+			n.skipFirstEpoch(&c.Seams)
+		}
+	}
+	go n.keepLoggingCosts(ctx)
 	return auditor.Run(ctx, auditor.Config{
 		Genesis: g, Secret: n.secret, DataDir: dataDir,
 		PeerListen: w.Peer(id).Listen(), HTTPListen: w.HTTP(id).Listen(), AdminListen: w.Admin(id).Listen(),
@@ -76,6 +83,26 @@ func (n *node) observe(e auditor.Event) {
 	n.log.Add(record.Entry{Time: e.Time, Kind: string(e.Step), Who: int(n.id), Epoch: e.Epoch, Slot: e.Slot, Hash: e.Hash, Took: e.Took, Receipt: n.sample(e)})
 	if e.Step == auditor.Final {
 		n.log.Add(record.Entry{Kind: record.Usage, Who: int(n.id), Epoch: e.Epoch, Cost: n.meter.cost(e.Traffic, (*n.handle.Load()).Audit())})
+	}
+}
+
+// bulletinKeepers is how many auditors log the bulletins that they serve.
+const bulletinKeepers = 4
+
+// logBulletins returns the hook that logs each bulletin, or nil if enough auditors with no act come before this one.
+func (n *node) logBulletins() func(*bulletin.Bulletin) {
+	earlier := 0
+	for a := range n.id {
+		if len(n.ActsBy(a)) == 0 {
+			earlier++
+		}
+	}
+	if earlier >= bulletinKeepers {
+		return nil
+	}
+	return func(b *bulletin.Bulletin) {
+		logged := &record.Bulletin{Epoch: b.Head.Epoch, Millis: b.Head.Millis, File: b.Encode()}
+		n.log.Add(record.Entry{Kind: record.Posted, Who: int(n.id), Bulletin: logged})
 	}
 }
 

@@ -43,8 +43,16 @@ func (n *node) turn(ctx context.Context, seams *auditor.Seams, reports *audit.Se
 		reports.Generate = t.idle(reports.Generate)
 	}
 	seams.Incoming, seams.Outgoing = t.incoming, t.outgoing
+	seams.OutgoingOn, seams.Posted = t.outgoingOn, nil
+	if n.has(scenario.ReplayBulletins) {
+		r := &replayer{node: n}
+		seams.Listen, seams.Posted = r.listen, r.keep
+	}
 	seams.Started = func(h auditor.Handle) {
 		t.handle.Store(&h)
+		if n.has(scenario.Accuse) {
+			go t.keepAccusing(ctx, h)
+		}
 		if n.has(scenario.Flood) {
 			go t.flood(ctx, h)
 		}

@@ -22,6 +22,15 @@ const (
 
 	Busy = "busy" // Count percent of a machine's processors were busy in Epoch; Note is its role
 
+	Sampled    = "sampled"    // the Load of the process named Note
+	Spent      = "spent"      // an auditor's Cost so far, every SamplePace
+	Overflowed = "overflowed" // Count connections found a full listen queue on the machine, or at the farm, named Note
+
+	Posted  = "posted"  // honest auditor Who began to serve a Bulletin
+	Routed  = "routed"  // client Who made a Read, by the verdict of Epoch and perhaps a Bulletin
+	Missed  = "missed"  // Provider refused an honest read, or answered it late; logged at most once in MissedPace
+	Visited = "visited" // the auditors' Visits to the homes in one farm, of the group named Note
+
 	FarmStarted = "farm_started" // farm Who began a life
 	Peak        = "peak"         // Provider got Count requests in its busiest slot of Epoch
 	Served      = "served"       // a farm answered Count requests in Epoch
@@ -51,6 +60,10 @@ type Entry struct {
 	Note     string          `json:"note,omitzero"`
 	Receipt  []byte          `json:"receipt,omitzero"`
 
+	Bulletin *Bulletin `json:"bulletin,omitzero"`
+	Read     *Read     `json:"read,omitzero"`
+	Visits   *Visits   `json:"visits,omitzero"`
+	Load     *Load     `json:"load,omitzero"`
 	Cost     *Cost     `json:"cost,omitzero"`
 	Refusals *Refusals `json:"refusals,omitzero"`
 	Latency  *Latency  `json:"latency,omitzero"`
@@ -63,12 +76,52 @@ type Cost struct {
 	CPU           time.Duration `json:"cpu_ns"`
 	PeerBytes     uint64        `json:"peer_bytes_received"`
 	ProviderBytes uint64        `json:"provider_bytes_received"`
+	SentBytes     uint64        `json:"bytes_sent"` // to peers and providers
 	ClientBytes   uint64        `json:"client_bytes_sent"`
 	// Reads counts those begun, by kind. Voided counts challenges made without a proven link.
 	Reads  map[string]uint64 `json:"reads"`
 	Voided uint64            `json:"voided"`
 	// MemoryBytes is the most resident memory seen, apart from mapped files.
 	MemoryBytes uint64 `json:"memory_bytes"`
+}
+
+// NewClient is the number of every client that reads only once.
+const NewClient = -1
+
+// MissedPace is the least time between two entries of the kind Missed for one provider.
+const MissedPace = history.MissPace
+
+// Bulletin names one. An auditor also logs its File.
+type Bulletin struct {
+	Epoch  mesh.Epoch `json:"epoch"`
+	Millis uint64     `json:"millis"`
+	File   []byte     `json:"file,omitzero"`
+}
+
+// Read is a client's read of one item. Its entry's time is when it ended.
+type Read struct {
+	Began time.Time `json:"began"`
+	// FirstByte is the time until a verified byte came, or 0 if none did.
+	FirstByte time.Duration     `json:"first_byte_ns"`
+	Holders   []mesh.ProviderID `json:"holders"`
+	// Suspended lists the holders that the client took to be suspended, and Tried those that it asked, in order.
+	Suspended []mesh.ProviderID `json:"suspended,omitzero"`
+	Tried     []mesh.ProviderID `json:"tried"`
+}
+
+// Visits counts auditors' connections to some homes.
+type Visits struct {
+	Machines int `json:"machines"`
+	All      int `json:"all"`
+	// Peak is the most that one home got in one second.
+	Peak int `json:"peak"`
+	// Queued is the longest that an answer waited for a shared line.
+	Queued time.Duration `json:"queued_ns"`
+}
+
+// Plus returns the visits to the homes of both.
+func (v Visits) Plus(more Visits) Visits {
+	return Visits{v.Machines + more.Machines, v.All + more.All, max(v.Peak, more.Peak), max(v.Queued, more.Queued)}
 }
 
 // Refusals is what a misbehaving provider did in one epoch.
@@ -157,9 +210,9 @@ func (l *Log) Add(e Entry) {
 	}
 }
 
-// Read returns the entries of one log. A last line that is still being written
+// ReadLog returns the entries of one log. A last line that is still being written
 // is left out.
-func Read(path string) ([]Entry, error) { return history.LoadFile[Entry](path) }
+func ReadLog(path string) ([]Entry, error) { return history.LoadFile[Entry](path) }
 
 // Percentile sorts values and returns the least one that percent of them do not
 // exceed, or 0 if there are none.

@@ -85,5 +85,8 @@ func (s *supervisor) foundSimulated(sc *scenario.Scenario) (g *mesh.Genesis, err
 	if s.Plan.Start.IsZero() {
 		s.Plan.Start = time.Now().Add(sc.Warmup).Truncate(time.Millisecond)
 	}
+	if sc.SkipFirstEpoch {
+		s.Plan.Start = s.Plan.Start.Add(-sc.Epoch)
+	}
 	return world.New(sc, s.Plan.Hosts, s.Plan.Start).Genesis(founding), nil
 }

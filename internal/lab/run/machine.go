@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"path/filepath"
@@ -37,6 +38,18 @@ func (s *supervisor) logLoad(ctx context.Context) error {
 			s.log.Add(record.Entry{Kind: record.Busy, Epoch: epoch, Note: string(s.processes[0].role), Count: int(busy)})
 		}
 		idleBefore, allBefore = idle, all
+	}
+	return nil
+}
+
+// logOverflows logs the connections that found a listen queue full, anywhere in this network namespace.
+func (s *supervisor) logOverflows(ctx context.Context) error {
+	for before := record.ListenOverflows(); ctx.Err() == nil; {
+		wait.For(ctx, time.Second)
+		if now := record.ListenOverflows(); now > before {
+			s.log.Add(record.Entry{Kind: record.Overflowed, Note: cmp.Or(s.Plan.Self, "this machine"), Count: now - before})
+			before = now
+		}
 	}
 	return nil
 }

@@ -107,8 +107,8 @@ func (s *supervisor) supervise(ctx context.Context) error {
 			}
 		})
 	}
-	fmt.Fprintf(s.Progress, "started %d processes; the last cutoff is in %v\n",
-		len(s.processes), s.world.Schedule.Cutoff(s.world.LastEpoch()).Sub(s.history.Now()).Round(time.Second))
+	fmt.Fprintf(s.Progress, "started %d processes; the run ends in about %v\n",
+		len(s.processes), s.world.Ends().Sub(s.history.Now()).Round(time.Second))
 	for s.history.Now().Before(s.world.Deadline()) && (s.finished == nil || !s.finished()) {
 		if !wait.For(ctx, 100*time.Millisecond) {
 			return context.Cause(ctx)

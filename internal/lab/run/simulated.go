@@ -63,7 +63,7 @@ func (s *supervisor) castSimulated() error {
 			p.catalog = s.catalogs.complete
 		}
 	}
-	if s.tasks = append(s.tasks, s.logLoad); s.Plan.Self == "" { // one machine of many cannot tell, and runs until the deadline
+	if s.tasks = append(s.tasks, s.logLoad, s.logOverflows); s.Plan.Self == "" { // one machine of many cannot tell, and runs until the deadline
 		s.finished = s.allHaveTheLastVerdict
 	}
 	if s.Plan.Watch && s.Plan.Self == "" {
@@ -81,7 +81,7 @@ func (s *supervisor) allHaveTheLastVerdict() bool {
 		if p.role != Auditor || !s.world.Survives(mesh.AuditorID(p.index)) {
 			continue
 		}
-		entries, _ := record.Read(filepath.Join(p.logs, p.name()+".jsonl")) // grading reports a bad log
+		entries, _ := record.ReadLog(filepath.Join(p.logs, p.name()+".jsonl")) // grading reports a bad log
 		if !slices.ContainsFunc(entries, func(e record.Entry) bool { return e.Kind == string(auditor.Final) && e.Epoch >= s.world.LastEpoch() }) {
 			return false
 		}

@@ -28,15 +28,18 @@ type Act struct {
 	// On and Off make the act come and go between those moments.
 	On  time.Duration `yaml:"on"`
 	Off time.Duration `yaml:"off"`
+	// Spread delays both moments for each provider, by a random time of up to this much.
+	Spread time.Duration `yaml:"spread"`
 
 	// Percent is the share of requests, items or targets affected. Zero is all.
-	Percent float64       `yaml:"percent"`
-	By      time.Duration `yaml:"by"`
-	How     string        `yaml:"how"`
-	Tail    bool          `yaml:"tail"`    // lose only the second half of each item
-	OneWay  bool          `yaml:"one_way"` // lose only what Auditors send
-	Kbit    int           `yaml:"kbit"`    // a throttled link's rate, each second
-	Run     string        `yaml:"run"`     // the archive's command
+	Percent  float64       `yaml:"percent"`
+	By       time.Duration `yaml:"by"`
+	How      string        `yaml:"how"`
+	Tail     bool          `yaml:"tail"`     // lose only the second half of each item
+	OneWay   bool          `yaml:"one_way"`  // lose only what Auditors send
+	Kbit     int           `yaml:"kbit"`     // a throttled link's rate, each second
+	Machines int           `yaml:"machines"` // how many providers share a line
+	Run      string        `yaml:"run"`      // the archive's command
 }
 
 // Verb names a behaviour or a fault. scenarios/README.md describes each.
@@ -53,6 +56,7 @@ const (
 	Replay     Verb = "replay"
 	WrongJobs  Verb = "wrong_jobs"
 	Join       Verb = "join"
+	ShareLine  Verb = "share_line"
 	// Shirk is Drop, and the checker also requires that a provider that refuses 15% or more fails within two epochs.
 	Shirk Verb = "shirk"
 	// LoseOne denies the first of a provider's items. Erase deletes copies from its disk, and Prune has it do so.
@@ -82,6 +86,15 @@ const (
 	Flood      Verb = "flood"
 )
 
+// Attacks on alarms and bulletins.
+const (
+	Vouch           Verb = "vouch"
+	Accuse          Verb = "accuse"
+	MuteBulletins   Verb = "mute_bulletins"
+	StallBulletins  Verb = "stall_bulletins"
+	ReplayBulletins Verb = "replay_bulletins"
+)
+
 // Trouble that honest auditors have.
 const (
 	Kill      Verb = "kill"
@@ -105,6 +118,7 @@ const Archive Verb = "archive"
 // Ways for a provider to refuse, and for a killed auditor's disk to come back.
 const (
 	Silence     = "silence"
+	Hang        = "hang" // the headers come, and the body never does
 	Reset       = "reset"
 	Missing     = "missing"
 	Wrong       = "wrong"
@@ -126,7 +140,7 @@ const (
 	ByArchive
 )
 
-var refusals = []string{Silence, Reset, Missing, Wrong}
+var refusals = []string{Silence, Hang, Reset, Missing, Wrong}
 
 var verbs = map[Verb]struct {
 	role Role
@@ -135,13 +149,15 @@ var verbs = map[Verb]struct {
 	Drop: {ByProvider, refusals}, Lose: {ByProvider, refusals}, AnswerOnly: {ByProvider, refusals},
 	ShutOut: {ByProvider, refusals}, OnOff: {ByProvider, refusals},
 	Slow: {role: ByProvider}, Replay: {role: ByProvider}, WrongJobs: {role: ByProvider}, Join: {role: ByProvider},
-	Shirk: {ByProvider, refusals},
+	Shirk: {ByProvider, refusals}, ShareLine: {role: ByProvider},
 
 	Slander: {Lie, []string{Late}}, Cover: {role: Lie}, SlanderItems: {role: Lie}, SlanderJobs: {role: Lie},
 	Idle: {role: Lie}, Copy: {role: Lie}, Coin: {role: Lie},
 
 	Equivocate: {role: Attack}, Withhold: {role: Attack}, Phantom: {role: Attack},
 	Censor: {role: Attack}, Stall: {role: Attack}, Flood: {role: Attack},
+	Vouch: {role: Attack}, Accuse: {role: Attack},
+	MuteBulletins: {role: Attack}, StallBulletins: {role: Attack}, ReplayBulletins: {role: Attack},
 
 	Kill: {Trouble, []string{EmptyDisk, OldDisk, DamagedDisk}}, Pause: {role: Trouble}, Partition: {role: Trouble},
 	FullDisk: {role: Trouble}, Skew: {role: Trouble}, Lossy: {role: Trouble}, BadMemory: {role: Trouble}, Leave: {role: Trouble},
@@ -204,6 +220,10 @@ func (a *Act) check(s *Scenario) error {
 		return errors.New("a real provider refuses only by silence")
 	case a.Do == Throttle && a.Kbit < 1 || a.Do == Archive && a.Run == "":
 		return errors.New("throttle needs kbit, and archive needs run")
+	case a.Do == ShareLine && (a.Kbit < 1 || a.Machines < 1 || a.From.Set() || a.Until.Set()):
+		return errors.New("share_line needs kbit and machines, and lasts the whole run")
+	case a.Spread < 0 || a.Spread > 0 && (s.Real || verb.role != ByProvider || a.Do == Join):
+		return errors.New("spread must be positive, and is only for the faults of simulated providers")
 	case (a.On != 0 || a.Off != 0) && (a.On <= 0 || a.Off <= 0 || !a.From.Set() || !a.Until.Set() || a.On+a.Off < max(1, span/maxSpells)):
 		return fmt.Errorf("an act that comes and goes needs from, until, on and off, and may do so %d times", maxSpells)
 	}

@@ -38,7 +38,12 @@ type Scenario struct {
 	Grace  time.Duration     `yaml:"grace"`
 	Slots  int               `yaml:"slots"`
 	Params map[string]uint64 `yaml:"params"`
-	// Warmup is the time for processes to start and connect before epoch 1.
+	// SkipFirstEpoch starts the run near the end of epoch 1, whose outcomes are generated during
+	// the warm-up. Hourly epochs then have a verdict within seconds, and no challenges to make up.
+	SkipFirstEpoch bool `yaml:"skip_first_epoch"`
+	// End, if set, keeps the run going after its last verdict.
+	End Moment `yaml:"end"`
+	// Warmup is the time for processes to start and connect before the first epoch that is not skipped.
 	Warmup time.Duration `yaml:"warmup"`
 	// Patience is how long after the last cutoff or fault a verdict may take.
 	Patience time.Duration `yaml:"patience"`
@@ -75,6 +80,8 @@ type Clients struct {
 	LookupsPerSecond float64       `yaml:"lookups_per_second"`
 	ReadsPerSecond   float64       `yaml:"reads_per_second"`
 	JobsPerEpoch     int           `yaml:"jobs_per_epoch"`
+	// NewPerSecond is the rate of reads by new clients. Each has an empty state folder, and reads once.
+	NewPerSecond float64 `yaml:"new_per_second"`
 	// JobSurge, if it is set, changes the rate of jobs from a moment on.
 	JobSurge struct {
 		From  Moment  `yaml:"from"`
@@ -148,8 +155,8 @@ func (s *Scenario) checkReal() error {
 		}
 		return nil
 	}
-	if s.Generated || s.LargePercent != 0 || s.Keep != 0 || s.Network.Sites != 1 || c.LookupsPerSecond+c.ReadsPerSecond != 0 || c.JobsPerEpoch != 0 || c.Think <= 0 {
-		return errors.New("a real run needs clients.think, and has no outcomes_generated, large_percent, keep, network or rates of clients")
+	if s.Generated || s.SkipFirstEpoch || s.End.Set() || s.LargePercent != 0 || s.Keep != 0 || s.Network.Sites != 1 || c.LookupsPerSecond+c.ReadsPerSecond+c.NewPerSecond != 0 || c.JobsPerEpoch != 0 || c.Think <= 0 {
+		return errors.New("a real run needs clients.think, and has no outcomes_generated, skip_first_epoch, end, large_percent, keep, network or rates of clients")
 	}
 	return errors.Join(
 		within("the number of machines", s.Machines(), 0, maxMachines),

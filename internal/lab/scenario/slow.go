@@ -20,15 +20,15 @@ func (s *Scenario) SlowDown(factor int) error {
 		return fmt.Errorf("slowing the scenario: %w", err)
 	}
 	s.Grace = s.Schedule(time.Unix(0, 0)).Grace() // its default does not grow with the epoch for ever
-	durations := []*time.Duration{&s.Epoch, &s.Grace, &s.Warmup, &s.Patience, &s.Keep, &s.Network.RoundTrip, &s.Clients.Think}
+	durations := []*time.Duration{&s.Epoch, &s.Grace, &s.Warmup, &s.Patience, &s.Keep, &s.Network.RoundTrip, &s.Clients.Think, &s.End.Offset}
 	for i := range s.Acts {
 		act := &s.Acts[i]
-		durations = append(durations, &act.From.Offset, &act.Until.Offset, &act.By)
+		durations = append(durations, &act.From.Offset, &act.Until.Offset, &act.By, &act.Spread)
 	}
 	for _, d := range durations {
 		*d *= time.Duration(factor)
 	}
-	for _, rate := range []*float64{&s.Clients.LookupsPerSecond, &s.Clients.ReadsPerSecond, &s.Network.Mbit} {
+	for _, rate := range []*float64{&s.Clients.LookupsPerSecond, &s.Clients.ReadsPerSecond, &s.Clients.NewPerSecond, &s.Network.Mbit} {
 		*rate /= float64(factor)
 	}
 	if s.Params == nil {

@@ -27,7 +27,7 @@ func (w *World) indexConduct() {
 	}
 	for i := range w.Acts {
 		act := &w.Acts[i]
-		if act.Do.Role() != scenario.ByProvider || act.Do == scenario.Join {
+		if act.Do.Role() != scenario.ByProvider || act.Do == scenario.Join || act.Do == scenario.ShareLine {
 			continue
 		}
 		for p := range w.listed {
@@ -97,7 +97,7 @@ type Reaction struct {
 // Outcome returns what an auditor that waits so long would report.
 func (r Reaction) Outcome(patience time.Duration) mesh.Outcome {
 	switch {
-	case r.Delay >= patience || r.Refusal == scenario.Silence || r.Refusal == scenario.Reset:
+	case r.Delay >= patience || r.Refusal == scenario.Silence || r.Refusal == scenario.Hang || r.Refusal == scenario.Reset:
 		return mesh.NoAnswer
 	case r.Refusal != "":
 		return mesh.BadData
@@ -108,7 +108,7 @@ func (r Reaction) Outcome(patience time.Duration) mesh.Outcome {
 // React decides what becomes of a request.
 func (w *World) React(req Request) (r Reaction) {
 	for _, act := range w.Conduct(req.Provider) {
-		if !act.Active(w.Schedule, req.Time) {
+		if !w.active(act, req.Provider, req.Time) {
 			continue
 		}
 		switch {
@@ -154,6 +154,6 @@ func (w *World) refuses(act *scenario.Act, req Request) bool {
 // Cheats reports whether provider p gives a wrong result to a job at time t.
 func (w *World) Cheats(p mesh.ProviderID, t time.Time) bool {
 	return slices.ContainsFunc(w.Conduct(p), func(act *scenario.Act) bool {
-		return act.Do == scenario.WrongJobs && act.Active(w.Schedule, t) && rand.Float64() < act.Share()
+		return act.Do == scenario.WrongJobs && w.active(act, p, t) && rand.Float64() < act.Share()
 	})
 }

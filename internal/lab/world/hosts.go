@@ -55,7 +55,7 @@ func (w *World) FarmCount() int { return w.Farms * len(w.Hosts.Providers) }
 // FarmOf returns the farm that hosts p.
 func (w *World) FarmOf(p mesh.ProviderID) int { return w.farms()[p] }
 
-// spread gives each provider, the busiest first, to the farm with the fewest
+// spread gives each home, the busiest first, to the farm with the fewest
 // runs so far. At full scale one large provider draws as many as 200 others.
 func (w *World) spread() (farms []int) {
 	params, err := w.MeshParams()
@@ -71,8 +71,13 @@ func (w *World) spread() (farms []int) {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(runs[b], runs[a]) })
 	farms, load := make([]int, w.Providers), make([]uint64, w.FarmCount())
+	ofHome := map[mesh.ProviderID]int{}
 	for _, p := range order {
-		farms[p] = slices.Index(load, slices.Min(load))
+		home := w.HomeOf(mesh.ProviderID(p)).First
+		if _, placed := ofHome[home]; !placed {
+			ofHome[home] = slices.Index(load, slices.Min(load))
+		}
+		farms[p] = ofHome[home]
 		load[farms[p]] += runs[p]
 	}
 	return farms

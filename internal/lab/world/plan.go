@@ -81,9 +81,26 @@ func Load(out string) (*World, Plan, error) {
 // DataDir returns the folder of the process with the given name.
 func (p Plan) DataDir(name string) string { return filepath.Join(p.Work, "data", name) }
 
+// Begins returns when the first epoch that is not skipped begins.
+func (w *World) Begins() time.Time {
+	if w.SkipFirstEpoch {
+		return w.Schedule.Start(w.Schedule.First + 1)
+	}
+	return w.Schedule.Start(w.Schedule.First)
+}
+
+// Ends returns the last cutoff, or the scenario's end if that is later.
+func (w *World) Ends() time.Time {
+	cutoff := w.Schedule.Cutoff(w.LastEpoch())
+	if w.End.Set() && w.End.Time(w.Schedule).After(cutoff) {
+		return w.End.Time(w.Schedule)
+	}
+	return cutoff
+}
+
 // Deadline returns when a run stops waiting for its last verdict.
 func (w *World) Deadline() time.Time {
-	last := w.Schedule.Cutoff(w.LastEpoch())
+	last := w.Ends()
 	for _, act := range w.Acts {
 		if act.Until.Set() && act.Until.Time(w.Schedule).After(last) {
 			last = act.Until.Time(w.Schedule)

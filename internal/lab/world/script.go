@@ -11,7 +11,7 @@ import (
 
 // Describe tells the judge what a simulated run with this genesis contains.
 func (w *World) Describe(g *mesh.Genesis) *record.Run {
-	s := &record.Script{Clients: w.Clients.Count, Farms: w.farms(), Shirking: map[int][]int{}}
+	s := &record.Script{Begins: w.Begins(), Clients: w.Clients.Count, Farms: w.farms(), Shirking: map[int][]int{}}
 	for a := range mesh.AuditorID(w.Auditors) {
 		if !w.Honest(a) || slices.ContainsFunc(w.ActsBy(a), func(act *scenario.Act) bool { return act.Do == scenario.BadMemory }) {
 			s.Lying = append(s.Lying, int(a))

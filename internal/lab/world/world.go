@@ -23,7 +23,8 @@ import (
 
 // Streams of synth.Uniform. Those from streamCopies up are one for each try.
 const (
-	streamLoss = iota + 1
+	streamSpread = iota
+	streamLoss
 	streamTarget
 	streamCopies
 )
@@ -45,6 +46,8 @@ type World struct {
 	share []float64
 	// farms returns the farm of each provider.
 	farms func() []int
+	// homes has the providers that share a line with others.
+	homes map[mesh.ProviderID]Home
 	// conduct lists what the providers of each group do.
 	conduct map[string][]*scenario.Act
 	// listed does so instead for the providers that some act lists by number.
@@ -81,6 +84,7 @@ func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 		w.giveLargest(s.Largest, weights)
 	}
 	w.farms = sync.OnceValue(w.spread)
+	w.indexHomes()
 	w.indexConduct()
 	return w
 }
