@@ -29,6 +29,11 @@ Measured once each on real processes, with four auditors, four providers and two
 | `p0.attic.internal` is sound, and the resolver fails for all | unverified, no accuser | the same |
 | all providers are in `corp.internal`, and only that fails | unverified, no accuser | the same |
 
+**A regression from that fix.** Four sound providers were `nas.siteN.corp.internal`, and the resolver lost `corp.internal` but kept the public DNS.
+No one domain held most providers, so the name under `com` decided. On real processes all four failed undisputed, in two epochs of two.
+Now, where several private domains together hold most providers, one of them must answer too (`TestLosingAllPrivateDomainsFailsNobodyIfTheyHoldMostProviders`).
+We ask for one domain and not for most, so a provider can hide only while every other provider's private domain is down as well.
+
 **What is left.** In each row, every lookup gets the same reply in both situations. An auditor that has just started has no address to try either.
 
 | the provider is at fault | the auditor is | we choose |

@@ -22,6 +22,8 @@ const (
 	meshSample = 8
 	// retryBetter is how often the levels that have never passed are tried, in times that a test may take.
 	retryBetter = 5
+	// anyDomain stands for the test that one of Zones.domains answers.
+	anyDomain = "any provider's domain"
 )
 
 // ResolverTest tests an auditor's DNS resolver. Its zero value is ready, and is safe for concurrent use.
@@ -30,7 +32,10 @@ const (
 //
 // For privateZone and bareZone there is no name that every sound resolver answers: one
 // may have no way to the public DNS, or fail for unknown names with no dot. So they are
-// tested at the best level that has ever passed. See journal/bug-private-zone.md.
+// tested at the best level that has ever passed.
+//
+// A resolver can also lose its private domains and keep the public DNS. So where those hold
+// most providers, one of them must answer too. See journal/bug-private-zone.md.
 type ResolverTest struct {
 	mu      sync.Mutex
 	learned map[string]*learned // by zone
@@ -39,7 +44,7 @@ type ResolverTest struct {
 type learned struct {
 	level   int       // the best that has passed, or inMesh
 	name    string    // the one that last passed at that level
-	next    int       // where in Zones.names the last sample ended
+	next    int       // where among the mesh's names the last sample ended
 	retried time.Time // when the better levels were last tried
 }
 
@@ -56,7 +61,15 @@ func (r *ResolverTest) Passes(ctx context.Context, f *Fetcher, zones *Zones, zon
 	if zone != privateZone && zone != bareZone {
 		return f.answers(ctx, "*."+zone, deadline)
 	}
-	questions := r.questions(zones, zone, within)
+	passes := r.ask(ctx, f, zone, r.questions(zones.names, zone, within), deadline)
+	if passes && zone == privateZone && len(zones.domains) > 0 {
+		return r.ask(ctx, f, anyDomain, r.questions(zones.domains, anyDomain, within), deadline)
+	}
+	return passes
+}
+
+// ask reports whether any of the questions is answered, at the best level that has ever passed.
+func (r *ResolverTest) ask(ctx context.Context, f *Fetcher, zone string, questions []question, deadline time.Time) bool {
 	results, done := make(chan bool, len(questions)), make(chan struct{})
 	defer close(done)
 	for _, q := range questions {
@@ -81,11 +94,11 @@ func (r *ResolverTest) Passes(ctx context.Context, f *Fetcher, zones *Zones, zon
 }
 
 // questions returns the lookups of one test.
-func (r *ResolverTest) questions(zones *Zones, zone string, within time.Duration) (questions []question) {
+func (r *ResolverTest) questions(names []string, zone string, within time.Duration) (questions []question) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.learned == nil {
-		r.learned = map[string]*learned{privateZone: {level: inMesh}, bareZone: {level: inMesh}}
+		r.learned = map[string]*learned{privateZone: {level: inMesh}, bareZone: {level: inMesh}, anyDomain: {level: inMesh}}
 	}
 	l := r.learned[zone]
 	retry := l.name == "" || time.Since(l.retried) >= retryBetter*within
@@ -95,7 +108,7 @@ func (r *ResolverTest) questions(zones *Zones, zone string, within time.Duration
 	if retry && l.level > inZone && zone == bareZone {
 		questions = append(questions, question{level: inZone, name: "*"})
 	}
-	if retry && l.level > inPublicDNS {
+	if retry && l.level > inPublicDNS && zone != anyDomain {
 		questions = append(questions, question{level: inPublicDNS, name: "*.com"})
 	}
 	var headStart time.Duration
@@ -103,9 +116,9 @@ func (r *ResolverTest) questions(zones *Zones, zone string, within time.Duration
 		questions, headStart = append(questions, question{level: l.level, name: l.name}), within/4
 	}
 	if l.level == inMesh {
-		for range min(meshSample, len(zones.names)) {
-			l.next = (l.next + 1) % len(zones.names)
-			questions = append(questions, question{inMesh, zones.names[l.next], headStart})
+		for range min(meshSample, len(names)) {
+			l.next = (l.next + 1) % len(names)
+			questions = append(questions, question{inMesh, names[l.next], headStart})
 		}
 	}
 	return questions

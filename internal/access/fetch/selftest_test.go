@@ -244,7 +244,7 @@ func TestAResolverThatLosesItsUpstreamFailsNoPrivateName(t *testing.T) {
 // See journal/bug-private-zone.md.
 //
 // Known issue (harm): A resolver that loses only some private names looks like the death of their providers, which fail if most auditors share it.
-// That takes a domain with at most half of the providers, or a resolver that has not answered for public names since the auditor started.
+// That takes domains with at most half of the providers each, while another answers or most providers need none, or a resolver that has not answered for public names since the auditor started.
 // To avoid it: Put private names in one domain, or list the providers by address.
 func TestKnownBugAResolverThatWasHalfBrokenFromTheStartFailsPrivateNames(t *testing.T) {
 	onSite(t, "p0 p1", "", func(s *site) {
@@ -263,6 +263,29 @@ func TestLosingTheZoneOfMostProvidersFailsNobody(t *testing.T) {
 			s.t.Error("the shared zone does not decide for its providers, and for them alone")
 		}
 	})
+}
+
+// The resolver keeps the public DNS, whose root denies any name under "internal".
+func TestLosingAllPrivateDomainsFailsNobodyIfTheyHoldMostProviders(t *testing.T) {
+	const public = `com$|^\w+\.internal$`
+	for _, providers := range []string{
+		"nas.east.corp.internal nas.west.corp.internal nas.north.corp.internal",
+		"p.east.internal q.east.internal r.west.internal s.example.org",
+	} {
+		onSite(t, providers, "", func(s *site) {
+			r := rand.New(rand.NewPCG(1, 0))
+			for step := range 100 {
+				if step%10 == 0 { // a restart
+					s.test = ResolverTest{}
+				}
+				pattern := []string{".", public + `|\.west`, public}[r.IntN(3)]
+				if got := s.counts(strings.Fields(providers)[0], pattern); got != (pattern != public) {
+					s.t.Errorf("%s, step %d: while %q resolves, the read counts: %v", providers, step, pattern, got)
+					return
+				}
+			}
+		})
+	}
 }
 
 // Every lookup meets what it would if the provider were sound and the auditor's resolver broken.

@@ -22,6 +22,8 @@ const (
 type Zones struct {
 	site  string   // the private domain that most providers share, or ""
 	names []string // the mesh's private domains as "*.domain", and its names with no dot
+	// domains has the providers' private domains as "*.domain", if together they hold most providers and none does alone.
+	domains []string
 }
 
 // NewZones takes the URLs of a mesh's providers, and the host:port of its auditors.
@@ -35,9 +37,16 @@ func NewZones(providers, peers []string) *Zones {
 	for _, address := range peers {
 		addPrivateNames(names, "http://"+address)
 	}
+	private := 0
 	for domain, n := range members {
+		private += n
 		if n > 1 && 2*n > len(providers) {
 			z.site = domain
+		}
+	}
+	if z.site == "" && len(members) > 1 && 2*private > len(providers) {
+		for _, domain := range slices.Sorted(maps.Keys(members)) {
+			z.domains = append(z.domains, "*."+domain)
 		}
 	}
 	z.names = slices.Sorted(maps.Keys(names))
