@@ -76,4 +76,4 @@ Scoring already discounts such an auditor, so we only added the diagnosis for `s
 One late round still unverifies a one-minute epoch that has no auditor to spare: that needs a change to the batch, as [its entry](bug-one-late-round.md) says.
 
 Seed 941 breaks promise 6 under rules 5. The auditors' NAT tables reject a part of their connections for 18 s, and a liar slanders. Of 1,881 overloaded reads 1,508 count, and three good providers fail undisputed.
-The likely cause is that an auditor with three peers makes only three probes a second. We have not tried a fix. See `TestKnownBugProbesCanMissSlightRefusalsInASmallMesh`.
+An auditor with three peers made only three probes a second. [A later entry](bug-slight-refusals.md) fixes that, and replaces the 24 passes after a refusal.

@@ -63,7 +63,8 @@ type Check struct {
 	Zone   string
 	Within time.Duration
 
-	sent time.Time
+	sent  time.Time
+	extra bool // see panel.probes
 }
 
 // A Result is what a check met.

@@ -175,6 +175,42 @@ func TestOrdinaryLossCostsLittleAndHeavyLossLetsLittleCount(t *testing.T) {
 	}
 }
 
+// A refused read has no second try, so these reads would fail as often as probes do.
+func TestFewReadsCountOnceSomeConnectionsAreRefused(t *testing.T) {
+	const seeds, outage = 200, 20 * time.Second
+	for _, auditors := range []int{4, 5, 7, 10, 31} {
+		total := 0.0
+		for seed := range uint64(seeds) {
+			w := newWorld(auditors, answer, seed)
+			w.run(2 * answer)
+			began := w.now
+			w.losing(always(1.0/6), Refused)
+			w.run(outage)
+			w.losing(always(0), Refused)
+			w.run(2 * answer)
+			total += w.counted(began, began.Add(outage))
+		}
+		t.Logf("%d auditors: %.4f of reads count", auditors, total/seeds)
+		if total/seeds > 0.005 {
+			t.Fail()
+		}
+	}
+}
+
+// Beside f slanderers, rule 2 fails a provider once about 2% of honest reads fail.
+func TestSteadyRefusalsFailTooFewCountedReadsToHelpSlanderers(t *testing.T) {
+	for _, auditors := range []int{4, 10, 31} {
+		for _, refused := range []float64{0.01, 0.015, 0.02, 0.03, 0.05} {
+			w := newWorld(auditors, answer, 1)
+			w.losing(always(refused), Refused)
+			w.run(3 * time.Hour)
+			if failed := refused * w.counted(w.start.Add(answer), w.now.Add(-2*answer)); failed > 0.0125 {
+				t.Errorf("%d auditors, %.3f refused: %.4f of reads count and fail", auditors, refused, failed)
+			}
+		}
+	}
+}
+
 func TestNoReadCountsFromTheMomentThatNewConnectionsStop(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld([]int{4, 300}[seed%2], answer, seed)

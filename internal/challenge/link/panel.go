@@ -15,9 +15,13 @@ const (
 	// Half of the panel then falls short once 11% of probes are missed. A read has
 	// several tries where a probe has one, so few reads fail at that loss.
 	passesAfterMiss = 6
-	// passesAfterRefusal is the same after a refused probe, and tolerates under 3%.
-	// A read that is refused has no second try, so reads fail as often as probes do.
-	passesAfterRefusal = 24
+	// passesAfterRefusal is the same after a refused probe, and tolerates under 1.5%. A read that is
+	// refused has no second try, and beside f slanderers a provider fails if 2% of honest reads do.
+	passesAfterRefusal = 48
+	// passesPerMember lowers that in a small panel, whose extra probes make up for it.
+	passesPerMember = 8
+	// mostInherited bounds what a new member owes, and so the break that liars on the panel can cause.
+	mostInherited = 24
 	// probesPerAnswer is the most probes in one time to answer. They are spread over
 	// it, since a burst could overflow a queue that has room for the reads.
 	probesPerAnswer = 50
@@ -42,6 +46,8 @@ type panel struct {
 	rounds  []sentRound // of pings that can still be answered in time
 	next    time.Time   // when the next probe may begin
 	missed  time.Time   // when the latest probe that missed began
+
+	lastExtra int // which member had the latest extra probe
 }
 
 type sentRound struct {
@@ -94,7 +100,7 @@ func (p *panel) choose(now time.Time, tolerance time.Duration, peers Peers) {
 	}
 	inherited := 0
 	if clean, missed := p.count(); missed > clean && len(p.members) == panelSize {
-		inherited = p.demoteMissers()
+		inherited = min(p.demoteMissers(), mostInherited)
 	}
 	p.members = p.members[:0]
 	for _, peer := range p.peers {
@@ -157,6 +163,10 @@ func (p *panel) losing(now time.Time, lately time.Duration) bool {
 }
 
 // probes appends those that are due. The member that has waited longest goes first.
+//
+// How soon refusals show depends on the rate of all probes together. So a panel that is too small
+// to fill that rate makes extra probes, which count only if they are refused. Packets get lost
+// on sound networks too, and counting more late probes would break the link more often.
 func (p *panel) probes(now time.Time, answer, tolerance time.Duration, checks []Check) []Check {
 	gap := probeGap(answer)
 	if earliest := now.Add(-(probeBurst - 1) * gap); p.next.Before(earliest) {
@@ -164,18 +174,21 @@ func (p *panel) probes(now time.Time, answer, tolerance time.Duration, checks []
 	}
 	for ; len(p.members) > 0 && !p.next.After(now); p.next = p.next.Add(gap) {
 		peer := slices.MinFunc(p.members, func(a, b *panelPeer) int { return a.probed.Compare(b.probed) })
-		if now.Sub(peer.probed) < answer/roundTrips {
-			break
+		extra := now.Sub(peer.probed) < answer/roundTrips
+		if extra {
+			p.lastExtra = (p.lastExtra + 1) % len(p.members)
+			peer = p.members[p.lastExtra]
+		} else {
+			peer.probed = now
 		}
-		peer.probed = now
-		checks = append(checks, Check{Peer: &peer.seat[0], Within: tolerance, sent: now})
+		checks = append(checks, Check{Peer: &peer.seat[0], Within: tolerance, sent: now, extra: extra})
 	}
 	return checks
 }
 
 func (p *panel) note(c Check, result Result) {
 	i := slices.IndexFunc(p.members, func(peer *panelPeer) bool { return &peer.seat[0] == c.Peer })
-	if i < 0 || c.sent.Before(p.members[i].joined) {
+	if i < 0 || c.sent.Before(p.members[i].joined) || c.extra && result != Refused {
 		return
 	}
 	peer := p.members[i]
@@ -186,6 +199,6 @@ func (p *panel) note(c Check, result Result) {
 	case Late:
 		peer.owed, p.missed = max(peer.owed, passesAfterMiss), c.sent
 	case Refused:
-		peer.owed, p.missed = passesAfterRefusal, c.sent
+		peer.owed, p.missed = min(passesAfterRefusal, passesPerMember*len(p.members)), c.sent
 	}
 }

@@ -104,17 +104,12 @@ func TestKnownBugAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
 	t.Skip("known bug:", err)
 }
 
-// Which of these seeds show it depends on the draw. See journal/link-probes.md.
-//
-// Known issue (harm): With four auditors, probes can miss a NAT table that rejects a small share of new connections.
-// If most auditors have that trouble while a liar slanders, good providers can fail undisputed.
-// To avoid it: Leave auditors room for more connections than their plan needs.
-func TestKnownBugProbesCanMissSlightRefusalsInASmallMesh(t *testing.T) {
+// Four auditors made too few probes to see the refusals in time. See journal/bug-slight-refusals.md.
+func TestSlightRefusalsInASmallMeshFailNoGoodProvider(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
-	for _, seed := range []uint64{941, 677, 718, 934, 1071, 1401} {
-		if _, err := Run(archives, seed, Options{Lines: true}); err != nil && strings.HasPrefix(err.Error(), "promise 6:") {
-			t.Skip("known bug:", err)
+	for _, seed := range []uint64{941, 1095, 677, 718, 934, 1071, 1401} {
+		if _, err := Run(archives, seed, Options{Lines: true}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
-	t.Fatal("the known bug did not show")
 }
