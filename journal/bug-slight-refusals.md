@@ -24,6 +24,9 @@ The first three columns are of 600 seeds, with the trouble forced to be refusals
 Without the last bound, liars that fill half of a panel stop an auditor for two minutes, which two tests forbid. It matters only from 25 auditors on.
 With it, under 1.25% of reads both count and fail, at each rate of refusals that we tried.
 
+With the fix, no good provider fails in those 1,500 seeds. Verified passes fall from 16,517 to 16,324.
+Seed 175 no longer shows the throttle's slow recovery, though the throttle is unchanged. That bug's test now drives the link directly.
+
 **Cost.** After refusals end, reads count again within 24 s with four auditors, as before, and within two minutes with 300, against one. Four auditors each make 10 probes a second, against 3.
 
 **Rejected, by argument.** A read could try a refused connection again. Clients would have to as well, or a provider could tell auditors from them, and every client would then wait longer for a dead provider.

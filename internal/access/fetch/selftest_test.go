@@ -307,6 +307,21 @@ func TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified(t *testin
 	}
 }
 
+// See journal/bug-private-zone.md.
+//
+// Known issue (delay): While a resolver that once had the public DNS lacks it, reads of private names do not count, unless one domain holds most providers.
+// If most auditors share that resolver, those providers stay unverified, whether they are sound or dead.
+func TestKnownBugPrivateNamesAreNotJudgedWhileThePublicDNSIsLost(t *testing.T) {
+	onSite(t, "p.east.internal q.west.internal", "", func(s *site) {
+		if !s.counts("p.east.internal", ".") || s.counts("p.east.internal", "internal$") {
+			s.t.Fatal("the known bug did not show")
+		}
+	})
+	if !t.Failed() {
+		t.Skip("known bug: its reads do not count")
+	}
+}
+
 type pipeSocket struct{ net.Conn }
 
 func (pipeSocket) SetLinger(int) error { return nil }

@@ -185,6 +185,30 @@ func TestHeldPayIsForfeitedOnceTheArchiveGivesUpAnInputThatItsHolderLost(t *test
 	}
 }
 
+func TestARetiredProviderForfeitsHeldPayIfNobodyHoldsTheInput(t *testing.T) {
+	c := newRevisedCourt(t)
+	held := c.jobOn(1)
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &held)), 2, 7, 0)
+	c.carryJobs(0, held)
+	c.settle()
+	var dropped []mesh.ItemID
+	for _, item := range c.items {
+		if _, holds := item.Holder(held.Provider); holds {
+			dropped = append(dropped, item.ID)
+		}
+	}
+	c.Version = c.Change(t, catalog.Draft{Drop: dropped})
+	if pay := c.settle().Providers[1].JobPay; !holdsOneJob(pay) {
+		t.Fatalf("while it can still serve the input, the verdict has %+v", pay)
+	}
+	retired := c.Version.Providers()[1]
+	retired.Retired = true
+	c.Version = c.Change(t, catalog.Draft{Providers: []catalog.Provider{retired}})
+	if pay := c.settle().Providers[1].JobPay; pay == nil || !pay.Forfeits || len(c.state.Holds)+len(c.state.HeldJobs) > 0 {
+		t.Errorf("the verdict has %+v, and the state keeps %v", pay, c.state.HeldJobs)
+	}
+}
+
 // A provider's first job is held. It goes on taking jobs, and auditors find held ones right at random times.
 func TestHeldPayIsFreedOnlyAndAlwaysOnceEveryDrawnJobIsRerun(t *testing.T) {
 	for seed := range uint64(5) {

@@ -324,6 +324,22 @@ func TestAnAuditorUsesMuchOfALineThatIsTooSlowAndRecovers(t *testing.T) {
 	}
 }
 
+// See journal/link-probes.md.
+//
+// Known issue (delay): After an overload, auditors can take six minutes to make all their challenges again.
+// With short epochs, a dead provider may be only disputed until then.
+func TestKnownBugAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
+	const room = 0.1 // as a share of the plan
+	w := newWorld(4, answer, 1)
+	w.losing(func() float64 { return math.Pow(max(0, 1-room/w.Health().Share), 0.2) }, Late)
+	w.run(20 * time.Minute)
+	w.losing(always(0), Late)
+	if w.run(time.Minute); w.Health().Share == 1 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skipf("known bug: a minute after the overload, it makes %.2f of its challenges", w.Health().Share)
+}
+
 func TestExtraChallengesAreSkippedBeforePlannedOnes(t *testing.T) {
 	for allowance, want := range map[float64][2]float64{2: {1, 1}, 1.25: {1, 0.25}, 1: {1, 0}, 0.5: {0.5, 0}} {
 		w := newWorld(4, answer, 1)

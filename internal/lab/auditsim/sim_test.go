@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,18 +89,6 @@ func TestWithoutProbesAndLookupsTheirTroubleIsNoticed(t *testing.T) {
 	if broken < seeds/3 {
 		t.Errorf("only %d of %d runs broke a promise", broken, seeds)
 	}
-}
-
-// See journal/link-probes.md.
-//
-// Known issue (delay): After an overload, auditors can take six minutes to make all their challenges again.
-// With short epochs, a dead provider may be only disputed until then.
-func TestKnownBugAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
-	_, err := Run(&Archives{Dir: t.TempDir()}, 175, Options{Lines: true, Punctual: true})
-	if err == nil || !strings.HasPrefix(err.Error(), "recovery:") {
-		t.Fatalf("the known bug did not show: %v", err)
-	}
-	t.Skip("known bug:", err)
 }
 
 // Four auditors made too few probes to see the refusals in time. See journal/bug-slight-refusals.md.
