@@ -182,6 +182,7 @@ func onSite(t *testing.T, providers, peers string, test func(*site)) {
 	for host := range strings.FieldsSeq(providers) {
 		urls = append(urls, "http://"+host)
 	}
+	firstQuery("p0") // Package net makes a channel at its first lookup, which must not belong to a bubble.
 	bubble.Test(t, func(t *testing.T) { test(&site{t: t, zones: NewZones(urls, strings.Fields(peers))}) })
 }
 
