@@ -1,0 +1,29 @@
+# Liars could keep one provider's losses from being marked
+
+## The problem
+
+Large losses rest on confirmed ones, so the simulation got a lie to prevent those: as each epoch begins, every liar claims one intact copy lost at the provider.
+Refuting a claim takes 100 reads, and a provider with one run has room for about 15 claims an epoch. The oldest go first, so true claims expired unread.
+An accuser was doubted only after four mistakes in an epoch, so the liars never were.
+
+The docs said that this works for one epoch. With 300 auditors, two such providers had 0 and 7 of their 90 losses marked after nine epochs.
+
+## Options
+
+Only the last was built. The others were ruled out by calculation.
+
+- **Put an accuser last at a provider after one false claim there.** Refuting 99 claims takes about six epochs.
+- **Recheck in a random order.** A single true claim would get its turn in one epoch of six.
+- **Recheck first what has most confirmations.** Liars confirm each other's claims.
+- **Screen.** Fifteen auditors recheck each claim first, and its accuser goes last at that provider if most of them refute it. That takes ten honest reads in place of 100.
+  The epoch and the accuser fix who they are, so a liar cannot try batches until they suit it. Liars are most of them about one time in 12, and that claim then takes the whole vote.
+
+Screening starts only once a claim at that provider has proved false, so a plain loss is rechecked as before. It changes the order of rechecks, and no rule.
+
+## Result
+
+In the same simulation both providers had a loss marked in the first verdict, were suspect within two more, and had 82 and 90 marked after nine epochs.
+Under the tightest cap, with 31 auditors and a flood, 35 of 1,065 losses were a verdict late, against 27 of 1,066 without screening. That is one seed.
+
+Two attacks were not simulated. Liars can spend themselves a few at a time, which by calculation delays marks by about three epochs in 24.
+A provider can also make honest accusers wrong by refusing a copy once. Once two-thirds of the roster go last there, the record is cleared, and the liars can start again.
