@@ -23,7 +23,11 @@ Screening starts only once a claim at that provider has proved false, so a plain
 ## Result
 
 In the same simulation both providers had a loss marked in the first verdict, were suspect within two more, and had 82 and 90 marked after nine epochs.
-Under the tightest cap, with 31 auditors and a flood, 35 of 1,065 losses were a verdict late, against 27 of 1,066 without screening. That is one seed.
+
+The first version went on screening after a broad flood, whose liars already go last everywhere. That only took reads from the votes, and `meshlab attacks --liars 99 --seed 1` missed two targets:
+3 of 1,368 losses were two verdicts late, and so was 1 of 29,777 that were lost at once. Screening now pauses in that case. With the same seed, those two cases then had none, of 1,282 in five epochs and of 29,780.
+
+Screening still costs something. Under the tightest cap, with 31 auditors and a flood, 36 of 1,066 losses were a verdict late, against 27 without it. That is one seed.
 
 Two attacks were not simulated. Liars can spend themselves a few at a time, which by calculation delays marks by about three epochs in 24.
 A provider can also make honest accusers wrong by refusing a copy once. Once two-thirds of the roster go last there, the record is cleared, and the liars can start again.

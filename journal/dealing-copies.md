@@ -46,3 +46,13 @@ What each part gains by itself:
 - **Runs by the whole mesh.** A large provider now gets `min_runs` for each 1,800 copies, whatever the roster. Nothing changes at 300 auditors.
 
 A dealt read costs one more hash and a few divisions, and keeps no state for any copy.
+
+## Results
+
+`meshlab attacks --liars 99 --seed 1` plays the product's auditing and scoring with 300 auditors, in virtual time. Each figure is from 900 hidden losses, so its 99th percentile is rough, and the model's is the better estimate.
+Each provider loses six copies, and the sweep after its first loss helps to find the others. The model leaves that out.
+
+| epochs until 99% are marked | usual item | tiny item |
+|---|---|---|
+| 900 copies | 2.3 | 2.8 |
+| 1,800 copies, the most for one run | 3.9 | 4.6 |

@@ -27,6 +27,8 @@ const (
 type screening struct {
 	since    mesh.Epoch
 	accusers []mesh.AuditorID // who made them, in rising order
+	// paused says that all of those go last at every provider anyway. Screening would only slow the votes.
+	paused bool
 }
 
 // noteFalseClaim records that an accuser was wrong about a loss at p.
@@ -52,9 +54,15 @@ func (a *Agenda) screenedOut(c Case) bool {
 	return wrong
 }
 
+// screens reports whether p's claims of loss are being screened.
+func (a *Agenda) screens(p mesh.ProviderID) bool {
+	s := a.screenings[p]
+	return s != nil && !s.paused
+}
+
 // mustScreen reports whether this auditor is to recheck c ahead of other claims.
 func (a *Agenda) mustScreen(at Occasion, c Case) bool {
-	return c.Kind == batch.Lost && a.screenings[c.Provider] != nil && c.entry.screenedBy(at.Seat, at.Auditors) &&
+	return c.Kind == batch.Lost && a.screens(c.Provider) && c.entry.screenedBy(at.Seat, at.Auditors) &&
 		!a.screenedOut(c) && !a.doubts(c.Accuser, at.Epoch)
 }
 
@@ -69,12 +77,15 @@ func (e *entry) screenedBy(seat, auditors int) bool {
 // updateScreenings ends those that are over, and applies the screeners' votes heard so far.
 func (a *Agenda) updateScreenings(epoch mesh.Epoch) {
 	maps.DeleteFunc(a.screenings, func(_ mesh.ProviderID, s *screening) bool { return epoch >= s.since+screeningEpochs })
+	for _, s := range a.screenings {
+		s.paused = !slices.ContainsFunc(s.accusers, func(id mesh.AuditorID) bool { return !a.doubts(id, epoch) })
+	}
 	for _, e := range a.entries {
 		if e.counts == nil || a.doubts(e.Author, epoch) {
 			continue
 		}
 		for i := range docket.Members(e.undecided() & e.losses &^ e.confirmed) {
-			if c := e.claim(i); 2*e.screenedOut[i] > screeners && a.screenings[c.Provider] != nil && !a.screenedOut(c) {
+			if c := e.claim(i); 2*e.screenedOut[i] > screeners && a.screens(c.Provider) && !a.screenedOut(c) {
 				a.noteFalseClaim(c.Provider, e.Author, epoch)
 			}
 		}
