@@ -37,6 +37,7 @@ No verdict shows that an item could lie better, so upkeep looks at the holdings 
 ## Trimming and filling
 
 Trimming every extra copy doubles the repair traffic ([choosing-the-defaults.md](choosing-the-defaults.md)), so it happens only where room is short.
+The first version judged room once for each pass. On real processes, a nearly full volunteer that came back lost all its 21 copies. Trimming now counts the room that it frees, and stops.
 Newcomers are filled with extra copies, and not by moves. That needs no release and no record, and each extra copy saves a later repair.
 
 ## Patience is no standing order

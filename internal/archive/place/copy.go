@@ -172,7 +172,7 @@ func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, worker
 			return err
 		}
 		end := func() { t.place.leave(); running.Release(1) }
-		if t = c.lessenByNews(t); !t.owed && !t.hasWork() {
+		if t = c.lessenTrimming(c.lessenByNews(t)); !t.owed && !t.hasWork() {
 			end()
 			continue
 		}
@@ -207,6 +207,17 @@ func (c *copier) lessenByNews(t task) task {
 		return t
 	}
 	now.only, now.place = t.only, t.place
+	return now
+}
+
+// lessenTrimming plans a task that trims again, since those before it may have made room enough.
+func (c *copier) lessenTrimming(t task) task {
+	if !t.aim.trimming {
+		return t
+	}
+	t.aim.leaving = c.pool.trim(t, c.TrimAll)
+	now := c.newTask(t.aim, t.item)
+	now.place = t.place
 	return now
 }
 

@@ -232,6 +232,18 @@ func (p *pool) surplus(good []mesh.ProviderID, wanted int, always bool) []mesh.P
 	return p.chooser.Surplus(good, wanted, always)
 }
 
+// trim is surplus for a task that is about to run. It counts the room of the spared copies as free.
+func (p *pool) trim(t task, always bool) []mesh.ProviderID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	good := plan.Holders(t.copies, func(c plan.Copy) bool { return c.State == plan.Good })
+	spared := p.chooser.Surplus(good, t.aim.policy.Wanted(t.item), always)
+	for _, id := range spared {
+		p.chooser.Trimmed(id, t.item.Size)
+	}
+	return spared
+}
+
 func (p *pool) struckOut(id mesh.ProviderID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -155,3 +155,15 @@ func TestPlaceFindsEveryShortItemFromItsCheckpointAndReadsFarLess(t *testing.T) 
 		t.Errorf("it visited %d items", visited)
 	}
 }
+
+func TestAFullProviderThatReturnsIsTrimmedOnlyUntilItHasRoom(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.ImportFiles(20)
+	must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
+	check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.Capacity = 20 * 40_000 }))
+	repair(f, archivetest.NewHealth(9, 0))
+	if repair(f, archivetest.NewHealth(0, 0)); held(f, 0) != 18 || held(f, 1) != 20 {
+		t.Errorf("it keeps %d of 20 copies, and the other %d", held(f, 0), held(f, 1))
+	}
+}

@@ -69,8 +69,9 @@ type Chooser struct {
 	probation uint32
 	median    uint64
 	deck      []mesh.ProviderID
-	next      int  // in deck
-	short     bool // whether the whole mesh is short of room
+	next      int // in deck
+	// The sums over the providers that were open at first. Only Trimmed changes them.
+	held, room float64
 }
 
 type seat struct {
@@ -86,14 +87,13 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 	payees, networks := map[string]int32{}, map[string]int32{}
 	var rooms []uint64
 	var longest uint32
-	var held, room float64
 	for id, p := range providers {
 		c.seats[id] = seat{Provider: p, payee: number(payees, p.Payee), network: number(networks, p.Network)}
 		if !p.Open {
 			continue
 		}
 		c.deck = append(c.deck, mesh.ProviderID(id))
-		held, room = held+float64(p.Held), room+float64(p.Room)
+		c.held, c.room = c.held+float64(p.Held), c.room+float64(p.Room)
 		if p.Room > 0 {
 			longest = max(longest, p.Passed)
 		}
@@ -114,7 +114,6 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 			c.seats[id].tier++
 		}
 	}
-	c.short = shortOfRoom(held, room)
 	c.shuffle()
 	return c
 }

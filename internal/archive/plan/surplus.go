@@ -26,7 +26,7 @@ func (c *Chooser) Surplus(good []mesh.ProviderID, wanted int, always bool) (spar
 		var candidates []mesh.ProviderID
 		for _, id := range kept {
 			s := &c.seats[id]
-			if (always || c.short || shortOfRoom(float64(s.Held), float64(s.Room))) && !c.Spread(without(id), wanted).worseThan(c.Spread(kept, wanted)) {
+			if (always || shortOfRoom(c.held, c.room) || shortOfRoom(float64(s.Held), float64(s.Room))) && !c.Spread(without(id), wanted).worseThan(c.Spread(kept, wanted)) {
 				candidates = append(candidates, id)
 			}
 		}
@@ -40,6 +40,13 @@ func (c *Chooser) Surplus(good []mesh.ProviderID, wanted int, always bool) (spar
 		spared, kept = append(spared, worst), without(worst)
 	}
 	return spared
+}
+
+// Trimmed records that a surplus copy is being released, so that trimming ends once there is room.
+func (c *Chooser) Trimmed(id mesh.ProviderID, size uint64) {
+	c.GiveBack(id, size)
+	c.seats[id].Held -= min(size, c.seats[id].Held)
+	c.held, c.room = c.held-float64(size), c.room+float64(size)
 }
 
 func (s Spread) worseThan(other Spread) bool {
