@@ -37,7 +37,24 @@ func (h *History) addRouteOf(c call) {
 			r.Suspended = append(r.Suspended, e.Provider)
 		}
 	}
+	if c.Op == "get" && len(c.answer.Attempts) > 0 {
+		r.Holders, r.Tried = h.foundingHolders(c.Args[0], c.answer.Epoch), []int{c.answer.Attempts[0].Provider}
+	}
 	h.routes = append(h.routes, route{r, c.machine, c.ended})
+}
+
+// foundingHolders returns an item's holders under a verdict, apart from those whose copy came later, and so may not be due.
+func (h *History) foundingHolders(item string, epoch int) (holders []int) {
+	v := h.verdicts[epoch]
+	if v == nil || h.catalogs[v.After.Catalog] == nil {
+		return nil
+	}
+	for holder, due := range h.catalogs[v.After.Catalog].Items[item].Due {
+		if due == 0 {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
 }
 
 func (h *History) reader(r route) string {

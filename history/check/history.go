@@ -28,7 +28,7 @@ type History struct {
 	receipts  []*format.Receipt
 	calls     []call
 	bulletins []*format.Bulletin
-	routes    []route                // in order of their ends
+	routes    []route                // those of one client are in order of their ends
 	pulses    map[int][]record.Event // by machine
 	files     int                    // how many were served
 	invalid   []string               // why some did not verify
@@ -137,7 +137,6 @@ func Decode(events []record.Event) (*History, error) {
 				return nil, fmt.Errorf("output of %s: %w", c.Op, err)
 			}
 			h.calls = append(h.calls, c)
-			h.addRouteOf(c)
 		case e.Route != nil:
 			h.routes = append(h.routes, route{e.Route, e.Machine, e.Time})
 		}
@@ -156,6 +155,9 @@ func Decode(events []record.Event) (*History, error) {
 	}
 	h.openTerms(blobs)
 	h.openFiles(blobs)
+	for _, c := range h.calls {
+		h.addRouteOf(c)
+	}
 	return h, nil
 }
 

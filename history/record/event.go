@@ -127,7 +127,7 @@ type Route struct {
 	Client    int            `json:"client"`
 	Epoch     int            `json:"epoch"`     // of its verdict
 	Bulletin  *format.Serial `json:"bulletin"`  // nil if it said that it had no fresh one
-	Holders   []int          `json:"holders"`   // nil if they are not known
+	Holders   []int          `json:"holders"`   // some may be left out
 	Suspended []int          `json:"suspended"` // the holders that it took to be
 	Tried     []int          `json:"tried"`
 }

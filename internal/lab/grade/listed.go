@@ -158,7 +158,9 @@ func (g *Group) addOutage(rs *routes, p mesh.ProviderID, o world.Outage) (notice
 		return false
 	}
 	at, noticed := settled(reads, o.Until, func(r *read) bool { return r.avoids(p) })
-	g.Listed.add(at.Sub(o.From), noticed)
+	if o.From.After(rs.reads[0].at) { // clients read only once they have a verdict
+		g.Listed.add(at.Sub(o.From), noticed)
+	}
 	g.DowntimeListed.addListed(reads, p)
 	for i := range reads {
 		if r := &reads[i]; r.Tried[0] == p && rs.soundHolders(r) > 0 {
