@@ -56,3 +56,5 @@ Each provider loses six copies, and the sweep after its first loss helps to find
 |---|---|---|
 | 900 copies | 2.3 | 2.8 |
 | 1,800 copies, the most for one run | 3.9 | 4.6 |
+
+With 16 auditors, five liars and the default parameters, the figures are 2.3 and 2.8, and 3.4 and 4.1. `BenchmarkHiddenLosses/copy` in `internal/lab/attacks` gives those.
