@@ -50,6 +50,7 @@ type Summary struct {
 	Dir      string   `json:"dir"` // removed when the demo ends
 	Auditors []string `json:"auditors"`
 
+	Suspended string      `json:"suspended"` // for a while
 	Item      mesh.ItemID `json:"item"`
 	Corrupted string      `json:"corrupted_at"`
 	Emptied   string      `json:"emptied"`
@@ -81,7 +82,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	d := &demo{Options: o, stage: newStage(ctx, o.Program, dir, o.Out), summary: Summary{Dir: dir}}
 	defer d.close()
 
-	for _, act := range []func() error{d.enrol, d.store, d.found, d.firstVerdict, d.damage, d.secondVerdict, d.use} {
+	for _, act := range []func() error{d.enrol, d.store, d.found, d.firstVerdict, d.outage, d.damage, d.secondVerdict, d.use} {
 		if err := act(); err != nil {
 			if ctx.Err() != nil {
 				return errors.New("interrupted")

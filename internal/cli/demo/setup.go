@@ -23,6 +23,9 @@ const (
 	sampleFiles = 160
 )
 
+// memberFlags are a provider's once the mesh is founded. It takes jobs only from the clients of a mesh.
+var memberFlags = []string{"--genesis", archive.GenesisFile, "--jobs", "1"}
+
 // enrol makes everyone's keys, and starts the providers for the archive's uploads.
 func (d *demo) enrol() error {
 	d.heading("Make keys for %d auditors, %d providers and a client, in %s", auditors, providers, d.dir)
@@ -93,15 +96,19 @@ func (d *demo) runJSON(into any, args ...string) error {
 // startProviders starts each provider, or starts it again, with more flags.
 func (d *demo) startProviders(flags ...string) error {
 	for _, p := range d.providers {
-		if p.end != nil {
-			p.end(syscall.SIGTERM)
-		}
-		args := []string{"provider", "serve", "--dir", p.name, "--listen", p.addr, "--key", "keys/" + p.name + ".key", "--min-free", "100000000"}
-		if err := d.start(p, append(args, flags...)...); err != nil {
+		if err := d.startProvider(p, flags...); err != nil {
 			return err
 		}
 	}
 	return d.awaitUp(d.providers)
+}
+
+func (d *demo) startProvider(p *party, flags ...string) error {
+	if p.end != nil {
+		p.end(syscall.SIGTERM)
+	}
+	args := []string{"provider", "serve", "--dir", p.name, "--listen", p.addr, "--key", "keys/" + p.name + ".key", "--min-free", "100000000"}
+	return d.start(p, append(args, flags...)...)
 }
 
 // store imports the files and uploads their copies.
@@ -156,8 +163,7 @@ func (d *demo) found() error {
 	if err := os.Link(filepath.Join(d.dir, "archive", archive.GenesisFile), genesis); err != nil {
 		return err
 	}
-	// Providers take jobs only from the clients of a mesh, so they need the genesis too.
-	if err := d.startProviders("--genesis", archive.GenesisFile, "--jobs", "1"); err != nil {
+	if err := d.startProviders(memberFlags...); err != nil {
 		return err
 	}
 	for _, p := range d.auditors {
