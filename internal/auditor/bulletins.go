@@ -74,6 +74,7 @@ func (n *node) postBulletin(b *bulletin.Bulletin) {
 	if n.seams.Posted != nil {
 		n.seams.Posted(b)
 	}
+	n.runner.LearnBulletin(b.List)
 	n.log.Debug("bulletin is certified", "time", b.Head.Time(), "providers", b.List.Len())
 }
 

@@ -80,6 +80,10 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	gauge("new_connections_failing", "1 if peers answer pings, and new connections to them fail or are late.", flag[s.Link.NoConnections])
 	gauge("unresolved_zones", "DNS zones of providers in which the resolver does not answer.", float64(len(s.Link.Unresolved)))
 	gauge("cut_off", "1 if the auditor fails to reach most providers while its peers reach them.", flag[s.Audit.CutOff])
+	gauge("alarm_ration", "The share of its ration for alarms that the auditor has left.", s.Audit.Trials.Ration)
+	for reason, total := range map[string]int{"down": s.Audit.Trials.Down, "flaky": s.Audit.Trials.Flaky, "answering": s.Audit.Trials.Answering} {
+		emit(prometheus.GaugeValue, "findings", "Providers by what this auditor says of them for bulletins.", float64(total), prometheus.Labels{"reason": reason})
+	}
 	gauge("problems", "Problems that the status command would list.", float64(len(s.Problems)))
 
 	b := s.Bulletins
@@ -100,6 +104,10 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	for kind, total := range s.Audit.Reads.All {
 		count("reads_total", "Reads from providers, by why they were made.", total, prometheus.Labels{"kind": kind})
 	}
+	count("alarms_raised_total", "Alarms that this auditor sent to its peers.", s.Audit.Trials.Raised, nil)
+	count("alarms_heard_total", "Alarms from peers.", s.Audit.Trials.Heard, nil)
+	count("alarms_deferred_total", "Alarms from peers that started no trial, because no ration paid for one.", s.Audit.Trials.Deferred, nil)
+	count("trials_total", "Trials of providers that this auditor took part in.", s.Audit.Trials.Trials, nil)
 	records := n.records.Counts()
 	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed, "untraced": records.Untraced} {
 		count("job_records_total", "Job records accepted, refused for lack of room, accepted but counted by no verdict, and due in verdicts that this auditor was away for.", total, prometheus.Labels{"fate": fate})

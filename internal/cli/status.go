@@ -129,6 +129,9 @@ func printStatus(w io.Writer, s *auditor.Status) {
 	line("clock", "%v from the peers'", s.ClockOffset.Round(time.Millisecond))
 	line("catalog", "change %d imported, %d adopted", s.Imported, s.Adopted)
 	line("challenges", "%d passed, %d no answer, %d bad data, %d not asked", s.Audit.Passed, s.Audit.NoAnswer, s.Audit.BadData, s.Audit.NotAsked)
+	trials := s.Audit.Trials
+	line("findings", "%d down, %d flaky, %d answering again", trials.Down, trials.Flaky, trials.Answering)
+	line("alarms", "%d raised, %d heard, %d trials, %.0f%% of its ration left", trials.Raised, trials.Heard, trials.Trials, 100*trials.Ration)
 	line("disk", "%s free", humanize.IBytes(s.DiskFree))
 	for _, problem := range s.Problems {
 		line("PROBLEM", "%s", problem)

@@ -70,6 +70,10 @@ type Setup struct {
 	Records *carry.Book
 	// RunsNoJobs says that this machine cannot run jobs. The auditor then neither claims nor votes on any.
 	RunsNoJobs bool
+	// Trials has a Machine raise alarms, hold trials and report findings. Nonce should differ
+	// at each start, so that their reads do not repeat.
+	Trials bool
+	Nonce  [16]byte
 	// ExtraPerSecond caps contests and make-up challenges. 0 means the default.
 	ExtraPerSecond int
 	// MaxInFlight caps the reads that await an answer. 0 means the default.

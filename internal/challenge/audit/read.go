@@ -11,7 +11,7 @@ import (
 type Kind uint8
 
 // The kinds of read. The first three are challenges, and count towards a
-// provider's failure rate. The others are the purposes of exams, in their order.
+// provider's failure rate. The next four are the purposes of exams, in their order.
 const (
 	Planned Kind = iota
 	MakeUp
@@ -20,10 +20,15 @@ const (
 	Recheck
 	SpotCheck
 	Sweep
+	Patrol // in place of the challenge of a run that has ended
+	Trial  // asked for by package trial
 )
 
 // Challenge reports whether reads of this kind are reported in batches.
 func (k Kind) Challenge() bool { return k <= Contest }
+
+// forBulletins reports whether reads of this kind bear on no verdict. They have a cap of their own, apart from LoadFactor.
+func (k Kind) forBulletins() bool { return k >= Patrol }
 
 // ReadID names a read until it is answered. It is then used again.
 type ReadID uint32
@@ -42,5 +47,5 @@ type Read struct {
 // Answer is what a read met.
 type Answer = exam.Answer
 
-// LoadFactor is how many reads of all kinds a provider may get in a slot, for each of its runs.
+// LoadFactor is how many challenges and exams' reads a provider may get in a slot, for each of its runs.
 const LoadFactor = exam.LoadFactor

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,7 +14,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
+	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -43,6 +46,10 @@ type Config struct {
 	Rerun func(context.Context, View, *job.Record) (job.Digest, error)
 	// Header, if not nil, returns that of an earlier verdict, for re-runs. It may block.
 	Header func(mesh.Epoch) (*verdict.Header, error)
+	// With Setup.Trials, Alarm sends a message to every peer's HearAlarms, and Found takes
+	// the changes in the auditor's findings. Neither may block. Both may keep their argument.
+	Alarm func(message []byte)
+	Found func(changes []bulletin.Entry)
 	// Trouble, if not nil, is told of each Crash, and of nil once a slot has been signed since.
 	Trouble func(error)
 	Log     *slog.Logger
@@ -69,6 +76,7 @@ type Seams struct {
 // methods are safe for concurrent use, and only Run blocks.
 type Runner struct {
 	config Config
+	found  map[mesh.ProviderID]bool // those with a finding; only Run uses it
 
 	mu    sync.Mutex
 	inbox []func(*Desk)
@@ -79,6 +87,10 @@ type Runner struct {
 	stats  Stats
 	since  time.Time // of the link
 	health link.Health
+
+	alarms    map[mesh.AuditorID][]trial.Alarm // that wait for the machine
+	list      bulletin.List                    // of the newest bulletin
+	listIsNew bool
 }
 
 // NewRunner returns a runner. Before Run, give it the latest verdict and every
@@ -91,7 +103,7 @@ func NewRunner(config Config) *Runner {
 	if config.Trouble == nil {
 		config.Trouble = func(error) {}
 	}
-	return &Runner{config: config, health: link.Health{Share: 1}}
+	return &Runner{config: config, found: map[mesh.ProviderID]bool{}, health: link.Health{Share: 1}}
 }
 
 // Hear takes each valid batch once: peers', and the auditor's own from its disk
@@ -164,6 +176,7 @@ func (r *Runner) exchange(m *Machine) {
 			d.Learn(table, state)
 		}
 	}
+	r.exchangeTrials(m, table)
 	// A backlog must not break the link, but all stored batches come before the first.
 	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < m.link.Tolerance()/2); inbox = inbox[1:] {
 		inbox[0](d)
@@ -189,6 +202,7 @@ func (r *Runner) Run(ctx context.Context) {
 		}
 		c.Log.Error("auditing crashed, and begins again in a slot; please report this", "cause", crash.Cause, "stack", string(crash.Stack))
 		c.Trouble(crash)
+		r.withdrawFindings()
 		c.Transport.Reset()
 		if r.rewind(); !wait.For(ctx, c.Genesis.Schedule.SlotLength()) {
 			return
@@ -220,6 +234,7 @@ func (r *Runner) rewind() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.table, r.inbox, r.since = r.latest, nil, time.Time{}
+	r.listIsNew = true
 	for _, b := range r.heard {
 		r.inbox = append(r.inbox, hearing(b))
 	}
@@ -231,7 +246,9 @@ const checksPerStep = 256
 // drive steps a new Machine until ctx ends. Start runs work on another goroutine.
 func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan<- *batch.Batch, crashed bool) {
 	c := &r.config
-	m, transport := NewMachine(c.Setup, c.Seams), c.Transport
+	setup := c.Setup
+	rand.Read(setup.Nonce[:])
+	m, transport := NewMachine(setup, c.Seams), c.Transport
 	m.stats = r.Stats()
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte) { m.Answer(c.Now(), id, outcome, data) }
 	checked := make(chan func(), checksPerStep)
@@ -257,6 +274,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 			})
 		}
 		transport.Begin(ctx, effects.Reads)
+		r.announce(effects)
 		for _, q := range effects.Jobs {
 			start(func() {
 				q.terms.header = c.Header

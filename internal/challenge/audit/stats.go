@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -33,6 +34,8 @@ type Stats struct {
 	Claims    uint64 `json:"claims"`
 	ShutOuts  uint64 `json:"shut_outs"`
 
+	Trials trial.Stats `json:"trials"`
+
 	// CutOff says that, as of its last slot, it fails to reach most providers while its peers reach them.
 	CutOff bool `json:"cut_off"`
 
@@ -49,12 +52,14 @@ type Reads struct {
 	Recheck   uint64 `json:"recheck"`
 	SpotCheck uint64 `json:"spot_check"`
 	Sweep     uint64 `json:"sweep"`
+	Patrol    uint64 `json:"patrol"`
+	Trial     uint64 `json:"trial"`
 }
 
-var kindNames = [...]string{"planned", "make_up", "contest", "follow_up", "recheck", "spot_check", "sweep"}
+var kindNames = [...]string{"planned", "make_up", "contest", "follow_up", "recheck", "spot_check", "sweep", "patrol", "trial"}
 
 func (r *Reads) of(k Kind) *uint64 {
-	return [...]*uint64{&r.Planned, &r.MakeUp, &r.Contest, &r.FollowUp, &r.Recheck, &r.SpotCheck, &r.Sweep}[k]
+	return [...]*uint64{&r.Planned, &r.MakeUp, &r.Contest, &r.FollowUp, &r.Recheck, &r.SpotCheck, &r.Sweep, &r.Patrol, &r.Trial}[k]
 }
 
 // All yields each kind's name in JSON, and its count.

@@ -1,0 +1,87 @@
+package audit
+
+import (
+	"github.com/auditmesh/auditmesh/internal/challenge/trial"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// maxWaitingAlarms is how many of a peer's alarms may wait for the machine before more are dropped.
+const maxWaitingAlarms = 1024
+
+// HearAlarms takes a message that a peer's Config.Alarm was given. It fails if that is malformed.
+func (r *Runner) HearAlarms(from mesh.AuditorID, message []byte) error {
+	alarms, err := trial.Decode(message)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.alarms == nil {
+		r.alarms = map[mesh.AuditorID][]trial.Alarm{}
+	}
+	if len(r.alarms[from]) < maxWaitingAlarms {
+		r.alarms[from] = append(r.alarms[from], alarms...)
+	}
+	return nil
+}
+
+// LearnBulletin takes the list of the newest certified bulletin.
+func (r *Runner) LearnBulletin(list bulletin.List) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.list, r.listIsNew = list, true
+}
+
+// exchangeTrials hands the trials what has come in. Table is nil unless there is a new verdict.
+func (r *Runner) exchangeTrials(m *Machine, table *verdict.Table) {
+	if m.patrol == nil {
+		return
+	}
+	r.mu.Lock()
+	alarms, list, listIsNew := r.alarms, r.list, r.listIsNew
+	r.alarms, r.listIsNew = nil, false
+	r.mu.Unlock()
+	m.stats.Trials = m.patrol.Stats()
+
+	if table != nil {
+		rows, err := table.ProviderRows()
+		m.note(err)
+		failed := make([]bool, len(rows))
+		for id := range rows {
+			failed[id] = rows[id].ProvenFailed()
+		}
+		m.patrol.LearnVerdict(failed)
+	}
+	if listIsNew {
+		m.patrol.LearnBulletin(list.Entries())
+	}
+	for from, heard := range alarms {
+		m.patrol.Hear(from, heard)
+	}
+}
+
+// announce passes on a step's alarms and findings.
+func (r *Runner) announce(effects *Effects) {
+	if len(effects.Alarms) > 0 {
+		r.config.Alarm(trial.Encode(effects.Alarms))
+	}
+	for _, e := range effects.Findings {
+		if r.found[e.Provider] = true; !e.Reason.Listed() {
+			delete(r.found, e.Provider)
+		}
+	}
+	if len(effects.Findings) > 0 {
+		r.config.Found(effects.Findings)
+	}
+}
+
+// withdrawFindings ends those of a Machine that has crashed.
+func (r *Runner) withdrawFindings() {
+	var withdrawn Effects
+	for p := range r.found {
+		withdrawn.Findings = append(withdrawn.Findings, bulletin.Entry{Provider: p})
+	}
+	r.announce(&withdrawn)
+}

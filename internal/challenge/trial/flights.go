@@ -1,0 +1,129 @@
+package trial
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// lateParts divides the time to answer. A read is late after one part, or after half as long
+	// again as its provider's slowest recent pass.
+	lateParts = 5
+	// slowUnits divides the time to answer into the units in which a pass's duration is kept.
+	slowUnits = 100
+)
+
+// A purpose is why a read is made. The provider cannot tell.
+type purpose uint8
+
+const (
+	none    purpose = iota
+	patrol          // a challenge, or a read in place of one
+	second          // straight after a patrol read that is late or has failed
+	alarmed         // a peer's alarm asked for it
+	routine         // one of a series, or one that renews a finding
+)
+
+// Read is a read under way.
+type Read struct {
+	Provider mesh.ProviderID
+	index    uint32
+}
+
+type flight struct {
+	provider mesh.ProviderID
+	purpose  purpose
+	late     bool
+	serial   uint64 // 0 once it has ended
+	began    instant
+}
+
+// flights are the reads under way.
+type flights struct {
+	all    []flight
+	free   []uint32
+	serial uint64
+	looks  []look // earliest first
+}
+
+// look is a time at which to see whether a read is late.
+type look struct {
+	at     instant
+	index  uint32
+	serial uint64
+}
+
+// Patrol notes that a challenge of p begins, or a read in place of one. Give its outcome to Ended.
+func (m *Machine) Patrol(now time.Time, p mesh.ProviderID) Read {
+	m.advance(now)
+	m.grow(int(p) + 1)
+	return m.launch(p, patrol)
+}
+
+func (m *Machine) launch(p mesh.ProviderID, why purpose) Read {
+	f, r := &m.flights, Read{Provider: p}
+	if last := len(f.free) - 1; last >= 0 {
+		r.index, f.free = f.free[last], f.free[:last]
+	} else {
+		r.index, f.all = uint32(len(f.all)), append(f.all, flight{})
+	}
+	f.serial++
+	f.all[r.index] = flight{provider: p, purpose: why, serial: f.serial, began: m.now}
+	f.looks = append(f.looks, look{m.now + m.answer/lateParts, r.index, f.serial})
+	return r
+}
+
+// Ended takes a read's outcome, once. Hold a failure back until the link around it is
+// judged, and give NotAsked if it does not count.
+func (m *Machine) Ended(now time.Time, r Read, outcome mesh.Outcome) {
+	m.advance(now)
+	f, p := m.flights.all[r.index], &m.providers[r.Provider]
+	m.flights.all[r.index].serial = 0
+	m.flights.free = append(m.flights.free, r.index)
+	if !p.audited() {
+		return
+	}
+	if outcome == mesh.Pass {
+		m.answered = max(m.answered, f.began)
+		took := min(m.now-f.began, m.answer) * slowUnits / m.answer
+		p.slow = max(uint8(took), p.slow-p.slow/8)
+	}
+	if p.watch == nil && !p.failed && !outcome.Failed() {
+		return
+	}
+	w := m.watch(r.Provider)
+	switch {
+	case outcome == mesh.Pass:
+		m.passed(w, &f)
+	case outcome.Failed():
+		m.failed(w, &f, outcome)
+	default:
+		m.voided(w, &f)
+	}
+	m.review(w)
+}
+
+// findLate acts on the reads that have become late, without waiting for them to fail.
+// A read is not late until a later one has passed, since the auditor's own line may be down.
+func (m *Machine) findLate() {
+	fs, seen := &m.flights, 0
+	for ; seen < len(fs.looks) && fs.looks[seen].at <= m.now; seen++ {
+		l := fs.looks[seen]
+		f := &fs.all[l.index]
+		if f.serial != l.serial {
+			continue
+		}
+		p := &m.providers[f.provider]
+		usual := m.answer * time.Duration(p.slow) / slowUnits
+		if m.now-f.began < usual*3/2 || m.answered < f.began {
+			fs.looks = append(fs.looks, look{m.now + m.answer/lateParts, l.index, l.serial})
+		} else if p.audited() {
+			f.late = true
+			w := m.watch(f.provider)
+			m.missed(w, f)
+			m.review(w)
+		}
+	}
+	fs.looks = fs.looks[:copy(fs.looks, fs.looks[seen:])]
+}

@@ -1,0 +1,65 @@
+package trial
+
+import (
+	"hash/fnv"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+)
+
+// HomeBytesPerSecond caps what the trial reads of all auditors together draw from one home.
+// It is 1.2 Mbit/s, which leaves a line of 2 Mbit/s room for challenges and for chance.
+const HomeBytesPerSecond = 150_000
+
+// What a provider sends for one read, with the packets' headers.
+const (
+	DaemonBytes = 3_000
+	StockBytes  = 22_000
+	TLSBytes    = 4_000 // more, for the handshake
+)
+
+// Provider is what trials need to know of one. The zero value is one that is not audited.
+type Provider struct {
+	// Home is the same for providers that share a line.
+	Home uint64
+	// Bytes is what it sends for one read.
+	Bytes uint32
+}
+
+func (p Provider) audited() bool { return p.Bytes > 0 }
+
+// At describes a listed provider. Providers share a home if their URLs have the same host.
+// Those of a test mesh on 127.0.0.1 or localhost have no line to share.
+func At(listed *catalog.Provider) Provider {
+	p, host := Provider{Bytes: DaemonBytes}, listed.URL
+	if listed.Kind == catalog.Stock {
+		p.Bytes = StockBytes
+	}
+	if u, err := url.Parse(listed.URL); err == nil {
+		if name := strings.TrimSuffix(strings.ToLower(u.Hostname()), "."); name != "127.0.0.1" && name != "localhost" {
+			host = name
+		}
+		if u.Scheme == "https" {
+			p.Bytes += TLSBytes
+		}
+	}
+	hash := fnv.New64a()
+	hash.Write([]byte(host))
+	p.Home = hash.Sum64()
+	return p
+}
+
+// home is when this auditor may next read from a home.
+type home struct {
+	free instant
+	// reserved keeps routine reads waiting for longer, so that an urgent one goes first.
+	reserved instant
+}
+
+// gap returns how long an auditor leaves a home alone after reading p. Every auditor does
+// the same, from a random moment, so together they keep to HomeBytesPerSecond.
+func (l *limits) gap(p Provider) time.Duration {
+	return time.Duration(l.auditors) * time.Duration(p.Bytes) * time.Second / HomeBytesPerSecond
+}

@@ -1,0 +1,93 @@
+package trial
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Terms are what an epoch's trials are held under.
+type Terms struct {
+	Roster []mesh.AuditorID // in rising order
+	Self   mesh.AuditorID
+	Answer time.Duration // the time to answer
+	Epoch  time.Duration
+	// Planned is how many challenges an auditor plans in the epoch.
+	Planned int
+	// Providers is by ID.
+	Providers []Provider
+}
+
+const (
+	// FindingLife is how long a finding can outlast the read that it rests on. It leaves half
+	// of promise 8's 30 minutes for peers and clients to learn that the finding has ended.
+	FindingLife = 15 * time.Minute
+	// renewAfter is when a listed provider that the patrol has not reached is read, to keep its finding alive.
+	renewAfter = 11 * time.Minute
+	// ReadsPerSecond caps the reads that a machine starts.
+	ReadsPerSecond = 500
+
+	// rationPercent of the plan is what all auditors' alarms together can cost each auditor.
+	rationPercent = 12
+	// rationEpochs is for how many epochs a ration can be saved up. Two thirds of the auditors
+	// can then pay for two trials of every provider at once.
+	rationEpochs = 3
+	// checkPercent of the plan is the most that an auditor spends on its own single drops.
+	checkPercent = 4
+
+	// A provider is flaky if it dropped one of its last readsPerDrop reads. With fullRoster auditors or more,
+	// that tells one that drops 10% while a third cover for it from one that drops 1% while they slander
+	// it. A smaller roster needs more drops, in as many more reads, from each auditor.
+	readsPerDrop = 16
+	fullRoster   = 256
+	mostDrops    = 4
+)
+
+// limits are the numbers that follow from the terms.
+type limits struct {
+	auditors, faulty int
+	answer, epoch    time.Duration
+	// minute is one minute, or a sixtieth of an epoch if that is less.
+	minute time.Duration
+	// A provider is flaky if it dropped so many of its last window reads.
+	drops, window        int
+	ration, check, start allowance
+}
+
+func newLimits(t *Terms) limits {
+	n := len(t.Roster)
+	l := limits{auditors: n, faulty: (n - 1) / 3, answer: t.Answer, epoch: t.Epoch, minute: min(time.Minute, t.Epoch/60)}
+	l.drops = min((fullRoster+n-1)/n, mostDrops)
+	l.window = l.drops * readsPerDrop
+
+	ration := max(float64(t.Planned)*rationPercent/100/float64(n), float64(l.window))
+	l.ration = allowance{rationEpochs * ration, ration / t.Epoch.Seconds()}
+	check := max(float64(t.Planned)*checkPercent/100, checkReads)
+	l.check = allowance{check, check / t.Epoch.Seconds()}
+	l.start = allowance{ReadsPerSecond / 4, ReadsPerSecond}
+	return l
+}
+
+// allowance is the size of a token bucket, in reads, and how fast it fills.
+type allowance struct{ size, perSecond float64 }
+
+// bucket is the state of a token bucket. The zero value is full.
+type bucket struct {
+	spent float64
+	at    instant
+}
+
+// left brings b up to date, and returns what it holds.
+func (a allowance) left(b *bucket, now instant) float64 {
+	b.spent, b.at = min(max(0, b.spent-(now-b.at).Seconds()*a.perSecond), a.size), now
+	return a.size - b.spent
+}
+
+// take removes reads from b, if that leaves the given share of its size.
+func (a allowance) take(b *bucket, now instant, reads int, keep float64) bool {
+	if a.left(b, now)-float64(reads) < keep*a.size {
+		return false
+	}
+	b.spent += float64(reads)
+	return true
+}

@@ -1,0 +1,226 @@
+// Package trial decides what one auditor says about each provider between verdicts:
+// nothing, or one of a bulletin's reasons. That is its finding.
+//
+// The hourly challenges double as a patrol. An auditor whose reads show that a provider has
+// stopped answering, drops reads, or answers again sends its peers an alarm. Each of them then
+// reads the provider too, which is a trial. A finding rests only on the auditor's own reads, so
+// a false alarm costs reads and nothing else. A ration for each peer bounds that cost.
+//
+// A Machine has no clock, socket or goroutine, and is not safe for concurrent use.
+// See "Alarms and trials" in docs/bulletins.md.
+package trial
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Effects is the work that one step leaves to its driver. It is valid until the next step.
+type Effects struct {
+	// Reads are to begin now. Give each one's outcome to Machine.Ended.
+	Reads []Read
+	// Alarms are to be sent to every peer, in one message.
+	Alarms []Alarm
+	// Findings are those that have changed, in order. The reason Unlisted withdraws one.
+	Findings []bulletin.Entry
+}
+
+// Stats describes a machine's work.
+type Stats struct {
+	// Providers by the present finding.
+	Down      int `json:"down"`
+	Flaky     int `json:"flaky"`
+	Answering int `json:"answering"`
+	// Ration is the share of its own ration that the auditor has left.
+	Ration float64 `json:"ration"`
+
+	Raised   uint64 `json:"alarms_raised"`
+	Heard    uint64 `json:"alarms_heard"`
+	Deferred uint64 `json:"alarms_deferred"` // heard, and started no trial because no ration paid for one
+	Trials   uint64 `json:"trials"`
+}
+
+// An instant is a time on the machine's own clock, which never goes back. Zero is long ago.
+type instant = time.Duration
+
+const (
+	origin instant = 1000 * time.Hour
+	never  instant = 1 << 62
+)
+
+// Machine is one auditor's alarms, trials and findings.
+type Machine struct {
+	rand  *rand.Rand
+	wall  time.Time // the latest that the driver gave
+	now   instant
+	swept instant
+	aged  instant
+	stats Stats
+
+	limits
+	roster    []mesh.AuditorID
+	self      int // seat
+	providers []provider
+
+	flights  flights
+	answered instant // when the latest read that passed began
+
+	timers   timers
+	seconds  []*watch // whose second read is due
+	turns    turns    // whose read for an alarm is due
+	routines []*watch // whose routine read is due
+	homes    map[uint64]home
+	starts   bucket // for all of the machine's reads
+	checks   bucket // for the reads that follow a single drop
+	rations  []bucket
+	tallies  map[subject]*tally
+	unsent   []Alarm
+	sent     instant
+	findings []bulletin.Entry
+	out      Effects
+}
+
+// provider is what is kept about every provider.
+type provider struct {
+	Provider
+	failed bool            // by the newest verdict
+	listed bulletin.Reason // in the newest bulletin
+	slow   uint8           // its slowest recent pass, in slowUnits of the time to answer
+	trials uint8           // halved in each epoch
+	watch  *watch          // nil while nothing is amiss
+}
+
+// New returns a machine that does nothing until Follow. Nobody else may be able to predict r.
+func New(r *rand.Rand) *Machine {
+	return &Machine{rand: r, now: origin, swept: origin, aged: origin, homes: map[uint64]home{}, tallies: map[subject]*tally{}}
+}
+
+// Follow sets the terms. Call it at least when an epoch begins.
+func (m *Machine) Follow(t Terms) {
+	m.limits = newLimits(&t)
+	if !slices.Equal(m.roster, t.Roster) {
+		rations := make([]bucket, len(t.Roster))
+		for seat, id := range t.Roster {
+			if old, stays := slices.BinarySearch(m.roster, id); stays {
+				rations[seat] = m.rations[old]
+			}
+		}
+		m.roster, m.rations = t.Roster, rations
+		clear(m.tallies)
+	}
+	m.self, _ = slices.BinarySearch(t.Roster, t.Self)
+	m.grow(len(t.Providers))
+	for id := range m.providers {
+		var next Provider
+		if id < len(t.Providers) {
+			next = t.Providers[id]
+		}
+		p := &m.providers[id]
+		wasAudited := p.audited()
+		if p.Provider = next; wasAudited != p.audited() && (p.watch != nil || p.listed.Listed()) {
+			m.reconsider(mesh.ProviderID(id))
+		}
+	}
+}
+
+func (m *Machine) grow(providers int) {
+	if more := providers - len(m.providers); more > 0 {
+		m.providers = append(m.providers, make([]provider, more)...)
+	}
+}
+
+// LearnVerdict takes, for each provider, whether the newest verdict failed it beyond dispute.
+func (m *Machine) LearnVerdict(failed []bool) {
+	m.grow(len(failed))
+	for id := range failed {
+		if p := &m.providers[id]; p.failed != failed[id] {
+			if p.failed = failed[id]; p.watch != nil {
+				m.reconsider(mesh.ProviderID(id))
+			}
+		}
+	}
+}
+
+// LearnBulletin takes the entries of the newest certified bulletin, in rising order of provider.
+func (m *Machine) LearnBulletin(entries []bulletin.Entry) {
+	if len(entries) > 0 {
+		m.grow(int(entries[len(entries)-1].Provider) + 1)
+	}
+	for id := range m.providers {
+		reason := bulletin.Unlisted
+		if len(entries) > 0 && int(entries[0].Provider) == id {
+			reason, entries = entries[0].Reason, entries[1:]
+		}
+		if p := &m.providers[id]; p.listed != reason {
+			p.listed = reason
+			for _, r := range [...]bulletin.Reason{bulletin.Down, bulletin.Flaky, bulletin.Answering} {
+				delete(m.tallies, subject{mesh.ProviderID(id), r})
+			}
+			m.reconsider(mesh.ProviderID(id))
+		}
+	}
+}
+
+// Step does what is due. It starts at most room reads, and asks admit about each. A read that is
+// refused is put off. Call Step several times in a time to answer, even while no read can be made.
+func (m *Machine) Step(now time.Time, room int, admit func() bool) *Effects {
+	m.advance(now)
+	m.out = Effects{Reads: m.out.Reads[:0]}
+	if len(m.roster) == 0 {
+		return &m.out
+	}
+	m.findLate()
+	m.wake()
+	m.startReads(room, admit)
+	m.sweep()
+	if len(m.unsent) > 0 && m.now-m.sent >= m.answer/MessagesPerAnswer {
+		n := min(len(m.unsent), maxAlarms)
+		m.out.Alarms, m.unsent, m.sent = m.unsent[:n:n], m.unsent[n:], m.now
+	}
+	m.out.Findings, m.findings = m.findings, nil
+	return &m.out
+}
+
+// advance moves the machine's clock. A wall clock that goes back must not prolong a finding.
+func (m *Machine) advance(now time.Time) {
+	if now = now.Round(0); !m.wall.IsZero() {
+		m.now += min(max(0, now.Sub(m.wall)), origin)
+	}
+	m.wall = now
+}
+
+// sweep forgets what is out of date.
+func (m *Machine) sweep() {
+	if m.now-m.swept < m.minute {
+		return
+	}
+	m.swept = m.now
+	maps.DeleteFunc(m.homes, func(_ uint64, h home) bool { return max(h.free, h.reserved) <= m.now })
+	maps.DeleteFunc(m.tallies, func(_ subject, t *tally) bool { return t.opened+m.epoch <= m.now })
+	if m.now-m.aged >= m.epoch {
+		m.aged = m.now
+		for id := range m.providers {
+			m.providers[id].trials /= 2
+		}
+	}
+}
+
+// Stats returns the present findings, and the counts so far.
+func (m *Machine) Stats() Stats {
+	s := m.stats
+	if s.Ration = 1; len(m.rations) > 0 {
+		s.Ration = m.ration.left(&m.rations[m.self], m.now) / m.ration.size
+	}
+	return s
+}
+
+func (s *Stats) count(r bulletin.Reason, by int) {
+	if r.Listed() {
+		*[...]*int{bulletin.Down: &s.Down, bulletin.Flaky: &s.Flaky, bulletin.Answering: &s.Answering}[r] += by
+	}
+}

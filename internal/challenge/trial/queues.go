@@ -1,0 +1,74 @@
+package trial
+
+import "container/heap"
+
+// timers is a heap of watches by the time at which each is to be reviewed.
+type timers []*watch
+
+// set moves a watch's timer. A time of never removes it.
+func (t *timers) set(w *watch, at instant) {
+	switch w.wake = at; {
+	case w.index >= 0 && at == never:
+		heap.Remove(t, w.index)
+	case w.index >= 0:
+		heap.Fix(t, w.index)
+	case at != never:
+		heap.Push(t, w)
+	}
+}
+
+func (t timers) Len() int { return len(t) }
+
+// Less puts first, of the machines that wait for one home, the one that was read longest ago.
+func (t timers) Less(i, j int) bool {
+	return t[i].wake < t[j].wake || t[i].wake == t[j].wake && t[i].last < t[j].last
+}
+
+func (t timers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].index, t[j].index = i, j
+}
+
+func (t *timers) Push(w any) {
+	w.(*watch).index = len(*t)
+	*t = append(*t, w.(*watch))
+}
+
+func (t *timers) Pop() any {
+	last := len(*t) - 1
+	w := (*t)[last]
+	w.index, (*t)[last] = -1, nil
+	*t = (*t)[:last]
+	return w
+}
+
+// turns is a queue for each seat, served round robin.
+type turns struct {
+	queues map[int][]*watch
+	order  []int // the seats whose queues are not empty
+}
+
+func (t *turns) push(seat int, w *watch) {
+	if t.queues == nil {
+		t.queues = map[int][]*watch{}
+	}
+	if len(t.queues[seat]) == 0 {
+		t.order = append(t.order, seat)
+	}
+	t.queues[seat] = append(t.queues[seat], w)
+}
+
+// pop returns nil if all queues are empty.
+func (t *turns) pop() *watch {
+	if len(t.order) == 0 {
+		return nil
+	}
+	seat, queue := t.order[0], t.queues[t.order[0]]
+	t.order = t.order[1:]
+	if len(queue) == 1 {
+		delete(t.queues, seat)
+	} else {
+		t.queues[seat], t.order = queue[1:], append(t.order, seat)
+	}
+	return queue[0]
+}

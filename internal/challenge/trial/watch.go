@@ -1,0 +1,261 @@
+package trial
+
+import (
+	"math/bits"
+
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// After a single drop the auditor checks the provider by itself, with up to checkReads reads. It raises
+	// an alarm at checkDrops more drops, and gives up halfway if there is none.
+	checkReads = 20
+	checkDrops = 3
+
+	// An auditor whose reads disagree with the bulletin reads again, up to retries times. It
+	// first waits retryAnswers times to answer, in which the bulletin usually catches up.
+	retries      = 3
+	retryAnswers = 6
+
+	// A provider that returns from its second suspension stays accused for a minute. The time doubles with
+	// each further one, up to mostReturns. They are forgotten after calmMinutes without one.
+	mostReturns = 5
+	calmMinutes = 120
+)
+
+// watch is what is kept about a provider with which something is amiss.
+// The times of reads are when they began, since a failure is known later than a pass.
+type watch struct {
+	id    mesh.ProviderID
+	found bulletin.Reason
+
+	passed, failed instant // the latest of each
+	missed         instant // the latest read that was late or failed
+	down           bool    // by this auditor's own reads
+
+	drops uint64 // a bit for each of the latest reads, set if it was dropped under suspicion
+	check struct{ left, drops int }
+
+	returns   int // from suspensions, lately
+	returned  instant
+	heldUntil instant // it stays accused until then, although it answers
+
+	// The reads to come.
+	second  bool
+	tried   instant // when an alarm last said that it had gone or come back
+	trialAt instant // when to read for that alarm; 0 if there is none
+	askers  []int   // the seats in whose turns that read may be made
+	series  int     // reads left in a trial for dropping
+	retries int
+	last    instant // what the next routine read is timed from
+	waits   instant // no read begins before then
+
+	wake   instant
+	index  int     // in the timers, or -1
+	queued purpose // of the read that is due and waits in a queue
+}
+
+// watch returns p's watch, and makes one if need be. The caller must review it.
+func (m *Machine) watch(p mesh.ProviderID) *watch {
+	if m.providers[p].watch == nil {
+		m.providers[p].watch = &watch{id: p, index: -1, last: m.now}
+	}
+	return m.providers[p].watch
+}
+
+// seemsUp reports whether the verdict and the bulletin say that p answers.
+func (p *provider) seemsUp() bool {
+	if p.failed {
+		return p.listed == bulletin.Answering
+	}
+	return p.listed != bulletin.Down
+}
+
+func (p *provider) suspended() bool { return p.listed == bulletin.Down || p.listed == bulletin.Flaky }
+
+// missed takes a read that is late, or has failed sooner. Two in a row raise an alarm.
+func (m *Machine) missed(w *watch, f *flight) {
+	if f.began < w.passed {
+		return
+	}
+	p, twice := &m.providers[w.id], w.down || w.missed > w.passed
+	w.missed = max(w.missed, f.began)
+	switch news := p.seemsUp() && p.listed != bulletin.Flaky || m.now < w.heldUntil; {
+	case !news || f.purpose == alarmed:
+	case twice:
+		m.raise(w, bulletin.Down, w.tried > w.passed)
+	case f.purpose == patrol:
+		w.second = true
+	}
+}
+
+// failed takes a failure under a proven link. One alone shows a provider to be down only if
+// somebody else says so too: an alarm, the bulletin or the verdict.
+func (m *Machine) failed(w *watch, f *flight, outcome mesh.Outcome) {
+	if !f.late {
+		m.missed(w, f)
+	}
+	p := &m.providers[w.id]
+	if f.began >= w.passed && !w.down && (w.failed > w.passed || f.purpose == alarmed || !p.seemsUp()) {
+		m.turn(w, true)
+	}
+	w.failed, w.last = max(w.failed, f.began), max(w.last, f.began)
+
+	// Bad data is no drop. It shows a lost copy, which claims deal with.
+	if outcome != mesh.NoAnswer || p.failed {
+		return
+	}
+	w.drops <<= 1
+	if w.series > 0 || w.check.left > 0 || p.listed == bulletin.Flaky {
+		w.drops |= 1
+	} else if f.purpose == patrol && !w.down && m.check.take(&m.checks, m.now, checkReads/2, 0) {
+		w.check.left, w.check.drops = checkReads/2, 0
+		return
+	}
+	m.counted(w, true)
+}
+
+// passed takes a verified answer. It counts whatever the link's state, since it accuses nobody.
+func (m *Machine) passed(w *watch, f *flight) {
+	p := &m.providers[w.id]
+	w.passed, w.last = max(w.passed, f.began), max(w.last, f.began)
+	w.drops <<= 1
+	if f.began >= w.missed {
+		w.second = false
+	}
+	back := w.down && f.began > w.failed
+	if back {
+		m.turn(w, false)
+	}
+	if back && p.listed == bulletin.Down {
+		m.hold(w)
+	}
+	if !w.down && !p.seemsUp() && f.purpose == patrol && (back || m.now >= w.heldUntil+m.answer) {
+		m.raise(w, bulletin.Answering, !back || w.tried > w.failed)
+	}
+	m.counted(w, false)
+}
+
+// voided takes a read that does not count. A trial's is made again.
+func (m *Machine) voided(w *watch, f *flight) {
+	if w.missed == f.began {
+		w.missed = 0
+	}
+	if f.purpose == alarmed && w.trialAt == 0 && m.now < w.tried+FindingLife {
+		m.open(w, m.self)
+		w.waits = max(w.waits, f.began+m.answer)
+	}
+}
+
+// counted advances a trial for dropping, or the auditor's own check, by one read.
+func (m *Machine) counted(w *watch, dropped bool) {
+	w.series = max(0, w.series-1)
+	c := &w.check
+	if c.left == 0 {
+		return
+	}
+	c.left--
+	if dropped {
+		if c.drops++; c.drops == 1 && m.check.take(&m.checks, m.now, checkReads/2, 0) {
+			c.left += checkReads / 2
+		}
+	}
+	// Drops with no pass between them are an outage.
+	if c.drops >= checkDrops && !w.down {
+		c.left = 0
+		m.raise(w, bulletin.Flaky, false)
+	}
+}
+
+// turn notes that a provider has gone down, or come back. That answers any alarm about it.
+func (m *Machine) turn(w *watch, down bool) {
+	w.down, w.heldUntil, w.retries = down, 0, retries
+	w.trialAt, w.askers = 0, nil
+}
+
+// hold keeps a provider accused that has come back from one suspension soon after another.
+func (m *Machine) hold(w *watch) {
+	if m.now-w.returned > calmMinutes*m.minute {
+		w.returns = 0
+	}
+	w.returns, w.returned = min(w.returns+1, mostReturns), m.now
+	if w.returns > 1 {
+		w.heldUntil = m.now + m.minute<<(w.returns-2)
+	}
+}
+
+// reconsider acts on a change in what the catalog, the verdict or the bulletin says of a provider.
+// If the auditor's own reads have not shown the same, as after a restart, it reads the provider.
+func (m *Machine) reconsider(id mesh.ProviderID) {
+	p, w := &m.providers[id], m.watch(id)
+	if p.failed || p.listed == bulletin.Down && w.down {
+		w.series, w.check.left, w.drops = 0, 0, 0
+	}
+	w.retries = retries
+	switch {
+	case !p.audited():
+	case p.listed == bulletin.Flaky && !p.failed:
+		if w.passed == 0 && w.failed == 0 {
+			m.openSeries(w)
+		}
+	case w.down == p.seemsUp() && w.missed <= max(w.passed, w.failed), p.listed == bulletin.Answering && w.passed == 0:
+		m.open(w, m.self)
+	}
+	m.review(w)
+}
+
+// finding returns what the auditor says of a provider now, and until when at the latest.
+func (m *Machine) finding(w *watch) (bulletin.Reason, instant) {
+	p, ends := &m.providers[w.id], w.failed+FindingLife
+	switch {
+	case !p.audited():
+	case p.failed:
+		if !w.down && m.now < w.passed+FindingLife {
+			return bulletin.Answering, w.passed + FindingLife
+		}
+	case m.now >= ends:
+	case w.down:
+		return bulletin.Down, ends
+	case m.now < w.heldUntil:
+		return bulletin.Down, min(ends, w.heldUntil)
+	case bits.OnesCount64(w.drops<<(64-m.window)) >= m.drops:
+		return bulletin.Flaky, ends
+	}
+	return bulletin.Unlisted, never
+}
+
+// review publishes a change of finding, and sets the watch's timer. It drops a watch that has no more use.
+func (m *Machine) review(w *watch) {
+	p := &m.providers[w.id]
+	if m.now >= w.failed+FindingLife {
+		w.down, w.drops = false, 0
+	}
+	found, wake := m.finding(w)
+	if found != w.found {
+		m.stats.count(w.found, -1)
+		m.stats.count(found, 1)
+		w.found = found
+		m.findings = append(m.findings, bulletin.Entry{Provider: w.id, Reason: found})
+	}
+	why, due := m.next(w)
+	if why != w.queued || due > m.now {
+		w.queued = none
+		wake = min(wake, due)
+	}
+	keep := w.returned + calmMinutes*m.minute
+	if w.missed > w.passed || w.down {
+		keep = max(keep, max(w.missed, w.failed)+FindingLife)
+	} else {
+		keep = max(keep, w.missed+retryAnswers*m.answer) // a late read may yet fail
+	}
+	switch {
+	case !p.audited() || wake == never && due == never && keep <= m.now:
+		m.timers.set(w, never)
+		p.watch, w.queued = nil, none
+	case keep > m.now:
+		m.timers.set(w, min(wake, keep))
+	default:
+		m.timers.set(w, wake)
+	}
+}
