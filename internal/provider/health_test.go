@@ -204,6 +204,7 @@ func TestMetricsShowTheProvidersOwnStanding(t *testing.T) {
 			t.Errorf("metrics lack %s", want)
 		}
 	}
+	d.newScrubber() // a running daemon has one, and its metrics
 	alerts, err := os.ReadFile("../../deploy/alerts.yaml")
 	_, ours, found := strings.Cut(string(alerts), "- name: auditmesh-provider")
 	if !found {
