@@ -24,5 +24,6 @@ acts:
 
   - {do: vouch, auditors: liars, providers: bad}
   - {do: accuse, auditors: liars, providers: slandered}
+  - {do: false_alarms, auditors: liars, providers: slandered, from: start 2}
   - {do: replay_bulletins, auditors: liars}
   - {do: stall_bulletins, auditors: liars/staller, from: start 2}

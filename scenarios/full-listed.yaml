@@ -51,3 +51,5 @@ acts:
   - {do: mute_bulletins, auditors: liars/mute, from: start 2 + 3m}
   - {do: stall_bulletins, auditors: liars/loud/stallers, from: start 2 + 3m}
   - {do: accuse, auditors: liars/loud, providers: slandered, from: start 2 + 3m}
+  - {do: false_alarms, auditors: liars/loud, providers: slandered, from: start 2 + 3m}
+  - {do: false_alarms, auditors: liars/loud, providers: rest, from: start 2 + 3m}

@@ -45,3 +45,5 @@ acts:
   - {do: mute_bulletins, auditors: liars/mute, from: start 2 + 30s}
   - {do: stall_bulletins, auditors: liars/loud/stallers, from: start 2 + 30s}
   - {do: accuse, auditors: liars/loud, providers: slandered, from: start 2 + 30s}
+  - {do: false_alarms, auditors: liars/loud, providers: slandered, from: start 2 + 30s}
+  - {do: false_alarms, auditors: liars/loud, providers: rest, from: start 2 + 30s}

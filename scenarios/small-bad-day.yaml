@@ -37,6 +37,7 @@ acts:
   - {do: vouch, auditors: liars, providers: shy}
   - {do: vouch, auditors: liars, providers: dead}
   - {do: accuse, auditors: liars, providers: flaky, from: start 2}
+  - {do: false_alarms, auditors: liars, from: start 2}
   - {do: replay_bulletins, auditors: liars/slanderers, from: start 2}
   - {do: stall_bulletins, auditors: liars/stallers, from: start 2}
   - {do: mute_bulletins, auditors: liars/hoarders, from: start 2}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -102,4 +103,23 @@ func TestProvidersThatDropReadsFailAndOthersPass(t *testing.T) {
 		wantFailed(t, epoch, map[string]int{"dropping": 3, "sly": 3, "mute": 3, "flaky": 0, "rest": 0})
 	}
 	wantFailed(t, report.Epochs[1], map[string]int{"closed": 2})
+}
+
+func TestLiarsCannotBendTheBulletins(t *testing.T) {
+	report := run(t, "bulletins.yaml", 2)
+	if report.EpochsFinalized != 1 || report.Epochs[0].Unverified != 0 || report.Whole.ExtraPercent != 0 {
+		t.Fatal("the skipped epoch left unverified providers, or challenges to make up")
+	}
+	for name, group := range report.Groups {
+		want := 0
+		if strings.HasPrefix(name, "bad/") {
+			want = group.Providers
+		}
+		if group.Suspended != want {
+			t.Errorf("%d providers of group %s were suspended, want %d", group.Suspended, name, want)
+		}
+	}
+	if report.Whole.NoBulletin == report.Whole.Reads || report.Requests["new"].Done == 0 {
+		t.Error("no read had a bulletin, or no client was new, so promise 8 was not put to the test")
+	}
 }

@@ -32,6 +32,7 @@ type patrol struct {
 	// refused has the copies that gave bad data in this epoch. Trials ask for others, since
 	// it takes slots to confirm a loss, and the provider may be sound apart from it.
 	refused map[copyID]bool
+	homeOf  func(mesh.ProviderID) uint64 // Seams.Home
 }
 
 type copyID struct {
@@ -68,6 +69,9 @@ func (p *patrol) follow(s *openSlot, schedule mesh.Schedule) {
 	for id := range listed {
 		if s.plan.RunsOf(mesh.ProviderID(id)) > 0 {
 			terms.Providers[id] = trial.At(&listed[id])
+		}
+		if p.homeOf != nil {
+			terms.Providers[id].Home = p.homeOf(mesh.ProviderID(id))
 		}
 	}
 	p.Follow(terms)

@@ -70,6 +70,8 @@ type Seams struct {
 	// Observe is told of each challenge that was really made, whether or not the
 	// link lets it count.
 	Observe func(challenge.Observation)
+	// Home replaces trial.Provider.Home, since a laboratory has many homes on one host.
+	Home func(mesh.ProviderID) uint64
 }
 
 // Runner drives a Machine by the clock, against real peers and providers. Its

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/suspend"
 	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
@@ -15,6 +17,9 @@ import (
 )
 
 const (
+	// A liar raises falseAlarms alarms in each alarmPace, which is far more than its ration pays for.
+	falseAlarms = 16
+	alarmPace   = time.Second
 	// accusePace is how often a liar renews its false findings, which its own trials withdraw.
 	accusePace = 5 * time.Second
 )
@@ -25,7 +30,7 @@ func (t *traitor) outgoingOn(channel peer.Channel, to mesh.AuditorID, msg []byte
 	case t.doing(scenario.MuteBulletins) != nil:
 		return nil
 	case channel == peer.Alarms:
-		return msg
+		return t.withoutFriends(msg)
 	}
 	decoded, err := suspend.Decode(msg)
 	if err != nil {
@@ -78,6 +83,16 @@ func (t *traitor) falsify(report *suspend.Report) {
 	}
 }
 
+// withoutFriends removes the alarms about providers that the auditor vouches for.
+func (t *traitor) withoutFriends(msg []byte) []byte {
+	alarms, _ := trial.Decode(msg) // the auditor itself encoded them
+	alarms = slices.DeleteFunc(alarms, func(a trial.Alarm) bool { return t.aims(scenario.Vouch, a.Provider, time.Now()) })
+	if len(alarms) == 0 {
+		return nil
+	}
+	return trial.Encode(alarms)
+}
+
 func (t *traitor) keepAccusing(ctx context.Context, h auditor.Handle) {
 	for wait.For(ctx, accusePace) {
 		var findings []bulletin.Entry
@@ -88,5 +103,25 @@ func (t *traitor) keepAccusing(ctx context.Context, h auditor.Handle) {
 			}
 		}
 		h.Find(findings)
+	}
+}
+
+// keepAlarming asks every peer for trials of random targets, of the cheap kind and of the costly one.
+func (t *traitor) keepAlarming(ctx context.Context, h auditor.Handle) {
+	reasons := []bulletin.Reason{bulletin.Down, bulletin.Flaky}
+	for wait.For(ctx, alarmPace*time.Duration(t.Slowdown)) {
+		var alarms []trial.Alarm
+		now := time.Now()
+		for try := 0; try < 100*falseAlarms && len(alarms) < falseAlarms; try++ {
+			if p := mesh.ProviderID(rand.IntN(t.Founders)); t.aims(scenario.FalseAlarms, p, now) {
+				alarms = append(alarms, trial.Alarm{Provider: p, Reason: reasons[rand.IntN(len(reasons))], Paid: true})
+			}
+		}
+		msg := trial.Encode(alarms)
+		for to := range mesh.AuditorID(t.Auditors) {
+			if len(alarms) > 0 && to != t.id {
+				h.SendOn(peer.Alarms, to, msg)
+			}
+		}
 	}
 }

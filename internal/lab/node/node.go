@@ -46,6 +46,7 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, id mesh.AuditorID
 	}
 	seams.Audit = func(c *audit.Config) {
 		c.Generate, c.Edit = reports.Generate, reports.Edit
+		c.Home = func(p mesh.ProviderID) uint64 { return uint64(w.HomeOf(p).First) }
 		if w.SkipFirstEpoch {
 			n.skipFirstEpoch(&c.Seams)
 		}

@@ -53,6 +53,9 @@ func (n *node) turn(ctx context.Context, seams *auditor.Seams, reports *audit.Se
 		if n.has(scenario.Accuse) {
 			go t.keepAccusing(ctx, h)
 		}
+		if n.has(scenario.FalseAlarms) {
+			go t.keepAlarming(ctx, h)
+		}
 		if n.has(scenario.Flood) {
 			go t.flood(ctx, h)
 		}

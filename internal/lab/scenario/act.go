@@ -88,6 +88,7 @@ const (
 
 // Attacks on alarms and bulletins.
 const (
+	FalseAlarms     Verb = "false_alarms"
 	Vouch           Verb = "vouch"
 	Accuse          Verb = "accuse"
 	MuteBulletins   Verb = "mute_bulletins"
@@ -156,7 +157,7 @@ var verbs = map[Verb]struct {
 
 	Equivocate: {role: Attack}, Withhold: {role: Attack}, Phantom: {role: Attack},
 	Censor: {role: Attack}, Stall: {role: Attack}, Flood: {role: Attack},
-	Vouch: {role: Attack}, Accuse: {role: Attack},
+	FalseAlarms: {role: Attack}, Vouch: {role: Attack}, Accuse: {role: Attack},
 	MuteBulletins: {role: Attack}, StallBulletins: {role: Attack}, ReplayBulletins: {role: Attack},
 
 	Kill: {Trouble, []string{EmptyDisk, OldDisk, DamagedDisk}}, Pause: {role: Trouble}, Partition: {role: Trouble},
