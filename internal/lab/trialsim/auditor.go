@@ -1,0 +1,83 @@
+package trialsim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/challenge/trial"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// The link's proof, as package link gives it with 300 auditors. A failure counts once the
+// first round of pings that is sent pingAfter the read's beginning has been answered and judged.
+const (
+	pingBeat   = 2500 * time.Millisecond
+	pingAfter  = 4 * time.Second
+	pingJudged = 300 * time.Millisecond
+)
+
+const (
+	readsPerStep = 64  // as in package audit
+	horizon      = 128 // in ticks; no outcome is later
+)
+
+// auditor is an honest one.
+type auditor struct {
+	*trial.Machine
+	world    *World
+	id       mesh.AuditorID
+	rand     *rand.Rand
+	phase    time.Duration     // of its pings
+	round    []mesh.ProviderID // the slot's challenges, in order
+	made     int               // challenges since the start
+	outcomes [horizon][]outcome
+	effects  trial.Effects
+}
+
+type outcome struct {
+	trial.Read
+	mesh.Outcome
+}
+
+func newAuditor(w *World, terms trial.Terms) *auditor {
+	r := rand.New(rand.NewPCG(w.Seed, 1+uint64(terms.Self)))
+	a := &auditor{Machine: trial.New(r), world: w, id: terms.Self, rand: r, phase: time.Duration(r.Int64N(int64(pingBeat)))}
+	a.Follow(terms)
+	for run := range len(w.Providers) * w.runs() {
+		a.round = append(a.round, mesh.ProviderID(run/w.runs()))
+	}
+	return a
+}
+
+func (a *auditor) step(messages []message) {
+	now, due := time.Unix(0, 0).Add(a.world.Now), &a.outcomes[a.world.Now/tick%horizon]
+	for _, o := range *due {
+		a.Ended(now, o.Read, o.Outcome)
+	}
+	*due = (*due)[:0]
+	for ; a.made < len(a.round)*int(a.world.Now/tick)/int(slot/tick); a.made++ {
+		rest := a.round[a.made%len(a.round):]
+		next := a.rand.IntN(len(rest))
+		rest[0], rest[next] = rest[next], rest[0]
+		a.read(a.Patrol(now, rest[0]))
+	}
+	for _, m := range messages {
+		if int(a.id)-a.world.Liars < m.reach {
+			a.Hear(m.from, m.alarms)
+		}
+	}
+	a.effects = *a.Step(now, readsPerStep, func() bool { return true })
+	for _, r := range a.effects.Reads {
+		a.read(r)
+	}
+}
+
+func (a *auditor) read(r trial.Read) {
+	now, met := a.world.Now, mesh.Pass
+	answered, took := a.reply(r.Provider)
+	if !answered {
+		met, took = mesh.NoAnswer, max(answer, pingAfter+pingBeat-(now+pingAfter+a.phase)%pingBeat+pingJudged)+tick
+	}
+	due := &a.outcomes[(now+took)/tick%horizon]
+	*due = append(*due, outcome{r, met})
+}
