@@ -49,12 +49,16 @@ func (m *Machine) note(s subject, seat int) int {
 	return int(t.seats.Set(uint(seat)).Count())
 }
 
-// cost returns how many reads an alarm asks of each auditor.
-func (m *Machine) cost(reason bulletin.Reason) int {
-	if reason == bulletin.Flaky {
-		return m.window
+// ration is what one auditor may still ask of the others. Each keeps every seat's, its own included.
+type ration struct{ reads, series bucket }
+
+// pay charges a seat for a trial, if that leaves the given share of its ration.
+func (m *Machine) pay(seat int, reason bulletin.Reason, keep float64) bool {
+	r := &m.rations[seat]
+	if reason != bulletin.Flaky {
+		return m.ration.take(&r.reads, m.now, 1, keep)
 	}
-	return 1
+	return m.series.left(&r.series, m.now) >= 1 && m.ration.take(&r.reads, m.now, m.window, keep) && m.series.take(&r.series, m.now, 1, 0)
 }
 
 // raise sends an alarm. Repeat says that another auditor has already sent it.
@@ -66,8 +70,10 @@ func (m *Machine) raise(w *watch, reason bulletin.Reason, repeat bool) {
 	k := float64(p.trials)
 	if repeat {
 		k += repeatTrials
+	} else if reason == bulletin.Flaky { // these cost much, so they leave half of the ration to the others
+		k = halfKept + float64(p.series)*readsPerDrop
 	}
-	paid := m.ration.take(&m.rations[m.self], m.now, m.cost(reason), k/(k+halfKept))
+	paid := m.pay(m.self, reason, k/(k+halfKept))
 	m.stats.Raised++
 	m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Paid: paid})
 	if paid && !repeat {
@@ -78,11 +84,12 @@ func (m *Machine) raise(w *watch, reason bulletin.Reason, repeat bool) {
 // begin notes that a trial has started.
 func (m *Machine) begin(w *watch, reason bulletin.Reason) {
 	p := &m.providers[w.id]
-	p.trials = min(p.trials, math.MaxUint8-1) + 1
 	m.stats.Trials++
 	if reason == bulletin.Flaky {
+		p.series = min(p.series, math.MaxUint8-1) + 1
 		m.openSeries(w)
 	} else {
+		p.trials = min(p.trials, math.MaxUint8-1) + 1
 		w.tried = m.now
 	}
 }
@@ -105,7 +112,7 @@ func (m *Machine) Hear(from mesh.AuditorID, alarms []Alarm) {
 		}
 		w := m.providers[a.Provider].watch
 		if underWay := a.Reason != bulletin.Flaky && w != nil && w.trialAt != 0; !underWay {
-			if count%(m.faulty+1) != 0 && (!a.Paid || !m.ration.take(&m.rations[seat], m.now, m.cost(a.Reason), 0)) {
+			if count%(m.faulty+1) != 0 && (!a.Paid || !m.pay(seat, a.Reason, 0)) {
 				m.stats.Deferred++
 				continue
 			}
@@ -130,11 +137,11 @@ func (m *Machine) isNews(a Alarm) bool {
 	}
 	switch a.Reason {
 	case bulletin.Down: // a trial's read that is already late needs no other
-		return !w.down && (w.tried <= w.passed || w.missed < w.tried) && (!p.failed || w.found == bulletin.Answering)
+		return w.up(p) && (w.tried <= w.passed || w.missed < w.tried)
 	case bulletin.Flaky:
 		return w.series == 0 && !p.failed && !p.suspended()
 	case bulletin.Answering:
-		return w.down || p.failed && w.found != bulletin.Answering
+		return !w.up(p)
 	}
 	return false
 }

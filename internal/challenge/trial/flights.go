@@ -37,6 +37,9 @@ type flight struct {
 	late     bool
 	serial   uint64 // 0 once it has ended
 	began    instant
+	// For an alarm: the seat that raised it, and what the auditor thought of the provider until this read.
+	asker int
+	wasUp bool
 }
 
 // flights are the reads under way.
@@ -58,18 +61,19 @@ type look struct {
 func (m *Machine) Patrol(now time.Time, p mesh.ProviderID) Read {
 	m.advance(now)
 	m.grow(int(p) + 1)
-	return m.launch(p, patrol)
+	return m.launch(flight{provider: p, purpose: patrol})
 }
 
-func (m *Machine) launch(p mesh.ProviderID, why purpose) Read {
-	f, r := &m.flights, Read{Provider: p}
+func (m *Machine) launch(read flight) Read {
+	f, r := &m.flights, Read{Provider: read.provider}
 	if last := len(f.free) - 1; last >= 0 {
 		r.index, f.free = f.free[last], f.free[:last]
 	} else {
 		r.index, f.all = uint32(len(f.all)), append(f.all, flight{})
 	}
 	f.serial++
-	f.all[r.index] = flight{provider: p, purpose: why, serial: f.serial, began: m.now}
+	read.serial, read.began = f.serial, m.now
+	f.all[r.index] = read
 	f.looks = append(f.looks, look{m.now + m.answer/lateParts, r.index, f.serial})
 	return r
 }
@@ -88,6 +92,9 @@ func (m *Machine) Ended(now time.Time, r Read, outcome mesh.Outcome) {
 		m.answered = max(m.answered, f.began)
 		took := min(m.now-f.began, m.answer) * slowUnits / m.answer
 		p.slow = max(uint8(took), p.slow-p.slow/8)
+	}
+	if f.purpose == alarmed && f.asker != m.self && outcome != mesh.NotAsked && f.wasUp == (outcome == mesh.Pass) {
+		m.turns.rest(f.asker, m.now, m.minute/refutedPerMinute)
 	}
 	if p.watch == nil && !p.failed && !outcome.Failed() {
 		return

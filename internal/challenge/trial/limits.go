@@ -32,6 +32,10 @@ const (
 	// rationEpochs is for how many epochs a ration can be saved up. Two thirds of the auditors
 	// can then pay for two trials of every provider at once.
 	rationEpochs = 3
+	// Savings cannot be spent quickly on false alarms. A peer's trials are slowed to refutedPerMinute
+	// while the reads refute them. It can start seriesAtOnce trials for dropping, and then one a minute.
+	refutedPerMinute = 30
+	seriesAtOnce     = 2
 	// checkPercent of the plan is the most that an auditor spends on its own single drops.
 	checkPercent = 4
 
@@ -50,8 +54,8 @@ type limits struct {
 	// minute is one minute, or a sixtieth of an epoch if that is less.
 	minute time.Duration
 	// A provider is flaky if it dropped so many of its last window reads.
-	drops, window        int
-	ration, check, start allowance
+	drops, window                int
+	ration, series, check, start allowance
 }
 
 func newLimits(t *Terms) limits {
@@ -62,6 +66,7 @@ func newLimits(t *Terms) limits {
 
 	ration := max(float64(t.Planned)*rationPercent/100/float64(n), float64(l.window))
 	l.ration = allowance{rationEpochs * ration, ration / t.Epoch.Seconds()}
+	l.series = allowance{seriesAtOnce, 1 / l.minute.Seconds()}
 	check := max(float64(t.Planned)*checkPercent/100, checkReads)
 	l.check = allowance{check, check / t.Epoch.Seconds()}
 	l.start = allowance{ReadsPerSecond / 4, ReadsPerSecond}

@@ -75,9 +75,9 @@ type Machine struct {
 	turns    turns    // whose read for an alarm is due
 	routines []*watch // whose routine read is due
 	homes    map[uint64]home
-	starts   bucket // for all of the machine's reads
-	checks   bucket // for the reads that follow a single drop
-	rations  []bucket
+	starts   bucket   // for all of the machine's reads
+	checks   bucket   // for the reads that follow a single drop
+	rations  []ration // by seat
 	tallies  map[subject]*tally
 	unsent   []Alarm
 	sent     instant
@@ -91,20 +91,21 @@ type provider struct {
 	failed bool            // by the newest verdict
 	listed bulletin.Reason // in the newest bulletin
 	slow   uint8           // its slowest recent pass, in slowUnits of the time to answer
-	trials uint8           // halved in each epoch
-	watch  *watch          // nil while nothing is amiss
+	// Its trials of one read, and those for dropping. Both are halved in each epoch.
+	trials, series uint8
+	watch          *watch // nil while nothing is amiss
 }
 
 // New returns a machine that does nothing until Follow. Nobody else may be able to predict r.
 func New(r *rand.Rand) *Machine {
-	return &Machine{rand: r, now: origin, swept: origin, aged: origin, homes: map[uint64]home{}, tallies: map[subject]*tally{}}
+	return &Machine{rand: r, now: origin, swept: origin, aged: origin, turns: newTurns(), homes: map[uint64]home{}, tallies: map[subject]*tally{}}
 }
 
 // Follow sets the terms. Call it at least when an epoch begins.
 func (m *Machine) Follow(t Terms) {
 	m.limits = newLimits(&t)
 	if !slices.Equal(m.roster, t.Roster) {
-		rations := make([]bucket, len(t.Roster))
+		rations := make([]ration, len(t.Roster))
 		for seat, id := range t.Roster {
 			if old, stays := slices.BinarySearch(m.roster, id); stays {
 				rations[seat] = m.rations[old]
@@ -206,6 +207,7 @@ func (m *Machine) sweep() {
 		m.aged = m.now
 		for id := range m.providers {
 			m.providers[id].trials /= 2
+			m.providers[id].series /= 2
 		}
 	}
 }
@@ -214,7 +216,7 @@ func (m *Machine) sweep() {
 func (m *Machine) Stats() Stats {
 	s := m.stats
 	if s.Ration = 1; len(m.rations) > 0 {
-		s.Ration = m.ration.left(&m.rations[m.self], m.now) / m.ration.size
+		s.Ration = m.ration.left(&m.rations[m.self].reads, m.now) / m.ration.size
 	}
 	return s
 }

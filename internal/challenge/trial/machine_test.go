@@ -275,6 +275,19 @@ func TestABurstOfFalseAlarmsDoesNotBuryATrueOne(t *testing.T) {
 	}
 }
 
+// A saved ration is for a region that goes dark. Liars must not be able to spend it at once.
+func TestSavedRationsBuyNoBurstOfFalseTrials(t *testing.T) {
+	for _, reason := range []bulletin.Reason{bulletin.Down, bulletin.Flaky} {
+		r := newRig(1, 300, 40_000)
+		for p := range mesh.ProviderID(40_000) {
+			r.alarm(1+int(p)%99, p, reason)
+		}
+		if r.run(time.Minute); len(r.reads) > 60*60 {
+			t.Errorf("false alarms of %v cost %d reads a second", reason, len(r.reads)/60)
+		}
+	}
+}
+
 // outage suspends provider 0, lets it return, and reports how long it then stays accused.
 func (r *rig) outage(t *testing.T, length time.Duration) time.Duration {
 	r.reply = silent
@@ -288,6 +301,36 @@ func (r *rig) outage(t *testing.T, length time.Duration) time.Duration {
 	r.alarm(1, 0, bulletin.Answering)
 	defer r.LearnBulletin(nil)
 	return r.until(t, bulletin.Unlisted)
+}
+
+func TestAnOutageLeavesNoDropsAtAnAuditorThatWasLateToFindIt(t *testing.T) {
+	r := newRig(1, 300, 1)
+	r.alarm(1, 0, bulletin.Flaky)
+	r.reply = silent
+	r.list(bulletin.Down)
+	r.run(time.Minute)
+	r.reply = passing
+	r.alarm(1, 0, bulletin.Answering)
+	if took := r.until(t, bulletin.Unlisted); took > 7*time.Second {
+		t.Errorf("it stayed accused for %v", took)
+	}
+}
+
+func TestProvidersThatProvokeTrialsForDroppingLeaveHalfOfTheRation(t *testing.T) {
+	r, reads := newRig(1, 300, 40_000), map[mesh.ProviderID]int{}
+	r.reply = func(p mesh.ProviderID) (mesh.Outcome, time.Duration) {
+		if reads[p]++; reads[p]%2 == 1 {
+			return mesh.NoAnswer, answer
+		}
+		return passing(p)
+	}
+	for p := range mesh.ProviderID(200) {
+		r.patrol(p)
+		r.run(20 * time.Second)
+	}
+	if s := r.Stats(); s.Ration < 0.5 || s.Raised < 150 {
+		t.Errorf("%d alarms left %.2f of the ration", s.Raised, s.Ration)
+	}
 }
 
 func TestAFlappingProviderWaitsLongerEachTime(t *testing.T) {

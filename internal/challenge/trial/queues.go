@@ -1,6 +1,10 @@
 package trial
 
-import "container/heap"
+import (
+	"container/heap"
+	"slices"
+	"time"
+)
 
 // timers is a heap of watches by the time at which each is to be reviewed.
 type timers []*watch
@@ -45,30 +49,37 @@ func (t *timers) Pop() any {
 // turns is a queue for each seat, served round robin.
 type turns struct {
 	queues map[int][]*watch
-	order  []int // the seats whose queues are not empty
+	rests  map[int]instant // until when a seat is passed over
+	order  []int           // the seats whose queues are not empty
 }
 
+func newTurns() turns { return turns{queues: map[int][]*watch{}, rests: map[int]instant{}} }
+
 func (t *turns) push(seat int, w *watch) {
-	if t.queues == nil {
-		t.queues = map[int][]*watch{}
-	}
 	if len(t.queues[seat]) == 0 {
 		t.order = append(t.order, seat)
 	}
 	t.queues[seat] = append(t.queues[seat], w)
 }
 
-// pop returns nil if all queues are empty.
-func (t *turns) pop() *watch {
-	if len(t.order) == 0 {
-		return nil
+// rest adds to the time for which a seat is passed over.
+func (t *turns) rest(seat int, now instant, d time.Duration) {
+	t.rests[seat] = max(t.rests[seat], now) + d
+}
+
+// pop returns the next watch and whose turn it is, or nil.
+func (t *turns) pop(now instant) (*watch, int) {
+	next := slices.IndexFunc(t.order, func(seat int) bool { return t.rests[seat] <= now })
+	if next < 0 {
+		return nil, 0
 	}
-	seat, queue := t.order[0], t.queues[t.order[0]]
-	t.order = t.order[1:]
+	seat := t.order[next]
+	queue := t.queues[seat]
+	t.order = slices.Delete(t.order, next, next+1)
 	if len(queue) == 1 {
 		delete(t.queues, seat)
 	} else {
 		t.queues[seat], t.order = queue[1:], append(t.order, seat)
 	}
-	return queue[0]
+	return queue[0], seat
 }

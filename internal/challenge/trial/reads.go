@@ -97,9 +97,12 @@ func (m *Machine) dequeue() (w *watch, why purpose) {
 	if len(m.seconds) > 0 {
 		w, m.seconds = m.seconds[0], m.seconds[1:]
 		return w, second
-	} else if w = m.turns.pop(); w != nil {
-		return w, alarmed
-	} else if len(m.routines) > 0 {
+	}
+	if asked, seat := m.turns.pop(m.now); asked != nil {
+		asked.asker = seat
+		return asked, alarmed
+	}
+	if len(m.routines) > 0 {
 		w, m.routines = m.routines[0], m.routines[1:]
 	}
 	return w, routine
@@ -127,5 +130,5 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 		w.retries = max(0, w.retries-1)
 	}
 	w.second, w.trialAt, w.askers, w.last = false, 0, nil, m.now
-	m.out.Reads = append(m.out.Reads, m.launch(w.id, why))
+	m.out.Reads = append(m.out.Reads, m.launch(flight{provider: w.id, purpose: why, asker: w.asker, wasUp: w.up(p)}))
 }

@@ -46,6 +46,7 @@ type watch struct {
 	tried   instant // when an alarm last said that it had gone or come back
 	trialAt instant // when to read for that alarm; 0 if there is none
 	askers  []int   // the seats in whose turns that read may be made
+	asker   int     // the one whose turn came
 	series  int     // reads left in a trial for dropping
 	retries int
 	last    instant // what the next routine read is timed from
@@ -71,6 +72,9 @@ func (p *provider) seemsUp() bool {
 	}
 	return p.listed != bulletin.Down
 }
+
+// up reports whether the auditor itself takes p to answer.
+func (w *watch) up(p *provider) bool { return !w.down && (!p.failed || w.found == bulletin.Answering) }
 
 func (p *provider) suspended() bool { return p.listed == bulletin.Down || p.listed == bulletin.Flaky }
 
@@ -189,9 +193,6 @@ func (m *Machine) hold(w *watch) {
 // If the auditor's own reads have not shown the same, as after a restart, it reads the provider.
 func (m *Machine) reconsider(id mesh.ProviderID) {
 	p, w := &m.providers[id], m.watch(id)
-	if p.failed || p.listed == bulletin.Down && w.down {
-		w.series, w.check.left, w.drops = 0, 0, 0
-	}
 	w.retries = retries
 	switch {
 	case !p.audited():
@@ -230,6 +231,9 @@ func (m *Machine) review(w *watch) {
 	p := &m.providers[w.id]
 	if m.now >= w.failed+FindingLife {
 		w.down, w.drops = false, 0
+	}
+	if p.failed || p.listed == bulletin.Down && w.down { // the failures of an outage are no drops
+		w.series, w.check.left, w.drops = 0, 0, 0
 	}
 	found, wake := m.finding(w)
 	if found != w.found {
