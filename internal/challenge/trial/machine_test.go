@@ -262,6 +262,19 @@ func TestAlarmsFromMoreThanCanLieStartATrialUnpaid(t *testing.T) {
 	}
 }
 
+func TestAnAlarmDuringATrialStartsNoOther(t *testing.T) {
+	r := newRig(1, 300, 2)
+	r.reply = silent
+	for r.alarm(1, 0, bulletin.Down); len(r.reads) == 0; {
+		r.step()
+	}
+	r.patrol(1)
+	r.run(2 * time.Second)
+	if r.alarm(2, 0, bulletin.Down); r.Stats().Trials != 1 {
+		t.Errorf("there were %d trials", r.Stats().Trials)
+	}
+}
+
 func TestABurstOfFalseAlarmsDoesNotBuryATrueOne(t *testing.T) {
 	r := newRig(1, 300, 40_000)
 	r.reply = silent

@@ -247,11 +247,9 @@ func (m *Machine) review(w *watch) {
 		w.queued = none
 		wake = min(wake, due)
 	}
-	keep := w.returned + calmMinutes*m.minute
+	keep := max(w.returned+calmMinutes*m.minute, max(w.missed, w.tried)+retryAnswers*m.answer+m.gap(p.Provider)) // reads may be under way
 	if w.missed > w.passed || w.down {
 		keep = max(keep, max(w.missed, w.failed)+FindingLife)
-	} else {
-		keep = max(keep, w.missed+retryAnswers*m.answer) // a late read may yet fail
 	}
 	switch {
 	case !p.audited() || wake == never && due == never && keep <= m.now:
