@@ -34,12 +34,12 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 			}
 			found := len(args) == 0
 			err = names.Read(a, snapshot, func(v names.View) error {
-				return showEach(cmd, func(visit func(names.File) error) error {
+				return showEach(cmd, func(visit func(names.Line) error) error {
 					return v.Under(folder, func(file names.File) error {
 						if found = true; !all && (file.Earlier || !file.IsRegular()) {
 							return nil
 						}
-						return visit(file)
+						return visit(file.Line())
 					})
 				}, describeFile)
 			})
@@ -61,7 +61,7 @@ func quoteIfOdd(name string) string {
 	return name
 }
 
-func describeFile(file names.File) string {
+func describeFile(file names.Line) string {
 	id, name := file.ID.String(), quoteIfOdd(file.Path)
 	if !file.IsRegular() {
 		id = ""

@@ -212,7 +212,7 @@ The names in the mesh are brought up to date; if that fails, the exit code is 3.
 			}
 			return outcome{details: got, shortfall: paths.shortfall(got.NamesKept), text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
-				printFirst(w, got.Kept, func(file names.File) string { return "kept " + describeFile(file) })
+				printFirst(w, got.Kept, func(file names.File) string { return "kept " + describeFile(file.Line()) })
 				printFirst(w, got.Inventoried, func(id mesh.ItemID) string {
 					return fmt.Sprintf("kept %s, which an inventory listed; drop that ID to give it up", id)
 				})

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 )
 
 func newLsCommand() *cobra.Command {
@@ -40,21 +41,27 @@ The exit code is 3 if nothing is published under FOLDER.`,
 			} else if len(page.Names) == 0 {
 				return negative(fmt.Errorf("nothing is published under %q, by the verdict of epoch %d", cmp.Or(how.Prefix, "/"), page.Epoch))
 			}
-			return showEach(cmd, func(visit func(client.Name) error) error { return eachName(cmd.Context(), c, how, page, visit) }, describeName)
+			return showEach(cmd, func(visit func(listedName) error) error { return eachName(cmd.Context(), c, how, page, visit) }, describeName)
 		},
 	}
 	cmd.Flags().BoolVarP(&how.Recursive, "recursive", "r", false, "list the files in its folders too")
 	return reach.clientFlags.add(cmd)
 }
 
+// A listedName has the bytes of a path that is not UTF-8, which JSON cannot carry as text.
+type listedName struct {
+	client.Name
+	ExactPath []byte `json:"path_bytes,omitempty"`
+}
+
 // publicPath returns a path as the published names spell it.
 func publicPath(name string) string { return path.Clean("/" + name)[1:] }
 
 // eachName visits the names on a page, and on all those after it.
-func eachName(ctx context.Context, c *client.Client, how client.ListOptions, page *client.Page, visit func(client.Name) error) (err error) {
+func eachName(ctx context.Context, c *client.Client, how client.ListOptions, page *client.Page, visit func(listedName) error) (err error) {
 	for ; err == nil; page, err = c.List(ctx, how) {
 		for _, name := range page.Names {
-			if err := visit(name); err != nil {
+			if err := visit(listedName{name, names.Exact(name.Path)}); err != nil {
 				return err
 			}
 		}
@@ -65,7 +72,7 @@ func eachName(ctx context.Context, c *client.Client, how client.ListOptions, pag
 	return err
 }
 
-func describeName(name client.Name) string {
+func describeName(name listedName) string {
 	if name.IsFolder() {
 		return fmt.Sprintf("%78s  %s", "", quoteIfOdd(name.Path))
 	}

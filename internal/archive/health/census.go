@@ -157,7 +157,7 @@ func (c *Census) touched(store *catalog.Store, v *catalog.Version, j *Judge) (id
 	return ids, few, err
 }
 
-// differing returns those of e's items that have another number, or none, in other. Either may be nil.
+// differing returns those of e's items that may have another number, or none, in other. Either may be nil.
 func (e *Exceptions) differing(other *Exceptions) (ids []mesh.ItemID) {
 	if e == nil {
 		return nil
@@ -167,7 +167,7 @@ func (e *Exceptions) differing(other *Exceptions) (ids []mesh.ItemID) {
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	return slices.AppendSeq(ids, maps.Keys(e.Unplaceable))
 }
 
 func (c *Census) scan(v *catalog.Version, j *Judge) error {

@@ -42,6 +42,8 @@ type Policy struct {
 // Exceptions has the wanted numbers of copies of some items.
 type Exceptions struct {
 	Copies map[mesh.ItemID]uint8
+	// Unplaceable has the items that need no first copy, since no provider could take one.
+	Unplaceable map[mesh.ItemID]bool
 	// Unknown means that they could not be read.
 	Unknown bool
 }
@@ -50,7 +52,7 @@ type Exceptions struct {
 // rotation of the key leaves, are listed like items and have no bytes to copy.
 func (p Policy) Wanted(it catalog.Item) int {
 	switch {
-	case len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it)):
+	case len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it) || p.More != nil && p.More.Unplaceable[it.ID]):
 		return 0
 	case p.More != nil:
 		return max(p.Copies, int(p.More.Copies[it.ID]))

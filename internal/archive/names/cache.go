@@ -56,8 +56,10 @@ func isCached(a *archive.Archive, p nametree.Pack) bool {
 }
 
 // isComplete reports whether the cache has all the items of a head.
-func isComplete(a *archive.Archive, h *head) bool {
-	return !slices.ContainsFunc(h.items(), func(p nametree.Pack) bool { return !isCached(a, p) })
+func isComplete(a *archive.Archive, h *head) bool { return allCached(a, h.items()) }
+
+func allCached(a *archive.Archive, items nametree.Packs) bool {
+	return !slices.ContainsFunc(items, func(p nametree.Pack) bool { return !isCached(a, p) })
 }
 
 func writePrivate(path string, data []byte) error {

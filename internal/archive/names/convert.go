@@ -24,6 +24,31 @@ func manifestKey(a *archive.Archive) (string, error) {
 	return historyKey(0, hash[:]), nil
 }
 
+// joinLateManifest makes a draft if the folder has a manifest that its snapshot lacks, since commands read only the snapshot.
+// An earlier release may have written it, or it may have been copied in.
+func joinLateManifest(ctx context.Context, a *archive.Archive) error {
+	included := true
+	err := with(a, func(s *state) error {
+		if s.current.number == 0 { // the manifest is read as it is
+			return nil
+		}
+		key, err := manifestKey(a)
+		if key != "" {
+			included, err = s.includes(key)
+		}
+		return err
+	})
+	if included || err != nil {
+		return err
+	}
+	lock, err := a.LockNames()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return joinInDraft(ctx, a)
+}
+
 // convert takes in the folder's manifest. The new head replaces the stored manifests that were merged into that.
 func (e *Edit) convert(ctx context.Context) error {
 	key, err := manifestKey(e.archive)

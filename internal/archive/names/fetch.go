@@ -63,7 +63,10 @@ func catchUp(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, kn
 		return err
 	}
 	if unread, err := Unread(a); len(unread) == 0 || known(unread) {
-		return err
+		if err != nil {
+			return err
+		}
+		return joinLateManifest(ctx, a)
 	}
 	lock, err := a.LockNames()
 	if err == nil {
@@ -87,12 +90,16 @@ func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) er
 // fetchToRead is Fetch, and then joins all the names that the folder has in a draft.
 func fetchToRead(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
 	unread := Fetch(ctx, a, fetcher)
-	return cmp.Or(ctx.Err(), errors.Join(unread, withEdit(a, func(e *Edit) error {
+	return cmp.Or(ctx.Err(), errors.Join(unread, joinInDraft(ctx, a)))
+}
+
+func joinInDraft(ctx context.Context, a *archive.Archive) error {
+	return withEdit(a, func(e *Edit) error {
 		if err := e.takeInOthers(ctx); err != nil {
 			return err
 		}
 		return e.SaveDraft("recover")
-	})))
+	})
 }
 
 // Fetch brings into the folder the names that the catalog lists and it lacks. If the newest cannot be

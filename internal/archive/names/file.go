@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -70,6 +71,25 @@ type File struct {
 	Dropped bool `json:"dropped,omitempty"`
 	// Last marks the record of a drop that took the path's current version.
 	Last bool `json:"last,omitempty"`
+}
+
+// Line is a File as JSON has it. JSON cannot carry a name that is not UTF-8,
+// so the exact bytes of such a name are kept beside it.
+type Line struct {
+	File
+	ExactPath []byte `json:"path_bytes,omitempty"`
+	ExactLink []byte `json:"link_bytes,omitempty"`
+}
+
+// Line returns f for encoding as JSON.
+func (f File) Line() Line { return Line{f, Exact(f.Path), Exact(f.Link)} }
+
+// Exact returns the bytes of a name that is not UTF-8, and otherwise nil.
+func Exact(name string) []byte {
+	if utf8.ValidString(name) {
+		return nil
+	}
+	return []byte(name)
 }
 
 // IsFolder reports whether f is a folder.

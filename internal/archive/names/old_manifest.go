@@ -11,7 +11,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"unicode/utf8"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -53,23 +52,8 @@ func (head manifestHead) line() []byte {
 	return append(text, '\n')
 }
 
-// manifestLine is a File as stored. JSON cannot carry a name that is not UTF-8,
-// so the exact bytes of such a name are kept beside it.
-type manifestLine struct {
-	File
-	ExactPath []byte `json:"path_bytes,omitempty"`
-	ExactLink []byte `json:"link_bytes,omitempty"`
-}
-
-func exact(name string) []byte {
-	if utf8.ValidString(name) {
-		return nil
-	}
-	return []byte(name)
-}
-
 func decodeLine(text []byte) (File, error) {
-	var line manifestLine
+	var line Line
 	if err := json.Unmarshal(text, &line); err != nil {
 		return File{}, fmt.Errorf("%w: %w", err, errDamagedLine)
 	}
@@ -165,7 +149,7 @@ func replaceManifest(a *archive.Archive, fill func(write func(File) error) error
 		_, _ = out.Write(manifestHead{Chain: chainOf(a)}.line()) // Flush reports the error
 		lines := json.NewEncoder(out)
 		lines.SetEscapeHTML(false)
-		err := fill(func(f File) error { return lines.Encode(manifestLine{f, exact(f.Path), exact(f.Link)}) })
+		err := fill(func(f File) error { return lines.Encode(f.Line()) })
 		if err := cmp.Or(err, out.Flush()); err != nil {
 			return err
 		}

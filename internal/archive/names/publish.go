@@ -110,6 +110,12 @@ func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published
 	})
 }
 
+// publishNothing is for an edit that lacks the newest published names. Older ones may have paths that were taken back since.
+func (e *Edit) publishNothing() {
+	e.next.public = publication{revision: e.Revision()}
+	e.archive.Warn("the newest published names are lost, so nothing is published now; run 'archive publish' for each folder that should be")
+}
+
 // setPublic makes a public name stand for a folder and its files, or for nothing. It counts the paths that change.
 func (e *Edit) setPublic(name, folder string, files func(visit func([]File) error) error) (changed uint64, err error) {
 	if err := knowsAllNames(e.archive); err != nil {
@@ -200,10 +206,10 @@ func (e *Edit) withdraw(dropped []File) error {
 	})
 }
 
-// movePointer returns the change that points the catalog at the signed head's published names. It may be empty.
-func (s *state) movePointer() (d catalog.Draft, err error) {
+// pointAt returns the change that points the catalog at some published names. It may be empty.
+func (s *state) pointAt(public publication) (d catalog.Draft, err error) {
 	var want mesh.ItemID
-	if items := s.signed.public.items(); len(items) > 0 {
+	if items := public.items(); len(items) > 0 {
 		want = items[len(items)-1].ID
 	}
 	free := 0

@@ -53,7 +53,7 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 		if fewest(s.signed.public.items()) == 0 || len(s.unread) > 0 {
 			return nil
 		}
-		d, err := s.movePointer()
+		d, err := s.pointAt(s.signed.public)
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 
 func nothingToRetire(a *archive.Archive) (idle bool, err error) {
 	err = with(a, func(s *state) error {
-		d, err := s.movePointer()
+		d, err := s.pointAt(s.signed.public)
 		isListed := func(id mesh.ItemID) bool { _, unlisted := a.Listed(id); return unlisted == nil }
 		idle = d.Items == nil && d.Drop == nil && !slices.ContainsFunc(s.signed.replaces, isListed)
 		return err

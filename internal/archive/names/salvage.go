@@ -1,6 +1,7 @@
 package names
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -65,15 +66,49 @@ func scanReadable(log nametree.Tree, roots []nametree.Ref, from, last string, vi
 // giveUp stops waiting for a listed head that cannot be read in full. It keeps the names that can be.
 func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err error) {
 	e.changed = true
-	if h := e.from.cached(m.Head); h != nil {
-		return e.salvage(ctx, h)
+	h := e.from.cached(m.Head)
+	if err := e.salvagePublication(h); err != nil {
+		return 0, err
 	}
-	e.next.replaces = append(e.next.replaces, m.Head)
-	// Its change also listed packs and files. Those that have neither a copy nor a name can never get one.
-	err = e.archive.Store.EditedBy(m.Seq, func(id mesh.ItemID) {
+	if h == nil {
+		e.next.replaces = append(e.next.replaces, m.Head)
+		return 1, e.findOrphans(m.Seq)
+	}
+	if h.copies.revision > e.next.copies.revision {
+		e.next.copies = h.copies
+	}
+	return e.salvage(ctx, h)
+}
+
+// salvagePublication takes the published names of a head that is given up, which is nil if it cannot be read.
+func (e *Edit) salvagePublication(h *head) error {
+	if h == nil {
+		if d, err := e.from.pointAt(e.next.public); err != nil || d.Items == nil && d.Drop == nil {
+			return err // readers see the older snapshot's already
+		}
+	} else if h.public.revision <= e.next.public.revision {
+		return nil
+	} else if allCached(e.archive, h.public.items()) {
+		e.next.public = h.public
+		return nil
+	}
+	e.publishNothing()
+	return nil
+}
+
+// findOrphans notes the items without a copy that a head's change listed. Those without a name can never get one.
+// That change dropped the head before if it had no copy either, so the search goes on with the change of that one.
+func (e *Edit) findOrphans(seq uint64) error {
+	var earlier []uint64
+	err := e.archive.Store.EditedBy(seq, func(id mesh.ItemID) {
 		if it, err := e.archive.Listed(id); err == nil && len(it.Holders) == 0 && !sealed.IsNote(it) {
 			e.orphans = append(e.orphans, id)
+		} else if before, _ := sealed.ReadMarker(id); bytes.HasPrefix(id[:], []byte(sealed.MarkerPrefix)) && before < seq {
+			earlier = append(earlier, before)
 		}
 	})
-	return 1, err
+	for _, before := range earlier {
+		err = cmp.Or(err, e.findOrphans(before))
+	}
+	return err
 }

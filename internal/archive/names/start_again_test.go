@@ -1,6 +1,7 @@
 package names_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
 // startAgain returns a new archive with the names of one whose chain is longer, and what copies that in again.
@@ -107,5 +109,33 @@ func TestAnImportOutranksOlderNamesAfterStartingAgainWithTheSameKeyAndRecords(t 
 	}
 	if items := f.FileItems(); items != 1 {
 		t.Errorf("the catalog has %d items", items)
+	}
+}
+
+func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
+	t.Parallel()
+	for _, unpublished := range []bool{false, true} {
+		old, f, ctx := archivetest.NewFixture(t, 2), archivetest.NewFixture(t, 2), t.Context()
+		old.Write("a", []byte("a"))
+		placeTwoCopies(old)
+		must(names.Publish(ctx, old.Archive, old.Data, "open"))
+		must(place.StoreNames(ctx, old.Archive, 2, old.How))
+		if overlay(t, f.Path(names.CacheDir), old.Path(names.CacheDir)); unpublished {
+			must(names.Unpublish(ctx, old.Archive, "open"))
+			must(place.StoreNames(ctx, old.Archive, 2, old.How))
+		}
+		rows := bytes.NewBufferString("hash,size,provider\n")
+		check(t, old.Version.Items(func(it catalog.Item) error {
+			if len(it.Holders) > 0 {
+				fmt.Fprintf(rows, "%s,%d,p0\n", it.ID, it.Size)
+			}
+			return nil
+		}))
+		_, _, err := names.ImportInventory(ctx, f.Archive, rows, archive.Inventory{})
+		check(t, err)
+		must(names.Settle(ctx, f.Archive, false))
+		if got := must(names.Publications(f.Archive)); (len(got) == 0) != unpublished {
+			t.Errorf("unpublished since the backup: %v; the new archive publishes %v", unpublished, got)
+		}
 	}
 }

@@ -87,3 +87,26 @@ func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
 		t.Errorf("the tree is %q", got)
 	}
 }
+
+func TestReadersSeeAManifestThatIsNewerThanTheCache(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"recover", "place"} {
+		f, ctx := archivetest.NewFixture(t, 2), t.Context()
+		ids := f.ImportFiles(2)
+		manifest := func(files int) []byte {
+			text := []byte(`{"manifest_version":3}` + "\n")
+			for i, id := range ids[:files] {
+				text = fmt.Appendf(text, `{"path":%q,"id":"%s","size":40000,"revision":5}`+"\n", f.DataPath(fmt.Sprint(i)), id)
+			}
+			return text
+		}
+		if f.UseManifest(manifest(1)); first == "recover" {
+			check(t, names.Recover(ctx, f.Archive, f.How.Fetcher))
+		} else {
+			must(place.StoreNames(ctx, f.Archive, 2, f.How))
+		}
+		check(t, os.WriteFile(f.Path(archive.ManifestFile), manifest(2), 0o600))
+		check(t, names.CatchUp(ctx, f.Archive, f.How.Fetcher))
+		f.WantNames("0 1")
+	}
+}

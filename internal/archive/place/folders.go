@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -57,15 +58,29 @@ func (folders FolderCopies) Items(a *archive.Archive) (*health.Exceptions, error
 	return more, nil
 }
 
-// Exceptions returns the items whose folders give them a number of their own, or nil if there are none.
+// Exceptions returns the items that do not get the archive's number of copies, or nil if there are none.
+// Those are the files whose folders have a number, and the items of the names while there is no daemon to upload them to.
 // Names that cannot be read must not stop a repair. They give Unknown, by which nothing is trimmed.
 func Exceptions(a *archive.Archive) (more *health.Exceptions) {
 	folders, err := LoadFolderCopies(a)
 	if err == nil {
 		more, err = folders.Items(a)
 	}
+	if err == nil && countDaemons(a) == 0 {
+		more = cmp.Or(more, new(health.Exceptions))
+		more.Unplaceable, err = itemsOfNames(a)
+	}
 	if err != nil {
 		return &health.Exceptions{Unknown: true}
 	}
 	return more
+}
+
+func itemsOfNames(a *archive.Archive) (map[mesh.ItemID]bool, error) {
+	items, err := names.Items(a)
+	set := map[mesh.ItemID]bool{}
+	for _, it := range items {
+		set[it.ID] = true
+	}
+	return set, err
 }

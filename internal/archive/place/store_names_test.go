@@ -14,8 +14,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // placeInParts stores names in many packs, and returns its head and those.
@@ -183,4 +185,45 @@ func TestAFolderLearnsThatItIsOutOfDate(t *testing.T) {
 			t.Errorf("answered: %v, %v", answered, err)
 		}
 	}
+}
+
+// onlyStock returns an archive whose only provider is a stock server, and the one file that it has imported.
+func onlyStock(t *testing.T) (*archivetest.Fixture, mesh.ItemID) {
+	f := archivetest.NewFixture(t, 0)
+	check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "stock", URL: "https://stock.invalid", Kind: catalog.Stock}))
+	file := f.Write("file", []byte("file"))
+	f.Reimport()
+	return f, file
+}
+
+func policyOfOneCopy(f *archivetest.Fixture) health.Policy {
+	return must(PolicyToJudge(f.Archive, health.Policy{Copies: 1}))
+}
+
+func TestNamesNeedRepairOnlyOnceADaemonCouldHoldThem(t *testing.T) {
+	t.Parallel()
+	f, file := onlyStock(t)
+	if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) != 1 || list[0].Item.ID != file {
+		t.Errorf("the repair list is %v", list)
+	}
+	var census health.Census
+	check(t, census.Update(f.Store, f.Version, calm().Judge(policyOfOneCopy(f))))
+	before := census.ToRepair
+	check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "daemon", URL: "http://daemon.invalid", Keys: meshtest.Key("daemon").Public()}))
+	check(t, census.Update(f.Store, f.Version, calm().Judge(policyOfOneCopy(f))))
+	if before != 1 || census.ToRepair != 3 {
+		t.Errorf("the service counts %d items to repair, and %d once there is a daemon", before, census.ToRepair)
+	}
+}
+
+// Known issue (delay): In an archive with only stock servers, a second or recovered folder has the items of the names on its repair list, since it cannot tell them from files.
+// To avoid it: Run the service in the folder that imports. If that is lost, `drop` the item that `recover` names.
+func TestKnownBugASecondFolderWithOnlyStockServersWantsToRepairTheNames(t *testing.T) {
+	t.Parallel()
+	f, _ := onlyStock(t)
+	check(t, os.RemoveAll(f.Path(names.CacheDir)))
+	if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) > 1 {
+		t.Skipf("%d items are on the list", len(list))
+	}
+	t.Fatal("the bug is gone")
 }

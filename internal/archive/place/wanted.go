@@ -45,19 +45,22 @@ func UsualCopies(a *archive.Archive) (int, error) {
 	if errors.Is(err, ErrCopiesUnknown) {
 		err = nil
 	}
-	daemons := 0
+	switch {
+	case !w.Inferred:
+		return w.Copies, err
+	case w.Copies == 0 && countDaemons(a) >= DefaultCopies: // an archive that has copies is not raised to it unasked
+		return DefaultCopies, err
+	}
+	return max(w.Copies, DefaultCopies-1), err
+}
+
+func countDaemons(a *archive.Archive) (daemons int) {
 	for _, p := range a.Version.Providers() {
 		if p.Kind == catalog.Daemon && !p.Retired {
 			daemons++
 		}
 	}
-	switch {
-	case !w.Inferred:
-		return w.Copies, err
-	case w.Copies == 0 && daemons >= DefaultCopies: // an archive that has copies is not raised to it unasked
-		return DefaultCopies, err
-	}
-	return max(w.Copies, DefaultCopies-1), err
+	return daemons
 }
 
 // editSettings takes the folder, and signs the change that edit makes to the settings, if it makes any.
