@@ -66,6 +66,7 @@ type Machine struct {
 	roster    []mesh.AuditorID
 	self      int // seat
 	providers []provider
+	entries   []bulletin.Entry // of the newest bulletin
 
 	flights  flights
 	answered instant // when the latest read that passed began
@@ -147,24 +148,34 @@ func (m *Machine) LearnVerdict(failed []bool) {
 	}
 }
 
-// LearnBulletin takes the entries of the newest certified bulletin, in rising order of provider.
+// LearnBulletin takes the entries of the newest certified bulletin, in rising order of provider. It keeps the slice.
 func (m *Machine) LearnBulletin(entries []bulletin.Entry) {
-	if len(entries) > 0 {
-		m.grow(int(entries[len(entries)-1].Provider) + 1)
-	}
-	for id := range m.providers {
-		reason := bulletin.Unlisted
-		if len(entries) > 0 && int(entries[0].Provider) == id {
-			reason, entries = entries[0].Reason, entries[1:]
-		}
-		if p := &m.providers[id]; p.listed != reason {
-			p.listed = reason
-			for _, r := range [...]bulletin.Reason{bulletin.Down, bulletin.Flaky, bulletin.Answering} {
-				delete(m.tallies, subject{mesh.ProviderID(id), r})
+	old := m.entries
+	for m.entries = entries; len(old) > 0 || len(entries) > 0; {
+		switch {
+		case len(entries) == 0 || len(old) > 0 && old[0].Provider < entries[0].Provider:
+			m.relist(bulletin.Entry{Provider: old[0].Provider})
+			old = old[1:]
+		case len(old) == 0 || entries[0].Provider < old[0].Provider:
+			m.relist(entries[0])
+			entries = entries[1:]
+		default:
+			if entries[0] != old[0] {
+				m.relist(entries[0])
 			}
-			m.reconsider(mesh.ProviderID(id))
+			old, entries = old[1:], entries[1:]
 		}
 	}
+}
+
+// relist takes a change in the bulletin.
+func (m *Machine) relist(e bulletin.Entry) {
+	m.grow(int(e.Provider) + 1)
+	m.providers[e.Provider].listed = e.Reason
+	for _, r := range [...]bulletin.Reason{bulletin.Down, bulletin.Flaky, bulletin.Answering} {
+		delete(m.tallies, subject{e.Provider, r})
+	}
+	m.reconsider(e.Provider)
 }
 
 // Step does what is due. It starts at most room reads, and asks admit about each. A read that is

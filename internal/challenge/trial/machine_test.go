@@ -288,6 +288,22 @@ func TestABurstOfFalseAlarmsDoesNotBuryATrueOne(t *testing.T) {
 	}
 }
 
+func TestAPeersProvokedAlarmsDoNotBuryItsTrueOne(t *testing.T) {
+	r := newRig(1, 300, 40_000)
+	r.reply = silent
+	for from := 1; from <= 2; from++ {
+		r.run(10 * time.Minute)
+		for p := range mesh.ProviderID(100) {
+			r.alarm(from, 1+p, bulletin.Down)
+		}
+	}
+	r.run(10 * time.Second)
+	r.alarm(2, 0, bulletin.Down)
+	if took := r.until(t, bulletin.Down); took > 14*time.Second {
+		t.Errorf("the true alarm took %v", took)
+	}
+}
+
 // A saved ration is for a region that goes dark. Liars must not be able to spend it at once.
 func TestSavedRationsBuyNoBurstOfFalseTrials(t *testing.T) {
 	for _, reason := range []bulletin.Reason{bulletin.Down, bulletin.Flaky} {

@@ -16,7 +16,7 @@ func (m *Machine) open(w *watch, asker int) {
 	if !slices.Contains(w.askers, asker) {
 		w.askers = append(w.askers, asker)
 		if w.queued == alarmed {
-			m.turns.push(asker, w)
+			m.turns.push(asker, w, m.providers[w.id].trials)
 		}
 	}
 }
@@ -61,14 +61,14 @@ func (m *Machine) next(w *watch) (purpose, instant) {
 // wake reviews the watches whose timers have run out, and queues their reads.
 func (m *Machine) wake() {
 	for len(m.timers) > 0 && m.timers[0].wake <= m.now {
-		w := m.timers[0]
+		w := m.timers[0].watch
 		if why, due := m.next(w); due <= m.now && why != w.queued {
 			switch w.queued = why; why {
 			case second:
 				m.seconds = append(m.seconds, w)
 			case alarmed:
 				for _, seat := range w.askers {
-					m.turns.push(seat, w)
+					m.turns.push(seat, w, m.providers[w.id].trials)
 				}
 			default:
 				m.routines = append(m.routines, w)
@@ -128,6 +128,9 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 	m.starts.spent++
 	if why == routine {
 		w.retries = max(0, w.retries-1)
+	} else if why == alarmed && w.asker != m.self {
+		// A third of the seats can still use all of ReadsPerSecond, but one cannot empty its queue before any outcome is known.
+		m.turns.rest(w.asker, m.now, time.Duration(m.faulty)*time.Second/ReadsPerSecond)
 	}
 	w.second, w.trialAt, w.askers, w.last = false, 0, nil, m.now
 	m.out.Reads = append(m.out.Reads, m.launch(flight{provider: w.id, purpose: why, asker: w.asker, wasUp: w.up(p)}))

@@ -52,7 +52,6 @@ type watch struct {
 	last    instant // what the next routine read is timed from
 	waits   instant // no read begins before then
 
-	wake   instant
 	index  int     // in the timers, or -1
 	queued purpose // of the read that is due and waits in a queue
 }
