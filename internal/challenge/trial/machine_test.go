@@ -304,6 +304,26 @@ func TestAPeersProvokedAlarmsDoNotBuryItsTrueOne(t *testing.T) {
 	}
 }
 
+// Every auditor gets the second alarm at once, and they must not all read then.
+func TestATrialThatWaitedInALiarsQueueIsStillSpread(t *testing.T) {
+	var waits []time.Duration
+	for seed := range uint64(20) {
+		r := newRig(seed, 300, 40_000)
+		for p := range mesh.ProviderID(100) {
+			r.alarm(1, 1+p, bulletin.Down)
+		}
+		r.run(10 * time.Second)
+		r.alarm(1, 0, bulletin.Down)
+		r.run(10 * time.Second)
+		r.reply = silent
+		r.alarm(2, 0, bulletin.Down)
+		waits = append(waits, r.until(t, bulletin.Down)-answer)
+	}
+	if slices.Max(waits)-slices.Min(waits) < 4*time.Second || slices.Max(waits) > 7*time.Second {
+		t.Errorf("the reads began after %v", waits)
+	}
+}
+
 // A saved ration is for a region that goes dark. Liars must not be able to spend it at once.
 func TestSavedRationsBuyNoBurstOfFalseTrials(t *testing.T) {
 	for _, reason := range []bulletin.Reason{bulletin.Down, bulletin.Flaky} {

@@ -10,15 +10,16 @@ import (
 // open sets a trial's one read for a random moment, so that all auditors' reads are spread
 // over the home's gap. Asker is the seat in whose turn it is made.
 func (m *Machine) open(w *watch, asker int) {
+	if slices.Contains(w.askers, asker) {
+		return
+	}
+	moment := m.now + m.within(m.gap(m.providers[w.id].Provider))
 	if w.trialAt == 0 {
-		w.trialAt = m.now + m.within(m.gap(m.providers[w.id].Provider))
+		w.trialAt = moment
+	} else if w.queued == alarmed && w.joined == len(w.askers) { // it waits for other seats' turns, and keeps its places there
+		w.joinAt = moment
 	}
-	if !slices.Contains(w.askers, asker) {
-		w.askers = append(w.askers, asker)
-		if w.queued == alarmed {
-			m.turns.push(asker, w, m.providers[w.id].trials)
-		}
-	}
+	w.askers = append(w.askers, asker)
 }
 
 // openSeries begins a trial for dropping.
@@ -67,12 +68,13 @@ func (m *Machine) wake() {
 			case second:
 				m.seconds = append(m.seconds, w)
 			case alarmed:
-				for _, seat := range w.askers {
-					m.turns.push(seat, w, m.providers[w.id].trials)
-				}
+				w.joined, w.joinAt = 0, m.now
 			default:
 				m.routines = append(m.routines, w)
 			}
+		}
+		for ; w.queued == alarmed && w.joinAt <= m.now && w.joined < len(w.askers); w.joined++ {
+			m.turns.push(w.askers[w.joined], w, m.providers[w.id].trials)
 		}
 		m.review(w)
 	}

@@ -54,6 +54,9 @@ type watch struct {
 
 	index  int     // in the timers, or -1
 	queued purpose // of the read that is due and waits in a queue
+	// A trial's read is in the queues of so many of its askers, and enters the others' at joinAt.
+	joined int
+	joinAt instant
 }
 
 // watch returns p's watch, and makes one if need be. The caller must review it.
@@ -135,7 +138,7 @@ func (m *Machine) passed(w *watch, f *flight) {
 		m.hold(w)
 	}
 	if !w.down && !p.seemsUp() && f.purpose == patrol && (back || m.now >= w.heldUntil+m.answer) {
-		m.raise(w, bulletin.Answering, !back || w.tried > w.failed)
+		m.raise(w, bulletin.Answering, !back || m.now < w.tried+m.gap(p.Provider))
 	}
 	m.counted(w, false)
 }
@@ -245,6 +248,8 @@ func (m *Machine) review(w *watch) {
 	if why != w.queued || due > m.now {
 		w.queued = none
 		wake = min(wake, due)
+	} else if why == alarmed && w.joined < len(w.askers) {
+		wake = min(wake, w.joinAt)
 	}
 	keep := max(w.returned+calmMinutes*m.minute, max(w.missed, w.tried)+retryAnswers*m.answer+m.gap(p.Provider)) // reads may be under way
 	if w.missed > w.passed || w.down {
