@@ -283,7 +283,7 @@ func TestABurstOfFalseAlarmsDoesNotBuryATrueOne(t *testing.T) {
 	}
 	r.run(7 * time.Second)
 	r.alarm(200, 0, bulletin.Down)
-	if took := r.until(t, bulletin.Down); took > answer+time.Second {
+	if took := r.until(t, bulletin.Down); took > r.gap(r.terms.Providers[0])+answer+tick {
 		t.Errorf("the true alarm took %v", took)
 	}
 }
