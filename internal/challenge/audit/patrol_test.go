@@ -124,8 +124,10 @@ func TestACopyThatIsKnownToBeLostLeadsToNoFinding(t *testing.T) {
 		for _, runner := range r.runners {
 			runner.LearnBulletin(bulletin.NewList([]bulletin.Entry{{Reason: bulletin.Flaky}}))
 		}
-		r.verdict()
-		if n, reads := found.providersEverFound(), r.runners[0].Stats().Reads.Trial-before; n != 0 || reads < 10 {
+		for range 5 { // challenges stand in for most of a series' reads
+			r.verdict()
+		}
+		if n, reads := found.providersEverFound(), r.runners[0].Stats().Reads.Trial-before; n != 0 || reads < 20 {
 			r.t.Errorf("%d trial reads led to findings about %d providers", reads, n)
 		}
 	})

@@ -45,6 +45,9 @@ const (
 	readsPerDrop = 16
 	fullRoster   = 256
 	mostDrops    = 4
+	// Those longer series are read faster, except under smallRoster. There a few quick readers would
+	// multiply a provider's load, and take one short outage for several drops.
+	smallRoster = 32
 )
 
 // limits are the numbers that follow from the terms.
@@ -53,6 +56,8 @@ type limits struct {
 	answer, epoch    time.Duration
 	// minute is one minute, or a sixtieth of an epoch if that is less.
 	minute time.Duration
+	// leastPace is the least time between the reads of a series.
+	leastPace time.Duration
 	// A provider is flaky if it dropped so many of its last window reads.
 	drops, window                int
 	ration, series, check, start allowance
@@ -63,6 +68,7 @@ func newLimits(t *Terms) limits {
 	l := limits{auditors: n, faulty: (n - 1) / 3, answer: t.Answer, epoch: t.Epoch, minute: min(time.Minute, t.Epoch/60)}
 	l.drops = min((fullRoster+n-1)/n, mostDrops)
 	l.window = l.drops * readsPerDrop
+	l.leastPace = t.Answer / time.Duration(min(1+n/smallRoster, l.drops))
 
 	ration := max(float64(t.Planned)*rationPercent/100/float64(n), float64(l.window))
 	l.ration = allowance{rationEpochs * ration, ration / t.Epoch.Seconds()}

@@ -382,6 +382,20 @@ func TestProvidersThatProvokeTrialsForDroppingLeaveHalfOfTheRation(t *testing.T)
 	}
 }
 
+func TestAShortRestartIsNotFlakyInASmallMesh(t *testing.T) {
+	r := newRig(1, 4, 2)
+	r.reply = silent
+	r.patrol(0, 1)
+	r.reply = passing
+	r.run(6 * time.Second) // the auditor is now checking the provider
+	r.reply = silent
+	r.run(8 * time.Second)
+	r.reply = passing
+	if r.run(20 * time.Second); r.said[0].Listed() || slices.ContainsFunc(r.alarms, func(a Alarm) bool { return a.Reason == bulletin.Flaky }) {
+		t.Errorf("the finding is %v, and the alarms are %v", r.said[0], r.alarms)
+	}
+}
+
 func TestAFlappingProviderWaitsLongerEachTime(t *testing.T) {
 	r := newRig(1, 300, 1)
 	for _, minutes := range []time.Duration{0, 1, 2, 4, 8, 8} {

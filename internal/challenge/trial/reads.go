@@ -30,7 +30,7 @@ func (m *Machine) openSeries(w *watch) {
 
 // pace returns the time between the reads of a series.
 func (m *Machine) pace(p *provider) time.Duration {
-	return max(m.gap(p.Provider), m.answer/time.Duration(m.drops))
+	return max(m.gap(p.Provider), m.leastPace)
 }
 
 func (m *Machine) within(d time.Duration) time.Duration {
