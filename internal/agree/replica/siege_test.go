@@ -21,7 +21,25 @@ func splitLiars(liars []*node) (colluders, accomplices []*node) {
 func forkWithholdAndFlood(w *world, liars, _ []*node) {
 	colluders, accomplices := splitLiars(liars)
 	w.equivocate(colluders)
-	w.edit(accomplices, func(from, to *node, p Packet) exchange.Message {
+	w.withhold(accomplices)
+	w.flood(liars)
+}
+
+// badDay is the mix of scenarios/bad-day.yaml. The last fifth of the liars lie only inside their batches.
+func badDay(w *world, liars, _ []*node) {
+	fifth := func(i int) []*node { return liars[(i*len(liars)+4)/5 : ((i+1)*len(liars)+4)/5] }
+	forkers, hoarders, stallers, slanderers := fifth(0), fifth(1), fifth(2), fifth(3)
+	w.equivocate(forkers)
+	w.withhold(hoarders)
+	w.flood(slices.Concat(forkers, hoarders))
+	w.signPhantoms(stallers)
+	w.stall(stallers)
+	w.reportLate(slanderers)
+}
+
+// withhold gives data to one peer in ten, and goes on claiming to hold it.
+func (w *world) withhold(liars []*node) {
+	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
 		switch p.Message.(type) {
 		case *exchange.Batch, *exchange.Spare, *exchange.Listing, *exchange.Headers:
 			if w.now > epochLength/6 && (to.id+from.id)%10 != 0 {
@@ -30,7 +48,6 @@ func forkWithholdAndFlood(w *world, liars, _ []*node) {
 		}
 		return p.Message
 	})
-	w.flood(liars)
 }
 
 // forkInTheOpen is forkWithholdAndFlood with the forks proved in mid-epoch.
@@ -58,6 +75,13 @@ func (w *world) proveForksMidway(colluders []*node) {
 
 func stallSealPhantomsAndReportLate(w *world, liars, _ []*node) {
 	colluders, accomplices := splitLiars(liars)
+	w.reportLate(colluders)
+	w.signPhantoms(accomplices)
+	w.stall(liars)
+}
+
+// reportLate holds back the liars' own batches until just before cutoff.
+func (w *world) reportLate(liars []*node) {
 	release := w.cutoff(1) - w.genesis.Schedule.Grace()/4
 	type delivery struct {
 		from, to *node
@@ -65,10 +89,10 @@ func stallSealPhantomsAndReportLate(w *world, liars, _ []*node) {
 	}
 	var held []delivery // every push, and every answer to an honest auditor
 	encoded := map[batch.Header][]byte{}
-	for _, n := range colluders {
+	for _, n := range liars {
 		n.extraRuns = 2 * w.runs // slander makes a batch larger
 	}
-	w.edit(colluders, func(from, to *node, p Packet) exchange.Message {
+	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
 		header, ok := ownBatch(from, p)
 		if !ok || w.now >= release {
 			return p.Message
@@ -83,16 +107,24 @@ func stallSealPhantomsAndReportLate(w *world, liars, _ []*node) {
 	})
 	w.at(release+oneWay, func() {
 		for _, d := range held {
-			w.deliver(d.from, d.to, d.data)
+			w.arrive(d.from, d.to, d.data)
 		}
 	})
-	w.edit(accomplices, func(from, _ *node, p Packet) exchange.Message {
+}
+
+// signPhantoms makes the liars seal digests that stand for no listing.
+func (w *world) signPhantoms(liars []*node) {
+	w.edit(liars, func(from, _ *node, p Packet) exchange.Message {
 		if m, ok := p.Message.(*exchange.Sealed); ok {
 			m.Seal.Digest = mesh.Sum("phantom", m.Seal.Signature[:])
 			m.Seal.Signature = from.secrets[0].Sign(w.scope(from, p.Epoch).SealDigest(&m.Seal))
 		}
 		return p.Message
 	})
+}
+
+// stall shows seals and votes to half of the peers, serves no proposal, and spoils root signatures.
+func (w *world) stall(liars []*node) {
 	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
 		switch m := p.Message.(type) {
 		case *exchange.Proposal:
@@ -197,8 +229,8 @@ func (w *world) flood(liars []*node) {
 		for _, liar := range liars {
 			w.at(at+time.Duration(rng.Int64N(int64(tick))), func() {
 				for range perTick {
-					if to := w.nodes[rng.IntN(len(w.nodes))]; !to.faulty {
-						w.deliver(liar, to, junk(liar))
+					if to := w.nodes[rng.IntN(len(w.nodes))]; !to.faulty && len(to.unread[liar.id]) < maxUnread {
+						w.arrive(liar, to, junk(liar))
 					}
 				}
 			})
@@ -270,7 +302,7 @@ func blast(w *world, liars, honest []*node) {
 			w.at(at+tick*time.Duration(i)/time.Duration(len(liars)), func() {
 				for _, n := range honest {
 					for range perTick {
-						w.deliver(liar, n, liar.lastBatch)
+						w.arrive(liar, n, liar.lastBatch)
 					}
 				}
 			})
@@ -282,6 +314,7 @@ func TestCombinedAttacksDelayLittle(t *testing.T) {
 	for name, a := range map[string]attack{
 		"fork, withhold and flood": forkWithholdAndFlood,
 		"stall, phantom and late":  stallSealPhantomsAndReportLate,
+		"bad day":                  badDay,
 		"hoard":                    hoard,
 		"heavy for half":           heavyForHalf,
 		"fork every slot":          forkEverySlot,
