@@ -60,7 +60,7 @@ func forkInTheOpen(w *world, liars, honest []*node) {
 
 // proveForksMidway shows each auditor each proof just before or just after the third slot's batch.
 func (w *world) proveForksMidway(colluders []*node) {
-	rng, slotEnd := rand.New(rand.NewPCG(3, 4)), 3*w.genesis.Schedule.SlotLength()
+	rng, slotEnd := rand.New(rand.NewPCG(3, 4)), 3*w.genesis.Schedule.SlotLength()+w.batchDelay
 	for _, liar := range colluders {
 		w.at(slotEnd-3*oneWay, func() {
 			proof := &exchange.Headers{Signed: []batch.Signed{w.sign(liar, 1, 1, 1).Signed, w.sign(liar, 1, 1, 2).Signed}}
@@ -100,7 +100,7 @@ func (w *world) reportLate(liars []*node) {
 		if encoded[header.Header] == nil {
 			encoded[header.Header] = p.Encode()
 		}
-		if !to.faulty || w.now < w.genesis.Schedule.SlotLength()*time.Duration(header.Slot+1)+oneWay {
+		if !to.faulty || w.now < w.genesis.Schedule.SlotLength()*time.Duration(header.Slot+1)+w.batchDelay+oneWay {
 			held = append(held, delivery{from, to, encoded[header.Header]})
 		}
 		return nil
