@@ -241,7 +241,7 @@ func (p *Pool) restoreSpare(m *Spare) error {
 func (p *Pool) shed() {
 	p.candidates = slices.Delete(p.candidates, 0, max(len(p.candidates)-1, 0))
 	inUse := map[mesh.Hash]bool{}
-	for _, s := range p.seals {
+	for _, s := range slices.Concat(p.seals, p.drafts) {
 		if s != nil {
 			inUse[s.Digest] = true
 		}

@@ -63,6 +63,13 @@ func (p *Pool) spell(l *listing) spelling {
 	return p.spelt
 }
 
+// heldListing returns the listing of what we hold now.
+func (p *Pool) heldListing() *listing {
+	l := &listing{positions: p.held.Clone()}
+	l.digest = p.spell(l).digest()
+	return l
+}
+
 // rebuild returns the listing with our own batches at the given positions,
 // except where explicit says otherwise. It is nil if the digest differs.
 func (p *Pool) rebuild(digest mesh.Hash, positions *bitset.BitSet, explicit []Version) *listing {
@@ -146,8 +153,8 @@ func (p *Pool) difference(l *listing, theirs []byte) (explicit []Version) {
 }
 
 func (p *Pool) hearListing(from int, m *Listing) error {
-	forSeal := p.seals[from] != nil && p.seals[from].Digest == m.Digest
-	if p.listings[m.Digest] != nil || !forSeal && !p.candidateNeedsListing(from, m.Digest) {
+	announced := p.seals[from].names(m.Digest) || p.drafts[from].names(m.Digest)
+	if p.listings[m.Digest] != nil || !announced && !p.candidateNeedsListing(from, m.Digest) {
 		return nil
 	}
 	l, err := p.addListing(m)
@@ -184,11 +191,11 @@ func (p *Pool) saveListing(l *listing) {
 	}
 }
 
-// dropListing forgets a listing, unless a seal, a candidate or the log names it.
+// dropListing forgets a listing, unless a seal, a draft, a candidate or the log names it.
 func (p *Pool) dropListing(digest mesh.Hash) {
 	l := p.listings[digest]
-	if l != nil && !l.saved &&
-		!slices.ContainsFunc(p.seals, func(s *heardSeal) bool { return s != nil && s.Digest == digest }) &&
+	names := func(s *heardSeal) bool { return s.names(digest) }
+	if l != nil && !l.saved && !slices.ContainsFunc(p.seals, names) && !slices.ContainsFunc(p.drafts, names) &&
 		!slices.ContainsFunc(p.candidates, func(c *candidate) bool { return slices.Contains(c.digests, digest) }) {
 		delete(p.listings, digest)
 	}

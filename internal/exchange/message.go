@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -206,8 +208,13 @@ func (m *Listing) Write(w *wire.Writer) {
 	writeVersions(w, m.Explicit)
 }
 
-func readListing(r *wire.Reader) *Listing {
-	return &Listing{readHash(r), ReadInventory(r), wire.ReadList(r, maxPositions, readVersion)}
+// readListing returns a Listing or a Draft.
+func readListing(r *wire.Reader) Message {
+	m := &Listing{readHash(r), ReadInventory(r), wire.ReadList(r, maxPositions, readVersion)}
+	if slices.Equal(m.Explicit, draftMark) {
+		return &Draft{m.Digest, m.Positions}
+	}
+	return m
 }
 
 // Progress is the part of a heartbeat that tells peers what they can fetch

@@ -127,7 +127,7 @@ func New(cfg Config) *Pool {
 		peers:     peers,
 		debts:     &Debts{cfg.Scope, make([]debt, cfg.Seats())},
 		fetcher:   fetcher{missing: bitset.New(size), requests: make([]request, size), cursor: fan.Cursor(cfg.Seat)},
-		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never, amendedAt: Never},
+		sealing:   sealing{seals: make([]*heardSeal, cfg.Seats()), drafts: make([]*heardSeal, cfg.Seats()), listings: map[mesh.Hash]*listing{}, queries: map[mesh.Hash]*ration{}, quorumAt: Never, readyAt: Never, amendedAt: Never},
 		proposals: proposals{valid: map[mesh.Hash]*Proposal{}, spares: map[mesh.Hash]*spare{}, askedAt: map[mesh.Hash]time.Duration{}},
 		echoes:    echoes{echoers: map[uint64]int{}},
 		workedAt:  -workGap,
@@ -206,6 +206,9 @@ func (p *Pool) Receive(now time.Duration, from int, msg Message) error {
 		return p.hearHeaders(m)
 	case *Sealed:
 		return p.hearSealed(from, m)
+	case *Draft:
+		p.hearDraft(from, m)
+		return nil
 	case *Query:
 		return p.hearQuery(from, m)
 	case *Listing:
@@ -259,6 +262,7 @@ func (p *Pool) Tick(now time.Duration) {
 		return
 	}
 	p.workedAt, p.wake = now, Never
+	p.examineDrafts()
 	p.examineSeals()
 	p.examineCandidates()
 	p.requestMissing()

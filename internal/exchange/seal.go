@@ -59,9 +59,11 @@ func ReadSeal(r *wire.Reader) Seal {
 
 // sealing is a pool's knowledge of seals.
 type sealing struct {
-	seals     []*heardSeal // by seat, ours too
+	seals     []*heardSeal  // by seat, ours too
+	drafts    []*heardSeal  // likewise, without signatures
+	drafted   bitset.BitSet // the peers that have sent one
 	listings  map[mesh.Hash]*listing
-	queries   map[mesh.Hash]*ration // by the digest of a seal
+	queries   map[mesh.Hash]*ration // by the digest of a seal or draft
 	spelt     spelling              // spell's
 	usable    int
 	quorumAt  time.Duration // when a quorum was first usable
@@ -80,12 +82,15 @@ type heardSeal struct {
 	// usable says that we hold each batch it names, or proof that the batch's
 	// author forked. That never becomes false again.
 	usable   bool
-	guessed  bool // we have tried our own batches against the digest
+	guessed  bool // we have tried our own batches and the draft against the digest
 	listed   bool
 	reissues int
 	asks     int
 	askAt    time.Duration
 }
+
+// names reports whether s, which may be nil, has the given digest.
+func (s *heardSeal) names(digest mesh.Hash) bool { return s != nil && s.Digest == digest }
 
 // Seal stops acknowledgements and signs for all that the pool holds. It does
 // nothing if there is a seal already.
@@ -93,8 +98,7 @@ func (p *Pool) Seal(now time.Duration, adopt mesh.CatalogRef) {
 	if p.now = now; p.sealed != nil {
 		return
 	}
-	l := &listing{positions: p.held.Clone()}
-	l.digest = p.spell(l).digest()
+	l := p.heldListing()
 	s := Seal{Seat: p.cfg.Seat, Adopt: adopt, Digest: l.digest}
 	s.Signature = p.cfg.Secret.Sign(p.SealDigest(&s))
 	p.adoptSeal(&Sealed{s, NewInventory(l.positions, p.Seats(), p.Slots)}, l)
@@ -177,9 +181,15 @@ func (p *Pool) examineSeals() {
 		return
 	}
 	for seat, s := range p.seals {
-		if s != nil && !s.usable && p.examine(seat, s) {
+		if s == nil || s.usable {
+			continue
+		}
+		if p.examine(seat, s) {
 			s.usable = true
 			p.usable++
+		}
+		if s.listed {
+			p.forgetDraft(seat)
 		}
 	}
 	if p.usable < p.quorum {
@@ -199,12 +209,16 @@ func (p *Pool) examineSeals() {
 	}
 }
 
-// examine reports whether a seal is usable, and if not asks for what it lacks.
+// examine reports whether a seal or draft is usable, and if not asks for what it lacks.
 func (p *Pool) examine(seat int, s *heardSeal) bool {
 	l := p.listings[s.Digest]
-	if l == nil && !s.guessed && p.held.IsSuperSet(s.positions) {
+	if l == nil && !s.guessed && p.settled.IsSuperSet(s.positions) {
 		s.guessed = true
-		if l = p.rebuild(s.Digest, s.positions, nil); l != nil {
+		var drafted []Version
+		if draft := p.draftOf(seat); draft != nil {
+			drafted = draft.others
+		}
+		if l = p.rebuild(s.Digest, s.positions, drafted); l != nil {
 			p.listings[s.Digest] = l
 		}
 	}

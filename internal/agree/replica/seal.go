@@ -35,6 +35,10 @@ func (m *Machine) adoptWait() time.Duration {
 	return min(max(m.schedule.EpochLength()/adoptWaitsPerEpoch, minAdoptWait), maxAdoptWait)
 }
 
+// draftLead is how long before cutoff the draft goes out. That is early in the grace
+// period, but after the last batches of a day on which all providers answer.
+func (m *Machine) draftLead() time.Duration { return m.schedule.Grace() * 7 / 8 }
+
 // settling tracks whether the mesh has been together for a while.
 type settling struct {
 	starved  bool // the last look found no quorum
@@ -68,6 +72,9 @@ func (m *Machine) trySeal(e *epoch) {
 	cutoff := m.schedule.Cutoff(e.Epoch)
 	if !m.due(m.mono(cutoff)) {
 		e.ripe = false
+		if m.due(m.mono(cutoff.Add(-m.draftLead()))) {
+			e.pool.Draft(m.paced())
+		}
 		return
 	}
 	if m.doubtsClock(e) || !m.due(e.lookAt) {
