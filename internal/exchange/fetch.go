@@ -21,6 +21,8 @@ const (
 	window = 32
 	// maxStall bounds the extra time given to a peer that is still delivering.
 	maxStall = 5 * Patience
+	// urgentSources is how many peers are asked at once for a batch that the close waits for.
+	urgentSources = 3
 	// goldenStep is the golden ratio of goldenTurn. Such steps spread any run of seats evenly.
 	goldenStep, goldenTurn = 633, 1024
 )
@@ -148,6 +150,14 @@ func (p *Pool) requestMissing() {
 	}
 	free := p.freeSuppliers()
 	wants := make([][]uint, p.Seats())
+	want := func(pos uint, seats []int) {
+		for _, seat := range seats {
+			wants[seat] = append(wants[seat], pos)
+			if p.peers[seat].load == window {
+				free = slices.DeleteFunc(free, func(s int) bool { return s == seat })
+			}
+		}
+	}
 	// Auditors start at different places, so that when one peer alone has many
 	// batches, they can soon serve each other.
 	start := len(ready) * (p.cfg.Seat * goldenStep % goldenTurn) / goldenTurn
@@ -160,12 +170,11 @@ func (p *Pool) requestMissing() {
 		if asked == nil {
 			available = p.claimedBy(free)
 		}
-		for _, seat := range asked {
-			wants[seat] = append(wants[seat], pos)
-			if p.peers[seat].load == window {
-				free = slices.DeleteFunc(free, func(s int) bool { return s == seat })
-			}
-		}
+		want(pos, asked)
+	}
+	clean := slices.DeleteFunc(slices.Clone(free), func(seat int) bool { return p.peers[seat].failed })
+	for pos := range p.claimedBy(clean).Intersection(p.missing).EachSet() {
+		want(pos, p.reinforce(pos, free))
 	}
 	for seat, positions := range wants {
 		if len(positions) > 0 {
@@ -239,25 +248,50 @@ func (p *Pool) assign(pos uint, free []int) []int {
 	r := &p.requests[pos]
 	author := p.seatAt(pos)
 	if r.lapses == 0 && !p.peers[author].failed && p.claims(author, pos) && slices.Contains(free, author) {
-		r.asked = []int{author}
-	} else if r.asked = p.choose(pos, free, false, r.letdowns); r.asked == nil {
-		r.asked = p.choose(pos, free, true, r.lapses)
+		return p.ask(r, []int{author})
+	}
+	if clean := p.choose(pos, free, false, batchFan.Width(r.letdowns)); clean != nil {
+		return p.ask(r, clean)
+	}
+	return p.ask(r, p.choose(pos, free, true, batchFan.Width(r.lapses)))
+}
+
+// reinforce adds peers with a clean record to a request that is under way, and returns them.
+// One is enough, so that a failed peer that claims a batch first holds nobody up. But the last slot's
+// batches may be known only from seals, and then one lapse at one auditor can delay the verdict.
+func (p *Pool) reinforce(pos uint, free []int) []int {
+	r, short := &p.requests[pos], 1
+	if len(r.asked) == 0 {
+		return nil
+	}
+	if p.sealed != nil && p.ours == nil && int(pos)/p.Seats() == p.Slots-1 {
+		short = urgentSources
 	}
 	for _, seat := range r.asked {
+		if !p.peers[seat].failed {
+			short--
+		}
+	}
+	return p.ask(r, p.choose(pos, free, false, short))
+}
+
+// ask notes that seats are being asked for r's batch, and returns them.
+func (p *Pool) ask(r *request, seats []int) []int {
+	for _, seat := range seats {
 		p.peers[seat].load++
 	}
-	if r.asked != nil {
+	if seats != nil {
+		r.asked = append(r.asked, seats...)
 		r.askedAt, r.due = p.now, p.now+Patience
 		p.due(r.due)
 	}
-	return r.asked
+	return seats
 }
 
-// choose returns the next peers that claim pos and have failed, or have not:
-// as many as are due after so many unanswered requests.
-func (p *Pool) choose(pos uint, free []int, failed bool, unanswered int) []int {
-	chosen := p.cursor.Pick(len(free), batchFan.Width(unanswered), func(i int) bool {
-		return p.peers[free[i]].failed == failed && p.claims(free[i], pos)
+// choose returns up to count more peers that claim pos and have failed, or have not.
+func (p *Pool) choose(pos uint, free []int, failed bool, count int) []int {
+	chosen := p.cursor.Pick(len(free), count, func(i int) bool {
+		return p.peers[free[i]].failed == failed && p.claims(free[i], pos) && !slices.Contains(p.requests[pos].asked, free[i])
 	})
 	for k, i := range chosen {
 		chosen[k] = free[i]
