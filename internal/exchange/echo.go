@@ -21,6 +21,8 @@ const (
 	// the least for each seat, since every echo goes to all of them.
 	echoGap     = Patience / 3
 	seatEchoGap = 1500 * time.Microsecond
+	// quickEchoes follow the first after a quarter and a half of that time.
+	quickEchoes = 2
 	// echoWait is how long a quorum of usable seals waits for echoes, and
 	// majorityWait how long if most auditors echo them already.
 	echoWait     = 5 * Patience
@@ -61,10 +63,11 @@ func tagOf(digest mesh.Hash) uint64 { return binary.BigEndian.Uint64(digest[:]) 
 
 // echoes is what peers say that they can use.
 type echoes struct {
-	echoing  bool // we or a peer have asked for echoes
-	echoed   []uint64
-	echoedAt time.Duration
-	echoers  map[uint64]int // by tag
+	echoing   bool // we or a peer have asked for echoes
+	echoed    []uint64
+	echoedAt  time.Duration
+	echoCount int
+	echoers   map[uint64]int // by tag
 }
 
 func (p *Pool) hearEcho(from int, m *Echo) error {
@@ -105,10 +108,17 @@ func (p *Pool) echo(usable []Seal) {
 		tags[i] = tagOf(s.Digest)
 	}
 	slices.Sort(tags)
-	if tags = slices.Compact(tags); len(tags) > len(p.echoed) && (p.echoed == nil || p.due(p.echoedAt+max(echoGap, time.Duration(p.Seats())*seatEchoGap))) {
+	if tags = slices.Compact(tags); len(tags) > len(p.echoed) && (p.echoed == nil || p.due(p.echoedAt+p.echoPause())) {
 		p.send(Everyone, &Echo{without(tags, p.echoed)})
 		p.echoed, p.echoedAt = tags, p.now
+		p.echoCount++
 	}
+}
+
+// echoPause is the time from our last echo to the next. The first names only the quickest
+// quorum of seals, which differs among auditors, so peers need the next ones soon.
+func (p *Pool) echoPause() time.Duration {
+	return max(echoGap, time.Duration(p.Seats())*seatEchoGap) >> max(quickEchoes+1-p.echoCount, 0)
 }
 
 // cheap reports whether a peer that has none of the listings of these seals

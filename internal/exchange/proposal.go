@@ -81,6 +81,7 @@ type proposals struct {
 	ours       *Proposal
 	proposedAt time.Duration
 	diverse    bool
+	holders    []bool // by seat: awaitsHolder waits for its seal
 
 	candidates []*candidate // the most recently sought last
 	spares     map[mesh.Hash]*spare
@@ -139,7 +140,7 @@ func (p *Pool) propose(seals []Seal) {
 	if !p.cheap(seals) {
 		p.echoing, p.diverse = true, true
 		var wait time.Duration
-		if seals, wait = p.widelyHeld(seals); !p.due(p.quorumAt + wait) {
+		if seals, wait = p.chooseSeals(seals); !p.due(p.quorumAt + wait) {
 			return
 		}
 	}
