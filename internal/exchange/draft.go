@@ -23,15 +23,18 @@ type Draft struct {
 	Positions Inventory
 }
 
-// draftMark is the explicit part of a Listing that stands for a Draft. No listing
-// has a zero ID. A build without drafts ignores it as a listing that it did not ask for.
-var draftMark = []Version{{}}
+// A Draft travels as a Listing whose positions start with draftMark, as no inventory does.
+// A build without drafts ignores it as a listing that it did not ask for.
+const draftMark = 0xff
 
 // Kind implements Message.
 func (*Draft) Kind() Kind { return KindListing }
 
 // Write implements Message.
-func (m *Draft) Write(w *wire.Writer) { (&Listing{m.Digest, m.Positions, draftMark}).Write(w) }
+func (m *Draft) Write(w *wire.Writer) {
+	marked := Inventory{append([]byte{draftMark}, m.Positions.data...)}
+	(&Listing{Digest: m.Digest, Positions: marked}).Write(w)
+}
 
 // Draft tells everyone what the pool holds. It does nothing after the first call, or after the seal.
 func (p *Pool) Draft(now time.Duration) {

@@ -69,11 +69,11 @@ type supplier struct {
 func (p *Pool) pushTime() time.Duration { return max(Patience/2, time.Duration(p.Seats())*pushGap) }
 
 // Syncing reports whether batches are on their way from peers that have not
-// failed to deliver. It is as of the last Tick.
+// failed to deliver, unless their authors withhold them. It is as of the last Tick.
 func (p *Pool) Syncing() bool { return p.syncing }
 
 // offer notes that a seat claims some positions. Those newly missing are
-// fetched after delay, or at once if they are the seat's own.
+// fetched after delay, or at once if they are the seat's own or are withheld.
 func (p *Pool) offer(seat int, positions *bitset.BitSet, delay time.Duration) {
 	if p.settled.IsSuperSet(positions) {
 		return
@@ -84,9 +84,10 @@ func (p *Pool) offer(seat int, positions *bitset.BitSet, delay time.Duration) {
 			break
 		}
 		r, due := &p.requests[pos], p.now+delay
-		if p.seatAt(pos) == seat {
+		if p.seatAt(pos) == seat || p.withheld(pos) {
 			due = p.now
 		}
+		p.syncing = p.syncing || !pr.failed && !p.withheld(pos)
 		if !p.missing.Test(pos) || len(r.asked) == 0 && due < r.due {
 			r.due = due
 		}
@@ -96,8 +97,14 @@ func (p *Pool) offer(seat int, positions *bitset.BitSet, delay time.Duration) {
 		lacking.InPlaceUnion(pr.claims)
 	}
 	pr.claims = lacking
-	p.syncing = p.syncing || !pr.failed
 	p.stir()
+}
+
+// withheld reports whether the author of a position is connected, and has failed to deliver.
+// No push is then on its way. A seal need not wait for the batch either, since those who have it will seal it.
+func (p *Pool) withheld(pos uint) bool {
+	author := &p.peers[p.seatAt(pos)]
+	return author.up && author.failed
 }
 
 // settle ends any search for pos.
@@ -216,12 +223,16 @@ func (p *Pool) giveUp(r *request) {
 
 // freeSuppliers returns the peers that can be asked for something more.
 func (p *Pool) freeSuppliers() (free []int) {
+	expected := p.missing.Clone()
+	for pos := range p.missing.EachSet() {
+		expected.SetTo(pos, !p.withheld(pos))
+	}
 	for seat := range p.peers {
 		pr := &p.peers[seat]
 		if !pr.up || pr.claims == nil || pr.claims.IntersectionCardinality(p.missing) == 0 {
 			continue
 		}
-		p.syncing = p.syncing || !pr.failed
+		p.syncing = p.syncing || !pr.failed && pr.claims.IntersectionCardinality(expected) > 0
 		if pr.load < window && p.rested(pr) {
 			free = append(free, seat)
 		}

@@ -1,7 +1,7 @@
 package exchange
 
 import (
-	"slices"
+	"bytes"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -211,8 +211,8 @@ func (m *Listing) Write(w *wire.Writer) {
 // readListing returns a Listing or a Draft.
 func readListing(r *wire.Reader) Message {
 	m := &Listing{readHash(r), ReadInventory(r), wire.ReadList(r, maxPositions, readVersion)}
-	if slices.Equal(m.Explicit, draftMark) {
-		return &Draft{m.Digest, m.Positions}
+	if positions, marked := bytes.CutPrefix(m.Positions.data, []byte{draftMark}); marked && len(m.Explicit) == 0 {
+		return &Draft{m.Digest, Inventory{positions}}
 	}
 	return m
 }

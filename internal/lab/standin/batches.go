@@ -38,6 +38,8 @@ type epoch struct {
 	exchange.Scope
 	batches  []atomic.Pointer[[]*batch.Batch] // the versions at each position
 	listings []func() *exchange.Listing       // by seat
+	drafts   []func() *exchange.Listing       // by seat
+	drafted  atomic.Bool                      // the subject has sent its draft, so the voices have sent theirs
 }
 
 func (c *chorus) epoch(number mesh.Epoch) *epoch {
@@ -47,7 +49,8 @@ func (c *chorus) epoch(number mesh.Epoch) *epoch {
 	e := &epoch{Scope: exchange.Scope{Scope: batch.Scope{Mesh: c.id, Slots: c.genesis.Schedule.Slots, Charter: c.genesis.Charter}, Epoch: number}}
 	e.batches = make([]atomic.Pointer[[]*batch.Batch], e.Positions())
 	for seat := range c.secrets {
-		e.listings = append(e.listings, sync.OnceValue(func() *exchange.Listing { return c.list(e, seat) }))
+		e.listings = append(e.listings, sync.OnceValue(func() *exchange.Listing { return c.list(e, seat, e.Slots) }))
+		e.drafts = append(e.drafts, sync.OnceValue(func() *exchange.Listing { return c.list(e, seat, e.Slots-1) }))
 	}
 	kept, _ := c.epochs.LoadOrStore(number, e)
 	return kept.(*epoch)
@@ -116,13 +119,14 @@ func (v *voice) push(at time.Time, e *epoch, slot mesh.Slot) {
 	}
 }
 
-// list returns what a seat seals. Those entries are explicit that the subject may not have.
-func (c *chorus) list(e *epoch, seat int) *exchange.Listing {
+// list returns what a seat holds of the first slots. Those entries are explicit that the subject may not have.
+func (c *chorus) list(e *epoch, seat, slots int) *exchange.Listing {
 	l, ids, positions := new(exchange.Listing), make([]mesh.Hash, e.Positions()), bitset.New(uint(e.Positions()))
-	for pos := range uint(e.Positions()) {
+	for pos := range uint(slots * e.Seats()) {
 		author, last := int(pos)%e.Seats(), int(pos)/e.Seats() == e.Slots-1
 		b, hoarded := e.seen(seat, pos), c.role(author) == hoarder && last
-		if b == nil || hoarded && (seat+author)%10 != 0 {
+		refused := c.role(author) == forker && last && e.drafted.Load() // the drafts have proved the fork
+		if b == nil || refused || hoarded && (seat+author)%10 != 0 {
 			continue
 		}
 		positions.Set(pos)

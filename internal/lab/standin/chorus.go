@@ -148,9 +148,18 @@ func (v *voice) hear(p replica.Packet) {
 		if v.role(v.seat) != hog {
 			v.seal(now, v.epoch(p.Epoch))
 		}
+	case *exchange.Draft:
+		e := v.epoch(p.Epoch)
+		e.drafted.Store(true)
+		l := e.drafts[v.seat]()
+		v.send(now, p.Epoch, &exchange.Draft{Digest: l.Digest, Positions: l.Positions})
 	case *exchange.Query:
-		if v.role(v.seat) != staller {
-			v.send(now.Add(v.trip()), p.Epoch, v.listing(v.epoch(p.Epoch)))
+		if e := v.epoch(p.Epoch); v.role(v.seat) != staller {
+			l := e.drafts[v.seat]()
+			if l.Digest != m.Digest {
+				l = v.listing(e)
+			}
+			v.send(now.Add(v.trip()), p.Epoch, l)
 		}
 	case *exchange.Want:
 		v.serve(now, v.epoch(p.Epoch), m)
