@@ -12,7 +12,7 @@ import (
 // Liars can give each auditor seals that nobody else has seen. A proposal built
 // from those makes every voter fetch f listings from its proposer, and every
 // proposer has different ones. So when the seals are diverse, auditors tell each
-// other which listings they can use, and propose only those that a quorum can.
+// other which listings they can use, and propose only those that most can.
 // This is for speed alone: any quorum of seals is a valid proposal.
 const (
 	// fewListings may be proposed without asking who else has them.
@@ -131,7 +131,7 @@ func (p *Pool) cheap(seals []Seal) bool {
 	return len(listings) <= fewListings && entries <= p.Positions()
 }
 
-// widelyHeld returns the seals whose listings a quorum can use, counting us, and
+// widelyHeld returns the seals whose listings well over half of the seats can use, counting us, and
 // the next best until they are a quorum. wait is how long better ones are worth.
 func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
 	holders := func(s Seal) int { return p.echoers[tagOf(s.Digest)] + 1 }
@@ -140,11 +140,13 @@ func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
 		counts[i] = holders(s)
 	}
 	slices.Sort(counts)
-	least := min(counts[len(seals)-p.quorum], p.quorum)
+	// Liars may echo nothing. Asking for a whole quorum would then make everyone wait for the slowest auditor.
+	enough := (p.Seats()/2 + 1 + p.quorum) / 2
+	least := min(counts[len(seals)-p.quorum], enough)
 	switch {
 	case 2*least <= p.Seats():
 		wait = echoWait
-	case least < p.quorum:
+	case least < enough:
 		wait = majorityWait
 	}
 	return slices.DeleteFunc(slices.Clone(seals), func(s Seal) bool { return holders(s) < least }), wait

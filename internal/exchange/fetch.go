@@ -21,7 +21,7 @@ const (
 	window = 32
 	// maxStall bounds the extra time given to a peer that is still delivering.
 	maxStall = 5 * Patience
-	// urgentSources is how many peers are asked at once for a batch that the close waits for.
+	// urgentSources is how many peers are asked at once for an urgent batch. As many again are asked a round trip later.
 	urgentSources = 3
 	// goldenStep is the golden ratio of goldenTurn. Such steps spread any run of seats evenly.
 	goldenStep, goldenTurn = 633, 1024
@@ -40,13 +40,15 @@ type fetcher struct {
 	missing  *bitset.BitSet // claimed by somebody, and not settled
 	requests []request      // by position
 	syncing  bool           // a peer with a clean record has something that we lack
+	hurried  bool           // cutoff has passed
 	cursor   fan.Cursor     // rotates the choice among equal peers
 }
 
 // request is the search for one missing batch.
 type request struct {
-	asked    []int // seats that have not answered yet
-	askedAt  time.Duration
+	asked    []int         // seats that have not answered yet
+	begunAt  time.Duration // when the first of them was asked
+	askedAt  time.Duration // and the last
 	due      time.Duration // when to ask, or to give up on those asked
 	lapses   int           // requests that went unanswered
 	letdowns int           // peers that lost their clean record over this batch
@@ -72,8 +74,28 @@ func (p *Pool) pushTime() time.Duration { return max(Patience/2, time.Duration(p
 // failed to deliver, unless their authors withhold them. It is as of the last Tick.
 func (p *Pool) Syncing() bool { return p.syncing }
 
+// Hurry tells the pool that cutoff has passed. It then waits for no more pushes of the last slot.
+func (p *Pool) Hurry(now time.Duration) {
+	if p.now = now; p.hurried {
+		return
+	}
+	p.hurried = true
+	for pos := range p.missing.EachSet() {
+		if r := &p.requests[pos]; p.urgent(pos) && len(r.asked) == 0 {
+			r.due = now
+		}
+	}
+	p.stir()
+}
+
+// urgent reports whether our offer may be waiting for a batch of the last slot. Those can
+// come to light as late as the seals, and then one lapse at one auditor can delay the verdict.
+func (p *Pool) urgent(pos uint) bool {
+	return p.hurried && p.ours == nil && int(pos)/p.Seats() == p.Slots-1
+}
+
 // offer notes that a seat claims some positions. Those newly missing are
-// fetched after delay, or at once if they are the seat's own or are withheld.
+// fetched after delay, or at once if they are the seat's own, withheld or urgent.
 func (p *Pool) offer(seat int, positions *bitset.BitSet, delay time.Duration) {
 	if p.settled.IsSuperSet(positions) {
 		return
@@ -84,7 +106,7 @@ func (p *Pool) offer(seat int, positions *bitset.BitSet, delay time.Duration) {
 			break
 		}
 		r, due := &p.requests[pos], p.now+delay
-		if p.seatAt(pos) == seat || p.withheld(pos) {
+		if p.seatAt(pos) == seat || p.withheld(pos) || p.urgent(pos) {
 			due = p.now
 		}
 		p.syncing = p.syncing || !pr.failed && !p.withheld(pos)
@@ -268,15 +290,16 @@ func (p *Pool) assign(pos uint, free []int) []int {
 }
 
 // reinforce adds peers with a clean record to a request that is under way, and returns them.
-// One is enough, so that a failed peer that claims a batch first holds nobody up. But the last slot's
-// batches may be known only from seals, and then one lapse at one auditor can delay the verdict.
+// One is enough, so that a failed peer that claims a batch first holds nobody up. An urgent batch gets more.
 func (p *Pool) reinforce(pos uint, free []int) []int {
 	r, short := &p.requests[pos], 1
 	if len(r.asked) == 0 {
 		return nil
 	}
-	if p.sealed != nil && p.ours == nil && int(pos)/p.Seats() == p.Slots-1 {
-		short = urgentSources
+	if p.urgent(pos) {
+		if short = urgentSources; p.due(r.begunAt + rationGap) {
+			short *= 2
+		}
 	}
 	for _, seat := range r.asked {
 		if !p.peers[seat].failed {
@@ -290,6 +313,9 @@ func (p *Pool) reinforce(pos uint, free []int) []int {
 func (p *Pool) ask(r *request, seats []int) []int {
 	for _, seat := range seats {
 		p.peers[seat].load++
+	}
+	if len(r.asked) == 0 {
+		r.begunAt = p.now
 	}
 	if seats != nil {
 		r.asked = append(r.asked, seats...)

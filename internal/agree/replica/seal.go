@@ -100,6 +100,7 @@ func (m *Machine) trySeal(e *epoch) {
 	if e.late && m.now.Mono < lagUntil && m.peersLag(e) && !m.due(lagUntil) {
 		return
 	}
+	e.pool.Hurry(m.paced())
 	m.tickPool(e)
 	if e.pool.Syncing() && !m.due(e.ripeAt+m.stretched(e.syncTime())) {
 		return
