@@ -39,11 +39,11 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	raw := w.sign(w.nodes[0], 1, 0, 5).Bytes()
 	for _, msg := range []exchange.Message{
 		&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}, voided{1},
-		&Doubt{}, &Voucher{Clock: 1}, &proved{*w.nodes[3].base.Certificate},
+		&Doubt{}, &Vote{Holding: true}, &Voucher{Clock: 1}, &proved{*w.nodes[3].base.Certificate},
 	} {
 		add(Packet{1, msg})
 	}
-	if len(count) != 23 {
+	if len(count) != 24 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
 	return w, packets, log
