@@ -75,7 +75,7 @@ func TestWithheldBatchesAreFetchedWithoutATimeout(t *testing.T) {
 	w.batchDelay = w.genesis.Schedule.Grace() - 2*oneWay
 	honest := w.startAll().mount(func(w *world, liars, honest []*node) {
 		w.edit(liars, func(from, to *node, p Packet) exchange.Message {
-			if p.Message.Kind() == exchange.KindBatch && to != honest[from.id] && to != honest[4+from.id] {
+			if p.Message.Kind() == exchange.KindBatch && w.now > epochLength && to != honest[from.id] && to != honest[4+from.id] {
 				return nil
 			}
 			return p.Message
