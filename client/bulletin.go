@@ -60,9 +60,13 @@ func (b *Bulletin) Reason(p ProviderID) Reason {
 	return b.Entries[i].Reason
 }
 
-// PrefetchBulletin begins to ask for the newest bulletin, and returns at once. A new client
+// PrefetchBulletin begins to ask for the newest bulletin, and waits for no server. A new client
 // that calls it before Latest saves its first read or job that wait.
-func (c *Client) PrefetchBulletin() { c.bulletins.Prefetch() }
+func (c *Client) PrefetchBulletin() {
+	// The recorded verdict has the roster to ask. If it cannot be read, the next call says so.
+	c.rosterRead.Do(func() { _, _ = c.record(nil) })
+	c.bulletins.Prefetch()
+}
 
 // Bulletin returns the newest bulletin. With providers, it has only their entries, and a new
 // client fetches a proof in place of a long list. No client of the same state folder

@@ -126,6 +126,24 @@ func TestARetiredRostersBulletinIsRefused(t *testing.T) {
 	w.get(w.open(client.Options{}, newHost(t, w.replaying(retired))), 1)
 }
 
+func TestANewProcessAsksTheRecordedRosterForBulletins(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	founders, options := w.auditors, client.Options{StateDir: t.TempDir()}
+	w.reseatBeside()
+	w.post(client.Down, 0)
+	must(w.open(options).Latest(t.Context()))
+	for _, s := range founders {
+		s.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/"+layout.Bulletin {
+				t.Error("a retired auditor was asked")
+			}
+			http.NotFound(out, r)
+		}))
+	}
+	w.get(w.open(options), 1)
+}
+
 func TestAClientNeverGoesBackToAnOlderBulletin(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)

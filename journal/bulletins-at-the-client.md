@@ -21,6 +21,7 @@ The first KiB is a `Range` request, so a static mirror answers it too. It holds 
 With 12,000 of 40,000 suspended, the whole bulletin has under 25 kB and a proof for four holders under 3 kB. A test holds both bounds.
 
 - A client waits up to 750 ms for the slowest of the six. Liars that stall can make a new client pay that, less what the verdict took.
+  [A later fix](bug-bulletin-rounds.md) changed when that wait begins and ends.
 - A client in use asks again each second, in the background, and fetches whole lists. Holding a request open would save half a second on
   average, but needs a goroutine that outlives calls and six held connections for each client.
 - The sample is kept for ten minutes, to reuse connections. My first design replaced each auditor that lagged. Honest auditors lag by

@@ -23,9 +23,6 @@ const (
 	// roundLifetime, so a caller that comes often never waits for a round.
 	roundInterval = time.Second
 	roundLifetime = 3 * time.Second
-	// roundPatience is how long callers wait for a round's slowest server. The first answer
-	// is not enough, since it may be a liar's old bulletin.
-	roundPatience = 750 * time.Millisecond
 	// sampleLifetime is how long the same auditors are asked, on the same connections.
 	// Without an end, liars that never fail would come to fill the sample.
 	sampleLifetime = 10 * time.Minute
@@ -50,26 +47,31 @@ type offers struct {
 	flying   map[Server]context.CancelFunc
 	received map[Server]offer
 	causes   map[Server]error // of the servers that gave no offer in the last round
-	began    time.Time        // the last round
-	ended    <-chan struct{}  // closed when callers need not wait for that round
+	round    *offerRound      // the last
 	heard    time.Time        // when the last round that has ended began
 }
 
-// refresh begins a round, unless one began just now.
+// refresh begins a round, unless the last one is under way or began just now.
+// A round that asked an earlier roster does not count.
 func (o *offers) refresh() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.pool.options.Now()
-	if o.ended != nil && now.Sub(o.began).Abs() < roundInterval {
+	switch last := o.round; {
+	case last == nil:
+	case last.roster != o.pool.rosterNumber():
+		o.abandon()
+		o.sample, o.heard = nil, time.Time{}
+	case last.ended.Err() == nil:
 		return
+	default:
+		o.heard = last.began
+		if now.Sub(last.began).Abs() < roundInterval {
+			return
+		}
 	}
-	ended, end := context.WithTimeout(context.Background(), roundPatience)
-	o.began, o.ended, o.causes = now, ended.Done(), map[Server]error{}
-	context.AfterFunc(ended, func() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.heard = now
-	})
+	round := newOfferRound(o.pool)
+	o.round, o.causes = round, map[Server]error{}
 	var requests sync.WaitGroup
 	for _, s := range o.choose(now) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -77,12 +79,13 @@ func (o *offers) refresh() {
 		requests.Go(func() {
 			defer cancel()
 			got, err := s.offerBulletin(ctx)
-			o.hear(s, got, err)
+			o.hear(ctx, s, got, err)
+			round.hear(got, err)
 		})
 	}
 	go func() {
 		requests.Wait()
-		end()
+		round.end()
 	}()
 }
 
@@ -103,9 +106,12 @@ func (o *offers) choose(now time.Time) []Server {
 	return slices.DeleteFunc(slices.Concat(named, o.sample), busy)
 }
 
-func (o *offers) hear(s Server, got offer, err error) {
+func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return // it was abandoned, and the server may have been asked again
+	}
 	delete(o.flying, s)
 	if err == nil {
 		o.received[s] = got
@@ -130,17 +136,27 @@ func (o *offers) reject(s Server, cause error) {
 	o.replace(s)
 }
 
-// await returns once the offers are recent.
+// await returns once the offers are recent. It leaves a caller with a deadline
+// a quarter of its time, in which to use the earlier offers.
 func (o *offers) await(ctx context.Context) error {
 	o.refresh()
 	o.mu.Lock()
-	ended, recent := o.ended, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
+	round, recent := o.round, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
 	o.mu.Unlock()
-	if !recent {
-		select {
-		case <-ended:
-		case <-ctx.Done():
+	if recent {
+		return ctx.Err()
+	}
+	var short <-chan time.Time
+	if deadline, ok := ctx.Deadline(); ok {
+		short = time.After(time.Until(deadline) / 4 * 3)
+	}
+	select {
+	case <-round.ended.Done():
+		if round.roster != o.pool.rosterNumber() {
+			return o.await(ctx)
 		}
+	case <-short:
+	case <-ctx.Done():
 	}
 	return ctx.Err()
 }
@@ -174,9 +190,15 @@ func (o *offers) unserved() error {
 func (o *offers) cancel() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, cancel := range o.flying {
+	o.abandon()
+}
+
+func (o *offers) abandon() {
+	for s, cancel := range o.flying {
 		cancel()
+		o.causes[s] = context.Canceled
 	}
+	clear(o.flying)
 }
 
 func (s Server) offerBulletin(ctx context.Context) (offer, error) {

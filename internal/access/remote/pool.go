@@ -48,6 +48,7 @@ type Pool struct {
 	mu        sync.Mutex
 	servers   []Server        // best first
 	faulty    int             // of the roster
+	rosters   int             // how often the set of servers has changed
 	newcomers map[string]bool // by URL, the servers that are only announced; it is replaced whole
 }
 
@@ -91,6 +92,9 @@ func (p *Pool) SetRoster(roster mesh.Roster, announced ...mesh.Auditor) {
 	rank := map[string]int{}
 	for i, s := range p.servers {
 		rank[s.URL] = i - len(p.servers)
+	}
+	if len(servers) != len(p.servers) || slices.ContainsFunc(p.servers, func(s Server) bool { return !listed[s.URL] }) {
+		p.rosters++
 	}
 	slices.SortStableFunc(servers, func(a, b Server) int { return cmp.Compare(rank[a.URL], rank[b.URL]) })
 	p.servers, p.faulty, p.newcomers = servers, roster.Faulty(), newcomers
