@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -122,42 +122,14 @@ func TestACopyThatIsKnownToBeLostLeadsToNoFinding(t *testing.T) {
 		clear(found.ever)
 		found.mu.Unlock()
 		before := r.runners[0].Stats().Reads.Trial
-		for _, runner := range r.runners {
-			runner.LearnBulletin(bulletin.NewList([]bulletin.Entry{{Reason: bulletin.Flaky}}))
-		}
-		for range 5 { // challenges stand in for most of a series' reads
-			r.verdict()
+		for i := range 50 { // each listing makes the auditors read the provider
+			for _, runner := range r.runners {
+				runner.LearnBulletin(bulletin.NewList([]bulletin.Entry{{Reason: bulletin.Down}}[i%2:]))
+			}
+			time.Sleep(rigAnswer)
 		}
 		if n, reads := found.providersEverFound(), r.runners[0].Stats().Reads.Trial-before; n != 0 || reads < 20 {
 			r.t.Errorf("%d trial reads led to findings about %d providers", reads, n)
 		}
 	})
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/alarms-and-trials.md.
-//
-// Known issue (harm): A provider that can serve its challenges, but not a trial as well, fails challenges during a trial, and so can fail the verdict.
-// One lying auditor can start such a trial.
-// To avoid it: Leave 1.2 Mbit/s of uplink spare. If the server limits requests, allow 50 more a second for a daemon, or 14 for a stock server.
-func TestKnownBugATrialFailsAProviderThatHasRoomOnlyForItsChallenges(t *testing.T) {
-	withRig(t, 3, 5, 1, func(r *rig) {
-		var reads [100]atomic.Int64 // by slot
-		r.answer = func(_ int, t batch.Target) mesh.Outcome {
-			slot := r.now().Sub(r.at(1, 0)) / r.schedule.SlotLength()
-			return outcomeIf(t.Provider == 0 && reads[slot].Add(1) > rigAuditors*LoadFactor, mesh.NoAnswer)
-		}
-		r.holdTrials()
-		r.startAll()
-		r.verdict()
-		r.expectFailed()
-		for _, runner := range r.runners {
-			if err := runner.HearAlarms(6, trial.Encode([]trial.Alarm{{Reason: bulletin.Flaky, Paid: true}})); err != nil {
-				r.t.Fatal(err)
-			}
-		}
-		if r.verdict(); !r.rows[0].Standing.Failed() {
-			r.t.Error("the known bug did not show")
-		}
-	})
-	t.Skip("known bug: the trial made the provider fail")
 }

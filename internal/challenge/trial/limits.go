@@ -48,6 +48,8 @@ const (
 	// Those longer series are read faster, except under smallRoster. There a few quick readers would
 	// multiply a provider's load, and take one short outage for several drops.
 	smallRoster = 32
+	// smallRosterGaps is how many of the home's gaps such a roster leaves between the reads of a series.
+	smallRosterGaps = 6
 )
 
 // limits are the numbers that follow from the terms.

@@ -451,6 +451,30 @@ func TestProvidersAtOneHostShareAHome(t *testing.T) {
 	}
 }
 
+// This test is expected to fail, and is skipped when it does. See journal/alarms-and-trials.md.
+//
+// Known issue (harm): A provider that can serve its challenges, but not a trial as well, fails challenges during a trial, and so can fail the verdict.
+// One lying auditor can start such a trial. With fewer than 32 auditors its lasting load is a sixth as large.
+// To avoid it: Leave 1.2 Mbit/s of uplink spare. If the server limits requests, allow 50 more a second for a daemon, or 14 for a stock server.
+func TestKnownBugATrialOverloadsAProviderThatHasRoomOnlyForItsChallenges(t *testing.T) {
+	const roomPerMinute = 2 // for each auditor; twelve times its challenges
+	r, reads, refused := newRig(1, 300, 1), map[time.Duration]int{}, 0
+	r.reply = func(p mesh.ProviderID) (mesh.Outcome, time.Duration) {
+		if reads[r.elapsed/time.Minute]++; reads[r.elapsed/time.Minute] > roomPerMinute {
+			refused++
+			return silent(p)
+		}
+		return passing(p)
+	}
+	r.alarm(1, 0, bulletin.Flaky)
+	r.run(30 * time.Second)
+	before := refused
+	if r.patrol(0); refused == before {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: the trial made a challenge fail")
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(Encode([]Alarm{{7, bulletin.Flaky, true}, {1 << 31, bulletin.Down, false}}))
 	f.Fuzz(func(t *testing.T, message []byte) {

@@ -30,6 +30,9 @@ func (m *Machine) openSeries(w *watch) {
 
 // pace returns the time between the reads of a series.
 func (m *Machine) pace(p *provider) time.Duration {
+	if m.auditors < smallRoster {
+		return max(smallRosterGaps*m.gap(p.Provider), m.leastPace)
+	}
 	return max(m.gap(p.Provider), m.leastPace)
 }
 

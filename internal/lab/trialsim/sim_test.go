@@ -98,13 +98,17 @@ func BenchmarkDead(b *testing.B) {
 		name   string
 		attack Attack
 		agree  bool
-	}{{"cover", Attack{}, false}, {"false", Attack{False: true, Pile: true}, false}, {"everything", everything, false}, {"agreed", everything, true}} {
+	}{{"cover", Attack{}, false}, {"false", Attack{False: true, Pile: true}, false}, {"everything", everything, false}, {"agreed", Attack{False: true, Pile: true}, true}} {
 		b.Run(c.name, func(b *testing.B) {
 			s := newScene(*seed, *auditors, c.attack)
 			s.Agree = c.agree
-			dead := s.add(1000, Provider{Drop: 1, From: time.Minute, For: 2 * time.Minute}, 2*time.Minute)
-			w, _, _ := s.badDay(fullScale)
-			w.Run(7 * time.Minute)
+			size, count, unit := fullScale, 1000, time.Minute
+			if c.agree { // full scale would take too long
+				size, count, unit = fullScale/10, 200, 20*time.Second
+			}
+			dead := s.add(count, Provider{Drop: 1, From: unit, For: 2 * unit}, 2*unit)
+			w, _, _ := s.badDay(size)
+			w.Run(7 * unit)
 			report(b, "listed", w.times(dead, true))
 			report(b, "back", w.times(dead, false))
 		})
