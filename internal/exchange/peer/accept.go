@@ -21,21 +21,23 @@ func (n *Network) accept() {
 			time.Sleep(minRedial)
 			continue
 		}
-		ctx, conn := crowd.Watch(n.ctx, raw)
+		sock := n.newSocket(raw)
+		ctx, conn := crowd.Watch(n.ctx, sock.Conn)
+		sock.Conn = conn
 		guest := n.lobby.Admit(conn)
-		n.tasks.Go(func() { n.welcome(ctx, conn, guest) })
+		n.tasks.Go(func() { n.welcome(ctx, sock, guest) })
 	}
 }
 
-func (n *Network) welcome(ctx context.Context, raw net.Conn, guest *crowd.Guest) {
-	l, err := n.answer(ctx, raw)
+func (n *Network) welcome(ctx context.Context, sock *socket, guest *crowd.Guest) {
+	l, err := n.answer(ctx, sock)
 	guest.Leave()
 	if errors.Is(err, errProbed) {
 		return
 	}
 	if err != nil {
 		n.refused.Add(1)
-		n.cfg.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
+		n.cfg.Log.Debug("refused a connection", "from", sock.RemoteAddr(), "error", err)
 		return
 	}
 	l.remote.serve(l)

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"math/big"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -115,7 +114,7 @@ func (n *Network) greet(ctx context.Context, id mesh.AuditorID, addr string, che
 	if err != nil {
 		return nil, nil, err
 	}
-	sock := &socket{Conn: raw, network: n}
+	sock := n.newSocket(raw)
 	conn := tls.Client(sock, n.tlsConfig(check))
 	// A TLS 1.3 client finishes before the server has judged it. The server's
 	// welcome is what says that we were let in.
@@ -125,10 +124,9 @@ func (n *Network) greet(ctx context.Context, id mesh.AuditorID, addr string, che
 	})
 }
 
-// answer runs the server's side of the handshake. Closing raw must end ctx.
-func (n *Network) answer(ctx context.Context, raw net.Conn) (*link, error) {
+// answer runs the server's side of the handshake. Closing sock must end ctx.
+func (n *Network) answer(ctx context.Context, sock *socket) (*link, error) {
 	var r *remote
-	sock := &socket{Conn: raw, network: n}
 	config := n.tlsConfig(func(key keys.SignKey) error {
 		if r = n.remoteWithKey(key); r == nil {
 			return errStranger
@@ -140,12 +138,12 @@ func (n *Network) answer(ctx context.Context, raw net.Conn) (*link, error) {
 	})
 	// TLS shows who is calling only after the costly part, so everyone waits for a turn at that.
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, n.turnstile.Pass(ctx, raw.RemoteAddr().String())
+		return nil, n.turnstile.Pass(ctx, sock.RemoteAddr().String())
 	}
 	conn := tls.Server(sock, config)
 	err := shake(n.ctx, sock, func() error {
 		if err := conn.Handshake(); isProbe(err) {
-			return answerProbe(raw)
+			return answerProbe(sock.Conn)
 		} else if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/auditmesh/auditmesh/internal/system/rawtcp"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -122,7 +123,12 @@ func (l *link) takeFrames(dst []byte) []byte {
 
 func (l *link) readLoop() error {
 	network := l.remote.network
-	frames := frameReader{r: l.conn, pinged: l.hearPing}
+	frames := frameReader{r: l.conn, pinged: func(kind byte, round uint16) {
+		l.hearPing(kind, round)
+		if kind == kindAnswer && l.sock.tcp != nil {
+			l.sock.tcp.ExpectRequest() // the peer's own ping is likely to come next
+		}
+	}}
 	undelivered := 0
 	if !l.remote.Standby {
 		defer func() { network.inbox.lose(l.remote.ID, undelivered) }()
@@ -132,6 +138,9 @@ func (l *link) readLoop() error {
 		lane, msg, err := frames.next()
 		if undelivered += frames.size; err != nil {
 			return err
+		}
+		if msg != nil {
+			rawtcp.WakeMonitor() // handling a message can take long, and pings must be answered meanwhile
 		}
 		l.stalled.Store(true)
 		err = l.remote.budget.WaitN(l.ctx, frames.size+messageCost)

@@ -17,7 +17,7 @@ func TestAProbeGetsItsReplyAndIsNoRefusedHandshake(t *testing.T) {
 	ours, theirs := net.Pipe()
 	counted, probed := &socket{Conn: ours, network: new(Network)}, make(chan error, 1)
 	go func() { probed <- Probe(counted, time.Minute) }()
-	n.welcome(t.Context(), theirs, n.lobby.Admit(theirs))
+	n.welcome(t.Context(), n.newSocket(theirs), n.lobby.Admit(theirs))
 	if err := <-probed; err != nil || counted.network.got.Load() != probeReplyBytes || n.Stats().Refused != 0 {
 		t.Errorf("got %d bytes, with %d refused: %v", counted.network.got.Load(), n.Stats().Refused, err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/rawtcp"
 )
 
 // Listen opens a TCP listener whose connections suit the two lanes.
@@ -50,12 +51,19 @@ var errLongHandshake = errors.New("handshake is too long")
 // socket is the connection under TLS. It counts bytes and notes signs of life.
 type socket struct {
 	net.Conn
+	tcp     *rawtcp.Conn // beneath Conn, or nil if that is not the system's TCP
 	network *Network
 	heard   atomic.Bool
 	// trusted is set when the handshake ends; until then, unproven counts what
 	// was read. Only the reading goroutine touches them.
 	trusted  bool
 	unproven int
+}
+
+func (n *Network) newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: rawtcp.Wrap(conn), network: n}
+	s.tcp, _ = s.Conn.(*rawtcp.Conn)
+	return s
 }
 
 func (s *socket) Read(p []byte) (int, error) {
