@@ -73,6 +73,7 @@ type Fetcher struct {
 	config   Config
 	dialer   *dialer
 	arrivals *arrivals
+	chains   *chains
 	pool     *Pool // nil unless made by Keeping
 	fresh    bool  // see Fresh
 }
@@ -80,7 +81,7 @@ type Fetcher struct {
 // New returns a Fetcher.
 func New(config Config) *Fetcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config), connect: connect}, arrivals: new(arrivals)}
+	return &Fetcher{config: config, dialer: &dialer{config: config, names: newNames(config), connect: connect}, arrivals: new(arrivals), chains: new(chains)}
 }
 
 // Within returns a Fetcher that gives providers another time to answer, and

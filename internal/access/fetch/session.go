@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -163,9 +162,7 @@ func (s *session) connect() error {
 	}
 	stream := net.Conn(socket)
 	if place.Secure {
-		config := cmp.Or(s.fetcher.config.TLS.Clone(), new(tls.Config))
-		config.ServerName = place.host
-		stream = tls.Client(socket, config)
+		stream = tls.Client(socket, s.fetcher.chains.config(s.fetcher.config.TLS, address, place.host))
 	}
 	return s.use(socket.Conn, stream)
 }
