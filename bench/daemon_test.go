@@ -136,7 +136,7 @@ func (s *store) download(what string) {
 
 func (s *store) connections() {
 	const workers = 16
-	each, before := sized(200, 4000), s.cpu()
+	each, before := sized(2000, 4000), s.cpu()
 	var running sync.WaitGroup
 	for range workers {
 		running.Go(func() {

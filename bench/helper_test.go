@@ -23,7 +23,7 @@ func startHelper(t *testing.T, greeting any) io.Writer {
 	in, out := must(cmd.StdinPipe()), bufio.NewReader(must(cmd.StdoutPipe()))
 	must(0, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test kills it
-	must(out.ReadString('\n')) // its seed
+	must(out.ReadString('\n'))           // its seed
 	must(0, json.NewDecoder(out).Decode(greeting))
 	return in
 }

@@ -7,6 +7,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// mostFromMemory bounds the reads that go through no lane, and so the threads that a hung disk
+// can hold. Even memory can wait for a disk, as when opening asks a server. Others take the lanes.
+const mostFromMemory = 16
+
 // proveFromMemory returns an unverified proof and the item's size. It does not say why it
 // fails, since telling one trouble from another can take the disk too.
 func (s *Server) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, ok bool) {
@@ -21,10 +25,10 @@ func (s *Server) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proo
 }
 
 func (f *Folder) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, err error) {
-	if f.mustWait.Load() || !f.fromMemory.TryLock() {
+	defer f.fromMemory.Add(-1)
+	if f.fromMemory.Add(1) > mostFromMemory || f.mustWait.Load() {
 		return dst, 0, content.ErrWouldBlock
 	}
-	defer f.fromMemory.Unlock()
 	files := closedItem
 	defer files.close()
 	if err = files.openData(f.path(content.ItemPath(id)), true); err == nil {

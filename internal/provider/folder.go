@@ -11,7 +11,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -35,9 +34,8 @@ type Folder struct {
 	wholeVolume func(dir string) (bool, error)
 	// away is an item whose disk was absent, if one has been met.
 	away atomic.Pointer[mesh.ItemID]
-	// fromMemory is held by the one read that goes through no lane. Even memory can wait
-	// for a disk, as when opening asks a server. Others then take the lanes.
-	fromMemory sync.Mutex
+	// fromMemory counts the reads under way that go through no lane. See mostFromMemory.
+	fromMemory atomic.Int32
 	// mustWait is set once the system has shown that it cannot read without waiting.
 	mustWait atomic.Bool
 }

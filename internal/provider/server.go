@@ -172,7 +172,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 		servers = append(servers, server)
 		go func() { stopped <- server.Serve(l) }()
 	}
-	start(crowd.Listen(public, s.config.Connections), s)
+	start(crowd.Listen(growingListener{public}, s.config.Connections), s)
 	if admin != nil {
 		start(admin, s.adminRoutes())
 	}
