@@ -93,7 +93,7 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 			return err
 		}
 		if ctx.Err() != nil {
-			return cmp.Or(edit.SaveDraft("import "+root+" (interrupted)"), ctx.Err())
+			return cmp.Or(edit.SaveDraft("import "+root+names.Interrupted), ctx.Err())
 		}
 		im.report.NewItems, err = edit.Commit(ctx, "import "+root)
 		return err

@@ -72,7 +72,7 @@ func PlaceWithNames(ctx context.Context, a *archive.Archive, copies int, how tra
 			return err
 		}
 		var now storedNames
-		now, namesErr = storeNames(ctx, a, copies, how)
+		now, namesErr = storeNames(ctx, a, copies, how, false)
 		stored, listed = stored || now.uploaded, listed+now.listed
 		return nil
 	})

@@ -25,7 +25,7 @@ import (
 //
 // If the mesh has names that cannot be read, it stores the others beside them, and fails.
 func StoreNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying) (changed bool, err error) {
-	stored, err := storeNames(ctx, a, copies, how)
+	stored, err := storeNames(ctx, a, copies, how, false)
 	return stored.uploaded, err
 }
 
@@ -35,7 +35,7 @@ type storedNames struct {
 	listed   uint64 // see names.Settle
 }
 
-func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying) (stored storedNames, err error) {
+func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying, unattended bool) (stored storedNames, err error) {
 	lock, err := a.LockNames()
 	if err != nil {
 		return stored, err
@@ -48,7 +48,7 @@ func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	if unread != nil && !errors.Is(unread, names.ErrUnreadNames) {
 		return stored, unread
 	}
-	if stored.listed, err = names.Settle(ctx, a, false); err != nil {
+	if stored.listed, err = settle(ctx, a, unattended); err != nil {
 		return stored, err
 	}
 	wanted, errWanted := StoredCopies(a)
@@ -58,6 +58,17 @@ func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	}
 	stored.uploaded, err = uploadNames(ctx, a, max(copies, cmp.Or(wanted.Copies, had)), how)
 	return stored, cmp.Or(err, unread)
+}
+
+// settle is names.Settle. Unattended, it signs nothing after an interrupted import:
+// the user may have stopped that because its files must not become public.
+func settle(ctx context.Context, a *archive.Archive, unattended bool) (listed uint64, err error) {
+	if unattended {
+		if interrupted, err := names.HasInterruptedImport(a); interrupted || err != nil {
+			return 0, err
+		}
+	}
+	return names.Settle(ctx, a, false)
 }
 
 // uploadNames makes the copies that the snapshot's items lack. If it succeeds, each has one that was just written or read.
@@ -168,5 +179,5 @@ func keepUpNames(ctx context.Context, a *archive.Archive, how transfer.Copying) 
 	}
 	defer func(wait func() bool) { a.Wait = wait }(a.Wait)
 	a.Wait = func() bool { return false }
-	_, _ = StoreNames(ctx, a, 1, onlyInUse(a, how))
+	_, _ = storeNames(ctx, a, 1, onlyInUse(a, how), true)
 }

@@ -227,3 +227,24 @@ func TestKnownBugASecondFolderWithOnlyStockServersWantsToRepairTheNames(t *testi
 	}
 	t.Fatal("the bug is gone")
 }
+
+func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
+	t.Parallel()
+	f, ctx := archivetest.NewFixture(t, 2), t.Context()
+	f.Write("a", []byte("a"))
+	placeTwoCopies(f)
+	private := names.File{Path: f.DataPath("private"), ID: f.Write("private", []byte("p")), Size: 1}
+	check(t, names.Change(ctx, f.Archive, func(e *names.Edit) error {
+		private.Revision = e.Revision()
+		check(t, e.Update(func(put func(string, []names.File) error) error { return put(private.Path, []names.File{private}) }))
+		return e.SaveDraft("import" + names.Interrupted)
+	}))
+	if keepUpNames(ctx, f.Archive, f.How); f.FileItems() != 1 {
+		t.Error("the service has listed the file")
+	}
+	must(PlaceWithNames(ctx, f.Archive, 2, f.How))
+	f.WantCopies(2, private.ID)
+	if must(names.HasInterruptedImport(f.Archive)) {
+		t.Error("the import still counts as interrupted")
+	}
+}
