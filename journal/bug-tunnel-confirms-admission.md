@@ -12,4 +12,6 @@ We had judged that cost too high. But it is temporary and the provider can end i
 
 **Not taken.** Recognizing an earlier daemon by the text of its answer would work, and would be code that only serves old programs.
 
+**Superseded in part** by [bug-earlier-daemons-admissions-dropped.md](bug-earlier-daemons-admissions-dropped.md), which takes that option and removes the cost.
+
 **Test.** `TestATunnelsNotFoundConfirmsNoAdmission`.

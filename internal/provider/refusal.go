@@ -56,9 +56,9 @@ func explain(err error) (status int, result, message string) {
 	case errors.Is(err, errUnavailable):
 		return http.StatusServiceUnavailable, "unavailable", "the provider's store is unavailable; its log says why"
 	case isMissing(err):
-		return http.StatusNotFound, "missing", "no such item"
+		return http.StatusNotFound, "missing", content.MissingText
 	case errors.Is(err, content.ErrMismatch):
-		return http.StatusGone, "damaged", "the stored item is damaged"
+		return http.StatusGone, "damaged", content.DamagedText
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return http.StatusInsufficientStorage, "error", "the provider's disk is full"
 	}

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"syscall"
@@ -16,6 +17,9 @@ var (
 	// errDenied is a refusal that may mean "missing": a 403, which a bucket that cannot be listed
 	// gives for what it lacks, or a 404 from a daemon's address without content.MissingHeader.
 	errDenied = errors.New("which proves no loss")
+	// ErrUnnamedMissing is a daemon's text for a missing or damaged copy, without the header that names
+	// the item and the provider. It is NoAnswer, since the address may lead to another provider's daemon.
+	ErrUnnamedMissing = fmt.Errorf("a daemon says that it lacks the item, without the header %s, %w", content.MissingHeader, errDenied)
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")

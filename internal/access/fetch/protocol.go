@@ -54,6 +54,9 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 	if err != nil {
 		return err
 	}
+	if s.unnamedMissing(resp) {
+		return fmt.Errorf("status %d: %w", resp.StatusCode, ErrUnnamedMissing)
+	}
 	if resp.StatusCode != http.StatusOK {
 		return refusal(resp, http.StatusOK, s.speaksFor(resp.Header, id))
 	}
@@ -78,6 +81,16 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 func (s *session) speaksFor(header http.Header, id mesh.ItemID) bool {
 	key := header.Get(content.KeyHeader)
 	return header.Get(content.MissingHeader) == id.String() && (key == "" || s.key == keys.SignKey{} || key == hex.EncodeToString(s.key[:]))
+}
+
+// unnamedMissing reports whether an answer has a daemon's status and text for a lost copy, and not its header.
+func (s *session) unnamedMissing(resp *http.Response) bool {
+	if resp.StatusCode != http.StatusNotFound && resp.StatusCode != http.StatusGone || resp.Header.Get(content.MissingHeader) != "" {
+		return false
+	}
+	const limit = 32 // more than either text has
+	text, _ := io.ReadAll(io.LimitReader(s.body(resp, limit), limit))
+	return string(text) == content.MissingText+"\n" || string(text) == content.DamagedText+"\n"
 }
 
 // readStock reads from a plain web server, and builds the proof on this side.

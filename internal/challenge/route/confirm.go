@@ -13,13 +13,14 @@ import (
 )
 
 // ConfirmLost returns nil if a provider's listed address calls each item missing or damaged. Silence
-// confirms nothing. Nor does a 404 without the daemon's header, which a tunnel may have sent.
+// confirms nothing. Nor does a 404 with neither a daemon's header nor its text, which a tunnel may have sent.
+// The text is enough here, though not in a challenge, because the provider has signed that the items are lost.
 func (n *Network) ConfirmLost(ctx context.Context, charter *mesh.Charter, listed *catalog.Provider, items []catalog.Item) error {
 	return n.challengeAll(ctx, charter, listed, items, func(err error) error {
 		switch {
 		case err == nil:
 			return errors.New("it is served")
-		case fetch.OutcomeOf(err) == mesh.BadData:
+		case fetch.OutcomeOf(err) == mesh.BadData || errors.Is(err, fetch.ErrUnnamedMissing):
 			return nil
 		}
 		return err

@@ -73,3 +73,28 @@ func TestADaemonWhoseDiskIsNotMountedConfirmsNoAdmission(t *testing.T) {
 		t.Error("a missing store confirms a loss")
 	}
 }
+
+// Daemons of earlier releases send no header, and a proxy may strip it.
+func TestADaemonsOwnWordsConfirmItsAdmissionWithoutItsHeader(t *testing.T) {
+	for name, c := range map[string]struct {
+		status       int
+		text, header string
+		confirmed    bool
+	}{
+		"missing":            {http.StatusNotFound, "no such item", "", true},
+		"damaged":            {http.StatusGone, "the stored item is damaged", "", true},
+		"a longer page":      {http.StatusNotFound, "no such item\nor tunnel", "", false},
+		"another status":     {http.StatusServiceUnavailable, "no such item", "", false},
+		"about another item": {http.StatusNotFound, "no such item", content.ID(nil).String(), false},
+	} {
+		address := serving(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if c.header != "" {
+				w.Header().Set(content.MissingHeader, c.header)
+			}
+			http.Error(w, c.text, c.status)
+		}))
+		if lost, served := confirms(t, address, catalog.Item{Size: 1}); lost != c.confirmed || served {
+			t.Errorf("%s: confirmed as lost %t, and as served %t", name, lost, served)
+		}
+	}
+}

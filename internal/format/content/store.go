@@ -13,6 +13,12 @@ const NoStoreHeader = "Auditmesh-No-Store"
 // is missing, damaged or too short. Without it, that status may come from a tunnel or a proxy.
 const MissingHeader = "Auditmesh-Missing"
 
+// A daemon of any release sends one of these lines as the body of a 404 or a 410.
+const (
+	MissingText = "no such item"
+	DamagedText = "the stored item is damaged"
+)
+
 // KeyHeader, beside MissingHeader, holds the daemon's public signing key in hex, if it has a key.
 // An address can lead to another provider's daemon, which truly lacks the item.
 const KeyHeader = "Auditmesh-Key"
