@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -206,4 +207,27 @@ func TestResultsAreListedPastTheKeptHandoverOfAReplacedRoster(t *testing.T) {
 	if err != nil || len(got.Missing) != int(w.Last.Epoch)-1 {
 		t.Errorf("got %+v, %v", got, err)
 	}
+}
+
+func TestRetiredAuditorsDoNotMisleadAPollerWhoseClockStoodStill(t *testing.T) {
+	w := newWorld(t)
+	forged, founders := publishtest.New(t, w.Mesh.Mesh), w.auditors
+	w.pass(1)
+	forged.Close(publishtest.Epoch{})
+	forged.Close(failing(0))
+	c := w.open(client.Options{})
+	must(c.Poll(t.Context()))
+
+	w.reseatBeside()
+	w.skew.Store(int64(w.Genesis.Schedule.Cutoff(2).Sub(w.Genesis.Schedule.Cutoff(w.Last.Epoch)) + time.Minute))
+	for _, s := range founders[1:] {
+		s.serve(forged.Handler())
+	}
+	honest := w.Handler()
+	founders[0].serve(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		time.Sleep(20 * time.Millisecond) // the others answer first
+		honest.ServeHTTP(rw, r)
+	}))
+	v, err := c.Poll(t.Context())
+	wantTrue(t, w, v, err)
 }

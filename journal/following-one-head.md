@@ -28,6 +28,7 @@ A daemon also asks for one to three proofs for each verdict. With those, a calm 
 
 **What is weaker.** Only a daemon whose clock is slow. Each slot then has a chance of a third that a liar is asked, and the delay is at most an epoch and a slot.
 It goes by its own clock in applying a charter too, and that clock calls for `Latest` an epoch before the charter applies. If its clock stood still for epochs while the roster changed, it can take a head from retired auditors without hearing others first.
+[bug-poll-takes-first-head.md](bug-poll-takes-first-head.md) supersedes this, and has newer figures.
 
 | option not taken | why |
 |---|---|

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -88,7 +89,17 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 			go hear(o.takeFailed()) //nolint:errcheck // the first round's causes are reported
 		}
 	}()
-	err := hear(slices.Concat(o.leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(o.leads, s) })))
+	err := errUnsettled
+	if o.sampled {
+		o.wanted = len(o.leads)
+		var asked sync.WaitGroup
+		for _, s := range slices.Clone(o.leads) {
+			asked.Go(func() { _ = hear([]Server{s}) })
+		}
+		asked.Wait()
+	} else {
+		err = hear(slices.Concat(o.leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(o.leads, s) })))
+	}
 
 	best, current, conflict := o.result()
 	if conflict != nil {

@@ -26,6 +26,7 @@ type poll struct {
 	faulty        int      // auditors that may all be lying
 	chosen        []Server // the servers that the user named
 	believesClock bool     // the verdict that is due needs no second opinion
+	sampled       bool     // only the leads are asked, all at once
 	due           mesh.Epoch
 	announced     mesh.Epoch // the last epoch whose charter the trusted header names
 	stop          func()
@@ -164,7 +165,7 @@ func (o *poll) review() {
 	case !awaitsLead && (enough && ahead == 0 && !rivalled && (o.believesClock || !o.outdated()) || isDue && o.believesClock):
 		o.stop()
 	case rivalled: // that walk has its own limit
-	case ahead > 0 && o.believed() || !enough && (!isDue || !o.believesClock && !o.heardChosen && o.heard <= o.faulty):
+	case ahead > 0 && o.believed() || !enough && (!isDue || !o.believesClock && !o.sampled && !o.heardChosen && o.heard <= o.faulty):
 		o.since = time.Time{}
 	case awaitsLead:
 		o.endAfter(patience)

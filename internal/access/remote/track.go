@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +18,11 @@ import (
 //
 // A slow clock would hide that a verdict is due, so two things do not depend on the clock:
 // the time that has passed since earlier verdicts were seen, and one request to a random server at each look.
+// A clock that stood still would also hide that the roster has changed. So no head is taken until several
+// random servers have been asked, since any of them may show that retired auditors signed it.
 
 const (
-	// trackOpinions is how many auditors may lack the verdict that is due before Latest is used.
+	// trackOpinions is how many auditors are asked for a new verdict. If none has the one that is due, Latest is used.
 	// If a third hold it back, so many random ones all do once in 6,561 times.
 	trackOpinions = 8
 	// A look in the first 1/closeParts of a slot after a cutoff waits as long, for the auditors to publish.
@@ -34,6 +37,9 @@ type tracked struct {
 	epoch mesh.Epoch
 	// cutoffBy is a monotonic time by which epoch's cutoff had passed. It is zero until Latest has succeeded.
 	cutoffBy time.Time
+	// lackedAt is when several servers last lacked the next verdict. Once that has come,
+	// the one after it is not expected before nextFrom, which is an epoch later.
+	lackedAt, nextFrom time.Time
 }
 
 // saw notes that a verdict exists now.
@@ -47,6 +53,12 @@ func (t *tracked) saw(e mesh.Epoch, epochLength time.Duration) {
 	if now := time.Now(); t.cutoffBy.IsZero() || now.Before(inferred) {
 		inferred = now
 	}
+	if e > t.epoch && !t.lackedAt.IsZero() {
+		if t.lackedAt.After(t.nextFrom) {
+			t.nextFrom = t.lackedAt
+		}
+		t.nextFrom = t.nextFrom.Add(time.Duration(e-t.epoch) * epochLength)
+	}
 	t.epoch, t.cutoffBy = e, inferred
 }
 
@@ -58,6 +70,21 @@ func (t *tracked) due(epochLength time.Duration) (_ mesh.Epoch, known bool) {
 		return 0, false
 	}
 	return t.epoch + mesh.Epoch(time.Since(t.cutoffBy)/epochLength), true
+}
+
+// mayMiss reports whether a verdict has shown the clock to be slow, and the next one may be out already.
+func (t *tracked) mayMiss(s mesh.Schedule, now time.Time) bool {
+	t.Lock()
+	defer t.Unlock()
+	slow := now.Sub(s.Cutoff(t.epoch)) < time.Since(t.cutoffBy)
+	return slow && time.Now().After(t.nextFrom)
+}
+
+// lacked notes that several servers had no newer verdict when they were asked.
+func (t *tracked) lacked(asked time.Time) {
+	t.Lock()
+	defer t.Unlock()
+	t.lackedAt = asked
 }
 
 // errUnsettled means that a few servers have not shown which verdict is the newest.
@@ -96,19 +123,31 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header) (*Found, err
 	shuffle(servers) // liars can earn the best ranks
 	leads := servers[:min(len(servers), trackOpinions)]
 	closing := p.schedule.SlotLength() / closeParts
-	if due <= trusted.Epoch {
-		if leads = p.Glance(ctx, trusted.Epoch, leads[:1]); leads == nil {
+	if due <= trusted.Epoch && !p.tracked.mayMiss(p.schedule, p.options.Now()) {
+		claimants := p.Glance(ctx, trusted.Epoch, leads[:1])
+		began := time.Now()
+		if proved, _ := p.askOnly(ctx, trusted, claimants, due); proved == nil && time.Since(began) < patience { // else its proof may be long
 			return nil, ErrNothingNewer
 		}
-	} else if p.options.Now().Sub(p.schedule.Cutoff(due)).Abs() < closing {
+		leads = slices.Concat(claimants, slices.DeleteFunc(leads, func(s Server) bool { return slices.Contains(claimants, s) }))
+	} else if due > trusted.Epoch && p.options.Now().Sub(p.schedule.Cutoff(due)).Abs() < closing {
 		wait.For(ctx, closing)
 	}
-	found, err := p.search(ctx, trusted, &poll{wanted: trackOpinions, leads: leads, believesClock: true, due: due})
+	asked := time.Now()
+	found, err := p.askOnly(ctx, trusted, leads, due)
 	switch {
 	case found != nil && found.Head.Epoch >= due && found.Head.Epoch <= announced:
 		return found, nil
-	case errors.Is(err, ErrNothingNewer) && due <= trusted.Epoch: // the server's claim was false
+	case errors.Is(err, ErrNothingNewer) && due <= trusted.Epoch:
+		p.tracked.lacked(asked)
 		return nil, err
 	}
 	return nil, errUnsettled
+}
+
+// askOnly is a search among some servers alone, all of which may be stalling.
+func (p *Pool) askOnly(ctx context.Context, trusted *verdict.Header, servers []Server, due mesh.Epoch) (*Found, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return p.search(ctx, trusted, &poll{leads: slices.Clone(servers), sampled: true, due: due})
 }

@@ -86,7 +86,7 @@ func TestATrackerLearnsEachVerdictInTimeWithFewRequests(t *testing.T) {
 		{"a third hold verdicts back", "hold back", (auditors - 1) / 3, 0, prompt, 27},
 		{"a third forge verdicts", "forge", (auditors - 1) / 3, 0, prompt, 54},
 		{"a third hang", "hang", (auditors - 1) / 3, 0, prompt, 27},
-		{"the clock is a day slow, and a third hold back", "hold back", (auditors - 1) / 3, -24 * time.Hour, time.Hour + prompt, 27},
+		{"the clock is a day slow, and a third hold back", "hold back", (auditors - 1) / 3, -24 * time.Hour, prompt, 27},
 		{"the clock is ten minutes fast", "", 0, 10 * time.Minute, prompt, 2 * float64(auditors+27)}, // two looks in an epoch may ask all
 	} {
 		t.Run(c.name, func(t *testing.T) {
