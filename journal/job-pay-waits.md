@@ -49,4 +49,4 @@ The honest provider at 0.2 Mbit/s was paid in full in eight seeds of eight, afte
 - A holder that cannot send an input in a fifth of an epoch is held more often. At 2 Mbit/s with 360 jobs an epoch, auditors run 290 of its jobs an epoch in all, against about 120. Its pay waits up to 5 epochs. Thousands of such holders at once were not simulated.
 - Liars' claims can keep a line of 2 Mbit/s busy enough for that, and so delay its pay by up to 12 epochs.
 - A cheat that never serves is never barred, and its holds stay in the verdict. Auditors fetch holds that are over a day old last.
-- The draw's seed is a hash of the epoch's batches. A lying proposer can try several input sets. The mesh has no unbiased beacon.
+- The draw's seed is a hash of the epoch's batches. A lying proposer can try several input sets. The mesh has no unbiased beacon. Superseded by [bug-liar-steers-job-draw.md](bug-liar-steers-job-draw.md).

@@ -247,3 +247,29 @@ func TestHeldPayIsFreedOnlyAndAlwaysOnceEveryDrawnJobIsRerun(t *testing.T) {
 		}
 	}
 }
+
+func TestALiarCannotSteerTheDrawOfHeldJobsBySigningItsBatchAnew(t *testing.T) {
+	const liar = 0
+	c := newRevisedCourt(t)
+	first := c.jobOn(1)
+	c.carryJobs(1, first)
+	c.settle()
+	c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &first)), 2, 7, 0)
+	jobs := make([]job.Record, 20)
+	for i := range jobs {
+		jobs[i] = c.jobWithArg(1, fmt.Sprint(i))
+	}
+	c.carryJobs(1, jobs...)
+	var want []Hold
+	for i := range jobs {
+		try := *c
+		try.carryJobs(liar, jobs[i], c.jobWithArg(2, fmt.Sprint(i)))
+		try.settle()
+		if i == 0 {
+			want = try.state.Holds
+		}
+		if len(want) < 2 || slices.CompareFunc(try.state.Holds, want, CompareHolds) != 0 {
+			t.Fatalf("version %d of the liar's batch changes the %d holds", i, len(want))
+		}
+	}
+}

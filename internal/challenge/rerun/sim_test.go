@@ -322,7 +322,14 @@ func (s *sim) verdict() {
 		s.waiting, s.unpaid, s.lastPaid = 0, 0, s.epoch
 		return
 	}
-	for _, at := range v5.DrawJobs(mesh.Sum("seed", fmt.Append(nil, s.beacon)), 0, uint32(s.unpaid), uint32(len(counted))) {
+	seeds, ids := make([][32]byte, len(s.charter.Roster)), make([]mesh.Hash, len(counted))
+	for i := range seeds {
+		seeds[i] = mesh.Sum("seed", fmt.Append(nil, s.beacon, i))
+	}
+	for i, rec := range counted {
+		ids[i] = rec.ID()
+	}
+	for _, at := range v5.DrawJobs(v5.DrawingSeeds(seeds, len(seeds)), 0, uint32(s.unpaid), ids) {
 		if !s.holding(counted[at]) {
 			s.holds = append(s.holds, docket.Hold{Record: *counted[at], Since: s.epoch})
 		}

@@ -3,35 +3,66 @@ package v5
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
+	"math/bits"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// jobDraws is how often a verdict draws from the jobs of a provider whose pay waits.
+// Each draw of held jobs depends on one auditor's seed, which is a VRF output, and on no other batch.
+// A liar cannot choose its seed. It can keep its batch back, and that cancels only its own draw.
+// Any hash over several batches would let whoever signs last try many results. See journal/bug-liar-steers-job-draw.md.
+
+// jobDraws is how often, at least, a verdict draws from the jobs of a provider whose pay waits.
 // With one draw a wrong result earns nothing on average. With two it loses pay.
 const jobDraws = 2
 
-// DrawJobs returns which of a provider's new jobs must be re-run before its pay is freed,
-// as positions among them. The pay for so many earlier jobs waits already.
+// DrawingSeeds returns those of one slot's seeds that make a draw: the lowest jobDraws, and any others in
+// the lowest 1/seats of the range. So liars' low seeds displace none of those. It sorts seeds.
+func DrawingSeeds(seeds []challenge.Seed, seats int) []challenge.Seed {
+	slices.SortFunc(seeds, func(a, b challenge.Seed) int { return bytes.Compare(a[:], b[:]) })
+	n := min(jobDraws, len(seeds))
+	for n < len(seeds) && scaled(seeds[n], uint64(seats)) == 0 {
+		n++
+	}
+	return seeds[:n]
+}
+
+// scaled maps random bytes evenly, and in order, onto 0..n-1. A small change of n changes the result little.
+func scaled(random [32]byte, n uint64) uint64 {
+	hi, _ := bits.Mul64(binary.BigEndian.Uint64(random[:]), n)
+	return hi
+}
+
+// DrawJobs returns which of a provider's new jobs must be re-run before its pay is freed, as positions
+// among their IDs. Each seed makes one draw. The pay for so many earlier jobs waits already.
 //
 // Each draw is from all jobs whose pay waits, and counts only if it hits a new one. So every
 // job has at least the chance that a draw at the end of the wait would give it. Yet the holds
 // grow only with the logarithm of the jobs, so the slowest line catches up with them.
-func DrawJobs(seed mesh.Hash, p mesh.ProviderID, earlier, added uint32) (drawn []int) {
-	if added == 0 {
-		return nil
-	}
-	random := mesh.Sum("job draw", binary.BigEndian.AppendUint32(seed[:], uint32(p)))
-	for i := range jobDraws {
-		at := binary.BigEndian.Uint64(random[8*i:]) % (uint64(earlier) + uint64(added))
-		if at < uint64(added) {
-			drawn = append(drawn, int(at))
+func DrawJobs(seeds []challenge.Seed, p mesh.ProviderID, earlier uint32, added []mesh.Hash) (drawn []int) {
+	for _, seed := range seeds {
+		random := mesh.Sum("job draw", binary.BigEndian.AppendUint32(seed[:], uint32(p)))
+		if count := uint64(len(added)); scaled(random, uint64(earlier)+count) < count {
+			drawn = append(drawn, lowestHash(random, added))
 		}
 	}
 	return drawn
+}
+
+// lowestHash picks one of the IDs. Their order has no say, since a liar could change it.
+func lowestHash(random mesh.Hash, ids []mesh.Hash) (at int) {
+	var lowest mesh.Hash
+	for i := range ids {
+		if sum := mesh.Sum("job pick", random[:], ids[i][:]); i == 0 || bytes.Compare(sum[:], lowest[:]) < 0 {
+			at, lowest = i, sum
+		}
+	}
+	return at
 }
 
 // drawHolds holds the jobs that DrawJobs picks. Liars can choose which jobs are claimed,
@@ -41,21 +72,29 @@ func (d *decider) drawHolds(evidence *docket.Evidence) {
 	if len(waiting) == 0 {
 		return
 	}
-	seed := drawSeed(d.Batches)
+	seeds := DrawingSeeds(lastSeeds(d.Batches, d.Charter.Roster.Faulty()), len(d.Charter.Roster))
 	for p, records := range evidence.JobsOf(waiting) {
-		for _, at := range DrawJobs(seed, p, d.Prev.HeldJobs[p], uint32(len(records))) {
+		ids := make([]mesh.Hash, len(records))
+		for i := range records {
+			ids[i] = records[i].ID()
+		}
+		for _, at := range DrawJobs(seeds, p, d.Prev.HeldJobs[p], ids) {
 			d.addHold(&records[at])
 		}
 	}
 }
 
-// drawSeed hashes all of the epoch's batches, so that a provider cannot know it when it signs a result.
-func drawSeed(batches []*batch.Batch) mesh.Hash {
-	ids := make([][]byte, len(batches))
-	for i, b := range batches {
-		id := b.ID()
-		ids[i] = id[:]
+// lastSeeds returns the seeds of the last slot that has more batches than liars could sign, or else
+// of the slot with the most. Honest auditors keep those secret until the epoch's jobs have been run.
+func lastSeeds(batches []*batch.Batch, faulty int) (last []challenge.Seed) {
+	bySlot := map[mesh.Slot][]challenge.Seed{}
+	for _, b := range batches {
+		bySlot[b.Slot] = append(bySlot[b.Slot], b.Seed())
 	}
-	slices.SortFunc(ids, bytes.Compare)
-	return mesh.Sum("job draw seed", slices.Concat(ids...))
+	for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
+		if len(bySlot[slot]) >= min(len(last), faulty+1) {
+			last = bySlot[slot]
+		}
+	}
+	return last
 }

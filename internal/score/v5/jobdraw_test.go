@@ -5,8 +5,26 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+const drawSeats, drawLiars = 16, 5
+
+// epochOf returns every auditor's seed and the IDs of some jobs. The liars' seeds come first.
+func epochOf(run, epoch, jobs int) (seeds []challenge.Seed, ids []mesh.Hash) {
+	for i := range drawSeats {
+		seeds = append(seeds, mesh.Sum("test", fmt.Append(nil, run, epoch, i)))
+	}
+	for i := range jobs {
+		ids = append(ids, mesh.Hash{byte(i)})
+	}
+	return seeds, ids
+}
+
+func draw(seeds []challenge.Seed, earlier int, ids []mesh.Hash) []int {
+	return DrawJobs(DrawingSeeds(slices.Clone(seeds), drawSeats), 7, uint32(earlier), ids)
+}
 
 // A cheat's held pay is freed only if no draw hits a wrong result.
 func TestWrongResultsLowerTheHeldPayThatACheatCanExpect(t *testing.T) {
@@ -20,7 +38,8 @@ func TestWrongResultsLowerTheHeldPayThatACheatCanExpect(t *testing.T) {
 		for run := range runs {
 			var drawn []int
 			for epoch := range epochs {
-				for _, at := range DrawJobs(mesh.Sum("test", fmt.Append(nil, run, epoch)), 7, uint32(epoch*jobs), jobs) {
+				seeds, ids := epochOf(run, epoch, jobs)
+				for _, at := range draw(seeds, epoch*jobs, ids) {
 					drawn = append(drawn, epoch*jobs+at)
 				}
 			}
@@ -33,4 +52,48 @@ func TestWrongResultsLowerTheHeldPayThatACheatCanExpect(t *testing.T) {
 			t.Errorf("%s: with 90%% of results right, pay is freed in %d of %d runs, after %d holds", name, freed, runs, holds)
 		}
 	}
+}
+
+func TestLiarsThatKeepBatchesBackDoNotMakeWrongResultsPay(t *testing.T) {
+	const jobs, runs = 10, 1000
+	for _, wrong := range []int{1, 5, 9} {
+		freed := 0
+		for run := range runs {
+			seeds, ids := epochOf(run, 0, jobs)
+			for sent := range 1 << drawLiars { // they try every set of their batches
+				shown := slices.Clone(seeds[drawLiars:])
+				for liar := range drawLiars {
+					if sent>>liar&1 != 0 {
+						shown = append(shown, seeds[liar])
+					}
+				}
+				if slices.Min(draw(shown, 0, ids)) >= wrong {
+					freed++
+					break
+				}
+			}
+		}
+		if t.Logf("with %d of %d results wrong, pay is freed in %d of %d runs", wrong, jobs, freed, runs); freed*jobs > runs*(jobs-wrong) {
+			t.Fail()
+		}
+	}
+}
+
+// Known issue (harm): A cheat whose pay is held can keep the verdict's draw off its wrong results, if a client helps it
+// by handing their records only to a lying auditor. That auditor signs last, and leaves out the records that would be drawn.
+// To avoid it: Give authority for jobs only to clients that gain nothing from providers' pay.
+func TestKnownBugALiarThatAloneHasRecordsLeavesOutThoseThatAreDrawn(t *testing.T) {
+	const jobs, right, runs = 20, 10, 200
+	escaped := 0
+	for run := range runs {
+		seeds, ids := epochOf(run, 0, jobs)
+		for at := slices.Max(draw(seeds, 0, ids)); at >= right; at = slices.Max(draw(seeds, 0, ids)) {
+			ids = slices.Delete(ids, at, at+1)
+		}
+		escaped += len(ids) - right
+	}
+	if escaped > runs*(jobs-right)/2 {
+		t.Skipf("known bug: %d of %d wrong results are counted, and none is drawn", escaped, runs*(jobs-right))
+	}
+	t.Fatal("a liar cannot leave out what is drawn: make this a test, and remove the known issue")
 }
