@@ -96,12 +96,33 @@ func (n *node) search(ctx context.Context, askAll bool) (f finding) {
 		sample := slices.DeleteFunc(servers, func(s remote.Server) bool { return slices.Contains(n.pool.Named(), s) })
 		found, err = n.pool.Survey(ctx, base, 1, slices.Concat(n.pool.Named(), sample[:min(len(sample), sampledServers)])...)
 	}
-	if found != nil {
+	var unfollowed *remote.UnfollowedError
+	switch {
+	case found != nil:
 		f.later = &found.Head.Certificate
-	} else if errors.Is(err, remote.ErrTwoHistories) {
+	case errors.Is(err, remote.ErrTwoHistories):
 		f.conflict = err
+	case errors.As(err, &unfollowed):
+		f.later = latest.latestCertified(unfollowed.Heads)
 	}
 	return f
+}
+
+// latestCertified returns the latest certificate after h that a roster named by h has signed, or nil.
+// Unlike the pool, it needs nothing more from the server that offered the head.
+func (h *held) latestCertified(heads []*verdict.Head) (latest *verdict.Certificate) {
+	next, after := verdict.NewPanel(h.table.Mesh, h.next.Roster), verdict.NewPanel(h.table.Mesh, h.after.Roster)
+	newest := h.table.Epoch
+	for _, head := range heads {
+		c, panel := &head.Certificate, after
+		if c.Epoch == h.table.Epoch+1 {
+			panel = next
+		}
+		if c.Epoch > newest && panel.Verify(c) == nil {
+			latest, newest = c, c.Epoch
+		}
+	}
+	return latest
 }
 
 // serversFor returns the pool's servers, and any that a verdict names and the pool has yet to learn.
