@@ -9,8 +9,9 @@ import (
 )
 
 var (
-	seed     = flag.Uint64("seed", 1, "of the benchmarks")
-	auditors = flag.Int("auditors", 300, "in the benchmarks")
+	seed      = flag.Uint64("seed", 1, "of the benchmarks")
+	providers = flag.Int("providers", fullScale, "in BenchmarkBadDay")
+	auditors  = flag.Int("auditors", 300, "in the benchmarks")
 )
 
 var everything = Attack{False: true, Pile: true, Partial: true}
@@ -141,16 +142,16 @@ func BenchmarkFalseAlarms(b *testing.B) {
 func BenchmarkBadDay(b *testing.B) {
 	const from, spread = time.Hour, 30 * time.Minute
 	s := newScene(*seed, *auditors, everything)
-	groups := map[string][]int{}
-	groups["dead"] = s.add(500, Provider{Drop: 1, From: from, For: 10 * time.Minute}, spread)
-	groups["stock"] = s.add(100, Provider{Drop: 1, From: from, Stock: true}, spread)
-	groups["drops20"] = s.add(100, Provider{Drop: 0.2, From: from, For: 20 * time.Minute}, spread)
-	groups["drops10"] = s.add(100, Provider{Drop: 0.1, From: from, For: 20 * time.Minute}, spread)
-	for i := range 100 {
+	groups, few := map[string][]int{}, *providers/400
+	groups["dead"] = s.add(*providers/80, Provider{Drop: 1, From: from, For: 10 * time.Minute}, spread)
+	groups["stock"] = s.add(few, Provider{Drop: 1, From: from, Stock: true}, spread)
+	groups["drops20"] = s.add(few, Provider{Drop: 0.2, From: from, For: 20 * time.Minute}, spread)
+	groups["drops10"] = s.add(few, Provider{Drop: 0.1, From: from, For: 20 * time.Minute}, spread)
+	for i := range few {
 		groups["homeOf4"] = append(groups["homeOf4"], s.add(1, Provider{Drop: 1, From: from + time.Duration(i/4)*time.Minute, Sibling: uint8(i % 4)}, 0)...)
 	}
-	flapping := s.add(100, Provider{Drop: 1, From: from, For: 3 * time.Minute, Every: 10 * time.Minute}, 5*time.Minute)
-	w, sloppy, perfect := s.badDay(fullScale)
+	flapping := s.add(few, Provider{Drop: 1, From: from, For: 3 * time.Minute, Every: 10 * time.Minute}, 5*time.Minute)
+	w, sloppy, perfect := s.badDay(*providers)
 	b.ReportMetric(100*w.Run(time.Hour), "hour1-%-of-plan")
 	b.ReportMetric(100*w.Run(time.Hour), "hour2-%-of-plan")
 	for name, ids := range groups {
