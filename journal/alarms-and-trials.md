@@ -50,13 +50,27 @@ An alarm at the first late read would gain 1 s. With 8,000 providers that drop 1
 | A second alarm made all auditors read at once. | The resting queues held trials past their random moments. | The moment is drawn again. | It cost 2 s at the median under false alarms. |
 | Returns took 47 s at 99%. | Extra trials made the first alarm of a return look like a repeat, which rations seldom pay for. | A watch outlives its read, and only a recent trial makes a repeat. | 15 s |
 | With 4 auditors an 8 s restart was called flaky. Found on real processes. | A series had a read every 1.25 s. | Under 32 auditors it has one every 5 s. | not flaky, in a unit test |
+| With 4,000 providers no dropper was suspended. | Half of a ration could hardly pay for one flaky trial. | A ration holds at least twelve. | 111 s for 20%; the second hour's reads rose from 26% to 33% |
+| Reads queued for 13 s on a stock server's line. | All auditors emptied a liar's slow queue at the same time. | A large read that has waited is spread again. | 0.9 s |
 
 The slow returns were first blamed on the rations, and then on the order of the queues. Both were changed, and neither moved that figure. Printing one provider's alarms showed the cause.
 
+## Results
+
+Seed 21 was not used for tuning. The two-hour table is in the manual. That run came before the last two changes above, and its longest queue on a line was 4.5 s.
+
+| run | median | 99% |
+|---|---|---|
+| dead, in a bad day's first minutes, with false alarms | 15.7 s | 22.3 s |
+| the same with the real agreement machines, and 4,000 providers | 15.4 s | 20.9 s |
+
 ## What is left
 
+- **Under every attack at once, three targets are missed in the second hour at full scale:** 40 s at 99%, 24% of a flapping provider's downtime listed, and reads at 30% of the plan.
+  The first two are probably honest rations worn down to where repeats, and providers with several trials, are not paid for. That is not confirmed: with 4,000 providers they are 22 s and 9%.
+  Forgetting a provider's trials when it is suspended, and cheaper repeats, changed nothing at that size, and were left out. Try them at full scale. The reads have not been split by cause.
 - **A stock server, and a home whose machines die together, miss 20 s.** A stock read is 22 kB, so 224 of them take 20 s of a full 2 Mbit/s line. Speeding up on peers' accusations does not help much:
   until 100 honest auditors have read, liars can make a live provider look dead.
 - **A trial can overload a provider that is under the cap,** and its challenges then fail. An nginx that allowed 5 requests a second showed this with 7 auditors.
-  The slower series quarters that load, but only in small meshes. Voiding challenges during a trial would let liars shield a bad provider. A rate that each provider declares in the catalog would fix it.
+  Under 32 auditors a series now takes a sixth of the cap. A limit of 8 requests a second, and a 512 kbit/s line, then passed again. Limits of 4 and 5 still failed. Voiding challenges during a trial would let liars shield a bad provider. A rate that each provider declares in the catalog would fix it.
 - **A home is a host name.** A relay or a storage service with many providers is tried slowly, and two names for one line get twice the cap.

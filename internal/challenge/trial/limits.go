@@ -32,6 +32,8 @@ const (
 	// rationEpochs is for how many epochs a ration can be saved up. Two thirds of the auditors
 	// can then pay for two trials of every provider at once.
 	rationEpochs = 3
+	// leastSeries is how many trials for dropping a ration can hold, however few the providers are.
+	leastSeries = 12
 	// Savings cannot be spent quickly on false alarms. A peer's trials are slowed to refutedPerMinute
 	// while the reads refute them. It can start seriesAtOnce trials for dropping, and then one a minute.
 	refutedPerMinute = 30
@@ -73,7 +75,7 @@ func newLimits(t *Terms) limits {
 	l.leastPace = t.Answer / time.Duration(min(1+n/smallRoster, l.drops))
 
 	ration := max(float64(t.Planned)*rationPercent/100/float64(n), float64(l.window))
-	l.ration = allowance{rationEpochs * ration, ration / t.Epoch.Seconds()}
+	l.ration = allowance{max(rationEpochs*ration, leastSeries*float64(l.window)), ration / t.Epoch.Seconds()}
 	l.series = allowance{seriesAtOnce, 1 / l.minute.Seconds()}
 	check := max(float64(t.Planned)*checkPercent/100, checkReads)
 	l.check = allowance{check, check / t.Epoch.Seconds()}

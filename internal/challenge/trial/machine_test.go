@@ -324,6 +324,25 @@ func TestATrialThatWaitedInALiarsQueueIsStillSpread(t *testing.T) {
 	}
 }
 
+func TestAStockServersTrialIsSpreadAgainAfterALongWait(t *testing.T) {
+	var waits []time.Duration
+	for seed := range uint64(20) {
+		r := newRig(seed, 300, 100)
+		r.terms.Providers[0].Bytes = StockBytes
+		r.Follow(r.terms)
+		r.alarm(2, 0, bulletin.Down) // an earlier trial puts it last in a queue
+		r.run(time.Minute)
+		r.reply = silent
+		for p := range mesh.ProviderID(100) {
+			r.alarm(1, p, bulletin.Down)
+		}
+		waits = append(waits, r.until(t, bulletin.Down))
+	}
+	if slices.Max(waits)-slices.Min(waits) < 30*time.Second {
+		t.Errorf("the reads ended after %v", waits)
+	}
+}
+
 // A saved ration is for a region that goes dark. Liars must not be able to spend it at once.
 func TestSavedRationsBuyNoBurstOfFalseTrials(t *testing.T) {
 	for _, reason := range []bulletin.Reason{bulletin.Down, bulletin.Flaky} {

@@ -118,6 +118,12 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 	p := &m.providers[w.id]
 	h, gap := m.homes[p.Home], m.gap(p.Provider)
 	switch {
+	case why == alarmed && w.asker != m.self && p.Bytes > DaemonBytes && m.now > w.trialAt+m.answer/lateParts && (m.now-w.joinAt).Abs() > m.answer/lateParts:
+		// It has waited in a queue that every auditor may be emptying now, and only a plain daemon's line can take them all at once.
+		m.turns.rest(w.asker, m.now, m.minute/refutedPerMinute)
+		w.trialAt, w.askers = 0, nil
+		m.open(w, m.self)
+		return
 	case why == routine && m.now < max(h.free, h.reserved):
 		w.waits = max(h.free, h.reserved)
 		return
