@@ -494,6 +494,20 @@ func TestKnownBugATrialOverloadsAProviderThatHasRoomOnlyForItsChallenges(t *test
 	t.Skip("known bug: the trial made a challenge fail")
 }
 
+func TestATrialThatOverloadsAProviderEndsAtItsFirstDrop(t *testing.T) {
+	r, reads := newRig(1, 300, 1), 0
+	r.reply = func(p mesh.ProviderID) (mesh.Outcome, time.Duration) {
+		if reads++; reads%2 == 0 {
+			return silent(p)
+		}
+		return passing(p)
+	}
+	r.alarm(1, 0, bulletin.Flaky)
+	if r.run(3 * time.Minute); reads > 3 { // one more may begin before the drop is known
+		t.Errorf("the trial went on for %d reads", reads)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(Encode([]Alarm{{7, bulletin.Flaky, true}, {1 << 31, bulletin.Down, false}}))
 	f.Fuzz(func(t *testing.T, message []byte) {

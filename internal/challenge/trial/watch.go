@@ -157,6 +157,9 @@ func (m *Machine) voided(w *watch, f *flight) {
 // counted advances a trial for dropping, or the auditor's own check, by one read.
 func (m *Machine) counted(w *watch, dropped bool) {
 	w.series = max(0, w.series-1)
+	if dropped && m.dropsTooMany(w) {
+		w.series = 0 // further reads would show nothing more, and the trial's own load may be the cause
+	}
 	c := &w.check
 	if c.left == 0 {
 		return
@@ -172,6 +175,10 @@ func (m *Machine) counted(w *watch, dropped bool) {
 		c.left = 0
 		m.raise(w, bulletin.Flaky, false)
 	}
+}
+
+func (m *Machine) dropsTooMany(w *watch) bool {
+	return bits.OnesCount64(w.drops<<(64-m.window)) >= m.drops
 }
 
 // turn notes that a provider has gone down, or come back. That answers any alarm about it.
@@ -222,7 +229,7 @@ func (m *Machine) finding(w *watch) (bulletin.Reason, instant) {
 		return bulletin.Down, ends
 	case m.now < w.heldUntil:
 		return bulletin.Down, min(ends, w.heldUntil)
-	case bits.OnesCount64(w.drops<<(64-m.window)) >= m.drops:
+	case m.dropsTooMany(w):
 		return bulletin.Flaky, ends
 	}
 	return bulletin.Unlisted, never
