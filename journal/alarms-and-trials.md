@@ -64,6 +64,22 @@ Seed 21 was not used for tuning. The two-hour table is in the manual. That run c
 | dead, in a bad day's first minutes, with false alarms | 15.7 s | 22.3 s |
 | the same with the real agreement machines, and 4,000 providers | 15.4 s | 20.9 s |
 
+## Trials that failed sound providers
+
+A tester found that a trial's own load made a stock server fail real challenges. These are real processes: nginx, the last 200 s of an hourly epoch, one outage of 3 s, one run each.
+A cell has the failed challenges, of about 300, and is bold if the verdict failed the provider.
+
+| the server's limit | 5 requests a second | 8 requests | 512 kbit/s |
+|---|---|---|---|
+| 7 auditors: with the slower series | **53** | 7 | 12 |
+| and a series ends at the drop that makes the finding | **28** | 5 | 12 |
+| 32 auditors: `840c2e0`, which has no trials | **27** | 5 | 7 |
+| a series ends at that drop | **146** | **23** | **23** |
+| and a stock server gets 0.2 Mbit/s, not 1.2 | **74** | 8 | 12 |
+
+Ending the series was not enough, so both changes stayed. The lower cap makes a stock server's trial six times as long: about 200 s in place of 41 with 300 auditors (calculated).
+A right verdict comes before a quick suspension. Slowing down after each drop was not built, since it would also let the findings on a truly flaky provider expire.
+
 ## What is left
 
 - **Under every attack at once, three targets are missed in the second hour at full scale:** 40 s at 99%, 24% of a flapping provider's downtime listed, and reads at 30% of the plan.

@@ -13,6 +13,10 @@ import (
 // It is 1.2 Mbit/s, which leaves a line of 2 Mbit/s room for challenges and for chance.
 const HomeBytesPerSecond = 150_000
 
+// StockBytesPerSecond replaces that cap for a stock server, and is about one read a second. Its trial would take
+// most of a minute at the full cap, and one with a thin line or a limit on requests would fail its challenges meanwhile.
+const StockBytesPerSecond = 25_000
+
 // What a provider sends for one read, with the packets' headers.
 const (
 	DaemonBytes = 3_000
@@ -59,7 +63,11 @@ type home struct {
 }
 
 // gap returns how long an auditor leaves a home alone after reading p. Every auditor does
-// the same, from a random moment, so together they keep to HomeBytesPerSecond.
+// the same, from a random moment, so together they keep to the cap.
 func (l *limits) gap(p Provider) time.Duration {
-	return time.Duration(l.auditors) * time.Duration(p.Bytes) * time.Second / HomeBytesPerSecond
+	bytes := time.Duration(l.auditors) * time.Duration(p.Bytes)
+	if p.Bytes >= StockBytes {
+		return bytes * time.Second / StockBytesPerSecond
+	}
+	return bytes * time.Second / HomeBytesPerSecond
 }

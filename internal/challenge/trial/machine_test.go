@@ -474,7 +474,7 @@ func TestProvidersAtOneHostShareAHome(t *testing.T) {
 //
 // Known issue (harm): A provider that can serve its challenges, but not a trial as well, fails challenges during a trial, and so can fail the verdict.
 // One lying auditor can start such a trial. With fewer than 32 auditors its lasting load is a sixth as large.
-// To avoid it: Leave 1.2 Mbit/s of uplink spare. If the server limits requests, allow 50 more a second for a daemon, or 14 for a stock server.
+// To avoid it: Leave a daemon 1.2 Mbit/s and 50 requests a second to spare, and a stock server 0.2 Mbit/s and 3.
 func TestKnownBugATrialOverloadsAProviderThatHasRoomOnlyForItsChallenges(t *testing.T) {
 	const roomPerMinute = 2 // for each auditor; twelve times its challenges
 	r, reads, refused := newRig(1, 300, 1), map[time.Duration]int{}, 0
