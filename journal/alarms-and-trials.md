@@ -63,6 +63,7 @@ Seed 21 was not used for tuning. The two-hour table is in the manual. That run c
 |---|---|---|
 | dead, in a bad day's first minutes, with false alarms | 15.7 s | 22.3 s |
 | the same with the real agreement machines, and 4,000 providers | 15.4 s | 20.9 s |
+| 12,000 die together, each reported by a liar to too few; the last takes 70 s, against a target of 60 | 27 s | 39 s |
 
 ## Trials that failed sound providers
 
@@ -88,5 +89,6 @@ A right verdict comes before a quick suspension. Slowing down after each drop wa
 - **A stock server, and a home whose machines die together, miss 20 s.** A stock read is 22 kB, so 224 of them take 20 s of a full 2 Mbit/s line. Speeding up on peers' accusations does not help much:
   until 100 honest auditors have read, liars can make a live provider look dead.
 - **A trial can overload a provider that is under the cap,** and its challenges then fail. An nginx that allowed 5 requests a second showed this with 7 auditors.
-  Under 32 auditors a series now takes a sixth of the cap. A limit of 8 requests a second, and a 512 kbit/s line, then passed again. Limits of 4 and 5 still failed. Voiding challenges during a trial would let liars shield a bad provider. A rate that each provider declares in the catalog would fix it.
+  Under 32 auditors a series now takes a sixth of the cap. A limit of 8 requests a second, and a 512 kbit/s line, then passed again. Limits of 4 and 5 still failed, but that rig made 4.7 without trials.
+  With 32 auditors the 512 kbit/s line still fails, with no outage and no liar. Voiding challenges during a trial would let liars shield a bad provider. A rate that each provider declares in the catalog would fix it.
 - **A home is a host name.** A relay or a storage service with many providers is tried slowly, and two names for one line get twice the cap.

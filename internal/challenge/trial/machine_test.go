@@ -473,7 +473,7 @@ func TestProvidersAtOneHostShareAHome(t *testing.T) {
 // This test is expected to fail, and is skipped when it does. See journal/alarms-and-trials.md.
 //
 // Known issue (harm): A provider that can serve its challenges, but not a trial as well, fails challenges during a trial, and so can fail the verdict.
-// One lying auditor can start such a trial. With fewer than 32 auditors its lasting load is a sixth as large.
+// A few late answers, or one lying auditor, can start such a trial. With fewer than 32 auditors its lasting load is a sixth as large.
 // To avoid it: Leave a daemon 1.2 Mbit/s and 50 requests a second to spare, and a stock server 0.2 Mbit/s and 3.
 func TestKnownBugATrialOverloadsAProviderThatHasRoomOnlyForItsChallenges(t *testing.T) {
 	const roomPerMinute = 2 // for each auditor; twelve times its challenges
