@@ -39,6 +39,13 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [link-probes](link-probes.md): New connections prove the link, and an overloaded auditor reads less.
 - [link-resolver](link-resolver.md): The resolver is part of the link, and IPv4 is a requirement.
 - [removing-datagrams](removing-datagrams.md): Removing the datagram path, and freezing the experiments.
+- [alarms-and-trials](alarms-and-trials.md): Alarms and trials.
+- [connection-cost](connection-cost.md): What a challenge on a new connection costs.
+- [dealing-copies](dealing-copies.md): Dealing copies out among the auditors.
+- [job-pay-waits](job-pay-waits.md): Held job pay waits for re-runs of jobs that the verdict draws.
+- [large-losses](large-losses.md): Acting on a large loss.
+- [ping-cost](ping-cost.md): What pings and probes cost.
+- [small-roster-jobs](small-roster-jobs.md): A batch carries up to 1,024 job records.
 
 ## Exchange
 
@@ -53,6 +60,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [limits](limits.md): Full queues drop answers before connections, reconnecting has a price, and job places are taken back.
 - [bounded-memory](bounded-memory.md): Batches and the last table are mapped from files over the heap.
 - [peer-transport](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
+- [drafts-before-cutoff](drafts-before-cutoff.md): Comparing holdings before cutoff.
 
 ## Agree
 
@@ -65,6 +73,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [votes](votes.md): All-to-all votes against collectors.
 - [recovery-and-clocks](recovery-and-clocks.md): What an auditor believes at start-up, and about its clock.
 - [roster-and-rivals](roster-and-rivals.md): A roster waits until a quorum of it is ready, and of two rival changes the adopted one wins.
+- [bulletin-agreement](bulletin-agreement.md): Bulletins: sign any list that the reports permit.
 
 ## Score
 
@@ -91,6 +100,8 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [last-hop](last-hop.md): Clients stop searching for a verdict that is not out yet, and get their row with it.
 - [reading-from-several](reading-from-several.md): A read uses several holders, and races one that is slow.
 - [explorer-first-view](explorer-first-view.md): The explorer's first view needs one certificate and one row.
+- [bulletins-at-the-client](bulletins-at-the-client.md): How a client gets the newest bulletin.
+- [mirror-again](mirror-again.md): Running a mirror again.
 
 ## Archive and providers
 
@@ -114,6 +125,12 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [proof-of-loss](proof-of-loss.md): Only proof marks a copy lost.
 - [two-worlds-attempts](two-worlds-attempts.md): Three rules that traded one wrong answer for another.
 - [where-copies-go](where-copies-go.md): Where copies go.
+- [assignments](assignments.md): Copies go from provider to provider.
+- [choosing-the-defaults](choosing-the-defaults.md): Choosing the number of copies and the patience.
+- [following-one-head](following-one-head.md): A daemon follows one signed head.
+- [scrubbing](scrubbing.md): The daemon reads its whole store once a month.
+- [snapshots](snapshots.md): Names as snapshots.
+- [the-archives-service](the-archives-service.md): One service runs the archive.
 
 ## The auditor as a program
 
@@ -144,6 +161,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [seams-review](seams-review.md): Faults found where the parts meet.
 - [reliable-tests](reliable-tests.md): Scenarios stretch time on a small machine, and each flaky test had a cause.
 - [quick-tests](quick-tests.md): A quick check, and a shorter CI.
+- [time-listed](time-listed.md): Measuring time listed at the hourly rate.
 
 ## Bugs
 
@@ -154,6 +172,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [admission-unconfirmed](bug-admission-unconfirmed.md): Auditors carried an admission that nothing confirmed.
 - [admissions-crowded-out](bug-admissions-crowded-out.md): One provider kept all others' admissions out.
 - [adoption-slips](bug-adoption-slips.md): A change that arrived at cutoff kept the epoch's earlier ones from being adopted.
+- [an-older-snapshot-stood-in-for-a-newer](bug-an-older-snapshot-stood-in-for-a-newer.md): An older snapshot stood in for a newer one.
 - [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
 - [announced-charter-not-retried](bug-announced-charter-not-retried.md): A client did not ask again for an announced charter.
 - [archive-clock-ahead](bug-archive-clock-ahead.md): A change signed under a fast clock waited, while `submit` said that it was coming.
@@ -173,6 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
 - [bucket-stall](bug-bucket-stall.md): A stalled body from a bucket hung `provider hash`.
+- [bulletin-rounds](bug-bulletin-rounds.md): Clients stopped asking for bulletins by the clock, whoever had answered.
 - [cached-rival](bug-cached-rival.md): A change that could still be replaced was served as immutable.
 - [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
@@ -206,6 +226,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [drop-takes-inventory-item](bug-drop-takes-inventory-item.md): `drop PATH` gave up an item that an inventory had listed.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
 - [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
+- [earlier-daemons-admissions-dropped](bug-earlier-daemons-admissions-dropped.md): Auditors dropped the admissions of daemons that had not been upgraded.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
 - [empty-auditor-follows-retired](bug-empty-auditor-follows-retired.md): An auditor with an empty folder followed retired auditors.
@@ -223,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [fast-clock-skips-slots](bug-fast-clock-skips-slots.md): An auditor skipped the slots that its fast clock had once run.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
 - [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
+- [firewall-admits-only-peers](bug-firewall-admits-only-peers.md): A firewall at most auditors failed good providers undisputed.
 - [first-backup-undoes-drop](bug-first-backup-undoes-drop.md): A backup of the first release brought back a dropped path.
 - [first-release-left-behind](bug-first-release-left-behind.md): Newer rules froze an auditor of the first release.
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
@@ -252,6 +274,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
 - [hash-takes-sibling-prefix](bug-hash-takes-sibling-prefix.md): `hash films --bucket` also published `films-private/`.
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
+- [head-needed-more-files](bug-head-needed-more-files.md): A certified head counted as proof only under the founding charter.
 - [health-check-outlives-daemon](bug-health-check-outlives-daemon.md): A health check wrote to the store after the daemon was closed.
 - [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
 - [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
@@ -282,6 +305,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [key-in-backup](bug-key-in-backup.md): A secret key inside a tar, gzip or zip file was published.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [key-in-xz-zstd-bzip2](bug-key-in-xz-zstd-bzip2.md): A secret key inside a zstd, xz or bzip2 file was published.
+- [key-search-refused-whole-files](bug-key-search-refused-whole-files.md): The key search refused whole files.
+- [keyless-copy-stays-lost](bug-keyless-copy-stays-lost.md): A copy that was put right at a daemon without its key was replaced.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
 - [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
 - [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
@@ -291,12 +316,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
+- [liar-steers-job-draw](bug-liar-steers-job-draw.md): One liar could steer the draw of held jobs.
+- [liars-fill-one-providers-rechecks](bug-liars-fill-one-providers-rechecks.md): Liars could keep one provider's losses from being marked.
 - [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
 - [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan could arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
 - [loss-in-move-stays-unavailable](bug-loss-in-move-stays-unavailable.md): A copy that was deleted during a move stayed unavailable.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
+- [lost-and-released-copies-read](bug-lost-and-released-copies-read.md): An auditor that came back read copies that were lost and released.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
 - [make-ups-overload](bug-make-ups-overload.md): After a break of the auditors, their make-ups failed a faultless provider.
@@ -325,6 +353,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [names-without-items](bug-names-without-items.md): `place` skipped files that `archive files` lists.
 - [nan-leak](bug-nan-leak.md): A module could read a raw NaN, and get an honest provider convicted.
 - [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
+- [new-copy-counted-as-audited](bug-new-copy-counted-as-audited.md): A new copy counted as long audited.
 - [newcomer-reaches-nobody](bug-newcomer-reaches-nobody.md): A newcomer counted as ready even if it could reach nobody.
 - [notice-taken-for-absence](bug-notice-taken-for-absence.md): A passing notice counted as the end of a mirror's history.
 - [offline-looks-fresh](bug-offline-looks-fresh.md): With no server or a late verdict, `mirror` and `verdict` could report success.
@@ -351,6 +380,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [place-eio-loses-schedule](bug-place-eio-loses-schedule.md): One failed sync during `place` called off scheduled parameters.
 - [place-ignores-patience](bug-place-ignores-patience.md): `place` moved the copies of a provider that `repair` was waiting for.
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
+- [poll-takes-first-head](bug-poll-takes-first-head.md): A daemon with a wrong clock took the first head that it was given.
+- [pool-behind-share](bug-pool-behind-share.md): A pool behind a share had its copies admitted as lost.
 - [pool-member-admitted](bug-pool-member-admitted.md): A pool with one disk unmounted had its copies admitted as lost.
 - [private-zone](bug-private-zone.md): A provider can hide behind the private zone that it serves.
 - [probe-on-thin-line](bug-probe-on-thin-line.md): The archive gave up on sound idle providers over a thin line.
@@ -381,6 +412,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recover-other-mesh](bug-recover-other-mesh.md): `recover` took over another archive's folder of the same name.
 - [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
 - [recover-stale-names](bug-recover-stale-names.md): `recover` lacked names imported since the last `place`, and had those dropped since.
+- [recovered-folder-guesses-copies](bug-recovered-folder-guesses-copies.md): A recovered folder guessed the number of copies.
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
@@ -431,12 +463,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
 - [silence-taken-for-proof](bug-silence-taken-for-proof.md): Restored or emptied auditors signed final epochs again.
+- [slight-refusals](bug-slight-refusals.md): Probes missed a NAT table that refused a few connections.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
 - [slow-seal-freezes-adoption](bug-slow-seal-freezes-adoption.md): A slow seal froze adoption, and got an undone change adopted.
 - [small-faults](bug-small-faults.md): Small faults that were seen once.
 - [small-open-faults](bug-small-open-faults.md): Two small faults of the archive's commands that are open.
+- [source-cannot-reach-peers](bug-source-cannot-reach-peers.md): No read counted if the source addresses could not reach the peers.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
 - [stale-folder-answers](bug-stale-folder-answers.md): Commands that only read an out-of-date folder gave wrong answers in silence.
@@ -456,6 +490,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
 - [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
+- [tunnel-confirms-admission](bug-tunnel-confirms-admission.md): A tunnel's 404 confirmed a forgotten daemon's admission.
 - [two-worlds](bug-two-worlds.md): Wrong answers that no rule can wholly put right.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
 - [unavailable-never-replaced](bug-unavailable-never-replaced.md): A provider's last copies, once unavailable, were never replaced.

@@ -54,3 +54,8 @@ More sockets alone made it worse. Probably the farm then takes more connections 
 So the scenario also has one farm for each 5,000 providers. It was not run at its full size.
 
 A socket's own count of drops is no count of overflows. It showed 46,824 while the kernel counted none, so a farm reports the lesser of the two.
+
+## The first full-size runs
+
+[Performance](../docs/performance.md#how-long-a-bad-provider-stays-listed) has three runs of `listed.yaml`. They came before the last changes to the queues of trials and to the end of a series.
+Single reads still tried a dead provider first up to 73 s after it died. That fits the one client in 729 that hears only liars, but we did not confirm it.
