@@ -43,15 +43,20 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				defer file.Close()
 				in = file
 			}
-			got, marked, err := names.ImportInventory(cmd.Context(), a, in, how)
-			if err == nil && !how.DryRun {
-				err = place.ForgetInferredCopies(a)
-			}
+			var got *archive.Listed
+			var marked bool
+			err := place.FollowInventory(a, func() (err error) {
+				got, marked, err = names.ImportInventory(cmd.Context(), a, in, how)
+				return err
+			})
 			if err != nil && !errors.Is(err, archive.ErrNoChange) {
 				return outcome{}, fmt.Errorf("%s: %w", args[0], err)
 			}
 			if marked {
 				keeper.store(cmd, a)
+			}
+			if wanted, _ := place.StoredCopies(a); wanted.Inferred && got.NewPlacements > 0 {
+				a.Warn(fmt.Sprintf("repair keeps each item at %d copies, a number that nobody has stated; state it with 'archive place --copies N'", wanted.Copies))
 			}
 			return outcome{details: got, text: func(w io.Writer) {
 				fmt.Fprintf(w, "%d rows give %d new items and %d new copies (%s).\n", got.Rows, got.NewItems, got.NewPlacements, humanize.IBytes(got.NewBytes))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -116,7 +117,7 @@ func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch 
 		if printDelivery(w, a, result.Delivery); result.Word != nil {
 			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
 		}
-	}), err)
+	}), err, recovery.ReportSetAside(a))
 }
 
 func (f *archiveFlags) signWords(cmd *cobra.Command, final mesh.Epoch) error {

@@ -49,7 +49,10 @@ func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved []m
 	}
 	wanted := a.policy.Wanted(it)
 	step := plan.Item(copies, wanted)
-	if a.trimming && a.policy.More != nil && a.policy.More.Unknown {
+	if a.numberUnknown() {
+		step.Release, step.Prove = nil, 0
+	}
+	if (a.trimming || a.mending) && a.numberUnknown() {
 		step = plan.Step{}
 	} else if a.trimming {
 		step.Add = 0
@@ -61,6 +64,9 @@ func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved []m
 	}
 	return copies, step
 }
+
+// numberUnknown reports whether the item may be in a folder that wants more copies than the policy says. Nothing is then released.
+func (a aim) numberUnknown() bool { return a.policy.More != nil && a.policy.More.Unknown }
 
 // step is aim.step by a verdict and the command's own findings.
 func (c *copier) step(a aim, h *health.Health, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {

@@ -60,7 +60,7 @@ func (folders FolderCopies) Items(a *archive.Archive) (*health.Exceptions, error
 
 // Exceptions returns the items that do not get the archive's number of copies, or nil if there are none.
 // Those are the files whose folders have a number, and the items of the names while there is no daemon to upload them to.
-// Names that cannot be read must not stop a repair. They give Unknown, by which nothing is trimmed.
+// Names that cannot be read must not stop a repair. They give Unknown, by which nothing is released.
 func Exceptions(a *archive.Archive) (more *health.Exceptions) {
 	folders, err := LoadFolderCopies(a)
 	if err == nil {

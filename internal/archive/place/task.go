@@ -109,6 +109,9 @@ func (c *copier) run(ctx context.Context, t task) {
 	case t.aim.owes(copies, plan.Step{}) && len(step.Release) == 0 && !c.DryRun && !useful:
 		why = "the old copy stays listed: " + c.whyKept(h, copies, t.aim.policy.Copies)
 		awaiting = plan.CoveredOnceVerified(copies, t.aim.policy.Copies)
+		if t.aim.numberUnknown() {
+			why, awaiting = "the old copy stays listed: the mesh has names that this folder has not read, and they may want more copies; run 'archive recover'", false
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -167,3 +167,23 @@ func TestAFullProviderThatReturnsIsTrimmedOnlyUntilItHasRoom(t *testing.T) {
 		t.Errorf("it keeps %d of 20 copies, and the other %d", held(f, 0), held(f, 1))
 	}
 }
+
+func TestNoCopyIsGivenUpWhileAFoldersNumberCannotBeRead(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 4)
+	precious := f.Write("masters/a", []byte("precious"))
+	placeTwoCopies(f)
+	check(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("masters"), 3))
+	placeTwoCopies(f)
+	from := f.Version.Providers()[f.Item(precious).Holders[0].Provider].Name
+	check(t, MoveLater(f.Archive, from, nil))
+
+	// Another folder lists a snapshot, and has not uploaded it yet.
+	putBack := f.KeepNames()
+	f.Write("new", []byte("new"))
+	f.Reimport()
+	putBack()
+
+	repair(f, calm())
+	f.WantCopies(3, precious)
+}

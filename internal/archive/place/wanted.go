@@ -86,15 +86,29 @@ func SetCopies(a *archive.Archive, copies int) error {
 	})
 }
 
-// ForgetInferredCopies removes a number that nobody stated, after an inventory has changed
-// what the catalog suggests. Otherwise the inventory's copies would not be replaced.
-func ForgetInferredCopies(a *archive.Archive) error {
-	if w, err := StoredCopies(a); err != nil || !w.Inferred {
+// FollowInventory calls list, which lists an inventory. If most items then have more holders than
+// before, a number that nobody stated rises with them, so that the inventory's copies are replaced too.
+// The number is never lowered or discarded, since a service may be working by it.
+func FollowInventory(a *archive.Archive, list func() error) error {
+	if w, err := StoredCopies(a); err != nil {
+		return err
+	} else if !w.Inferred {
+		return list()
+	}
+	before, _, err := countHolders(a)
+	if err != nil {
+		return err
+	}
+	if err := list(); err != nil {
+		return err
+	}
+	after, _, err := countHolders(a)
+	if err != nil || after <= before {
 		return err
 	}
 	return editSettings(a, func(s *settings.Settings) error {
 		if s.Inferred {
-			s.Copies = 0
+			s.Copies = max(s.Copies, after)
 		}
 		return nil
 	})
@@ -117,24 +131,32 @@ func WantedCopies(a *archive.Archive, asked int) (Wanted, error) {
 	return w, err
 }
 
-// copiesInCatalog returns the number of holders that most items have, or that the stored
-// names have if that is more. Those have the most that any place has asked for.
-func copiesInCatalog(a *archive.Archive, asked int) (int, error) {
+// countHolders returns the number of holders that most items have, and the highest. Both are 0 if no item has any.
+func countHolders(a *archive.Archive) (usual, highest int, err error) {
 	items := map[int]int{} // by their number of holders
 	superseded := supersededCopies(a)
-	err := a.Version.Items(func(it catalog.Item) error { items[len(it.Holders)-superseded[it.ID]]++; return nil })
+	err = a.Version.Items(func(it catalog.Item) error { items[len(it.Holders)-superseded[it.ID]]++; return nil })
 	if delete(items, 0); err != nil || len(items) == 0 {
-		return 0, err
+		return 0, 0, err
 	}
 	counts := slices.Sorted(maps.Keys(items))
 	slices.Reverse(counts) // so that the higher wins a tie
-	usual := slices.MaxFunc(counts, func(x, y int) int { return items[x] - items[y] })
-	ofNames, err := names.CopiesOfOwnNames(a, superseded)
+	return slices.MaxFunc(counts, func(x, y int) int { return items[x] - items[y] }), counts[0], nil
+}
+
+// copiesInCatalog returns the number of holders that most items have, or that the stored
+// names have if that is more. Those have the most that any place has asked for.
+func copiesInCatalog(a *archive.Archive, asked int) (int, error) {
+	usual, highest, err := countHolders(a)
+	if err != nil || usual == 0 {
+		return 0, err
+	}
+	ofNames, err := names.CopiesOfOwnNames(a, supersededCopies(a))
 	switch {
 	case err != nil || asked > 0:
 		return max(usual, ofNames), err
-	case counts[0] > usual && ofNames != usual:
-		return usual, fmt.Errorf("%w, and most items have %d while some have %d; give the number once, with --copies", ErrCopiesUnknown, usual, counts[0])
+	case highest > usual && ofNames != usual:
+		return usual, fmt.Errorf("%w, and most items have %d while some have %d; give the number once, with --copies", ErrCopiesUnknown, usual, highest)
 	}
 	return usual, nil
 }

@@ -91,10 +91,28 @@ func TestAnInventoryCanChangeOnlyANumberThatNobodyStated(t *testing.T) {
 		f := archivetest.NewFixture(t, 2)
 		listAt(f, "p0", mesh.ItemID{1})
 		must(AdoptPolicy(f.Archive, health.Policy{Copies: asked}, false))
-		listAt(f, "p1", mesh.ItemID{1})
-		check(t, ForgetInferredCopies(f.Archive))
+		inventoryAt(f, "p1", mesh.ItemID{1})
 		if got := must(AdoptPolicy(f.Archive, health.Policy{}, false)).Copies; got != want {
 			t.Errorf("after asking for %d, the number is %d", asked, got)
+		}
+	}
+}
+
+func inventoryAt(f *archivetest.Fixture, provider string, id mesh.ItemID) {
+	check(f.T, FollowInventory(f.Archive, func() error { listAt(f, provider, id); return nil }))
+}
+
+func TestAnInventoryOfNewItemsLeavesTheNumberOfCopies(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 3)
+	listAt(f, "p0", mesh.ItemID{1})
+	listAt(f, "p1", mesh.ItemID{1})
+	must(AdoptPolicy(f.Archive, health.Policy{}, false))
+	listAt(f, "p2", mesh.ItemID{1}) // an extra copy, as an absence leaves
+	for i := range byte(3) {
+		inventoryAt(f, "p2", mesh.ItemID{2 + i})
+		if got, err := AdoptPolicy(f.Archive, health.Policy{}, false); got.Copies != 2 || err != nil {
+			t.Errorf("after %d new items the number is %d, with %v", i+1, got.Copies, err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -10,6 +11,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
+
+// setAsideFile notes that CatchUp has set changes aside, until a person has been told.
+const setAsideFile = "set-aside.json"
+
+// ReportSetAside fails once after CatchUp has set changes aside. Whoever signed one would otherwise take it for delivered.
+func ReportSetAside(a *archive.Archive) error {
+	if _, err := os.Stat(a.Path(setAsideFile)); err != nil {
+		return archive.IgnoreAbsent(err)
+	}
+	news := errors.New("another folder signed first, so the service has moved this folder's unsent changes to catalog/rivals; repeat each command whose change was unsent, and submit again")
+	return errors.Join(news, a.RemoveNote(setAsideFile))
+}
 
 // CatchUp is the part of Recover that a sound folder needs after another has signed: it fetches
 // the changes that the folder lacks. It needs no key, and its work depends only on those changes.
@@ -28,8 +41,11 @@ func CatchUp(ctx context.Context, a *archive.Archive, servers []string) (setAsid
 	if err == nil {
 		_, err = fetchPending(ctx, a, adopted)
 	}
+	if setAside = a.Store.Expect(before) != nil; setAside { // also if the fetching failed halfway
+		err = errors.Join(err, a.WriteNote(setAsideFile, before))
+	}
 	if err = errors.Join(err, a.Reload(), a.Close()); err != nil {
 		return false, err
 	}
-	return a.Store.Expect(before) != nil, errors.Join(deliver.RecallChosen(a), deliver.RecallRaise(a, adopted.Seq))
+	return setAside, errors.Join(deliver.RecallChosen(a), deliver.RecallRaise(a, adopted.Seq))
 }

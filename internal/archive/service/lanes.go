@@ -188,7 +188,7 @@ func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round) e
 	if err != nil {
 		return err
 	}
-	// It stores nothing but a number that an inventory has discarded, so two services cannot keep undoing each other's settings.
+	// It stores nothing unless the catalog has no number yet, so two services cannot keep undoing each other's settings.
 	if r.Policy, err = place.AdoptPolicy(a, health.Policy{Patience: s.Asked.Patience}, stored.Copies > 0); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -96,6 +97,9 @@ func TestAServiceOnARivalChainSignsNothingMoreAndComesOver(t *testing.T) {
 	}
 	if head() != other.Store.Head() || !r.service.standby.defers(time.Now()) {
 		t.Fatal("it has not caught up, or does not stand by")
+	}
+	if first, second := recovery.ReportSetAside(r.Archive), recovery.ReportSetAside(r.Archive); first == nil || second != nil {
+		t.Errorf("the change that was set aside is reported as %v, and then as %v", first, second)
 	}
 	if err := r.service.runRound(t.Context(), round); err != nil || r.copiesThatAuditorsKnow() != 4 || r.service.standby.defers(time.Now()) {
 		t.Errorf("it has not taken over: %v", err)
