@@ -187,3 +187,17 @@ func TestNoCopyIsGivenUpWhileAFoldersNumberCannotBeRead(t *testing.T) {
 	repair(f, calm())
 	f.WantCopies(3, precious)
 }
+
+// Known issue (delay): Once a move has emptied a provider, repair may give it new copies although others have room, so it must be emptied again.
+// To avoid it: Retire it as soon as the move has ended.
+func TestKnownBugRepairRefillsAProviderThatWasJustEmptied(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	check(t, MoveLater(f.Archive, "p0", nil))
+	wantAfter(f, repair(f, calm()), 1, 1, 0, id, 1)
+	repair(f, archivetest.NewHealth(0, 9, 0, 0))
+	if held(f, 0) == 0 {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skip("known bug: repair refills a provider that was just emptied")
+}
