@@ -8,6 +8,7 @@ A tester found these on real processes, on the day that names became snapshots. 
 | `recover` ran on a folder with a manifest, and the earlier release then imported and placed. `restore` gave an old version and left out a file, with exit code 0. | `recover` leaves a draft, and readers ignored a manifest once any head existed. | Readers first join a manifest that the snapshot lacks. A folder without one pays for one more look at its heads. |
 | Two imports exited with 3, and the folder was lost. After `drop` of the head, every `place` failed on the first import's items. | Only the last head's change was searched for items that can never get a copy. | That change drops the marker of the head before, whose ID has its change's number. The search follows those. |
 | An import got Ctrl-C while the service ran, and the service uploaded the files that it had read. The last release did not. | The service signed every draft. | It signs none while an interrupted import's is unsigned. Commands that a person types still do. |
+| After that, a `drop` without `--recursive` was refused, and the service then uploaded 30 of 30 files. | Every edit signed the draft before it looked at its arguments. | After an interrupted import, `drop` first tries its edit without signing. |
 | With only stock servers, the names' items stayed on the repair list, and `repair` exited with 1. | They are listed before they are uploaded, and only daemons take uploads. | The policy wants no copy of them while there is no daemon. |
 | `files --json` and `ls --json` printed one path for two names that are not UTF-8. | The manifest had `path_bytes`, and the output that replaces it did not. | Both print it. |
 

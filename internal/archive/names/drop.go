@@ -43,23 +43,39 @@ func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dro
 }
 
 func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
-	d := &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
+	if err := checkDrop(ctx, a, names, recursive); err != nil {
+		return new(Dropped), err
+	}
+	d := newDrop(recursive)
 	return &d.report, Change(ctx, a, func(e *Edit) error {
-		unread, err := Unread(a)
-		if d.Edit = e; err == nil && len(unread) > 0 {
-			err = d.giveUpHeads(ctx, names, unread)
-		} else if err == nil {
-			err = d.takeAway(names)
-		}
-		if err != nil {
+		if err := d.apply(ctx, e, names); err != nil {
 			return err
 		}
 		command := "drop " + strings.Join(names[:min(len(names), 1)], "")
 		if len(names) > 1 {
 			command += fmt.Sprintf(" and %d more", len(names)-1)
 		}
-		_, err = e.Commit(ctx, command)
+		_, err := e.Commit(ctx, command)
 		return err
+	})
+}
+
+// checkDrop tries a drop without signing it, if an import was interrupted. Change first lists that
+// import's files, so a mistyped drop would let the service upload what the user meant to take back.
+func checkDrop(ctx context.Context, a *archive.Archive, names []string, recursive bool) error {
+	lock, err := a.LockNames()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if interrupted, err := HasInterruptedImport(a); !interrupted || err != nil {
+		return err
+	}
+	return withEdit(a, func(e *Edit) error {
+		if err := e.takeInOthers(ctx); err != nil {
+			return err
+		}
+		return newDrop(recursive).apply(ctx, e, names)
 	})
 }
 
@@ -79,6 +95,23 @@ type drop struct {
 	paths     map[string]bool
 	items     map[mesh.ItemID]*candidate
 	report    Dropped
+}
+
+func newDrop(recursive bool) *drop {
+	return &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
+}
+
+// apply makes the drop in e. It signs nothing.
+func (d *drop) apply(ctx context.Context, e *Edit, names []string) error {
+	d.Edit = e
+	unread, err := Unread(e.archive)
+	if err != nil {
+		return err
+	}
+	if len(unread) > 0 {
+		return d.giveUpHeads(ctx, names, unread)
+	}
+	return d.takeAway(names)
 }
 
 // A candidate is an item that a drop names, by its ID or by a path.

@@ -242,6 +242,11 @@ func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 	if keepUpNames(ctx, f.Archive, f.How); f.FileItems() != 1 {
 		t.Error("the service has listed the file")
 	}
+	for _, mistake := range []string{f.DataPath("misspelt"), mesh.ItemID{1}.String()} {
+		if _, err := names.Drop(ctx, f.Archive, mistake); err == nil || f.FileItems() != 1 {
+			t.Errorf("dropping %s gave the error %v, and left %d files listed; want a refusal and 1", mistake, err, f.FileItems())
+		}
+	}
 	must(PlaceWithNames(ctx, f.Archive, 2, f.How))
 	f.WantCopies(2, private.ID)
 	if must(names.HasInterruptedImport(f.Archive)) {
