@@ -73,3 +73,8 @@ Either way its core was full, it peaked at over 300 MB, and the verdict took 0.8
 - In the uneven bad day with 20 s epochs, offers still come about 0.6 s after a quorum of seals is usable, and some auditors seal 0.6 s late. We did not find out why. With 60 s epochs, where only one slot's batches follow the draft, neither happened.
 - Forks made after the drafts still cost a query to every peer.
 - A liar that has not forked can still split the offers, with a seal that names an invented version and is echoed by just enough seats. Round 1 is no faster than it was.
+
+## A fresh lottery
+
+With 300 auditors, `-uneven -lottery fresh`, once each on a busy machine: the bad day took 1.75 s, but `open-forks+abstain` took **5.5 s**. Its offers came at 1.4 s and its decision at 5.0 s,
+so the time is in agreement, after the offers. That is the next bottleneck.
