@@ -17,3 +17,5 @@ A tester found these on real processes, on the day that names became snapshots. 
 - Reading the published names from the catalog's pointer. The public head lacks the imported folder behind each name, so later drops could not take names out.
 - Keeping a stock-only archive's names as an unsigned draft. That would also clear a second folder's repair list, which is still a known issue.
   But each edit would compare all names with an empty signed snapshot, and a backup could not tell that it is out of date. It was not built.
+
+A refused `publish` or `unpublish` listed an interrupted import's files in the same way as `drop`. All three now share the trial edit.

@@ -43,7 +43,7 @@ func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dro
 }
 
 func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
-	if err := checkDrop(ctx, a, names, recursive); err != nil {
+	if err := tryFirst(ctx, a, func(e *Edit) error { return newDrop(recursive).apply(ctx, e, names) }); err != nil {
 		return new(Dropped), err
 	}
 	d := newDrop(recursive)
@@ -57,25 +57,6 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 		}
 		_, err := e.Commit(ctx, command)
 		return err
-	})
-}
-
-// checkDrop tries a drop without signing it, if an import was interrupted. Change first lists that
-// import's files, so a mistyped drop would let the service upload what the user meant to take back.
-func checkDrop(ctx context.Context, a *archive.Archive, names []string, recursive bool) error {
-	lock, err := a.LockNames()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if interrupted, err := HasInterruptedImport(a); !interrupted || err != nil {
-		return err
-	}
-	return withEdit(a, func(e *Edit) error {
-		if err := e.takeInOthers(ctx); err != nil {
-			return err
-		}
-		return newDrop(recursive).apply(ctx, e, names)
 	})
 }
 

@@ -305,3 +305,22 @@ func (e *Edit) listOwnItems() (count uint64, err error) {
 	e.drop = slices.Compact(e.drop)
 	return count, err
 }
+
+// tryFirst tries an edit without signing it, if an import was interrupted. Change first lists that
+// import's files, so a mistyped command would let the service upload what the user meant to take back.
+func tryFirst(ctx context.Context, a *archive.Archive, apply func(*Edit) error) error {
+	lock, err := a.LockNames()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if interrupted, err := HasInterruptedImport(a); !interrupted || err != nil {
+		return err
+	}
+	return withEdit(a, func(e *Edit) error {
+		if err := e.takeInOthers(ctx); err != nil {
+			return err
+		}
+		return apply(e)
+	})
+}

@@ -60,17 +60,25 @@ func Publish(ctx context.Context, a *archive.Archive, folder, name string) (*Pub
 	if strings.Contains(got.Name, "/") || got.Name == "." || got.Name == ".." {
 		return nil, fmt.Errorf("%q cannot be a public name, which must be like that of one folder; give another with --as", got.Name)
 	}
+	if err := tryFirst(ctx, a, func(e *Edit) error { return e.publish(ctx, folder, &Published{Name: got.Name}) }); err != nil {
+		return got, err
+	}
 	return got, Change(ctx, a, func(e *Edit) error {
-		if other, taken := e.next.public.folders[got.Name]; taken && other != folder {
-			return fmt.Errorf("%q is published as %q already; unpublish that, or give another name with --as", other, got.Name)
-		}
-		files := func(visit func([]File) error) error { return e.publicFiles(ctx, folder, got, visit) }
-		if got.Changed, err = e.setPublic(got.Name, folder, files); err != nil {
+		if err := e.publish(ctx, folder, got); err != nil {
 			return err
 		}
 		_, err := e.Commit(ctx, "publish "+folder)
 		return err
 	})
+}
+
+func (e *Edit) publish(ctx context.Context, folder string, got *Published) (err error) {
+	if other, taken := e.next.public.folders[got.Name]; taken && other != folder {
+		return fmt.Errorf("%q is published as %q already; unpublish that, or give another name with --as", other, got.Name)
+	}
+	files := func(visit func([]File) error) error { return e.publicFiles(ctx, folder, got, visit) }
+	got.Changed, err = e.setPublic(got.Name, folder, files)
+	return err
 }
 
 // publicFiles visits the files to publish, by their public paths, and counts them.
@@ -98,14 +106,21 @@ func (e *Edit) publicFiles(ctx context.Context, folder string, got *Published, v
 // Unpublish takes a public name away. Whoever has read its paths still knows them.
 func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published, error) {
 	got := &Published{Name: name}
-	return got, Change(ctx, a, func(e *Edit) (err error) {
+	apply := func(e *Edit) (err error) {
 		if _, published := e.next.public.folders[name]; !published {
 			return fmt.Errorf("nothing is published as %q; 'auditmesh archive published' lists what is", name)
 		}
-		if got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil }); err != nil {
+		got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil })
+		return err
+	}
+	if err := tryFirst(ctx, a, apply); err != nil {
+		return got, err
+	}
+	return got, Change(ctx, a, func(e *Edit) error {
+		if err := apply(e); err != nil {
 			return err
 		}
-		_, err = e.Commit(ctx, "unpublish "+name)
+		_, err := e.Commit(ctx, "unpublish "+name)
 		return err
 	})
 }

@@ -247,6 +247,12 @@ func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 			t.Errorf("dropping %s gave the error %v, and left %d files listed; want a refusal and 1", mistake, err, f.FileItems())
 		}
 	}
+	if _, err := names.Publish(ctx, f.Archive, f.DataPath("misspelt"), ""); err == nil || f.FileItems() != 1 {
+		t.Errorf("a mistyped publish gave the error %v, and left %d files listed", err, f.FileItems())
+	}
+	if _, err := names.Unpublish(ctx, f.Archive, "misspelt"); err == nil || f.FileItems() != 1 {
+		t.Errorf("a mistyped unpublish gave the error %v, and left %d files listed", err, f.FileItems())
+	}
 	must(PlaceWithNames(ctx, f.Archive, 2, f.How))
 	f.WantCopies(2, private.ID)
 	if must(names.HasInterruptedImport(f.Archive)) {
