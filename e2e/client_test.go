@@ -17,6 +17,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/e2e/stage"
 
@@ -299,7 +300,10 @@ func (u *user) useMirror() {
 	fresh.run(0, "verified bytes", "get %s -o again %s", m.Item, only)
 
 	// Processes that share a state folder never fall back to the stale mirror's epoch.
-	newer := u.epoch("verdict --wait")
+	newer := u.epoch("show totals")
+	for ; newer <= mirrored.Latest; newer = u.epoch("show totals") { // it may be thin, since the last step's compiler took every core
+		time.Sleep(100 * time.Millisecond)
+	}
 	var processes sync.WaitGroup
 	for range 8 {
 		processes.Go(func() {

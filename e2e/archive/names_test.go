@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 )
@@ -56,6 +57,10 @@ func TestAnEditWhoseNamesReachNoProviderExitsWith3UntilPlaceStoresThem(t *testin
 	for _, name := range providers {
 		s.startProvider(name)
 	}
+	back, _, _ := s.client.Genesis().Schedule.At(time.Now())
+	s.until("no provider is failed for its outage any more", func(v *client.Verdict, table *client.Table) bool {
+		return v.Epoch > back && !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return !p.Standing.Passes() })
+	})
 	s.run("archive", "place", "--copies", "2")
 	s.run("archive", "recover", "--archive", "new", "--genesis", "archive/genesis.json", "--archive-secret", "archive/archive.key")
 	if got, want := s.run("archive", "files", "--archive", "new"), s.run("archive", "files"); got != want || !strings.Contains(got, "second-name") {
