@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 )
 
 // File is an item that is open for reading. Each read is routed and verified as by Get.
@@ -20,6 +21,8 @@ type File struct {
 	offset int64
 	stream *io.PipeReader // from offset to the end, or nil
 	stop   context.CancelFunc
+
+	streams sync.WaitGroup
 }
 
 var errNegativeOffset = errors.New("the offset is negative")
@@ -81,10 +84,10 @@ func (f *File) startStream() {
 	f.stream, f.stop = stream, stop
 	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
 	offset := uint64(f.offset)
-	go func() {
+	f.streams.Go(func() {
 		_, err := f.client.GetRange(ctx, f.id, offset, ToEnd, w)
 		w.CloseWithError(err)
-	}()
+	})
 }
 
 func (f *File) endStream() {
@@ -106,8 +109,9 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	return to, err
 }
 
-// Close ends the reads that are under way.
+// Close ends the reads that are under way, and waits for any reading ahead, which may write to the state folder.
 func (f *File) Close() error {
 	f.close(fs.ErrClosed)
+	f.streams.Wait()
 	return nil
 }

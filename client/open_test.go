@@ -30,7 +30,9 @@ func TestAnOpenItemBehavesAsAFile(t *testing.T) {
 
 	request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), httptest.NewRecorder()
 	request.Header.Set("Range", "bytes=70000-199999")
-	http.ServeContent(answer, request, "", time.Time{}, must(c.Open(t.Context(), content.ID(w.data))))
+	f := must(c.Open(t.Context(), content.ID(w.data)))
+	defer f.Close()
+	http.ServeContent(answer, request, "", time.Time{}, f)
 	if !bytes.Equal(answer.Body.Bytes(), w.data[70_000:200_000]) {
 		t.Errorf("a range over HTTP gave %d bytes", answer.Body.Len())
 	}
@@ -40,6 +42,7 @@ func TestAReadThatNoHolderCanFinishFailsAndCanGoOnLater(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
 	f := must(w.open(client.Options{}).Open(t.Context(), content.ID(w.data)))
+	defer f.Close()
 	for i := range 3 {
 		w.providers[i].serve(http.NotFoundHandler())
 	}
