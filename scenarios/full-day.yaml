@@ -1,0 +1,43 @@
+# Full scale in five-minute epochs, for separate machines, which supply the network's delay.
+# Epoch 2 is calm. Epoch 3 has three times the jobs, and room to cut the power of 99 auditors
+# at its cutoff. The bad day begins in epoch 4. In epoch 5 a region's providers go dark,
+# and there is room to split and heal the network.
+auditors: 300
+providers: 40000
+items: 12000000
+large_percent: 0.05
+epoch: 5m
+epochs: 5
+skip_first_epoch: true
+warmup: 60s
+patience: 30s
+farms: 1
+clients: {count: 2000, processes: 1, lookups_per_second: 500, reads_per_second: 50, new_per_second: 20, jobs_per_epoch: 21000, job_surge: {from: start 3, times: 3}}
+auditor_groups: {liars/forkers: 20, liars/hoarders: 20, liars/stallers: 20, liars/slanderers: 20, liars/claimants: 19, teased: 15}
+provider_groups: {bad/shy: 2000, bad/dead: 1200, bad/giant: 1, bad/region: 2000, holed: 800, flaky: 8000, teasers: 2000}
+largest: bad/giant
+acts:
+  - {do: drop, providers: flaky, percent: 1, from: start 2}
+  - {do: answer_only, providers: bad/shy, auditors: liars, from: start 4}
+  - {do: lose, providers: holed, percent: 10, how: silence, from: start 4}
+  - {do: drop, providers: bad/dead, from: start 4}
+  - {do: drop, providers: bad/giant, from: start 4}
+  - {do: shut_out, providers: teasers, auditors: teased, from: start 4}
+  - {do: drop, providers: bad/region, from: start 5 + 1m, until: start 5 + 2m}
+
+  - {do: cover, auditors: liars, providers: bad, from: start 4}
+  - {do: slander, auditors: liars/slanderers, providers: rest, percent: 5, how: late, from: start 4 + 1m}
+  - {do: slander_items, auditors: liars/claimants, providers: rest, from: start 4 + 1m}
+  - {do: equivocate, auditors: liars/forkers, from: start 4 + 1m}
+  - {do: flood, auditors: liars/forkers, from: start 4 + 1m}
+  - {do: withhold, auditors: liars/hoarders, from: start 4 + 1m}
+  - {do: flood, auditors: liars/hoarders, from: start 4 + 1m}
+  - {do: stall, auditors: liars/stallers, from: start 4 + 1m}
+  - {do: phantom, auditors: liars/stallers, from: start 4 + 1m}
+
+  - {do: vouch, auditors: liars, providers: bad, from: start 4 + 1m}
+  - {do: accuse, auditors: liars, providers: flaky, from: start 4 + 1m}
+  - {do: false_alarms, auditors: liars, from: start 4 + 1m}
+  - {do: replay_bulletins, auditors: liars/slanderers, from: start 4 + 1m}
+  - {do: stall_bulletins, auditors: liars/stallers, from: start 4 + 1m}
+  - {do: mute_bulletins, auditors: liars/hoarders, from: start 4 + 1m}
