@@ -11,6 +11,8 @@ LANES ?= $(shell echo $$((($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8))
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 DIST ?= dist
+# What must compile for Windows, with its tests.
+ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/...
 
 .PHONY: build release page quick test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 
@@ -27,6 +29,7 @@ page: $(NODE_MODULES)
 # The check before each commit. It needs only Go, and tests again only what has changed.
 quick:
 	go vet -trimpath -tags e2e ./...
+	GOOS=windows go vet -trimpath $(ON_WINDOWS)
 	scripts/test-units.sh -trimpath -short
 
 # First the stages that have no clock run side by side, with any in ALSO. Those
@@ -79,6 +82,7 @@ tools:
 lint: $(LINTER) $(NODE_MODULES)
 	go mod tidy -diff
 	go vet -tags e2e ./...
+	GOOS=windows go vet -trimpath $(ON_WINDOWS)
 	nice $(LINTER) run
 	cd web && npm run lint
 

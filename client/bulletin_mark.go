@@ -2,13 +2,13 @@ package client
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A bulletinMark is the serial of the newest bulletin that any client of a state folder has used.
@@ -40,7 +40,7 @@ func (m *bulletinMark) path() string { return filepath.Join(m.dir, "bulletin.jso
 // would do more harm than going back to one that is at most five minutes old.
 func (m *bulletinMark) get() bulletin.Serial {
 	var stored bulletinRecord
-	if data, err := os.ReadFile(m.path()); err != nil || json.Unmarshal(data, &stored) != nil || stored != m.record(stored.Serial) {
+	if data, err := osfile.ReadFile(m.path()); err != nil || json.Unmarshal(data, &stored) != nil || stored != m.record(stored.Serial) {
 		stored = bulletinRecord{}
 	}
 	return m.remember(stored.Serial)

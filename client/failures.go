@@ -3,11 +3,11 @@ package client
 import (
 	"encoding/json"
 	"maps"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A provider can serve auditors well and clients badly, and no verdict shows that. So one
@@ -51,7 +51,7 @@ func (c *Client) failuresPath() string { return filepath.Join(c.options.StateDir
 func (c *Client) loadFailures() failures {
 	var f failures
 	meshID, now := c.pool.Origin().Mesh, c.options.Now()
-	data, err := os.ReadFile(c.failuresPath())
+	data, err := osfile.ReadFile(c.failuresPath())
 	if err != nil || json.Unmarshal(data, &f) != nil || f.Version != stateVersion || f.Mesh != meshID {
 		f = failures{}
 	}

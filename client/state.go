@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 const stateVersion = 1
@@ -101,7 +102,7 @@ func lock(dir, name string) (unlock func(), err error) {
 func (s *state) advance(found *remote.Found) (*mark, error) {
 	path := filepath.Join(s.dir, "highest")
 	if s.mark != nil && (found == nil || !above(found.Head, s.mark)) {
-		if data, _ := os.ReadFile(path); bytes.Equal(data, s.mark.encoded) {
+		if data, _ := osfile.ReadFile(path); bytes.Equal(data, s.mark.encoded) {
 			return s.mark, nil // the usual case needs no lock
 		}
 	}
@@ -153,7 +154,7 @@ func (s *state) foundedPath() string { return filepath.Join(s.dir, "founded") }
 func (s *state) checkFounding() (isNew bool, err error) {
 	path := s.foundedPath()
 	var newest mesh.Epoch
-	data, err := os.ReadFile(path)
+	data, err := osfile.ReadFile(path)
 	if err == nil {
 		if _, err := fmt.Sscanf(string(data), "%d\n", &newest); err != nil {
 			return false, fmt.Errorf("%s is damaged (%w); deleting it lets the client go on, at the risk of an older mesh's verdict", path, err)
@@ -171,7 +172,7 @@ func (s *state) checkFounding() (isNew bool, err error) {
 func above(head *verdict.Head, m *mark) bool { return m == nil || head.Epoch > m.head.Epoch }
 
 func (s *state) read(path string) (*mark, error) {
-	data, err := os.ReadFile(path)
+	data, err := osfile.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
@@ -215,7 +216,7 @@ func (s *state) readCharter(head *verdict.Head) (*mesh.Charter, error) {
 }
 
 func (s *state) charter(hash Hash) (*mesh.Charter, error) {
-	data, err := os.ReadFile(s.charterPath(hash))
+	data, err := osfile.ReadFile(s.charterPath(hash))
 	if err != nil {
 		return nil, err
 	}

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/gofrs/flock"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Two locks keep commands apart. The folder's is held while a change is worked
@@ -45,7 +45,7 @@ func (a *Archive) Close() error {
 
 // Exclude takes the folder for this process until Close, and reads it afresh.
 func (a *Archive) Exclude() error {
-	lock := flock.New(a.Dir, flock.SetFlag(os.O_RDONLY))
+	lock := osfile.FolderLock(a.Dir)
 	if err := a.take(lock); err != nil {
 		return err
 	}

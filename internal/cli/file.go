@@ -13,10 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // maxLinks is how many symbolic links an output's path may lead through, as in Linux.
 const maxLinks = 40
+
+const stdoutDescriptor = 1
 
 // An output is what the path of an --output flag leads to.
 type output struct {
@@ -31,13 +34,13 @@ type output struct {
 // even if the last leads nowhere yet.
 func findOutput(given string) (output, error) {
 	if given == "" || given == "-" {
-		return output{descriptor: syscall.Stdout}, nil
+		return output{descriptor: stdoutDescriptor}, nil
 	}
 	descriptors, _ := filepath.EvalSymlinks("/dev/fd")
 	path := given
 	for range maxLinks {
 		dir, name := filepath.Split(path)
-		dir, err := filepath.EvalSymlinks(dir + ".")
+		dir, err := osfile.Resolve(dir + ".")
 		if err != nil {
 			return output{}, cannotWrite(given, err)
 		}
@@ -48,7 +51,11 @@ func findOutput(given string) (output, error) {
 		to, err := os.Readlink(path)
 		if err != nil {
 			old, _ := os.Lstat(path)
-			return output{descriptor: -1, path: path, old: old}, nil
+			o := output{descriptor: -1, path: path, old: old}
+			if err := osfile.CheckName(name); err != nil && !o.isStream() {
+				return output{}, cannotWrite(given, err)
+			}
+			return o, nil
 		}
 		if path = to; !filepath.IsAbs(to) {
 			path = dir + "/" + to // Join would take a link before .. for a folder
@@ -73,11 +80,7 @@ func (o output) openStream() (*os.File, error) {
 	if o.descriptor < 0 {
 		return os.OpenFile(o.path, os.O_WRONLY, 0)
 	}
-	n, err := syscall.Dup(o.descriptor) // opening it by name would lose its position
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(n), fmt.Sprint("descriptor ", o.descriptor)), nil
+	return duplicate(o.descriptor) // opening it by name would lose its position
 }
 
 // writeOutput runs write on standard output if path is "-" or empty. A file
@@ -88,7 +91,7 @@ func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) e
 	switch {
 	case err != nil:
 		return err
-	case o.descriptor == syscall.Stdout:
+	case o.descriptor == stdoutDescriptor:
 		return unlessInterrupted(cmd.Context(), func() error { return write(cmd.OutOrStdout()) })
 	case o.isStream():
 		return unlessInterrupted(cmd.Context(), func() error {
@@ -110,5 +113,5 @@ func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) e
 // toStdout reports whether path leads to standard output, where nothing else may then be printed.
 func toStdout(path string) bool {
 	o, err := findOutput(path)
-	return err == nil && o.descriptor == syscall.Stdout
+	return err == nil && o.descriptor == stdoutDescriptor
 }

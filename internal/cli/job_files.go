@@ -14,12 +14,11 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/gofrs/flock"
-
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // jobLine is one line of a batch's results. It has Status or Error.
@@ -42,7 +41,6 @@ type jobLine struct {
 // jobResults is a batch's file of results, which only grows.
 type jobResults struct {
 	file    *os.File
-	lock    *flock.Flock
 	program jobLine // what all lines share
 	// earlier has the items that had a result at the start, and whether each job failed.
 	earlier map[client.ItemID]bool
@@ -54,15 +52,14 @@ type jobResults struct {
 
 // openJobResults makes or continues the results of j's module and arguments.
 func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
-	r := &jobResults{lock: flock.New(path), program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[client.ItemID]bool{}, misses: map[client.ItemID]int{}}
+	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[client.ItemID]bool{}, misses: map[client.ItemID]int{}}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s: %w, and a batch reads its results back to go on", path, durable.ErrNotRegular)
 	}
 	if r.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666); err != nil {
 		return nil, err
 	}
-	locked, err := r.lock.TryLock()
-	if err == nil && !locked {
+	if err = osfile.TryLock(r.file); errors.Is(err, osfile.ErrLocked) {
 		err = errors.New("another batch is writing it")
 	}
 	if err == nil {
@@ -79,7 +76,7 @@ func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
 
 // syncName makes the name of the file that path leads to durable.
 func syncName(path string) error {
-	path, err := filepath.EvalSymlinks(path)
+	path, err := osfile.Resolve(path)
 	if err != nil {
 		return err
 	}
@@ -191,4 +188,4 @@ func (r *jobResults) write(line jobLine) error {
 // sync makes the lines added so far outlast a power cut. It may run beside add.
 func (r *jobResults) sync() error { return r.file.Sync() }
 
-func (r *jobResults) close() error { return errors.Join(r.file.Sync(), r.file.Close(), r.lock.Close()) }
+func (r *jobResults) close() error { return errors.Join(r.file.Sync(), r.file.Close()) }

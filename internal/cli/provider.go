@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 func newProviderCommand() *cobra.Command {
@@ -225,6 +226,7 @@ func (f *providerServeFlags) findNotes(key keys.SignKey) (err error) {
 		if store, err = filepath.Abs(f.store.dir); err != nil {
 			return err
 		}
+		store = osfile.Fold(store)
 	}
 	if base == "" {
 		base, err = durable.StateHome()

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 type providerHashFlags struct {
@@ -87,7 +88,7 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 		err = fmt.Errorf("nothing under %q could be read", under)
 	}
 	if err := errors.Join(err, rows.Flush(), file.Sync()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, osfile.Remove(file.Name()))
 	}
 	written := f.destination(totals)
 	if err := finishInventory(file.Name(), written); err != nil {

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // `provider hash` often writes among the owner's files, under names that the owner did not
@@ -54,9 +54,9 @@ func notOurInventory(path string) error {
 	return fmt.Errorf("%s is not an inventory that this command wrote, and would be overwritten; move it, or give another --inventory", path)
 }
 
-// openUnfollowed is os.OpenFile that refuses a link.
+// openUnfollowed is osfile.OpenFile that refuses a link.
 func openUnfollowed(name string, flag int, perm fs.FileMode) (*os.File, error) {
-	return os.OpenFile(name, flag|unix.O_NOFOLLOW, perm)
+	return osfile.OpenFile(name, flag|osfile.NoFollow, perm)
 }
 
 // checkOurInventory returns an error unless path is free, or is an inventory of ours.
@@ -65,7 +65,7 @@ func checkOurInventory(path string) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case errors.Is(err, unix.ELOOP) || errors.Is(err, durable.ErrNotRegular):
+	case errors.Is(err, syscall.ELOOP) || errors.Is(err, durable.ErrNotRegular):
 		return notOurInventory(path)
 	case err != nil:
 		return err
@@ -80,9 +80,9 @@ func checkOurInventory(path string) error {
 // finishInventory gives a part its name, unless another file has taken that during the run.
 func finishInventory(part, path string) error {
 	if err := checkOurInventory(path); err != nil {
-		return errors.Join(err, os.Remove(part))
+		return errors.Join(err, osfile.Remove(part))
 	}
-	if err := os.Rename(part, path); err != nil {
+	if err := osfile.Rename(part, path); err != nil {
 		return err
 	}
 	return durable.SyncDir(filepath.Dir(path))
@@ -91,7 +91,7 @@ func finishInventory(part, path string) error {
 // createAlone empties an inventory's part and locks it until it is closed. Under a random
 // name, what a killed run left would be hashed as data by the next.
 func createAlone(path string) (*os.File, error) {
-	file, err := openUnfollowed(path, os.O_RDWR|os.O_CREATE|unix.O_NONBLOCK, 0o644)
+	file, err := openUnfollowed(path, os.O_RDWR|os.O_CREATE|syscall.O_NONBLOCK, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -102,16 +102,19 @@ func createAlone(path string) (*os.File, error) {
 }
 
 func takePart(file *os.File) error {
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := osfile.TryLock(file); err != nil {
 		return fmt.Errorf("%s is in use by another run: %w", file.Name(), err)
 	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+	info, err := file.Stat()
+	if err != nil {
 		return err
-	} else if stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Nlink > 1 {
+	}
+	if names, err := osfile.Names(file.Name(), info); err != nil {
+		return err
+	} else if !info.Mode().IsRegular() || names > 1 {
 		return notOurInventory(file.Name())
 	}
-	if ours, err := isOurInventory(io.NewSectionReader(file, 0, stat.Size), true); err != nil {
+	if ours, err := isOurInventory(io.NewSectionReader(file, 0, info.Size()), true); err != nil {
 		return err
 	} else if !ours {
 		return notOurInventory(file.Name())

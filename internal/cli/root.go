@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -80,8 +81,24 @@ Exit codes: 0 success, 1 failure, 2 wrong usage, 3 the answer is no.`,
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON instead of text")
 	root.PersistentFlags().String("config", "", "YAML `file` of flag values")
-	root.AddCommand(commands()...)
+	for _, cmd := range commands() {
+		if slices.Contains(unixOnly, cmd.Name()) {
+			refuseOnWindows(cmd)
+		}
+		root.AddCommand(cmd)
+	}
 	return root
+}
+
+// refuseOnWindows hides a command, and makes it and its subcommands fail before they do anything.
+func refuseOnWindows(cmd *cobra.Command) {
+	refuse := func(cmd *cobra.Command, _ []string) error {
+		return codedError{fmt.Errorf("'%s' does not run on Windows; use Linux or macOS for it. Providers and clients do run here", cmd.CommandPath()), exitFailure}
+	}
+	cmd.Hidden, cmd.Args, cmd.RunE = true, refuse, refuse
+	for _, sub := range cmd.Commands() {
+		refuseOnWindows(sub)
+	}
 }
 
 // execute runs root. An error is one of usage if it comes before the command's

@@ -8,10 +8,9 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // sampledFolders is how many of the store's 256 fans a health check looks into.
@@ -61,7 +60,7 @@ func (f *Folder) health(ctx context.Context) error {
 func (f *Folder) checkAccess(ctx context.Context) error {
 	for _, dir := range []string{scratchDir, itemsDir, treesDir, "v1/state"} {
 		path := f.path(dir)
-		if err := f.visit(ctx, path, func() error { return ignoreMissing(unix.Access(path, unix.W_OK)) }); err != nil {
+		if err := f.visit(ctx, path, func() error { return ignoreMissing(osfile.CheckWritable(path)) }); err != nil {
 			return &fs.PathError{Op: "write to", Path: path, Err: err}
 		}
 	}

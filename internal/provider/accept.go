@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // AcceptLoss records that a disk is gone for good, so that its copies count as lost. It
@@ -119,7 +120,8 @@ func (f *Folder) forget(ctx context.Context, links []string, replaced bool) (int
 
 // within reports whether a path is dir or lies under it.
 func within(path, dir string) bool {
-	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
+	path, dir = osfile.Fold(path), osfile.Fold(dir)
+	return path == dir || strings.HasPrefix(path, asFolder(dir))
 }
 
 // outermost returns the folders that lie under no other, sorted.
@@ -141,6 +143,9 @@ func resolveExisting(path string) (string, error) {
 	}
 	if resolved, err := realPath(path); !isGone(err) {
 		return resolved, err
+	}
+	if osfile.IsRoot(path) {
+		return path, nil
 	}
 	if leadsNowhere(path) {
 		return resolveExisting(linkTarget(path))

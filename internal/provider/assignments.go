@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
@@ -21,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // This file joins package pull to the daemon: it checks orders, and gives the queue its store.
@@ -105,7 +105,7 @@ func sweepDrafts(store Store) {
 }
 
 func (a assignedStore) Discard(name string) {
-	_ = os.Remove(a.draftPath(name)) // sweepDrafts deletes one that stays
+	_ = osfile.Remove(a.draftPath(name)) // sweepDrafts deletes one that stays
 }
 
 func (a assignedStore) Begin(ctx context.Context, order assign.Assignment, name string) (pull.Draft, error) {
@@ -119,7 +119,7 @@ func (a assignedStore) Begin(ctx context.Context, order assign.Assignment, name 
 		return nil, a.explain(ctx, err)
 	}
 	d := &draft{store: a, incoming: in, room: room}
-	if d.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600); err == nil {
+	if d.file, err = osfile.OpenFile(path, os.O_RDWR|os.O_CREATE|osfile.NoFollow, osfile.TempPerm); err == nil {
 		err = d.file.Truncate(int64(in.kept))
 	}
 	if err != nil {

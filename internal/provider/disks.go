@@ -2,16 +2,15 @@ package provider
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"sync"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // maxLinks is how many links a path may lead through, as on Linux.
@@ -19,18 +18,6 @@ const maxLinks = 40
 
 // mounts gives a name for the device at each mount point.
 type mounts map[string]string
-
-// systemMounts asks the system, which touches no disk for it.
-func systemMounts() (mounts, error) {
-	list, err := mountinfo.GetMounts(nil)
-	table := make(mounts, len(list))
-	for _, m := range list {
-		if table[m.Mountpoint] = m.Mountpoint; m.Major != 0 || m.Minor != 0 { // only Linux numbers them
-			table[m.Mountpoint] = fmt.Sprint(m.Major, ":", m.Minor)
-		}
-	}
-	return table, err
-}
 
 // disks tells which disk a path leads to, so that each has lanes of its own and
 // one that hangs holds up no other.
@@ -77,7 +64,7 @@ func (d *disks) known(path string) (place, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	device, mounted := d.mounts[path]
-	if !mounted && path != "/" {
+	if !mounted && !osfile.IsRoot(path) {
 		p, ok := d.folders[path]
 		return p, ok
 	}

@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 // mountPoints makes folders in a new one, and a table in which each is a disk.
@@ -59,7 +58,7 @@ func TestOneHungDiskHoldsUpNoOther(t *testing.T) {
 	d.hash(root, HashTotals{Files: 3, Items: 3, Bytes: 150_000, BytesHashed: 150_000})
 	d.add(uploaded)
 	pipe := filepath.Join(root, "hung/stuck")
-	check(t, errors.Join(os.Remove(filepath.Join(root, "sound/deleted")), os.Remove(pipe), unix.Mkfifo(pipe, 0o644)))
+	check(t, errors.Join(os.Remove(filepath.Join(root, "sound/deleted")), os.Remove(pipe), ostest.MakePipe(pipe)))
 	hung, err := d.folder.disks.holding(t.Context(), pipe)
 	check(t, err)
 

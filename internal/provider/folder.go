@@ -11,16 +11,18 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/volume"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
@@ -72,19 +74,23 @@ func OpenFolder(dir string) (*Folder, error) {
 
 // realPath returns an absolute path with no links. filepath.Abs would take a link before ".." for a folder.
 func realPath(path string) (string, error) {
-	if !filepath.IsAbs(path) {
-		dir, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		path = dir + "/" + path
+	path, err := osfile.Resolve(path)
+	if err != nil || filepath.IsAbs(path) {
+		return path, err
 	}
-	return filepath.EvalSymlinks(path)
+	dir, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	return osfile.Resolve(dir + osfile.Separator + path)
 }
 
 func (f *Folder) String() string { return f.root }
 
-func (f *Folder) path(name string) string { return f.root + "/" + name }
+func (f *Folder) path(name string) string { return asFolder(f.root) + filepath.FromSlash(name) }
+
+// asFolder returns a path with one separator at its end.
+func asFolder(dir string) string { return strings.TrimSuffix(dir, osfile.Separator) + osfile.Separator }
 
 // StateDir returns a folder in the store for the daemon's view of the mesh.
 func (f *Folder) StateDir() string { return f.path("v1/state") }
@@ -92,7 +98,7 @@ func (f *Folder) StateDir() string { return f.path("v1/state") }
 func (f *Folder) scratch() string { return f.path(scratchDir) }
 
 // lock is shared while a file is installed, and held alone while one is pruned.
-func (f *Folder) lock() *flock.Flock { return flock.New(f.scratch(), flock.SetFlag(os.O_RDONLY)) }
+func (f *Folder) lock() *flock.Flock { return osfile.FolderLock(f.scratch()) }
 
 func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(asideDir + "/" + id.String()) }
 
@@ -157,24 +163,24 @@ func (f *Folder) hungUnder(ctx context.Context, id mesh.ItemID) error {
 }
 
 func (f *Folder) openTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {
-	tree, _, err := durable.OpenRegular(os.OpenFile, f.path(content.TreePath(id)))
+	tree, _, err := durable.OpenRegular(osfile.OpenFile, f.path(content.TreePath(id)))
 	return tree, err
 }
 
 // install renames over the old entry, so it never writes through a link into
 // the operator's own file. If the disk has gone meanwhile, it leaves nothing in its place.
 func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64) error {
-	if within(path, treesDir) {
+	path = f.path(path)
+	if within(path, f.path(treesDir)) {
 		if err := f.makeTrees(); err != nil {
 			return err
 		}
 	}
-	path = f.path(path)
 	if err := errors.Join(durable.Chmod(file, 0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
 		return err
 	}
 	err := f.beside(func() error { return rename(file.Name(), path) })
-	if errors.Is(err, syscall.EXDEV) {
+	if oserr.Is(err, syscall.EXDEV) {
 		err = f.copyInto(path, file)
 	}
 	if err != nil {
@@ -184,13 +190,13 @@ func (f *Folder) install(_ context.Context, path string, file *os.File, _ uint64
 }
 
 // rename is replaced in tests, which have one file system.
-var rename = os.Rename
+var rename = osfile.Rename
 
 // copyInto installs a scratch file on another file system, through a draft in v1/items or v1/trees.
 func (f *Folder) copyInto(path string, file *os.File) error {
 	top := filepath.Dir(filepath.Dir(path))
 	durable.RemoveStale(top, scratchPattern, abandonedAfter)
-	draft, err := os.CreateTemp(top, scratchPattern)
+	draft, err := osfile.CreateTemp(top, scratchPattern)
 	if err != nil {
 		return err
 	}
@@ -210,7 +216,7 @@ func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
-	err := os.Symlink(o.name, path)
+	err := osfile.Symlink(o.name, path)
 	if errors.Is(err, fs.ErrExist) {
 		switch linkTarget(path) {
 		case "":
@@ -220,7 +226,7 @@ func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 		case o.name:
 			return f.noteSource(id, o.name)
 		}
-		err = renameio.Symlink(o.name, path)
+		err = osfile.ReplaceWithLink(o.name, path)
 	}
 	if err != nil {
 		return err
@@ -229,7 +235,7 @@ func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 }
 
 func isIntact(ctx context.Context, path string, id mesh.ItemID) bool {
-	file, info, err := durable.OpenRegular(os.OpenFile, path)
+	file, info, err := durable.OpenRegular(osfile.OpenFile, path)
 	if err != nil {
 		return false
 	}
@@ -260,7 +266,7 @@ func (f *Folder) removeLink(path string) error {
 		if linkTarget(path) == "" {
 			return nil
 		}
-		return os.Remove(path)
+		return osfile.Remove(path)
 	})
 }
 
@@ -283,7 +289,7 @@ func (f *Folder) existing(_ context.Context, under string) iter.Seq2[original, e
 			case !entry.Type().IsRegular():
 				return nil
 			default:
-				o, err = describe(path, entry.Info)
+				o, err = describe(path, func() (fs.FileInfo, error) { return os.Lstat(path) }) // on NTFS, entry.Info can be out of date
 			}
 			if !yield(o, err) {
 				return fs.SkipAll
@@ -298,11 +304,11 @@ func describe(path string, stat func() (fs.FileInfo, error)) (original, error) {
 	if err != nil {
 		return original{name: path}, err
 	}
-	return original{name: path, size: uint64(info.Size()), stamp: stamp.Of(info)}, nil
+	return original{name: path, size: uint64(info.Size()), stamp: stamp.Of(path, info)}, nil
 }
 
 func (f *Folder) read(_ context.Context, o original) (io.ReadCloser, error) {
-	file, _, err := durable.OpenRegular(os.OpenFile, o.name)
+	file, _, err := durable.OpenRegular(osfile.OpenFile, o.name)
 	if err != nil {
 		return nil, err
 	}

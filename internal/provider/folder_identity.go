@@ -11,11 +11,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A folder keeps its identity in both v1/items and v1/trees, since either may be a
@@ -84,7 +84,7 @@ func (f *Folder) readIdentity(dir string) (identity, error) {
 
 // readStart returns at most limit bytes of a regular file.
 func readStart(path string, limit int64) ([]byte, error) {
-	file, _, err := durable.OpenRegular(os.OpenFile, path)
+	file, _, err := durable.OpenRegular(osfile.OpenFile, path)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func (f *Folder) makeTrees() error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(os.Rename(f.path(draft), f.path(treesDir)), durable.SyncDir(f.path("v1")))
+		return errors.Join(osfile.Rename(f.path(draft), f.path(treesDir)), durable.SyncDir(f.path("v1")))
 	})
 }
 
@@ -154,15 +154,15 @@ func makeFolder(path string) error {
 	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if owner := parent.Sys().(*syscall.Stat_t); os.Geteuid() == 0 && owner.Uid != 0 {
-		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // some file systems have no owners
+	if user, group := osfile.Owner(parent); os.Geteuid() == 0 && user != 0 {
+		_ = os.Lchown(path, user, group) // some file systems have no owners
 	}
 	return durable.SyncDir(filepath.Dir(path))
 }
 
 // someNames returns up to limit names in a folder, and none if it is missing.
 func someNames(dir string, limit int) ([]string, error) {
-	f, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	f, err := osfile.OpenFile(dir, os.O_RDONLY|osfile.OnlyFolder, 0)
 	if err != nil {
 		return nil, ignoreMissing(err)
 	}

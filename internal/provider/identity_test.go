@@ -7,12 +7,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // unmount leaves an empty folder in dir's place, and returns a function that undoes it.
@@ -303,7 +303,10 @@ func TestFoldersThatRootMakesAreTheStoreOwners(t *testing.T) {
 	writeFiles(t, films, map[string][]byte{"film": randomBytes(1, 50_000)})
 	d.hash(films, HashTotals{Files: 1, Items: 1, Bytes: 50_000, BytesHashed: 50_000})
 	check(t, filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
-		if err == nil && info.IsDir() && info.Sys().(*syscall.Stat_t).Uid != owner {
+		if err != nil {
+			return err
+		}
+		if user, _ := osfile.Owner(info); info.IsDir() && user != owner {
 			t.Errorf("%s is root's", path)
 		}
 		return err

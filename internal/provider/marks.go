@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A mark tells prune something about a copy that the copy's file cannot. It is text in
@@ -38,7 +39,7 @@ func (f *Folder) setMark(m mark, id mesh.ItemID, text string) error {
 
 // readMark returns "" if there is none.
 func (f *Folder) readMark(m mark, id mesh.ItemID) (string, error) {
-	text, err := os.ReadFile(f.markPath(m, id))
+	text, err := osfile.ReadFile(f.markPath(m, id))
 	return string(text), ignoreMissing(err)
 }
 

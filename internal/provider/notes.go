@@ -3,10 +3,10 @@ package provider
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // readNote decodes a JSON file of Config.Notes. If there is none, it leaves value alone.
@@ -15,7 +15,7 @@ func (s *Server) readNote(name string, value any) error {
 		return nil
 	}
 	path := filepath.Join(s.config.Notes, name)
-	data, err := os.ReadFile(path)
+	data, err := osfile.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(data, value)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A progress file is progressTag and then records of one size: the key of an
@@ -53,7 +54,7 @@ type progress struct {
 // openProgress reads a progress file, and writes it anew without what is damaged.
 func openProgress(path string) (*progress, error) {
 	p := &progress{known: map[progressKey]mesh.ItemID{}}
-	old, _, err := durable.OpenRegular(os.OpenFile, path)
+	old, _, err := durable.OpenRegular(osfile.OpenFile, path)
 	if err == nil {
 		in := bufio.NewReader(old)
 		if start, _ := in.Peek(len(progressTag)); isProgress(start) {
@@ -67,7 +68,7 @@ func openProgress(path string) (*progress, error) {
 		err = durable.Replace(path, 0o600, p.save)
 	}
 	if err == nil {
-		p.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		p.file, err = osfile.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("progress file: %w", err)

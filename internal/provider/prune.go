@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Pruning never deletes an item's last copy. Each deletion has three steps:
@@ -36,7 +37,7 @@ const DefaultKeep = 7 * 24 * time.Hour
 // Copies returns the items that the store has files of its own for, last
 // written before the given time. Links to the operator's data are left out.
 func (f *Folder) Copies(before time.Time) (ids []mesh.ItemID, err error) {
-	err = filepath.WalkDir(f.path(itemsDir)+"/", func(path string, entry fs.DirEntry, err error) error {
+	err = filepath.WalkDir(asFolder(f.path(itemsDir)), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return ignoreMissing(err)
 		} else if path == f.path(asideDir) {
@@ -75,7 +76,7 @@ type Pruner struct {
 }
 
 func (f *Folder) newPruner() *Pruner {
-	return &Pruner{f, flock.New(f.path(pruneLockDir), flock.SetFlag(os.O_RDONLY))}
+	return &Pruner{f, osfile.FolderLock(f.path(pruneLockDir))}
 }
 
 // Pruner waits for any other to end, and puts back what a crash left aside.
@@ -146,7 +147,7 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 		if err := makeFolder(f.path(asideDir)); err != nil {
 			return err
 		}
-		return os.Rename(f.path(content.ItemPath(id)), f.asidePath(id))
+		return osfile.Rename(f.path(content.ItemPath(id)), f.asidePath(id))
 	})
 	if err != nil || !old {
 		return 0, false, err
@@ -157,7 +158,7 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 	if err := f.linkOriginal(id); err != nil {
 		return 0, false, errors.Join(err, p.putBack(id, f.asidePath(id)))
 	}
-	if err := os.Remove(f.asidePath(id)); err != nil {
+	if err := osfile.Remove(f.asidePath(id)); err != nil {
 		return 0, false, err
 	}
 	return size, true, f.alone(func() error {
@@ -167,7 +168,7 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 		if _, err := os.Lstat(f.path(content.ItemPath(id))); !isMissing(err) || !f.oldTree(id, before) {
 			return nil // it has been uploaded or linked again
 		}
-		return errors.Join(ignoreMissing(os.Remove(f.path(content.TreePath(id)))), ignoreMissing(os.Remove(f.markPath(basisMark, id))))
+		return errors.Join(ignoreMissing(osfile.Remove(f.path(content.TreePath(id)))), ignoreMissing(osfile.Remove(f.markPath(basisMark, id))))
 	})
 }
 
@@ -179,7 +180,7 @@ func (f *Folder) linkOriginal(id mesh.ItemID) error {
 		return err
 	}
 	path := f.path(content.ItemPath(id))
-	if err := os.Symlink(name, path); errors.Is(err, fs.ErrExist) {
+	if err := osfile.Symlink(name, path); errors.Is(err, fs.ErrExist) {
 		return nil // it has been uploaded or linked again
 	} else if err != nil {
 		return err
@@ -196,14 +197,14 @@ func (p *Pruner) putBack(id mesh.ItemID, aside string) error {
 			if err := durable.SyncDir(filepath.Dir(path)); err != nil { // the upload may not have yet
 				return err
 			}
-			return os.Remove(aside)
+			return osfile.Remove(aside)
 		}
 		if name, err := os.Readlink(path); err == nil { // it was hashed meanwhile
 			if err := f.setMark(originalMark, id, name); err != nil {
 				return err
 			}
 		}
-		return os.Rename(aside, path)
+		return osfile.Rename(aside, path)
 	})
 }
 

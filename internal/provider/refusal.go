@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 // refusal is an error that the caller should see, with its status.
@@ -59,7 +60,7 @@ func explain(err error) (status int, result, message string) {
 		return http.StatusNotFound, "missing", content.MissingText
 	case errors.Is(err, content.ErrMismatch):
 		return http.StatusGone, "damaged", content.DamagedText
-	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+	case oserr.Is(err, syscall.ENOSPC, syscall.EDQUOT):
 		return http.StatusInsufficientStorage, "error", "the provider's disk is full"
 	}
 	return http.StatusInternalServerError, "error", "the provider's storage failed"

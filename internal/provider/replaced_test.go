@@ -9,10 +9,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 // hashBeside hashes data and one other file in a new folder, and returns the path of data.
@@ -65,7 +64,7 @@ func TestBytesThatWereNeverHashedAreNeverSent(t *testing.T) {
 func TestWhatIsNoFileIsALostCopyAndHangsNothing(t *testing.T) {
 	data := randomBytes(1, 50_000)
 	for name, put := range map[string]func(path string) error{
-		"a named pipe":     func(path string) error { return unix.Mkfifo(path, 0o644) },
+		"a named pipe":     ostest.MakePipe,
 		"a folder":         func(path string) error { return os.Mkdir(path, 0o755) },
 		"a link to itself": func(path string) error { return os.Symlink(path, path) },
 	} {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // requestsFolder is the requestLog's, in Config.Notes.
@@ -37,7 +38,7 @@ func (s *Server) recallRequests() {
 	t := s.turns
 	t.log = &requestLog{dir: filepath.Join(s.config.Notes, requestsFolder), log: s.config.Log}
 	t.log.eachFile(func(path string, until int64) error {
-		data, err := os.ReadFile(path)
+		data, err := osfile.ReadFile(path)
 		for entry := range slices.Chunk(data[:len(data)-len(data)%requestBytes], requestBytes) {
 			client := job.ClientTag(entry)
 			t.lineOf(client).taken[mesh.Hash(entry[len(client):])] = until // the first sweep counts them
@@ -61,7 +62,7 @@ func (l *requestLog) append(name string, entry []byte) error {
 	if err := os.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := osfile.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (l *requestLog) expire(now int64) {
 		if until >= now {
 			return nil
 		}
-		return os.Remove(path)
+		return osfile.Remove(path)
 	})
 }
 

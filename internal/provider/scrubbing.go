@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"path/filepath"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -120,7 +121,7 @@ func (f *Folder) uncache(ctx context.Context, id mesh.ItemID, r content.Range) {
 }
 
 func (f *Folder) fan(ctx context.Context, first byte) (ids []mesh.ItemID, err error) {
-	dir := path.Dir(f.path(content.ItemPath(mesh.ItemID{first})))
+	dir := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{first})))
 	if err := f.checkLink(ctx, dir); err != nil {
 		return nil, err
 	}

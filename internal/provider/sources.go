@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A hashed file that is absent or wrong may be lost, or its disk may be unmounted or swapped.
@@ -49,7 +50,7 @@ func (f *Folder) noteSource(id mesh.ItemID, target string) error {
 		return err
 	}
 	path := f.sourcePath(id)
-	if err := errors.Join(makeFolder(f.path(sourcesDir)), makeFolder(filepath.Dir(path)), ignoreMissing(os.Remove(path))); err != nil {
+	if err := errors.Join(makeFolder(f.path(sourcesDir)), makeFolder(filepath.Dir(path)), ignoreMissing(osfile.Remove(path))); err != nil {
 		return err
 	}
 	note, err := os.Create(path)
@@ -71,7 +72,7 @@ func (absentDisk) Unwrap() error { return errUnavailable }
 
 // absentAt returns an absentDisk for a path, or for the topmost of its folders that is missing.
 func absentAt(path string) absentDisk {
-	if _, err := os.Stat(filepath.Dir(path)); isGone(err) {
+	if _, err := os.Stat(filepath.Dir(path)); isGone(err) && !osfile.IsRoot(path) {
 		return absentAt(filepath.Dir(path))
 	}
 	return absentDisk{path}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Store holds items and tree files at content.ItemPath and content.TreePath.
@@ -121,7 +122,7 @@ const (
 func sweepScratch(store Store) { durable.RemoveStale(store.scratch(), scratchPattern, abandonedAfter) }
 
 func newScratch(store Store) (scratchFile, error) {
-	f, err := os.CreateTemp(store.scratch(), scratchPattern)
+	f, err := osfile.CreateTemp(store.scratch(), scratchPattern)
 	return scratchFile{f}, err
 }
 
@@ -129,7 +130,7 @@ func newScratch(store Store) (scratchFile, error) {
 func (s scratchFile) discard() {
 	if s.File != nil {
 		_ = s.Close()
-		_ = os.Remove(s.Name())
+		_ = osfile.Remove(s.Name())
 	}
 }
 

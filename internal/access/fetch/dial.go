@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 const (
@@ -165,7 +166,7 @@ func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, deadline ti
 		d.worked.LoadOrStore(way{source: source.Addr()}, true)
 	}
 	// No packet gives these errors, except that an ICMPv6 message can give the second.
-	if errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EACCES) && target.Addr().Is4() {
+	if oserr.Is(err, syscall.EPERM) || oserr.Is(err, syscall.EACCES) && target.Addr().Is4() {
 		err = refusedHere(err)
 	}
 	return conn, err

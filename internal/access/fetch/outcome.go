@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 var (
@@ -68,11 +68,6 @@ var shortages = []syscall.Errno{
 
 func exhausted(err error) bool {
 	lookup, isLookup := errors.AsType[*net.DNSError](err)
-	for _, errno := range shortages {
-		// The resolver keeps only the text of its socket's error.
-		if errors.Is(err, errno) || isLookup && strings.HasSuffix(lookup.Err, errno.Error()) {
-			return true
-		}
-	}
-	return false
+	// The resolver keeps only the text of its socket's error.
+	return oserr.Is(err, shortages...) || isLookup && oserr.Ends(lookup.Err, shortages...)
 }

@@ -4,11 +4,12 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"syscall"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 // connect opens a connection, from source if that is valid. A zero deadline is none.
@@ -18,7 +19,7 @@ func connect(ctx context.Context, source, target netip.AddrPort, deadline time.T
 		system.LocalAddr = net.TCPAddrFromAddrPort(source)
 	}
 	conn, err := system.DialContext(ctx, "tcp", target.String())
-	if errors.Is(err, syscall.ENETUNREACH) && !routed(ctx, source, target) {
+	if oserr.Is(err, syscall.ENETUNREACH) && !routed(ctx, source, target) {
 		return nil, refusedHere(err)
 	} else if err != nil {
 		return nil, err

@@ -10,9 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/system/xattr"
 )
 
 // maxAttributes bounds the extended attributes that are kept for one file, in bytes, so
@@ -55,7 +54,7 @@ const selinuxLabel = "security.selinux"
 // readAttributes gives f its extended attributes, and the names of those that cannot be kept.
 // It reports whether the file system could list them, which some FUSE mounts never can.
 func readAttributes(f *names.File) (listed bool) {
-	list, err := readSized(func(into []byte) (int, error) { return unix.Listxattr(f.Path, into) })
+	list, err := readSized(func(into []byte) (int, error) { return xattr.List(f.Path, into) })
 	if errors.Is(err, errors.ErrUnsupported) || err == nil && len(list) == 0 {
 		return true
 	} else if err != nil {
@@ -68,7 +67,7 @@ func readAttributes(f *names.File) (listed bool) {
 		if name == AccessACL || name == DefaultACL || name == selinuxLabel {
 			continue
 		}
-		value, err := readSized(func(into []byte) (int, error) { return unix.Getxattr(f.Path, name, into) })
+		value, err := readSized(func(into []byte) (int, error) { return xattr.Get(f.Path, name, into) })
 		if size := len(url.QueryEscape(name)) + len(value); err != nil || belongsToSystem(name) || size > room {
 			left = append(left, url.QueryEscape(name))
 		} else {
@@ -94,7 +93,7 @@ func readSized(call func(into []byte) (int, error)) ([]byte, error) {
 func lackedAttributes(file *os.File, f names.File) (attributes, error) {
 	as, err := attributesOf(f)
 	maps.DeleteFunc(as, func(name string, want []byte) bool {
-		value, err := readSized(func(into []byte) (int, error) { return unix.Fgetxattr(int(file.Fd()), name, into) })
+		value, err := readSized(func(into []byte) (int, error) { return xattr.GetOpen(file, name, into) })
 		return err == nil && slices.Equal(value, want)
 	})
 	return as, err
@@ -108,7 +107,7 @@ func writeAttributes(file *os.File, f names.File) error {
 		_ = file.Chmod(permWithoutACL(f) | 0o600) // only who may write a file may set its attributes
 	}
 	for _, name := range slices.Sorted(maps.Keys(lacked)) {
-		if err := unix.Fsetxattr(int(file.Fd()), name, lacked[name], 0); err != nil {
+		if err := xattr.Set(file, name, lacked[name]); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("its extended attribute %q: %w", name, err))
 		}
 	}

@@ -43,7 +43,7 @@ func hashAtSize(ctx context.Context, f *names.File) error {
 	// Bytes from before and after a write would be a version that the file never had.
 	if after, errStat := file.Stat(); errStat != nil {
 		return errStat
-	} else if stamp.Of(after) != stamp.Of(before) && !errors.Is(err, intake.ErrSecretKey) {
+	} else if stamp.Of(f.Path, after) != stamp.Of(f.Path, before) && !errors.Is(err, intake.ErrSecretKey) {
 		return errChanging
 	}
 	f.SetModTime(before.ModTime())

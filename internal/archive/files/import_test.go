@@ -64,7 +64,7 @@ func TestAKeyThatAnEarlierReleaseListedIsReportedAndNeverUploaded(t *testing.T) 
 	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
 	manifest := fmt.Sprintf(`{"manifest_version":3,"revision":7}
 {"path":%q,"id":"%s","size":%d,"mode":33188,"modified":1000000000000000000,"stamp":%q,"revision":7}
-`, path, id, len(backup), stamp.Of(must(os.Stat(path))))
+`, path, id, len(backup), stamp.Of(path, must(os.Stat(path))))
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(manifest), 0o600))
 	check(t, f.Begin())
 	check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: uint64(len(backup))})}))

@@ -9,9 +9,9 @@ import (
 	"os"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/xattr"
 )
 
 // permOf is the mode that is restored: the permissions and the sticky bit.
@@ -35,7 +35,8 @@ func permWithoutACL(f names.File) fs.FileMode {
 // standsFor reports whether an existing target may be taken for the folder f: it is ours
 // to change, and has f's permissions, or those that an interrupted restore left it.
 func standsFor(target string, info fs.FileInfo, f names.File) bool {
-	if user := os.Geteuid(); user != 0 && uint32(user) != info.Sys().(*syscall.Stat_t).Uid {
+	owner, _ := osfile.Owner(info)
+	if user := os.Geteuid(); user != 0 && user != owner {
 		return false
 	}
 	for attribute, own := range map[string]string{AccessACL: f.ACL, DefaultACL: f.DefaultACL} {
@@ -61,7 +62,7 @@ func hasAttributes(dir *os.Root, info fs.FileInfo, f names.File) bool {
 		return false
 	}
 	acl := make([]byte, maxAttribute)
-	n, _ := unix.Fgetxattr(int(file.Fd()), AccessACL, acl) // it fails if there is none
+	n, _ := xattr.GetOpen(file, AccessACL, acl) // it fails if there is none
 	return !recordsACLs(f) || hex.EncodeToString(acl[:max(n, 0)]) == f.ACL
 }
 
@@ -119,27 +120,10 @@ func setACL(file *os.File, attribute, list string) error {
 		return err
 	}
 	if len(value) > 0 {
-		return unix.Fsetxattr(int(file.Fd()), attribute, value, 0)
+		return xattr.Set(file, attribute, value)
 	}
-	if n, _ := unix.Fgetxattr(int(file.Fd()), attribute, nil); n > 0 {
-		return unix.Fremovexattr(int(file.Fd()), attribute)
-	}
-	return nil
-}
-
-// setTime follows no link, and unlike os.Chtimes it takes dates beyond 1678 to 2262.
-func setTime(dir *os.Root, name string, f names.File) error {
-	at, err := unix.TimeToTimespec(f.ModTime())
-	if err != nil {
-		return err
-	}
-	folder, err := dir.Open(".")
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	if err := unix.UtimesNanoAt(int(folder.Fd()), name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return fmt.Errorf("its time of modification: %w", err)
+	if n, _ := xattr.GetOpen(file, attribute, nil); n > 0 {
+		return xattr.Remove(file, attribute)
 	}
 	return nil
 }

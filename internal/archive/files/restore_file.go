@@ -10,13 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 var (
@@ -43,7 +43,7 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 	switch {
 	case first != "" && r.hardLink(dir.Root, w, first, old):
 	case intact && hasAttributes(dir.Root, old, w.File):
-	case intact && old.Sys().(*syscall.Stat_t).Nlink == 1:
+	case intact && hasOneName(dir.Root, old):
 		err = setAttributes(dir.Root, name, w.File)
 	default: // even if it is intact: its other names may be outside the target
 		err = r.fetch(ctx, dir.Root, w, old != nil)
@@ -61,6 +61,11 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 	}
 	r.progress(r.report.Files, r.report.Bytes)
 	return err
+}
+
+func hasOneName(dir *os.Root, file fs.FileInfo) bool {
+	count, err := osfile.Names(filepath.Join(dir.Name(), file.Name()), file)
+	return err == nil && count == 1
 }
 
 // holds reports whether what is in dir has the bytes of f.

@@ -10,12 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
+	"github.com/auditmesh/auditmesh/internal/system/xattr"
 )
 
 // A walk lists the files, links and folders under a folder by rising path, which
@@ -57,19 +55,18 @@ func (w *walk) unreadable(path, why string) {
 
 // files yields path, and all under it. It reports whether to go on.
 func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool) bool {
-	stat := info.Sys().(*syscall.Stat_t)
-	device := uint64(stat.Dev)                                                          //nolint:unconvert // it is shorter on macOS
+	device, mode, links := statOf(info)
 	if _, known := w.inMemory[device]; !known && info.Mode().Type() != fs.ModeSymlink { // InMemory would follow a link
 		w.inMemory[device] = InMemory(path)
 		w.readMounts() // the walk may just have made an automounter mount the device
 	}
-	f := names.File{Path: path, Mode: uint32(stat.Mode), Mount: w.mountOf(path), Through: w.through} //nolint:unconvert // it is shorter on macOS
+	f := names.File{Path: path, Mode: mode, Mount: w.mountOf(path), Through: w.through}
 	f.SetModTime(info.ModTime())
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skipped(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(info), w.inMemory[device]; stat.Nlink > 1 {
+		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(path, info), w.inMemory[device]; links > 1 {
 			f.Linked, f.Device = true, device
 		}
 		return !w.readExtras(&f) || yield(f)
@@ -114,12 +111,12 @@ func (w *walk) readExtras(f *names.File) bool {
 
 // ReadACL returns an attribute in hex, or nothing if the file or its system has none.
 func ReadACL(path, attribute string) (string, error) {
-	_, err := unix.Getxattr(path, attribute, nil)
-	if errors.Is(err, errNoAttribute) || errors.Is(err, errors.ErrUnsupported) {
+	_, err := xattr.Get(path, attribute, nil)
+	if errors.Is(err, xattr.ErrAbsent) || errors.Is(err, errors.ErrUnsupported) {
 		return "", nil
 	}
 	value := make([]byte, maxAttribute)
-	n, err := unix.Getxattr(path, attribute, value)
+	n, err := xattr.Get(path, attribute, value)
 	return hex.EncodeToString(value[:max(n, 0)]), err
 }
 

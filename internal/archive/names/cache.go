@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 // CacheDir is the archive's copy of the items that hold its names, each named by its ID. A head
@@ -194,7 +195,7 @@ func mendCache(ctx context.Context, a *archive.Archive) error {
 		data, err := os.ReadFile(path)
 		spare, errSpare := os.ReadFile(path + spareSuffix)
 		switch sound, soundSpare := content.ID(data) == id, content.ID(spare) == id; {
-		case err != nil && !errors.Is(err, syscall.EIO):
+		case err != nil && !oserr.Is(err, syscall.EIO):
 		case !sound && soundSpare:
 			err = writePrivate(path, spare)
 		case !sound:

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // The index finds the paths of an item. It is only local: IDs are random, so in the mesh
@@ -80,7 +80,11 @@ func withIndex(a *archive.Archive, use func(View, *index) error) error {
 // ownsFolder keeps another user who only reads, such as root, from leaving files that the owner cannot replace.
 func ownsFolder(a *archive.Archive) bool {
 	info, err := os.Stat(a.Path(CacheDir))
-	return err == nil && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
+	if err != nil {
+		return false
+	}
+	owner, _ := osfile.Owner(info)
+	return owner == os.Geteuid()
 }
 
 // catchUp reads the list of runs, and makes them cover a tree.

@@ -283,7 +283,7 @@ func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
 	part, _ := sealed.KeyOf(f.Secret).SealPart(stored)
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(archivetest.FileLine("/clock", 2, `"imported":20`)), 0o600))
 	info := must(os.Stat(f.Path(archive.ManifestFile)))
-	notes := fmt.Sprintf(`{"merged":{"%s":["%s"]},"local":%q}`, head, part.ID, stamp.Of(info))
+	notes := fmt.Sprintf(`{"merged":{"%s":["%s"]},"local":%q}`, head, part.ID, stamp.Of(f.Path(archive.ManifestFile), info))
 	check(t, os.WriteFile(f.Path(names.StoredFile), []byte(notes), 0o600))
 	f.Keep(archive.ManifestFile)()
 	check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, info.ModTime()))

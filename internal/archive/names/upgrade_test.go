@@ -47,7 +47,7 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 		check(t, f.Commit(catalog.Draft{Drop: ids[1:]}))
 		check(t, os.WriteFile(f.Path(archive.ManifestFile), []byte(header+kept), 0o600))
 		info := must(os.Stat(f.Path(archive.ManifestFile)))
-		check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(info)), 0o600))
+		check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(f.Path(archive.ManifestFile), info)), 0o600))
 		check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, modified(info.ModTime())))
 		if unmerged := must(names.Unread(f.Archive)); (len(unmerged) == 0) != (how == "tar") {
 			t.Errorf("after %s, %d stored manifests are to be merged", how, len(unmerged))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 // AskTimeout bounds a small request to an auditor or a provider.
@@ -38,8 +39,8 @@ func Starved(err error) bool {
 	if r, ok := errors.AsType[*Refusal](err); ok {
 		return r.Status == http.StatusBadRequest || r.Status == http.StatusRequestTimeout
 	}
-	return line.TimedOut(err) || slices.ContainsFunc([]error{ErrStalled, upload.ErrIncomplete, io.EOF, syscall.ECONNRESET, syscall.EPIPE},
-		func(sign error) bool { return errors.Is(err, sign) })
+	return line.TimedOut(err) || oserr.Is(err, syscall.ECONNRESET, syscall.EPIPE) ||
+		slices.ContainsFunc([]error{ErrStalled, upload.ErrIncomplete, io.EOF}, func(sign error) bool { return errors.Is(err, sign) })
 }
 
 // Silence returns the timeout of a provider that neither answers nor refuses the least of requests.

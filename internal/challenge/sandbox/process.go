@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -42,7 +41,7 @@ func startProcess(params mesh.Params, program job.Program) (*process, error) {
 	c := &process{params: params, program: program, exited: make(chan struct{})}
 	cmd := exec.Command(self)
 	cmd.Env, cmd.Stderr = []string{childMark + "=1", "GOMAXPROCS=1"}, &c.complaint
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that Ctrl-C lets a daemon finish its jobs
+	cmd.SysProcAttr = ownGroup() // so that Ctrl-C lets a daemon finish its jobs
 	orders, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err

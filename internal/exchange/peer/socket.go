@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/rawtcp"
@@ -41,9 +39,7 @@ func Dialer(allow []netip.Prefix) DialFunc {
 // limitUnsent is an optimisation: a kernel without the option only makes
 // urgent messages wait longer, so its error is dropped.
 func limitUnsent(_, _ string, c syscall.RawConn) error {
-	return c.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
-	})
+	return rawtcp.LimitUnsent(c, unsentLimit)
 }
 
 var errLongHandshake = errors.New("handshake is too long")

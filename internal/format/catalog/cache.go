@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A cache is a store whose versions come and go as they are needed.
@@ -52,7 +53,7 @@ func (s *Store) disclaim() error {
 	if s.cache != nil || !exists(mark) {
 		return nil
 	}
-	return errors.Join(os.Remove(mark), durable.SyncDir(s.dir))
+	return errors.Join(osfile.Remove(mark), durable.SyncDir(s.dir))
 }
 
 func (s *Store) cachedAt(seq uint64) (*Version, error) {

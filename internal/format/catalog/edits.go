@@ -6,10 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Dropped returns, for those of the items that some change up to seq has dropped, the
@@ -90,7 +90,7 @@ func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, value []byte)) erro
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(s.path(changesDir, seq))
+	file, err := osfile.Open(s.path(changesDir, seq))
 	if err != nil {
 		return err
 	}

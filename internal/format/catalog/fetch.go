@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // rivalsDir holds the changes that another chain has displaced, for the operator,
@@ -82,7 +83,7 @@ func (s *Store) rivalPath(ref mesh.CatalogRef) string {
 
 // rival returns a source of one change, if that was displaced here. There may be no other copy.
 func (s *Store) rival(ref mesh.CatalogRef) Source {
-	return func(context.Context, uint64) (io.ReadCloser, error) { return os.Open(s.rivalPath(ref)) }
+	return func(context.Context, uint64) (io.ReadCloser, error) { return osfile.Open(s.rivalPath(ref)) }
 }
 
 // read passes the change that ref names to use, positioned at its body.
@@ -171,7 +172,7 @@ func (s *Store) setAside(seq uint64) error {
 	if seq == s.Head().Seq {
 		s.head.Store(&mesh.CatalogRef{Seq: seq - 1, Root: h.Prev})
 	}
-	if err := os.Rename(s.path(changesDir, seq), aside); err != nil {
+	if err := osfile.Rename(s.path(changesDir, seq), aside); err != nil {
 		return err
 	}
 	return durable.SyncDir(filepath.Join(s.dir, changesDir))

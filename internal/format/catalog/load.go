@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // load reads a version from disk. The caller holds s.mu.
@@ -88,7 +89,7 @@ func (s *Store) mapped(sub string, base uint64) *pack.Mapped {
 }
 
 func (s *Store) readHead(sub string, seq uint64, head any) error {
-	f, err := os.Open(s.path(sub, seq))
+	f, err := osfile.Open(s.path(sub, seq))
 	if err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (s *Store) readHead(sub string, seq uint64, head any) error {
 
 // openChange returns a stored change, positioned at its body.
 func (s *Store) openChange(seq uint64) (*os.File, *Header, error) {
-	f, err := os.Open(s.path(changesDir, seq))
+	f, err := osfile.Open(s.path(changesDir, seq))
 	// Only a change that has just been displaced may be absent.
 	if errors.Is(err, fs.ErrNotExist) && (s.head.Load() == nil || s.has(seq) == nil) {
 		err = damaged(err)

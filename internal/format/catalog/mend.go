@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // rebuildDir holds a second store while Rebuild runs.
@@ -31,7 +32,9 @@ func (s *Store) refOf(seq uint64) (mesh.CatalogRef, error) {
 // Changes is the Source of the changes in the store at dir, which need not open.
 func Changes(dir string) Source {
 	s := &Store{dir: dir}
-	return func(_ context.Context, seq uint64) (io.ReadCloser, error) { return os.Open(s.path(changesDir, seq)) }
+	return func(_ context.Context, seq uint64) (io.ReadCloser, error) {
+		return osfile.Open(s.path(changesDir, seq))
+	}
 }
 
 // NewestIn returns the highest number that the store at dir, which need not open, has a change or a version for.
@@ -132,7 +135,7 @@ func (s *Store) takeVersions(from *Store) error {
 			continue
 		}
 		for _, sub := range []string{treesDir, indexDir} {
-			if err := os.Rename(from.path(sub, seq), s.path(sub, seq)); err != nil {
+			if err := osfile.Rename(from.path(sub, seq), s.path(sub, seq)); err != nil {
 				return err
 			}
 			if err := durable.SyncDir(filepath.Join(s.dir, sub)); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // OpenCopy is Open for a store whose changes can all be fetched again, and that nothing else
@@ -22,7 +23,7 @@ func OpenCopy(dir string) (*Store, error) {
 		if h, err := s.readHeader(seq); err == nil && s.readHead(indexDir, seq, &index) == nil && index.Root == h.Ref().Root {
 			break
 		}
-		if err := os.Remove(s.path(indexDir, seq)); err != nil {
+		if err := osfile.Remove(s.path(indexDir, seq)); err != nil {
 			return nil, err
 		}
 	}
@@ -62,7 +63,7 @@ func (s *Store) MendVersions(ctx context.Context) (mended int, err error) {
 				if got, err := fileSum(s.path(sub, seq)); err == nil && got == want {
 					continue
 				}
-				if err := os.Rename(built.path(sub, seq), s.path(sub, seq)); err != nil {
+				if err := osfile.Rename(built.path(sub, seq), s.path(sub, seq)); err != nil {
 					return err
 				}
 				if err := durable.SyncDir(filepath.Join(s.dir, sub)); err != nil {
@@ -77,7 +78,7 @@ func (s *Store) MendVersions(ctx context.Context) (mended int, err error) {
 }
 
 func fileSum(path string) (sum [sha256.Size]byte, err error) {
-	file, err := os.Open(path)
+	file, err := osfile.Open(path)
 	if err != nil {
 		return sum, err
 	}

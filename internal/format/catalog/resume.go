@@ -3,7 +3,8 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"os"
+
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // ErrStranded means that the store has a change past its head that does not continue its chain.
@@ -24,7 +25,7 @@ func (s *Store) Resume() error {
 		if seq <= s.Head().Seq {
 			continue
 		}
-		change, err := os.Open(s.path(changesDir, seq))
+		change, err := osfile.Open(s.path(changesDir, seq))
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A store's folders. Each but the last holds one immutable file for a change,
@@ -185,7 +186,7 @@ func (s *Store) remove(first, limit uint64) error {
 		seqs, err := s.list(sub)
 		for _, seq := range slices.Backward(seqs) {
 			if doomed(seq) && err == nil {
-				err = os.Remove(s.path(sub, seq))
+				err = osfile.Remove(s.path(sub, seq))
 			}
 		}
 		if err != nil {

@@ -8,9 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // abandonedAfter is when a temporary file is taken for a crashed import's.
@@ -21,7 +20,7 @@ const abandonedAfter = 15 * time.Minute
 // by stores copied with hard links.
 func (s *Store) lock() (unlock func(), err error) {
 	s.writing.Lock()
-	folder := flock.New(s.dir, flock.SetFlag(os.O_RDONLY))
+	folder := osfile.FolderLock(s.dir)
 	unlock = func() {
 		folder.Close()
 		s.writing.Unlock()
@@ -75,7 +74,7 @@ func (s *Store) stage() (*staging, error) {
 	st := &staging{store: s}
 	for _, f := range []**os.File{&st.change, &st.tree, &st.index} {
 		var err error
-		if *f, err = os.CreateTemp(dir, stagingPattern); err != nil {
+		if *f, err = osfile.CreateTemp(dir, stagingPattern); err != nil {
 			st.discard()
 			return nil, err
 		}
@@ -88,7 +87,7 @@ func (st *staging) discard() {
 	for _, f := range []*os.File{st.change, st.tree, st.index} {
 		if f != nil {
 			f.Close()
-			os.Remove(f.Name())
+			_ = osfile.Remove(f.Name()) // it is gone if it was committed
 		}
 	}
 }
@@ -114,7 +113,7 @@ func install(f *os.File, path string) error {
 	if err := errors.Join(f.Chmod(0o644), f.Sync()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := osfile.Rename(f.Name(), path); err != nil {
 		return err
 	}
 	return durable.SyncDir(filepath.Dir(path))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
@@ -34,13 +35,13 @@ func (s *Secret) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := osfile.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("writing key: %w", err)
 	}
 	_, err = f.Write(append(data, '\n'))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return errors.Join(fmt.Errorf("writing key: %w", err), os.Remove(path)) // or the next try would find it in the way
+		return errors.Join(fmt.Errorf("writing key: %w", err), osfile.Remove(path)) // or the next try would find it in the way
 	}
 	return durable.SyncDir(filepath.Dir(path))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/assign"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A record is what is saved of a task, as JSON in ID.json. It is written for each
@@ -54,7 +55,7 @@ func (q *Queue) save(t *task) {
 // forget drops a task and its record, unless a new order has come for it.
 func (q *Queue) forget(t *task) {
 	if q.config.Dir != "" {
-		_ = os.Remove(q.recordPath(t.item)) // the next run would forget it again
+		_ = osfile.Remove(q.recordPath(t.item)) // the next run would forget it again
 	}
 	q.mu.Lock()
 	ordered := len(t.Seen) > 0
@@ -81,13 +82,13 @@ func (q *Queue) load() {
 		if t, err := q.loadOne(id); err == nil {
 			q.tasks[id] = t
 		} else {
-			q.config.Log.Warn("cannot recall an assignment; the archive will send it again", "item", id, "error", errors.Join(err, os.Remove(q.recordPath(id))))
+			q.config.Log.Warn("cannot recall an assignment; the archive will send it again", "item", id, "error", errors.Join(err, osfile.Remove(q.recordPath(id))))
 		}
 	}
 }
 
 func (q *Queue) loadOne(id mesh.ItemID) (*task, error) {
-	data, err := os.ReadFile(q.recordPath(id))
+	data, err := osfile.ReadFile(q.recordPath(id))
 	if err != nil {
 		return nil, err
 	}

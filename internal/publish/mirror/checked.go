@@ -53,7 +53,7 @@ func stampAll(root string) mesh.Hash {
 		_ = fs.WalkDir(os.DirFS(root), folder, func(name string, entry fs.DirEntry, err error) error { // it returns no error
 			if err == nil && !entry.IsDir() && name != layout.Bulletin {
 				if info, err := entry.Info(); err == nil {
-					stamps = fmt.Appendln(stamps, name, stamp.Of(info))
+					stamps = fmt.Appendln(stamps, name, stamp.Of(filepath.Join(root, name), info))
 				}
 			}
 			return nil // what cannot be read is left out, which changes the hash

@@ -7,11 +7,9 @@ package crowd
 
 import (
 	"container/list"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
-	"syscall"
 )
 
 // Room holds at most a fixed number of places.
@@ -32,17 +30,6 @@ type party struct {
 // NewRoom returns an empty room with limit places, or as many as the process has descriptors for.
 func NewRoom(limit int) *Room {
 	return &Room{limit: limit, sources: map[netip.Prefix]*party{}}
-}
-
-// affordable allows a place a socket and two files, and leaves a quarter of the descriptors for other work.
-// It asks each time, since an operator can change the limit of a running process.
-func affordable() int {
-	const descriptorsPerPlace = 4
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return math.MaxInt
-	}
-	return int(max(files.Cur/descriptorsPerPlace, 1))
 }
 
 // A Guest is one connection in a Room.

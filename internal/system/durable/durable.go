@@ -5,6 +5,7 @@ package durable
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,7 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // WriteFile replaces the file at path with the joined data, making its folder if need be. After a
@@ -32,7 +34,7 @@ func WriteFile(path string, data ...[]byte) error {
 
 // Ensure is WriteFile, unless the file is there already, intact.
 func Ensure(path string, data []byte) error {
-	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
+	if old, err := osfile.ReadFile(path); err == nil && bytes.Equal(old, data) {
 		return nil
 	}
 	return WriteFile(path, data)
@@ -41,39 +43,42 @@ func Ensure(path string, data []byte) error {
 // Replace is WriteFile for contents that are streamed, into a folder that
 // exists. If write fails, the old file stays. A new file gets perm.
 func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
-	dir := filepath.Dir(path)
 	old, absent := os.Lstat(path)
-	keepsPerm := absent == nil && old.Mode().IsRegular()
+	keepsPerm := osfile.HasModes && absent == nil && old.Mode().IsRegular()
 	if keepsPerm {
 		perm = old.Mode().Perm()
 	}
-	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(perm))
+	draft, err := osfile.CreateUnique(osfile.Hidden(path), "", perm)
 	if err != nil {
 		return err
 	}
-	defer f.Cleanup() //nolint:errcheck // only a temporary file is at stake
-	if keepsPerm {    // whatever the umask
-		if err := Chmod(f.File, perm); err != nil {
-			return err
-		}
+	if keepsPerm { // whatever the umask
+		err = Chmod(draft, perm)
 	}
-	if err := write(f.File); err != nil {
+	if err == nil {
+		err = write(draft)
+	}
+	if err == nil {
+		err = draft.Sync()
+	}
+	if err = cmp.Or(err, draft.Close()); err == nil {
+		err = osfile.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		_ = osfile.Remove(draft.Name()) // only a temporary file is at stake
 		return err
 	}
-	if err := f.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return SyncDir(dir)
+	return SyncDir(filepath.Dir(path))
 }
 
 // Nameless returns a temporary file in dir that lasts until it is closed, so
 // that a crash does not leave it behind.
 func Nameless(dir string) (*os.File, error) {
-	f, err := os.CreateTemp(dir, "nameless-")
+	f, err := osfile.CreateTemp(dir, "nameless-")
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(f.Name()); err != nil {
+	if err := osfile.Remove(f.Name()); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -88,7 +93,7 @@ func RemoveStale(dir, pattern string, age time.Duration) {
 			continue
 		}
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) >= age {
-			_ = os.Remove(filepath.Join(dir, entry.Name()))
+			_ = osfile.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
 }
@@ -105,7 +110,7 @@ func MkdirAll(dir string) error {
 }
 
 func mkdirAll(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || osfile.IsRoot(dir) {
 		return err
 	}
 	parent := filepath.Dir(dir)
@@ -121,14 +126,10 @@ func mkdirAll(dir string) error {
 // SyncDir makes the names in a folder durable. A file system that has no such
 // call, as some SMB shares have not, is left to keep them in its own way.
 func SyncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
+	if err := syncDir(dir); !isUnsupported(err) {
 		return err
 	}
-	if err = f.Sync(); isUnsupported(err) {
-		err = nil
-	}
-	return errors.Join(err, f.Close())
+	return nil
 }
 
 // Chmod sets the permissions of a file that this process has made, unless its file system
@@ -141,5 +142,5 @@ func Chmod(f *os.File, perm os.FileMode) error {
 }
 
 func isUnsupported(err error) bool {
-	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL)
+	return errors.Is(err, errors.ErrUnsupported) || oserr.Is(err, syscall.EINVAL)
 }

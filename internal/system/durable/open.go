@@ -10,7 +10,7 @@ import (
 // ErrNotRegular means that a name is that of a folder, pipe, device or socket.
 var ErrNotRegular = errors.New("it is not a regular file")
 
-// OpenRegular opens a regular file for reading, with os.OpenFile or the OpenFile
+// OpenRegular opens a regular file for reading, with osfile.OpenFile or the OpenFile
 // of an os.Root. It never waits for a pipe's writer, and the info is that of the
 // file that was opened, whatever the name leads to by now.
 func OpenRegular(open func(string, int, fs.FileMode) (*os.File, error), name string) (*os.File, fs.FileInfo, error) {
@@ -19,7 +19,7 @@ func OpenRegular(open func(string, int, fs.FileMode) (*os.File, error), name str
 		return nil, nil, err
 	}
 	info, err := f.Stat()
-	if err == nil && !info.Mode().IsRegular() {
+	if err == nil && info.Mode().Type()&^fs.ModeIrregular != 0 { // Go calls a file in OneDrive irregular
 		err = &fs.PathError{Op: "open", Path: name, Err: ErrNotRegular}
 	}
 	if err != nil {
@@ -31,13 +31,8 @@ func OpenRegular(open func(string, int, fs.FileMode) (*os.File, error), name str
 // RenameNew renames a file within a folder. If the new name is taken, it changes
 // nothing, and the error is fs.ErrExist.
 func RenameNew(dir *os.Root, from, to string) error {
-	folder, err := dir.Open(".")
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	err = renameExclusive(int(folder.Fd()), from, to)
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+	err := renameNew(dir, from, to)
+	if isUnsupported(err) {
 		// NFS and most FUSE file systems have no such call. The lock closes the
 		// gap between looking and renaming to this process, at least.
 		making.Lock()

@@ -8,9 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // A Resumable is a file whose contents take long to get. They are gathered in a
@@ -40,6 +39,9 @@ var syncFile = (*os.File).Sync
 // The contents are synced before they get their name; syncing the folder is left
 // to the caller.
 func (r Resumable) Write(fill func(part *os.File) error) error {
+	if err := osfile.CheckName(r.Name); err != nil {
+		return err
+	}
 	digest := sha256.Sum256(append([]byte(r.Name), r.Version...))
 	hidden := fmt.Sprintf(".auditmesh-%x.part", digest[:8])
 	part, err := r.openPart(hidden)
@@ -77,7 +79,9 @@ func (r Resumable) openPart(hidden string) (*os.File, error) {
 		if !old.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is in the way", hidden)
 		}
-		if old.Sys().(*syscall.Stat_t).Nlink == 1 {
+		if names, err := osfile.Names(filepath.Join(r.Dir.Name(), hidden), old); err != nil {
+			return nil, err
+		} else if names == 1 {
 			flags = os.O_RDWR
 		} else if err := r.Dir.Remove(hidden); err != nil {
 			return nil, err
@@ -88,7 +92,7 @@ func (r Resumable) openPart(hidden string) (*os.File, error) {
 		return nil, err
 	}
 	// Another call may have it, or may have renamed it since it was opened.
-	if unix.Flock(int(part.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil || !r.names(hidden, part) {
+	if osfile.TryLock(part) != nil || !r.names(hidden, part) {
 		return nil, errors.Join(fmt.Errorf("%s is in use", hidden), part.Close())
 	}
 	if flags == os.O_RDWR && cmp.Or(syncFile(part), dropCached(part)) != nil {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 func check(t *testing.T, err error) {
@@ -109,8 +111,9 @@ func TestAPartIsNotWrittenThroughAHardLink(t *testing.T) {
 }
 
 func TestAPipeIsNotOpenedAsARegularFile(t *testing.T) {
+	ostest.NeedUnix(t, "pipes in folders")
 	pipe := filepath.Join(t.TempDir(), "pipe")
-	check(t, syscall.Mkfifo(pipe, 0o600))
+	check(t, ostest.MakePipe(pipe))
 	if _, _, err := OpenRegular(os.OpenFile, pipe); !errors.Is(err, ErrNotRegular) {
 		t.Errorf("got %v", err)
 	}

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 func must[T any](v T, err error) T {
@@ -48,6 +50,7 @@ func TestWritesOfAnySizeArriveWhole(t *testing.T) {
 }
 
 func TestErrorsAreThoseOfTheNetPackage(t *testing.T) {
+	ostest.NeedUnix(t, "raw reads and writes")
 	for name, c := range map[string]struct {
 		cause       func(ours, theirs *Conn) error
 		read, write error

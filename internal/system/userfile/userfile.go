@@ -5,15 +5,16 @@ package userfile
 import (
 	"fmt"
 	"io"
-	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Read returns a file's contents, and refuses one over the limit.
 func Read(path string, limit int64) ([]byte, error) {
-	file, err := os.Open(path)
+	file, err := osfile.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -2,13 +2,11 @@ package pack
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Mapped is a Source over one generation's files, each mapped on first use.
@@ -93,7 +91,7 @@ func nodeIn(data []byte, r Ref) ([]byte, error) {
 
 // Map maps a whole file read-only.
 func Map(path string) ([]byte, error) {
-	f, err := os.Open(path)
+	f, err := osfile.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +103,7 @@ func Map(path string) ([]byte, error) {
 	if info.Size() == 0 {
 		return nil, fmt.Errorf("%w: %s is empty", ErrDamaged, path)
 	}
-	data, err := unix.Mmap(int(f.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	data, err := osfile.Map(f, info.Size())
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
@@ -114,5 +112,5 @@ func Map(path string) ([]byte, error) {
 
 // Unmap releases what Map returned.
 func Unmap(data []byte) {
-	_ = unix.Munmap(data) // fails only for a slice that Map did not return
+	_ = osfile.Unmap(data) // fails only for a slice that Map did not return
 }

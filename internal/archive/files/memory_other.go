@@ -1,3 +1,5 @@
+//go:build !linux
+
 package files
 
 func InMemory(string) bool { return false }
