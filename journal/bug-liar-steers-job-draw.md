@@ -23,6 +23,6 @@ Simulated with 16 auditors, of which five try every subset of their batches, in 
 
 **What is left.** Liars know their own seeds beforehand. With a third lying, both draws are theirs in about one verdict of nine, by calculation, and they can guess which. The table does not cover a cheat that waits for those.
 A liar that alone was given a record can leave it out once it sees that it would be drawn. A client hands each record to three random auditors, so that takes the client's help for all but one record in 27.
-Drawing one verdict later would close that, but the verdict would have to list the records. `TestKnownBugALiarThatAloneHasRecordsLeavesOutThoseThatAreDrawn` shows it.
+Drawing one verdict later would close that, but the verdict would have to list the records. Superseded in this by [bug-liar-leaves-out-drawn-jobs.md](bug-liar-leaves-out-drawn-jobs.md), which does so.
 
 **Tests.** `TestALiarCannotSteerTheDrawOfHeldJobsBySigningItsBatchAnew` and `TestLiarsThatKeepBatchesBackDoNotMakeWrongResultsPay`.

@@ -112,6 +112,7 @@ func (s *State) addHoldsTo(section *merkle.Builder) {
 	for _, p := range slices.Sorted(maps.Keys(s.HeldJobs)) {
 		section.Add(binary.BigEndian.AppendUint32([]byte{heldJobsRow}, uint32(p)), binary.AppendUvarint([]byte{rowVersion}, uint64(s.HeldJobs[p])))
 	}
+	s.Undrawn.addTo(section)
 }
 
 func (s *State) readHold(r *wire.Reader) {

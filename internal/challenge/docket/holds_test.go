@@ -217,6 +217,7 @@ func TestHeldPayIsFreedOnlyAndAlwaysOnceEveryDrawnJobIsRerun(t *testing.T) {
 		c.carryJobs(0, first)
 		c.settle()
 		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &first)), 2, 7, 0)
+		var firstAdded []job.Record
 		for jobs := 0; ; {
 			added := make([]job.Record, 1+r.IntN(4))
 			for i := range added {
@@ -233,8 +234,10 @@ func TestHeldPayIsFreedOnlyAndAlwaysOnceEveryDrawnJobIsRerun(t *testing.T) {
 			if slices.ContainsFunc(unjudged, func(h Hold) bool { return !c.state.Holding(&h.Record) }) || found[2].JobPay != nil {
 				t.Fatalf("seed %d: a hold ended with no re-run, or another provider's pay is held", seed)
 			}
-			if jobs == 0 && !slices.ContainsFunc(added, func(rec job.Record) bool { return c.state.Holding(&rec) }) {
-				t.Fatalf("seed %d: the first verdict draws no job", seed)
+			if jobs == 0 {
+				firstAdded = added
+			} else if jobs == len(firstAdded) && !c.holdsAny(firstAdded) {
+				t.Fatalf("seed %d: no job of the first verdict is drawn", seed)
 			}
 			jobs += len(added)
 			pay := found[1].JobPay
@@ -260,6 +263,8 @@ func TestALiarCannotSteerTheDrawOfHeldJobsBySigningItsBatchAnew(t *testing.T) {
 		jobs[i] = c.jobWithArg(1, fmt.Sprint(i))
 	}
 	c.carryJobs(1, jobs...)
+	c.settle()
+	c.carryJobs(1)
 	var want []Hold
 	for i := range jobs {
 		try := *c
@@ -271,5 +276,50 @@ func TestALiarCannotSteerTheDrawOfHeldJobsBySigningItsBatchAnew(t *testing.T) {
 		if len(want) < 2 || slices.CompareFunc(try.state.Holds, want, CompareHolds) != 0 {
 			t.Fatalf("version %d of the liar's batch changes the %d holds", i, len(want))
 		}
+	}
+}
+
+func (c *court) holdsAny(records []job.Record) bool {
+	return slices.ContainsFunc(records, func(rec job.Record) bool { return c.state.Holding(&rec) })
+}
+
+// Half of a cheat's results are wrong, and only a liar has their records. It signs last: it computes
+// the verdict, and leaves out each record that would be held. Two fair draws catch three cheats in four.
+func TestALiarThatAloneHasRecordsCannotLeaveOutThoseThatAreDrawn(t *testing.T) {
+	const liar, runs, each = 0, 40, 10
+	start := newRevisedCourt(t)
+	caught := 0
+	for run := range runs {
+		first := start.jobWithArg(1, fmt.Sprint("first", run))
+		start.carryJobs(1, first)
+		start.settle() // so that each run has other seeds
+		c := *start
+		c.vote(c.accuse(9, 1, batch.ClaimOnJob(batch.Unserved, &first)), 2, 7, 0)
+		var right, wrong []job.Record
+		for i := range each {
+			right = append(right, c.jobWithArg(1, fmt.Sprint("right", i)))
+			wrong = append(wrong, c.jobWithArg(1, fmt.Sprint("wrong", i)))
+		}
+		c.carryJobs(1, right...)
+		for {
+			try := c
+			try.carryJobs(liar, wrong...)
+			try.settle()
+			if !try.holdsAny(wrong) {
+				c = try
+				break
+			}
+			wrong = slices.DeleteFunc(wrong, func(rec job.Record) bool { return try.state.Holding(&rec) })
+		}
+		c.carryJobs(1)
+		c.carryJobs(2)
+		c.settle()
+		if c.holdsAny(wrong) {
+			caught++
+		}
+	}
+	t.Logf("a wrong result is held in %d of %d runs", caught, runs)
+	if caught <= runs/2 {
+		t.Error("cheating pays")
 	}
 }

@@ -26,6 +26,7 @@ type State struct {
 	Paid       Paid
 	Holds      []Hold                     // by provider, then job
 	HeldJobs   map[mesh.ProviderID]uint32 // counted, and not yet paid
+	Undrawn    Undrawn
 	// PaidApart says that Paid has its own section. Under rules 3 it is in verdict.Cases,
 	// where clients of the first release refuse it.
 	PaidApart bool
@@ -39,6 +40,7 @@ const (
 	paidRow     // then the epoch, and the place of the row's first job
 	holdRow     // then the provider, and the job's ID
 	heldJobsRow // then the provider
+	undrawnRow  // then the provider, and the place of the row's first record
 )
 
 const jobsPerRow = 4096
@@ -192,6 +194,8 @@ func (s *State) addCase(key, value []byte) error {
 		s.readHold(r)
 	case len(key) == 5 && key[0] == heldJobsRow:
 		s.SetHeldJobs(mesh.ProviderID(binary.BigEndian.Uint32(key[1:])), r.Uint32())
+	case len(key) == 9 && key[0] == undrawnRow:
+		s.Undrawn.read(mesh.ProviderID(binary.BigEndian.Uint32(key[1:])), r)
 	default:
 		r.Failf("key %x is unknown or out of place", key)
 	}

@@ -84,6 +84,7 @@ type sim struct {
 	beacon    uint64
 	made      int           // jobs so far
 	counted   []*job.Record // in this epoch
+	undrawn   []*job.Record // that the last verdict counted and did not pay
 	raised    []*simClaim   // not yet heard
 	open      []*simClaim
 	doubted   map[mesh.AuditorID]bool
@@ -317,23 +318,13 @@ func (s *sim) verdict() {
 	if s.barred != 0 {
 		return
 	}
+	s.drawHolds()
 	if !wasHeld && len(s.holds) == 0 {
 		s.paid += s.unpaid + len(counted)
 		s.waiting, s.unpaid, s.lastPaid = 0, 0, s.epoch
 		return
 	}
-	seeds, ids := make([][32]byte, len(s.charter.Roster)), make([]mesh.Hash, len(counted))
-	for i := range seeds {
-		seeds[i] = mesh.Sum("seed", fmt.Append(nil, s.beacon, i))
-	}
-	for i, rec := range counted {
-		ids[i] = rec.ID()
-	}
-	for _, at := range v5.DrawJobs(v5.DrawingSeeds(seeds, len(seeds)), 0, uint32(s.unpaid), ids) {
-		if !s.holding(counted[at]) {
-			s.holds = append(s.holds, docket.Hold{Record: *counted[at], Since: s.epoch})
-		}
-	}
+	s.undrawn = counted
 	s.unpaid += len(counted)
 	s.waiting++
 	s.longestWait = max(s.longestWait, s.waiting)
@@ -341,6 +332,22 @@ func (s *sim) verdict() {
 	if s.firstHeld == 0 {
 		s.firstHeld = s.epoch
 	}
+}
+
+func (s *sim) drawHolds() {
+	seeds, ids := make([][32]byte, len(s.charter.Roster)), make([]mesh.Hash, len(s.undrawn))
+	for i := range seeds {
+		seeds[i] = mesh.Sum("seed", fmt.Append(nil, s.beacon, i))
+	}
+	for i, rec := range s.undrawn {
+		ids[i] = rec.ID()
+	}
+	for _, at := range v5.DrawJobs(v5.DrawingSeeds(seeds, len(seeds)), 0, uint32(s.unpaid-len(ids)), ids) {
+		if !s.holding(s.undrawn[at]) {
+			s.holds = append(s.holds, docket.Hold{Record: *s.undrawn[at], Since: s.epoch})
+		}
+	}
+	s.undrawn = nil
 }
 
 // holdsWrongResult reports whether the provider's pay waits for a re-run that can only convict it.

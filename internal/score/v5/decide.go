@@ -51,10 +51,11 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 		return err
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
-	d.drawHolds(evidence)
+	d.drawHolds()
 	if err := d.settleHolds(); err != nil {
 		return err
 	}
+	d.listUndrawn(evidence)
 	earlier := len(d.rows)
 	if err := d.keepLosses(); err != nil {
 		return err

@@ -65,27 +65,42 @@ func lowestHash(random mesh.Hash, ids []mesh.Hash) (at int) {
 	return at
 }
 
-// drawHolds holds the jobs that DrawJobs picks. Liars can choose which jobs are claimed,
-// so holds on claimed jobs alone could all be on a cheat's right results.
-func (d *decider) drawHolds(evidence *docket.Evidence) {
-	waiting := providersOf(d.Prev.Holds, d.next.Holds)
-	if len(waiting) == 0 {
+// drawHolds holds the jobs that DrawJobs picks among those that the last verdict counted. Liars can
+// choose which jobs are claimed, so holds on claimed jobs alone could all be on a cheat's right results.
+//
+// The records are an epoch older than the seeds. Otherwise a liar that signs last
+// could compute the draw, and leave the drawn records out of its batch.
+func (d *decider) drawHolds() {
+	if len(d.Prev.Undrawn) == 0 {
 		return
 	}
 	seeds := DrawingSeeds(lastSeeds(d.Batches, d.Charter.Roster.Faulty()), len(d.Charter.Roster))
-	for p, records := range evidence.JobsOf(waiting) {
+	for p, records := range d.Prev.Undrawn {
 		ids := make([]mesh.Hash, len(records))
 		for i := range records {
 			ids[i] = records[i].ID()
 		}
-		for _, at := range DrawJobs(seeds, p, d.Prev.HeldJobs[p], ids) {
+		earlier := d.Prev.HeldJobs[p] - uint32(len(records))
+		for _, at := range DrawJobs(seeds, p, earlier, ids) {
 			d.addHold(&records[at])
 		}
 	}
 }
 
+// listUndrawn lists this epoch's records whose pay is held, for the next verdict's draw.
+func (d *decider) listUndrawn(evidence *docket.Evidence) {
+	waiting := providersOf(d.Prev.Holds, d.next.Holds)
+	maps.DeleteFunc(waiting, func(p mesh.ProviderID, _ bool) bool { return d.next.Barred(p, d.Plan.Epoch) })
+	if len(waiting) == 0 {
+		return
+	}
+	if records := evidence.JobsOf(waiting); len(records) > 0 {
+		d.next.Undrawn = records
+	}
+}
+
 // lastSeeds returns the seeds of the last slot that has more batches than liars could sign, or else
-// of the slot with the most. Honest auditors keep those secret until the epoch's jobs have been run.
+// of the slot with the most. Honest auditors keep those secret until that slot ends.
 func lastSeeds(batches []*batch.Batch, faulty int) (last []challenge.Seed) {
 	bySlot := map[mesh.Slot][]challenge.Seed{}
 	for _, b := range batches {

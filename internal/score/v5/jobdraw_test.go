@@ -78,22 +78,3 @@ func TestLiarsThatKeepBatchesBackDoNotMakeWrongResultsPay(t *testing.T) {
 		}
 	}
 }
-
-// Known issue (harm): A cheat whose pay is held can keep the verdict's draw off its wrong results, if a client helps it
-// by handing their records only to a lying auditor. That auditor signs last, and leaves out the records that would be drawn.
-// To avoid it: Give authority for jobs only to clients that gain nothing from providers' pay.
-func TestKnownBugALiarThatAloneHasRecordsLeavesOutThoseThatAreDrawn(t *testing.T) {
-	const jobs, right, runs = 20, 10, 200
-	escaped := 0
-	for run := range runs {
-		seeds, ids := epochOf(run, 0, jobs)
-		for at := slices.Max(draw(seeds, 0, ids)); at >= right; at = slices.Max(draw(seeds, 0, ids)) {
-			ids = slices.Delete(ids, at, at+1)
-		}
-		escaped += len(ids) - right
-	}
-	if escaped > runs*(jobs-right)/2 {
-		t.Skipf("known bug: %d of %d wrong results are counted, and none is drawn", escaped, runs*(jobs-right))
-	}
-	t.Fatal("a liar cannot leave out what is drawn: make this a test, and remove the known issue")
-}
