@@ -134,7 +134,9 @@ func (t *Table) add(section string, row row) error {
 		t.Held[key.be32()] = r.int()
 	case "passed":
 		r.version()
-		t.Passed[key.be32()] = r.int()
+		for id := key.be32(); r.left() > 0 && r.err == nil; id++ {
+			t.Passed[id] = r.int()
+		}
 	case "job pay":
 		r.version()
 		share, _ := r.int(), r.int()

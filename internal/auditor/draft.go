@@ -67,5 +67,8 @@ func (n *node) keepDrafting(ctx context.Context, d *drafter) {
 		for i := 0; draft != nil && i < len(batches) && ctx.Err() == nil; i++ {
 			draft.Hear(batches[i])
 		}
+		if newest, err := n.catalog.Latest(); err == nil && draft != nil {
+			draft.Expect(newest)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package score
 
 import (
+	"flag"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -16,7 +19,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
-// A generated epoch has 40,000 providers.
+var dayProviders = flag.Int("providers", 40_000, "providers in BenchmarkDay")
+
 type generated struct {
 	name     string
 	auditors int
@@ -37,7 +41,7 @@ func BenchmarkDay(b *testing.B) {
 		{"calm", 300, calm}, {"bad", 300, bad}, {"worst", 300, worst}, {"bad-minute", 300, minute}, {"calm-1000", 1000, calm}, {"bad-1000", 1000, bad},
 	} {
 		b.Run(d.name, func(b *testing.B) {
-			in := d.input(b)
+			in := d.input(b, b.TempDir())
 			want := must(Compute(in))
 			d.check(b, want)
 			same := func(b *testing.B, in Input, want *verdict.Table) {
@@ -105,6 +109,7 @@ func draftOf(in Input) *Draft {
 	for _, b := range slices.SortedFunc(slices.Values(in.Set.Batches), func(a, b *batch.Batch) int { return a.Origin().Compare(b.Origin()) }) {
 		draft.Hear(b)
 	}
+	draft.Expect(must(in.Catalogs.At(in.Set.Adopt.Seq)))
 	return draft
 }
 
@@ -118,18 +123,31 @@ func liveBytes() int64 {
 func (d generated) check(b *testing.B, t *verdict.Table) {
 	totals := must(verdict.FindTotals(t))
 	failed := totals.Standings[verdict.FailedRate] + totals.Standings[verdict.FailedRuns] + totals.Standings[verdict.FailedShutOut]
-	if totals.Jobs != uint64(d.Jobs) || totals.Lost < uint64(d.Losses)*8/10 || d.Bad != (failed > 3500) || failed > 4500 {
+	if totals.Jobs != uint64(d.Jobs) || totals.Lost < uint64(d.Losses)*8/10 || d.Bad != (failed > uint64(*dayProviders)*35/400) || failed > uint64(*dayProviders)*45/400 {
 		b.Fatalf("the totals are %+v", totals)
 	}
 }
 
+// volunteers returns providers whose rows are as long as real ones, and whose names are in no order.
+func volunteers(n int) []catalog.Provider {
+	all, r := catalogtest.Providers(n), rand.NewChaCha8([32]byte{})
+	for i := range all {
+		p := &all[i]
+		must(r.Read(p.Key[:]))
+		p.Name = fmt.Sprintf("%x-%d", r.Uint64()>>32, i)
+		p.URL, p.Payee = "http://"+p.Name+".invalid:7420", p.Name+"@example.org"
+	}
+	return all
+}
+
 // input gets the runs from a seventh of the full catalog's placements, since their
 // number costs a verdict nothing.
-func (d generated) input(b *testing.B) Input {
-	const providers, items = 40_000, 1_620_000
+func (d generated) input(b testing.TB, dir string) Input {
+	providers, items := *dayProviders, *dayProviders*81/2
 	keys := meshtest.New(d.auditors)
 	keys.Genesis.Charter.Params.PlacementsPerRun = 100 * uint64(d.auditors) / 300
-	m := must(catalogtest.Build(b.TempDir(), keys, catalogtest.Providers(providers), catalogtest.Uneven(items, providers, 3)))
+	keys.Genesis.Charter.Params.BatchProviders = uint64(providers)
+	m := must(catalogtest.Build(dir, keys, volunteers(providers), catalogtest.Uneven(items, providers, 3)))
 	c := &chain{Mesh: m, tb: b, last: verdict.Origin(m.Genesis)}
 	c.finish(nil) // Later verdicts also read the rows of the one before.
 

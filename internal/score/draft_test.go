@@ -36,6 +36,7 @@ func TestPromise3ADraftNeverChangesTheRoot(t *testing.T) {
 				}
 				in := c.input(slices.DeleteFunc(slices.Clone(batches), func(*batch.Batch) bool { return r.IntN(15) == 0 }))
 				want := must(Compute(in)).Root()
+				draft.Expect(must(c.Store.At(max(1, c.Store.Head().Seq-r.Uint64N(2)))))
 				if in.Draft = draft; must(Compute(in)).Root() != want {
 					t.Fatalf("seed %d, epoch %d: the draft changed the root", seed, epoch)
 				}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
@@ -56,6 +57,17 @@ func TestTheHearingHoldsWhatASeriesReads(t *testing.T) {
 		all := hearing.Scan(nil)
 		for p := range mesh.ProviderID(providers) {
 			first, count := own.Span(p)
+			var row verdict.ProviderRow
+			var tallies []Tally
+			var accusers uint64
+			for seat := range want {
+				tally, _ := slowTally(want[seat], first, count)
+				tallies, accusers = append(tallies, tally), accusers|uint64(min(tally.Failures, 1))<<seat
+			}
+			all.Count(&row, p)
+			if harsh := Harshest(tallies, 1); int64(row.HarshChallenges) != harsh.Challenges || int64(row.HarshFailures) != harsh.Failures || all.Accusers()[0] != accusers {
+				t.Fatalf("seed %d, provider %d: the row is %+v, and the tallies are %v", seed, p, row, tallies)
+			}
 			for seat, m := range all.Read(first, count) {
 				if tally, _ := slowTally(want[seat], first, count); m != tally.Mark() {
 					t.Fatalf("seed %d, seat %d, provider %d: got %d passes and %d failures, want %+v", seed, seat, p, m.Passes(), m.Failures(), tally)

@@ -101,7 +101,7 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, catalogs epoch.Catalogs) (*D
 	if err := check(version); err != nil || version <= v1to4.Last && !v1to4.Versions[version].Waits {
 		return nil, err
 	}
-	return epoch.NewDraft(g, prev, terms)
+	return epoch.NewDraft(g, prev, terms, catalogs)
 }
 
 // Speaks reports whether more than f of the n auditors reported on a row's provider,

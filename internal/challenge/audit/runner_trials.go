@@ -46,12 +46,8 @@ func (r *Runner) exchangeTrials(m *Machine, table *verdict.Table) {
 	m.stats.Trials = m.patrol.Stats()
 
 	if table != nil {
-		rows, err := table.ProviderRows()
+		failed, err := table.ProvenFailures()
 		m.note(err)
-		failed := make([]bool, len(rows))
-		for id := range rows {
-			failed[id] = rows[id].ProvenFailed()
-		}
 		m.patrol.LearnVerdict(failed)
 	}
 	if listIsNew {

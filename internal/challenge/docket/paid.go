@@ -1,8 +1,10 @@
 package docket
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -22,7 +24,29 @@ type Paid []paidEpoch
 
 type paidEpoch struct {
 	epoch mesh.Epoch
-	jobs  []uint64 // the ShortID of each, in order
+	// rows are as a verdict has them: the ShortID of each job in order, in shortIDBytes. Those that
+	// were read alias the table, because 35 epochs of jobs can take as much memory as all providers.
+	rows [][]byte
+}
+
+const shortIDBytes = 8
+
+func newPaidEpoch(epoch mesh.Epoch, jobs []uint64) paidEpoch {
+	ids := make([]byte, 0, shortIDBytes*len(jobs))
+	for _, id := range jobs {
+		ids = binary.BigEndian.AppendUint64(ids, id)
+	}
+	return paidEpoch{epoch, slices.Collect(slices.Chunk(ids, shortIDBytes*paidPerRow))}
+}
+
+func (e paidEpoch) has(id uint64) bool {
+	after := sort.Search(len(e.rows), func(i int) bool { return binary.BigEndian.Uint64(e.rows[i]) > id })
+	if after == 0 {
+		return false
+	}
+	row := e.rows[after-1]
+	_, found := sort.Find(len(row)/shortIDBytes, func(i int) int { return cmp.Compare(id, binary.BigEndian.Uint64(row[shortIDBytes*i:])) })
+	return found
 }
 
 // ShortID is enough to tell that a job was not counted. A match by chance only costs a record its pay.
@@ -33,13 +57,7 @@ func (p Paid) Has(id mesh.Hash) bool { return p.hasSince(id, 0) }
 
 // hasSince is Has by the verdicts from an epoch on.
 func (p Paid) hasSince(id mesh.Hash, first mesh.Epoch) bool {
-	return slices.ContainsFunc(p, func(e paidEpoch) bool {
-		if e.epoch < first {
-			return false
-		}
-		_, found := slices.BinarySearch(e.jobs, ShortID(id))
-		return found
-	})
+	return slices.ContainsFunc(p, func(e paidEpoch) bool { return e.epoch >= first && e.has(ShortID(id)) })
 }
 
 // First returns the epoch of the oldest list, or 0.
@@ -69,19 +87,28 @@ func (p Paid) then(c *mesh.Charter, epoch mesh.Epoch, jobs []uint64) Paid {
 	if c.Params.Revised() {
 		kept += job.MaxDelay
 	}
-	return slices.Concat(p[max(0, len(p)-kept):], Paid{{epoch, jobs}})
+	return slices.Concat(p[max(0, len(p)-kept):], Paid{newPaidEpoch(epoch, jobs)})
 }
 
 // addTo gives each epoch a row, and more if it has many jobs.
-func (p Paid) addTo(cases *merkle.Builder) {
+func (p Paid) addTo(section *merkle.Builder) {
+	const rowOverhead = 17 // the key, the version and two lengths
+	rows, size := len(p), 0
 	for _, e := range p {
-		for first := 0; first == 0 || first < len(e.jobs); first += paidPerRow {
+		for _, ids := range e.rows {
+			rows, size = rows+1, size+len(ids)
+		}
+	}
+	section.Grow(rows, size+rows*rowOverhead)
+	value := []byte{rowVersion}
+	for _, e := range p {
+		if len(e.rows) == 0 {
+			e.rows = [][]byte{nil}
+		}
+		for i, ids := range e.rows {
 			key := binary.BigEndian.AppendUint64([]byte{paidRow}, uint64(e.epoch))
-			value := append(make([]byte, 0, 1+8*paidPerRow), rowVersion)
-			for _, id := range e.jobs[first:min(first+paidPerRow, len(e.jobs))] {
-				value = binary.BigEndian.AppendUint64(value, id)
-			}
-			cases.Add(binary.BigEndian.AppendUint32(key, uint32(first)), value)
+			value = append(value[:1], ids...)
+			section.Add(binary.BigEndian.AppendUint32(key, uint32(i*paidPerRow)), value)
 		}
 	}
 }
@@ -91,7 +118,7 @@ func (p *Paid) read(epoch mesh.Epoch, r *wire.Reader) {
 	if len(*p) == 0 || p.last() != epoch {
 		*p = append(*p, paidEpoch{epoch: epoch})
 	}
-	for e := &(*p)[len(*p)-1]; r.Left() >= 8; {
-		e.jobs = append(e.jobs, binary.BigEndian.Uint64(r.Take(8)))
+	if e, jobs := &(*p)[len(*p)-1], r.Left()/shortIDBytes; jobs > 0 {
+		e.rows = append(e.rows, r.Take(jobs*shortIDBytes))
 	}
 }

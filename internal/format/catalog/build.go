@@ -40,7 +40,7 @@ type build struct {
 func (st *staging) build(prev *Version, h *Header) error {
 	defer runtime.KeepAlive(prev)
 	b := &build{prev: prev, tempDir: filepath.Dir(st.tree.Name())}
-	b.transition = transition{h, prev.charter, prev.index.NextAuditor, prev.providers, prev.Totals()}
+	b.transition = transition{h, prev.charter, prev.index.NextAuditor, prev.Providers(), prev.Totals()}
 	trees, err := b.writeTrees(st)
 	if err != nil {
 		return err

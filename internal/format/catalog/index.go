@@ -97,7 +97,7 @@ func (b *build) writeHoldings(builder *holdings.Builder) (holdings.Directory, ma
 	if !b.whole {
 		return b.prev.directory, rows, b.updateHoldings(builder, setTree)
 	}
-	for _, p := range b.prev.providers {
+	for _, p := range b.prev.Providers() {
 		setTree(p.ID, holdings.Tree{}) // one that holds nothing still has a last release
 	}
 	return holdings.Directory{}, rows, b.buildHoldings(builder, setTree)

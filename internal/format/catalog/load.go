@@ -10,7 +10,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
-	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -47,8 +46,8 @@ func (s *Store) load(seq uint64) (*Version, error) {
 	if v.charter == nil {
 		v.charter, err = s.readCharter(v.index.CharterSeq, header.Charter)
 	}
-	if v.providers == nil && err == nil {
-		v.providers, err = readProviders(v.trees, v.tree.Providers, v.index.Providers)
+	if err == nil {
+		v.providers, err = s.providersOf(v)
 	}
 	if err == nil {
 		v.directory, err = holdings.LoadDirectory(v.indexes, v.index.Directory)
@@ -65,8 +64,7 @@ func (s *Store) lacks(seq uint64, sub string, file uint64) error {
 	return fmt.Errorf("%w: %s is missing", ErrDamaged, s.path(sub, file))
 }
 
-// share gives v whatever it has in common with versions already loaded, which
-// is most of the time and memory that a version costs.
+// share gives v whatever it has in common with versions already loaded.
 func (s *Store) share(v *Version) {
 	for _, other := range s.recent {
 		if other.tree.Base == v.tree.Base {
@@ -74,9 +72,6 @@ func (s *Store) share(v *Version) {
 		}
 		if other.header.Charter == v.header.Charter {
 			v.charter = other.charter
-		}
-		if other.header.Providers == v.header.Providers {
-			v.providers = other.providers
 		}
 	}
 	if v.trees == nil {
@@ -141,17 +136,4 @@ func (s *Store) readCharter(seq uint64, want mesh.Hash) (*mesh.Charter, error) {
 		return nil, fmt.Errorf("%w: %s does not hold the charter", ErrDamaged, f.Name())
 	}
 	return charter, nil
-}
-
-func readProviders(src pack.Source, t trie.Tree, count uint64) ([]Provider, error) {
-	all := make([]Provider, 0, min(count, MaxProviders))
-	cursor := trie.Scan(src, t)
-	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
-		p, err := decodeProvider(r.Key, r.Value)
-		if err != nil {
-			return nil, damaged(err)
-		}
-		all = append(all, p)
-	}
-	return all, cursor.Err()
 }

@@ -49,6 +49,7 @@ func (s *Store) MendVersions(ctx context.Context) (mended int, err error) {
 		return 0, err
 	}
 	s.recent = nil // they may have been read from damaged files
+	clear(s.lists)
 	err = s.withRebuilt(ctx, kept[0], s.Head().Seq, func(built *Store) error {
 		needed, err := built.list(indexDir) // with those whose own index is gone
 		if err != nil {

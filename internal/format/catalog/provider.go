@@ -90,19 +90,21 @@ func (p Provider) appendValue(b []byte) []byte {
 	return w.Buf
 }
 
-func decodeProvider(key *trie.Key, value []byte) (Provider, error) {
+func decodeProvider(key *trie.Key, value []byte) (p Provider, err error) {
+	err = p.decode(key, value)
+	return p, err
+}
+
+// decode overwrites p, but keeps those of its strings that are right already.
+func (p *Provider) decode(key *trie.Key, value []byte) error {
 	r := wire.NewReader("provider", value)
-	p := Provider{
-		ID:       mesh.ProviderID(key[0])<<16 | mesh.ProviderID(key[1])<<8 | mesh.ProviderID(key[2]),
-		Name:     r.Text(mesh.MaxName),
-		URL:      r.Text(mesh.MaxAddress),
-		Payee:    r.Text(MaxPayee),
-		Capacity: r.Uint(),
-	}
+	p.ID = mesh.ProviderID(key[0])<<16 | mesh.ProviderID(key[1])<<8 | mesh.ProviderID(key[2])
+	p.Name, p.URL, p.Payee = r.TextLike(p.Name, mesh.MaxName), r.TextLike(p.URL, mesh.MaxAddress), r.TextLike(p.Payee, MaxPayee)
+	p.Capacity = r.Uint()
 	r.Fixed(p.Key[:])
 	p.Kind, p.RunsJobs, p.Retired = Kind(r.UintUpTo(uint64(Stock))), r.Bool(), r.Bool()
 	if *key != *providerKey(p.ID) {
 		r.Failf("key %x is not a provider's ID", *key)
 	}
-	return p, r.Close()
+	return r.Close()
 }

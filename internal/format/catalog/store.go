@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -25,8 +26,11 @@ const (
 	tempDir    = "tmp"
 )
 
-// keptOpen is how many recently used versions stay loaded.
-const keptOpen = 8
+// Up to keptOpen recently used versions stay loaded, with up to keptProviders between them.
+const (
+	keptOpen      = 8
+	keptProviders = 2 * MaxProviders
+)
 
 // Store holds a chain of changes and the versions built from it. It is safe
 // for concurrent use, and readers never wait for an import. It needs no closing.
@@ -39,7 +43,8 @@ type Store struct {
 	cache   *cache // nil unless made by OpenCache
 
 	mu     sync.Mutex
-	recent []*Version // most recently used first
+	recent []*Version                               // most recently used first
+	lists  map[mesh.Hash]weak.Pointer[providerList] // by the root of the providers
 }
 
 // Open opens the store in dir, creating an empty one if there is none.
@@ -119,7 +124,8 @@ func (s *Store) stored(seq uint64) (*Version, error) {
 	if err != nil {
 		return nil, fmt.Errorf("catalog version %d in %s: %w", seq, s.dir, err)
 	}
-	s.recent = slices.Insert(s.recent[:min(len(s.recent), keptOpen-1)], 0, v)
+	kept := min(keptOpen, keptProviders/max(len(v.Providers()), 1))
+	s.recent = append([]*Version{v}, s.recent[:min(len(s.recent), kept-1)]...)
 	return v, nil
 }
 

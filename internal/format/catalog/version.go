@@ -20,7 +20,7 @@ type Version struct {
 	tree      treeHead
 	index     indexHead
 	charter   *mesh.Charter
-	providers []Provider
+	providers *providerList
 	directory holdings.Directory
 	// Every method that reads through these keeps the Version alive until it
 	// has copied what it needs, since they are unmapped once they are garbage.
@@ -60,7 +60,12 @@ func (v *Version) NextAuditor() mesh.AuditorID { return mesh.AuditorID(v.index.N
 
 // Providers returns all providers, retired ones too, indexed by ID. Callers
 // must not modify the slice.
-func (v *Version) Providers() []Provider { return v.providers }
+func (v *Version) Providers() []Provider {
+	if v.providers == nil {
+		return nil
+	}
+	return v.providers.all
+}
 
 // Totals counts the version's items, placements and bytes.
 func (v *Version) Totals() Totals { return v.index.Totals }

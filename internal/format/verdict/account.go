@@ -15,9 +15,6 @@ const (
 	CopiesSection SectionName = "copies" // Account.Copies
 )
 
-// PassedSection is such a section too, from rules 5 on. See Table.PassedEpochs.
-const PassedSection SectionName = "passed"
-
 // Account is what a verdict says of a provider beside its row.
 type Account struct {
 	// Held is what an unverified or disputed provider would have earned in this
@@ -53,22 +50,15 @@ func decodeNumber(value []byte) (uint64, error) {
 }
 
 // HeldShares returns every provider's held share, by ID.
-func (t *Table) HeldShares() ([]uint64, error) { return t.numbers(HeldSection) }
-
-// PassedEpochs returns, by provider ID, for how many epochs it has been seen to pass. A verified
-// pass adds one, and a verified failure takes one off. The count begins with rules 5.
-func (t *Table) PassedEpochs() ([]uint64, error) { return t.numbers(PassedSection) }
-
-// numbers is the inverse of NumberSection.
-func (t *Table) numbers(name SectionName) ([]uint64, error) {
-	numbers := make([]uint64, t.Section(Providers).Len())
-	for key, value := range t.Section(name).All() {
+func (t *Table) HeldShares() ([]uint64, error) {
+	numbers := make([]uint64, t.Commitment(Providers).Count)
+	for key, value := range t.Section(HeldSection).All() {
 		id, err := decodeProviderKey(key)
 		if err != nil {
 			return nil, err
 		}
 		if int(id) >= len(numbers) {
-			return nil, fmt.Errorf("%w verdict: section %q has a number for provider %d, which has no row", wire.ErrMalformed, name, id)
+			return nil, fmt.Errorf("%w verdict: section %q has a number for provider %d, which has no row", wire.ErrMalformed, HeldSection, id)
 		}
 		if numbers[id], err = decodeNumber(value); err != nil {
 			return nil, err

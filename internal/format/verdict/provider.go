@@ -1,6 +1,9 @@
 package verdict
 
 import (
+	"encoding/binary"
+	"math"
+
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -127,6 +130,7 @@ func (p *ProviderRow) Append(dst []byte) []byte {
 			flags |= 1 << bit
 		}
 	}
+	dst = w.Buf
 	for _, v := range [...]uint64{
 		flags, uint64(p.Standing), uint64(p.FailedEpochs), uint64(p.BarredUntil),
 		uint64(p.Score), p.Share, p.PassingBytes, uint64(p.Jobs),
@@ -135,9 +139,9 @@ func (p *ProviderRow) Append(dst []byte) []byte {
 		p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns,
 		uint64(p.FirstRun), uint64(p.Runs),
 	} {
-		w.Uint(v)
+		dst = binary.AppendUvarint(dst, v)
 	}
-	return w.Buf
+	return dst
 }
 
 // DecodeProviderRow is the inverse of ProviderRow.Encode.
@@ -147,17 +151,38 @@ func DecodeProviderRow(value []byte) (p ProviderRow, err error) {
 	p.ID = mesh.ProviderID(r.Uint32())
 	p.Name, p.URL, p.Payee = r.Text(mesh.MaxName), r.Text(mesh.MaxAddress), r.Text(mesh.MaxAddress)
 	r.Fixed(p.Key[:])
-	flags := r.UintUpTo(1<<4 - 1)
-	p.Stock, p.RunsJobs, p.Disputed, p.Unverified = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-	p.Contested = p.Disputed
-	p.Standing, p.FailedEpochs, p.BarredUntil = Standing(r.UintUpTo(standingsCount-1)), r.Uint32(), mesh.Epoch(r.Uint())
-	p.Score, p.Share, p.PassingBytes, p.Jobs = readUnits(r), r.UintUpTo(Whole), r.Uint(), r.Uint32()
-	p.Lost, p.Suspect, p.ShutOutBy = r.Uint32(), r.Uint32(), r.Uint32()
-	p.Reporters, p.Accusers, p.Challenges, p.Silences, p.BadData = r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()
-	p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns = r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	p.FirstRun, p.Runs = r.Uint32(), r.Uint32()
+	p.readNumbers(r)
 	if err := r.Close(); err != nil {
 		return ProviderRow{}, err
 	}
 	return p, nil
+}
+
+// DecodeNumbers is DecodeProviderRow, but leaves Name, URL, Payee and Key as they are. It allocates nothing.
+func (p *ProviderRow) DecodeNumbers(value []byte) error {
+	r := wire.NewReader("provider row", value)
+	r.Version(rowVersion)
+	p.ID = mesh.ProviderID(r.Uint32())
+	_, _, _, _ = r.Bytes(mesh.MaxName), r.Bytes(mesh.MaxAddress), r.Bytes(mesh.MaxAddress), r.Take(len(p.Key))
+	p.readNumbers(r)
+	return r.Close()
+}
+
+// readNumbers reads what follows the key.
+func (p *ProviderRow) readNumbers(r *wire.Reader) {
+	var n [22]uint64
+	r.Uints(n[:])
+	flags, standing, score, share := n[0], n[1], n[4], n[5]
+	counts := n[2] | n[7] | n[8] | n[9] | n[10] | n[11] | n[12] | n[20] | n[21] // those of 32 bits
+	if flags >= 1<<4 || standing >= standingsCount || score > Unit || share > Whole || counts > math.MaxUint32 {
+		r.Failf("a number is over its limit")
+	}
+	p.Stock, p.RunsJobs, p.Disputed, p.Unverified = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	p.Contested = p.Disputed
+	p.Standing, p.FailedEpochs, p.BarredUntil = Standing(standing), uint32(n[2]), mesh.Epoch(n[3])
+	p.Score, p.Share, p.PassingBytes, p.Jobs = uint32(score), share, n[6], uint32(n[7])
+	p.Lost, p.Suspect, p.ShutOutBy = uint32(n[8]), uint32(n[9]), uint32(n[10])
+	p.Reporters, p.Accusers, p.Challenges, p.Silences, p.BadData = uint32(n[11]), uint32(n[12]), n[13], n[14], n[15]
+	p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns = n[16], n[17], n[18], n[19]
+	p.FirstRun, p.Runs = uint32(n[20]), uint32(n[21])
 }

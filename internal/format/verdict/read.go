@@ -3,16 +3,25 @@ package verdict
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
+// usualProviderBytes covers a stored provider row, apart from its three strings.
+const usualProviderBytes = 96
+
 // ProviderSection returns the Providers section for rows in the order of their IDs.
 func ProviderSection(rows []ProviderRow) *merkle.Map {
+	size := 0
+	for i := range rows {
+		size += usualProviderBytes + len(rows[i].Name) + len(rows[i].URL) + len(rows[i].Payee)
+	}
 	var b merkle.Builder
-	b.Grow(len(rows), 160*len(rows))
+	b.Grow(len(rows), size)
 	var value []byte
 	for i := range rows {
 		value = rows[i].Append(value[:0])
@@ -21,28 +30,33 @@ func ProviderSection(rows []ProviderRow) *merkle.Map {
 	return b.Map()
 }
 
-// NameSection returns the Names section for rows, whose names are distinct.
-// If prev already has exactly those names, its section is reused, which saves
-// a sort and the hashing.
-func NameSection(rows []ProviderRow, prev *Table) *merkle.Map {
-	if old := prev.Section(Names); namesMatch(old, rows) {
+// NameSection returns what a Names section, which may be nil, becomes when some providers
+// join or change their names. It sorts only those. All names must be distinct in the end.
+func NameSection(old *merkle.Map, changed map[string]mesh.ProviderID) *merkle.Map {
+	if len(changed) == 0 {
 		return old
 	}
-	var b merkle.Builder
-	for i := range rows {
-		b.Add([]byte(rows[i].Name), ProviderKey(rows[i].ID))
-	}
-	return b.Map()
-}
-
-func namesMatch(names *merkle.Map, rows []ProviderRow) bool {
-	for name, key := range names.All() {
-		id, err := decodeProviderKey(key)
-		if err != nil || int(id) >= len(rows) || rows[id].ID != id || rows[id].Name != string(name) {
-			return false
+	outdated := make([]bool, old.Len())
+	for _, id := range changed {
+		if int(id) < len(outdated) {
+			outdated[id] = true
 		}
 	}
-	return names.Len() == len(rows)
+	var b merkle.Builder
+	b.Grow(old.Len()+len(changed), len(old.Bytes()))
+	waiting := slices.Sorted(maps.Keys(changed))
+	for name, key := range old.All() {
+		for ; len(waiting) > 0 && waiting[0] < string(name); waiting = waiting[1:] {
+			b.Add([]byte(waiting[0]), ProviderKey(changed[waiting[0]]))
+		}
+		if id, err := decodeProviderKey(key); err == nil && int(id) < len(outdated) && !outdated[id] {
+			b.Add(name, key)
+		}
+	}
+	for _, name := range waiting {
+		b.Add([]byte(name), ProviderKey(changed[name]))
+	}
+	return b.Map()
 }
 
 // AuditorSection returns the Auditors section for rows.
@@ -57,6 +71,20 @@ func AuditorSection(rows []AuditorRow) *merkle.Map {
 // ProviderRows decodes every provider's row. A row's index is its ID.
 func (t *Table) ProviderRows() ([]ProviderRow, error) {
 	return decodeAll(t.Section(Providers), DecodeProviderRow)
+}
+
+// ProvenFailures reports, by ID, whether each provider's row is ProvenFailed.
+func (t *Table) ProvenFailures() ([]bool, error) {
+	rows := t.Section(Providers)
+	failed := make([]bool, rows.Len())
+	for id := range failed {
+		var row ProviderRow
+		if err := row.DecodeNumbers(rows.At(id).Value); err != nil {
+			return nil, err
+		}
+		failed[id] = row.ProvenFailed()
+	}
+	return failed, nil
 }
 
 // AuditorRows decodes every auditor's row, in the order of their IDs.

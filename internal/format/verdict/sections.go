@@ -33,7 +33,7 @@ const (
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements, UnavailableSection, HeldSection, JobPaySection, CopiesSection, PassedSection, LargeLossSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection:
+	case Names, Placements, UnavailableSection, HeldSection, JobPaySection, CopiesSection, LargeLossSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection:
 		return 256
 	case Providers, Auditors:
 		return 1536
@@ -49,7 +49,9 @@ func (name SectionName) only(value []byte) *merkle.Map {
 }
 
 // ProviderKey returns the key of a provider's row.
-func ProviderKey(id mesh.ProviderID) []byte { return binary.BigEndian.AppendUint32(nil, uint32(id)) }
+func ProviderKey(id mesh.ProviderID) []byte {
+	return binary.BigEndian.AppendUint32(make([]byte, 0, 4), uint32(id))
+}
 
 // AuditorKey returns the key of an auditor's row.
 func AuditorKey(id mesh.AuditorID) []byte { return binary.BigEndian.AppendUint32(nil, uint32(id)) }

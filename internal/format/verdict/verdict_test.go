@@ -32,7 +32,7 @@ func providerRows(n int) []ProviderRow {
 
 func tableOf(rows []ProviderRow, prev *Table) *Table {
 	return NewTable(prev.Successor(mesh.Hash{1}, mesh.CatalogRef{}, mesh.Hash{}), map[SectionName]*merkle.Map{
-		Providers: ProviderSection(rows), Names: NameSection(rows, prev), Placements: nil,
+		Providers: ProviderSection(rows), Names: NameSection(prev.Section(Names), namesOf(rows)), Placements: nil,
 	})
 }
 
@@ -192,19 +192,41 @@ func TestTheLargestRowsAreWithinTheReadLimits(t *testing.T) {
 	}
 }
 
-func TestNamesAreReusedOnlyWhileTheyAreTheSame(t *testing.T) {
-	prev, rows := smallTable(), providerRows(20)
-	if NameSection(rows, prev) != prev.Section(Names) {
-		t.Error("unchanged names were hashed again")
+func namesOf(rows []ProviderRow) map[string]mesh.ProviderID {
+	names := map[string]mesh.ProviderID{}
+	for _, row := range rows {
+		names[row.Name] = row.ID
 	}
-	rows[3].Name, rows[4].Name = rows[4].Name, rows[3].Name
-	for _, rows := range [][]ProviderRow{rows, providerRows(21), providerRows(19)} {
-		table := tableOf(rows, prev)
-		for _, row := range rows {
-			if id, err := FindName(table, row.Name); err != nil || id == nil || *id != row.ID || table.Section(Names).Len() != len(rows) {
-				t.Fatalf("%s is found as %v, %v", row.Name, id, err)
+	return names
+}
+
+func TestNamesAreTheSameWhetherUpdatedOrBuiltAnew(t *testing.T) {
+	var names []string
+	var section *merkle.Map
+	r := rand.New(rand.NewPCG(1, 2))
+	for step := range 300 {
+		changed := map[string]mesh.ProviderID{}
+		before := slices.Clone(names)
+		for range r.IntN(4) {
+			fresh := fmt.Sprint(r.Uint64())
+			if i, j := r.IntN(len(names)+1), r.IntN(len(names)+1); max(i, j) == len(names) || step%3 == 0 {
+				names = append(names, fresh)
+			} else if names[i], names[j] = names[j], names[i]; step%3 == 1 {
+				names[i] = fresh
 			}
 		}
+		var anew merkle.Builder
+		for id, name := range names {
+			anew.Add([]byte(name), ProviderKey(mesh.ProviderID(id)))
+			if id >= len(before) || before[id] != name {
+				changed[name] = mesh.ProviderID(id)
+			}
+		}
+		next := NameSection(section, changed)
+		if next.Commitment() != anew.Map().Commitment() || len(changed) == 0 && next != section {
+			t.Fatalf("step %d: the names differ, or were hashed again for nothing", step)
+		}
+		section = next
 	}
 }
 

@@ -32,19 +32,26 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A seventh of the full catalog, with the same 58,000 runs.
-const calmScenario = `
+// itemsPerProvider is the proportion in a real catalog.
+const itemsPerProvider = 300
+
+// calmScenario makes up for a smaller catalog with fewer copies to a run, as far as the parameter's range allows.
+func calmScenario() string {
+	n := *providers
+	perRun := max(100, int(mesh.DefaultParams().PlacementsPerRun)**items/(itemsPerProvider*n))
+	return fmt.Sprintf(`
 auditors: 300
-providers: 40000
-items: 1620000
+providers: %d
+items: %d
 large_percent: 0.05
 epochs: 1
-epoch: 60s
+epoch: %v
 farms: 1
-params: {placements_per_run: 243}
-provider_groups: {shy: 2000, holed: 800, dead: 1200, flaky: 8000, giant: 1}
+params: {placements_per_run: %d, batch_providers: %d}
+provider_groups: {shy: %d, holed: %d, dead: %d, flaky: %d, giant: 1}
 largest: giant
-`
+`, n, *items, *length, perRun, n, n*5/100, n*2/100, n*3/100, n/5)
+}
 
 const badActs = `acts:
   - {do: drop, providers: shy}
@@ -64,13 +71,16 @@ var days = map[string]day.Day{
 }
 
 var (
-	dayName = flag.String("day", "bad", "calm, bad, or limits, on which liars take all the memory that they can")
-	dir     = flag.String("dir", "out/standin", "folder for the catalog, which later runs reuse, and for logs and profiles")
-	core    = flag.String("core", "0", "the auditor's core, which this process should not use")
-	port    = flag.Int("port", 10000, "lowest of the 1,000 ports to use")
-	epochs  = flag.Int("epochs", 3, "epochs to run")
-	profile = flag.String("profile", "", "profile the auditor: close, epoch or heap")
-	part    = flag.String("role", "", "for the processes that this one starts")
+	dayName   = flag.String("day", "bad", "calm, bad, or limits, on which liars take all the memory that they can")
+	dir       = flag.String("dir", "out/standin", "folder for the catalog, which later runs reuse, and for logs and profiles")
+	core      = flag.String("core", "0", "the auditor's core, which this process should not use")
+	port      = flag.Int("port", 10000, "lowest of the 1,000 ports to use")
+	epochs    = flag.Int("epochs", 3, "epochs to run")
+	profile   = flag.String("profile", "", "profile the auditor: close, epoch or heap")
+	providers = flag.Int("providers", 40_000, "providers in the catalog")
+	items     = flag.Int("items", 1_620_000, "items in the catalog, with three copies each")
+	length    = flag.Duration("epoch", time.Minute, "length of an epoch")
+	part      = flag.String("role", "", "for the processes that this one starts")
 )
 
 func main() {
@@ -129,7 +139,7 @@ func runDir() string { return filepath.Join(*dir, "run") }
 
 // found prepares the run's folder, with the catalog in the auditor's.
 func found(d day.Day) (*world.World, *catalog.Version, error) {
-	text := calmScenario
+	text := calmScenario()
 	if d.Bad {
 		text += badActs
 	}

@@ -116,6 +116,24 @@ func (r *Reader) Uint() uint64 {
 	return 0
 }
 
+// Uints fills dst with numbers. It is faster than calling Uint for each.
+func (r *Reader) Uints(dst []uint64) {
+	buf, pos := r.buf, r.pos
+	for i := range dst {
+		switch {
+		case pos < len(buf) && buf[pos] < 0x80:
+			dst[i], pos = uint64(buf[pos]), pos+1
+		case pos+1 < len(buf) && buf[pos+1] < 0x80 && buf[pos+1] != 0:
+			dst[i], pos = uint64(buf[pos]&0x7f)|uint64(buf[pos+1])<<7, pos+2
+		default:
+			r.pos = pos
+			dst[i] = r.Uint()
+			pos = r.pos
+		}
+	}
+	r.pos = pos
+}
+
 // UintUpTo reads a number that may not exceed limit.
 func (r *Reader) UintUpTo(limit uint64) uint64 {
 	v := r.Uint()
@@ -160,8 +178,14 @@ func (r *Reader) Fixed(dst []byte) { copy(dst, r.Take(len(dst))) }
 func (r *Reader) Bytes(limit int) []byte { return r.Take(r.Count(limit)) }
 
 // Text reads valid UTF-8 of at most limit bytes.
-func (r *Reader) Text(limit int) string {
+func (r *Reader) Text(limit int) string { return r.TextLike("", limit) }
+
+// TextLike is Text, but returns likely itself if it reads that, and then allocates nothing.
+func (r *Reader) TextLike(likely string, limit int) string {
 	b := r.Bytes(limit)
+	if string(b) == likely {
+		return likely
+	}
 	if !utf8.Valid(b) {
 		r.Failf("text is not UTF-8")
 		return ""

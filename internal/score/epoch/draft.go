@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -24,6 +25,9 @@ type Draft struct {
 	plan  *challenge.Plan // under the epoch's terms, which is nearly always the usual one
 	state *docket.State   // of prev
 
+	adoptedBefore *catalog.Version // by prev
+	expected      atomic.Pointer[Adoption]
+
 	mu     sync.Mutex
 	counts *tally.Draft
 	tags   *docket.Tags
@@ -31,9 +35,12 @@ type Draft struct {
 }
 
 // NewDraft returns an empty draft of the verdict after prev, whose epoch has the given terms.
-func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version) (d *Draft, err error) {
+func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version, catalogs Catalogs) (d *Draft, err error) {
 	d = &Draft{prev: prev, early: make([][mesh.MaxSlots]*batch.Batch, len(terms.Charter().Roster))}
 	if d.plan, err = challenge.NewPlan(terms, prev.Epoch+1); err != nil {
+		return nil, err
+	}
+	if d.adoptedBefore, err = VersionAt(catalogs, prev.After.Catalog); err != nil {
 		return nil, err
 	}
 	if d.state, err = docket.Load(prev); err != nil {

@@ -22,9 +22,10 @@ type Epoch struct {
 	Charter *mesh.Charter
 	Batches []*batch.Batch // those that name a readable version, by author and slot
 
-	Terms  *catalog.Version           // in force
-	Plans  map[uint64]*challenge.Plan // by version: those that batches name, and those that Plan has given
-	Newest *challenge.Plan            // under the newest version adopted, by this verdict too
+	Terms         *catalog.Version           // in force
+	Plans         map[uint64]*challenge.Plan // by version: those that batches name, and those that Plan has given
+	AdoptedBefore *catalog.Version           // by the last verdict
+	Adoption
 }
 
 // Open returns the epoch of an input. The caller must Close it.
@@ -45,7 +46,7 @@ func Open(in Input) (*Epoch, error) {
 		return nil, err
 	}
 	e.Charter = e.Terms.Charter()
-	if e.Newest, err = e.Plan(e.Header.After.Catalog); err != nil {
+	if err := e.setAdoption(); err != nil {
 		return nil, err
 	}
 	for _, b := range in.Set.Batches {

@@ -2,10 +2,7 @@ package epoch
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 )
 
 // Finding is what the catalog and the rechecks say about one provider.
@@ -54,21 +51,4 @@ func (e *Epoch) AuditorRows(settled *docket.Findings) ([]verdict.AuditorRow, err
 		rows[seat] = row
 	}
 	return rows, nil
-}
-
-// CopiesSection returns the section that counts each provider's placements, which is the
-// last verdict's unless this one adopts a change.
-func (e *Epoch) CopiesSection() (*merkle.Map, error) {
-	if last := e.Prev.Section(verdict.CopiesSection); last != nil && e.Prev.After.Catalog == e.Header.After.Catalog {
-		return last, nil
-	}
-	copies := make([]uint64, e.Newest.Providers())
-	for p := range copies {
-		held, err := e.Newest.Catalog.Holdings(mesh.ProviderID(p), catalog.Eventually)
-		if err != nil {
-			return nil, err
-		}
-		copies[p] = held.Placements
-	}
-	return verdict.NumberSection(copies), nil
 }

@@ -32,10 +32,18 @@ func (a *attendance) Made() uint64 { return a.made }
 
 // attend enters the slots that a testimony missed. Only a provider with a run that
 // missed too many can have missed too many in all, so it looks at no others.
-func (s *Hearing) attend(t *testimony) {
-	made, p := s.Layout.Total()*s.Slots, 0
+// It returns the auditor's Work.
+func (s *Hearing) attend(t *testimony) (work int) {
+	work = s.Layout.Total() * s.Slots
+	made, p, reportedLast := work, 0, t.next == s.Slots
 	for tile := range s.tiles {
+		if reportedLast && t.missed.nonzero(tile)|t.excused.at(tile) == 0 {
+			continue // Each run passed in every slot, or failed.
+		}
 		runs := s.Layout.runsIn(tile)
+		_, whole := t.passes.compare(tile, s.Slots-1)
+		partial := runs &^ whole &^ t.failed(tile)
+		work -= s.Slots*bits.OnesCount64(partial) - t.passes.sum(tile, partial)
 		made -= t.missedIn(tile, runs, s.Slots)
 		for short := runs & t.missedOver(tile, s.Slots/missedLine, s.Slots); short != 0; short &= short - 1 {
 			run := tile*tileRuns + bits.TrailingZeros64(short)
@@ -52,6 +60,7 @@ func (s *Hearing) attend(t *testimony) {
 		}
 	}
 	s.auditors, s.made = s.auditors+1, s.made+uint64(made)
+	return work
 }
 
 // missedIn adds up the slots that some of a tile's runs missed, in an epoch of so many.

@@ -89,22 +89,17 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 // SilentOnReturn counts the providers that were silent to a seat while it was away,
 // among those that counts accepts.
 func (s *Hearing) SilentOnReturn(seat int, counts []bool) (providers int) {
-	p, t := 0, s.testimonies[seat]
-	if !s.Returned(seat) {
+	silent := s.testimonies[seat].silent
+	if silent == nil || !s.Returned(seat) {
 		return 0
 	}
-	for tile, word := range t.silent {
-		for run := range (batch.Word{Index: tile, Bits: word}).All() {
-			if run < s.Layout[p] {
-				continue // Its provider has been counted.
+	for p, counted := range counts[:s.Layout.Providers()] {
+		if first, end := s.Layout[p], s.Layout[p+1]; counted {
+			var found uint64
+			for run := uint(first); run < uint(end); run++ {
+				found |= silent[run/tileRuns] >> (run % tileRuns) & 1
 			}
-			for run >= s.Layout[p+1] {
-				p++
-			}
-			if counts[p] {
-				providers++
-			}
-			p++
+			providers += int(found)
 		}
 	}
 	return providers

@@ -78,6 +78,14 @@ func (c counter) compare(tile, n int) (equal, above uint64) {
 	return equal, above
 }
 
+// nonzero returns the runs of a tile whose number is not 0.
+func (c counter) nonzero(tile int) (runs uint64) {
+	for _, p := range c {
+		runs |= p[tile]
+	}
+	return runs
+}
+
 // sum adds up the numbers of some of a tile's runs.
 func (c counter) sum(tile int, runs uint64) (total int) {
 	for k, p := range c {

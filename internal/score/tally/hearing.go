@@ -124,23 +124,33 @@ func (s *Hearing) enter(seat int, t *testimony) {
 	if t.reports == 0 {
 		return
 	}
-	work := 0
-	for tile := range s.tiles {
-		runs, failed := s.Layout.runsIn(tile), t.failed(tile)
-		usual, _ := t.passes.compare(tile, t.usual)
-		s.unusual[tile] |= runs&^usual | failed
-
-		_, whole := t.passes.compare(tile, s.Slots-1)
-		whole |= failed
-		work += s.Slots*bits.OnesCount64(whole) + t.passes.sum(tile, ^whole)
-
-		for run := range (batch.Word{Index: tile, Bits: t.badData.at(tile)}).All() {
-			s.columns[run].badData++
-		}
-		for run := range (batch.Word{Index: tile, Bits: t.inContest.at(tile)}).All() {
-			s.columns[run].inContest++
+	s.markUnusual(t)
+	for tile, runs := range t.badData {
+		for ; runs != 0; runs &= runs - 1 {
+			s.columns[tile*tileRuns+bits.TrailingZeros64(runs)].badData++
 		}
 	}
-	s.testimonies[seat], s.work[seat] = t, uint64(work)
-	s.attend(t)
+	for tile, runs := range t.inContest {
+		for ; runs != 0; runs &= runs - 1 {
+			s.columns[tile*tileRuns+bits.TrailingZeros64(runs)].inContest++
+		}
+	}
+	s.testimonies[seat], s.work[seat] = t, uint64(s.attend(t))
+}
+
+// markUnusual adds the runs that failed in t, or whose passes are not its usual number.
+func (s *Hearing) markUnusual(t *testimony) {
+	unusual := s.unusual
+	for k := range max(len(t.passes), bits.Len(uint(t.usual))) {
+		usual, passes := -uint64(t.usual>>k&1), plane(nil)
+		if k < len(t.passes) {
+			passes = t.passes[k]
+		}
+		for tile := range unusual {
+			unusual[tile] |= passes.at(tile) ^ usual
+		}
+	}
+	for tile := range t.closed {
+		unusual[tile] |= t.failed(tile)
+	}
 }

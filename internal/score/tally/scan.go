@@ -17,40 +17,60 @@ type tile [tileRuns]uint8
 
 func placeOf(run int) uint { return uint(run%8*8+run/8%8) % tileRuns }
 
-// blockTiles is how many tiles are unpacked together: a cache line of each plane.
-const blockTiles = 8
+// blockTiles is how many tiles are unpacked together. Fewer would wait for memory at each plane, and more overflow the cache.
+const blockTiles = 16
 
-// unpack fills in the cells of one tile, from the runs' passes and from which of them failed.
-func unpack(cells *tile, index int, passes counter, failed uint64) {
-	var w [8]uint64 // first bit k of every cell, and in the end eight cells each
+// cellBits is one seat's cells for a block of tiles, sliced: [k][i] has bit k of each cell of tile i.
+type cellBits [8][blockTiles]uint64
+
+// load takes the block that begins at a tile, from the runs' passes and from which of them failed.
+// It goes plane by plane, so that the processor can fetch them all at once.
+func (w *cellBits) load(first int, passes counter, failed, excused plane) {
+	*w = cellBits{}
 	for k, p := range passes {
 		if k < failedBit {
-			w[k] = p[index]
+			copy(w[k][:], p[first:])
 			continue
 		}
-		for k := range failedBit { // More passes than a cell holds are as many as it does.
-			w[k] |= p[index]
+		for i, runs := range p.block(first) { // More passes than a cell holds are as many as it does.
+			for k := range failedBit {
+				w[k][i] |= runs
+			}
 		}
 	}
-	w[failedBit] = failed
+	copy(w[failedBit][:], failed.block(first))
+	for i, runs := range excused.block(first) {
+		w[failedBit][i] &^= runs
+	}
+}
 
-	// Three rounds of swaps transpose the 8 by 8 bits at each byte of the words.
-	swap := func(a, b, shift, mask uint64) (uint64, uint64) {
-		moved := (a>>shift ^ b) & mask
-		return a ^ moved<<shift, b ^ moved
-	}
+func (p plane) block(first int) plane { return p[min(first, len(p)):min(first+blockTiles, len(p))] }
+
+// unpack fills in the cells of tile i. Three rounds of swaps transpose the 8 by 8 bits at each byte of its words.
+func (w *cellBits) unpack(cells *tile, i int) {
 	const ones, twos, fours = 0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f
-	for i := 0; i < len(w); i += 4 {
-		a, b := swap(w[i], w[i+1], 1, ones)
-		c, d := swap(w[i+2], w[i+3], 1, ones)
-		w[i], w[i+2] = swap(a, c, 2, twos)
-		w[i+1], w[i+3] = swap(b, d, 2, twos)
+	a, b := swapBits(w[0][i], w[1][i], 1, ones)
+	c, d := swapBits(w[2][i], w[3][i], 1, ones)
+	e, f := swapBits(w[4][i], w[5][i], 1, ones)
+	g, h := swapBits(w[6][i], w[7][i], 1, ones)
+	a, c = swapBits(a, c, 2, twos)
+	b, d = swapBits(b, d, 2, twos)
+	e, g = swapBits(e, g, 2, twos)
+	f, h = swapBits(f, h, 2, twos)
+	store := func(at int, low, high uint64) {
+		low, high = swapBits(low, high, 4, fours)
+		binary.LittleEndian.PutUint64(cells[at:], low)
+		binary.LittleEndian.PutUint64(cells[at+32:], high)
 	}
-	for i := range 4 {
-		low, high := swap(w[i], w[i+4], 4, fours)
-		binary.LittleEndian.PutUint64(cells[8*i:], low)
-		binary.LittleEndian.PutUint64(cells[8*i+32:], high)
-	}
+	store(0, a, e)
+	store(8, b, f)
+	store(16, c, g)
+	store(24, d, h)
+}
+
+func swapBits(a, b, shift, mask uint64) (uint64, uint64) {
+	moved := (a>>shift ^ b) & mask
+	return a ^ moved<<shift, b ^ moved
 }
 
 // A Scanner reads some seats' cells from a hearing, provider by provider, and holds
@@ -63,6 +83,8 @@ type Scanner struct {
 	marks     []Mark
 	unpacked  int // the index of block
 	cellMarks [256]Mark
+	ranked    []Mark     // the distinct cellMarks, rising
+	ranks     [256]uint8 // by cell: the place of its mark in ranked
 
 	quiet map[int]summary // of a provider with no unusual run, by its number of runs
 	summarizer
@@ -84,6 +106,7 @@ func (s *Hearing) Scan(keep func(seat int) bool) *Scanner {
 		passes, failures := min(cell&batch.MaxPasses, s.maxPasses), cell>>failedBit
 		c.cellMarks[cell] = Tally{int64(passes + failures), int64(failures)}.Mark()
 	}
+	c.rankCells()
 	return c
 }
 
@@ -91,24 +114,30 @@ func (s *Hearing) Scan(keep func(seat int) bool) *Scanner {
 func (c *Scanner) Read(first, count int) []Mark {
 	clear(c.marks)
 	for run := first; run < first+count; run++ {
-		if block := run / tileRuns / blockTiles; block != c.unpacked {
-			c.unpack(block)
-		}
-		addCells(c.marks, c.block[run/tileRuns%blockTiles], &c.cellMarks, placeOf(run))
+		addCells(c.marks, c.tilesOf(run), &c.cellMarks, placeOf(run))
 	}
 	return c.marks
 }
 
+// tilesOf returns each seat's tile that has a run.
+func (c *Scanner) tilesOf(run int) []tile {
+	if block := run / tileRuns / blockTiles; block != c.unpacked {
+		c.unpack(block)
+	}
+	return c.block[run/tileRuns%blockTiles]
+}
+
 func (c *Scanner) unpack(block int) {
 	c.unpacked = block
+	var sliced cellBits
 	for place, seat := range c.chosen {
+		if t := c.testimonies[seat]; c.planned {
+			sliced.load(block*blockTiles, t.planned.slot, t.planned.failed, nil)
+		} else {
+			sliced.load(block*blockTiles, t.passes, t.closed, t.excused)
+		}
 		for i := range min(blockTiles, c.tiles-block*blockTiles) {
-			t, cells, index := c.testimonies[seat], &c.block[i][place], block*blockTiles+i
-			if c.planned {
-				unpack(cells, index, t.planned.slot, t.planned.failed.at(index))
-			} else {
-				unpack(cells, index, t.passes, t.failed(index))
-			}
+			sliced.unpack(&c.block[i][place], i)
 		}
 	}
 }
@@ -133,7 +162,8 @@ func (c *Scanner) Seated() []int { return c.chosen }
 // Accusers returns a bit for each seat that met a failure at the provider last counted.
 func (c *Scanner) Accusers() []uint64 { return c.accusers }
 
-// Marks returns what each seat saw of the provider last counted, if that has any accuser.
+// Marks returns what each seat saw of the provider last counted, if that has any accuser
+// and several runs. With one run, each accuser met exactly one failure.
 func (c *Scanner) Marks() []Mark { return c.marks }
 
 // Count fills in what the row says about this epoch's observations. It needs all the seats.
@@ -145,10 +175,13 @@ func (c *Scanner) Count(row *verdict.ProviderRow, p mesh.ProviderID) Surplus {
 		badData, inContest = badData+uint64(c.columns[run].badData), inContest+uint64(c.columns[run].inContest)
 	}
 	sum, known := c.quiet[runs]
-	if unusual != 0 || !known {
-		sum = c.summarize(c.Read(first, runs), mesh.Faulty(c.Seats), int64(c.Slots*runs))
-	} else {
+	switch {
+	case unusual == 0 && known:
 		clear(c.accusers)
+	case runs == 1:
+		sum = c.summarizeRun(first)
+	default:
+		sum = c.summarize(c.Read(first, runs), mesh.Faulty(c.Seats), int64(c.Slots*runs))
 	}
 	if unusual == 0 && !known {
 		c.quiet[runs] = sum

@@ -87,7 +87,10 @@ func (c *Conduct) Add(row *verdict.ProviderRow, lastBand int, marks []tally.Mark
 	for i, seats := range accusers {
 		for ; seats != 0; seats &= seats - 1 {
 			seat := 64*i + bits.TrailingZeros64(seats)
-			count := uint64(marks[seat].Failures() * perRun >> 16)
+			count := uint64(perRun >> 16)
+			if runs > 1 {
+				count = uint64(marks[seat].Failures() * perRun >> 16)
+			}
 			accused[seat]++
 			countsBefore[seat] += count
 			countsNow[seat] += count

@@ -63,7 +63,7 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 	e.Header.Plan, e.Header.Unallocated = e.usual.Catalog.Ref().Seq, rows.Unallocated
 	sections := settled.State.Sections()
 	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
-	sections[verdict.Names] = verdict.NameSection(rows.Providers, e.Prev)
+	sections[verdict.Names] = e.Names
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
 	sections[verdict.ReleasedLosses] = losses.released
 	sections[verdict.JobPaySection] = rows.JobPays.Section()
@@ -82,9 +82,7 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 		rows.Coverage.AddTo(sections)
 		sections[verdict.AwaySection] = awaySection(hearing, e.Charter.Roster)
 		sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
-		if sections[verdict.CopiesSection], err = e.CopiesSection(); err != nil {
-			return nil, err
-		}
+		sections[verdict.CopiesSection] = e.Copies
 	}
 	return verdict.NewTable(e.Header, sections), nil
 }

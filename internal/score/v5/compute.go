@@ -68,17 +68,17 @@ func (e *scoring) sections(rows *epoch.Rows, settled *docket.Findings) (map[verd
 		return nil, err
 	}
 	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
-	sections[verdict.Names] = verdict.NameSection(rows.Providers, e.Prev)
+	sections[verdict.Names] = e.Names
+	sections[verdict.CopiesSection] = e.Copies
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
 	sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
 	sections[verdict.JobPaySection] = rows.JobPays.Section()
 	rows.Coverage.AddTo(sections)
 
-	var errTotals, errCopies, errPassed error
+	var errTotals, errPassed error
 	sections[verdict.TotalsSection], errTotals = e.totals(rows, settled)
-	sections[verdict.CopiesSection], errCopies = e.CopiesSection()
 	sections[verdict.PassedSection], errPassed = passedSection(e.Prev, rows.Providers)
-	return sections, cmp.Or(errTotals, errCopies, errPassed)
+	return sections, cmp.Or(errTotals, errPassed)
 }
 
 func (e *scoring) totals(rows *epoch.Rows, settled *docket.Findings) (*merkle.Map, error) {
@@ -112,5 +112,5 @@ func passedSection(prev *verdict.Table, rows []verdict.ProviderRow) (*merkle.Map
 			passed[p]--
 		}
 	}
-	return verdict.NumberSection(passed), nil
+	return verdict.PassedEpochsSection(passed), nil
 }

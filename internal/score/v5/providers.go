@@ -13,19 +13,15 @@ import (
 // providerRows returns the last verdict's rows, brought up to date with the newest catalog and
 // the docket, and what else those say about each provider. AuditedLost is auditedLosses.bytes.
 func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) ([]verdict.ProviderRow, []epoch.Finding, error) {
-	rows, err := e.Prev.ProviderRows()
-	if err != nil {
-		return nil, nil, err
-	}
-	adoptedBefore, err := epoch.VersionAt(e.Catalogs, e.Prev.After.Catalog)
-	if err != nil {
-		return nil, nil, err
-	}
-	providers := e.Newest.Catalog.Providers()
-	rows = append(rows, make([]verdict.ProviderRow, len(providers)-len(rows))...) // IDs are never taken back.
-	findings := make([]epoch.Finding, len(providers))
+	providers, last := e.Newest.Catalog.Providers(), e.Prev.Section(verdict.Providers)
+	rows, findings := make([]verdict.ProviderRow, len(providers)), make([]epoch.Finding, len(providers))
 	for i := range providers {
 		p, row, found := &providers[i], &rows[i], &settled.Providers[i]
+		if i < last.Len() {
+			if err := row.DecodeNumbers(last.At(i).Value); err != nil {
+				return nil, nil, err
+			}
+		}
 		row.ID, row.Name, row.URL, row.Payee, row.Key = p.ID, p.Name, p.URL, p.Payee, p.Key
 		row.Stock, row.RunsJobs = p.Kind == catalog.Stock, p.RunsJobs
 		row.Jobs, row.BarredUntil = found.Jobs, found.OutUntil
@@ -33,7 +29,7 @@ func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) (
 
 		due, errDue := owed(e.Newest, settled.State.Postponed, p.ID)
 		audited, errAudited := owed(e.usual, settled.State.Postponed, p.ID)
-		emptied, errEmptied := e.emptied(adoptedBefore, p.ID)
+		emptied, errEmptied := e.emptied(p.ID)
 		if err := cmp.Or(errDue, errAudited, errEmptied); err != nil {
 			return nil, nil, err
 		}
@@ -57,13 +53,13 @@ func less(from, amount uint64) uint64 { return from - min(amount, from) }
 
 // emptied reports whether nothing is due from p, both now and in the version that the last
 // verdict adopted. So a release excuses no read that came before its adoption.
-func (e *scoring) emptied(adoptedBefore *catalog.Version, p mesh.ProviderID) (bool, error) {
+func (e *scoring) emptied(p mesh.ProviderID) (bool, error) {
 	if e.Newest.RunsOf(p) > 0 {
 		return false, nil
 	}
-	if int(p) >= len(adoptedBefore.Providers()) {
+	if int(p) >= len(e.AdoptedBefore.Providers()) {
 		return true, nil
 	}
-	held, err := adoptedBefore.Holdings(p, e.Header.Epoch)
+	held, err := e.AdoptedBefore.Holdings(p, e.Header.Epoch)
 	return held.Placements == 0, err
 }

@@ -42,8 +42,8 @@ type reach struct {
 	reached, expected providerSet
 	witnessed         bool // a whole quorum reached some provider
 
-	mayBeLate []bool // by provider
-	returned  []bool // by seat: it was away, and asked at least half of the runs
+	mayBeLate []bool   // by provider
+	returned  []uint64 // a bit for each seat that was away, and asked at least half of the runs
 
 	accused []int // by seat: of the providers that were reached
 
@@ -68,10 +68,12 @@ func newReach(s *tally.Hearing, rows *epoch.Rows) *reach {
 	last := rows.Providers
 	c, providers := &reach{hearing: s, accused: make([]int, s.Seats)}, s.Layout.Providers()
 	c.reached.has, c.expected.has = make([]bool, providers), make([]bool, providers)
-	c.mayBeLate, c.returned = make([]bool, providers), make([]bool, s.Seats)
+	c.mayBeLate, c.returned = make([]bool, providers), make([]uint64, (s.Seats+63)/64)
 	c.vouched = make([]bool, len(last)) // which also has the providers that this verdict adds
 	for seat := range s.Seats {
-		c.returned[seat] = s.SilentRuns(seat) > 0 && s.Returned(seat) && s.AskedHalf(seat)
+		if s.SilentRuns(seat) > 0 && s.Returned(seat) && s.AskedHalf(seat) {
+			c.returned[seat/64] |= 1 << (seat % 64)
+		}
 	}
 	for p := range min(len(last), providers) {
 		if s.Layout[p+1] > s.Layout[p] && !last[p].ProvenFailed() {
@@ -153,9 +155,11 @@ func (c *reach) addFailure(p int, row *verdict.ProviderRow, provers []uint64) {
 // spareLate removes from p's accusers the auditors that came back from an outage before
 // p did, since their failures do not show that p is at fault.
 func (c *reach) spareLate(p int, accusers []uint64) {
-	for seat, returned := range c.returned {
-		if returned && c.mayBeLate[p] && c.hearing.MostlySilentAway(seat, p) {
-			accusers[seat/64] &^= 1 << (seat % 64)
+	for i, seats := range c.returned {
+		for seats &= accusers[i]; seats != 0 && c.mayBeLate[p]; seats &= seats - 1 {
+			if bit := bits.TrailingZeros64(seats); c.hearing.MostlySilentAway(64*i+bit, p) {
+				accusers[i] &^= 1 << bit
+			}
 		}
 	}
 }

@@ -1,0 +1,101 @@
+package epoch
+
+import (
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+)
+
+// An Adoption is the part of a verdict that depends only on the catalog version that it adopts.
+// A Draft can work it out before cutoff.
+type Adoption struct {
+	Newest        *challenge.Plan // under the newest version adopted, by this verdict too
+	Names, Copies *merkle.Map     // the sections verdict.Names and verdict.CopiesSection
+}
+
+// adopt returns the adoption of a plan's version by the verdict after prev, which adopted the version before.
+func adopt(prev *verdict.Table, before *catalog.Version, plan *challenge.Plan) (a Adoption, err error) {
+	a = Adoption{Newest: plan, Names: prev.Section(verdict.Names), Copies: prev.Section(verdict.CopiesSection)}
+	unchanged := plan.Catalog.Ref() == before.Ref()
+	if !unchanged || a.Names == nil {
+		named := before.Providers()
+		named = named[:min(len(named), a.Names.Len())] // The origin names nobody.
+		a.Names = verdict.NameSection(a.Names, newNames(named, plan.Catalog.Providers()))
+	}
+	if !unchanged || a.Copies == nil {
+		a.Copies, err = copiesSection(plan.Catalog)
+	}
+	return a, err
+}
+
+func newNames(before, after []catalog.Provider) map[string]mesh.ProviderID {
+	changed := map[string]mesh.ProviderID{}
+	for i := range after {
+		if i >= len(before) || before[i].Name != after[i].Name {
+			changed[after[i].Name] = after[i].ID
+		}
+	}
+	return changed
+}
+
+func copiesSection(version challenge.Catalog) (*merkle.Map, error) {
+	copies := make([]uint64, len(version.Providers()))
+	for p := range copies {
+		held, err := version.Holdings(mesh.ProviderID(p), catalog.Eventually)
+		if err != nil {
+			return nil, err
+		}
+		copies[p] = held.Placements
+	}
+	return verdict.NumberSection(copies), nil
+}
+
+// Expect prepares for the verdict to adopt a version, in place of the one expected so far.
+// An error is left for Compute to meet again.
+func (d *Draft) Expect(version *catalog.Version) {
+	if version.Ref().Seq <= d.adoptedBefore.Ref().Seq || version.NotBefore() > d.plan.Epoch+2 {
+		version = d.adoptedBefore
+	}
+	if d.expects(version.Ref()) != nil {
+		return
+	}
+	plan := d.plan
+	if version.Ref() != plan.Catalog.Ref() {
+		var err error
+		if plan, err = challenge.NewPlan(version, d.plan.Epoch); err != nil {
+			return
+		}
+	}
+	if a, err := adopt(d.prev, d.adoptedBefore, plan); err == nil {
+		d.expected.Store(&a)
+	}
+}
+
+// expects returns the adoption of a version if d, which may be nil, has prepared it.
+func (d *Draft) expects(ref mesh.CatalogRef) *Adoption {
+	if d != nil {
+		if a := d.expected.Load(); a != nil && a.Newest.Catalog.Ref() == ref {
+			return a
+		}
+	}
+	return nil
+}
+
+// setAdoption sets e.Adoption and e.AdoptedBefore.
+func (e *Epoch) setAdoption() (err error) {
+	if e.AdoptedBefore, err = VersionAt(e.Catalogs, e.Prev.After.Catalog); err != nil {
+		return err
+	}
+	ref := e.Header.After.Catalog
+	if a := e.Draft.expects(ref); a != nil {
+		e.Adoption, e.Plans[ref.Seq] = *a, a.Newest
+		return nil
+	}
+	plan, err := e.Plan(ref)
+	if err == nil {
+		e.Adoption, err = adopt(e.Prev, e.AdoptedBefore, plan)
+	}
+	return err
+}
