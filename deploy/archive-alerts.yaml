@@ -47,6 +47,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Repairs fail, or do not reach the auditors. The log says why.
+      - alert: RequestsUnanswered
+        expr: auditmesh_archive_requests_failing == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Providers cannot join, move or leave. The service's log says why; check that the reception runs.
       - alert: RepairStuck
         expr: auditmesh_archive_items_to_repair > auditmesh_archive_items_unplaced and changes(auditmesh_archive_items_to_repair[1h]) == 0
         for: 1h

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -12,6 +13,8 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 )
 
 // checkDialable refuses an address to listen on, given where others need one to dial.
@@ -37,12 +40,15 @@ func checkDialableURL(text string) error {
 	return checkDialable(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")))
 }
 
-// checkProviderURL refuses an address at which auditors could not read. They use only IPv4.
-func checkProviderURL(text string) error {
-	if ip, ok := literalHost(text); ok && !ip.Unmap().Is4() && !ip.IsUnspecified() {
+// CheckProviderURL refuses an address at which auditors could not read from a provider. They use only IPv4.
+func CheckProviderURL(p catalog.Provider) error {
+	if len(relayed.Relays(p.URL)) > 0 && p.Kind != catalog.Daemon {
+		return errors.New("only a provider daemon can be reached through relays")
+	}
+	if ip, ok := literalHost(p.URL); ok && !ip.Unmap().Is4() && !ip.IsUnspecified() {
 		return fmt.Errorf("%s is an IPv6 address, and a provider must be reachable over IPv4; give an IPv4 address, or a name that has one", ip)
 	}
-	return checkDialableURL(text)
+	return cmp.Or(relayed.CheckOwner(p.URL, p.Key), checkDialableURL(p.URL))
 }
 
 func literalHost(text string) (netip.Addr, bool) {
@@ -54,8 +60,10 @@ func literalHost(text string) (netip.Addr, bool) {
 	return ip, err == nil
 }
 
-// IsPrivateURL reports whether a URL plainly leads to a machine that the Internet cannot reach. It looks up no name.
-func IsPrivateURL(text string) bool {
+// IsPrivateURL reports whether a URL plainly names a machine that the Internet cannot reach. It looks up no name.
+func IsPrivateURL(text string) bool { return slices.ContainsFunc(relayed.Ways(text), isPrivate) }
+
+func isPrivate(text string) bool {
 	if ip, ok := literalHost(text); ok {
 		return !fetch.Permitted(ip, nil)
 	}
@@ -70,8 +78,13 @@ func IsPrivateURL(text string) bool {
 
 func hostOf(u *url.URL) string { return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".") }
 
-// addressOf gives the same text for all spellings of one provider's URL.
-func addressOf(text string) string {
+// AddressOf gives the same text for all URLs that plainly lead to one server.
+func AddressOf(text string) string {
+	if a, err := relayed.Parse(text); err == nil && a.Direct == "" {
+		return relayed.Home(text)
+	} else if err == nil {
+		text = "http://" + a.Direct
+	}
 	u, err := url.Parse(text)
 	if err != nil {
 		return text

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -58,6 +59,9 @@ func (a *Archive) editMembers(edit func(*members) error) error {
 	}
 	if m.nextKey != nil {
 		if d.Items, err = a.keyNote(m.nextKey); err != nil {
+			return err
+		}
+		if err := settings.Rekey(&d, a.Version, a.Secret, m.nextKey); err != nil {
 			return err
 		}
 	}
@@ -140,7 +144,7 @@ func (m *members) checkAddresses() error {
 		if p.Retired {
 			continue
 		}
-		address := addressOf(p.URL)
+		address := AddressOf(p.URL)
 		if other, taken := users[address]; taken && (m.arrives(p) || m.arrives(other)) {
 			return fmt.Errorf("providers %q and %q would both be at %s, and each needs an address of its own", other.Name, p.Name, p.URL)
 		}
@@ -235,7 +239,7 @@ func (a *Archive) EditProvider(name string, edit func(*catalog.Provider)) error 
 		}
 		edit(&p)
 		if m.arrives(p) && !p.Retired {
-			if err := cmp.Or(p.Check(), checkProviderURL(p.URL)); err != nil {
+			if err := cmp.Or(p.Check(), CheckProviderURL(p)); err != nil {
 				return err
 			}
 		}

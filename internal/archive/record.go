@@ -79,7 +79,8 @@ func (r Record) Check() error {
 	case RoleAuditor:
 		return cmp.Or(r.Auditor(0).Check(), checkDialable(r.Peer), checkDialableURL(r.URL), r.Keys.Check())
 	case RoleProvider:
-		return cmp.Or(r.applyTo(catalog.Provider{}).Check(), checkProviderURL(r.URL))
+		p := r.applyTo(catalog.Provider{})
+		return cmp.Or(p.Check(), CheckProviderURL(p))
 	case RoleArchive, RoleClient:
 		return mesh.CheckName(r.Name)
 	}

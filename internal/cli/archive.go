@@ -47,6 +47,7 @@ it, and it takes force two epochs later.`,
 	}{
 		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
+		{"Providers that join by themselves:", []*cobra.Command{f.policyCommand(), f.inviteCommand(), f.invitationsCommand(), f.revokeCommand(), f.requestsCommand(), f.approveCommand()}},
 		{"Items:", []*cobra.Command{
 			f.importCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
 			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(),

@@ -34,6 +34,9 @@ type verdictWatch struct {
 	failed time.Time      // when it last got none
 	warned bool
 
+	away     health.Away
+	awayFrom mesh.CatalogRef
+
 	bulletin *client.Bulletin // the newest so far
 	outages  health.Outages
 }
@@ -111,7 +114,14 @@ func (w *verdictWatch) by(v *client.Verdict) (_ *health.Health, err error) {
 		}
 		w.last = fresh
 	}
+	if newest := w.archive.Version; newest.Ref() != w.awayFrom {
+		// This fails if another command has just replaced the version. The last absences then stand.
+		if away, err := health.ReadAway(newest, w.archive.Genesis.Schedule); err == nil {
+			w.away, w.awayFrom = away, newest.Ref()
+		}
+	}
 	h := *w.last
+	h.Away = w.away
 	h.Thin, h.Late = v.Thin, v.Overdue() || v.Unconfirmed != nil
 	h.News = w.news(v, &h)
 	h.Postponed, err = place.WithUnadopted(w.archive, h.Postponed, h.Epoch, v.CatalogVersion())

@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
@@ -27,9 +28,11 @@ func newProviderCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "provider",
 		Short: "Serve items and run jobs for an archive",
-		Example: `  auditmesh provider serve --dir /srv/items --key provider.key --genesis genesis.json
+		Example: `  auditmesh provider join am1_... --dir /srv/items --capacity 2TB
+  auditmesh provider serve --dir /srv/items
   auditmesh provider check attic`,
 	}
+	cmd.AddCommand(newProviderJoinCommand(), newProviderStatusCommand(), newProviderSetCommand(), newProviderAwayCommand(), newProviderLeaveCommand())
 	cmd.AddCommand(newProviderServeCommand(), newProviderHashCommand(), newProviderCheckCommand(), newProviderPruneCommand(),
 		newProviderAcceptLossCommand())
 	return cmd
@@ -75,7 +78,9 @@ func abortUploads(ctx context.Context, store provider.Store) error {
 }
 
 type providerServeFlags struct {
-	verdicts        *ownVerdicts // nil unless the daemon follows a mesh
+	verdicts        *ownVerdicts   // nil unless the daemon follows a mesh
+	member          *member.Folder // nil unless join has been run in the store
+	joining         bool           // the command is join
 	store           providerStoreFlags
 	listen, admin   string
 	key, archiveKey string
@@ -83,12 +88,14 @@ type providerServeFlags struct {
 	config          provider.Config
 }
 
-func newProviderServeCommand() *cobra.Command {
-	var f providerServeFlags
+func newProviderServeCommand() *cobra.Command { return new(providerServeFlags).command() }
+
+func (f *providerServeFlags) command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Serve verified reads, and take uploads and jobs",
 		Long: `Serves the items of a folder or an S3 bucket to anyone, with proofs.
+After 'provider join' it needs only --dir.
 
 With --key it also takes uploads and jobs, from the archive and the clients that
 it has authorized, which it learns from the mesh's verdicts. Before there is a
@@ -122,6 +129,9 @@ The archive can also assign it copies, which it fetches from other providers.`,
 }
 
 func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
+	if err := f.recallMember(cmd); err != nil {
+		return err
+	}
 	if err := f.check(cmd); err != nil {
 		return usageError(err)
 	}
@@ -171,6 +181,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	}
 	log.Info("serving", "address", public.Addr().String(), "uploads", f.config.Authority != nil, "jobs", f.config.Jobs)
 	defer log.Info("stopped")
+	if f.member != nil {
+		return f.serveAsMember(cmd, server, public, admin)
+	}
 	return server.Serve(ctx, public, admin)
 }
 

@@ -81,6 +81,7 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 			}
 			return a, err
 		},
+		DialBack: fetch.New(fetch.Config{Allow: watch.client.Allowed(), OnlyIPv4: true}).HTTPClient(),
 		Verdicts: &sharedWatch{watch: watch},
 		Asked:    f.policy, How: f.copies.Copying, Offline: f.archive.noSubmit, Servers: f.copies.mesh.options.Servers, Log: log,
 		AfterVerdict: func(a *archive.Archive) {

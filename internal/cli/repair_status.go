@@ -66,7 +66,7 @@ Exits with 3 if an item has none, or has one while the archive wants more.`,
 func statusOf(a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
 	s, providers := &copiesStatus{Epoch: judge.Health.Epoch, Copies: judge.Policy.Copies, Moving: map[string]int{}}, a.Version.Providers()
 	s.Folders, _ = place.LoadFolderCopies(a) // a folder without the key cannot read them
-	wanted, err := settings.Read(a.Version)
+	wanted, err := place.ReadSettings(a.Version)
 	if err == nil {
 		err = place.EachMoving(a.Version, wanted, func(p mesh.ProviderID, _ mesh.ItemID) { s.Moving[providers[p].Name]++ })
 	}

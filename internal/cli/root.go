@@ -40,6 +40,7 @@ func commands() []*cobra.Command {
 		newKeysCommand(),
 		newArchiveCommand(),
 		newRepairCommand(),
+		newReceptionCommand(),
 		newRestoreCommand(),
 		newRewardsCommand(),
 		newProviderCommand(),

@@ -26,7 +26,10 @@ const noSetting = "no-setting"
 // applySettings fills the flags that were not given from the environment and
 // the config file, so that commands only ever read flags.
 func applySettings(cmd *cobra.Command) error {
-	path := cmp.Or(cmd.Flag("config").Value.String(), fromEnvironment("config"))
+	return applySettingsFrom(cmd, cmp.Or(cmd.Flag("config").Value.String(), fromEnvironment("config")))
+}
+
+func applySettingsFrom(cmd *cobra.Command, path string) error {
 	file, err := readSettings(cmd.Root(), path)
 	if err != nil {
 		return fmt.Errorf("config file %s: %w", path, err)

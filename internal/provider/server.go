@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
@@ -135,6 +136,9 @@ func NewServer(config Config) *Server {
 	}
 	if config.Fetch != nil && config.Authority != nil {
 		s.startAssignments()
+	}
+	if config.Secret != nil {
+		s.routes.Handle("GET "+reception.ProofPath, reception.ProveKey(config.Secret))
 	}
 	s.routes.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header()["Cache-Control"] = noCaching

@@ -70,11 +70,13 @@ func (j *Judge) changedSince(old *Judge, providers int) (changed []mesh.Provider
 // Absences has the providers whose copies may need replacing, each with a level that rises as it gets worse.
 type Absences map[mesh.ProviderID]int
 
-// The levels after those of plan.Outage. A lapse counts in its own way, so it is neither better nor worse than the others.
+// The levels after those of plan.Outage. Those after levelGone count in their own ways, so each is neither better nor worse than the others.
 const (
 	levelAwaited = int(plan.LongOutage) + 1 + iota
 	levelGone
 	levelLapsed
+	levelAnnounced
+	levelAnnouncedAndAwaited
 )
 
 // Absences returns the judge's.
@@ -82,6 +84,10 @@ func (j *Judge) Absences() Absences {
 	absences := Absences{}
 	for i, s := range j.providers {
 		switch p := mesh.ProviderID(i); {
+		case s.plain.Announced && s.plain.Awaited:
+			absences[p] = levelAnnouncedAndAwaited
+		case s.plain.Announced:
+			absences[p] = levelAnnounced
 		case s.plain.Awaited:
 			absences[p] = levelAwaited
 		case s.plain.State.Gone():
@@ -98,7 +104,7 @@ func (j *Judge) Absences() Absences {
 // WorseSince returns the providers whose absence is new or has got worse.
 func (j *Judge) WorseSince(old Absences) (worse []mesh.ProviderID) {
 	for p, level := range j.Absences() {
-		if level > old[p] || level < old[p] && old[p] == levelLapsed {
+		if level > old[p] || level < old[p] && old[p] > levelGone {
 			worse = append(worse, p)
 		}
 	}

@@ -86,6 +86,8 @@ type Health struct {
 	News map[mesh.ProviderID]News
 	// Sleeps says, by provider ID, at which hours each is usually away. It may be short or nil.
 	Sleeps []plan.Hours
+	// Away is from the archive's newest catalog, which the verdict may not have adopted.
+	Away Away
 	// Unreachable has the providers that verdicts have disputed for the whole patience,
 	// and that the archive cannot read from either.
 	Unreachable map[mesh.ProviderID]bool

@@ -99,7 +99,9 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 	case h.Unreachable[p]:
 		return plan.Copy{State: plan.Absent}
 	case missing >= j.patience:
-		return plan.Copy{State: plan.Absent, Awaited: missing < j.longPatience}
+		// An absence explains only a provider that has failed as a whole, and for as long as the copy.
+		announced := h.Away.Until[p] >= h.Epoch && suspected == 0 && missing == h.unserved(p, finding{}) && missing <= h.Epochs(h.Away.Longest)
+		return plan.Copy{State: plan.Absent, Awaited: missing < j.longPatience, Announced: announced}
 	case !finished:
 		return plan.Copy{State: plan.Assigned}
 	case suspected > 0:

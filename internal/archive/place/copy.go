@@ -74,7 +74,8 @@ type copier struct {
 	health   atomic.Pointer[health.Health] // by the newest verdict that was asked for
 	judge    atomic.Pointer[health.Judge]  // a cache; see step
 	settings *settings.Settings            // as of this pass
-	policy   health.Policy                 // likewise
+	members  members
+	policy   health.Policy // likewise
 	own      ownFindings
 	pool     *pool
 	networks map[string]string // by host
@@ -303,7 +304,10 @@ func (c *copier) readNewest() (err error) {
 	if err := c.noteBasis(); err != nil {
 		return err
 	}
-	if c.settings, err = settings.Read(a.Version); err != nil {
+	if c.settings, err = ReadSettings(a.Version); err != nil {
+		return err
+	}
+	if c.members, err = readMembers(a); err != nil {
 		return err
 	}
 	c.known, c.uploader.Secret = a.Version.Providers(), a.Secret

@@ -3,15 +3,14 @@ package place
 import (
 	"context"
 	"net/netip"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
@@ -26,12 +25,12 @@ const (
 func (c *copier) findNetworks(ctx context.Context, providers []catalog.Provider) {
 	var names []string
 	for _, p := range providers {
-		host := hostOf(p.URL)
-		if _, known := c.networks[host]; known || p.Retired {
+		host := relayed.OwnHost(p.URL)
+		if _, known := c.networks[host]; known || p.Retired || host == "" {
 			continue
 		}
 		if address, err := netip.ParseAddr(host); err == nil {
-			c.networks[host] = plan.Network(address)
+			c.networks[host] = mesh.Network(address).String()
 		} else {
 			c.networks[host], names = host, append(names, host)
 		}
@@ -55,15 +54,19 @@ func (c *copier) findNetworks(ctx context.Context, providers []catalog.Provider)
 	_ = lookups.Wait()
 	for i, addresses := range found {
 		if len(addresses) > 0 { // the least address, so that the order of the answer does not matter
-			c.networks[names[i]] = plan.Network(slices.MinFunc(addresses, netip.Addr.Compare))
+			c.networks[names[i]] = mesh.Network(slices.MinFunc(addresses, netip.Addr.Compare)).String()
 		}
 	}
 }
 
-func hostOf(address string) string {
-	u, err := url.Parse(address)
-	if err != nil {
-		return address
+// whereIs returns a provider's network, and its relays if only those reach it. The network of
+// such a provider is the one that its requests come from. If it has made none, it has one to itself.
+func (c *copier) whereIs(p catalog.Provider) (network string, relays []string) {
+	if host := relayed.OwnHost(p.URL); host != "" {
+		return c.networks[host], nil
 	}
-	return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
+	if noted := c.members.networks[p.ID]; noted.IsValid() {
+		return noted.String(), relayed.Relays(p.URL)
+	}
+	return relayed.Home(p.URL), relayed.Relays(p.URL)
 }

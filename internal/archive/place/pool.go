@@ -76,7 +76,8 @@ func (c *copier) fillPool(h *health.Health) error {
 	offers := make([]plan.Provider, len(p.providers))
 	for id, host := range p.providers {
 		offer := &offers[id]
-		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Network: c.networks[hostOf(host.URL)], Passed: h.Passed(host.ID), Room: plan.Unlimited}
+		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Owner: c.members.owners[host.ID], Passed: h.Passed(host.ID), Room: plan.Unlimited}
+		offer.Network, offer.Relays = c.whereIs(host)
 		if id < len(h.Sleeps) {
 			offer.Sleeps = h.Sleeps[id]
 		}
@@ -89,16 +90,17 @@ func (c *copier) fillPool(h *health.Health) error {
 			return err
 		}
 		p.holding[id] = complete.Placements > 0
-		if c.Targets != nil && !c.Targets(host.ID) || p.struckOut(host.ID) {
+		if c.Targets != nil && !c.Targets(host.ID) || p.struckOut(host.ID) || c.members.leaving[host.ID] {
 			continue
 		}
 		offer.Open, offer.Held = p.insist || h.TakesCopies(host.ID), held.Bytes
 		if host.Capacity > 0 {
 			offer.Room = host.Capacity - min(held.Bytes, host.Capacity)
 		}
+		emptying := c.settings.Moves[settings.Move{From: host.ID}]
+		offer.Leaving = emptying || !leaving[host.ID].IsZero()
 		// Otherwise it would get back just what a move has taken off it.
-		offer.Draining = v.ReleasedSince(host.ID, c.began) || c.settings.Moves[settings.Move{From: host.ID}]
-		offer.Leaving = !leaving[host.ID].IsZero() || c.settings.Moves[settings.Move{From: host.ID}]
+		offer.Draining = emptying || offer.Leaving && held.Placements == 0 || v.ReleasedSince(host.ID, c.began)
 		offer.NoMending = offer.Leaving || !h.Vouches(host.ID)
 		switch {
 		case offer.Open && held.Placements == 0:

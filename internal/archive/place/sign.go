@@ -8,7 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -73,8 +73,9 @@ func (c *copier) sign() error {
 // present settings. The caller holds the folder.
 func (c *copier) merge(done []result) error {
 	a, h := c.archive, c.askVerdict()
-	stored, err := settings.Read(a.Version)
-	if err != nil {
+	stored, errSettings := ReadSettings(a.Version)
+	members, errMembers := readMembers(a)
+	if err := cmp.Or(errSettings, errMembers); err != nil {
 		return err
 	}
 	more := Exceptions(a)
@@ -97,7 +98,7 @@ func (c *copier) merge(done []result) error {
 		if r.aim.recorded { // the move may have been cancelled meanwhile
 			r.aim.leaving = leavingBy(stored, it)
 		}
-		e := c.apply(h, it, r)
+		e := c.apply(h, members, it, r)
 		if len(e.added)+len(e.released) > 0 {
 			edits, items = append(edits, e), append(items, e.item)
 		}
@@ -123,14 +124,15 @@ func (c *copier) merge(done []result) error {
 
 // apply plans an item again, as it is now. It lists a new copy only while the item still lacks
 // one, so commands that overlap leave no surplus. It releases only what plan.Covered allows.
-func (c *copier) apply(h *health.Health, it catalog.Item, r result) edit {
+func (c *copier) apply(h *health.Health, m members, it catalog.Item, r result) edit {
 	e := edit{item: it}
 	e.item.Holders = slices.Clone(it.Holders)
-	_, step := c.step(r.aim, h, e.item, r.proved)
+	copies, step := c.step(r.aim, h, e.item, r.proved)
 	for _, p := range r.added {
-		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && !c.provider(p).Retired {
+		kept := plan.Holders(copies, func(held plan.Copy) bool { return !held.Unwanted() })
+		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && !c.provider(p).Retired && !m.shareOwner(p, kept) {
 			e.item.Holders, e.added = append(e.item.Holders, catalog.Holder{Provider: p}), append(e.added, p)
-			_, step = c.step(r.aim, h, e.item, r.proved)
+			copies, step = c.step(r.aim, h, e.item, r.proved)
 		}
 	}
 	if r.aim.mending && len(step.Release) == 0 && !r.awaitsAudits { // the new copy would only be a surplus

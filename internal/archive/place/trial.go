@@ -27,25 +27,24 @@ func (c *copier) offerTrials(ctx context.Context, g goal, due func(mesh.Provider
 		return nil
 	}
 	failed := slices.DeleteFunc(slices.Clone(c.pool.onTrial), func(p mesh.ProviderID) bool { return !due(p) })
-	enough := func(_ mesh.ProviderID, got catalog.Holdings) bool { return got.Placements >= trialCopies }
-	err := c.giveExtras(ctx, g, extras{failed, func(mesh.ProviderID, catalog.Item) bool { return true }, enough})
+	err := c.giveExtras(ctx, g, extras{failed, func(mesh.ProviderID, catalog.Item) bool { return true }, enoughForTrial})
 	if err != nil || c.report.Shared == 0 {
 		return err
 	}
 	spreads := func(p mesh.ProviderID, it catalog.Item) bool { return c.pool.wouldSpread(p, archive.HolderIDs(it)) }
-	return c.giveExtras(ctx, g, extras{c.pool.unused, spreads, enough})
+	return c.giveExtras(ctx, g, extras{c.pool.unused, spreads, enoughForTrial})
 }
 
 // fillNewcomers gives extra copies to the providers below an ID that hold less than their quota. One
 // that has never held any gets trialCopies. No item gets more than one, and each saves a later repair.
 func (c *copier) fillNewcomers(ctx context.Context, g goal, below mesh.ProviderID) error {
-	if below == 0 {
-		return nil
+	if err := c.welcome(ctx, g); err != nil || below == 0 {
+		return err
 	}
 	if err := c.refresh(ctx); err != nil {
 		return err
 	}
-	totals, offers := c.archive.Version.Totals(), c.pool.offers
+	totals, offers := c.archive.Totals(), c.pool.offers
 	if len(c.pool.inUse) == 0 {
 		return nil
 	}
@@ -63,8 +62,21 @@ func (c *copier) fillNewcomers(ctx context.Context, g goal, below mesh.ProviderI
 		return offers[p].NoMending || offers[p].Draining || enough(p, catalog.Holdings{})
 	})
 	to := slices.DeleteFunc(append(filling, c.pool.unused...), func(p mesh.ProviderID) bool { return p >= below })
-	hasNoSurplus := func(_ mesh.ProviderID, it catalog.Item) bool { return len(it.Holders) <= c.policy.Wanted(it) }
-	return c.giveExtras(ctx, g, extras{to, hasNoSurplus, enough})
+	return c.giveExtras(ctx, g, extras{to, c.hasNoSurplus, enough})
+}
+
+// welcome gives the providers that have just joined by invitation their first copies. No move is meant for them, so they need not wait.
+func (c *copier) welcome(ctx context.Context, g goal) error {
+	uninvited := func(p mesh.ProviderID) bool { return !c.members.invited[p] }
+	return c.giveExtras(ctx, g, extras{slices.DeleteFunc(slices.Clone(c.pool.unused), uninvited), c.hasNoSurplus, enoughForTrial})
+}
+
+func (c *copier) hasNoSurplus(_ mesh.ProviderID, it catalog.Item) bool {
+	return len(it.Holders) <= c.policy.Wanted(it)
+}
+
+func enoughForTrial(_ mesh.ProviderID, got catalog.Holdings) bool {
+	return got.Placements >= trialCopies
 }
 
 // extras says who is to get copies beyond those that items need.
@@ -89,7 +101,9 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 		if len(waiting) == 0 {
 			return errEnough
 		}
-		turn := slices.IndexFunc(waiting[:min(len(waiting), trialsInView)], func(p mesh.ProviderID) bool { return e.suits(p, it) })
+		turn := slices.IndexFunc(waiting[:min(len(waiting), trialsInView)], func(p mesh.ProviderID) bool {
+			return e.suits(p, it) && !c.members.shareOwner(p, archive.HolderIDs(it))
+		})
 		if turn < 0 {
 			return nil
 		}

@@ -188,16 +188,13 @@ func TestNoCopyIsGivenUpWhileAFoldersNumberCannotBeRead(t *testing.T) {
 	f.WantCopies(3, precious)
 }
 
-// Known issue (delay): Once a move has emptied a provider, repair may give it new copies although others have room, so it must be emptied again.
-// To avoid it: Retire it as soon as the move has ended.
-func TestKnownBugRepairRefillsAProviderThatWasJustEmptied(t *testing.T) {
+func TestRepairDoesNotRefillAProviderThatWasJustEmptied(t *testing.T) {
 	t.Parallel()
 	f, id := withOneCopy(t)
 	check(t, MoveLater(f.Archive, "p0", nil))
 	wantAfter(f, repair(f, calm()), 1, 1, 0, id, 1)
 	repair(f, archivetest.NewHealth(0, 9, 0, 0))
-	if held(f, 0) == 0 {
-		t.Fatal("the known bug did not show")
+	if held(f, 0) != 0 || len(f.Item(id).Holders) != 2 {
+		t.Errorf("the item is at %v, though others than p0 have room", f.Item(id).Holders)
 	}
-	t.Skip("known bug: repair refills a provider that was just emptied")
 }

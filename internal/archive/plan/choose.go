@@ -18,6 +18,10 @@ const glance = 64
 type Provider struct {
 	// No two copies of an item should share either of these.
 	Payee, Network string
+	// Owner, unless it is 0, is the number of its personal invitation. No two copies ever share one.
+	Owner uint32
+	// Relays are the only ways to it, if it has no direct one.
+	Relays []string
 	// Passed is for how many epochs it has passed.
 	Passed uint32
 	// Open means that it may be given copies, and Room is how many more bytes it offers.
@@ -27,7 +31,7 @@ type Provider struct {
 	Held uint64
 	// Sleeps has the hours of the day at which it is usually away.
 	Sleeps Hours
-	// Draining marks one that another command is emptying. Others are preferred.
+	// Draining marks one that another command is emptying, or has just emptied. Others are preferred.
 	Draining bool
 	// Leaving marks one that the archive has asked to give up copies, now or lately.
 	Leaving bool
@@ -40,6 +44,8 @@ type Request struct {
 	Size uint64
 	// Staying are the holders of the copies that the item keeps. The new one goes apart from those.
 	Staying []mesh.ProviderID
+	// Absent are the holders of further copies, which count again if they return. Their owners get no second one.
+	Absent []mesh.ProviderID
 	// Barred must not get the copy. It includes every holder.
 	Barred []mesh.ProviderID
 	// AllowNewcomer lets the copy go to a provider on probation, if no staying one is at such a provider.
@@ -50,12 +56,13 @@ type Request struct {
 	NoLeaving bool
 }
 
-// A Chooser picks providers for new copies. Among those with room it prefers, in this order:
+// A Chooser picks providers for new copies. It gives no owner two copies of an item. Among the
+// other providers with room it prefers, in this order:
 //
-//  1. those that share a payee or a network with the fewest staying copies;
+//  1. those that share a payee, a network or all relays with the fewest staying copies;
 //  2. those that are not draining;
 //  3. those that have passed longest, unless the copy is the item's one at a newcomer;
-//  4. those that do not sleep at the same hours as the holder of a staying copy.
+//  4. those that share no relay and no hour of sleep with the holder of a staying copy.
 //
 // Among equals it picks at random, weighted by room. The weight is capped at the median,
 // because capacity is only a provider's word. It goes through the providers like a
@@ -77,6 +84,7 @@ type Chooser struct {
 type seat struct {
 	Provider
 	payee, network int32 // numbered, to be quick to compare
+	relays         []int32
 	// tier is 0 for those that have passed longest. It rises by one each time that span halves.
 	tier int
 }
@@ -84,11 +92,14 @@ type seat struct {
 // NewChooser takes all the catalog's providers, by ID, and the probation in epochs.
 func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Chooser {
 	c := &Chooser{random: random, seats: make([]seat, len(providers)), probation: probation, median: 1}
-	payees, networks := map[string]int32{}, map[string]int32{}
+	payees, networks, relays := map[string]int32{}, map[string]int32{}, map[string]int32{}
 	var rooms []uint64
 	var longest uint32
 	for id, p := range providers {
 		c.seats[id] = seat{Provider: p, payee: number(payees, p.Payee), network: number(networks, p.Network)}
+		for _, relay := range p.Relays {
+			c.seats[id].relays = append(c.seats[id].relays, number(relays, relay))
+		}
 		if !p.Open {
 			continue
 		}
@@ -136,10 +147,10 @@ func (c *Chooser) shuffle() {
 type flaw uint32
 
 const (
-	flawSleeps   flaw = 1
+	flawOverlaps flaw = 1
 	flawTier     flaw = 1 << 1 // for each
 	flawDraining flaw = 1 << 8 // above any tier
-	flawShared   flaw = 1 << 9 // for each payee or network
+	flawShared   flaw = 1 << 9 // for each payee, network or set of relays
 	unfit        flaw = math.MaxUint32
 )
 
@@ -148,22 +159,42 @@ func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
 	if !s.Open || s.Room < r.Size || r.Mending && s.NoMending || r.NoLeaving && s.Leaving || slices.Contains(r.Barred, id) {
 		return unfit
 	}
+	sameOwner := func(p mesh.ProviderID) bool { return c.seats[p].Owner == s.Owner }
+	if s.Owner != 0 && (slices.ContainsFunc(r.Staying, sameOwner) || slices.ContainsFunc(r.Absent, sameOwner)) {
+		return unfit
+	}
 	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining))
 	if !r.AllowNewcomer {
 		f += flawTier * flaw(s.tier)
 	}
-	if s.Sleeps != 0 && slices.ContainsFunc(r.Staying, func(p mesh.ProviderID) bool { return c.seats[p].Sleeps&s.Sleeps != 0 }) {
-		f += flawSleeps
+	overlaps := func(p mesh.ProviderID) bool {
+		return c.seats[p].Sleeps&s.Sleeps != 0 || s.commonRelays(&c.seats[p]) > 0
+	}
+	if (s.Sleeps != 0 || len(s.relays) > 0) && slices.ContainsFunc(r.Staying, overlaps) {
+		f += flawOverlaps
 	}
 	return f
 }
 
-// shared counts the payees and networks that a provider has in common with others.
+func (s *seat) commonRelays(other *seat) (n int) {
+	for _, relay := range s.relays {
+		n += count(slices.Contains(other.relays, relay))
+	}
+	return n
+}
+
+// cutOffWith reports whether the failure of one provider's relays would cut off the other provider too.
+func (s *seat) cutOffWith(other *seat) bool {
+	fewer := min(len(s.relays), len(other.relays))
+	return fewer > 0 && s.commonRelays(other) == fewer
+}
+
+// shared counts the payees or owners, networks and sets of relays that a provider has in common with others.
 func (c *Chooser) shared(id mesh.ProviderID, others []mesh.ProviderID) (n int) {
 	s := &c.seats[id]
 	for _, other := range others {
-		if other != id {
-			n += count(c.seats[other].payee == s.payee) + count(c.seats[other].network == s.network)
+		if o := &c.seats[other]; other != id {
+			n += count(o.payee == s.payee || s.Owner != 0 && o.Owner == s.Owner) + count(o.network == s.network) + count(s.cutOffWith(o))
 		}
 	}
 	return n

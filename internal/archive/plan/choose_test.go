@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"testing"
 
@@ -200,16 +199,6 @@ func TestACopyIsMisplacedOnlyIfAProviderCanTakeItsPlace(t *testing.T) {
 	providers[3].NoMending = true
 	if old, ok := seeded(providers, 1).Misplaced(Request{Staying: all, Barred: all}, 2); ok {
 		t.Errorf("copy %d is to go, though none can replace it", old)
-	}
-}
-
-func TestANetworkIsASlash24OrASlash48(t *testing.T) {
-	for address, want := range map[string]string{
-		"192.0.2.77": "192.0.2.0/24", "::ffff:192.0.2.1": "192.0.2.0/24", "2001:db8:1:2::3": "2001:db8:1::/48",
-	} {
-		if got := Network(netip.MustParseAddr(address)); got != want {
-			t.Errorf("%s is in %s, want %s", address, got, want)
-		}
 	}
 }
 

@@ -78,6 +78,8 @@ type Copy struct {
 	Outage   Outage
 	// Awaited marks an Absent copy whose holder is still likely to return.
 	Awaited bool
+	// Announced marks an Absent copy whose holder has said that it is away, and will be back.
+	Announced bool
 	// Leaving marks a copy that a command was asked to give up.
 	Leaving bool
 	// Proved means that the archive has just read the copy whole, or that it has been
@@ -132,9 +134,9 @@ type Step struct {
 // Item returns the step that brings an item closer to the wanted number of copies.
 // A surplus of sound copies is left alone; see [Chooser.Surplus].
 func Item(copies []Copy, wanted int) Step {
-	var staying, awaited, doubtful, lapsed, good, proved int
+	var staying, awaited, announced, doubtful, lapsed, good, proved int
 	var unwanted []mesh.ProviderID
-	leaving := false
+	leaving, patient := false, canWait(copies)
 	for _, c := range copies {
 		leaving = leaving || c.Leaving
 		switch {
@@ -146,14 +148,16 @@ func Item(copies []Copy, wanted int) Step {
 			lapsed += count(c.State == Lapsed)
 			good += count(c.CanCover())
 			proved += count(c.CanCover() && c.Proved)
+		case c.Announced && patient:
+			announced++
 		case c.Awaited:
 			awaited++
 		}
 	}
 	if leaving { // a move could not finish on doubtful or absent copies
-		staying, awaited = staying-doubtful, 0
+		staying, awaited, announced = staying-doubtful, 0, 0
 	}
-	step := Step{Add: max(wanted-staying-awaited, min(wanted, MinPresent)-staying, 0)}
+	step := Step{Add: max(wanted-staying-announced-awaited, min(wanted, MinPresent)-staying-announced, 0)}
 	if lapsed > 0 && lapsed == staying && !leaving { // no item may rest only on copies that nobody audits
 		step.Add = max(step.Add, 1)
 	}
@@ -169,6 +173,15 @@ func Item(copies []Copy, wanted int) Step {
 		step.Prove = needed - proved
 	}
 	return step
+}
+
+// canWait reports whether an item has enough good copies to wait out an announced absence.
+func canWait(copies []Copy) bool {
+	good := 0
+	for _, c := range copies {
+		good += count(c.State <= Unverified)
+	}
+	return good >= MinServed
 }
 
 // served counts the copies that are not known to be down or gone. It also reports whether

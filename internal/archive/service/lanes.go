@@ -137,7 +137,12 @@ func (s *Service) runRound(ctx context.Context, r place.Round) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(s.work(ctx, a, r), a.Close()); errors.Is(err, deliver.ErrStale) {
+	return s.finish(ctx, a, s.work(ctx, a, r))
+}
+
+// finish ends a piece of work that gave err. If the folder was out of date, it catches up and returns errOvertaken.
+func (s *Service) finish(ctx context.Context, a *archive.Archive, err error) error {
+	if err = errors.Join(err, a.Close()); errors.Is(err, deliver.ErrStale) {
 		if err := s.catchUp(ctx, a); err != nil {
 			return err
 		}
@@ -149,19 +154,31 @@ func (s *Service) runRound(ctx context.Context, r place.Round) error {
 	return err
 }
 
-// work does a round, and delivers its changes. It signs nothing unless a quorum says that the
+// checkCurrent comes before anything is signed. It fails unless a quorum says that the
 // folder is current: one from an old backup would otherwise start a rival chain.
+func (s *Service) checkCurrent(ctx context.Context, a *archive.Archive) error {
+	if s.Offline {
+		return nil
+	}
+	confirmed, err := deliver.CanAdopt(ctx, a)
+	if err == nil && !confirmed {
+		err = errors.New("too few auditors answer to tell whether this folder is current")
+	}
+	return err
+}
+
+// work does a round, and delivers its changes.
 func (s *Service) work(ctx context.Context, a *archive.Archive, r place.Round) error {
-	if !s.Offline {
-		if confirmed, err := deliver.CanAdopt(ctx, a); err != nil {
-			return err
-		} else if !confirmed {
-			return errors.New("too few auditors answer to tell whether this folder is current")
-		}
+	if err := s.checkCurrent(ctx, a); err != nil {
+		return err
 	}
 	err := s.copy(ctx, a, r)
 	if errors.Is(err, deliver.ErrStale) || ctx.Err() != nil {
 		return err
+	}
+	if r.Upkeep {
+		_, unretired := s.apply(a, nil)
+		err = errors.Join(err, unretired)
 	}
 	if r.Upkeep && s.AfterVerdict != nil {
 		s.AfterVerdict(a)

@@ -23,6 +23,9 @@ type metrics struct {
 	items, failing                            *prometheus.GaugeVec
 	toRepair, unplaced, lost, toMove, standby prometheus.Gauge
 	copies, bytes, uploaded, catchUps         prometheus.Counter
+
+	requests        *prometheus.CounterVec
+	requestsFailing prometheus.Gauge
 }
 
 func newMetrics(schedule mesh.Schedule) *metrics {
@@ -47,6 +50,9 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		bytes:    counter("repaired_bytes_total", "The bytes of those copies."),
 		uploaded: counter("uploaded_bytes_total", "Those of the bytes that the archive sent itself."),
 		catchUps: counter("catch_ups_total", "How often it found changes that another folder had signed."),
+
+		requests:        add.NewCounterVec(prometheus.CounterOpts(gauge("requests_total", "Answers to the requests of providers.")), []string{"outcome"}),
+		requestsFailing: add.NewGauge(gauge("requests_failing", "1 if the service could not fetch or answer the requests of providers at its last try.")),
 	}
 	m.epoch.Store(uint64(schedule.First - 1))
 	add.NewGaugeFunc(gauge("verdict_epoch", "The epoch of the verdict that the other figures are from."), func() float64 { return float64(m.epoch.Load()) })
@@ -66,6 +72,14 @@ func (m *metrics) setTrouble(loop string, err error) {
 		m.trouble.Store(loop, true)
 	} else {
 		m.trouble.Delete(loop)
+	}
+}
+
+func (m *metrics) setRequestsFailing(failing bool) {
+	if failing {
+		m.requestsFailing.Set(1)
+	} else {
+		m.requestsFailing.Set(0)
 	}
 }
 

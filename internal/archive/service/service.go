@@ -1,8 +1,9 @@
 // Package service keeps an archive's copies as it wants them, with no command typed.
 //
-// Three loops run side by side. The watcher follows verdicts, bulletins and the catalog, and keeps
+// Four loops run side by side. The watcher follows verdicts, bulletins and the catalog, and keeps
 // a census of the copies (watch.go). One lane copies the items that are down to their last copy, as
 // soon as the census has any. The other does all the rest, after each verdict (lanes.go).
+// The fourth answers the requests of providers (requests.go).
 //
 // The service keeps no state that matters. What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
@@ -42,6 +43,8 @@ type Config struct {
 	Asked health.Policy
 	// How says how to copy. With DryRun the service only watches, and needs no key. MaxBytes is for each verdict.
 	How transfer.Copying
+	// DialBack reaches the addresses that providers ask for. It must have the address guard, and use only IPv4.
+	DialBack *http.Client
 	// Offline means that changes are signed and not sent.
 	Offline bool
 	// Servers are auditors or mirrors to ask for changes, before the mesh's own list.
@@ -98,6 +101,8 @@ func (s *Service) Run(ctx context.Context) {
 	lanes := []*lane{{name: "last copies", next: s.lastCopies()}, {name: "upkeep", next: s.afterVerdicts()}}
 	if s.How.DryRun {
 		lanes = nil
+	} else if !s.Offline {
+		loops.Go(func() { s.newRequestLoop().run(ctx) })
 	}
 	for _, l := range lanes {
 		l.wake = make(chan struct{}, 1)

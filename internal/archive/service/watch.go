@@ -9,7 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -102,7 +101,7 @@ func (s *Service) showProviders(a *archive.Archive, h *health.Health) error {
 		return err
 	}
 	s.metrics.setFailing(failing)
-	wanted, err := settings.Read(a.Version)
+	wanted, err := place.ReadSettings(a.Version)
 	if err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
-// Package settings keeps what the archive wants for its copies in the signed catalog. So a
-// folder that is recovered, or a service on another machine, works towards the same state.
+// Package settings keeps what the archive wants for its copies, and what it knows of its providers,
+// in the signed catalog. So a folder that is recovered, or a service on another machine, works towards the same state.
 //
 // Each setting is listed like an item of one byte with no holders. Its ID is the setting:
 // a mark, a kind, and a value. No real item of one byte has such an ID, and the mark sorts
@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -30,6 +31,12 @@ const (
 	kindInferredCopies
 	kindPatience
 	kindMove
+	// These are records; see records.go.
+	kindMember
+	kindNetwork
+	kindInvitation
+	kindPolicy
+	kindRelay
 )
 
 // A Key is the start of an item's ID.
@@ -66,9 +73,11 @@ func (s *Settings) Leaves(p mesh.ProviderID, id mesh.ItemID) bool {
 
 var errPastMark = errors.New("no setting follows")
 
-func each(v *catalog.Version, visit func(mesh.ItemID)) error {
+// each visits the entries of the kinds up to last.
+func each(v *catalog.Version, last byte, visit func(mesh.ItemID)) error {
+	end := string(append([]byte(mark), last))
 	err := v.Items(func(it catalog.Item) error {
-		if string(it.ID[:kindAt]) > mark {
+		if string(it.ID[:numberAt]) > end {
 			return errPastMark
 		}
 		if Is(it) {
@@ -84,14 +93,14 @@ func each(v *catalog.Version, visit func(mesh.ItemID)) error {
 
 // Count returns how many of a version's entries are settings.
 func Count(v *catalog.Version) (n uint64, err error) {
-	err = each(v, func(mesh.ItemID) { n++ })
+	err = each(v, math.MaxUint8, func(mesh.ItemID) { n++ })
 	return n, err
 }
 
 // Read returns a version's settings.
 func Read(v *catalog.Version) (*Settings, error) {
 	s := &Settings{Moves: map[Move]bool{}}
-	return s, each(v, func(id mesh.ItemID) {
+	return s, each(v, kindMove, func(id mesh.ItemID) {
 		switch kind, number := id[kindAt], binary.BigEndian.Uint32(id[numberAt:]); kind {
 		case kindCopies, kindInferredCopies:
 			s.Copies, s.Inferred = int(min(number, catalog.MaxHolders)), kind == kindInferredCopies

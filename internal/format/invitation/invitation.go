@@ -5,7 +5,6 @@
 package invitation
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
@@ -130,22 +129,4 @@ func OpenPass(pass []byte, provider keys.SignKey) (p Pass, err error) {
 // IssuedBy reports whether an archive's key signed the invitation.
 func (p Pass) IssuedBy(archive keys.SignKey) bool {
 	return archive.Verify(issueDigest(p.Invitation, p.expires), p.byArchive)
-}
-
-// CheckPass is the test for a party that has no catalog, such as a relay.
-// It cannot tell that an invitation is revoked or used up.
-func CheckPass(pass []byte, archiveKey, providerKey ed25519.PublicKey, now time.Time) error {
-	if len(archiveKey) != ed25519.PublicKeySize || len(providerKey) != ed25519.PublicKeySize {
-		return errors.New("a key has the wrong length")
-	}
-	p, err := OpenPass(pass, keys.SignKey(providerKey))
-	switch {
-	case err != nil:
-		return err
-	case !p.IssuedBy(keys.SignKey(archiveKey)):
-		return errors.New("the archive's current key did not issue this invitation")
-	case now.After(p.expires):
-		return errors.New("the invitation has expired")
-	}
-	return nil
 }

@@ -31,25 +31,18 @@ func TestAWrappedInvitationIsReadAndADamagedOneIsNot(t *testing.T) {
 	}
 }
 
-func TestAPassHoldsForOneProviderOfOneArchiveUntilItExpires(t *testing.T) {
-	key := func(name string) []byte { k := meshtest.Key(name).Public().Sign; return k[:] }
-	archive, attic, other := key("archive"), key("attic"), key("other")
-	pass := issued().Pass([32]byte(attic))
-	if err := CheckPass(pass, archive, attic, expires); err != nil {
-		t.Fatal(err)
+func TestAPassHoldsForOneProviderOfOneArchive(t *testing.T) {
+	archive, attic, other := meshtest.Key("archive").Public().Sign, meshtest.Key("attic").Public().Sign, meshtest.Key("other").Public().Sign
+	pass := issued().Pass(attic)
+	if p, err := OpenPass(pass, attic); err != nil || !p.IssuedBy(archive) || p.IssuedBy(other) {
+		t.Fatalf("got %+v, %v", p, err)
 	}
-	for what, err := range map[string]error{
-		"for another provider": CheckPass(pass, archive, other, expires),
-		"for another archive":  CheckPass(pass, other, attic, expires),
-		"after it expired":     CheckPass(pass, archive, attic, expires.Add(time.Second)),
-	} {
-		if err == nil {
-			t.Errorf("the pass held %s", what)
-		}
+	if _, err := OpenPass(pass, other); err == nil {
+		t.Error("the pass held for another provider")
 	}
 	for i := range pass {
 		pass[i] ^= 1
-		if CheckPass(pass, archive, attic, time.Time{}) == nil {
+		if p, err := OpenPass(pass, attic); err == nil && p.IssuedBy(archive) {
 			t.Errorf("the pass held with byte %d changed", i)
 		}
 		pass[i] ^= 1

@@ -6,12 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
+
+// MaxSkew is how far a request's number may be from the archive's clock. So a stolen key cannot use up all numbers.
+const MaxSkew = 24 * time.Hour
 
 // A Change says what a provider wants changed. What is nil stays as it is.
 type Change struct {
@@ -40,6 +46,47 @@ type Request struct {
 	Change
 }
 
+// String says what a change asks for, for logs and messages.
+func (c Change) String() string {
+	var parts []string
+	if c.Join != nil {
+		parts = append(parts, "join")
+	}
+	if c.URL != nil {
+		parts = append(parts, fmt.Sprintf("address %.512q", *c.URL))
+	}
+	if c.Capacity != nil {
+		parts = append(parts, "capacity "+humanize.Bytes(*c.Capacity))
+	}
+	if c.Payee != nil {
+		parts = append(parts, fmt.Sprintf("payee %.256q", *c.Payee))
+	}
+	if c.RunsJobs != nil {
+		parts = append(parts, either(*c.RunsJobs, "jobs", "no jobs"))
+	}
+	if c.AwayUntil != nil {
+		parts = append(parts, either(c.AwayUntil.IsZero(), "not away", "away until "+c.AwayUntil.Format("2006-01-02 15:04 MST")))
+	}
+	if c.Leave != nil {
+		parts = append(parts, either(*c.Leave, "leave", "stay"))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func either(first bool, a, b string) string {
+	if first {
+		return a
+	}
+	return b
+}
+
+// A Test asks the reception to dial a daemon back. With no URL, it asks only whether the sender would be let in.
+type Test struct {
+	URL string `json:"url"`
+	// Pass is needed until the provider has joined.
+	Pass []byte `json:"pass,omitempty"`
+}
+
 // An Outcome is what became of a request.
 type Outcome string
 
@@ -63,6 +110,8 @@ type Answer struct {
 	// Name is the provider's in the catalog, and Last the highest number that it has used.
 	Name string `json:"name,omitempty"`
 	Last uint64 `json:"last,omitempty"`
+	// Catalog is the number of the change that the answer rests on.
+	Catalog uint64 `json:"catalog"`
 }
 
 // A Message is something that can be signed. Its domain keeps it from passing for another kind.
@@ -70,6 +119,9 @@ type Message interface{ Domain() string }
 
 // Domain implements Message.
 func (Request) Domain() string { return "request/request" }
+
+// Domain implements Message.
+func (Test) Domain() string { return "request/test" }
 
 // Domain implements Message.
 func (Answer) Domain() string { return "request/answer" }

@@ -1,0 +1,206 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/auditmesh/auditmesh/internal/access/reception"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/enroll"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// After changesAtOnce changes for requests, the service signs one every signEvery, for all that have come meanwhile.
+	changesAtOnce = 20
+	// requestPause lies between two batches, each of which asks the auditors whether the folder is current.
+	requestPause = 2 * time.Second
+	dialsAtOnce  = 128
+)
+
+// A requestLoop fetches providers' requests from the reception, and answers them.
+type requestLoop struct {
+	*Service
+	meshID  mesh.Hash
+	changes *rate.Limiter
+	// due says since when each request has been left to another folder.
+	due map[mesh.Hash]time.Time
+
+	// These are from the catalog at the last look.
+	catalog   mesh.CatalogRef
+	reception reception.Client
+	directory *reception.Directory
+	digest    mesh.Hash
+}
+
+func (s *Service) newRequestLoop() *requestLoop {
+	return &requestLoop{Service: s, changes: rate.NewLimiter(rate.Every(s.within(0.25, signEvery)), changesAtOnce)}
+}
+
+func (l *requestLoop) run(ctx context.Context) {
+	complain := rate.Sometimes{Interval: retryEvery}
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		err := l.step(ctx)
+		if errors.Is(err, errOvertaken) || ctx.Err() != nil {
+			err = nil
+		}
+		l.metrics.setRequestsFailing(err != nil)
+		if err != nil {
+			complain.Do(func() { l.Log.Error("cannot answer providers' requests", "error", err) })
+		}
+		if pause = l.within(0.05, requestPause); err != nil || l.reception.URL == "" {
+			pause = l.within(0.25, lookEvery)
+		}
+	}
+}
+
+// step waits a while for requests, and answers those that come.
+func (l *requestLoop) step(ctx context.Context) error {
+	a, err := l.Open()
+	if err != nil {
+		return err
+	}
+	mail, err := l.poll(ctx, a, nil)
+	if err != nil || !l.isOurs(mail.Requests) {
+		return err
+	}
+	batch, ids := l.verify(ctx, mail.Requests)
+	answers, err := l.enroll(ctx, a, batch)
+	if err != nil {
+		return err
+	}
+	signed := make([]request.Signed[request.Answer], len(answers))
+	for i, answer := range answers {
+		answer.Request, answer.Catalog = ids[i], a.Version.Ref().Seq
+		if signed[i], err = request.Sign(a.Secret, l.meshID, answer); err != nil {
+			return err
+		}
+		l.metrics.requests.WithLabelValues(string(answer.Outcome)).Inc()
+		l.Log.Info("request", "provider", answer.Name, "asks", batch[i].Change.String(), "outcome", answer.Outcome, "reason", answer.Reason)
+	}
+	if _, err := l.poll(ctx, a, signed); err != nil || !a.Signed {
+		return err
+	}
+	return l.changes.Wait(ctx)
+}
+
+// isOurs reports whether there are requests that this service should not leave to another.
+func (l *requestLoop) isOurs(waiting []reception.Received) (ours bool) {
+	due := map[mesh.Hash]time.Time{}
+	for _, received := range waiting {
+		id := received.Request.ID(l.meshID)
+		if due[id] = l.due[id]; due[id].IsZero() {
+			due[id] = time.Now()
+		}
+		ours = ours || !l.standby.defers(due[id])
+	}
+	l.due = due
+	return ours
+}
+
+// poll calls the reception, if the policy names one, and sends it the directory if it asks.
+func (l *requestLoop) poll(ctx context.Context, a *archive.Archive, answers []request.Signed[request.Answer]) (mail reception.Mail, err error) {
+	if err := l.readCatalog(a); err != nil || l.reception.URL == "" {
+		return mail, err
+	}
+	if err := a.LoadKey(); err != nil {
+		return mail, err
+	}
+	poll := reception.Poll{Time: a.Now(), Seq: l.catalog.Seq, Digest: l.digest, Answers: answers}
+	for {
+		signed, err := request.Sign(a.Secret, l.meshID, poll)
+		if err == nil {
+			mail, err = l.reception.Poll(ctx, signed)
+		}
+		if err != nil || !mail.WantsDirectory || poll.Directory != nil {
+			return mail, err
+		}
+		poll.Directory = l.directory
+	}
+}
+
+func (l *requestLoop) readCatalog(a *archive.Archive) error {
+	if a.Version.Ref() == l.catalog {
+		return nil
+	}
+	if err := a.HoldNewest(); err != nil {
+		return err
+	}
+	policy, err := settings.ReadPolicy(a.Version)
+	if err != nil {
+		return err
+	}
+	invitations, err := enroll.ListInvitations(a.Version, a.Now())
+	if err != nil {
+		return err
+	}
+	d := &reception.Directory{Relays: policy.Relays, Closed: map[keys.SignKey]string{}}
+	for _, inv := range invitations {
+		if inv.Closed == "" {
+			d.Invitations = append(d.Invitations, inv.Key)
+		} else {
+			d.Closed[inv.Key] = inv.Closed
+		}
+	}
+	for _, p := range a.Version.Providers() {
+		if p.Key != (keys.SignKey{}) {
+			d.Providers = append(d.Providers, p.Key)
+		}
+	}
+	encoded, err := json.Marshal(d)
+	l.catalog, l.meshID, l.directory, l.digest = a.Version.Ref(), a.Genesis.ID(), d, mesh.Sum("request/directory", encoded)
+	// The archive chose this URL itself, so it needs no guard.
+	l.reception = reception.Client{URL: policy.Reception, HTTP: l.How.Fetcher.ChosenClient(http.DefaultTransport)}
+	return err
+}
+
+// verify repeats the reception's checks, since that is not trusted. It returns the requests whose signatures hold, and their IDs.
+func (l *requestLoop) verify(ctx context.Context, waiting []reception.Received) (batch []enroll.Asked, ids []mesh.Hash) {
+	for _, received := range waiting {
+		if asked, err := received.Request.Open(l.meshID); err == nil {
+			batch = append(batch, enroll.Asked{Request: asked, Key: received.Request.Key, From: received.From})
+			ids = append(ids, received.Request.ID(l.meshID))
+		}
+	}
+	var dials errgroup.Group
+	dials.SetLimit(dialsAtOnce)
+	for i, q := range batch {
+		if q.URL != nil {
+			dials.Go(func() error {
+				batch[i].Unreached = reception.DialBack(ctx, l.DialBack, *q.URL, q.Key)
+				return nil
+			})
+		}
+	}
+	_ = dials.Wait()
+	return batch, ids
+}
+
+// enroll decides requests and retires leavers. It returns the answers only once a quorum holds the catalog that they rest on.
+func (s *Service) enroll(ctx context.Context, a *archive.Archive, batch []enroll.Asked) (answers []request.Answer, err error) {
+	if err = s.checkCurrent(ctx, a); err == nil {
+		answers, err = s.apply(a, batch)
+	}
+	if err == nil {
+		err = s.submit(ctx, a)
+	}
+	return answers, s.finish(ctx, a, err)
+}
+
+func (s *Service) apply(a *archive.Archive, batch []enroll.Asked) ([]request.Answer, error) {
+	answers, retired, err := enroll.Apply(a, batch, s.schedule.Start(mesh.Epoch(s.Epoch())+1))
+	if err == nil && len(retired) > 0 {
+		s.Log.Info("retired, as they asked", "providers", retired)
+	}
+	return answers, errors.Join(err, a.Close())
+}

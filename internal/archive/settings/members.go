@@ -1,0 +1,134 @@
+package settings
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// A Member is what the archive keeps about a provider that has made a request, beside its record in the catalog.
+type Member struct {
+	// Invitation is the number of the one that it joined with, or 0.
+	Invitation uint32
+	// LastRequest is the highest number of a request that was applied or refused, and LastRefused says which.
+	LastRequest uint64
+	LastRefused bool
+	// RequestsThatDay counts its requests on the day of the last.
+	RequestsThatDay uint32
+	// AwayUntil is the end of its announced absence in Unix seconds, or 0.
+	AwayUntil int64
+	// Leaving means that it is to give up all its copies, and then be retired.
+	Leaving bool
+	// SetCapacity means that it chose its capacity itself, so that copies beyond that are to move.
+	SetCapacity bool
+}
+
+// Members returns a version's members.
+func Members(v *catalog.Version) (map[mesh.ProviderID]Member, error) {
+	return readRecords[mesh.ProviderID](v, kindMember, func(r *wire.Reader) Member {
+		return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool()}
+	})
+}
+
+// PutMember writes a member.
+func (e Edits) PutMember(id mesh.ProviderID, m Member) {
+	e.put(kindMember, uint32(id), func(w *wire.Writer) {
+		w.Uint(uint64(m.Invitation))
+		w.Uint(m.LastRequest)
+		w.Bool(m.LastRefused)
+		w.Uint(uint64(m.RequestsThatDay))
+		w.Uint(uint64(m.AwayUntil))
+		w.Bool(m.Leaving)
+		w.Bool(m.SetCapacity)
+	})
+}
+
+// An Invitation is the public part of one that the archive has issued. They are numbered from 1.
+type Invitation struct {
+	Key keys.SignKey `json:"key"`
+	// Open means that it is for strangers. Otherwise all its providers belong to one person.
+	Open bool `json:"open"`
+	// Uses is how many providers may ever join with it.
+	Uses    uint32    `json:"uses"`
+	Expires time.Time `json:"expires"`
+	Revoked bool      `json:"revoked"`
+}
+
+// Invitations returns a version's invitations, by number.
+func Invitations(v *catalog.Version) (map[uint32]Invitation, error) {
+	return readRecords[uint32](v, kindInvitation, func(r *wire.Reader) (inv Invitation) {
+		r.Fixed(inv.Key[:])
+		inv.Open, inv.Uses, inv.Expires, inv.Revoked = r.Bool(), r.Uint32(), time.Unix(int64(r.Uint()), 0).UTC(), r.Bool()
+		return inv
+	})
+}
+
+// PutInvitation writes an invitation.
+func (e Edits) PutInvitation(number uint32, inv Invitation) {
+	e.put(kindInvitation, number, func(w *wire.Writer) {
+		w.Fixed(inv.Key[:])
+		w.Bool(inv.Open)
+		w.Uint(uint64(inv.Uses))
+		w.Uint(uint64(inv.Expires.Unix()))
+		w.Bool(inv.Revoked)
+	})
+}
+
+// Policy says which requests of providers the archive grants.
+type Policy struct {
+	// Reception is the URL that takes the requests. With none, the service asks for none.
+	Reception string `json:"reception"`
+	// Relays has the host:port of each relay that providers are told of.
+	Relays []string `json:"relays"`
+	// PerPayee and PerNetwork are how many providers in service may share one.
+	PerPayee   uint32 `json:"per_payee"`
+	PerNetwork uint32 `json:"per_network"`
+	// LongestAbsence bounds what a provider may announce.
+	LongestAbsence time.Duration `json:"longest_absence_ns"`
+	// ApproveJoins and ApprovePayees make those requests wait for a person.
+	ApproveJoins  bool `json:"approve_joins"`
+	ApprovePayees bool `json:"approve_payees"`
+}
+
+// DefaultPolicy returns the policy of an archive that has set none.
+func DefaultPolicy() Policy {
+	return Policy{PerPayee: 16, PerNetwork: 16, LongestAbsence: 14 * 24 * time.Hour}
+}
+
+// ReadPolicy returns a version's policy.
+func ReadPolicy(v *catalog.Version) (Policy, error) {
+	stored, err := readRecords[uint32](v, kindPolicy, func(r *wire.Reader) Policy {
+		return Policy{r.Text(mesh.MaxAddress), nil, r.Uint32(), r.Uint32(), time.Duration(r.Uint()), r.Bool(), r.Bool()}
+	})
+	p, found := stored[0]
+	if !found {
+		return DefaultPolicy(), err
+	}
+	relays, err := readRecords[uint32](v, kindRelay, func(r *wire.Reader) string { return r.Text(mesh.MaxAddress) })
+	for i := range uint32(len(relays)) {
+		p.Relays = append(p.Relays, relays[i])
+	}
+	return p, err
+}
+
+// ReplacePolicy writes p in place of old.
+func (e Edits) ReplacePolicy(old, p Policy) {
+	e.put(kindPolicy, 0, func(w *wire.Writer) {
+		w.Text(p.Reception)
+		w.Uint(uint64(p.PerPayee))
+		w.Uint(uint64(p.PerNetwork))
+		w.Uint(uint64(p.LongestAbsence))
+		w.Bool(p.ApproveJoins)
+		w.Bool(p.ApprovePayees)
+	})
+	for i := range max(len(old.Relays), len(p.Relays)) {
+		e.put(kindRelay, uint32(i), func(w *wire.Writer) {
+			if i < len(p.Relays) {
+				w.Text(p.Relays[i])
+			}
+		})
+	}
+}

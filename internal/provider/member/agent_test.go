@@ -1,0 +1,143 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var genesis, archiveKey, liar = meshtest.New(4).Genesis, meshtest.Key("archive"), meshtest.Key("liar")
+
+// A faultyArchive grants requests in the order of their numbers, behind a reception that loses, delays, replays and lies.
+type faultyArchive struct {
+	meshID mesh.Hash
+	faults *rand.Rand // nil once all is well
+	seen   []request.Signed[request.Request]
+
+	last     uint64
+	url      string
+	capacity uint64
+}
+
+func (f *faultyArchive) decide(signed request.Signed[request.Request]) request.Signed[request.Answer] {
+	r, outcome := must(signed.Open(f.meshID)), request.Done
+	if r.Number < f.last {
+		outcome = request.Stale
+	} else if r.Number > f.last {
+		if f.last = r.Number; r.URL != nil {
+			f.url = *r.URL
+		}
+		if r.Capacity != nil {
+			f.capacity = *r.Capacity
+		}
+	}
+	return must(request.Sign(archiveKey, f.meshID, request.Answer{Request: signed.ID(f.meshID), Outcome: outcome, Name: "ann", Last: f.last}))
+}
+
+func (f *faultyArchive) RoundTrip(r *http.Request) (*http.Response, error) {
+	var signed request.Signed[request.Request]
+	must(0, json.NewDecoder(r.Body).Decode(&signed))
+	f.seen = append(f.seen, signed)
+	w, fault := httptest.NewRecorder(), -1
+	if f.faults != nil {
+		fault = f.faults.IntN(7)
+	}
+	var reply any
+	switch fault {
+	case 0:
+		w.WriteHeader(http.StatusAccepted)
+	case 1:
+		w.WriteHeader(http.StatusForbidden)
+	case 2:
+		f.decide(signed)
+		return nil, errors.New("the answer is lost")
+	case 3:
+		reply = f.decide(f.seen[f.faults.IntN(len(f.seen))])
+	case 4:
+		reply = must(request.Sign(liar, f.meshID, request.Answer{Request: signed.ID(f.meshID), Outcome: request.Done}))
+	default:
+		reply = f.decide(signed)
+	}
+	must(0, json.NewEncoder(w).Encode(reply))
+	return w.Result(), nil
+}
+
+func TestTheArchiveEndsWithTheLastWishesWhateverTheReceptionDoes(t *testing.T) {
+	for seed := range uint64(8) {
+		store := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			// Another machine, whose clock was ahead, has used the key before.
+			archive := &faultyArchive{meshID: genesis.ID(), faults: r, last: uint64(time.Now().Add(time.Duration(seed%2)*time.Hour).UnixMilli()) - 1}
+			folder, url, capacity := must(Create(store, genesis, nil)), "http://first", uint64(1)
+			ask := func(r Request) { must(folder.Update(func(s *State) { s.Reception = "http://reception"; s.Ask(r) })) }
+			runDaemon := func(span time.Duration) {
+				agent := &Agent{Log: slog.New(slog.DiscardHandler), Watch: func(State) {}}
+				agent.Sender = Sender{must(Open(store)), &http.Client{Transport: archive}, func(context.Context) keys.SignKey { return archiveKey.Public().Sign }}
+				ctx, cancel := context.WithTimeout(t.Context(), span+time.Millisecond)
+				defer cancel()
+				agent.FoundAt(url)
+				agent.Run(ctx)
+			}
+			ask(Request{Topic: Join, Change: request.Change{Join: new(request.Join), Capacity: &capacity}})
+			for range 12 {
+				if r.IntN(2) == 0 {
+					url = fmt.Sprint("http://home", r.IntN(2))
+				} else {
+					capacity = r.Uint64()
+					ask(Request{Topic: Capacity, Change: request.Change{Capacity: &capacity}})
+				}
+				runDaemon(time.Duration(r.IntN(8)) * time.Second)
+			}
+			archive.faults = nil
+			runDaemon(time.Minute)
+			for _, late := range archive.seen {
+				archive.decide(late)
+			}
+			if state := must(folder.State()); archive.url != url || archive.capacity != capacity || state.URL != url {
+				t.Errorf("seed %d: the archive has %s and %d, want %s and %d; the folder has %+v", seed, archive.url, archive.capacity, url, capacity, state)
+			}
+		})
+	}
+}
+
+func TestTheDaemonLeavesAFixedAddressAlone(t *testing.T) {
+	s := State{Name: "ann", URL: "http://attic.example.org", Fixed: true}
+	if s.foundAt("http://203.0.113.7", time.Now()); len(s.Requests) != 0 {
+		t.Fatalf("it asks for %+v", s.Requests)
+	}
+	s.UnfixURL()
+	if s.foundAt("http://203.0.113.7", time.Now()); s.Last(Address) == nil {
+		t.Error("it does not ask once the address is no longer fixed")
+	}
+}
+
+func TestJoiningAgainReplacesNoKeyAndNoMesh(t *testing.T) {
+	store := t.TempDir()
+	first := must(Create(store, genesis, nil))
+	_, otherKey := Create(store, genesis, liar)
+	_, otherMesh := Create(store, meshtest.New(5).Genesis, nil)
+	if again := must(Create(store, genesis, nil)); otherKey == nil || otherMesh == nil || again.Secret.Public() != first.Secret.Public() {
+		t.Errorf("another key gave %v, and another mesh %v", otherKey, otherMesh)
+	}
+}

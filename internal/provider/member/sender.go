@@ -1,0 +1,108 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/reception"
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// A Sender delivers a folder's requests.
+type Sender struct {
+	*Folder
+	HTTP *http.Client
+	// ArchiveKey returns the archive's newest key that a verdict has announced.
+	ArchiveKey func(context.Context) keys.SignKey
+}
+
+func (s *Sender) reception(state State) reception.Client {
+	return reception.Client{URL: state.Reception, HTTP: s.HTTP}
+}
+
+// Info asks the reception for this machine's public address, and the relays that the archive suggests.
+func (s *Sender) Info(ctx context.Context) (reception.Info, error) {
+	state, err := s.State()
+	if err != nil {
+		return reception.Info{}, err
+	}
+	return s.reception(state).Info(ctx)
+}
+
+// Test has the reception check that the daemon answers at a URL.
+func (s *Sender) Test(ctx context.Context, url string) error {
+	state, err := s.State()
+	if err != nil {
+		return err
+	}
+	test := request.Test{URL: url}
+	if join := state.Last(Join); join != nil {
+		test.Pass = join.Change.Join.Pass
+	}
+	signed, err := request.Sign(s.Secret, s.Genesis.ID(), test)
+	if err != nil {
+		return err
+	}
+	return s.reception(state).Test(ctx, signed)
+}
+
+// SendAll tries each unfinished request once, and records what became of it. It fails only if the folder does.
+//
+// It stops at a request that may still be queued, since a later one would take its place there.
+func (s *Sender) SendAll(ctx context.Context) error {
+	state, err := s.State()
+	for _, r := range state.Requests {
+		if replied, err := s.send(ctx, r.Topic); !replied {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error) {
+	var due *request.Request
+	state, err := s.Update(func(state *State) {
+		if r := state.Last(topic); r != nil && state.ready(*r) {
+			state.number(r, time.Now())
+			due = &request.Request{Number: r.Number, Change: r.Change}
+		}
+	})
+	if err != nil || due == nil {
+		return err == nil, err
+	}
+	answer, failure := s.exchange(ctx, s.reception(state), *due)
+	if ctx.Err() != nil {
+		return false, nil
+	}
+	rejection, rejected := errors.AsType[*reception.Rejection](failure)
+	rejected = rejected && !rejection.Temporary()
+	_, err = s.Update(func(state *State) {
+		if failure == nil {
+			state.answered(due.Number, answer)
+		} else if r := state.sent(due.Number); r != nil {
+			r.Outcome, r.Reason, r.Rejected = request.Waiting, failure.Error(), rejected
+		}
+	})
+	return err == nil && (failure == nil || rejected), err
+}
+
+// exchange returns the archive's own answer to this very request.
+func (s *Sender) exchange(ctx context.Context, to reception.Client, r request.Request) (request.Answer, error) {
+	meshID := s.Genesis.ID()
+	signed, err := request.Sign(s.Secret, meshID, r)
+	if err != nil {
+		return request.Answer{}, err
+	}
+	reply, err := to.Send(ctx, signed)
+	if err != nil {
+		return request.Answer{}, err
+	}
+	answer, err := reply.Open(meshID)
+	if err != nil || answer.Request != signed.ID(meshID) || reply.Key != s.ArchiveKey(ctx) {
+		return request.Answer{}, errors.New("the answer is not signed with the archive's key, as the latest verdict gives it")
+	}
+	return answer, nil
+}
