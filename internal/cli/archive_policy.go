@@ -130,10 +130,7 @@ func (f *archiveFlags) showApprovals(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	list, err := enroll.ReadApprovals(a)
-	if err != nil {
-		return err
-	}
+	list := enroll.ReadApprovals(a)
 	return show(cmd, list, func(w io.Writer) {
 		fmt.Fprintln(w, "CODE\tSTATE\tASKS\tNAME\tPAYEE\tCAPACITY\tINVITATION\tNETWORK")
 		for _, code := range slices.Sorted(maps.Keys(list)) {

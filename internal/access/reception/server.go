@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +51,7 @@ type Server struct {
 	limiter   *limiter
 	queue     *queue
 	dials     *semaphore.Weighted
-	pollBytes *semaphore.Weighted
+	services  sync.Map                  // a set of the addresses that a sound poll has come from
 	directory atomic.Pointer[directory] // nil until the service has sent one
 }
 
@@ -59,6 +60,7 @@ type directory struct {
 	*Directory
 	seq       uint64
 	digest    mesh.Hash
+	taken     time.Time
 	providers map[keys.SignKey]bool
 }
 
@@ -72,7 +74,7 @@ var (
 func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, meshID: config.Genesis.ID(), routes: http.NewServeMux(), limiter: newLimiter(), queue: newQueue(),
-		dials: semaphore.NewWeighted(dialsAtOnce), pollBytes: semaphore.NewWeighted(2 * maxPollBytes),
+		dials: semaphore.NewWeighted(dialsAtOnce),
 	}
 	genesis := json.RawMessage(config.Genesis.Encode())
 	s.route("GET "+genesisPath, func(*http.Request, netip.Addr) (any, error) { return genesis, nil })
@@ -98,7 +100,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 func (s *Server) route(pattern string, handle func(r *http.Request, from netip.Addr) (reply any, err error)) {
 	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		reply, err := any(nil), error(errFlood)
-		if from := s.sender(r); s.limiter.of(mesh.Network(from)).Allow() {
+		if from := s.sender(r); s.isService(r, from) || s.limiter.of(mesh.Network(from)).Allow() {
 			reply, err = handle(r, from)
 		}
 		w.Header().Set("Cache-Control", "no-store")
@@ -223,10 +225,19 @@ func await(ctx context.Context, event <-chan struct{}) bool {
 	return false
 }
 
-func (s *Server) poll(r *http.Request, _ netip.Addr) (any, error) {
-	body := &meteredReader{Reader: r.Body, budget: s.pollBytes}
-	signed, poll, err := readSigned[Poll](body, maxPollBytes, s.meshID)
-	s.pollBytes.Release(body.taken)
+// isService reports whether a call is a poll from where the service has polled before. A flood must not hold up
+// those. Only they may be large, since a poll is read before its signature is checked.
+func (s *Server) isService(r *http.Request, from netip.Addr) bool {
+	_, known := s.services.Load(from)
+	return known && r.URL.Path == pollPath
+}
+
+func (s *Server) poll(r *http.Request, from netip.Addr) (any, error) {
+	limit := int64(maxRequestBytes)
+	if s.isService(r, from) {
+		limit = maxPollBytes
+	}
+	signed, poll, err := readSigned[Poll](r.Body, limit, s.meshID)
 	switch {
 	case err != nil:
 		return nil, err
@@ -234,7 +245,9 @@ func (s *Server) poll(r *http.Request, _ netip.Addr) (any, error) {
 		return nil, &Rejection{http.StatusForbidden, "no verdict has named this key as the archive's yet"}
 	case time.Since(poll.Time).Abs() > pollSkew:
 		return nil, &Rejection{http.StatusForbidden, "the clocks of the service and the reception are over five minutes apart"}
-	case !s.takeDirectory(poll): // before the answers, so that a newcomer is known once it hears that it has joined
+	}
+	s.services.Store(from, true)
+	if !s.takeDirectory(poll) { // before the answers, so that a newcomer is known once it hears that it has joined
 		return Mail{WantsDirectory: true}, nil
 	}
 	answers := map[mesh.Hash]request.Signed[request.Answer]{}
@@ -256,33 +269,18 @@ func (s *Server) poll(r *http.Request, _ netip.Addr) (any, error) {
 	return mail, nil
 }
 
-// takeDirectory reports whether the server now has a poll's directory, or a newer one.
+// takeDirectory reports whether the server now has a poll's directory, or a newer one that another
+// service has just sent. A newer one does not stand for good, since its changes may have been set aside.
 func (s *Server) takeDirectory(poll Poll) bool {
-	if d := s.directory.Load(); d != nil && (d.digest == poll.Digest || d.seq > poll.Seq) {
+	if d := s.directory.Load(); d != nil && (d.digest == poll.Digest || d.seq > poll.Seq && time.Since(d.taken) < forgetAfter) {
 		return true
 	} else if poll.Directory == nil {
 		return false
 	}
-	d := &directory{poll.Directory, poll.Seq, poll.Digest, map[keys.SignKey]bool{}}
+	d := &directory{poll.Directory, poll.Seq, poll.Digest, time.Now(), map[keys.SignKey]bool{}}
 	for _, key := range d.Providers {
 		d.providers[key] = true
 	}
 	s.directory.Store(d)
 	return true
-}
-
-// A meteredReader takes what it reads from a shared budget. A poll is large, and must be read before its signature can be checked.
-type meteredReader struct {
-	io.Reader
-	budget *semaphore.Weighted
-	taken  int64
-}
-
-func (m *meteredReader) Read(buf []byte) (int, error) {
-	n, err := m.Reader.Read(buf)
-	if !m.budget.TryAcquire(int64(n)) {
-		return 0, errBusy
-	}
-	m.taken += int64(n)
-	return n, err
 }

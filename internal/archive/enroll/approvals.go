@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// approvalsFile is only in the folder of the service. If it is lost, the requests are listed again when they are repeated.
+	// approvalsFile is only in the folder of the service. If it is lost or damaged, the requests are listed again when they are repeated.
 	approvalsFile = "approvals.json"
 	maxApprovals  = 1000
 	// approvalLasts is how long a request stays listed once its sender has stopped repeating it.
@@ -81,11 +81,13 @@ func (list Approvals) ask(e entry, joins, byHand bool, at Moment) error {
 }
 
 // ReadApprovals returns the requests that wait in an archive's folder.
-func ReadApprovals(a *archive.Archive) (Approvals, error) {
-	list := Approvals{}
-	_, err := a.ReadNote(approvalsFile, &list)
+func ReadApprovals(a *archive.Archive) Approvals {
+	var list Approvals
+	if found, _ := a.ReadNote(approvalsFile, &list); !found || list == nil {
+		return Approvals{}
+	}
 	maps.DeleteFunc(list, func(_ string, listed Approval) bool { return a.Now().Sub(listed.LastAsked) > approvalLasts })
-	return list, err
+	return list
 }
 
 // Approve records a decision on some requests. The service acts on it when the provider next repeats its request.
@@ -94,10 +96,7 @@ func Approve(a *archive.Archive, decision Decision, codes ...string) error {
 		return err
 	}
 	defer a.Close()
-	list, err := ReadApprovals(a)
-	if err != nil {
-		return err
-	}
+	list := ReadApprovals(a)
 	for _, code := range codes {
 		listed, found := list[code]
 		if !found {

@@ -27,11 +27,11 @@ func Apply(a *archive.Archive, batch []Asked, judged time.Time) (answers []reque
 	if err := a.Begin(); err != nil {
 		return nil, nil, err
 	}
-	r, errRegister := Open(a.Version, a.Secret)
-	approvals, errApprovals := ReadApprovals(a)
-	if err := cmp.Or(errRegister, errApprovals); err != nil {
+	r, err := Open(a.Version, a.Secret)
+	if err != nil {
 		return nil, nil, err
 	}
+	approvals := ReadApprovals(a)
 	listed := maps.Clone(approvals)
 	for _, q := range batch {
 		answers = append(answers, r.Decide(q, Moment{a.Now(), judged}, approvals))

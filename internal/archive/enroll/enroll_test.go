@@ -216,7 +216,7 @@ func TestAnApprovalCoversOnlyWhatThePersonSaw(t *testing.T) {
 	decide := func(decision Decision) {
 		o.want(request.Waiting, "under the code", q)
 		must(0, o.Close())
-		must(0, Approve(o.Archive, decision, slices.Collect(maps.Keys(must(ReadApprovals(o.Archive))))...))
+		must(0, Approve(o.Archive, decision, slices.Collect(maps.Keys(ReadApprovals(o.Archive)))...))
 	}
 	decide(Declined)
 	o.want(request.Refused, "declined", q)
