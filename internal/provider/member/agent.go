@@ -3,12 +3,14 @@ package member
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -31,6 +33,15 @@ type Agent struct {
 
 // FoundAt gives the daemon's present address. It may be called from any goroutine.
 func (a *Agent) FoundAt(url string) { a.found.Store(&url) }
+
+// PublicIP asks the reception for this machine's address. If its network has changed, the archive is told.
+func (a *Agent) PublicIP(ctx context.Context) (netip.Addr, error) {
+	info, err := a.Info(ctx)
+	if err == nil {
+		_, _ = a.Update(func(s *State) { s.seenIn(mesh.Network(info.Seen)) }) // Run reports a folder that fails
+	}
+	return info.Seen, err
+}
 
 // Run works until ctx ends.
 func (a *Agent) Run(ctx context.Context) {

@@ -9,10 +9,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -129,6 +131,15 @@ func TestTheDaemonLeavesAFixedAddressAlone(t *testing.T) {
 	s.UnfixURL()
 	if s.foundAt("http://203.0.113.7", time.Now()); s.Last(Address) == nil {
 		t.Error("it does not ask once the address is no longer fixed")
+	}
+}
+
+func TestARelayedDaemonTellsTheArchiveOfANewNetwork(t *testing.T) {
+	s := State{Name: "ann", URL: relayed.Address{Relays: []string{"relay.example.org:7700"}}.String()}
+	for i, network := range []string{"203.0.113.0/24", "203.0.113.0/24", "198.51.100.0/24"} {
+		if s.seenIn(netip.MustParsePrefix(network)); len(s.Requests) != i/2 {
+			t.Fatalf("after look %d it asks for %+v", i, s.Requests)
+		}
 	}
 }
 

@@ -1,9 +1,11 @@
 package member
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 )
 
@@ -36,6 +38,8 @@ type State struct {
 	Fixed bool   `json:"fixed,omitempty"`
 	// URLIn is the change that shows the address.
 	URLIn uint64 `json:"url_in,omitempty"`
+	// Network is where the reception last saw this machine.
+	Network netip.Prefix `json:"network,omitzero"`
 	// LastNumber is the highest that any request has had.
 	LastNumber uint64 `json:"last_number"`
 	// Requests has the last one on each topic, oldest first.
@@ -121,6 +125,16 @@ func (s *State) foundAt(url string, now time.Time) {
 	}
 	if s.Name != "" && !s.HasFixedURL() && url != asked {
 		s.Ask(Request{Topic: Address, Change: request.Change{URL: &url}})
+	}
+}
+
+// seenIn asks for the same address again if a relayed daemon has changed its network.
+// Its URL does not show that, and the archive keeps copies apart by where such requests come from.
+func (s *State) seenIn(network netip.Prefix) {
+	moved, last := s.Network.IsValid() && s.Network != network, s.Last(Address)
+	s.Network = network
+	if moved && s.URL != "" && relayed.OwnHost(s.URL) == "" && (last == nil || last.Outcome.Final()) {
+		s.Ask(Request{Topic: Address, Change: request.Change{URL: new(s.URL)}, Fixed: s.Fixed})
 	}
 }
 
