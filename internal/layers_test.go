@@ -18,7 +18,7 @@ const archiveFixture = module + "internal/archive/archivetest"
 var layers = [][]string{
 	{"system", "history"}, {"mesh"}, {"format"}, {"access"},
 	{"challenge"}, {"exchange"}, {"agree"}, {"score"}, {"publish"},
-	{"archive", "auditor", "provider", "client"},
+	{"archive", "auditor", "provider", "relay", "client"},
 	{"cli", "lab"},
 }
 

@@ -44,6 +44,7 @@ func commands() []*cobra.Command {
 		newRestoreCommand(),
 		newRewardsCommand(),
 		newProviderCommand(),
+		newRelayCommand(),
 		newVerdictCommand(),
 		newShowCommand(),
 		newCheckCommand(),

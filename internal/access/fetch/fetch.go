@@ -58,6 +58,7 @@ type Config struct {
 // Source says where a provider is and how it serves items.
 type Source struct {
 	// URL is the provider's base address, http or https, perhaps with a path.
+	// It may list several ways to the provider: see package relayed.
 	URL string
 	// Stock marks a plain web server or bucket, read with Range requests.
 	Stock bool
@@ -74,8 +75,9 @@ type Fetcher struct {
 	dialer   *dialer
 	arrivals *arrivals
 	chains   *chains
-	pool     *Pool // nil unless made by Keeping
-	fresh    bool  // see Fresh
+	pool     *Pool  // nil unless made by Keeping
+	fresh    bool   // see Fresh
+	header   string // further lines for each request
 }
 
 // New returns a Fetcher.
@@ -144,9 +146,9 @@ func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	}
 }
 
-// read splits a range into requests on one connection. In a download or a long range, verified
+// readAt splits a range into requests on one connection. In a download or a long range, verified
 // progress restarts the time limit. A download takes right bytes even from a copy of another size.
-func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, deadline time.Time, download bool) error {
+func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, deadline time.Time, download bool) error {
 	if size > content.MaxSize || !r.Within(size) {
 		return local(fmt.Errorf("%d bytes at %d are outside an item of %d", r.Length, r.Offset, size))
 	}
@@ -202,7 +204,7 @@ const idlePerCall = 4
 func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: introducing{&http.Transport{
+		Transport: &caller{timeout: f.config.Timeout, introducing: introducing{&http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
 				if err != nil {
@@ -218,7 +220,7 @@ func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 			MaxIdleConnsPerHost:    8,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			DisableCompression:     true,
-		}},
+		}}},
 	}
 }
 

@@ -79,7 +79,8 @@ func (s *session) get(path []byte, header string) (*http.Response, error) {
 	request := append(make([]byte, 0, 256), "GET "...)
 	request = append(append(request, strings.TrimSuffix(s.base.EscapedPath(), "/")...), path...)
 	request = append(append(request, " HTTP/1.1\r\nHost: "...), s.base.Host...)
-	request = append(append(append(request, "\r\nUser-Agent: "+UserAgent+"\r\n"...), header...), "\r\n"...)
+	request = append(append(request, "\r\nUser-Agent: "+UserAgent+"\r\n"...), s.fetcher.header...)
+	request = append(append(request, header...), "\r\n"...)
 	if s.reusable() {
 		// A server may close an idle connection at any moment, so a request that
 		// meets that is sent again on a new one, within the same time limit.

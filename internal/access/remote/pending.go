@@ -16,14 +16,20 @@ import (
 // auditors hold and no verdict may have adopted. It keeps none of them, since a
 // rival may yet displace them. It is for one goroutine.
 type Pending struct {
+	// Listed, if not nil, is called with each provider's record in a change that Read has verified.
+	Listed func(catalog.Provider)
+
 	seq uint64
 	// tips has the root of each change seq that was met, and the key that may sign the next.
 	tips map[mesh.Hash]keys.SignKey
 }
 
 // PendingAfter starts from a trusted version.
-func PendingAfter(v *catalog.Version) *Pending {
-	return &Pending{v.Ref().Seq, map[mesh.Hash]keys.SignKey{v.Ref().Root: v.Charter().Archive}}
+func PendingAfter(v *catalog.Version) *Pending { return PendingAfterRef(v.Ref(), v.Charter().Archive) }
+
+// PendingAfterRef is PendingAfter for a caller that has no catalog. It takes the archive's key in that version.
+func PendingAfterRef(ref mesh.CatalogRef, archive keys.SignKey) *Pending {
+	return &Pending{seq: ref.Seq, tips: map[mesh.Hash]keys.SignKey{ref.Root: archive}}
 }
 
 // Read calls edited with each item that a change since the last call lists or
@@ -38,7 +44,7 @@ func (p *Pending) Read(ctx context.Context, auditors []Server, edited func(mesh.
 		}
 		tips := map[mesh.Hash]keys.SignKey{}
 		for h, holders := range next {
-			if tips[h.Ref().Root], err = readChange(ctx, &h, holders, edited); err != nil {
+			if tips[h.Ref().Root], err = p.readChange(ctx, &h, holders, edited); err != nil {
 				return err
 			}
 		}
@@ -91,10 +97,10 @@ func (s Server) changeHeader(ctx context.Context, seq uint64) (*catalog.Header, 
 }
 
 // readChange reads a change from the first holder that serves it whole, and returns the archive's key after it.
-func readChange(ctx context.Context, h *catalog.Header, holders []Server, edited func(mesh.ItemID)) (keys.SignKey, error) {
+func (p *Pending) readChange(ctx context.Context, h *catalog.Header, holders []Server, edited func(mesh.ItemID)) (keys.SignKey, error) {
 	failures := new(Unserved)
 	for _, s := range holders {
-		charter, err := s.changeEdits(ctx, h, edited)
+		charter, err := p.changeEdits(ctx, s, h, edited)
 		switch {
 		case err != nil:
 			failures.add(s, err)
@@ -107,7 +113,7 @@ func readChange(ctx context.Context, h *catalog.Header, holders []Server, edited
 	return keys.SignKey{}, fmt.Errorf("change %d: %w", h.Seq, failures)
 }
 
-func (s Server) changeEdits(ctx context.Context, h *catalog.Header, edited func(mesh.ItemID)) (*mesh.Charter, error) {
+func (p *Pending) changeEdits(ctx context.Context, s Server, h *catalog.Header, edited func(mesh.ItemID)) (*mesh.Charter, error) {
 	body, err := s.Stream(ctx, layout.Change(h.Seq))
 	if err != nil {
 		return nil, err
@@ -116,5 +122,17 @@ func (s Server) changeEdits(ctx context.Context, h *catalog.Header, edited func(
 	if _, err := catalog.ReadHeader(body); err != nil {
 		return nil, err
 	}
-	return catalog.ReadEdits(h, body, func(id mesh.ItemID, _ bool) { edited(id) })
+	var providers []catalog.Provider
+	keep := func(record catalog.Provider) { providers = append(providers, record) }
+	if p.Listed == nil {
+		keep = nil
+	}
+	charter, err := catalog.ReadEdits(h, body, keep, func(id mesh.ItemID, _ bool) { edited(id) })
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range providers {
+		p.Listed(record)
+	}
+	return charter, nil
 }

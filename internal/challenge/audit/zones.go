@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -9,12 +10,12 @@ import (
 // methods return is valid until the next call.
 type zones struct {
 	of          func(url string) string // nil if no provider has a zone
-	now, before map[string]string       // by URL, in this epoch and the last
+	now, before map[string][]string     // by URL, in this epoch and the last
 	found       []string
 }
 
 // age begins an epoch.
-func (z *zones) age() { z.now, z.before = map[string]string{}, z.now }
+func (z *zones) age() { z.now, z.before = map[string][]string{}, z.now }
 
 // lookUp returns the zones for a read that begins.
 func (z *zones) lookUp(view *View, p mesh.ProviderID) []string { return z.find(view, p, nil) }
@@ -22,7 +23,7 @@ func (z *zones) lookUp(view *View, p mesh.ProviderID) []string { return z.find(v
 // recall returns the zones of a read that has begun, perhaps in the last epoch.
 func (z *zones) recall(view *View, p mesh.ProviderID) []string { return z.find(view, p, z.before) }
 
-func (z *zones) find(view *View, p mesh.ProviderID, older map[string]string) []string {
+func (z *zones) find(view *View, p mesh.ProviderID, older map[string][]string) []string {
 	if z.of == nil {
 		return nil
 	}
@@ -36,16 +37,19 @@ func (z *zones) find(view *View, p mesh.ProviderID, older map[string]string) []s
 	return z.found
 }
 
-func (z *zones) add(url string, older map[string]string) {
-	zone, known := z.now[url]
+// add takes the zone of each way to a provider.
+func (z *zones) add(url string, older map[string][]string) {
+	found, known := z.now[url]
 	if !known {
-		zone, known = older[url]
+		found, known = older[url]
 	}
 	if !known {
-		zone = z.of(url)
-		z.now[url] = zone
+		for _, way := range relayed.Ways(url) {
+			if zone := z.of(way); zone != "" {
+				found = append(found, zone)
+			}
+		}
+		z.now[url] = found
 	}
-	if zone != "" {
-		z.found = append(z.found, zone)
-	}
+	z.found = append(z.found, found...)
 }

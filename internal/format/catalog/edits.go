@@ -95,45 +95,57 @@ func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, value []byte)) erro
 		return err
 	}
 	defer file.Close()
-	_, err = readRecords(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), visit)
+	_, err = readRecords(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), nil, visit)
 	return err
 }
 
 // ReadEdits reads the body of a change, and calls visit with each item that it lists
-// or drops. It returns the change's charter, or nil if it has none. Only a nil
-// error shows that the body, and so what visit was told, is the one that h signs.
-func ReadEdits(h *Header, body io.Reader, visit func(id mesh.ItemID, drops bool)) (*mesh.Charter, error) {
-	return readRecords(h, body, func(id mesh.ItemID, value []byte) { visit(id, len(value) == 0) })
+// or drops, and provider, unless that is nil, with each provider's new record. It returns the change's charter, or nil
+// if it has none. Only a nil error shows that the body, and so what they were told, is the one that h signs.
+func ReadEdits(h *Header, body io.Reader, provider func(Provider), visit func(id mesh.ItemID, drops bool)) (*mesh.Charter, error) {
+	return readRecords(h, body, provider, func(id mesh.ItemID, value []byte) { visit(id, len(value) == 0) })
 }
 
-func readRecords(h *Header, body io.Reader, visit func(id mesh.ItemID, value []byte)) (*mesh.Charter, error) {
+func readRecords(h *Header, body io.Reader, provider func(Provider), visit func(id mesh.ItemID, value []byte)) (*mesh.Charter, error) {
 	hash := sha256.New()
 	body = io.TeeReader(body, hash)
 	charter, err := io.ReadAll(io.LimitReader(body, int64(h.CharterBytes)))
 	if err == nil {
-		_, err = io.CopyN(io.Discard, body, int64(h.ProviderBytes))
+		err = scanRecords(body, h.ProviderBytes, func(key *trie.Key, value []byte) {
+			if provider == nil {
+				return
+			}
+			if p, malformed := decodeProvider(key, value); malformed == nil {
+				provider(p)
+			}
+		})
 	}
-	if err != nil {
-		return nil, err
-	}
-	records := bufio.NewScanner(io.LimitReader(body, int64(h.ItemBytes)))
-	records.Split(func(data []byte, _ bool) (int, []byte, error) {
-		r, rest, whole := trie.CutRecord(data)
-		if !whole {
-			return 0, nil, nil
-		}
-		visit(mesh.ItemID(*r.Key), r.Value)
-		return len(data) - len(rest), data[:0], nil
-	})
-	for records.Scan() { //nolint:revive // splitting does the work
+	if err == nil {
+		err = scanRecords(body, h.ItemBytes, func(key *trie.Key, value []byte) { visit(mesh.ItemID(*key), value) })
 	}
 	switch {
-	case records.Err() != nil:
-		return nil, records.Err()
+	case err != nil:
+		return nil, err
 	case mesh.Hash(hash.Sum(nil)) != h.Body:
 		return nil, refuse("its body is not the one that was signed")
 	case len(charter) == 0:
 		return nil, nil
 	}
 	return mesh.DecodeCharter(charter)
+}
+
+// scanRecords calls visit with each record in the next size bytes of body.
+func scanRecords(body io.Reader, size uint64, visit func(key *trie.Key, value []byte)) error {
+	records := bufio.NewScanner(io.LimitReader(body, int64(size)))
+	records.Split(func(data []byte, _ bool) (int, []byte, error) {
+		r, rest, whole := trie.CutRecord(data)
+		if !whole {
+			return 0, nil, nil
+		}
+		visit(r.Key, r.Value)
+		return len(data) - len(rest), data[:0], nil
+	})
+	for records.Scan() { //nolint:revive // splitting does the work
+	}
+	return records.Err()
 }

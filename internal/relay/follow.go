@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// A relay asks the auditors once a slot, and at least every eagerPause while a newcomer waits or the last try failed.
+const leastPause, eagerPause = 200 * time.Millisecond, 30 * time.Second
+
+// Follow keeps the relay's list of providers up to date, until ctx ends.
+func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remote.Options) {
+	pool := remote.New(genesis, options)
+	f := follower{pool: pool, options: options, head: pool.Origin()}
+	f.restart(genesis.Charter, mesh.CatalogRef{}, map[keys.SignKey]bool{})
+	slot := max(genesis.Schedule.SlotLength(), leastPause)
+	var succeeded time.Time
+	for first := true; first || wait.For(ctx, min(slot, eagerPause)); first = false {
+		_, newcomers, known := r.tenants.count()
+		if newcomers == 0 && time.Since(succeeded) < slot {
+			continue
+		}
+		behind := f.readVerdict(ctx)
+		incomplete := f.pending.Read(ctx, f.auditors, func(mesh.ItemID) {})
+		// A list that may lack the newest providers replaces no older one, which may have them.
+		if incomplete == nil || !known && len(f.keys) > 0 {
+			r.SetProviders(maps.Clone(f.keys))
+		}
+		if err := errors.Join(behind, incomplete); err == nil {
+			succeeded = time.Now()
+		} else if ctx.Err() == nil {
+			r.config.Log.Warn("cannot bring the list of providers up to date", "error", err)
+		}
+	}
+}
+
+// follower takes providers from the latest verdict, and from the archive's changes since.
+// A new provider is challenged before any verdict has it, so the verdict alone would be too late.
+type follower struct {
+	pool     *remote.Pool
+	options  remote.Options
+	head     *verdict.Header
+	auditors []remote.Server
+	pending  *remote.Pending
+	keys     map[keys.SignKey]bool
+}
+
+// restart begins anew from the providers of a catalog version.
+func (f *follower) restart(charter *mesh.Charter, version mesh.CatalogRef, providers map[keys.SignKey]bool) {
+	f.keys, f.pending = providers, remote.PendingAfterRef(version, charter.Archive)
+	f.pending.Listed = func(p catalog.Provider) {
+		if !p.Retired { // a key is dropped only by a verdict, since a change may not be in force yet
+			f.keys[p.Key] = true
+		}
+	}
+	f.setRoster(charter.Roster)
+}
+
+func (f *follower) setRoster(roster mesh.Roster) {
+	f.pool.SetRoster(roster)
+	if f.options.Only {
+		f.auditors = f.pool.Named()
+		return
+	}
+	f.auditors = nil
+	for _, a := range roster {
+		f.auditors = append(f.auditors, remote.NewServer(a.URL, f.options.RosterHTTP))
+	}
+}
+
+func (f *follower) readVerdict(ctx context.Context) error {
+	found, err := f.pool.Latest(ctx, f.head)
+	if errors.Is(err, remote.ErrNothingNewer) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	head := &found.Head.Header
+	charter, err := f.pool.Charter(ctx, head.Terms.Charter)
+	if err != nil {
+		return err
+	}
+	next, err := f.pool.Charter(ctx, head.Next.Charter)
+	if err != nil {
+		return err
+	}
+	table, err := f.pool.Table(ctx, head.Epoch, head.Root())
+	if err != nil {
+		return err
+	}
+	rows, err := table.ProviderRows()
+	if err != nil {
+		return err
+	}
+	providers := map[keys.SignKey]bool{}
+	for _, row := range rows {
+		if row.Standing != verdict.Retired {
+			providers[row.Key] = true
+		}
+	}
+	f.head = head
+	f.restart(charter, head.Terms.Catalog, providers)
+	f.setRoster(next.Roster)
+	return nil
+}
