@@ -5,12 +5,12 @@ set -euo pipefail
 tools=$1
 
 missing=()
-for pair in nginx:nginx-light spin:spin gcc:gcc chromium:chromium qemu-aarch64:qemu-user npm:npm ip:iproute2 systemd-analyze:systemd; do
+for pair in nginx:nginx-light spin:spin gcc:gcc chromium:chromium qemu-aarch64:qemu-user npm:npm ip:iproute2 nft:nftables systemd-analyze:systemd; do
 	command -v "${pair%:*}" >/dev/null || missing+=("${pair#*:}")
 done
 sudo=()
 ((EUID == 0)) || sudo=(sudo)
-if ((${#missing[@]})) || ! command -v promtool >/dev/null; then
+if ((${#missing[@]})) || ! command -v promtool >/dev/null || ! command -v miniupnpd >/dev/null; then
 	"${sudo[@]}" apt-get update -qq
 fi
 if ((${#missing[@]})); then
@@ -28,4 +28,11 @@ if ! command -v promtool >/dev/null; then
 	mkdir -p "$tools/bin"
 	(cd "$tools" && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb prometheus && rm prometheus_*.deb)
 	ln -sf "$tools/prometheus/usr/bin/promtool" "$tools/bin/promtool"
+fi
+
+# So is miniupnpd, which tests start only inside network namespaces. Its libraries come with nftables.
+if ! command -v miniupnpd >/dev/null; then
+	mkdir -p "$tools/bin"
+	(cd "$tools" && apt-get download -qq miniupnpd-nftables && dpkg-deb -x miniupnpd-nftables_*.deb miniupnpd && rm miniupnpd-nftables_*.deb)
+	ln -sf "$tools/miniupnpd/usr/sbin/miniupnpd" "$tools/bin/miniupnpd"
 fi

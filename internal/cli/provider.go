@@ -85,6 +85,7 @@ type providerServeFlags struct {
 	listen, admin   string
 	key, archiveKey string
 	mesh            clientFlags
+	reach           reachFlags
 	config          provider.Config
 }
 
@@ -108,6 +109,7 @@ The archive can also assign it copies, which it fetches from other providers.`,
 	}
 	f.store.add(cmd)
 	f.mesh.add(cmd)
+	f.reach.add(cmd)
 	cmd.Flag("state").Usage = "`folder` for the latest verdict and the daemon's notes (default: inside --dir, and under ~/.local/state/auditmesh)"
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", ":7500", "`address` for reads, uploads and jobs")
@@ -161,6 +163,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	if f.reach.wanted() {
+		public = f.reach.start(public, &f.config)
+	}
 	defer public.Close()
 	var admin net.Listener
 	if f.admin != "" {
@@ -198,7 +203,7 @@ func (f *providerServeFlags) check(cmd *cobra.Command) error {
 	case f.config.Jobs < 0 || f.config.Connections < 1:
 		return errors.New("--jobs must not be negative, and --max-connections must be positive")
 	}
-	return nil
+	return f.reach.check(f.key != "")
 }
 
 func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/pace"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
+	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
@@ -77,6 +78,7 @@ type Server struct {
 	config    Config
 	publicKey string // in hex, or empty
 	routes    *http.ServeMux
+	handler   http.Handler // routes, also under a relayed URL
 	metrics   *metrics
 	logRate   *rate.Limiter
 	uploads   uploads
@@ -119,7 +121,9 @@ func NewServer(config Config) *Server {
 	s.metrics = newMetrics(config.Authority, s.traffic)
 	_, remote := config.Store.(*Bucket)
 	s.readiness.doubtsWrites.Store(remote) // only a write shows whether its keys allow one
+	s.handler = s.routes
 	if config.Secret != nil {
+		s.handler = reach.Handler(config.Secret, s.routes)
 		s.publicKey = fmt.Sprintf("%x", config.Secret.Public().Sign)
 	}
 	s.recallStore()
@@ -155,7 +159,7 @@ func (s *Server) Close() {
 	s.rebuilds.close()
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.handler.ServeHTTP(w, r) }
 
 // Serve answers on public, and on admin if that is not nil, until ctx ends.
 // Then it lets requests in flight finish, for a while.

@@ -79,7 +79,7 @@ func (f *follower) setRoster(roster mesh.Roster) {
 
 func (f *follower) readVerdict(ctx context.Context) error {
 	found, err := f.pool.Latest(ctx, f.head)
-	if errors.Is(err, remote.ErrNothingNewer) {
+	if errors.Is(err, remote.ErrNothingNewer) || err != nil && f.pool.Due() <= f.head.Epoch {
 		return nil
 	} else if err != nil {
 		return err

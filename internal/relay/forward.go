@@ -14,19 +14,14 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/tunnel"
-	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
-const (
-	// proofPath is where the archive dials back a provider that asks to join.
-	proofPath = "/v1/proof"
-	// shortBytes is the most that a short request reads or sends. It covers every challenge.
-	shortBytes = batch.MaxChunks * batch.ChunkBytes
-)
+// proofPath is where the archive dials back a provider that asks to join.
+const proofPath = "/v1/proof"
 
 // A trip says how one request reaches its daemon.
 type trip struct {
@@ -39,10 +34,10 @@ type tripKey struct{}
 
 // isShort reports whether a request may share the tunnel with challenges. It goes by the request alone, never by who asks.
 func isShort(req *http.Request, path string) bool {
-	if _, r, err := content.ParseRead(path, req.URL.RawQuery); err == nil && (r.Grouped || r.Length > shortBytes) {
+	if _, r, err := content.ParseRead(path, req.URL.RawQuery); err == nil && !relayed.IsShort(r) {
 		return false
 	}
-	return path != job.Path && req.ContentLength >= 0 && req.ContentLength <= shortBytes
+	return path != job.Path && req.ContentLength >= 0 && req.ContentLength <= relayed.ShortBytes
 }
 
 // isRoute reports whether a path can be one of a daemon's. None has an escape, which could hide a long read from isShort.

@@ -62,6 +62,15 @@ func (d *dialer) dial(ctx context.Context, address string, deadline time.Time) (
 	return &countedConn{conn, &d.traffic}, nil
 }
 
+// Dial opens a connection to host:port the way a read does, with the same guard. Traffic does not count its bytes.
+func (f *Fetcher) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
+	if err != nil {
+		return nil, err
+	}
+	return conn.Conn, nil
+}
+
 func splitAddress(ctx context.Context, address string) (host string, port uint16, err error) {
 	host, service, err := net.SplitHostPort(address)
 	if err != nil {

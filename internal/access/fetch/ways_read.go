@@ -84,33 +84,41 @@ func (rr *relayedRead) short(ctx context.Context, r content.Range) error {
 // long streams from the way that first gives verified bytes. If that fails
 // later, the others race for the rest, with a new time to answer.
 func (rr *relayedRead) long(ctx context.Context, r content.Range) error {
+	var resting *path // it had the last turn, and sits out one race
 	for {
-		rest := content.Range{Offset: r.Offset + rr.out.n, Length: r.Length - rr.out.n}
-		choice := len(rr.paths.open()) > 1
-		turnEnd := time.Now().Add(relayTurn * rr.timeout)
-		winner := rr.paths.race(ctx, rr.timeout/wayHeadStarts, func(ctx context.Context, p *path, win func() bool) error {
-			return rr.ask(ctx, p, writerFunc(func(data []byte) (int, error) {
-				if !win() {
-					return 0, errOvertaken
-				}
-				n, err := rr.out.Write(data)
-				if err == nil && choice && p.Direct == "" && rr.out.n < r.Length && time.Now().After(turnEnd) {
-					err = errTurnOver
-				}
-				return n, err
-			}), rest)
-		})
+		winner := rr.turn(ctx, r, resting != nil || len(rr.paths.open()) > 1)
+		if resting != nil {
+			resting.err, resting = nil, nil
+		}
 		switch {
 		case winner == nil:
-			return rr.paths.failure()
-		case winner.err == nil || rr.out.failed || ctx.Err() != nil:
+		case winner.err == nil || rr.out.failed:
 			return winner.err
 		case errors.Is(winner.err, errTurnOver):
-			winner.err = nil
+			resting, rr.paths = winner, rr.paths.startAfter(winner)
 		}
-		rr.paths = rr.paths.startAfter(winner)
+		if len(rr.paths.open()) == 0 || ctx.Err() != nil {
+			return rr.paths.failure()
+		}
 		rr.deadline = time.Now().Add(rr.timeout)
 	}
+}
+
+// turn is one race for what is left of r. If shared is set, a relay that wins stops after relayTurn.
+func (rr *relayedRead) turn(ctx context.Context, r content.Range, shared bool) (winner *path) {
+	rest, end := content.Range{Offset: r.Offset + rr.out.n, Length: r.Length - rr.out.n}, time.Now().Add(relayTurn*rr.timeout)
+	return rr.paths.race(ctx, rr.timeout/wayHeadStarts, func(ctx context.Context, p *path, win func() bool) error {
+		return rr.ask(ctx, p, writerFunc(func(data []byte) (int, error) {
+			if !win() {
+				return 0, errOvertaken
+			}
+			n, err := rr.out.Write(data)
+			if err == nil && shared && p.Direct == "" && rr.out.n < r.Length && time.Now().After(end) {
+				err = errTurnOver
+			}
+			return n, err
+		}), rest)
+	})
 }
 
 type writerFunc func([]byte) (int, error)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -26,6 +27,12 @@ const (
 	// HealthPath is the route at which a daemon shows that it is there.
 	HealthPath = "/healthz"
 )
+
+// ShortBytes is the most that a short request reads or sends. It covers every challenge.
+const ShortBytes = batch.MaxChunks * batch.ChunkBytes
+
+// IsShort reports whether a read is no longer than a challenge.
+func IsShort(r content.Range) bool { return !r.Grouped && r.Length <= ShortBytes }
 
 // Answer is a request and the daemon's answer to it, as far as a relay must not change them.
 // Without the signature, a relay could drop an upload and report it as stored.

@@ -1,0 +1,101 @@
+package portmap
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/huin/goupnp"
+	"github.com/huin/goupnp/dcps/internetgateway2"
+	"github.com/huin/goupnp/soap"
+)
+
+const (
+	// portTries is how many outside ports are tried. Another machine in the home may have the first.
+	portTries = 4
+	// onlyPermanentLeases is the error code of a router that takes no lease time.
+	onlyPermanentLeases = 725
+)
+
+// wanService is what UPnP's services for IP and PPP connections have in common.
+type wanService interface {
+	GetExternalIPAddressCtx(ctx context.Context) (string, error)
+	AddPortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string, inside uint16, client string, enabled bool, description string, lease uint32) error
+	DeletePortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string) error
+}
+
+type upnpRouter struct {
+	service wanService
+	local   net.IP // this machine's address towards the router
+}
+
+// findUPnP searches the local networks by multicast. Routers of version 2 also answer a search for version 1.
+func findUPnP(ctx context.Context) (router, error) {
+	devices, err := goupnp.DiscoverDevicesCtx(ctx, "urn:schemas-upnp-org:device:InternetGatewayDevice:1")
+	if err != nil {
+		return nil, err
+	}
+	for _, device := range devices {
+		for _, service := range wanServices(device) {
+			found := upnpRouter{service, device.LocalAddr}
+			if ip, err := found.outsideIP(ctx); err == nil && !ip.IsUnspecified() {
+				return found, nil
+			}
+		}
+	}
+	return nil, errors.New("no router answers")
+}
+
+func wanServices(device goupnp.MaybeRootDevice) (services []wanService) {
+	if device.Err != nil {
+		return nil
+	}
+	device.Root.Device.VisitServices(func(service *goupnp.Service) {
+		client := goupnp.ServiceClient{SOAPClient: service.NewSOAPClient(), RootDevice: device.Root, Location: device.Location, Service: service}
+		switch service.ServiceType {
+		case internetgateway2.URN_WANIPConnection_1:
+			services = append(services, &internetgateway2.WANIPConnection1{ServiceClient: client})
+		case internetgateway2.URN_WANIPConnection_2:
+			services = append(services, &internetgateway2.WANIPConnection2{ServiceClient: client})
+		case internetgateway2.URN_WANPPPConnection_1:
+			services = append(services, &internetgateway2.WANPPPConnection1{ServiceClient: client})
+		}
+	})
+	return services
+}
+
+func (r upnpRouter) outsideIP(ctx context.Context) (netip.Addr, error) {
+	text, err := r.service.GetExternalIPAddressCtx(ctx)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return netip.ParseAddr(text)
+}
+
+func (r upnpRouter) forward(ctx context.Context, inside, outside uint16) (netip.AddrPort, error) {
+	ip, err := r.outsideIP(ctx)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	lease := uint32(Lease / time.Second)
+	for range portTries {
+		err = r.service.AddPortMappingCtx(ctx, "", outside, "TCP", inside, r.local.String(), true, "auditmesh provider", lease)
+		refusal, refused := errors.AsType[*soap.SOAPFaultError](err)
+		switch {
+		case !refused:
+			return netip.AddrPortFrom(ip, outside), err
+		case refusal.Detail.UPnPError.Errorcode == onlyPermanentLeases:
+			lease = 0
+		default:
+			outside = 20000 + rand.N[uint16](10000)
+		}
+	}
+	return netip.AddrPort{}, err
+}
+
+func (r upnpRouter) remove(ctx context.Context, _, outside uint16) error {
+	return r.service.DeletePortMappingCtx(ctx, "", outside, "TCP")
+}

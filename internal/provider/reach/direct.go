@@ -1,0 +1,121 @@
+package reach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/provider/portmap"
+)
+
+// askLimit is the time for one of Config's functions, and removeLimit for removing the mapping.
+const askLimit, removeLimit = 30 * time.Second, 2 * time.Second
+
+// directWay finds the address at which the daemon's own port can be reached.
+type directWay struct {
+	*Listener
+	host    string // "" if there is none
+	lacking error  // why there is none
+
+	mapping        portmap.Mapping
+	candidates     []netip.AddrPort // as of the last test
+	looked, tested time.Time
+}
+
+func newDirectWay(l *Listener, listed string) *directWay {
+	own, _ := netip.ParseAddrPort(l.Addr().String())
+	d := &directWay{Listener: l, host: listed, mapping: portmap.Mapping{Inside: own.Port(), Outside: own.Port()}}
+	if outside, err := netip.ParseAddrPort(listed); err == nil {
+		d.mapping.Outside = outside.Port()
+	}
+	return d
+}
+
+// tend renews the mapping when that is due. It tests the way again if there is a
+// sign of change, and otherwise seldom, since one archive tests for all providers.
+func (d *directWay) tend(hasRelays bool) {
+	pause, stranded := d.config.Patience, d.host == "" && !hasRelays
+	if stranded {
+		pause = d.config.checkPause()
+	}
+	if time.Since(d.looked) < pause {
+		return
+	}
+	d.looked = time.Now()
+	candidates, unmapped := d.mapPort()
+	due := stranded || time.Since(d.tested) >= d.config.calmPause()
+	if d.config.PublicIP != nil && d.config.Test != nil {
+		seen, err := d.seenAt(due || d.redialled.Swap(false) || !hasRelays)
+		if err != nil { // no test can be had either, and a failed one would prove nothing
+			d.lacking, d.tested = err, time.Time{}
+			return
+		}
+		candidates = append(candidates, seen)
+	}
+	if due || !slices.Equal(candidates, d.candidates) {
+		d.candidates, d.tested = candidates, time.Now()
+		d.host, d.lacking = d.firstWorking(unmapped)
+		if d.lacking != nil && d.ctx.Err() == nil {
+			d.config.Log.Info("the daemon's own port cannot be reached", "reason", d.lacking)
+		}
+	}
+}
+
+func (d *directWay) mapPort() ([]netip.AddrPort, error) {
+	if !d.config.MapPort {
+		return nil, nil
+	}
+	outside, err := d.mapping.Renew(d.ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the router forwards no port: %w", err)
+	}
+	return []netip.AddrPort{outside}, nil
+}
+
+// seenAt returns the daemon's port at its public address. Unless told to ask, it repeats the last answer.
+func (d *directWay) seenAt(ask bool) (netip.AddrPort, error) {
+	if !ask {
+		return d.candidates[len(d.candidates)-1], nil
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, askLimit)
+	defer cancel()
+	ip, err := d.config.PublicIP(ctx)
+	return netip.AddrPortFrom(ip.Unmap(), d.mapping.Inside), err
+}
+
+// firstWorking returns the first candidate that passes its test, or else adds their errors to reasons.
+func (d *directWay) firstWorking(reasons error) (string, error) {
+	for _, candidate := range slices.Compact(slices.Clone(d.candidates)) {
+		err := d.test(candidate)
+		if err == nil {
+			return candidate.String(), nil
+		}
+		reasons = errors.Join(reasons, fmt.Errorf("%v: %w", candidate, err))
+	}
+	return "", reasons
+}
+
+func (d *directWay) test(candidate netip.AddrPort) error {
+	if !candidate.Addr().Is4() || !fetch.Permitted(candidate.Addr(), d.config.Allow) {
+		return errors.New("it is no public IPv4 address")
+	}
+	if d.config.Test == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, askLimit)
+	defer cancel()
+	return d.config.Test(ctx, relayed.Address{Key: d.config.Secret.Public().Sign, Direct: candidate.String()}.String())
+}
+
+func (d *directWay) close() {
+	ctx, cancel := context.WithTimeout(context.Background(), removeLimit)
+	defer cancel()
+	if err := d.mapping.Remove(ctx); err != nil {
+		d.config.Log.Warn("cannot remove the router's mapping", "error", err)
+	}
+}

@@ -1,0 +1,185 @@
+// Package reach makes a daemon reachable from the Internet: at its own port, at one
+// that the router forwards, and through relays. It reports the URL that lists those ways.
+package reach
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// DefaultPatience stands for a zero Config.Patience.
+const DefaultPatience = 5 * time.Minute
+
+// Config sets up a Listener. Only Secret and Listener are required.
+type Config struct {
+	Secret *keys.Secret
+	// Listener is the daemon's own TCP port.
+	Listener net.Listener
+	// MapPort asks the router to forward that port. It sends discovery packets on the local network.
+	MapPort bool
+	// Relays returns the host:port of relays to choose from. It is asked again when one must be replaced.
+	Relays func(context.Context) []string
+	// Pinned, if not empty, are the only relays. They are listed in this order, working or not.
+	Pinned []string
+	// Listed is the provider's URL in the catalog. Its ways are kept while they work.
+	Listed string
+	// PublicIP returns the address at which others see this machine.
+	PublicIP func(context.Context) (netip.Addr, error)
+	// Test has a URL dialled from outside. Without it, the only direct way is a mapped port with a public address.
+	Test func(ctx context.Context, url string) error
+	// Allow lists private networks that relays, and the router's outside address, may be in.
+	Allow []netip.Prefix
+	// Patience is how long a relay may fail before it is replaced. All other periods follow from it.
+	Patience time.Duration
+	// Dial replaces the system's dialer, as in fetch.Config.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	Log  *slog.Logger
+}
+
+// By default these are 5 s, 30 s and an hour.
+func (c *Config) retryPause() time.Duration { return c.Patience / 60 }
+func (c *Config) checkPause() time.Duration { return c.Patience / 10 }
+func (c *Config) calmPause() time.Duration  { return c.Patience * 12 }
+
+// Listener accepts the connections of all ways. Some must be accepted and served
+// before it has a URL, because it tests each way. It is safe for concurrent use.
+type Listener struct {
+	config   Config
+	fetcher  *fetch.Fetcher
+	ctx      context.Context
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+	arrivals chan arrival
+	// redialled says that a tunnel broke and was opened again, as when the home's address changes.
+	redialled atomic.Bool
+
+	mu      sync.Mutex
+	url     string
+	lacking error         // why there is no URL
+	changed chan struct{} // closed when url changes
+}
+
+type arrival struct {
+	conn net.Conn
+	err  error
+}
+
+// Start returns a Listener, which must be closed.
+func Start(config Config) *Listener {
+	config.Log, config.Patience = cmp.Or(config.Log, slog.Default()), cmp.Or(config.Patience, DefaultPatience)
+	l := &Listener{
+		config: config, fetcher: fetch.New(fetch.Config{Allow: config.Allow, OnlyIPv4: true, Dial: config.Dial}),
+		arrivals: make(chan arrival), changed: make(chan struct{}), lacking: errors.New("the search has not ended"),
+	}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.tasks.Go(func() {
+		for l.ctx.Err() == nil {
+			l.arrive(config.Listener.Accept())
+		}
+	})
+	l.tasks.Go(l.run)
+	return l
+}
+
+func (l *Listener) arrive(conn net.Conn, err error) {
+	select {
+	case l.arrivals <- arrival{conn, err}:
+	case <-l.ctx.Done():
+		if err == nil {
+			_ = conn.Close()
+		}
+	}
+}
+
+// Accept returns the next connection, whichever way it came.
+func (l *Listener) Accept() (net.Conn, error) {
+	select {
+	case a := <-l.arrivals:
+		return a.conn, a.err
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Addr returns that of the daemon's own port.
+func (l *Listener) Addr() net.Addr { return l.config.Listener.Addr() }
+
+// Close closes the port and the tunnels, and removes the router's mapping.
+func (l *Listener) Close() error {
+	l.stop()
+	defer l.tasks.Wait()
+	return l.config.Listener.Close()
+}
+
+// Next waits until the daemon has a URL other than last. If ctx ends while it has none, the error says why.
+func (l *Listener) Next(ctx context.Context, last string) (string, error) {
+	for {
+		l.mu.Lock()
+		url, lacking, changed := l.url, l.lacking, l.changed
+		l.mu.Unlock()
+		switch ended := cmp.Or(ctx.Err(), l.ctx.Err()); {
+		case url != "" && url != last:
+			return url, nil
+		case ended != nil && url == "":
+			return "", fmt.Errorf("the daemon cannot be reached: %w", lacking)
+		case ended != nil:
+			return "", ended
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+// run looks after the ways until the Listener is closed.
+func (l *Listener) run() {
+	listed, _ := relayed.Parse(l.config.Listed)
+	relays, direct := newRelaySet(l, listed.Relays), newDirectWay(l, listed.Direct)
+	defer direct.close()
+	for first := true; first || wait.For(l.ctx, l.config.retryPause()); first = false {
+		direct.tend(len(relays.listed) > 0)
+		relays.tend(direct.host != "")
+		if l.ctx.Err() == nil {
+			address := relayed.Address{Key: l.config.Secret.Public().Sign, Direct: direct.host, Relays: relays.hosts()}
+			l.publish(address, errors.Join(direct.lacking, relays.lacking))
+		}
+	}
+}
+
+// publish keeps the last URL if no way is left, since that may work again.
+func (l *Listener) publish(address relayed.Address, lacking error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := address.Check(); err != nil {
+		if lacking = cmp.Or(lacking, err); lacking.Error() != l.lacking.Error() {
+			l.config.Log.Warn("the daemon has found no way to be reached", "error", lacking)
+		}
+		l.lacking = lacking
+		return
+	}
+	if address.String() == l.url {
+		return
+	}
+	l.url = address.String()
+	close(l.changed)
+	l.changed = make(chan struct{})
+	l.config.Log.Info("the catalog should list this URL", "url", l.url)
+	if address.Direct == "" && len(address.Relays) == 1 {
+		l.config.Log.Warn("this provider has only one relay, and fails whenever that does")
+	}
+}

@@ -1,0 +1,168 @@
+package reach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// bridgeRelays is how many relays a daemon keeps behind a direct way, for when its address changes.
+	bridgeRelays = 2
+	// A replaced relay keeps its link for formerTime, because a new URL takes some epochs to come into force.
+	formerTime = 24 * time.Hour
+	// maxHost is the longest host:port of which three fit in a URL beside a direct way.
+	maxHost = 128
+)
+
+// relaySet chooses a daemon's relays, and replaces those that fail.
+type relaySet struct {
+	*Listener
+	listed  []*link
+	former  []formerLink // oldest first
+	lacking error        // why no further relay was found
+
+	hasDirect bool
+	untried   []string // of the last list of suggestions
+	asked     time.Time
+}
+
+type formerLink struct {
+	*link
+	until time.Time
+}
+
+func newRelaySet(l *Listener, listed []string) *relaySet {
+	s := &relaySet{Listener: l, lacking: errors.New("no relay is known")}
+	if len(l.config.Pinned) > 0 {
+		listed = l.config.Pinned
+	}
+	for _, relay := range listed {
+		s.listed = append(s.listed, l.link(relay))
+	}
+	return s
+}
+
+func (s *relaySet) hosts() (hosts []string) {
+	for _, k := range s.listed {
+		hosts = append(hosts, k.relay)
+	}
+	return hosts
+}
+
+// tend adds relays until there are enough, and replaces those that are spent.
+func (s *relaySet) tend(hasDirect bool) {
+	if len(s.config.Pinned) > 0 || s.config.Relays == nil {
+		return
+	}
+	want := relayed.MaxRelays
+	if s.hasDirect = hasDirect; hasDirect {
+		want = max(bridgeRelays, len(s.listed))
+	}
+	for len(s.listed)-len(s.spent()) < want && s.recruit() { //nolint:revive // recruit does the work
+	}
+	if len(s.listed) > 0 && s.listed[0].spent() || len(s.listed) > want {
+		s.demoteSpent()
+	}
+	for len(s.listed) > want {
+		last := s.listed[len(s.listed)-1]
+		if s.listed = s.listed[:len(s.listed)-1]; last.spent() {
+			s.former = append(s.former, formerLink{last, time.Now().Add(formerTime)})
+		} else {
+			last.close() // it was not needed after all
+		}
+	}
+	for len(s.former) > relayed.MaxRelays || len(s.former) > 0 && time.Now().After(s.former[0].until) {
+		s.former[0].close()
+		s.former = s.former[1:]
+	}
+}
+
+func (s *relaySet) spent() []*link {
+	return slices.DeleteFunc(slices.Clone(s.listed), func(k *link) bool { return !k.spent() })
+}
+
+// demoteSpent moves spent relays to the end of the list, if another works. The daemon's
+// own line may have been down until just now, so they first get a last chance.
+func (s *relaySet) demoteSpent() {
+	if !slices.ContainsFunc(s.listed, (*link).works) {
+		return
+	}
+	wait.For(s.ctx, s.config.checkPause())
+	spent := s.spent()
+	s.listed = append(slices.DeleteFunc(s.listed, func(k *link) bool { return slices.Contains(spent, k) }), spent...)
+}
+
+// recruit lists one more relay that works, and reports whether it found one.
+func (s *relaySet) recruit() bool {
+	s.askForSuggestions()
+	for len(s.untried) > 0 && s.ctx.Err() == nil {
+		i := max(slices.IndexFunc(s.untried, s.isNewMachine), 0)
+		relay := s.untried[i]
+		s.untried = slices.Delete(s.untried, i, i+1)
+		if slices.Contains(s.hosts(), relay) || len(relay) > maxHost {
+			continue
+		}
+		err := s.try(relay)
+		if err == nil {
+			return true
+		}
+		s.lacking = fmt.Errorf("relay %s: %w", relay, err)
+	}
+	return false
+}
+
+// try lists a relay if it works.
+func (s *relaySet) try(relay string) error {
+	if err := relayed.CheckHost(relay); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(s.former, func(f formerLink) bool { return f.relay == relay }); i >= 0 {
+		_, err := s.former[i].trouble()
+		if err == nil {
+			s.listed = append(s.listed, s.former[i].link)
+			s.former = slices.Delete(s.former, i, i+1)
+		}
+		return err
+	}
+	k := s.link(relay)
+	if _, err := k.trouble(); err != nil {
+		k.close()
+		return err
+	}
+	s.listed = append(s.listed, k)
+	return nil
+}
+
+// askForSuggestions asks the sooner, the fewer relays work. The order is random, so that providers spread over all relays.
+func (s *relaySet) askForSuggestions() {
+	pause := s.config.calmPause()
+	if !slices.ContainsFunc(s.listed, (*link).works) && !s.hasDirect {
+		pause = s.config.checkPause()
+	} else if len(s.spent()) > 0 {
+		pause = s.config.Patience
+	}
+	if time.Since(s.asked) < pause {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, askLimit)
+	defer cancel()
+	s.untried, s.asked = slices.Clone(s.config.Relays(ctx)), time.Now()
+	rand.Shuffle(len(s.untried), func(i, j int) { s.untried[i], s.untried[j] = s.untried[j], s.untried[i] })
+}
+
+// isNewMachine reports whether a relay differs from each listed one in more than its port.
+func (s *relaySet) isNewMachine(relay string) bool {
+	machine, _, _ := net.SplitHostPort(relay)
+	return !slices.ContainsFunc(s.listed, func(k *link) bool {
+		other, _, _ := net.SplitHostPort(k.relay)
+		return other == machine
+	})
+}
