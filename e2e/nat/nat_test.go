@@ -108,7 +108,7 @@ func TestAProviderBehindAClosedNATTakesPartThroughRelays(t *testing.T) {
 	awaitPass(internet, "attic")
 
 	internet.check(firstRelay.Signal(syscall.SIGSTOP))
-	changeAddress(router)
+	changeAddress(internet, router)
 	internet.eventually("the relay bridges the change of address", func() error { return challenge(internet, url) })
 	awaitPass(internet, "cellar")
 	internet.write("count.wasm", job.WordCount)
@@ -142,7 +142,7 @@ func TestARouterForwardsAPortForEachMachineThatAsks(t *testing.T) {
 				}
 				internet.check(challenge(internet, relayed.Ways(url)[0]))
 			}
-			changeAddress(router)
+			changeAddress(internet, router)
 			internet.eventually("relays bridge the change of address", func() error { return challenge(internet, urls[0]) })
 		})
 	}

@@ -245,6 +245,7 @@ func newHome(router *machine, n int) *machine {
 	return home
 }
 
-func changeAddress(router *machine) {
+func changeAddress(internet, router *machine) {
 	router.shell("ip addr flush dev wan; ip addr add %s/24 dev wan", routerMoved)
+	internet.shell("ip neigh flush dev net") // or packets for the old address would still reach the router
 }

@@ -48,7 +48,11 @@ func TestADaemonWorksThroughRelays(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), "provider refused") {
 			t.Errorf("a stranger's upload gave %v", err)
 		}
-		must(client.Head(daemon.URL)).Body.Close()
+		resp, err := client.Head(daemon.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
 		r.stop()
 	}
 	if outcome := challenge(t.Context(), daemon, randomBytes(100)); outcome != mesh.NoAnswer {
