@@ -154,8 +154,10 @@ func (c *Client) unheard() bool {
 	return c.checked.IsZero()
 }
 
-// recent is Latest for callers that may come many times a second. They share
-// one search, and make none if the recorded verdict is fresh.
+// Recent returns the verdict that reads and jobs go by now. It is Latest for callers that may come
+// many times a second. They share one search, and make none if the recorded verdict is fresh.
+func (c *Client) Recent(ctx context.Context) (*Verdict, error) { return c.recent(ctx) }
+
 func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 	v, err := c.recorded(ctx)
 	if err != nil || c.fresh(v) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 // Name is a published file or folder. Its path begins with the name under which
 // the archive published a folder, as in "films/2019/trailer.mkv". It need not be UTF-8.
 type Name struct {
-	Path string `json:"path"` // a folder's ends in a slash, and it has no other field
+	Path string `json:"path"` // a folder's ends in the delimiter, and it has no other field
 	ID   ItemID `json:"id,omitzero"`
 	Size uint64 `json:"size"`
 	// Modified is the file's time of modification, in whole seconds.
@@ -26,7 +25,7 @@ type Name struct {
 }
 
 // IsFolder reports whether the name stands for the paths under it.
-func (n Name) IsFolder() bool { return strings.HasSuffix(n.Path, "/") }
+func (n Name) IsFolder() bool { return n.ID == ItemID{} }
 
 // Lookup returns the published file at a path, or ErrNotFound if it is proved that there is none.
 // The latest verdict vouches for the answer, and Get reads the file by its ID.
@@ -59,8 +58,10 @@ type ListOptions struct {
 	Prefix string
 	// After leaves out the names up to and including this path. Give Page.Next to get the next page.
 	After string
-	// Recursive lists every file. Otherwise the paths with a further slash after Prefix are listed as their folder.
+	// Recursive lists every file. Otherwise the paths with a delimiter after Prefix are listed as their folder.
 	Recursive bool
+	// Delimiter ends the name of a folder. The default is a slash.
+	Delimiter string
 	// Limit is the most names on the page.
 	Limit int
 }
@@ -85,7 +86,11 @@ func (c *Client) List(ctx context.Context, o ListOptions) (*Page, error) {
 
 func listNames(tree nametree.Tree, v *Verdict, o ListOptions) (*Page, error) {
 	page := &Page{Names: []Name{}, Epoch: v.Epoch}
-	err := tree.List(o.Prefix, o.After, o.Recursive, func(path string, value []byte) (err error) {
+	delimiter := cmp.Or(o.Delimiter, "/")
+	if o.Recursive {
+		delimiter = ""
+	}
+	err := tree.List(o.Prefix, o.After, delimiter, func(path string, value []byte) (err error) {
 		if len(page.Names) == o.Limit {
 			page.Next = page.Names[o.Limit-1].Path
 			return nametree.ErrStop

@@ -5,9 +5,12 @@ set -euo pipefail
 tools=$1
 
 missing=()
-for pair in nginx:nginx-light spin:spin gcc:gcc chromium:chromium qemu-aarch64:qemu-user npm:npm ip:iproute2 nft:nftables systemd-analyze:systemd; do
+for pair in curl:curl rclone:rclone nginx:nginx-light spin:spin gcc:gcc chromium:chromium qemu-aarch64:qemu-user npm:npm ip:iproute2 nft:nftables systemd-analyze:systemd; do
 	command -v "${pair%:*}" >/dev/null || missing+=("${pair#*:}")
 done
+# The gateway's tests use these two from Debian, whatever else is on PATH.
+[[ -x /usr/bin/aws ]] || missing+=(awscli)
+[[ -d /usr/lib/python3/dist-packages/boto3 ]] || missing+=(python3-boto3)
 sudo=()
 ((EUID == 0)) || sudo=(sudo)
 if ((${#missing[@]})) || ! command -v promtool >/dev/null || ! command -v miniupnpd >/dev/null; then

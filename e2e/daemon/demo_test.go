@@ -92,7 +92,7 @@ func TestTheDemoShowsTheDamageAndLeavesNothing(t *testing.T) {
 	}
 	got := s.finish(0)
 	s.mustTell(got.Corrupted+` +lost`, got.Emptied+` +failed`, got.Killed+` .* absent`,
-		`Wrote \d+ verified bytes`, `(?m)^\d+ \d+ \d+$`, `recomputed +`+got.Root.String())
+		`Wrote \d+ verified bytes`, `It lists the files at http://`, `(?m)^\d+ \d+ \d+$`, `recomputed +`+got.Root.String())
 }
 
 func TestTheDemoTakesAUsersFilesAndKeepsRunning(t *testing.T) {

@@ -17,7 +17,7 @@ func TestEachAlertFiresOnItsFaultAndNoOther(t *testing.T) {
 
 // systemd only warns of a setting that it does not know, so any output is a fault.
 func TestSystemdAcceptsTheUnits(t *testing.T) {
-	for _, name := range []string{"auditmesh-auditor.service", "auditmesh-provider.service", "auditmesh-relay.service", "auditmesh-repair.service", "auditmesh-reception.service"} {
+	for _, name := range []string{"auditmesh-auditor.service", "auditmesh-gateway.service", "auditmesh-provider.service", "auditmesh-relay.service", "auditmesh-repair.service", "auditmesh-reception.service"} {
 		text, err := os.ReadFile(filepath.Join(checkout, "deploy", name))
 		check(t, err)
 		unit := filepath.Join(t.TempDir(), name)

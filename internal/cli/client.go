@@ -60,7 +60,9 @@ func (f *clientFlags) open(cmd *cobra.Command) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.options.Progress = slowProgress(cmd)
+	if f.options.Progress == nil {
+		f.options.Progress = slowProgress(cmd)
+	}
 	return client.New(genesis, f.options)
 }
 

@@ -50,6 +50,7 @@ func commands() []*cobra.Command {
 		newCheckCommand(),
 		newGetCommand(),
 		newLsCommand(),
+		newGatewayCommand(),
 		newJobCommand(),
 		newExplainCommand(),
 		newVerifyCommand(),

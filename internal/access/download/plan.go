@@ -15,6 +15,8 @@ const (
 	minPiece, maxPiece = 1 << 20, 8 << 20
 	// window bounds the bytes that are fetched ahead of the writer.
 	window = 4 * maxPiece
+	// MaxBuffered is the most bytes that a download holds: its window, and the piece that is being written.
+	MaxBuffered = window + maxPiece
 	// patience is how long a piece may keep an idle holder waiting before that
 	// races for it, and raceTime how long it then has to get ahead.
 	patience = 250 * time.Millisecond

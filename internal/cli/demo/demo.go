@@ -49,6 +49,8 @@ type Options struct {
 type Summary struct {
 	Dir      string   `json:"dir"` // removed when the demo ends
 	Auditors []string `json:"auditors"`
+	Gateway  string   `json:"gateway"`
+	S3       string   `json:"s3"` // the gateway's endpoint
 
 	Suspended string      `json:"suspended"` // for a while
 	Item      mesh.ItemID `json:"item"`
@@ -82,7 +84,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	d := &demo{Options: o, stage: newStage(ctx, o.Program, dir, o.Out), summary: Summary{Dir: dir}}
 	defer d.close()
 
-	for _, act := range []func() error{d.enrol, d.store, d.found, d.firstVerdict, d.outage, d.damage, d.secondVerdict, d.use} {
+	for _, act := range []func() error{d.enrol, d.store, d.found, d.firstVerdict, d.outage, d.damage, d.secondVerdict, d.use, d.serve} {
 		if err := act(); err != nil {
 			if ctx.Err() != nil {
 				return errors.New("interrupted")
@@ -124,11 +126,13 @@ func (d *demo) suggest() error {
 		fmt.Sprintf("auditmesh explain %s %s", s.Corrupted, s.Item),
 		"auditmesh archive files",
 		fmt.Sprintf("auditmesh get %s -o copy", s.Item),
+		fmt.Sprintf("curl -f %s/items/%s -o copy", s.Gateway, s.Item),
 		"auditmesh verify",
 	} {
 		d.say("  %s", line)
 	}
 	d.say("\nOr in a browser, which checks it all for itself: %s/%s", s.Auditors[0], explorer.Path)
+	d.say("The files are at %s, and in the bucket %q of the S3 endpoint %s.", d.filesURL(), publishedAs, s.S3)
 	d.say("\nLogs are in %s. Press Ctrl-C here to stop the mesh and delete its files.", filepath.Join(d.dir, logsDir))
 	return nil
 }

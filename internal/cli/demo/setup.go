@@ -132,7 +132,10 @@ func (d *demo) store() (err error) {
 	if !slices.ContainsFunc(d.files, func(f names.File) bool { return f.Size > 0 }) {
 		return fmt.Errorf("%s has no file with any bytes in it, so there would be nothing to audit", from)
 	}
-	return d.show("archive", "place", "--copies", fmt.Sprint(copies), "--allow", loopback)
+	if err := d.show("archive", "place", "--copies", fmt.Sprint(copies), "--allow", loopback); err != nil {
+		return err
+	}
+	return d.show("archive", "publish", from, "--as", publishedAs, "--allow", loopback)
 }
 
 func writeSamples(dir string) error {

@@ -107,10 +107,10 @@ func PointedAt(sizes [PointerWords]uint64) (head mesh.ItemID) {
 	return head
 }
 
-// List visits in order the paths that have a prefix and come after a given one. Unless it is recursive,
-// it visits in place of the paths with a further slash their folder, once, with a nil value.
+// List visits in order the paths that have a prefix and come after a given one. If the delimiter is not empty,
+// paths that have it after the prefix are cut after it, and each such folder is visited once, with a nil value.
 // It reads no more of such a folder than its first path.
-func (t Tree) List(prefix, after string, recursive bool, visit func(path string, value []byte) error) error {
+func (t Tree) List(prefix, after, delimiter string, visit func(path string, value []byte) error) error {
 	for from := max(prefix, after+"\x00"); ; {
 		var folder string
 		err := t.Scan(from, func(path string, value []byte) error {
@@ -118,8 +118,8 @@ func (t Tree) List(prefix, after string, recursive bool, visit func(path string,
 			if !inside {
 				return ErrStop
 			}
-			if name, _, deeper := strings.Cut(rest, "/"); deeper && !recursive {
-				folder = prefix + name + "/"
+			if name, _, deeper := strings.Cut(rest, delimiter); deeper && delimiter != "" {
+				folder = prefix + name + delimiter
 				return ErrStop
 			}
 			return visit(path, value)
@@ -132,6 +132,18 @@ func (t Tree) List(prefix, after string, recursive bool, visit func(path string,
 		} else if err != nil || folder == "" {
 			return err
 		}
-		from = strings.TrimSuffix(folder, "/") + string(rune('/'+1))
+		if from = pastPrefix(folder); from == "" {
+			return nil
+		}
 	}
+}
+
+// pastPrefix returns the least string that sorts after all strings with a prefix, or "" if there is none.
+func pastPrefix(prefix string) string {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] < 0xff {
+			return prefix[:i] + string([]byte{prefix[i] + 1})
+		}
+	}
+	return ""
 }

@@ -194,21 +194,22 @@ func TestPagesOfAListingGiveEachNameOnceInByteOrder(t *testing.T) {
 		all[word(4)+"a"] = "file"
 	}
 	tree := log.tree(log.edit(Ref{}, all))
-	for range 200 {
-		prefix, recursive, limit := word(2), r.IntN(3) == 0, 1+r.IntN(4)
+	for range 600 {
+		prefix, limit := word(2), 1+r.IntN(4)
+		delimiter := []string{"", "/", "/", "\xff", "a.", "aa"}[r.IntN(6)]
 		var want, got []string
 		for path := range all {
-			if rest, inside := strings.CutPrefix(path, prefix); inside && recursive {
+			if rest, inside := strings.CutPrefix(path, prefix); inside && delimiter == "" {
 				want = append(want, path)
 			} else if inside {
-				want = append(want, prefix+strings.SplitAfter(rest, "/")[0])
+				want = append(want, prefix+strings.SplitAfter(rest, delimiter)[0])
 			}
 		}
 		slices.Sort(want)
 		for after, more := "", true; more; {
 			end := len(got) + limit
 			more = false
-			must(0, tree.List(prefix, after, recursive, func(path string, _ []byte) error {
+			must(0, tree.List(prefix, after, delimiter, func(path string, _ []byte) error {
 				if more = len(got) == end; more {
 					return ErrStop
 				}

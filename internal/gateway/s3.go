@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/client"
+)
+
+// S3 returns the handler for S3's reading calls, in path style. A bucket is a published folder.
+// All of it is public, so credentials are ignored.
+func (g *Gateway) S3() http.Handler { return g.handler(protocol{"s3", g.serveS3, writeS3Error}) }
+
+func (g *Gateway) serveS3(w *answer, r *http.Request, query url.Values) error {
+	w.Header().Set("Cache-Control", "no-cache")
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	switch {
+	case r.URL.Path == "/" && hasOnly(query, listBucketsParameters...):
+		return g.listBuckets(w, r, query)
+	case key != "" && hasOnly(query):
+		return g.getObject(w, r, bucket, key)
+	case bucket == "" || key != "":
+		// The remaining calls are about a bucket.
+	case r.Method == http.MethodHead && hasOnly(query):
+		return g.requireBucket(r, bucket)
+	case hasOnly(query, listObjectsParameters...):
+		return g.listObjects(w, r, bucket, query)
+	case hasOnly(query, "location"):
+		return g.getBucketLocation(w, r, bucket)
+	}
+	return refuse(http.StatusNotImplemented, "NotImplemented",
+		"the gateway has only ListBuckets, HeadBucket, GetBucketLocation, ListObjects, ListObjectsV2, HeadObject and GetObject, without versions or parts")
+}
+
+// ignoredParameters begin the names of parameters that select no call, such as those of a presigned URL.
+var ignoredParameters = []string{"x-", "response-", "awsaccesskeyid", "signature", "expires"}
+
+// hasOnly reports whether a query has no parameters but some of those given. S3 selects
+// calls by parameters, so an unknown one must not get the answer to another call.
+func hasOnly(query url.Values, known ...string) bool {
+	for name := range query {
+		ignored := slices.ContainsFunc(ignoredParameters, func(prefix string) bool { return strings.HasPrefix(strings.ToLower(name), prefix) })
+		if !ignored && !slices.Contains(known, name) {
+			return false
+		}
+	}
+	return true
+}
+
+func (g *Gateway) requireBucket(r *http.Request, bucket string) error {
+	return g.requireFolder(r, bucket+"/", refuse(http.StatusNotFound, "NoSuchBucket", "no folder is published as %q", bucket))
+}
+
+func (g *Gateway) getObject(w *answer, r *http.Request, bucket, key string) error {
+	file, err := g.source.Lookup(r.Context(), bucket+"/"+key)
+	if err == nil {
+		return g.serveItem(w, r, *file)
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if err := g.requireBucket(r, bucket); err != nil {
+		return err
+	}
+	return refuse(http.StatusNotFound, "NoSuchKey", "%v", err)
+}
+
+// getBucketLocation gives the empty location, which stands for us-east-1.
+func (g *Gateway) getBucketLocation(w *answer, r *http.Request, bucket string) error {
+	if err := g.requireBucket(r, bucket); err != nil {
+		return err
+	}
+	return writeXML(w, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
+	}{})
+}
+
+func writeS3Error(w *answer, e *refusal) {
+	w.WriteHeader(e.status)
+	_ = writeXML(w, struct { // it fails only if the client has gone
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+	}{Code: e.code, Message: e.message})
+}
+
+func writeXML(w *answer, document any) error {
+	body, err := xml.Marshal(document)
+	if err != nil {
+		return err
+	}
+	body = append([]byte(xml.Header), body...)
+	w.Header().Set("Content-Type", "application/xml")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, err = w.Write(body)
+	return err
+}
