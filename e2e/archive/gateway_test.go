@@ -86,7 +86,7 @@ func (s *gatewaySite) tool(program string, args ...string) *exec.Cmd {
 		"PATH=" + os.Getenv("PATH"), "HOME=" + s.dir, "LANG=C.UTF-8",
 		"AWS_ACCESS_KEY_ID=any", "AWS_SECRET_ACCESS_KEY=any", "AWS_DEFAULT_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
 		"RCLONE_CONFIG_MESH_TYPE=s3", "RCLONE_CONFIG_MESH_PROVIDER=Other", "RCLONE_CONFIG_MESH_ENDPOINT=" + s.s3,
-		"RCLONE_CONFIG_MESH_ACCESS_KEY_ID=any", "RCLONE_CONFIG_MESH_SECRET_ACCESS_KEY=any",
+		"RCLONE_CONFIG_MESH_LIST_URL_ENCODE=true", "RCLONE_CONFIG_MESH_ACCESS_KEY_ID=any", "RCLONE_CONFIG_MESH_SECRET_ACCESS_KEY=any",
 	}
 	return cmd
 }
@@ -159,6 +159,7 @@ func TestCommonToolsReadThroughTheGateway(t *testing.T) {
 	}
 	s.use(aws, "s3", "sync", "s3://odd", "by-aws")
 	s.wantFiles("by-aws", odd)
+	s.use("rclone", "check", "--download", "mesh:odd", "odd")
 	want := "['many', 'odd']\n" + strings.Repeat("['a.txt', 'a/', 'a0']\n", 2) + "b'two' 0\nNoSuchKey\nMethodNotAllowed\nNotImplemented\n"
 	if got := s.use(python, "-c", botoScript, s.s3, fmt.Sprint(len(many))); got != want {
 		t.Errorf("boto3 gave:\n%s", got)
