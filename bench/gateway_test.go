@@ -4,9 +4,11 @@ package bench
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -70,9 +72,7 @@ func TestGateway(t *testing.T) {
 
 	rate := func(d time.Duration) float64 { return float64(len(large)) / 1e6 / d.Seconds() }
 	for range 7 {
-		got := &checker{left: large}
-		direct := s.run(got, "get", content.ID(large))
-		s.expect(got.right(), "get gave wrong bytes")
+		direct := s.getOverSocket(large)
 		began, before := time.Now(), gateway.cpu()
 		s.fetch(files+"large", large, make([]byte, 128<<10))
 		took := time.Since(began)
@@ -80,6 +80,22 @@ func TestGateway(t *testing.T) {
 			rate(took), rounded(gateway.cpu()-before), 100*rate(took)/rate(direct.wall), rate(direct.wall), rounded(direct.cpu))
 	}
 	s.stall(gateway, files+"large", large)
+}
+
+// getOverSocket has get write to a socket, as the gateway does. A pipe would slow it.
+func (s *site) getOverSocket(want []byte) cost {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	near, far := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+	defer far.Close()
+	out, got := must(near.(*net.TCPConn).File()), &checker{left: want}
+	var reading sync.WaitGroup
+	reading.Go(func() { must(io.CopyBuffer(got, struct{ io.Reader }{far}, make([]byte, 128<<10))) })
+	took := s.run(out, "get", content.ID(want))
+	must(0, errors.Join(out.Close(), near.Close()))
+	reading.Wait()
+	s.expect(got.right(), "get gave wrong bytes")
+	return took
 }
 
 var gatewayClient = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}}

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -88,6 +90,7 @@ type Client struct {
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
 	names    publishedNames
+	proved   provedItems
 
 	bulletins    *remote.Bulletins
 	bulletinMark *bulletinMark
@@ -115,6 +118,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
+	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
 	c.guarded = c.fetcher.HTTPClient()
 	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: c.fetcher.ChosenClient(http.DefaultTransport), RosterHTTP: c.guarded, Now: o.Now}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 )
@@ -110,8 +111,9 @@ func listNames(tree nametree.Tree, v *Verdict, o ListOptions) (*Page, error) {
 
 // publishedNames is what a Client remembers of the published names.
 type publishedNames struct {
-	head  atomic.Pointer[publishedHead]
-	nodes nametree.Cache
+	head     atomic.Pointer[publishedHead]
+	nodes    nametree.Cache
+	fetching *semaphore.Weighted // is held while the head is fetched
 }
 
 type publishedHead struct {
@@ -139,14 +141,10 @@ func readPublished[T any](ctx context.Context, c *Client, read func(nametree.Tre
 }
 
 // publishedTree returns the published names by a verdict. The tree is empty if there are none.
-func (c *Client) publishedTree(ctx context.Context, v *Verdict) (_ nametree.Tree, err error) {
-	head := c.names.head.Load()
-	if head == nil || head.epoch != v.Epoch {
-		head = &publishedHead{epoch: v.Epoch}
-		if head.PublicHead, err = c.fetchPublicHead(ctx, v); err != nil {
-			return nametree.Tree{}, err
-		}
-		c.names.head.Store(head)
+func (c *Client) publishedTree(ctx context.Context, v *Verdict) (nametree.Tree, error) {
+	head, err := c.publicHead(ctx, v)
+	if err != nil {
+		return nametree.Tree{}, err
 	}
 	read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error {
 		data, err := c.readNames(ctx, p.ID, offset, uint64(len(into)))
@@ -154,6 +152,25 @@ func (c *Client) publishedTree(ctx context.Context, v *Verdict) (_ nametree.Tree
 		return err
 	})
 	return nametree.Tree{Root: head.Root, Read: read, Cache: &c.names.nodes}, nil
+}
+
+// publicHead returns the head of the published names by a verdict. That takes 14 proofs, so callers share one fetch.
+func (c *Client) publicHead(ctx context.Context, v *Verdict) (nametree.PublicHead, error) {
+	if known := c.names.head.Load(); known != nil && known.epoch == v.Epoch {
+		return known.PublicHead, nil
+	}
+	if err := c.names.fetching.Acquire(ctx, 1); err != nil {
+		return nametree.PublicHead{}, err
+	}
+	defer c.names.fetching.Release(1)
+	if known := c.names.head.Load(); known != nil && known.epoch == v.Epoch {
+		return known.PublicHead, nil
+	}
+	head, err := c.fetchPublicHead(ctx, v)
+	if err == nil {
+		c.names.head.Store(&publishedHead{head, v.Epoch})
+	}
+	return head, err
 }
 
 // readNames reads part of an item of the names. Its absence says nothing of any path, so that is not ErrNotFound.
