@@ -55,11 +55,8 @@ func (m *Mesh) Follow(ctx context.Context, log *slog.Logger) {
 func (m *Mesh) Size(ctx context.Context, id client.ItemID) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	file, err := m.client.Open(ctx, id)
-	if err != nil {
-		return 0, err
-	}
-	return file.Size(), file.Close()
+	size, err := m.client.Size(ctx, id)
+	return int64(size), err
 }
 
 // Read implements Source.
