@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -56,6 +57,11 @@ func (m *Mesh) Size(ctx context.Context, id client.ItemID) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	size, err := m.client.Size(ctx, id)
+	if errors.Is(err, client.ErrNotFound) { // only the latest verdict proves that
+		if _, err = m.Current(ctx); err == nil {
+			size, err = m.client.Size(ctx, id)
+		}
+	}
 	return int64(size), err
 }
 
