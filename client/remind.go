@@ -6,13 +6,14 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // Remind hands to other auditors those of a module's records that two verdicts could have
 // counted, and have not. Their first auditors may be cut off for longer than a record lasts.
 // It returns the records that are still to be counted. Call it with those after each verdict.
 //
-// It downloads the verdict's table if any record is that old. Under rules 1 to 3 it does
+// It downloads the verdict's lists of paid jobs if any record is that old. Under rules 1 to 3 it does
 // nothing and returns no records, since a job that is handed over twice could be paid twice.
 func (v *Verdict) Remind(ctx context.Context, key *Key, module []byte, records []JobRecord) (uncounted []JobRecord, err error) {
 	if !v.charter.Params.Revised() {
@@ -23,7 +24,7 @@ func (v *Verdict) Remind(ctx context.Context, key *Key, module []byte, records [
 		return records, nil
 	}
 	c := v.client
-	table, err := c.pool.Table(ctx, v.head.Epoch, v.head.Certificate.Root)
+	table, err := c.sections(ctx, &v.head.Header, verdict.PaidSection)
 	if err != nil {
 		return records, err
 	}

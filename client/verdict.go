@@ -174,41 +174,50 @@ type Table struct {
 	heldInputs map[ItemID]bool // of the jobs that are held
 }
 
-// Table downloads and checks the whole verdict, about 200 bytes a provider.
+// Table downloads and checks all rows of the verdict, about 200 bytes a provider.
 func (v *Verdict) Table(ctx context.Context) (*Table, error) {
-	whole, err := v.client.pool.Table(ctx, v.head.Epoch, v.head.Certificate.Root)
-	if err != nil {
+	t := new(Table)
+	if err := v.ReadTable(ctx, t); err != nil {
 		return nil, err
+	}
+	return t, nil
+}
+
+// ReadTable is Table for a caller that reads many. It overwrites t, also if it fails, and reuses its memory.
+func (v *Verdict) ReadTable(ctx context.Context, t *Table) error {
+	whole, err := v.client.pool.Sections(ctx, v.Epoch, v.Root, func(name verdict.SectionName) bool {
+		return name != verdict.Names && name != verdict.CopiesSection && name != verdict.PaidSection
+	})
+	if err != nil {
+		return err
 	}
 	state, err := docket.Load(whole)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	t := &Table{
-		Summary: v.Summary, Unallocated: whole.Unallocated, Postponed: state.Postponed,
+	*t = Table{
+		Summary: v.Summary, Providers: t.Providers, Unallocated: whole.Unallocated, Postponed: state.Postponed,
 		Findings: append([]Finding{}, state.Placements...), WrongJobs: append([]WrongJob{}, state.WrongJobs...),
 	}
 	t.heldInputs = map[ItemID]bool{}
 	for _, hold := range state.Holds {
 		t.heldInputs[hold.Record.Input] = true
 	}
-	if t.Providers, err = whole.ProviderRows(); err != nil {
-		return nil, err
+	if t.Providers, err = whole.ProviderRowsOver(t.Providers); err != nil {
+		return err
 	}
 	if t.Held, err = whole.HeldShares(); err != nil {
-		return nil, err
+		return err
 	}
 	if t.Passed, err = whole.PassedEpochs(); err != nil {
-		return nil, err
+		return err
 	}
 	if t.LargeLosses, err = verdict.FindLargeLosses(whole, verdict.AllLargeLosses); err != nil {
-		return nil, err
+		return err
 	}
 	if t.JobPay, err = whole.JobPays(); err != nil {
-		return nil, err
+		return err
 	}
-	if t.Auditors, err = whole.AuditorRows(); err != nil {
-		return nil, err
-	}
-	return t, nil
+	t.Auditors, err = whole.AuditorRows()
+	return err
 }

@@ -171,6 +171,32 @@ paths:
         - {name: provider, in: path, required: true, schema: {type: integer, minimum: 0}}
         - {name: from, in: query, description: How many placements to skip., schema: {type: integer, minimum: 0, default: 0}}
       responses: *ofChange
+  /v1/statements/{provider}:
+    get:
+      tags: [live]
+      operationId: getStatement
+      summary: The proof of what one provider earned in up to 128 consecutive epochs.
+      parameters:
+        - {name: provider, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: from, in: query, required: true, description: The first epoch., schema: {type: integer, minimum: 0}}
+        - {name: to, in: query, required: true, description: The last epoch., schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Immutable"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Busy"}
+  /v1/keys/{key}:
+    get:
+      tags: [live]
+      operationId: getProviderWithKey
+      summary: The ID of a provider in service that has this key in the latest verdict. Only its row proves that.
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200": {description: "The ID in four big-endian bytes, or no bytes if there is no such provider."}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Busy"}
   /v1/receipts/{epoch}/{slot}:
     get:
       tags: [live]

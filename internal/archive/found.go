@@ -52,6 +52,7 @@ func (a *Archive) init(records []Record) error {
 	}
 	m.charter.Archive = a.Secret.Public().Sign
 	first := catalog.Draft{Charter: m.charter, Providers: slices.Collect(maps.Values(m.edited))}
+	makeRoom(&first, m.charter, 0)
 	if newKey {
 		return a.Sign(first)
 	}

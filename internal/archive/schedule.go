@@ -116,6 +116,7 @@ func (a *Archive) CommitOwing(first, later *Scheduled, o Outlook, d catalog.Draf
 	if d.NotBefore = max(d.NotBefore, o.NotBefore); o.Scheduled != nil {
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
+	makeRoom(&d, o.Charter, len(a.Version.Providers()), first, later)
 	if later == nil {
 		first, later = nil, first
 	}

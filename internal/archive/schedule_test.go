@@ -11,6 +11,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -106,6 +108,21 @@ func TestTheSoonestEpochFollowsTheFirstCutoffThatHasNotPassed(t *testing.T) {
 		f.Now = func() time.Time { return now }
 		if got := f.Soonest(); got != want {
 			t.Errorf("%v after the first epoch began it is %d, want %d", now.Sub(s.Start(1)), got, want)
+		}
+	}
+}
+
+func TestBatchesGainRoomAsProvidersJoin(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	must(founding.Found(f.Archive, founding.Founding{Name: "m", Params: map[string]uint64{"batch_providers": 1000}}))
+	check(t, f.SetParams(map[string]uint64{"copy_epochs": 7}, f.Earliest()+50))
+	all := catalogtest.Providers(1300)
+	for _, step := range []struct{ providers, room uint64 }{{1000, 1000}, {1001, 1251}, {1251, 1251}, {1300, 1625}} {
+		check(t, f.Commit(catalog.Draft{Providers: all[len(f.Version.Providers()):step.providers]}))
+		o := must(f.Outlook())
+		if now, later := o.Charter.Params, o.Scheduled.Params; now.BatchProviders != step.room || later.BatchProviders != step.room || now.CopyEpochs == 7 || later.CopyEpochs != 7 {
+			t.Fatalf("with %d providers the parameters are %+v, and then %+v", step.providers, now, later)
 		}
 	}
 }

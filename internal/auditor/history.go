@@ -233,7 +233,7 @@ func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
 		}
 	}
 	var table *verdict.Table
-	if _, err := n.shelf.Table(e); err != nil {
+	if n.shelf.CheckTable(e) != nil {
 		if table, err = n.pastPool.Table(ctx, e, head.Certificate.Root); err != nil {
 			return err
 		}

@@ -81,3 +81,19 @@ func (n *node) keepRetention(ctx context.Context) {
 		warned = err != nil
 	}
 }
+
+// keepShrinking stores large old tables as deltas. It works a slot after each verdict, when clients have had that.
+func (n *node) keepShrinking(ctx context.Context) {
+	for {
+		select {
+		case <-n.shelf.Announcement().Superseded:
+		case <-ctx.Done():
+			return
+		}
+		wait.For(ctx, n.schedule.SlotLength())
+		rested := n.resting(ctx)
+		if err := n.shelf.Shrink(publish.LargeTable, rested); err != nil {
+			n.log.Warn("an old table stays whole for now", "error", err)
+		}
+	}
+}

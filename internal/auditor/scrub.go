@@ -34,11 +34,7 @@ func (n *node) scrub(ctx context.Context) {
 	if latest == nil {
 		return
 	}
-	began := time.Now()
-	rested := func() bool {
-		defer func() { began = time.Now() }()
-		return wait.For(ctx, scrubRest*time.Since(began))
-	}
+	rested := n.resting(ctx)
 	// What is kept for good comes first, since every newcomer needs all of it.
 	// They are found by their folders, since a damaged head does not say which came before it.
 	stored, err := n.shelf.Stored()
@@ -57,10 +53,21 @@ func (n *node) scrub(ctx context.Context) {
 	}
 	for e := latest.Epoch; e >= n.oldestKept() && rested(); e-- {
 		if head := n.checkHead(e); head != nil {
-			_, err := n.shelf.Table(e)
-			n.judgeFile(e, layout.Table(e), err)
+			n.judgeFile(e, layout.Table(e), n.shelf.CheckTable(e))
 			n.dropDamagedInputs(head)
 		}
+	}
+}
+
+// resting returns a function to call between steps of background work. It keeps that to a tenth
+// of the time, starts no step while an epoch closes, and reports false once ctx has ended.
+func (n *node) resting(ctx context.Context) func() bool {
+	began := time.Now()
+	return func() bool {
+		wait.For(ctx, scrubRest*time.Since(began))
+		n.brake.wait(ctx)
+		began = time.Now()
+		return ctx.Err() == nil
 	}
 }
 

@@ -25,8 +25,9 @@ const (
 	// The pause before trying a failed disk again doubles between these.
 	minDiskPause = 250 * time.Millisecond
 	maxDiskPause = 2 * time.Second
-	// batchMemory is many times what 300 honest auditors send in an epoch, so that only a flood is mapped from files.
-	batchMemory = 64 << 20
+	// batchMemory is over twice what 300 honest auditors send in an epoch about 40,000 providers.
+	// Batches are mapped from files only in a flood, or in a much larger mesh.
+	batchMemory = 24 << 20
 )
 
 // keepSession takes part in the mesh whenever the disk works.

@@ -113,7 +113,7 @@ func (s *shelf) announced(e mesh.Epoch) {
 // holds reports whether an epoch's files seem to be in order. It reads only the head.
 func (s *shelf) holds(e mesh.Epoch) bool {
 	_, err := s.Head(e)
-	return err == nil && s.Has(layout.Table(e)) && s.Has(layout.Inputs(e)) && !s.doubted(layout.Epoch(e))
+	return err == nil && s.HasTable(e) && s.Has(layout.Inputs(e)) && !s.doubted(layout.Epoch(e))
 }
 
 func (s *shelf) doubted(name string) bool {

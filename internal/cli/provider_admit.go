@@ -71,11 +71,11 @@ func (o *ownVerdicts) Placements(ctx context.Context) (placements []client.Place
 }
 
 func (o *ownVerdicts) Marked(ctx context.Context) (items, admitted []client.ItemID, err error) {
-	table, err := o.current.Table(ctx)
+	findings, err := o.current.Findings(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, f := range table.Findings {
+	for _, f := range findings {
 		if f.Provider == o.id && f.Lost {
 			if items = append(items, f.Item); f.Confirmers == 0 {
 				admitted = append(admitted, f.Item)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,7 +70,7 @@ func (f *providerServeFlags) onVerdict(v *client.Verdict, row *client.Provider) 
 type ownRow struct {
 	provider.Standing
 	key keys.SignKey
-	// absentFrom is the version of the catalog that was last found to lack the key. A search takes a whole verdict.
+	// absentFrom is the version of the catalog that was last found to lack the key. Proving that takes all rows.
 	absentFrom *uint64
 }
 
@@ -83,7 +82,7 @@ func (o *ownRow) is(row client.Provider) bool {
 type providerRows interface {
 	CatalogVersion() uint64
 	Provider(context.Context, client.ProviderID) (*client.Provider, error)
-	Table(context.Context) (*client.Table, error)
+	ProviderWithKey(context.Context, keys.SignKey) (*client.Provider, error)
 }
 
 func (o *ownRow) update(ctx context.Context, epoch client.Epoch, v providerRows) (err error) {
@@ -104,12 +103,8 @@ func (o *ownRow) search(ctx context.Context, v providerRows) (*client.Provider, 
 	if o.absentFrom != nil && *o.absentFrom == v.CatalogVersion() {
 		return nil, nil
 	}
-	table, err := v.Table(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(table.Providers, o.is); i >= 0 {
-		return new(table.Providers[i]), nil
+	if row, err := v.ProviderWithKey(ctx, o.key); !errors.Is(err, client.ErrNotFound) {
+		return row, err
 	}
 	o.absentFrom = new(v.CatalogVersion())
 	return nil, nil

@@ -20,11 +20,11 @@ func (p *oneProvider) Provider(context.Context, client.ProviderID) (*client.Prov
 	return &p.row, nil
 }
 
-func (p *oneProvider) Table(context.Context) (*client.Table, error) {
-	p.searches++
-	table := new(client.Table)
-	table.Providers = append(table.Providers, p.row)
-	return table, nil
+func (p *oneProvider) ProviderWithKey(_ context.Context, key keys.SignKey) (*client.Provider, error) {
+	if p.searches++; key != p.row.Key {
+		return nil, client.ErrNotFound
+	}
+	return &p.row, nil
 }
 
 func TestADaemonFindsItsNewKeyInTheVerdictThatAdoptsIt(t *testing.T) {

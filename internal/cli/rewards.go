@@ -16,9 +16,9 @@ import (
 
 type rewardsFlags struct {
 	clientFlags
-	budget   string
-	from, to uint64
-	csv      bool
+	budget, provider string
+	from, to         uint64
+	csv              bool
 }
 
 func newRewardsCommand() *cobra.Command {
@@ -34,14 +34,20 @@ Pay for an epoch in which a provider was unverified or disputed is settled by th
 next verdict that verifies it, which may come after the range. Until then it is
 held: run the command again later, and pay the difference. If it is retired or
 emptied first, the last reports on it decide. Pay for jobs is also held while
-the input of one is not served.`,
-		Example: "  auditmesh rewards --budget 2500.00 --from 1 --to 720",
-		Args:    cobra.NoArgs,
-		RunE:    f.run,
+the input of one is not served.
+
+With --provider it shows only that provider's part, and downloads about 1 kB of
+proofs an epoch. Each amount is rounded down, so the full split may pay one
+smallest unit more.`,
+		Example: `  auditmesh rewards --budget 2500.00 --from 1 --to 720
+  auditmesh rewards --budget 2500.00 --from 1 --to 720 --provider attic`,
+		Args: cobra.NoArgs,
+		RunE: f.run,
 	}
 	cmd.Flags().StringVar(&f.budget, "budget", "", "`amount` to split, in any currency, such as 2500.00")
 	cmd.Flags().Uint64Var(&f.from, "from", 0, "first `epoch` of the range")
 	cmd.Flags().Uint64Var(&f.to, "to", 0, "last `epoch` of the range")
+	cmd.Flags().StringVar(&f.provider, "provider", "", "show only what the provider with this `name` or ID earned")
 	cmd.Flags().BoolVar(&f.csv, "csv", false, "print CSV, in which the row with no payee is what nobody earned")
 	for _, name := range []string{"budget", "from", "to"} {
 		_ = cmd.MarkFlagRequired(name)
@@ -62,8 +68,12 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	// A range that reaches into the future is refused before any long download.
-	if _, err := c.At(cmd.Context(), client.Epoch(f.to)); err != nil {
+	last, err := c.At(cmd.Context(), client.Epoch(f.to))
+	if err != nil {
 		return gapAt(client.Epoch(f.to), err)
+	}
+	if f.provider != "" {
+		return f.showEarnings(cmd, c, last, budget)
 	}
 	ledger, err := f.count(cmd.Context(), c)
 	if err != nil {
@@ -78,20 +88,48 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 	}
 	return show(cmd, payout, func(w io.Writer) {
 		if f.csv {
-			printPayoutCSV(w, payout)
+			printPaymentsCSV(w, append(payout.Payments, reward.Payment{Amount: payout.Unallocated}))
 			return
 		}
-		fmt.Fprintln(w, "AMOUNT\tPAYEE")
-		for _, p := range payout.Payments {
-			fmt.Fprintf(w, "%s\t%s\n", p.Amount, p.Payee)
-		}
+		printPayments(w, payout.Payments)
 		fmt.Fprintf(w, "\nEpochs %d to %d: %s in all, of which nobody earned %s.\n", payout.From, payout.To, payout.Budget, payout.Unallocated)
 	})
 }
 
-func printPayoutCSV(w io.Writer, payout *reward.Payout) {
+// showEarnings looks the provider up in the last verdict of the range.
+func (f *rewardsFlags) showEarnings(cmd *cobra.Command, c *client.Client, last *client.Verdict, budget reward.Amount) error {
+	row, err := findProvider(cmd.Context(), last, f.provider)
+	if err != nil {
+		return asAnswer(err)
+	}
+	earnings, err := c.Earnings(cmd.Context(), row.ID, client.Epoch(f.from), last.Epoch)
+	if err != nil {
+		return err
+	}
+	slip := reward.SlipOf(earnings, budget)
+	if earnings.Held > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: a further %s is held until a later verdict verifies the provider, or its jobs are re-run; run this again later\n", slip.Held)
+	}
+	return show(cmd, slip, func(w io.Writer) {
+		if f.csv {
+			printPaymentsCSV(w, slip.Payments)
+			return
+		}
+		printPayments(w, slip.Payments)
+		fmt.Fprintf(w, "\nThat is what %s earned in epochs %d to %d, of %s in all.\n", row.Name, slip.From, slip.To, slip.Budget)
+	})
+}
+
+func printPayments(w io.Writer, payments []reward.Payment) {
+	fmt.Fprintln(w, "AMOUNT\tPAYEE")
+	for _, p := range payments {
+		fmt.Fprintf(w, "%s\t%s\n", p.Amount, p.Payee)
+	}
+}
+
+func printPaymentsCSV(w io.Writer, payments []reward.Payment) {
 	fmt.Fprint(w, "payee,amount\r\n")
-	for _, p := range append(payout.Payments, reward.Payment{Amount: payout.Unallocated}) {
+	for _, p := range payments {
 		fmt.Fprintf(w, "%s,%s\r\n", export.TextCell(p.Payee), p.Amount)
 	}
 }
@@ -113,9 +151,10 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 	if err != nil {
 		return nil, err
 	}
+	table := new(client.Table)
 	for epoch := client.Epoch(f.to) + 1; epoch <= latest.Epoch && ledger.Waiting(); epoch++ {
 		f.options.Progress(fmt.Sprintf("epoch %d, to settle the pay that is held", epoch))
-		charter, table, err := tableAt(ctx, c, epoch)
+		charter, err := readTable(ctx, c, epoch, table)
 		if err != nil {
 			return nil, err
 		}
@@ -131,6 +170,10 @@ const tablesAhead = 6
 func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, use func(*mesh.Charter, *client.Table) error) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(tablesAhead)
+	spare := make(chan *client.Table, tablesAhead)
+	for range tablesAhead {
+		spare <- new(client.Table)
+	}
 	next := make(chan struct{}) // closed when all epochs before the next have been used
 	close(next)
 	epoch := from
@@ -138,7 +181,9 @@ func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, use
 		epoch, turn, used := epoch, next, make(chan struct{})
 		next = used
 		fetches.Go(func() error {
-			charter, table, err := tableAt(ctx, c, epoch)
+			table := <-spare
+			defer func() { spare <- table }()
+			charter, err := readTable(ctx, c, epoch, table)
 			select {
 			case <-turn:
 			case <-ctx.Done():
@@ -159,16 +204,16 @@ func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, use
 	return context.Cause(ctx)
 }
 
-func tableAt(ctx context.Context, c *client.Client, epoch client.Epoch) (*mesh.Charter, *client.Table, error) {
+// readTable overwrites a table with that of an epoch, and returns the epoch's charter.
+func readTable(ctx context.Context, c *client.Client, epoch client.Epoch, table *client.Table) (*mesh.Charter, error) {
 	v, err := c.At(ctx, epoch)
-	if err != nil {
-		return nil, nil, gapAt(epoch, err)
+	if err == nil {
+		err = v.ReadTable(ctx, table)
 	}
-	table, err := v.Table(ctx)
 	if err != nil {
-		return nil, nil, gapAt(epoch, err)
+		return nil, gapAt(epoch, err)
 	}
-	return v.Charter(), table, nil
+	return v.Charter(), nil
 }
 
 func gapAt(epoch client.Epoch, cause error) error {

@@ -50,8 +50,12 @@ func TestCommandsFollowAThinVerdictUntilItsPayIsSettled(t *testing.T) {
 	expect(0, "explain provider-0", "failure is disputed", "pay for this epoch is held")
 	expect(0, "explain provider-1", "pass is unverified", "pay for this epoch is held")
 	expect(0, rewards, "240 is held", "nobody earned 300")
+	expect(0, rewards+" --provider provider-0", "80 is held", "PAYEE\n\n")
 
 	m.Close(publishtest.Epoch{Outcome: silence(1, 7)})
 	expect(0, "verdict", `epoch +3`)
 	expect(0, rewards, `80 +provider-0\n80 +provider-2\n\n.*nobody earned 140`)
+	expect(0, rewards+" --provider provider-0", `PAYEE\n80 +provider-0\n\n`)
+	expect(0, rewards+" --provider 1 --csv", `^payee,amount\r\n$`)
+	expect(exitNegative, rewards+" --provider nobody", `provider "nobody"`)
 }

@@ -173,29 +173,6 @@ func (d *Dir) readHead(name string, e mesh.Epoch) (*verdict.Head, error) {
 	return head, nil
 }
 
-// Table returns a published table, checked against its head.
-func (d *Dir) Table(e mesh.Epoch) (*verdict.Table, error) {
-	head, err := d.Head(e)
-	if err != nil {
-		return nil, err
-	}
-	return d.TableOf(head)
-}
-
-// TableOf is Table for a head that need not be served.
-func (d *Dir) TableOf(head *verdict.Head) (*verdict.Table, error) {
-	e := head.Epoch
-	data, err := os.ReadFile(d.Path(layout.Table(e)))
-	if err != nil {
-		return nil, err
-	}
-	table, err := verdict.OpenTable(data, head.Certificate.Root)
-	if err != nil {
-		return nil, d.damaged(layout.Table(e), err)
-	}
-	return table, nil
-}
-
 // Charter returns a published charter, checked against its hash.
 func (d *Dir) Charter(hash mesh.Hash) (*mesh.Charter, error) {
 	data, err := os.ReadFile(d.Path(layout.Charter(hash)))

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"errors"
 	"io"
 	"runtime"
 	"sync"
@@ -39,7 +38,11 @@ func (d *Dir) open(e mesh.Epoch) (*epochFiles, error) {
 	if files := m.files[e]; files != nil {
 		return files, nil
 	}
-	table, err := openMapped(d.Path(layout.Table(e)), verdict.OpenFile)
+	stored, err := d.readTable(e, mapFile)
+	if err != nil {
+		return nil, err
+	}
+	table, err := verdict.OpenFile(stored, stored.Size())
 	if err != nil {
 		return nil, err
 	}
@@ -62,11 +65,16 @@ func (d *Dir) open(e mesh.Epoch) (*epochFiles, error) {
 // have been out of file descriptors.
 func mapWhenAsked(path string) func() (*inputs.File, error) {
 	var mapped atomic.Pointer[inputs.File]
-	return func() (file *inputs.File, err error) {
-		if file = mapped.Load(); file == nil {
-			file, err = openMapped(path, inputs.OpenFile)
-			mapped.Store(file)
+	return func() (*inputs.File, error) {
+		if file := mapped.Load(); file != nil {
+			return file, nil
 		}
+		stored, err := mapFile(path)
+		if err != nil {
+			return nil, err
+		}
+		file, err := inputs.OpenFile(stored, stored.Size())
+		mapped.Store(file)
 		return file, err
 	}
 }
@@ -77,18 +85,20 @@ func (m *mappedEpochs) forget(e mesh.Epoch) {
 	delete(m.files, e)
 }
 
-// openMapped maps a file until it is garbage, so that a request in flight can
+func (m *mappedEpochs) forgetAll() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.files)
+}
+
+// mapFile maps a file until it is garbage, so that a request in flight can
 // finish with an epoch that has been dropped.
-func openMapped[T any](path string, open func(io.ReaderAt, int64) (*T, error)) (*T, error) {
+func mapFile(path string) (*io.SectionReader, error) {
 	file, err := mmap.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := open(pinned{file}, int64(file.Len()))
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return opened, nil
+	return io.NewSectionReader(pinned{file}, 0, int64(file.Len())), nil
 }
 
 // pinned keeps a mapping's finalizer from running in the middle of a read. Its

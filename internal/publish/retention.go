@@ -64,7 +64,7 @@ func (d *Dir) prune() (failure error) {
 		if e >= horizon {
 			return false
 		}
-		hadTable := d.Has(layout.Table(e)) // a head that hands over the charter stays, and is met again
+		hadTable := d.HasTable(e) // a head that hands over the charter stays, and is met again
 		err := d.drop(e)
 		if err == nil && hadTable {
 			d.deleted.Add(1)

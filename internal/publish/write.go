@@ -196,7 +196,7 @@ func (d *Dir) Mend(head *verdict.Head, table *verdict.Table, set *inputs.Set) er
 	d.mu.Lock()
 	err := d.makeFolder(e)
 	d.mu.Unlock()
-	defer d.mapped.forget(e)
+	defer d.mapped.forgetAll() // The table may be the base of others.
 	// The large writes hold no lock, so that they delay no new verdict.
 	if err == nil && table != nil {
 		err = durable.WriteFile(d.Path(layout.Table(e)), table.Pieces()...)
@@ -236,6 +236,9 @@ func (d *Dir) Withdraw(e mesh.Epoch, name string) error {
 		if err := durable.SyncDir(d.Path(layout.Epoch(e))); err != nil {
 			return err
 		}
+	}
+	if name == layout.Table(e) && !d.Has(name) && d.Has(deltaName(e)) {
+		name = deltaName(e)
 	}
 	return os.Remove(d.Path(name))
 }

@@ -80,6 +80,9 @@ func (m *mirror) buildProof(ctx context.Context, h *verdict.Header, q proof.Ques
 	}.Build(q)
 }
 
+// rangesAtOnce bounds the requests that one question has in flight at a static mirror.
+const rangesAtOnce = 6
+
 // readAhead proves each query on its own, side by side, which fetches the
 // blocks that their joint proof needs in the round trips of one.
 func readAhead(table *verdict.File, queries []verdict.Query) {
@@ -87,7 +90,7 @@ func readAhead(table *verdict.File, queries []verdict.Query) {
 		return
 	}
 	var readers errgroup.Group
-	readers.SetLimit(6)
+	readers.SetLimit(rangesAtOnce)
 	for _, q := range queries {
 		readers.Go(func() error { _, err := table.Prove(q); return err })
 	}

@@ -69,7 +69,7 @@ func TestTheExplorersExamplesOfPayAreTheLedgers(t *testing.T) {
 			}
 			epochs = append(epochs, e)
 		}
-		line, err := json.Marshal(map[string]any{"paid": ledger.shares["p"], "epochs": epochs})
+		line, err := json.Marshal(map[string]any{"paid": ledger.paid()["p"], "epochs": epochs})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -26,10 +27,17 @@ var ErrGap = errors.New("the range has a gap")
 // A Ledger adds up consecutive verdicts. The zero Ledger is empty.
 type Ledger struct {
 	first, last mesh.Epoch
-	shares      map[string]uint64
+	shares      map[string]uint64 // by payee, beside those in direct
+	// direct adds up the shares in each provider's rows while its payee stays the same. A map would cost more than the rest of Add.
+	direct      []credit
 	unallocated uint64
 	held        map[mesh.ProviderID]*account // part of unallocated
 	jobs        map[mesh.ProviderID]*jobHold // likewise
+}
+
+type credit struct {
+	payee string
+	share uint64
 }
 
 // A debt is whom a held share is for.
@@ -58,8 +66,8 @@ func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.Pro
 		return fmt.Errorf("a range has at most %d epochs", MaxEpochs)
 	}
 	total := min(unallocated, verdict.Whole+1)
-	for _, row := range rows {
-		total += min(row.Share, verdict.Whole+1)
+	for i := range rows {
+		total += min(rows[i].Share, verdict.Whole+1)
 	}
 	var waiting uint64
 	for _, share := range held {
@@ -74,9 +82,21 @@ func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.Pro
 		return fmt.Errorf("the shares of epoch %d do not sum to one whole", epoch)
 	}
 	if l.last == 0 {
-		l.first, l.shares, l.held, l.jobs = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}, map[mesh.ProviderID]*jobHold{}
+		l.begin(epoch)
 	}
+	l.last = epoch
 	l.settleJobs(jobs)
+	l.count(rows, held, jobs, unallocated)
+	l.settleAccounts(charter, rows, planUnknownIn(charter, rows))
+	return nil
+}
+
+func (l *Ledger) begin(epoch mesh.Epoch) {
+	l.first, l.shares, l.held, l.jobs = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}, map[mesh.ProviderID]*jobHold{}
+}
+
+// count enters the shares of one epoch.
+func (l *Ledger) count(rows []verdict.ProviderRow, held []uint64, jobs verdict.JobPays, unallocated uint64) {
 	for i, share := range held {
 		if share > 0 {
 			l.hold(mesh.ProviderID(i), debt{payee: payee(&rows[i])}, share)
@@ -87,14 +107,42 @@ func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.Pro
 			l.hold(id, debt{payee(&rows[id]), l.jobHoldOf(id)}, pay.Share) // a verified row passes it on at once
 		}
 	}
-	for _, row := range rows {
-		if row.Share > 0 {
-			l.shares[payee(&row)] += row.Share
+	l.direct = append(l.direct, make([]credit, max(0, len(rows)-len(l.direct)))...)
+	for i := range rows {
+		c := &l.direct[i]
+		if to := payee(&rows[i]); to != c.payee {
+			c.addTo(l.shares)
+			*c = credit{payee: to}
 		}
+		c.share += rows[i].Share
 	}
-	l.last, l.unallocated = epoch, l.unallocated+unallocated
-	l.settleAccounts(charter, rows)
-	return nil
+	l.unallocated += unallocated
+}
+
+func (c credit) addTo(shares map[string]uint64) {
+	if c.share > 0 {
+		shares[c.payee] += c.share
+	}
+}
+
+// paid returns the settled shares by payee.
+func (l *Ledger) paid() map[string]uint64 {
+	shares := maps.Clone(l.shares)
+	for _, c := range l.direct {
+		c.addTo(shares)
+	}
+	return shares
+}
+
+// unsettled adds up the shares that are still held.
+func (l *Ledger) unsettled() (held uint64) {
+	for _, a := range l.held {
+		held += sum(a.heard) + sum(a.unheard)
+	}
+	for _, h := range l.jobs {
+		held += sum(h.shares)
+	}
+	return held
 }
 
 func (l *Ledger) hold(id mesh.ProviderID, d debt, share uint64) {
@@ -113,7 +161,17 @@ func (l *Ledger) Waiting() bool { return len(l.held)+len(l.jobs) > 0 }
 // Settle takes the rows of a verdict, its epoch's charter, and the job pay that it holds.
 func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow, jobs verdict.JobPays) {
 	l.settleJobs(jobs)
-	l.settleAccounts(charter, rows)
+	l.settleAccounts(charter, rows, planUnknownIn(charter, rows))
+}
+
+// PlanUnknown reports whether a verdict's rows have too few reports to show that auditors follow its plan.
+func PlanUnknown(charter *mesh.Charter, rows []verdict.ProviderRow) bool {
+	return slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return row.Runs > 0 }) &&
+		!slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return int(row.Reporters) > charter.Roster.Faulty() })
+}
+
+func planUnknownIn(charter *mesh.Charter, rows []verdict.ProviderRow) func() bool {
+	return sync.OnceValue(func() bool { return PlanUnknown(charter, rows) })
 }
 
 // settleAccounts settles what waits for a provider to be verified. A verified
@@ -125,11 +183,8 @@ func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow, jobs 
 // Those wait for an emptied one's return, and are not paid to one that is retired. But under
 // the revised rules they wait for as long as auditors that missed the retirement may report on it.
 // It may return later than they do, so one row of mere silence is passed over, as a dispute does for others.
-func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRow) {
+func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRow, planUnknown func() bool) {
 	auditors := len(charter.Roster)
-	// With too few reports, the plan is not known to be the one that auditors follow.
-	planUnknown := slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return row.Runs > 0 }) &&
-		!slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return int(row.Reporters) > mesh.Faulty(auditors) })
 	for id, a := range l.held {
 		if int(id) >= len(rows) {
 			continue
@@ -153,8 +208,8 @@ func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRo
 			if a.good {
 				l.pay(a.heard)
 			}
-			gone := retired && (!charter.Params.Revised() || row.Runs == 0 && !planUnknown)
-			if clear(a.heard); gone || len(a.unheard) == 0 {
+			clear(a.heard)
+			if len(a.unheard) == 0 || retired && (!charter.Params.Revised() || row.Runs == 0 && !planUnknown()) {
 				delete(l.held, id)
 			}
 		}
@@ -208,10 +263,11 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	if l.last == 0 {
 		return nil, errors.New("the range has no epochs")
 	}
-	payees := slices.Sorted(maps.Keys(l.shares))
+	shares := l.paid()
+	payees := slices.Sorted(maps.Keys(shares))
 	claims := make([]uint64, len(payees), len(payees)+1)
 	for i, payee := range payees {
-		claims[i] = l.shares[payee]
+		claims[i] = shares[payee]
 	}
 	parts := score.Apportion(budget.units, append(claims, l.unallocated))
 
@@ -219,13 +275,7 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	for i, payee := range payees {
 		out.Payments[i] = Payment{payee, Amount{parts[i], budget.decimals}}
 	}
-	var held uint64
-	for _, a := range l.held {
-		held += sum(a.heard) + sum(a.unheard)
-	}
-	for _, h := range l.jobs {
-		held += sum(h.shares)
-	}
+	held := l.unsettled()
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
 	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, l.unallocated - held})[0], budget.decimals}
 	return out, nil

@@ -55,6 +55,17 @@ func Listing(seq uint64, p mesh.ProviderID, first int) string {
 	return fmt.Sprintf("%s/%d/%d?from=%d", Holdings, seq, p, first)
 }
 
+// Keys is where live servers say which provider has a key. It is not a folder.
+const Keys = "v1/keys"
+
+// Statements is where live servers prove what a provider earned. It is not a folder.
+const Statements = "v1/statements"
+
+// Statement returns the path of that proof for a range of epochs.
+func Statement(p mesh.ProviderID, from, to mesh.Epoch) string {
+	return fmt.Sprintf("%s/%d?from=%d&to=%d", Statements, p, from, to)
+}
+
 // Suspensions is where live servers prove what their bulletin says. It is not a file.
 const Suspensions = "v1/suspensions"
 

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -67,9 +68,25 @@ func (t *Table) HeldShares() ([]uint64, error) {
 	return numbers, nil
 }
 
+// HeldQuery returns the query for a provider's held share.
+func HeldQuery(id mesh.ProviderID) Query { return Exact(HeldSection, ProviderKey(id)) }
+
+// FindHeld returns a provider's held share.
+func FindHeld(r Reader, id mesh.ProviderID) (uint64, error) { return findNumber(r, HeldQuery(id)) }
+
+func findNumber(r Reader, q Query) (uint64, error) {
+	n, err := findOne(r, q, decodeNumber)
+	if n == nil {
+		return 0, err
+	}
+	return *n, nil
+}
+
+func copiesQuery(id mesh.ProviderID) Query { return Exact(CopiesSection, ProviderKey(id)) }
+
 // AccountQueries returns the queries for a provider's account.
 func AccountQueries(id mesh.ProviderID) []Query {
-	return []Query{Exact(HeldSection, ProviderKey(id)), Exact(CopiesSection, ProviderKey(id)), jobPayQuery(id)}
+	return []Query{HeldQuery(id), copiesQuery(id), JobPayQuery(id)}
 }
 
 // FindAccount returns a provider's account, or nil under rules 1 and 2. That of
@@ -78,19 +95,11 @@ func FindAccount(h *Header, r Reader, id mesh.ProviderID) (*Account, error) {
 	if h.sectionIndex(CoverageSection) < 0 {
 		return nil, nil
 	}
-	a, queries := new(Account), AccountQueries(id)
-	for i, field := range []*uint64{&a.Held, &a.Copies} {
-		n, err := findOne(r, queries[i], decodeNumber)
-		if err != nil {
-			return nil, err
-		}
-		if n != nil {
-			*field = *n
-		}
-	}
-	var err error
-	if a.JobPay, err = findOne(r, jobPayQuery(id), decodeJobPay); err != nil {
+	held, errHeld := FindHeld(r, id)
+	copies, errCopies := findNumber(r, copiesQuery(id))
+	jobPay, errJobPay := FindJobPay(r, id)
+	if err := cmp.Or(errHeld, errCopies, errJobPay); err != nil {
 		return nil, err
 	}
-	return a, nil
+	return &Account{held, copies, jobPay}, nil
 }

@@ -66,6 +66,32 @@ func OpenFile(r io.ReaderAt, size int64) (*File, error) {
 	return f, nil
 }
 
+// Check checks every byte of the file against its header, as DecodeTable does, without loading it.
+func (f *File) Check() error {
+	for i, s := range f.Sections {
+		if err := f.maps[i].Check(s.Commitment); err != nil {
+			return fmt.Errorf("verdict table: section %q: %w", s.Name, err)
+		}
+	}
+	return nil
+}
+
+// StoredSection is a section, and its place in a table's file.
+type StoredSection struct {
+	*merkle.File
+	Start, End int64
+}
+
+// Stored returns one of the file's sections, which may be empty.
+func (f *File) Stored(name SectionName) StoredSection {
+	i := f.sectionIndex(name)
+	if i < 0 {
+		return StoredSection{File: new(merkle.File)}
+	}
+	_, start, size := f.parts[i].Outer()
+	return StoredSection{f.maps[i], start, start + size}
+}
+
 // Find implements Reader. It trusts the file.
 func (f *File) Find(q Query) ([]merkle.Row, error) {
 	if i := f.sectionIndex(q.Section); i >= 0 {

@@ -45,7 +45,13 @@ func (pays JobPays) Section() *merkle.Map {
 // HoldsJobPay reports whether the verdict holds or forfeits any provider's pay for jobs.
 func (h *Header) HoldsJobPay() bool { return h.sectionIndex(JobPaySection) >= 0 }
 
-func jobPayQuery(id mesh.ProviderID) Query { return Exact(JobPaySection, ProviderKey(id)) }
+// JobPayQuery returns the query for a provider's JobPay.
+func JobPayQuery(id mesh.ProviderID) Query { return Exact(JobPaySection, ProviderKey(id)) }
+
+// FindJobPay returns a provider's JobPay, or nil if the verdict neither holds nor forfeits any.
+func FindJobPay(r Reader, id mesh.ProviderID) (*JobPay, error) {
+	return findOne(r, JobPayQuery(id), decodeJobPay)
+}
 
 func decodeJobPay(value []byte) (JobPay, error) {
 	r := wire.NewReader("job pay", value)

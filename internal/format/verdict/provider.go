@@ -146,16 +146,21 @@ func (p *ProviderRow) Append(dst []byte) []byte {
 
 // DecodeProviderRow is the inverse of ProviderRow.Encode.
 func DecodeProviderRow(value []byte) (p ProviderRow, err error) {
-	r := wire.NewReader("provider row", value)
-	r.Version(rowVersion)
-	p.ID = mesh.ProviderID(r.Uint32())
-	p.Name, p.URL, p.Payee = r.Text(mesh.MaxName), r.Text(mesh.MaxAddress), r.Text(mesh.MaxAddress)
-	r.Fixed(p.Key[:])
-	p.readNumbers(r)
-	if err := r.Close(); err != nil {
+	if err := p.decode(value); err != nil {
 		return ProviderRow{}, err
 	}
 	return p, nil
+}
+
+// decode overwrites p, but keeps those of its strings that are right already.
+func (p *ProviderRow) decode(value []byte) error {
+	r := wire.NewReader("provider row", value)
+	r.Version(rowVersion)
+	p.ID = mesh.ProviderID(r.Uint32())
+	p.Name, p.URL, p.Payee = r.TextLike(p.Name, mesh.MaxName), r.TextLike(p.URL, mesh.MaxAddress), r.TextLike(p.Payee, mesh.MaxAddress)
+	r.Fixed(p.Key[:])
+	p.readNumbers(r)
+	return r.Close()
 }
 
 // DecodeNumbers is DecodeProviderRow, but leaves Name, URL, Payee and Key as they are. It allocates nothing.

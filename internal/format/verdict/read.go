@@ -69,8 +69,21 @@ func AuditorSection(rows []AuditorRow) *merkle.Map {
 }
 
 // ProviderRows decodes every provider's row. A row's index is its ID.
-func (t *Table) ProviderRows() ([]ProviderRow, error) {
-	return decodeAll(t.Section(Providers), DecodeProviderRow)
+func (t *Table) ProviderRows() ([]ProviderRow, error) { return t.ProviderRowsOver(nil) }
+
+// ProviderRowsOver is ProviderRows, but overwrites those of another table, and keeps the strings that are the same.
+func (t *Table) ProviderRowsOver(rows []ProviderRow) ([]ProviderRow, error) {
+	section := t.Section(Providers)
+	if rows == nil {
+		rows = make([]ProviderRow, section.Len())
+	}
+	rows = slices.Grow(rows, max(0, section.Len()-len(rows)))[:section.Len()]
+	for i := range rows {
+		if err := rows[i].decode(section.At(i).Value); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
 }
 
 // ProvenFailures reports, by ID, whether each provider's row is ProvenFailed.

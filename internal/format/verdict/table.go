@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
@@ -93,34 +92,4 @@ func OpenTable(data []byte, root mesh.Hash) (*Table, error) {
 		return nil, ErrWrongTable
 	}
 	return t, err
-}
-
-// ReadTable is OpenTable for a stream from an untrusted server. It checks the
-// header first, and then reads no more than that many rows can fill.
-func ReadTable(r io.Reader, root mesh.Hash) (*Table, error) {
-	front, err := io.ReadAll(io.LimitReader(r, 2*maxHeader))
-	if err != nil {
-		return nil, err
-	}
-	_, size, err := merkle.Parts("verdict table", nil, front)
-	if err != nil {
-		return nil, err
-	}
-	f, err := OpenFile(bytes.NewReader(front), size)
-	if err != nil {
-		return nil, err
-	}
-	if f.Root() != root {
-		return nil, ErrWrongTable
-	}
-	for i, s := range f.Sections {
-		if got := f.parts[i].Size(); got > int64(s.Count)*s.Name.maxRow() {
-			return nil, fmt.Errorf("verdict table: %d bytes are too many for the %d rows of section %q", got, s.Count, s.Name)
-		}
-	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(r, data[copy(data, front):]); err != nil {
-		return nil, fmt.Errorf("verdict table: %w", err)
-	}
-	return OpenTable(data, root)
 }

@@ -80,6 +80,7 @@ var (
 	providers = flag.Int("providers", 40_000, "providers in the catalog")
 	items     = flag.Int("items", 1_620_000, "items in the catalog, with three copies each")
 	length    = flag.Duration("epoch", time.Minute, "length of an epoch")
+	hourly    = flag.Bool("hourly", false, "make real challenges at the rate of hourly epochs, and generate passes for the rest")
 	part      = flag.String("role", "", "for the processes that this one starts")
 )
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -58,7 +59,14 @@ func runSubject(ctx context.Context, w *world.World, g *mesh.Genesis) error {
 		Genesis: g, Secret: secret, DataDir: filepath.Join(runDir(), "data"), Allow: w.Hosts.Allow,
 		PeerListen: w.Peer(id).Listen(), HTTPListen: w.HTTP(id).Listen(), AdminListen: w.Admin(id).Listen(),
 		Log: slog.New(slog.NewTextHandler(log, nil)),
-	}, auditor.Seams{Observe: s.observe, Started: s.started})
+	}, auditor.Seams{Observe: s.observe, Started: s.started, Audit: thinChallenges})
+}
+
+// thinChallenges leaves as many real challenges a second as an hourly epoch has, if that is asked for.
+func thinChallenges(c *audit.Config) {
+	if oneIn := mesh.ProviderID(time.Hour / *length); *hourly && oneIn > 1 {
+		c.Generate = func(p mesh.ProviderID, _ time.Time) (mesh.Outcome, bool) { return mesh.Pass, p%oneIn != 0 }
+	}
 }
 
 func (s *subject) started(h auditor.Handle) {

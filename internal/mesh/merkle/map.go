@@ -3,7 +3,6 @@ package merkle
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -74,23 +73,45 @@ func (b *Builder) sort() {
 
 // appendIndex hashes encoded rows, and appends their page offsets and tree.
 func appendIndex(dst, rows []byte, starts []uint32) ([]byte, mesh.Hash) {
-	count := len(starts) - 1
-	if count == 0 {
+	pages := width(len(starts)-1, pageLevel)
+	index := indexer{offsets: make([]byte, 0, 4*pages), pages: make([]mesh.Hash, 0, pages)}
+	for i := range len(starts) - 1 {
+		index.add(rows[starts[i]:starts[i+1]])
+	}
+	return index.appendTo(dst)
+}
+
+// An indexer hashes a map's rows one by one.
+type indexer struct {
+	rows    int
+	size    uint32
+	offsets []byte      // of the pages, as stored
+	pages   []mesh.Hash // the roots of the full ones
+	leaves  [pageRows]mesh.Hash
+	hasher  leafHasher
+}
+
+func (x *indexer) add(encodedRow []byte) {
+	if x.rows%pageRows == 0 {
+		x.offsets = binary.BigEndian.AppendUint32(x.offsets, x.size)
+	}
+	x.leaves[x.rows%pageRows] = x.hasher.sum(encodedRow)
+	x.rows, x.size = x.rows+1, x.size+uint32(len(encodedRow))
+	if x.rows%pageRows == 0 {
+		x.pages = append(x.pages, fold(x.leaves[:]))
+	}
+}
+
+// appendTo appends the page offsets and the tree, and returns the root too. It may be called once.
+func (x *indexer) appendTo(dst []byte) ([]byte, mesh.Hash) {
+	if x.rows == 0 {
 		return dst, emptyRoot
 	}
-	dst = slices.Grow(dst, indexSize(count))
-	level := make([]mesh.Hash, 0, width(count, pageLevel))
-	var hasher leafHasher
-	var leaves [pageRows]mesh.Hash
-	for first := 0; first < count; first += pageRows {
-		dst = binary.BigEndian.AppendUint32(dst, starts[first])
-		page := leaves[:min(pageRows, count-first)]
-		for i := range page {
-			page[i] = hasher.sum(rows[starts[first+i]:starts[first+i+1]])
-		}
-		level = append(level, fold(page))
+	level := x.pages
+	if rest := x.rows % pageRows; rest > 0 {
+		level = append(level, fold(x.leaves[:rest]))
 	}
-	dst = binary.BigEndian.AppendUint32(dst, starts[count])
+	dst = binary.BigEndian.AppendUint32(append(slices.Grow(dst, indexSize(x.rows)), x.offsets...), x.size)
 	for {
 		for i := range level {
 			dst = append(dst, level[i][:]...)
@@ -139,7 +160,7 @@ func Decode(stored []byte, want Commitment) (*Map, error) {
 		return nil, ErrWrongRoot
 	}
 	if !bytes.Equal(index, stored[size:]) {
-		return nil, errors.New("the stored index does not match the rows")
+		return nil, errWrongIndex
 	}
 	return m, nil
 }

@@ -41,6 +41,8 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 		layout.Changes + "/{seq}":             d.serveCatalog(store.ChangeFile),
 		layout.Trees + "/{seq}":               d.serveCatalog(store.TreeFile),
 		layout.Holdings + "/{seq}/{provider}": d.serveHoldings(store),
+		layout.Statements + "/{provider}":     d.serveStatement,
+		layout.Keys + "/{key}":                d.serveKey(store),
 	} {
 		mux.Handle("GET /"+pattern, public(handler))
 		mux.Handle("OPTIONS /"+pattern, public(servePreflight))
@@ -141,7 +143,7 @@ func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalo
 	case "head":
 		serveFile(w, r, d.Path(layout.Head(e)), immutable)
 	case "table":
-		serveFile(w, r, d.Path(layout.Table(e)), immutable)
+		d.serveTable(w, r, e)
 	case "inputs":
 		serveFile(w, r, d.Path(layout.Inputs(e)), immutable)
 	case "proof":
@@ -149,6 +151,16 @@ func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalo
 	default:
 		refuse(w, http.StatusNotFound, "an epoch has a head, a table, inputs and proofs")
 	}
+}
+
+func (d folder) serveTable(w http.ResponseWriter, r *http.Request, e mesh.Epoch) {
+	table, err := d.OpenTable(e)
+	if err != nil {
+		refuseFor(w, err)
+		return
+	}
+	defer table.Close()
+	serveContent(w, r, table.Content(), immutable)
 }
 
 // cachingOf says how long to keep what belongs to a change. Until a verdict adopts that, a rival may take its number.
@@ -185,6 +197,10 @@ func serveFile(w http.ResponseWriter, r *http.Request, path, caching string) {
 		return
 	}
 	defer file.Close()
+	serveContent(w, r, file, caching)
+}
+
+func serveContent(w http.ResponseWriter, r *http.Request, file io.ReadSeeker, caching string) {
 	if w.Header().Get("Content-Type") == "" {
 		w.Header().Set("Content-Type", binary)
 	}

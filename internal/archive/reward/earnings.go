@@ -1,0 +1,90 @@
+package reward
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
+)
+
+// Earnings is one provider's part in the reward of a range of epochs.
+// Shares add up over the epochs, and each epoch has verdict.Whole.
+type Earnings struct {
+	Provider mesh.ProviderID `json:"provider"`
+	From     mesh.Epoch      `json:"from"`
+	To       mesh.Epoch      `json:"to"`
+	// Paid has the settled shares, by the payee that the provider had when it earned them.
+	Paid map[string]uint64 `json:"paid"`
+	// Held is what no verdict has settled yet.
+	Held uint64 `json:"held"`
+}
+
+// A Book is a Ledger for one provider, which needs only its own entries.
+type Book struct {
+	earnings Earnings
+	ledger   Ledger // in which the provider has the ID 0
+}
+
+// NewBook returns the empty book of a provider for a range of at most MaxEpochs.
+func NewBook(p mesh.ProviderID, from, to mesh.Epoch) *Book {
+	b := &Book{earnings: Earnings{Provider: p, From: from, To: to}}
+	b.ledger.begin(from)
+	return b
+}
+
+// Enter takes the entry of each epoch in turn: those of the range, and then later ones while the book is Waiting.
+// It calls planUnknown, for that verdict's PlanUnknown, only if a retired provider's held pay depends on it.
+func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (bool, error)) (err error) {
+	if e.Provider == nil {
+		return nil
+	}
+	rows, jobs := []verdict.ProviderRow{*e.Provider}, verdict.JobPays{}
+	if e.JobPay != nil {
+		jobs[0] = *e.JobPay
+	}
+	b.ledger.settleJobs(jobs)
+	if e.Header.Epoch <= b.earnings.To {
+		b.ledger.count(rows, []uint64{e.Held}, jobs, verdict.Whole-e.Provider.Share)
+	}
+	b.ledger.settleAccounts(charter, rows, func() (unknown bool) {
+		unknown, err = planUnknown()
+		return unknown
+	})
+	return err
+}
+
+// Waiting reports whether any share is still held.
+func (b *Book) Waiting() bool { return b.ledger.Waiting() }
+
+// Earnings returns the sums so far.
+func (b *Book) Earnings() *Earnings {
+	e := b.earnings
+	e.Paid, e.Held = b.ledger.paid(), b.ledger.unsettled()
+	return &e
+}
+
+// Slip is Earnings as parts of a budget.
+type Slip struct {
+	Provider mesh.ProviderID `json:"provider"`
+	From     mesh.Epoch      `json:"from"`
+	To       mesh.Epoch      `json:"to"`
+	Budget   Amount          `json:"budget"`
+	Payments []Payment       `json:"payments"` // by payee
+	Held     Amount          `json:"held"`
+}
+
+// SlipOf rounds each part down. Ledger.Split may add one unit, since it also hands out the remainders.
+func SlipOf(e *Earnings, budget Amount) *Slip {
+	part := func(share uint64) Amount {
+		whole := uint64(e.To-e.From+1) * verdict.Whole
+		return Amount{arith.MulDiv(budget.units, min(share, whole), whole), budget.decimals}
+	}
+	s := &Slip{Provider: e.Provider, From: e.From, To: e.To, Budget: budget, Payments: []Payment{}, Held: part(e.Held)}
+	for _, payee := range slices.Sorted(maps.Keys(e.Paid)) {
+		s.Payments = append(s.Payments, Payment{payee, part(e.Paid[payee])})
+	}
+	return s
+}
