@@ -39,7 +39,7 @@ func must[T any](value T, err error) T {
 func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 
 // background runs work until the test ends, or the returned function is called.
-func background(t *testing.T, work func(context.Context) error) (stop func()) {
+func background(t testing.TB, work func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- work(ctx) }()
@@ -59,7 +59,7 @@ type testRelay struct {
 }
 
 // startRelay runs a relay that knows the test's provider.
-func startRelay(t *testing.T, l net.Listener, config Config) testRelay {
+func startRelay(t testing.TB, l net.Listener, config Config) testRelay {
 	if config.Log = silent; config.Address == "" {
 		config.Address = l.Addr().String()
 	}
@@ -68,7 +68,7 @@ func startRelay(t *testing.T, l net.Listener, config Config) testRelay {
 	return testRelay{r, background(t, func(ctx context.Context) error { return r.Serve(ctx, l, nil) })}
 }
 
-func startRelays(t *testing.T, n int) (relays []testRelay, hosts []string) {
+func startRelays(t testing.TB, n int) (relays []testRelay, hosts []string) {
 	for range n {
 		r := startRelay(t, listen(), Config{})
 		relays, hosts = append(relays, r), append(hosts, r.config.Address)
@@ -83,7 +83,7 @@ func reachable(config reach.Config) *reach.Listener {
 
 func folder(dir string) provider.Store { return must(provider.OpenFolder(dir)) }
 
-func startDaemon(t *testing.T, store provider.Store, config reach.Config) (*reach.Listener, fetch.Source) {
+func startDaemon(t testing.TB, store provider.Store, config reach.Config) (*reach.Listener, fetch.Source) {
 	server := provider.NewServer(provider.Config{
 		Store: store, Secret: daemonSecret, Log: silent,
 		Authority: provider.ArchiveOnly(archiveSecret.Public().Sign), Fetch: &fetch.Config{Allow: fetch.Loopback},
@@ -95,7 +95,7 @@ func startDaemon(t *testing.T, store provider.Store, config reach.Config) (*reac
 }
 
 // startHandler is startDaemon for any handler.
-func startHandler(t *testing.T, hosts []string, handler http.HandlerFunc) (url string) {
+func startHandler(t testing.TB, hosts []string, handler http.HandlerFunc) (url string) {
 	l, server := reachable(suggesting(hosts)), &http.Server{Handler: reach.Handler(daemonSecret, handler)}
 	go func() { _ = server.Serve(l) }()
 	t.Cleanup(func() { server.Close() })
@@ -106,7 +106,7 @@ func suggesting(hosts []string) reach.Config {
 	return reach.Config{Relays: func(context.Context) []string { return hosts }}
 }
 
-func next(t *testing.T, l *reach.Listener, last string) string {
+func next(t testing.TB, l *reach.Listener, last string) string {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -117,7 +117,7 @@ func next(t *testing.T, l *reach.Listener, last string) string {
 	return url
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Since(began) > time.Minute {

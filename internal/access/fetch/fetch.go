@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -75,9 +76,10 @@ type Fetcher struct {
 	dialer   *dialer
 	arrivals *arrivals
 	chains   *chains
-	pool     *Pool  // nil unless made by Keeping
-	fresh    bool   // see Fresh
-	header   string // further lines for each request
+	pool     *Pool         // nil unless made by Keeping
+	fresh    bool          // see Fresh
+	header   string        // further lines for each request
+	extra    *atomic.Int32 // see Counting
 }
 
 // New returns a Fetcher.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -24,6 +25,13 @@ var (
 	errTurnOver  = errors.New("it is the next way's turn")
 )
 
+// Counting returns a Fetcher that adds to extra each try beyond the first that a read of a relayed provider makes.
+func (f *Fetcher) Counting(extra *atomic.Int32) *Fetcher {
+	other := *f
+	other.extra = extra
+	return &other
+}
+
 // read is readAt for any provider. One with a relayed URL fails only if all its ways do.
 func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size uint64, r content.Range, deadline time.Time, download bool) error {
 	address, err := relayed.Parse(from.URL)
@@ -38,7 +46,11 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 	tagged := *f
 	tagged.header = relayed.ReadHeader + ": " + rand.Text() + "\r\n"
 	read := relayedRead{paths: pathsTo(address), timeout: f.config.Timeout, deadline: deadline, out: countingWriter{w: w}}
+	var tried atomic.Bool
 	read.ask = func(ctx context.Context, p *path, w io.Writer, r content.Range) error {
+		if tried.Swap(true) && f.extra != nil {
+			f.extra.Add(1)
+		}
 		return tagged.readAt(ctx, w, Source{URL: p.String(), Stock: from.Stock, Key: address.Key}, id, size, r, read.deadline, download)
 	}
 	if r.Length > content.GroupSize {

@@ -207,11 +207,15 @@ func TestWhatFailuresOnAllWaysProve(t *testing.T) {
 	}
 }
 
-func TestAPromptAnswerCostsOneRequest(t *testing.T) {
+func TestOnlyASlowAnswerCostsExtraTriesWhichAreCounted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := &fakeWays{conducts: []string{forwards, forwards, forwards}, lag: 900 * time.Millisecond}
-		if _, _, err := w.challenge(t, false, 0, 1024); err != nil || w.dials.Load() != 1 {
-			t.Errorf("%d tries: %v", w.dials.Load(), err)
+		for lag, want := range map[time.Duration]int32{900 * time.Millisecond: 0, 1100 * time.Millisecond: 1, 4 * time.Second: 2} {
+			var extra atomic.Int32
+			w := &fakeWays{conducts: []string{forwards, forwards, forwards}, lag: lag}
+			_, _, err := w.fetcher().Counting(&extra).Challenge(t.Context(), w.source(false), relayedID, relayedItem.Size, 0, 1024)
+			if err != nil || extra.Load() != want || w.dials.Load() != 1+want {
+				t.Errorf("an answer after %v took %d tries, of which %d count as extra: %v", lag, w.dials.Load(), extra.Load(), err)
+			}
 		}
 	})
 }

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/net/publicsuffix"
+
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 )
 
 // These two zones stand for names that have no domain which is safe to test. No domain has a space.
@@ -32,6 +34,9 @@ func NewZones(providers, peers []string) *Zones {
 	for _, url := range providers {
 		if domain := addPrivateNames(names, url); domain != "" {
 			members[domain]++
+		}
+		for _, relay := range relayed.Relays(url) {
+			addPrivateNames(names, "http://"+relay)
 		}
 	}
 	for _, address := range peers {

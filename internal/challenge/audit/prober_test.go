@@ -68,17 +68,17 @@ func (p *prober) read(ctx context.Context, r Read) {
 	}
 }
 
-func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, mesh.Outcome, []byte)) {
+func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, mesh.Outcome, []byte, int)) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	for {
 		select {
 		case r := <-p.done:
-			answer(r.id, r.outcome, r.data)
+			answer(r.id, r.outcome, r.data, 0)
 		case <-timer.C:
 			for range len(p.done) {
 				r := <-p.done
-				answer(r.id, r.outcome, r.data)
+				answer(r.id, r.outcome, r.data, 0)
 			}
 			return
 		case <-ctx.Done():

@@ -49,3 +49,15 @@ type Answer = exam.Answer
 
 // LoadFactor is how many challenges and exams' reads a provider may get in a slot, for each of its runs.
 const LoadFactor = exam.LoadFactor
+
+// Charge takes a read's extra tries from what is left of its provider's load in this slot. Call it before Answer.
+//
+// It displaces no challenge, or a slow relay could keep a slandered provider from
+// its contest. Reads for bulletins are paced for all of a provider's ways beforehand.
+func (m *Machine) Charge(id ReadID, extraTries int) {
+	if f := &m.flights[id]; !f.Kind.forBulletins() {
+		for range extraTries {
+			m.exams.Spend(f.Provider)
+		}
+	}
+}

@@ -14,7 +14,8 @@ type Transport interface {
 	// Wait hands over outcomes as they arrive, those that already have included.
 	// It returns after the given time, or when ctx ends. Each read gets one
 	// outcome, within its patience or before its slot must close. Data is valid only during the call.
-	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte))
+	// A read of a relayed provider may have made extra tries, on its other ways.
+	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte, extraTries int))
 	// Reset waits for the reads under way, whose context has ended, and drops their outcomes.
 	Reset()
 }
