@@ -3,10 +3,10 @@ package trial
 import (
 	"hash/fnv"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 )
 
 // HomeBytesPerSecond caps what the trial reads of all auditors together draw from one home.
@@ -42,13 +42,14 @@ func At(listed *catalog.Provider) Provider {
 		p.Bytes = StockBytes
 	}
 	if u, err := url.Parse(listed.URL); err == nil {
-		if name := strings.TrimSuffix(strings.ToLower(u.Hostname()), "."); name != "127.0.0.1" && name != "localhost" {
+		if name := relayed.Home(listed.URL); name != "127.0.0.1" && name != "localhost" {
 			host = name
 		}
 		if u.Scheme == "https" {
 			p.Bytes += TLSBytes
 		}
 	}
+	p.Bytes *= uint32(len(relayed.Ways(listed.URL))) // a slow answer is asked for on each way
 	hash := fnv.New64a()
 	hash.Write([]byte(host))
 	p.Home = hash.Sum64()
