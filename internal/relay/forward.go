@@ -139,6 +139,7 @@ type patientBody struct {
 
 func (b patientBody) Read(p []byte) (int, error) {
 	_ = b.control.SetReadDeadline(time.Now().Add(stallLimit))
+	_ = b.control.SetWriteDeadline(time.Now().Add(stallLimit)) // the first read writes "100 Continue", perhaps after a job's long wait
 	n, err := b.ReadCloser.Read(p)
 	if err == io.EOF {
 		_ = b.control.SetReadDeadline(time.Time{}) // a job may now run for long
