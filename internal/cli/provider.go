@@ -80,6 +80,7 @@ func abortUploads(ctx context.Context, store provider.Store) error {
 type providerServeFlags struct {
 	verdicts        *ownVerdicts   // nil unless the daemon follows a mesh
 	member          *member.Folder // nil unless join has been run in the store
+	agent           *member.Agent  // likewise
 	joining         bool           // the command is join
 	store           providerStoreFlags
 	listen, admin   string
@@ -162,6 +163,9 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	public, err := listen.Listen(ctx, "tcp", f.listen)
 	if err != nil {
 		return err
+	}
+	if f.member != nil {
+		f.prepareMember(cmd)
 	}
 	if f.reach.wanted() {
 		public = f.reach.start(public, &f.config)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,16 +13,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
+	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// addressPatience is how long the daemon looks for an address before it says why it has none. join then ends.
+// addressPatience is how long join looks for an address, before it ends and says why it has none.
 const addressPatience = 30 * time.Second
 
 // recallMember gives the daemon the key, the genesis and the flags that join has left in its store, if it has.
@@ -80,26 +80,40 @@ func applyMemberSettings(cmd *cobra.Command, folder *member.Folder) error {
 	return applySettingsFrom(cmd, folder.Path(member.SettingsFile))
 }
 
-// serveAsMember serves, while it keeps the daemon's address listed and repeats its requests.
-func (f *providerServeFlags) serveAsMember(cmd *cobra.Command, server *provider.Server, public, admin net.Listener) error {
+// prepareMember makes the agent. Unless the user has fixed the address, it also has the daemon search for ways to be reached.
+func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
+	f.agent = &member.Agent{Sender: member.Sender{Folder: f.member, HTTP: receptionHTTP(), ArchiveKey: f.newestArchiveKey}, Log: f.config.Log}
 	state, err := f.member.State()
 	if err != nil {
 		f.config.Log.Warn("cannot read the record of requests to the archive", "error", err)
 	}
+	if state.HasFixedURL() {
+		return
+	}
+	search := &f.reach.config
+	search.Listed, search.PublicIP, search.Test = state.URL, f.agent.PublicIP, f.agent.Test
+	search.Patience = max(f.member.Genesis.Schedule.EpochLength()/12, 10*time.Second)
+	search.Relays = func(ctx context.Context) []string {
+		info, _ := f.agent.Info(ctx) // PublicIP reports a reception that fails
+		return info.Relays
+	}
+	if !cmd.Flag("map-port").Changed {
+		search.MapPort = !archive.IsPrivateURL(state.Reception) // a mesh on this network needs no port on the router
+	}
+}
+
+// serveAsMember serves, while it keeps the daemon's address listed and repeats its requests.
+func (f *providerServeFlags) serveAsMember(cmd *cobra.Command, server *provider.Server, public, admin net.Listener) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, stop := context.WithCancelCause(cmd.Context())
 	defer stop(nil)
 
 	news := &memberNews{providerServeFlags: f, cmd: cmd, stop: stop}
-	agent := &member.Agent{
-		Sender: member.Sender{Folder: f.member, HTTP: receptionHTTP(), ArchiveKey: f.newestArchiveKey},
-		Log:    f.config.Log, Watch: func(s member.State) { news.watch(ctx, s) },
-	}
-	background.Go(func() { agent.Run(ctx) })
-	if !state.HasFixedURL() {
-		next := directAddress(&agent.Sender, public.Addr().(*net.TCPAddr).AddrPort().Port())
-		background.Go(func() { f.followAddress(ctx, stop, agent, next) })
+	f.agent.Watch = func(s member.State) { news.watch(ctx, s) }
+	background.Go(func() { f.agent.Run(ctx) })
+	if ways, searching := public.(*reach.Listener); searching {
+		background.Go(func() { f.followAddress(ctx, stop, ways) })
 	}
 	if err := server.Serve(ctx, public, admin); err != nil || cmd.Context().Err() != nil {
 		return err
@@ -114,40 +128,19 @@ func (f *providerServeFlags) newestArchiveKey(ctx context.Context) keys.SignKey 
 	return f.member.Genesis.Charter.Archive
 }
 
-// A nextAddress waits until the daemon can be reached at another URL than last. If ctx ends first, the error says why it has none.
-type nextAddress func(ctx context.Context, last string) (string, error)
-
 // followAddress tells the agent of each new address. It ends a join that finds none.
-func (f *providerServeFlags) followAddress(ctx context.Context, stop context.CancelCauseFunc, agent *member.Agent, next nextAddress) {
-	first, cancel := context.WithTimeout(ctx, addressPatience)
-	url, err := next(first, "")
-	cancel()
-	if err != nil && f.joining {
-		stop(fmt.Errorf("this machine cannot be reached from the Internet: %w; forward the TCP port of --listen to it, or ask the archive for relays, and run this command again", err))
-	} else if err != nil && ctx.Err() == nil {
-		f.config.Log.Warn("cannot confirm that this daemon can be reached", "error", err)
-		url, err = next(ctx, "")
-	}
-	for ; err == nil; url, err = next(ctx, url) {
-		agent.FoundAt(url)
-	}
-}
-
-// directAddress finds the daemon at a port of the address that the reception sees it call from.
-func directAddress(sender *member.Sender, port uint16) nextAddress {
-	return func(ctx context.Context, last string) (_ string, err error) {
-		for ok := true; ok; ok = wait.For(ctx, max(sender.Genesis.Schedule.SlotLength(), 2*time.Second)) {
-			info, failure := sender.Info(ctx)
-			if url := "http://" + netip.AddrPortFrom(info.Seen, port).String(); failure == nil && url != last {
-				if failure = sender.Test(ctx, url); failure == nil {
-					return url, nil
-				}
-			}
-			if ctx.Err() == nil {
-				err = failure
-			}
+func (f *providerServeFlags) followAddress(ctx context.Context, stop context.CancelCauseFunc, ways *reach.Listener) {
+	if f.joining {
+		limited, cancel := context.WithTimeout(ctx, addressPatience)
+		defer cancel()
+		if _, err := ways.Next(limited, ""); err != nil {
+			_, port, _ := net.SplitHostPort(ways.Addr().String())
+			stop(fmt.Errorf("not joined: %w\nForward TCP port %s to this machine, or ask the archive to suggest relays. Then run this command again", err, port))
+			return
 		}
-		return "", cmp.Or(err, ctx.Err())
+	}
+	for url, err := ways.Next(ctx, ""); err == nil; url, err = ways.Next(ctx, url) {
+		f.agent.FoundAt(url)
 	}
 }
 

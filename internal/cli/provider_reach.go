@@ -17,10 +17,12 @@ type reachFlags struct{ config reach.Config }
 
 func (f *reachFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.config.Pinned, "relay", nil, "`host:port` of a relay to be reached through; give two or three, run by different parties")
-	cmd.Flags().BoolVar(&f.config.MapPort, "map-port", false, "ask the router to forward the port, with NAT-PMP or UPnP")
+	cmd.Flags().BoolVar(&f.config.MapPort, "map-port", false, "ask the router to forward the port, with NAT-PMP or UPnP (default: on for a provider that joins by invitation)")
 }
 
-func (f *reachFlags) wanted() bool { return f.config.MapPort || len(f.config.Pinned) > 0 }
+func (f *reachFlags) wanted() bool {
+	return f.config.MapPort || len(f.config.Pinned) > 0 || f.config.Test != nil
+}
 
 func (f *reachFlags) check(hasKey bool) error {
 	if f.wanted() && !hasKey {

@@ -8,12 +8,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -37,21 +36,22 @@ func ProveKey(secret *keys.Secret) http.HandlerFunc {
 	}
 }
 
-// DialBack checks that every way in a provider's URL leads to a daemon that has the key.
-// A stranger chose the URL, so client must have the address guard.
-func DialBack(ctx context.Context, client *http.Client, address string, key keys.SignKey) error {
+// DialBack returns an error for each of a URL's ways that does not lead to a daemon with the key.
+// A stranger chose them, so client must have the address guard.
+func DialBack(ctx context.Context, client *http.Client, ways []string, key keys.SignKey) []error {
 	ctx, cancel := context.WithTimeoutCause(ctx, dialBackTime, errors.New("nothing answers there"))
 	defer cancel()
-	var ways errgroup.Group
-	for _, way := range relayed.Ways(address) {
-		ways.Go(func() error {
+	failures := make([]error, len(ways))
+	var dials sync.WaitGroup
+	for i, way := range ways {
+		dials.Go(func() {
 			if err := askProof(ctx, client, way, key); err != nil {
-				return fmt.Errorf("the daemon cannot be reached at %s: %w", way, err)
+				failures[i] = fmt.Errorf("the daemon cannot be reached at %s: %w", way, err)
 			}
-			return nil
 		})
 	}
-	return ways.Wait()
+	dials.Wait()
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }
 
 func askProof(ctx context.Context, client *http.Client, way string, key keys.SignKey) error {

@@ -170,6 +170,7 @@ func (s *Server) admit(key keys.SignKey, pass []byte) (newcomer bool, err error)
 	return true, nil
 }
 
+// dialBack needs one way to work. Only the service knows which ways are new, and it needs all of those.
 func (s *Server) dialBack(ctx context.Context, address string, key keys.SignKey) error {
 	if err := cmp.Or(mesh.CheckURL(address), relayed.CheckOwner(address, key)); err != nil {
 		return err
@@ -178,7 +179,11 @@ func (s *Server) dialBack(ctx context.Context, address string, key keys.SignKey)
 		return errBusy
 	}
 	defer s.dials.Release(1)
-	return DialBack(ctx, s.config.Guarded, address, key)
+	ways := relayed.Ways(address)
+	if failures := DialBack(ctx, s.config.Guarded, ways, key); len(failures) == len(ways) {
+		return failures[0]
+	}
+	return nil
 }
 
 func (s *Server) test(r *http.Request, _ netip.Addr) (any, error) {

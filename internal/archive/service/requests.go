@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/enroll"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -74,7 +77,7 @@ func (l *requestLoop) step(ctx context.Context) error {
 	if err != nil || !l.isOurs(mail.Requests) {
 		return err
 	}
-	batch, ids := l.verify(ctx, mail.Requests)
+	batch, ids := l.verify(ctx, a.Version.Providers(), mail.Requests)
 	answers, err := l.enroll(ctx, a, batch)
 	if err != nil {
 		return err
@@ -165,7 +168,7 @@ func (l *requestLoop) readCatalog(a *archive.Archive) error {
 }
 
 // verify repeats the reception's checks, since that is not trusted. It returns the requests whose signatures hold, and their IDs.
-func (l *requestLoop) verify(ctx context.Context, waiting []reception.Received) (batch []enroll.Asked, ids []mesh.Hash) {
+func (l *requestLoop) verify(ctx context.Context, listed []catalog.Provider, waiting []reception.Received) (batch []enroll.Asked, ids []mesh.Hash) {
 	for _, received := range waiting {
 		if asked, err := received.Request.Open(l.meshID); err == nil {
 			batch = append(batch, enroll.Asked{Request: asked, Key: received.Request.Key, From: received.From})
@@ -177,13 +180,24 @@ func (l *requestLoop) verify(ctx context.Context, waiting []reception.Received) 
 	for i, q := range batch {
 		if q.URL != nil {
 			dials.Go(func() error {
-				batch[i].Unreached = reception.DialBack(ctx, l.DialBack, *q.URL, q.Key)
+				batch[i].Unreached = errors.Join(reception.DialBack(ctx, l.DialBack, newWays(*q.URL, q.Key, listed), q.Key)...)
 				return nil
 			})
 		}
 	}
 	_ = dials.Wait()
 	return batch, ids
+}
+
+// newWays returns the ways in a URL that the catalog does not list for a key yet. A listed relay that is down must not hold up a change.
+func newWays(url string, key keys.SignKey, listed []catalog.Provider) []string {
+	var known []string
+	for i := range listed {
+		if p := &listed[i]; p.Key == key && !p.Retired {
+			known = relayed.Ways(p.URL)
+		}
+	}
+	return slices.DeleteFunc(relayed.Ways(url), func(way string) bool { return slices.Contains(known, way) })
 }
 
 // enroll decides requests and retires leavers. It returns the answers only once a quorum holds the catalog that they rest on.

@@ -5,9 +5,24 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/reception"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
+
+func TestOnlyTheWaysThatAreNewForAKeyMustAnswer(t *testing.T) {
+	old := relayed.Address{Key: keys.SignKey{1}, Direct: "203.0.113.7:7500", Relays: []string{"down.example.org:7700"}}
+	moved, listed := old, []catalog.Provider{{Key: old.Key, URL: old.String()}}
+	moved.Direct = "198.51.100.1:7500"
+	if got := newWays(moved.String(), old.Key, listed); len(got) != 1 || relayed.OwnHost(got[0]) != "198.51.100.1" {
+		t.Errorf("a move dials %v", got)
+	}
+	if got := newWays(old.String(), keys.SignKey{2}, listed); len(got) != 2 {
+		t.Errorf("a claim to another's address dials %v", got)
+	}
+}
 
 func TestTheServiceChecksRequestsItselfAndAnswersOnlyWhatAQuorumHolds(t *testing.T) {
 	t.Parallel()
@@ -19,7 +34,7 @@ func TestTheServiceChecksRequestsItselfAndAnswersOnlyWhatAQuorumHolds(t *testing
 	}
 	forged := from("p0", request.Change{Leave: new(true)})
 	forged.Request.Key = meshtest.Key("p3").Public().Sign
-	batch, _ := l.verify(t.Context(), []reception.Received{
+	batch, _ := l.verify(t.Context(), r.Version.Providers(), []reception.Received{
 		forged,
 		from("p0", request.Change{Capacity: new(uint64(1e9))}),
 		from("p1", request.Change{URL: new(r.Version.Providers()[2].URL + "/elsewhere")}),
