@@ -22,6 +22,10 @@ A lying reception can delay requests and misreport the network of a provider who
 
 The first version let anyone send a poll of 64 MB, from a shared budget, because a poll must be read before its signature is checked. Two stalled uploads would have shut the service out. Now only an address that has sent a sound small poll may send a large one.
 
+Polls were first held open for 20 s. A volunteer who joined just after the archive had named relays was then told that there were none. A plain poll every 2 s is simpler, and brings such news too.
+
+The first dial-back needed every way in a URL to answer. A listed relay that was down would then have blocked each change of address. Now only new ways must answer.
+
 ## Invitations
 
 A bearer token would be readable on plain HTTP, and by the reception. So an invitation holds a key, and the newcomer sends only a signature on its own key. It also holds the genesis fingerprint, which replaces the check over a second channel.

@@ -82,6 +82,7 @@ type providerServeFlags struct {
 	member          *member.Folder // nil unless join has been run in the store
 	agent           *member.Agent  // likewise
 	joining         bool           // the command is join
+	logLevel        slog.LevelVar
 	store           providerStoreFlags
 	listen, admin   string
 	key, archiveKey string
@@ -146,7 +147,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 		return usageError(fmt.Errorf("--allow: %w", err))
 	}
 	ctx := cmd.Context()
-	log, flush := startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)
+	log, flush := startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, &slog.HandlerOptions{Level: &f.logLevel})
 	defer flush()
 	f.config.Log = log
 	if f.config.Store, err = f.store.open(ctx); err != nil {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -62,7 +62,9 @@ So from then on, 'auditmesh provider serve --dir DIR' is enough.`
 		if err := f.prepareJoin(cmd, inv, change); err != nil {
 			return err
 		}
-		f.joining = true
+		if f.joining = true; !wantsJSON(cmd) {
+			f.logLevel.Set(slog.LevelError) // until it has joined, so that the log does not bury the steps
+		}
 		f.config.Capacity = 0 // the archive names it with each copy, so a later change needs no restart
 		return f.serve(cmd)
 	}
@@ -111,6 +113,7 @@ func (f *providerServeFlags) prepareJoin(cmd *cobra.Command, inv *invitation.Inv
 	})
 	if err == nil {
 		tell(cmd, "Joining the mesh %q. Back up your key, %s, and keep it private.", genesis.Name, folder.Path(member.KeyFile))
+		tell(cmd, "Finding a way for others to reach this machine...")
 	}
 	return err
 }
@@ -139,7 +142,7 @@ func receptionHTTP() *http.Client {
 	return fetch.New(fetch.Config{Allow: fetch.Anywhere, OnlyIPv4: true}).HTTPClient()
 }
 
-// saveSettings adds the daemon's flags that were given to a settings file.
+// saveSettings adds the daemon's flags that were given to a settings file. It leaves out paths, since the store may move.
 func saveSettings(cmd *cobra.Command, path string) error {
 	earlier, err := readSettings(cmd.Root(), path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -151,24 +154,20 @@ func saveSettings(cmd *cobra.Command, path string) error {
 			saved[name] = values[0]
 		}
 	}
-	err = nil
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		switch list, isList := flag.Value.(pflag.SliceValue); {
-		case slices.Contains([]string{"dir", "key", "genesis", "capacity", "name", "payee", "url", "config", "json"}, flag.Name):
+		case slices.Contains([]string{"dir", "key", "genesis", "capacity", "name", "payee", "url", "state", "config", "json"}, flag.Name):
 		case isList:
 			saved[flag.Name] = list.GetSlice()
-		case flag.Name == "state":
-			saved[flag.Name], err = filepath.Abs(flag.Value.String())
 		default:
 			saved[flag.Name] = flag.Value.String()
 		}
 	})
 	var text []byte
-	if err == nil && len(saved) > 0 {
-		text, err = yaml.Marshal(saved)
-	}
-	if err != nil {
-		return err
+	if len(saved) > 0 {
+		if text, err = yaml.Marshal(saved); err != nil {
+			return err
+		}
 	}
 	return durable.WriteFile(path, []byte("# Flags of `auditmesh provider serve`, one a line, such as \"download-rate: 2MB\".\n"), text)
 }

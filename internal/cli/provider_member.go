@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -63,9 +64,6 @@ func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
 func (f *providerServeFlags) joinedNote() string {
 	home, _ := durable.StateHome()
 	base := cmp.Or(f.mesh.options.StateDir, home)
-	if f.joining { // its --state is saved in the store, where a later serve may not find it
-		base = home
-	}
 	store, err := filepath.Abs(f.store.dir)
 	if base == "" || err != nil {
 		return ""
@@ -183,6 +181,7 @@ func (n *memberNews) watchJoin(state member.State) {
 		case join.Outcome == request.Done:
 			tell(n.cmd, "Joined as %s, at %s. Leave this running; copies will come by themselves.", state.Name, state.URL)
 			tell(n.cmd, "To start again later: auditmesh provider serve --dir %s", n.store.dir)
+			n.logLevel.Set(slog.LevelInfo)
 		default:
 			tell(n.cmd, "Not joined yet: %s. This daemon keeps asking.", join.Reason)
 		}

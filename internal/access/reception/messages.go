@@ -25,7 +25,7 @@ const (
 	maxReplyBytes   = 256 << 10
 	maxPollBytes    = 64 << 20
 
-	// hold is how long the server keeps a caller waiting for news.
+	// hold is how long the server keeps a provider waiting for its answer.
 	hold = 20 * time.Second
 )
 
@@ -53,7 +53,7 @@ type Poll struct {
 	Seq       uint64     `json:"seq"`
 	Digest    mesh.Hash  `json:"digest"`
 	Directory *Directory `json:"directory,omitempty"`
-	// A poll with answers returns at once.
+
 	Answers []request.Signed[request.Answer] `json:"answers,omitempty"`
 }
 

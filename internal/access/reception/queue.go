@@ -27,7 +27,6 @@ const (
 type queue struct {
 	mu      sync.Mutex
 	waiting map[keys.SignKey]*entry
-	arrival chan struct{} // closed and replaced when a request comes
 }
 
 type entry struct {
@@ -41,7 +40,7 @@ type entry struct {
 }
 
 func newQueue() *queue {
-	return &queue{waiting: map[keys.SignKey]*entry{}, arrival: make(chan struct{})}
+	return &queue{waiting: map[keys.SignKey]*entry{}}
 }
 
 // add queues a request, or returns the entry that it has already.
@@ -60,8 +59,6 @@ func (q *queue) add(e *entry, newcomer bool) (*entry, error) {
 	}
 	e.repeated, e.answered = time.Now(), make(chan struct{})
 	q.waiting[e.Request.Key] = e
-	close(q.arrival)
-	q.arrival = make(chan struct{})
 	return e, nil
 }
 
@@ -83,8 +80,8 @@ func (q *queue) hasRoom(network netip.Prefix, newcomer bool) bool {
 	return neighbors < queuedPerNetwork
 }
 
-// batch returns some of the requests, which stay queued, and a channel that is closed when the next one comes.
-func (q *queue) batch() (batch []Received, arrival <-chan struct{}) {
+// batch returns some of the requests. They stay queued.
+func (q *queue) batch() (batch []Received) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.forgetOld()
@@ -93,7 +90,7 @@ func (q *queue) batch() (batch []Received, arrival <-chan struct{}) {
 			break
 		}
 	}
-	return batch, q.arrival
+	return batch
 }
 
 // answer hands answers, by their requests' IDs, to whoever waits for them.

@@ -213,21 +213,13 @@ func (s *Server) request(r *http.Request, from netip.Addr) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !await(r.Context(), e.answered) {
-		return nil, ErrQueued
-	}
-	return e.answer, nil
-}
-
-// await reports whether a channel is closed within the time that a caller may be kept waiting.
-func await(ctx context.Context, event <-chan struct{}) bool {
 	select {
-	case <-event:
-		return true
-	case <-ctx.Done():
+	case <-e.answered:
+		return e.answer, nil
+	case <-r.Context().Done():
 	case <-time.After(hold):
 	}
-	return false
+	return nil, ErrQueued
 }
 
 // isService reports whether a call is a poll from where the service has polled before. A flood must not hold up
@@ -262,16 +254,7 @@ func (s *Server) poll(r *http.Request, from netip.Addr) (any, error) {
 		}
 	}
 	s.queue.answer(answers)
-
-	var mail Mail
-	if len(poll.Answers) > 0 {
-		return mail, nil
-	}
-	var arrival <-chan struct{}
-	if mail.Requests, arrival = s.queue.batch(); len(mail.Requests) == 0 && await(r.Context(), arrival) {
-		mail.Requests, _ = s.queue.batch()
-	}
-	return mail, nil
+	return Mail{Requests: s.queue.batch()}, nil
 }
 
 // takeDirectory reports whether the server now has a poll's directory, or a newer one that another

@@ -26,7 +26,7 @@ import (
 const (
 	// After changesAtOnce changes for requests, the service signs one every signEvery, for all that have come meanwhile.
 	changesAtOnce = 20
-	// requestPause lies between two batches, each of which asks the auditors whether the folder is current.
+	// requestPause lies between two polls. Each that brings requests costs a call to every auditor.
 	requestPause = 2 * time.Second
 	dialsAtOnce  = 128
 )
@@ -61,13 +61,13 @@ func (l *requestLoop) run(ctx context.Context) {
 		if err != nil {
 			complain.Do(func() { l.Log.Error("cannot answer providers' requests", "error", err) })
 		}
-		if pause = l.within(0.05, requestPause); err != nil || l.reception.URL == "" {
+		if pause = l.within(0.1, requestPause); err != nil || l.reception.URL == "" {
 			pause = l.within(0.25, lookEvery)
 		}
 	}
 }
 
-// step waits a while for requests, and answers those that come.
+// step answers the requests that wait. It also keeps the reception's directory up to date.
 func (l *requestLoop) step(ctx context.Context) error {
 	a, err := l.Open()
 	if err != nil {
