@@ -133,3 +133,33 @@ func TestACopyThatIsKnownToBeLostLeadsToNoFinding(t *testing.T) {
 		}
 	})
 }
+
+// The provider has so many copies that no other read is likely to meet the missing one.
+func TestACopyThatOnlyAPatrolReadFindsMissingIsMarkedLost(t *testing.T) {
+	withRig(t, 1, 20_000, 1, func(r *rig) {
+		var mu sync.Mutex
+		var missing *mesh.ItemID
+		asked := map[mesh.ItemID]bool{}
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			mu.Lock()
+			defer mu.Unlock()
+			if seat == 0 && r.now().Before(r.at(1, 1)) {
+				return mesh.NoAnswer // this ends its run, so it patrols for the rest of the epoch
+			}
+			if seat == 0 && missing == nil && r.now().After(r.at(1, 8)) && !asked[t.Item] { // a spot check repeats a read
+				missing = &t.Item
+			}
+			asked[t.Item] = true
+			return outcomeIf(missing != nil && t.Item == *missing, mesh.BadData)
+		}
+		r.holdTrials()
+		r.startAll()
+		r.verdict()
+		r.verdict()
+		mu.Lock()
+		defer mu.Unlock()
+		if lost := r.lostItems(); len(lost) != 1 || lost[0] != *missing {
+			r.t.Errorf("the lost copies are %v, want %v", lost, missing)
+		}
+	})
+}
