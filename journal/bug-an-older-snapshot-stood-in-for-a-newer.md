@@ -19,3 +19,5 @@ A tester found these on real processes, on the day that names became snapshots. 
   But each edit would compare all names with an empty signed snapshot, and a backup could not tell that it is out of date. It was not built.
 
 A refused `publish` or `unpublish` listed an interrupted import's files in the same way as `drop`. All three now share the trial edit.
+
+So did an `import` of a path that does not exist, and a `place --folder` that was refused because of unread names. Both now check first. A refused `inventory` never did.

@@ -74,6 +74,10 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 		return nil, err
 	}
 	im := &importer{archive: a, began: a.Now().UnixNano()}
+	// Change first lists the files of an interrupted import, which a mistyped path must not cause.
+	if _, err := os.Stat(root); err != nil {
+		return &im.report, err
+	}
 	return &im.report, names.Change(ctx, a, func(edit *names.Edit) error {
 		unread, err := names.Unread(a)
 		if err != nil {

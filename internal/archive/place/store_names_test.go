@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -228,17 +229,23 @@ func TestKnownBugASecondFolderWithOnlyStockServersWantsToRepairTheNames(t *testi
 	t.Fatal("the bug is gone")
 }
 
+// interruptImport leaves the draft of an import that has read one file.
+func interruptImport(f *archivetest.Fixture) names.File {
+	private := names.File{Path: f.DataPath("private"), ID: f.Write("private", []byte("p")), Size: 1}
+	check(f.T, names.Change(f.T.Context(), f.Archive, func(e *names.Edit) error {
+		private.Revision = e.Revision()
+		check(f.T, e.Update(func(put func(string, []names.File) error) error { return put(private.Path, []names.File{private}) }))
+		return e.SaveDraft("import" + names.Interrupted)
+	}))
+	return private
+}
+
 func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 	t.Parallel()
 	f, ctx := archivetest.NewFixture(t, 2), t.Context()
 	f.Write("a", []byte("a"))
 	placeTwoCopies(f)
-	private := names.File{Path: f.DataPath("private"), ID: f.Write("private", []byte("p")), Size: 1}
-	check(t, names.Change(ctx, f.Archive, func(e *names.Edit) error {
-		private.Revision = e.Revision()
-		check(t, e.Update(func(put func(string, []names.File) error) error { return put(private.Path, []names.File{private}) }))
-		return e.SaveDraft("import" + names.Interrupted)
-	}))
+	private := interruptImport(f)
 	if keepUpNames(ctx, f.Archive, f.How); f.FileItems() != 1 {
 		t.Error("the service has listed the file")
 	}
@@ -253,9 +260,39 @@ func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 	if _, err := names.Unpublish(ctx, f.Archive, "misspelt"); err == nil || f.FileItems() != 1 {
 		t.Errorf("a mistyped unpublish gave the error %v, and left %d files listed", err, f.FileItems())
 	}
+	if err := SetFolderCopies(ctx, f.Archive, f.DataPath("misspelt"), 3); err == nil || f.FileItems() != 1 {
+		t.Errorf("a number for a mistyped folder gave the error %v, and left %d files listed", err, f.FileItems())
+	}
+	wrongRow := strings.NewReader(fmt.Sprintf("hash,size,provider\n%s,1,misspelt\n", private.ID))
+	if _, _, err := names.ImportInventory(ctx, f.Archive, wrongRow, archive.Inventory{}); err == nil || f.FileItems() != 1 {
+		t.Errorf("a wrong inventory gave the error %v, and left %d files listed", err, f.FileItems())
+	}
+	if _, err := files.Import(ctx, f.Archive, f.DataPath("misspelt"), files.Importing{}); err == nil || f.FileItems() != 1 {
+		t.Errorf("a mistyped import gave the error %v, and left %d files listed", err, f.FileItems())
+	}
 	must(PlaceWithNames(ctx, f.Archive, 2, f.How))
 	f.WantCopies(2, private.ID)
 	if must(names.HasInterruptedImport(f.Archive)) {
 		t.Error("the import still counts as interrupted")
+	}
+}
+
+func TestAFolderNumberThatIsRefusedListsNoFileOfAnInterruptedImport(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.Write("a", []byte("a"))
+	placeTwoCopies(f)
+	backup := f.KeepNames()
+	f.Write("b", []byte("b"))
+	placeTwoCopies(f)
+	head, _ := f.StoredNames()
+	hide(f, head)
+	backup()
+	private := interruptImport(f)
+	if err := names.SetFolderCopies(t.Context(), f.Archive, f.DataPath("a"), 3); !errors.Is(err, names.ErrUnreadNames) {
+		t.Errorf("got %v, want a refusal because of the unread names", err)
+	}
+	if _, listed, err := f.Version.Item(private.ID); listed || err != nil {
+		t.Errorf("the file is listed: %v, %v", listed, err)
 	}
 }
