@@ -22,6 +22,6 @@ Simulated with 300 auditors over 24 epochs, as means of 20 runs:
 | Ask eight whenever one server claims a new verdict, without checking that claim first | 39 with forgers |
 
 **What is left.** If a quorum of retired auditors still serves a forged history, all eight are theirs about once in 26 times, by calculation. That matters only to a daemon whose clock stood still for over two epochs.
-`Latest` is no cure for that, since it then stops at the quickest third.
+`Latest` is no cure for that, since it then stops at the quickest third. `TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum` shows it.
 
 **Tests.** `TestRetiredAuditorsDoNotMisleadAPollerWhoseClockStoodStill`, and `TestATrackerLearnsEachVerdictInTimeWithFewRequests`, which now allows a slow clock no extra delay.

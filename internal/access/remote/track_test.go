@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -119,4 +121,87 @@ func TestATrackerLearnsEachVerdictInTimeWithFewRequests(t *testing.T) {
 			})
 		})
 	}
+}
+
+// handlers answers for each server, by its URL.
+type handlers map[string]http.Handler
+
+func (h handlers) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	h[fmt.Sprint(r.URL.Scheme, "://", r.URL.Host)].ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+func servingHead(head *verdict.Head) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(head.Encode()) })
+}
+
+// The machine was paused, so neither its clock nor its timer shows that epochs have passed. With 31
+// auditors, all eight that it asks are forgers once in 39 times. So 1,000 tries miss that once in 10^11.
+//
+// Known issue (harm): A daemon whose clock and timers stood still for over two epochs, as in a paused virtual machine, asks only eight auditors for the next verdict. If the roster was replaced meanwhile, and a quorum of the retired one serves a forged verdict, it takes that about once in 26 times, and more often if more of them do.
+// To avoid it: Destroy keys that are replaced. After a long pause, set the clock before the daemon runs.
+func TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum(t *testing.T) {
+	founded := catalogtest.New(t, 31, catalogtest.Providers(3), catalogtest.Items(9, 3, 2))
+	m, founders := publishtest.New(t, founded), founded.Genesis.Charter.Roster
+	known := m.Close(publishtest.Epoch{})
+	header := known.Header
+	header.Epoch, header.Prev, header.Terms = known.Epoch+1, known.Root(), known.Next
+	forged := publishtest.Certify(header, founders, founders.Quorum())
+
+	charter := *m.Version.Charter()
+	charter.Roster = nil
+	for i := range mesh.AuditorID(4) {
+		a, _ := meshtest.Auditor(m.Version.NextAuditor() + i)
+		charter.Roster = append(charter.Roster, a)
+	}
+	m.Change(t, catalog.Draft{Charter: &charter})
+	for range 4 {
+		m.Close(publishtest.Epoch{})
+	}
+	honest := m.Handler()
+
+	// afterPause returns the root that a tracker takes when so many founders serve the forged verdict.
+	afterPause := func(forgers int) (root mesh.Hash) {
+		bubble.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // for the searches' timers
+			servers, now := handlers{}, m.Genesis.Schedule.Cutoff(known.Epoch).Add(time.Minute)
+			var resumed atomic.Bool
+			for seat, a := range founders {
+				servers[a.URL] = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					switch {
+					case !resumed.Load():
+						servingHead(known).ServeHTTP(w, r)
+					case seat < forgers:
+						servingHead(forged).ServeHTTP(w, r)
+					default:
+						honest.ServeHTTP(w, r)
+					}
+				})
+			}
+			p := remote.New(m.Genesis, remote.Options{RosterHTTP: &http.Client{Transport: servers}, Now: func() time.Time {
+				if resumed.Load() {
+					return now.Add(m.Genesis.Schedule.EpochLength())
+				}
+				return now
+			}})
+			_, _ = p.Track(t.Context())(&known.Header)
+			resumed.Store(true)
+			found, err := p.Track(t.Context())(&known.Header)
+			if err != nil {
+				t.Fatal(err)
+			}
+			root = found.Head.Root()
+		})
+		return root
+	}
+	if afterPause(7) != m.Last.Root() {
+		t.Fatal("it misses the true verdict although it asks an honest auditor")
+	}
+	for range 1000 {
+		if afterPause(founders.Quorum()) == forged.Root() {
+			t.Skip("it takes the retired auditors' verdict")
+		}
+	}
+	t.Fatal("the bug is gone")
 }
