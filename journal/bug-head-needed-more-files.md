@@ -25,3 +25,18 @@ Neither was built.
 ## What remains
 
 A mirror that is so far ahead that another roster signed its head still has to serve the handovers.
+
+## A second find: the head was dropped beside an older one
+
+This supersedes the way in which the fix above passes heads on.
+
+A second test, on real processes, gave the restored auditors two mirrors. One had stopped at verdict 2. The other sent each auditor the head of verdict 3, and then answered 503.
+The auditors fetched verdict 2, searched again, and signed epoch 3 with another root. Without the mirror at verdict 2 they waited.
+
+The heads travelled in the error of a search, so a search that succeeded dropped them. So did one that was cancelled because a verdict had just been fetched.
+The pool now keeps each server's latest head, however the search ends. The auditor checks them all before it reports that there is nothing later.
+
+Checking a head as soon as it arrives was considered, and not kept. A retired quorum's forged head would then be stored as proof, although another server was showing the handover that disproves it.
+The cost is that a second restart forgets a head that still waits for the verdict before it.
+
+The test is `TestRestoredAuditorsRememberAHeadWhileTheyFetchAnOlderVerdict`.

@@ -96,14 +96,13 @@ func (n *node) search(ctx context.Context, askAll bool) (f finding) {
 		sample := slices.DeleteFunc(servers, func(s remote.Server) bool { return slices.Contains(n.pool.Named(), s) })
 		found, err = n.pool.Survey(ctx, base, 1, slices.Concat(n.pool.Named(), sample[:min(len(sample), sampledServers)])...)
 	}
-	var unfollowed *remote.UnfollowedError
 	switch {
 	case found != nil:
 		f.later = &found.Head.Certificate
 	case errors.Is(err, remote.ErrTwoHistories):
 		f.conflict = err
-	case errors.As(err, &unfollowed):
-		f.later = latest.latestCertified(unfollowed.Heads)
+	default: // also heads that an earlier search was sent, since their server may be down by now
+		f.later = latest.latestCertified(n.pool.Offered())
 	}
 	return f
 }

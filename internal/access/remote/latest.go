@@ -22,17 +22,6 @@ func (p *Pool) Due() mesh.Epoch {
 	return e - 1
 }
 
-// UnfollowedError wraps the error of Latest or Survey if servers offered heads that could not be
-// followed. Those may be forged, or the charters and handovers for them did not arrive in time.
-type UnfollowedError struct {
-	Heads []*verdict.Head // not verified
-	cause error
-}
-
-func (e *UnfollowedError) Error() string { return e.cause.Error() }
-
-func (e *UnfollowedError) Unwrap() error { return e.cause }
-
 // Latest returns the newest verdict after trusted, which may be Origin().
 //
 // Any server may be holding a newer one back, and our clock may be too slow to
@@ -81,7 +70,6 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	o.wanted, o.doubted = min(faulty+1, o.wanted)+len(p.options.Servers), faulty+len(p.options.Servers)
 	o.announced = trusted.Epoch + notice
 	o.faulty, o.chosen = faulty, p.Named()
-	o.offered = map[Server]*verdict.Head{}
 	o.newest, o.due, o.walks, o.cut = trusted.Epoch, max(o.due, p.Due()), map[Server]*walk{}, map[Server]mesh.Epoch{}
 
 	hear := func(servers []Server) error {
@@ -124,9 +112,9 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	case best != nil:
 		return best, nil
 	case len(current) > 0:
-		err = ErrNothingNewer
+		return nil, ErrNothingNewer
 	}
-	return nil, o.withOffers(err)
+	return nil, err
 }
 
 // opinion fetches one server's latest head, and follows it for as long as o has a use for that.
@@ -135,10 +123,11 @@ func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o
 	if err != nil {
 		return nil, err
 	}
+	p.offered.note(s, offered.Head)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	w := &walk{server: s, head: &offered.Head.Header, claim: offered.Head.Epoch, cancel: cancel}
-	o.begin(s, offered.Head, w)
+	o.begin(s, w)
 	found, err := p.check(trusted, offered.Head, metered{source{ctx, s}, func() bool { return o.step(w) }})
 	if err != nil && errors.Is(err, ctx.Err()) || errors.Is(err, ErrNothingNewer) {
 		return nil, context.Cause(ctx)

@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -35,8 +34,7 @@ type poll struct {
 	mu          sync.Mutex
 	leads       []Server // those that have yet to answer
 	walks       map[Server]*walk
-	cut         map[Server]mesh.Epoch    // the claims of walks that step ended
-	offered     map[Server]*verdict.Head // not verified
+	cut         map[Server]mesh.Epoch // the claims of walks that step ended
 	failed      []Server
 	heard       int
 	heardChosen bool
@@ -62,10 +60,10 @@ type walk struct {
 
 var errRivalUnproved = errors.New("it names another history, and was too slow to prove it")
 
-func (o *poll) begin(s Server, head *verdict.Head, w *walk) {
+func (o *poll) begin(s Server, w *walk) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.walks[s], o.offered[s] = w, head
+	o.walks[s] = w
 	delete(o.cut, s)
 	o.review()
 }
@@ -189,16 +187,6 @@ func (o *poll) takeFailed() (failed []Server) {
 	defer o.mu.Unlock()
 	failed, o.failed = o.failed, nil
 	return failed
-}
-
-// withOffers returns the error of a search that found nothing, with any heads that it could not follow.
-func (o *poll) withOffers(err error) error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.offered) == 0 {
-		return err
-	}
-	return &UnfollowedError{slices.Collect(maps.Values(o.offered)), err}
 }
 
 // result returns the best answer, if any is newer than the trusted header, and the servers that gave the newest.

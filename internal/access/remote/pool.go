@@ -43,6 +43,7 @@ type Pool struct {
 	searched atomic.Pointer[searched]
 	hung     sync.Map // by URL, the time.Time at which a server timed out
 	roots    sync.Map // by epoch, the mesh.Hash that a later verdict fixes
+	offered  offeredHeads
 	claims   sync.Map // by Server, the epoch that it gave a glance
 
 	mu        sync.Mutex
