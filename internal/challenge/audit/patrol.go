@@ -61,6 +61,7 @@ func (p *patrol) follow(s *openSlot, schedule mesh.Schedule) {
 	listed := s.Catalog.Providers()
 	terms := trial.Terms{
 		Self: s.self, Answer: s.patience, Epoch: schedule.EpochLength(),
+		Orders:  trial.NewOrders(uint64(s.Epoch), len(s.Charter.Roster)),
 		Planned: s.plan.Runs() * schedule.Slots, Providers: make([]trial.Provider, len(listed)),
 	}
 	for _, a := range s.Charter.Roster {

@@ -55,6 +55,9 @@ const LoadFactor = exam.LoadFactor
 // It displaces no challenge, or a slow relay could keep a slandered provider from
 // its contest. Reads for bulletins are paced for all of a provider's ways beforehand.
 func (m *Machine) Charge(id ReadID, extraTries int) {
+	if f := &m.flights[id]; f.Kind == Trial {
+		m.patrol.Charge(f.Provider, extraTries)
+	}
 	if f := &m.flights[id]; !f.Kind.forBulletins() {
 		for range extraTries {
 			m.exams.Spend(f.Provider)

@@ -3,99 +3,61 @@ package trial
 import (
 	"math"
 	"slices"
-
-	"github.com/bits-and-blooms/bitset"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
-	// An auditor pays for an alarm about a provider that has had k trials lately only if that leaves it
-	// k/(k+halfKept) of its ration. So providers that provoke false alarms cannot use up what the others need.
+	// sampleTurns is how many used turns a Down alarm asks for, at most. The chance that they all belong to liars is 1 in 240.
+	sampleTurns = 5
+	// fullStreak is how many seats must have raised it in a row before every turn is used.
+	fullStreak = 4
+	// echoTurns is how many further turns' auditors echo an alarm that is already confirmed.
+	// Liars may have helped to confirm it only at some auditors, and the others still need echoes.
+	echoTurns = 48
+
+	// After one Flaky alarm, firstReaders sample the provider. Each further one adds readersPerAlarm, up to mostReaders.
+	// It asks each of them for sampleReads.
+	firstReaders    = 4
+	readersPerAlarm = 8
+	mostReaders     = 32
+	sampleReads     = 2
+
+	// A ration pays for a provider that has had k needless trials lately only if that leaves k/(k+halfKept)
+	// of it. So providers that provoke false alarms cannot use up what the others need.
 	halfKept = 4
-	// An alarm that has not changed the bulletin after repeatAnswers times to answer may be repeated by
-	// other auditors, since a liar may have sent it to only a few. That counts as repeatTrials more trials.
-	repeatAnswers = 2
-	repeatTrials  = 8
-	// failedTrials is how many recent trials of a failed provider end all alarms about it.
+	// failedTrials is how many such trials of a failed provider end all alarms about it.
 	// Clients try it late either way, and the patrol keeps its finding up to date.
 	failedTrials = 4
 )
 
-// subject is what an alarm is about.
-type subject struct {
-	provider mesh.ProviderID
-	reason   bulletin.Reason
-}
-
-// tally is the seats that have raised one alarm. It is kept for an epoch, or until the bulletin
-// changes for that provider. Each seat is heard once in that time.
-type tally struct {
-	opened instant
-	seats  bitset.BitSet
-}
-
-// note adds a seat to an alarm's tally. It returns the new count, or 0 if the seat was there already.
-func (m *Machine) note(s subject, seat int) int {
-	t := m.tallies[s]
-	if t == nil {
-		t = &tally{opened: m.now}
-		m.tallies[s] = t
-	}
-	if t.seats.Test(uint(seat)) {
-		return 0
-	}
-	return int(t.seats.Set(uint(seat)).Count())
-}
-
-// ration is what one auditor may still ask of the others. Each keeps every seat's, its own included.
-type ration struct{ reads, series bucket }
-
-// pay charges a seat for a trial, if that leaves the given share of its ration.
-func (m *Machine) pay(seat int, reason bulletin.Reason, keep float64) bool {
-	r := &m.rations[seat]
-	if reason != bulletin.Flaky {
-		return m.ration.take(&r.reads, m.now, 1, keep)
-	}
-	return m.series.left(&r.series, m.now) >= 1 && m.ration.take(&r.reads, m.now, m.window, keep) && m.series.take(&r.series, m.now, 1, 0)
-}
-
-// raise sends an alarm. Repeat says that another auditor has already sent it.
-func (m *Machine) raise(w *watch, reason bulletin.Reason, repeat bool) {
+// raise sends an alarm, unless this auditor has sent it lately.
+func (m *Machine) raise(w *watch, reason bulletin.Reason, kind Kind) {
 	p := &m.providers[w.id]
-	if p.failed && p.trials >= failedTrials || repeat && m.now < w.tried+repeatAnswers*m.answer || m.note(subject{w.id, reason}, m.self) == 0 {
+	if p.failed && p.trials >= failedTrials {
 		return
 	}
-	k := float64(p.trials)
-	if repeat {
-		k += repeatTrials
-	} else if reason == bulletin.Flaky { // these cost much, so they leave half of the ration to the others
-		k = halfKept + float64(p.series)*readsPerDrop
+	t := m.note(p, reason, m.self)
+	if t == nil {
+		return
 	}
-	paid := m.pay(m.self, reason, k/(k+halfKept))
 	m.stats.Raised++
-	m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Paid: paid})
-	if paid && !repeat {
-		m.begin(w, reason)
-	}
-}
-
-// begin notes that a trial has started.
-func (m *Machine) begin(w *watch, reason bulletin.Reason) {
-	p := &m.providers[w.id]
-	m.stats.Trials++
+	m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Kind: kind})
 	if reason == bulletin.Flaky {
-		p.series = min(p.series, math.MaxUint8-1) + 1
-		m.openSeries(w)
-	} else {
-		p.trials = min(p.trials, math.MaxUint8-1) + 1
-		w.tried = m.now
+		m.confirmFlaky(w.id, t)
 	}
 }
 
-// Hear takes a peer's alarms. One starts a trial if that peer's ration pays for it,
-// or if it completes a group of more auditors than can be lying.
+// deny tells the peers that a read showed the opposite of an alarm.
+func (m *Machine) deny(w *watch, reason bulletin.Reason) {
+	if t := m.providers[w.id].tally(reason); t != nil && !t.stopped {
+		m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Kind: Denial})
+	}
+}
+
+// Hear takes a peer's alarms.
 func (m *Machine) Hear(from mesh.AuditorID, alarms []Alarm) {
 	seat, seated := slices.BinarySearch(m.roster, from)
 	if !seated || seat == m.self {
@@ -103,34 +65,30 @@ func (m *Machine) Hear(from mesh.AuditorID, alarms []Alarm) {
 	}
 	m.stats.Heard += uint64(len(alarms))
 	for _, a := range alarms {
+		if int(a.Provider) >= len(m.providers) || !m.providers[a.Provider].audited() {
+			continue
+		}
+		if a.Kind == Denial {
+			m.hearDenial(seat, a)
+			continue
+		}
 		if !m.isNews(a) {
 			continue
 		}
-		count := m.note(subject{a.Provider, a.Reason}, seat)
-		if count == 0 {
-			continue
+		switch t := m.note(&m.providers[a.Provider], a.Reason, seat); {
+		case t == nil:
+		case a.Reason == bulletin.Down:
+			m.hearDown(seat, a, t)
+		case a.Reason == bulletin.Flaky:
+			m.hearFlaky(seat, a.Provider, t)
+		default:
+			m.hearAnswering(seat, a.Provider, t)
 		}
-		w := m.providers[a.Provider].watch
-		if underWay := a.Reason != bulletin.Flaky && w != nil && w.trialAt != 0; !underWay {
-			if count%(m.faulty+1) != 0 && (!a.Paid || !m.pay(seat, a.Reason, 0)) {
-				m.stats.Deferred++
-				continue
-			}
-			w = m.watch(a.Provider)
-			m.begin(w, a.Reason)
-		}
-		if a.Reason != bulletin.Flaky {
-			m.open(w, seat)
-		}
-		m.review(w)
 	}
 }
 
 // isNews reports whether reading for an alarm could change the auditor's finding.
 func (m *Machine) isNews(a Alarm) bool {
-	if int(a.Provider) >= len(m.providers) || !m.providers[a.Provider].audited() {
-		return false
-	}
 	p, w := &m.providers[a.Provider], m.providers[a.Provider].watch
 	if w == nil {
 		w = &watch{}
@@ -139,9 +97,141 @@ func (m *Machine) isNews(a Alarm) bool {
 	case bulletin.Down: // a trial's read that is already late needs no other
 		return w.up(p) && (w.tried <= w.passed || w.missed < w.tried)
 	case bulletin.Flaky:
-		return w.series == 0 && !p.failed && !p.suspended()
+		return !p.failed && !p.suspended()
 	case bulletin.Answering:
 		return !w.up(p)
 	}
 	return false
 }
+
+// hearDown reads a provider if this auditor's turn is near. Once the alarm is confirmed, it reads in any case.
+func (m *Machine) hearDown(seat int, a Alarm, t *tally) {
+	p := &m.providers[a.Provider]
+	tempo := p.tempo()
+	if !t.confirmed && leads(t.standing(), m.auditors) {
+		t.confirmed = true
+		if m.pay(everybody, p, 1, 0) {
+			w := m.watch(a.Provider)
+			m.cancelTrial(w)
+			m.beginTrial(w, trialRead{
+				at: m.nextTurn(p, m.now, m.fastRound(p)), payer: everybody,
+				echo: m.nextTurn(p, m.now, m.slowRound(p)) < m.now+echoTurns*tempo.turn,
+			})
+			return
+		}
+	}
+	t.streak.add(m.place(p, seat), m.now)
+	stride := tempo.stride
+	if t.streak.length >= min(fullStreak, m.faulty+1) {
+		stride = 1
+	}
+	span := time.Duration(min(t.streak.length+1, sampleTurns)) * tempo.turn * time.Duration(stride)
+	if t.streak.length <= 2*fullStreak { // the turns must go on until their echoes come
+		span += m.lateAfter(p) + m.answer/MessagesPerAnswer
+	}
+	t.streak.ends = m.now + span + m.answer
+	if !p.summoned && int(t.raised.Count()) > m.faulty {
+		p.summoned = true
+		stride, span = 1, m.slowRound(p)
+	}
+	if m.place(p, m.self)%stride == 0 {
+		m.takeTurn(seat, a.Provider, t, m.slowRound(p), span)
+	}
+}
+
+// hearAnswering reads a provider that is said to be back, if this auditor's turn is in the next half of a round.
+// Each challenge of such a provider raises the alarm anew, so it needs no echoes.
+func (m *Machine) hearAnswering(seat int, id mesh.ProviderID, t *tally) {
+	if round := m.calmRound(&m.providers[id]); !t.stopped {
+		m.takeTurn(seat, id, t, round, max(round/2, 4*m.answer))
+	}
+}
+
+// takeTurn plans a read for a seat's alarm, if this auditor's turn in a round comes within the span.
+func (m *Machine) takeTurn(seat int, id mesh.ProviderID, t *tally, round, span time.Duration) {
+	p := &m.providers[id]
+	if p.watch != nil && p.watch.trial.planned() {
+		return
+	}
+	at := m.nextTurn(p, m.now, round)
+	if at > m.now+span || p.watch != nil && at <= p.watch.tried {
+		return
+	}
+	if payer, ok := m.charge(seat, p, t, 1, 0); ok {
+		m.beginTrial(m.watch(id), trialRead{at: at, payer: payer, echo: true})
+	}
+}
+
+func (m *Machine) beginTrial(w *watch, r trialRead) {
+	m.stats.Trials++
+	w.trial = r
+	m.review(w)
+}
+
+// cancelTrial drops the read that was planned for an alarm, if there is one.
+func (m *Machine) cancelTrial(w *watch) {
+	if w.trial.planned() {
+		m.refund(w.trial.payer)
+	}
+	w.trial = trialRead{}
+}
+
+// hearDenial stops a trial in which every auditor was to read, once the denials lead.
+// The provider is then not as the alarm said, or it has no room for the trial.
+func (m *Machine) hearDenial(seat int, a Alarm) {
+	p := &m.providers[a.Provider]
+	t, w := p.tally(a.Reason), p.watch
+	if t == nil || t.stopped {
+		return
+	}
+	t.denied.Set(m.place(p, seat))
+	t.streak.remove(m.place(p, seat))
+	t.stopped = (t.confirmed || a.Reason == bulletin.Answering) && leads(&t.denied, m.auditors)
+	if t.stopped && w != nil && a.Reason != bulletin.Flaky {
+		m.cancelTrial(w)
+		m.review(w)
+	}
+}
+
+// hearFlaky samples a provider, if this auditor is among the first in its order that have met no drop yet.
+func (m *Machine) hearFlaky(seat int, id mesh.ProviderID, t *tally) {
+	m.confirmFlaky(id, t)
+	p := &m.providers[id]
+	place, readers := m.place(p, m.self), min(firstReaders+readersPerAlarm*int(t.raised.Count()-1), mostReaders)
+	if t.confirmed || t.raised.Test(place) || place >= panelSeats || int(place)-before(&t.raised, place) >= readers {
+		return
+	}
+	more := sampleReads
+	if p.watch != nil {
+		more -= p.watch.series
+	}
+	if more <= 0 {
+		return
+	}
+	if _, ok := m.charge(seat, p, t, more, halfKept); ok {
+		m.beginSeries(id, sampleReads)
+	}
+}
+
+// confirmFlaky begins the whole trial for dropping, once the sample has borne the alarm out.
+func (m *Machine) confirmFlaky(id mesh.ProviderID, t *tally) {
+	if t.confirmed || !m.panelAgrees(t) {
+		return
+	}
+	t.confirmed = true
+	if m.pay(everybody, &m.providers[id], m.window, halfKept) {
+		m.beginSeries(id, m.window)
+	}
+}
+
+func (m *Machine) beginSeries(id mesh.ProviderID, reads int) {
+	w := m.watch(id)
+	if w.series == 0 {
+		m.stats.Trials++
+		m.providers[id].countTrial()
+	}
+	m.openSeries(w, reads)
+	m.review(w)
+}
+
+func (p *provider) countTrial() { p.trials = min(p.trials, math.MaxUint8-1) + 1 }

@@ -18,12 +18,15 @@ const (
 type purpose uint8
 
 const (
-	none    purpose = iota
-	patrol          // a challenge, or a read in place of one
-	second          // straight after a patrol read that is late or has failed
-	alarmed         // a peer's alarm asked for it
-	routine         // one of a series, or one that renews a finding
+	none      purpose = iota
+	patrol            // a challenge, or a read in place of one
+	second            // straight after a patrol read that is late or has failed
+	sample            // in the auditor's turn, after an alarm or a change in the bulletin
+	confirmed         // after a sample has found the provider down
+	routine           // one of a series, or one that renews a finding
 )
+
+func (p purpose) forAlarm() bool { return p == sample || p == confirmed }
 
 // Read is a read under way.
 type Read struct {
@@ -37,8 +40,8 @@ type flight struct {
 	late     bool
 	serial   uint64 // 0 once it has ended
 	began    instant
-	// For an alarm: the seat that raised it, and what the auditor thought of the provider until this read.
-	asker int
+	// For an alarm: the read as it was planned, and what the auditor thought of the provider until then.
+	trial trialRead
 	wasUp bool
 }
 
@@ -93,8 +96,12 @@ func (m *Machine) Ended(now time.Time, r Read, outcome mesh.Outcome) {
 		took := min(m.now-f.began, m.answer) * slowUnits / m.answer
 		p.slow = max(uint8(took), p.slow-p.slow/8)
 	}
-	if f.purpose == alarmed && f.asker != m.self && outcome != mesh.NotAsked && f.wasUp == (outcome == mesh.Pass) {
-		m.turns.rest(f.asker, m.now, m.minute/refutedPerMinute)
+	if f.purpose.forAlarm() {
+		if outcome != mesh.NotAsked && f.wasUp == (outcome == mesh.Pass) {
+			p.countTrial()
+		} else {
+			m.refund(f.trial.payer)
+		}
 	}
 	if p.watch == nil && !p.failed && !outcome.Failed() {
 		return
@@ -111,6 +118,23 @@ func (m *Machine) Ended(now time.Time, r Read, outcome mesh.Outcome) {
 	m.review(w)
 }
 
+// Charge counts a trial read's tries at a provider's other addresses towards the cap for its home.
+func (m *Machine) Charge(id mesh.ProviderID, extraTries int) {
+	if extraTries == 0 {
+		return
+	}
+	p := &m.providers[id]
+	h := m.homes[p.Home]
+	h.free = max(h.free, m.now) + time.Duration(extraTries)*m.gap(p.Provider)
+	m.homes[p.Home] = h
+}
+
+// lateAfter returns how long a read of p may take before it is late.
+func (m *Machine) lateAfter(p *provider) time.Duration {
+	usual := m.answer * time.Duration(p.slow) / slowUnits
+	return max(m.answer/lateParts, usual*3/2)
+}
+
 // findLate acts on the reads that have become late, without waiting for them to fail.
 // A read is not late until a later one has passed, since the auditor's own line may be down.
 func (m *Machine) findLate() {
@@ -122,11 +146,14 @@ func (m *Machine) findLate() {
 			continue
 		}
 		p := &m.providers[f.provider]
-		usual := m.answer * time.Duration(p.slow) / slowUnits
-		if m.now-f.began < usual*3/2 || m.answered < f.began {
+		if m.now-f.began < m.lateAfter(p) || m.answered < f.began {
 			fs.looks = append(fs.looks, look{m.now + m.answer/lateParts, l.index, l.serial})
 		} else if p.audited() {
 			f.late = true
+			if h := m.homes[p.Home]; h.read == f.began {
+				h.silent = true
+				m.homes[p.Home] = h
+			}
 			w := m.watch(f.provider)
 			m.missed(w, f)
 			m.review(w)

@@ -13,10 +13,6 @@ import (
 // It is 1.2 Mbit/s, which leaves a line of 2 Mbit/s room for challenges and for chance.
 const HomeBytesPerSecond = 150_000
 
-// StockBytesPerSecond replaces that cap for a stock server, and is about one read a second. Its trial would take
-// most of a minute at the full cap, and one with a thin line or a limit on requests would fail its challenges meanwhile.
-const StockBytesPerSecond = 25_000
-
 // What a provider sends for one read, with the packets' headers.
 const (
 	DaemonBytes = 3_000
@@ -34,22 +30,21 @@ type Provider struct {
 
 func (p Provider) audited() bool { return p.Bytes > 0 }
 
-// At describes a listed provider. Providers share a home if their URLs have the same host.
+func (p Provider) stock() bool { return p.Bytes >= StockBytes }
+
+// At describes a listed provider. Providers share a home if their own machines have the same host.
 // Those of a test mesh on 127.0.0.1 or localhost have no line to share.
 func At(listed *catalog.Provider) Provider {
 	p, host := Provider{Bytes: DaemonBytes}, listed.URL
 	if listed.Kind == catalog.Stock {
 		p.Bytes = StockBytes
 	}
-	if u, err := url.Parse(listed.URL); err == nil {
-		if name := relayed.Home(listed.URL); name != "127.0.0.1" && name != "localhost" {
-			host = name
-		}
-		if u.Scheme == "https" {
-			p.Bytes += TLSBytes
-		}
+	if name := relayed.Home(listed.URL); name != "" && name != "127.0.0.1" && name != "localhost" {
+		host = name
 	}
-	p.Bytes *= uint32(len(relayed.Ways(listed.URL))) // a slow answer is asked for on each way
+	if u, err := url.Parse(listed.URL); err == nil && u.Scheme == "https" {
+		p.Bytes += TLSBytes
+	}
 	hash := fnv.New64a()
 	hash.Write([]byte(host))
 	p.Home = hash.Sum64()
@@ -59,6 +54,9 @@ func At(listed *catalog.Provider) Provider {
 // home is when this auditor may next read from a home.
 type home struct {
 	free instant
+	// read is when the latest read began. Silent is set once that is late, and so has drawn nothing from the line.
+	read   instant
+	silent bool
 	// reserved keeps routine reads waiting for longer, so that an urgent one goes first.
 	reserved instant
 }
@@ -66,9 +64,5 @@ type home struct {
 // gap returns how long an auditor leaves a home alone after reading p. Every auditor does
 // the same, from a random moment, so together they keep to the cap.
 func (l *limits) gap(p Provider) time.Duration {
-	bytes := time.Duration(l.auditors) * time.Duration(p.Bytes)
-	if p.Bytes >= StockBytes {
-		return bytes * time.Second / StockBytesPerSecond
-	}
-	return bytes * time.Second / HomeBytesPerSecond
+	return time.Duration(l.auditors) * time.Duration(p.Bytes) * time.Second / HomeBytesPerSecond
 }

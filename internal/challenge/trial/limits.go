@@ -12,6 +12,7 @@ type Terms struct {
 	Self   mesh.AuditorID
 	Answer time.Duration // the time to answer
 	Epoch  time.Duration
+	Orders *Orders
 	// Planned is how many challenges an auditor plans in the epoch.
 	Planned int
 	// Providers is by ID.
@@ -27,17 +28,15 @@ const (
 	// ReadsPerSecond caps the reads that a machine starts.
 	ReadsPerSecond = 500
 
-	// rationPercent of the plan is what all auditors' alarms together can cost each auditor.
-	rationPercent = 12
-	// rationEpochs is for how many epochs a ration can be saved up. Two thirds of the auditors
-	// can then pay for two trials of every provider at once.
-	rationEpochs = 3
-	// leastSeries is how many trials for dropping a ration can hold, however few the providers are.
-	leastSeries = 12
-	// Savings cannot be spent quickly on false alarms. A peer's trials are slowed to refutedPerMinute
-	// while the reads refute them. It can start seriesAtOnce trials for dropping, and then one a minute.
-	refutedPerMinute = 30
-	seriesAtOnce     = 2
+	// rationPercent of the plan is what the samples for all seats' false alarms together can cost each auditor.
+	// A seat can save half of an epoch's share, or leastRation reads if that is more.
+	rationPercent = 9
+	leastRation   = 16
+	// commonPercent of the plan is what confirmed alarms can cost, apart from reads that find a provider down. It can be saved
+	// for commonEpochs, which is enough to read every provider at once. It holds at least leastSeries trials for dropping.
+	commonPercent = 6
+	commonEpochs  = 3
+	leastSeries   = 64
 	// checkPercent of the plan is the most that an auditor spends on its own single drops.
 	checkPercent = 4
 
@@ -50,8 +49,6 @@ const (
 	// Those longer series are read faster, except under smallRoster. There a few quick readers would
 	// multiply a provider's load, and take one short outage for several drops.
 	smallRoster = 32
-	// smallRosterGaps is how many of the home's gaps such a roster leaves between the reads of a series.
-	smallRosterGaps = 6
 )
 
 // limits are the numbers that follow from the terms.
@@ -64,7 +61,7 @@ type limits struct {
 	leastPace time.Duration
 	// A provider is flaky if it dropped so many of its last window reads.
 	drops, window                int
-	ration, series, check, start allowance
+	ration, common, check, start allowance
 }
 
 func newLimits(t *Terms) limits {
@@ -74,9 +71,10 @@ func newLimits(t *Terms) limits {
 	l.window = l.drops * readsPerDrop
 	l.leastPace = t.Answer / time.Duration(min(1+n/smallRoster, l.drops))
 
-	ration := max(float64(t.Planned)*rationPercent/100/float64(n), float64(l.window))
-	l.ration = allowance{max(rationEpochs*ration, leastSeries*float64(l.window)), ration / t.Epoch.Seconds()}
-	l.series = allowance{seriesAtOnce, 1 / l.minute.Seconds()}
+	ration := max(float64(t.Planned)*rationPercent/100/float64(n), 2*leastRation)
+	l.ration = allowance{ration / 2, ration / t.Epoch.Seconds()}
+	common := max(float64(t.Planned)*commonPercent/100, leastSeries*float64(l.window)/commonEpochs)
+	l.common = allowance{commonEpochs * common, common / t.Epoch.Seconds()}
 	check := max(float64(t.Planned)*checkPercent/100, checkReads)
 	l.check = allowance{check, check / t.Epoch.Seconds()}
 	l.start = allowance{ReadsPerSecond / 4, ReadsPerSecond}

@@ -2,9 +2,10 @@
 // nothing, or one of a bulletin's reasons. That is its finding.
 //
 // The hourly challenges double as a patrol. An auditor whose reads show that a provider has
-// stopped answering, drops reads, or answers again sends its peers an alarm. Each of them then
-// reads the provider too, which is a trial. A finding rests only on the auditor's own reads, so
-// a false alarm costs reads and nothing else. A ration for each peer bounds that cost.
+// stopped answering, drops reads, or answers again sends its peers an alarm. A few of them then
+// read the provider too, which is a trial, and echo the alarm if they meet the same. Only when that
+// sample confirms the alarm do all auditors read. A finding rests only on the auditor's own reads, so
+// a false alarm costs a few reads and nothing else. A ration for each peer bounds that cost.
 //
 // A Machine has no clock, socket or goroutine, and is not safe for concurrent use.
 // See "Alarms and trials" in docs/bulletins.md.
@@ -36,7 +37,7 @@ type Stats struct {
 	Down      int `json:"down"`
 	Flaky     int `json:"flaky"`
 	Answering int `json:"answering"`
-	// Ration is the share of its own ration that the auditor has left.
+	// Ration is the share that is left of the ration for confirmed alarms.
 	Ration float64 `json:"ration"`
 
 	Raised   uint64 `json:"alarms_raised"`
@@ -60,30 +61,33 @@ type Machine struct {
 	now   instant
 	swept instant
 	aged  instant
+	began instant // of the first Follow
 	stats Stats
 
 	limits
 	roster    []mesh.AuditorID
 	self      int // seat
+	orders    *Orders
 	providers []provider
 	entries   []bulletin.Entry // of the newest bulletin
 
 	flights  flights
 	answered instant // when the latest read that passed began
 
-	timers   timers
-	seconds  []*watch // whose second read is due
-	turns    turns    // whose read for an alarm is due
-	routines []*watch // whose routine read is due
-	homes    map[uint64]home
-	starts   bucket   // for all of the machine's reads
-	checks   bucket   // for the reads that follow a single drop
-	rations  []ration // by seat
-	tallies  map[subject]*tally
-	unsent   []Alarm
-	sent     instant
-	findings []bulletin.Entry
-	out      Effects
+	timers    timers
+	seconds   []*watch  // whose second read is due
+	samples   fairQueue // whose read for one seat's alarm is due
+	confirmed []*watch  // whose read for a confirmed alarm is due
+	routines  []*watch  // whose routine read is due
+	homes     map[uint64]home
+	starts    bucket   // for all of the machine's reads
+	checks    bucket   // for the reads that follow a single drop
+	rations   []bucket // by seat
+	commons   bucket   // for confirmed alarms
+	unsent    []Alarm
+	sent      instant
+	findings  []bulletin.Entry
+	out       Effects
 }
 
 // provider is what is kept about every provider.
@@ -92,31 +96,41 @@ type provider struct {
 	failed bool            // by the newest verdict
 	listed bulletin.Reason // in the newest bulletin
 	slow   uint8           // its slowest recent pass, in slowUnits of the time to answer
-	// Its trials of one read, and those for dropping. Both are halved in each epoch.
-	trials, series uint8
-	watch          *watch // nil while nothing is amiss
+	trials uint8           // that proved needless; halved in each epoch
+	// summoned is set once Down alarms from more than f seats have made the auditor read it in this epoch.
+	summoned bool
+	sibling  uint8  // its number among the machines of its home, modulo siblingShifts
+	watch    *watch // nil while nothing is amiss
+	tallies  *tally // a list, with one for each reason at most
 }
 
 // New returns a machine that does nothing until Follow. Nobody else may be able to predict r.
 func New(r *rand.Rand) *Machine {
-	return &Machine{rand: r, now: origin, swept: origin, aged: origin, turns: newTurns(), homes: map[uint64]home{}, tallies: map[subject]*tally{}}
+	return &Machine{rand: r, now: origin, swept: origin, aged: origin, homes: map[uint64]home{}}
 }
 
 // Follow sets the terms. Call it at least when an epoch begins.
 func (m *Machine) Follow(t Terms) {
 	m.limits = newLimits(&t)
-	if !slices.Equal(m.roster, t.Roster) {
-		rations := make([]ration, len(t.Roster))
+	if m.began == 0 {
+		m.began = m.now
+	}
+	if !slices.Equal(m.roster, t.Roster) || m.orders != t.Orders {
+		rations := make([]bucket, len(t.Roster))
 		for seat, id := range t.Roster {
 			if old, stays := slices.BinarySearch(m.roster, id); stays {
 				rations[seat] = m.rations[old]
 			}
 		}
 		m.roster, m.rations = t.Roster, rations
-		clear(m.tallies)
+		m.orders = t.Orders
+		for id := range m.providers {
+			m.providers[id].tallies = nil
+		}
 	}
 	m.self, _ = slices.BinarySearch(t.Roster, t.Self)
 	m.grow(len(t.Providers))
+	siblings := make(map[uint64]uint8, len(t.Providers))
 	for id := range m.providers {
 		var next Provider
 		if id < len(t.Providers) {
@@ -124,6 +138,10 @@ func (m *Machine) Follow(t Terms) {
 		}
 		p := &m.providers[id]
 		wasAudited := p.audited()
+		if next.audited() {
+			p.sibling = siblings[next.Home]
+			siblings[next.Home] = (p.sibling + 1) % siblingShifts
+		}
 		if p.Provider = next; wasAudited != p.audited() && (p.watch != nil || p.listed.Listed()) {
 			m.reconsider(mesh.ProviderID(id))
 		}
@@ -171,10 +189,8 @@ func (m *Machine) LearnBulletin(entries []bulletin.Entry) {
 // relist takes a change in the bulletin.
 func (m *Machine) relist(e bulletin.Entry) {
 	m.grow(int(e.Provider) + 1)
-	m.providers[e.Provider].listed = e.Reason
-	for _, r := range [...]bulletin.Reason{bulletin.Down, bulletin.Flaky, bulletin.Answering} {
-		delete(m.tallies, subject{e.Provider, r})
-	}
+	p := &m.providers[e.Provider]
+	p.listed, p.tallies = e.Reason, nil
 	m.reconsider(e.Provider)
 }
 
@@ -213,12 +229,14 @@ func (m *Machine) sweep() {
 	}
 	m.swept = m.now
 	maps.DeleteFunc(m.homes, func(_ uint64, h home) bool { return max(h.free, h.reserved) <= m.now })
-	maps.DeleteFunc(m.tallies, func(_ subject, t *tally) bool { return t.opened+m.epoch <= m.now })
+	for id := range m.providers {
+		m.providers[id].dropTallies(m.now)
+	}
 	if m.now-m.aged >= m.epoch {
 		m.aged = m.now
 		for id := range m.providers {
 			m.providers[id].trials /= 2
-			m.providers[id].series /= 2
+			m.providers[id].summoned = false
 		}
 	}
 }
@@ -227,7 +245,7 @@ func (m *Machine) sweep() {
 func (m *Machine) Stats() Stats {
 	s := m.stats
 	if s.Ration = 1; len(m.rations) > 0 {
-		s.Ration = m.ration.left(&m.rations[m.self].reads, m.now) / m.ration.size
+		s.Ration = m.common.left(&m.commons, m.now) / m.common.size
 	}
 	return s
 }

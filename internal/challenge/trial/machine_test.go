@@ -50,7 +50,7 @@ func silent(p mesh.ProviderID) (mesh.Outcome, time.Duration) {
 
 func newRig(seed uint64, auditors, providers int) *rig {
 	r := &rig{
-		Machine: New(rand.New(rand.NewPCG(seed, 1))), terms: Terms{Answer: answer, Epoch: time.Hour, Planned: 10 * providers},
+		Machine: New(rand.New(rand.NewPCG(seed, 1))), terms: Terms{Answer: answer, Epoch: time.Hour, Planned: 10 * providers, Orders: NewOrders(seed, auditors)},
 		linked: true, reply: passing, said: map[mesh.ProviderID]bulletin.Reason{}, failure: map[mesh.ProviderID]time.Duration{},
 	}
 	for id := range auditors {
@@ -112,7 +112,27 @@ func (r *rig) run(d time.Duration) {
 func (r *rig) list(reason bulletin.Reason) { r.LearnBulletin([]bulletin.Entry{{Reason: reason}}) }
 
 func (r *rig) alarm(from int, p mesh.ProviderID, reason bulletin.Reason) {
-	r.Hear(mesh.AuditorID(from), []Alarm{{p, reason, true}})
+	r.Hear(mesh.AuditorID(from), []Alarm{{p, reason, Notice}})
+}
+
+// confirm has every peer raise an alarm about provider 0.
+func (r *rig) confirm(reason bulletin.Reason) {
+	for from := 1; from < r.auditors; from++ {
+		r.alarm(from, 0, reason)
+	}
+}
+
+// comeBack lets provider 0 answer, and returns how long the finding about it lasts. Meanwhile peers' challenges notice it.
+func (r *rig) comeBack(t *testing.T) time.Duration {
+	t.Helper()
+	from := r.elapsed
+	r.reply = passing
+	for peer := 1; peer < 40 && r.said[0].Listed(); peer++ {
+		r.alarm(peer, 0, bulletin.Answering)
+		r.run(time.Second)
+	}
+	r.until(t, bulletin.Unlisted)
+	return r.elapsed - from
 }
 
 // until returns how long it takes for the finding about provider 0 to be the given one.
@@ -128,7 +148,8 @@ func (r *rig) until(t *testing.T, reason bulletin.Reason) time.Duration {
 }
 
 // Whatever peers, providers, bulletins, verdicts, the link and the clock do, an accusation
-// rests on a recent failure, and a home is left alone for its gap after each read.
+// rests on a recent failure, and a home is left alone for its gap after each read. Only a
+// confirmed alarm cuts that short, and only if that read was late.
 func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 	const providers = 8
 	seen := map[bulletin.Reason]bool{}
@@ -146,13 +167,13 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 			}
 			return mesh.Pass, answer >> dice.IntN(8)
 		}
-		failed, free := make([]bool, providers), map[uint64]time.Duration{}
+		failed, free, late := make([]bool, providers), map[uint64]time.Duration{}, map[uint64]bool{}
 		for r.elapsed < 2*time.Hour {
 			switch p, event := mesh.ProviderID(dice.IntN(providers)), dice.IntN(3000); {
 			case event < 60:
 				r.patrol(p)
 			case event < 90:
-				r.Hear(mesh.AuditorID(dice.IntN(n+1)), []Alarm{{p + p/7, bulletin.Reason(dice.IntN(4)), dice.IntN(2) == 0}})
+				r.Hear(mesh.AuditorID(dice.IntN(n+1)), []Alarm{{p + p/7, bulletin.Reason(dice.IntN(4)), Kind(dice.IntN(3))}})
 			case event < 94:
 				failing[p] = []float64{0, 0, 0.3, 1}[dice.IntN(4)]
 			case event < 98:
@@ -162,14 +183,18 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 				r.LearnVerdict(failed)
 			case event == 99:
 				r.linked = dice.IntN(4) > 0
+			case event == 101:
+				r.confirm(bulletin.Reason(1 + dice.IntN(3)))
 			case event == 100:
 				r.skew -= time.Hour
 			}
 			for _, read := range r.step().Reads {
 				p := r.terms.Providers[read.Provider]
-				if r.elapsed < free[p.Home] || !r.linked {
+				if r.elapsed < free[p.Home] && (r.flights.all[read.index].purpose != confirmed || !late[p.Home]) || !r.linked {
 					t.Fatalf("seed %d: read home %d at %v, which is free at %v; linked: %v", seed, p.Home, r.elapsed, free[p.Home], r.linked)
 				}
+				ends := r.pending[slices.IndexFunc(r.pending, func(p reply) bool { return p.Read == read })].at
+				late[p.Home] = ends-r.elapsed > answer/lateParts
 				free[p.Home] = r.elapsed + time.Duration(n)*time.Duration(p.Bytes)*time.Second/HomeBytesPerSecond
 			}
 			for p := range mesh.ProviderID(providers) {
@@ -189,9 +214,9 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 		r.LearnVerdict(make([]bool, providers))
 		r.LearnBulletin(nil)
 		r.run(3 * time.Hour)
-		if s := r.Stats(); len(r.timers)+len(r.tallies)+len(r.homes) > 0 || s.Down+s.Flaky+s.Answering != 0 ||
-			slices.ContainsFunc(r.providers, func(p provider) bool { return p.watch != nil }) {
-			t.Fatalf("seed %d: a calm machine keeps %d timers, %d tallies, %d homes and %+v", seed, len(r.timers), len(r.tallies), len(r.homes), s)
+		if s := r.Stats(); len(r.timers)+len(r.homes) > 0 || s.Down+s.Flaky+s.Answering != 0 ||
+			slices.ContainsFunc(r.providers, func(p provider) bool { return p.watch != nil || p.tallies != nil }) {
+			t.Fatalf("seed %d: a calm machine keeps %d timers, %d homes and %+v", seed, len(r.timers), len(r.homes), s)
 		}
 	}
 	if len(seen) != 3 {
@@ -199,16 +224,16 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 	}
 }
 
-func TestTwoLateReadsRaiseAnAlarmBeforeEitherFails(t *testing.T) {
+func TestALateReadRaisesAnAlarmBeforeItFails(t *testing.T) {
 	r := newRig(1, 300, 2)
 	r.reply = silent
 	r.patrol(0)
-	for range 22 {
+	for range 12 {
 		r.patrol(1)
 		r.step()
 	}
-	if !slices.Equal(r.alarms, []Alarm{{0, bulletin.Down, true}}) || r.said[0].Listed() {
-		t.Fatalf("after 2.2 s the alarms are %v, and the finding is %v", r.alarms, r.said[0])
+	if !slices.Equal(r.alarms, []Alarm{{0, bulletin.Down, Notice}}) || r.said[0].Listed() {
+		t.Fatalf("after 1.2 s the alarms are %v, and the finding is %v", r.alarms, r.said[0])
 	}
 	r.until(t, bulletin.Down)
 }
@@ -230,7 +255,7 @@ func TestOneFailedChallengeAccusesNobody(t *testing.T) {
 	r.reply = silent
 	r.patrol(0, 1)
 	r.reply = passing
-	if r.run(time.Hour); len(r.said)+len(r.alarms) > 0 || len(r.reads) > 1+checkReads/2 {
+	if r.run(time.Hour); len(r.said) > 0 || len(r.reads) > 1+checkReads/2 {
 		t.Errorf("findings %v, alarms %v, %d reads", r.said, r.alarms, len(r.reads))
 	}
 }
@@ -242,7 +267,7 @@ func TestFalseAlarmsCostAtMostARation(t *testing.T) {
 		r.alarm(7, p, []bulletin.Reason{bulletin.Down, bulletin.Flaky}[p%2])
 		r.step()
 	}
-	if most := (rationEpochs + 1) * 10 * providers * rationPercent / 100 / 300; len(r.reads) > most || len(r.reads) < most*9/10 {
+	if most := 10 * providers * rationPercent / 100 / 300 * 3 / 2; len(r.reads) > most || len(r.reads) < most*9/10 {
 		t.Errorf("an hour of alarms cost %d reads, want nearly %d", len(r.reads), most)
 	}
 }
@@ -250,27 +275,27 @@ func TestFalseAlarmsCostAtMostARation(t *testing.T) {
 func TestAlarmsFromMoreThanCanLieStartATrialUnpaid(t *testing.T) {
 	for _, n := range []int{4, 16, 300} {
 		r, f := newRig(1, n, 1), (n-1)/3
-		r.reply = silent
+		r.reply, r.ration, r.common = silent, allowance{}, allowance{}
 		for from := range 2 * f {
-			r.Hear(mesh.AuditorID(1+from%f), []Alarm{{Reason: bulletin.Down}})
+			r.alarm(1+from%f, 0, bulletin.Down)
 		}
 		if r.run(time.Minute); len(r.reads) > 0 {
 			t.Errorf("%d of %d auditors started a trial", f, n)
 		}
-		r.Hear(mesh.AuditorID(f+1), []Alarm{{Reason: bulletin.Down}})
+		r.alarm(f+1, 0, bulletin.Down)
 		r.until(t, bulletin.Down)
 	}
 }
 
 func TestAnAlarmDuringATrialStartsNoOther(t *testing.T) {
-	r := newRig(1, 300, 2)
+	r := newRig(1, 4, 2)
 	r.reply = silent
-	for r.alarm(1, 0, bulletin.Down); len(r.reads) == 0; {
-		r.step()
-	}
+	r.alarm(1, 0, bulletin.Down)
+	r.alarm(2, 0, bulletin.Down)
+	r.run(500 * time.Millisecond)
 	r.patrol(1)
 	r.run(2 * time.Second)
-	if r.alarm(2, 0, bulletin.Down); r.Stats().Trials != 1 {
+	if r.alarm(3, 0, bulletin.Down); r.Stats().Trials != 1 {
 		t.Errorf("there were %d trials", r.Stats().Trials)
 	}
 }
@@ -278,77 +303,36 @@ func TestAnAlarmDuringATrialStartsNoOther(t *testing.T) {
 func TestABurstOfFalseAlarmsDoesNotBuryATrueOne(t *testing.T) {
 	r := newRig(1, 300, 40_000)
 	r.reply = silent
-	for p := range mesh.ProviderID(40_000) {
-		r.alarm(1+int(p)%99, 39_999-p, bulletin.Down)
+	for i := range 1_000_000 {
+		r.alarm(1+i%99, mesh.ProviderID(1+i%39_998), bulletin.Down)
 	}
-	r.run(7 * time.Second)
-	r.alarm(200, 0, bulletin.Down)
+	r.run(time.Second)
+	r.confirm(bulletin.Down)
 	if took := r.until(t, bulletin.Down); took > r.gap(r.terms.Providers[0])+answer+tick {
 		t.Errorf("the true alarm took %v", took)
 	}
 }
 
-func TestAPeersProvokedAlarmsDoNotBuryItsTrueOne(t *testing.T) {
-	r := newRig(1, 300, 40_000)
-	r.reply = silent
-	for from := 1; from <= 2; from++ {
-		r.run(10 * time.Minute)
-		for p := range mesh.ProviderID(100) {
-			r.alarm(from, 1+p, bulletin.Down)
+func TestProvokedAlarmsLeaveAPeerARationForItsTrueOnes(t *testing.T) {
+	for _, reason := range []bulletin.Reason{bulletin.Down, bulletin.Flaky} {
+		r := newRig(1, 300, 40_000)
+		for range time.Hour / tick {
+			for range 100 {
+				r.alarm(1+r.rand.IntN(200), mesh.ProviderID(r.rand.IntN(2000)), reason)
+			}
+			r.step()
 		}
-	}
-	r.run(10 * time.Second)
-	r.alarm(2, 0, bulletin.Down)
-	if took := r.until(t, bulletin.Down); took > 14*time.Second {
-		t.Errorf("the true alarm took %v", took)
+		if left := r.ration.left(&r.rations[1], r.now) / r.ration.size; left < 0.45 || r.Stats().Deferred == 0 {
+			t.Errorf("alarms of %v left %.2f of a ration, and %d were not paid for", reason, left, r.Stats().Deferred)
+		}
 	}
 }
 
-// Every auditor gets the second alarm at once, and they must not all read then.
-func TestATrialThatWaitedInALiarsQueueIsStillSpread(t *testing.T) {
-	var waits []time.Duration
-	for seed := range uint64(20) {
-		r := newRig(seed, 300, 40_000)
-		for p := range mesh.ProviderID(100) {
-			r.alarm(1, 1+p, bulletin.Down)
-		}
-		r.run(10 * time.Second)
-		r.alarm(1, 0, bulletin.Down)
-		r.run(10 * time.Second)
-		r.reply = silent
-		r.alarm(2, 0, bulletin.Down)
-		waits = append(waits, r.until(t, bulletin.Down)-answer)
-	}
-	if slices.Max(waits)-slices.Min(waits) < 4*time.Second || slices.Max(waits) > 7*time.Second {
-		t.Errorf("the reads began after %v", waits)
-	}
-}
-
-func TestAStockServersTrialIsSpreadAgainAfterALongWait(t *testing.T) {
-	var waits []time.Duration
-	for seed := range uint64(20) {
-		r := newRig(seed, 300, 100)
-		r.terms.Providers[0].Bytes = StockBytes
-		r.Follow(r.terms)
-		r.alarm(2, 0, bulletin.Down) // an earlier trial puts it last in a queue
-		r.run(time.Minute)
-		r.reply = silent
-		for p := range mesh.ProviderID(100) {
-			r.alarm(1, p, bulletin.Down)
-		}
-		waits = append(waits, r.until(t, bulletin.Down))
-	}
-	if slices.Max(waits)-slices.Min(waits) < 30*time.Second {
-		t.Errorf("the reads ended after %v", waits)
-	}
-}
-
-// A saved ration is for a region that goes dark. Liars must not be able to spend it at once.
 func TestSavedRationsBuyNoBurstOfFalseTrials(t *testing.T) {
 	for _, reason := range []bulletin.Reason{bulletin.Down, bulletin.Flaky} {
 		r := newRig(1, 300, 40_000)
-		for p := range mesh.ProviderID(40_000) {
-			r.alarm(1+int(p)%99, p, reason)
+		for i := range 1_000_000 {
+			r.alarm(1+i%99, mesh.ProviderID(i%40_000), reason)
 		}
 		if r.run(time.Minute); len(r.reads) > 60*60 {
 			t.Errorf("false alarms of %v cost %d reads a second", reason, len(r.reads)/60)
@@ -359,45 +343,24 @@ func TestSavedRationsBuyNoBurstOfFalseTrials(t *testing.T) {
 // outage suspends provider 0, lets it return, and reports how long it then stays accused.
 func (r *rig) outage(t *testing.T, length time.Duration) time.Duration {
 	r.reply = silent
-	r.alarm(1, 0, bulletin.Down)
+	r.confirm(bulletin.Down)
 	r.until(t, bulletin.Down)
 	r.list(bulletin.Down)
 	if r.run(length); r.said[0] != bulletin.Down {
 		t.Fatal("the finding ended during the outage")
 	}
-	r.reply = passing
-	r.alarm(1, 0, bulletin.Answering)
 	defer r.LearnBulletin(nil)
-	return r.until(t, bulletin.Unlisted)
+	return r.comeBack(t)
 }
 
 func TestAnOutageLeavesNoDropsAtAnAuditorThatWasLateToFindIt(t *testing.T) {
 	r := newRig(1, 300, 1)
-	r.alarm(1, 0, bulletin.Flaky)
+	r.confirm(bulletin.Flaky)
 	r.reply = silent
 	r.list(bulletin.Down)
 	r.run(time.Minute)
-	r.reply = passing
-	r.alarm(1, 0, bulletin.Answering)
-	if took := r.until(t, bulletin.Unlisted); took > 7*time.Second {
+	if took := r.comeBack(t); took > r.calmRound(&r.providers[0])+time.Second {
 		t.Errorf("it stayed accused for %v", took)
-	}
-}
-
-func TestProvidersThatProvokeTrialsForDroppingLeaveHalfOfTheRation(t *testing.T) {
-	r, reads := newRig(1, 300, 40_000), map[mesh.ProviderID]int{}
-	r.reply = func(p mesh.ProviderID) (mesh.Outcome, time.Duration) {
-		if reads[p]++; reads[p]%2 == 1 {
-			return mesh.NoAnswer, answer
-		}
-		return passing(p)
-	}
-	for p := range mesh.ProviderID(200) {
-		r.patrol(p)
-		r.run(20 * time.Second)
-	}
-	if s := r.Stats(); s.Ration < 0.5 || s.Raised < 150 {
-		t.Errorf("%d alarms left %.2f of the ration", s.Raised, s.Ration)
 	}
 }
 
@@ -417,7 +380,7 @@ func TestAShortRestartIsNotFlakyInASmallMesh(t *testing.T) {
 
 func TestAFlappingProviderWaitsLongerEachTime(t *testing.T) {
 	r := newRig(1, 300, 1)
-	for _, minutes := range []time.Duration{0, 1, 2, 4, 8, 8} {
+	for _, minutes := range []time.Duration{0, 2, 4, 8, 8} {
 		if waited := r.outage(t, 3*time.Minute); waited.Truncate(time.Minute) != minutes*time.Minute {
 			t.Errorf("it waited %v, want %d minutes", waited, minutes)
 		}
@@ -428,7 +391,7 @@ func TestAFlappingProviderWaitsLongerEachTime(t *testing.T) {
 func TestAProviderThatSleepsAtNightNeverWaits(t *testing.T) {
 	r := newRig(1, 300, 1)
 	for range 3 {
-		if waited := r.outage(t, 8*time.Hour); waited > 7*time.Second {
+		if waited := r.outage(t, 8*time.Hour); waited > r.calmRound(&r.providers[0])+time.Second {
 			t.Errorf("it waited %v", waited)
 		}
 		r.run(16 * time.Hour)
@@ -470,28 +433,19 @@ func TestProvidersAtOneHostShareAHome(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/alarms-and-trials.md.
-//
-// Known issue (harm): A provider that can serve its challenges, but not a trial as well, fails challenges during a trial, and so can fail the verdict.
-// A few late answers, or one lying auditor, can start such a trial. With fewer than 32 auditors its lasting load is a sixth as large.
-// To avoid it: Leave a daemon 1.2 Mbit/s and 50 requests a second to spare, and a stock server 0.2 Mbit/s and 3.
-func TestKnownBugATrialOverloadsAProviderThatHasRoomOnlyForItsChallenges(t *testing.T) {
-	const roomPerMinute = 2 // for each auditor; twelve times its challenges
-	r, reads, refused := newRig(1, 300, 1), map[time.Duration]int{}, 0
-	r.reply = func(p mesh.ProviderID) (mesh.Outcome, time.Duration) {
-		if reads[r.elapsed/time.Minute]++; reads[r.elapsed/time.Minute] > roomPerMinute {
-			refused++
-			return silent(p)
+func TestOneFalseAlarmAsksOnlyAFewAuditorsToRead(t *testing.T) {
+	sampled := 0
+	for seed := range uint64(1000) { // which gives the auditor every kind of place in the order
+		r := newRig(seed, 300, 1)
+		r.alarm(1, 0, bulletin.Flaky)
+		r.run(30 * time.Second)
+		if sampled += len(r.reads); len(r.reads) > sampleReads {
+			t.Fatalf("seed %d: the auditor made %d reads", seed, len(r.reads))
 		}
-		return passing(p)
 	}
-	r.alarm(1, 0, bulletin.Flaky)
-	r.run(30 * time.Second)
-	before := refused
-	if r.patrol(0); refused == before {
-		t.Fatal("the known bug did not show")
+	if sampled == 0 || sampled > 50 {
+		t.Errorf("1,000 auditors made %d reads", sampled)
 	}
-	t.Skip("known bug: the trial made a challenge fail")
 }
 
 func TestATrialThatOverloadsAProviderEndsAtItsFirstDrop(t *testing.T) {
@@ -502,14 +456,14 @@ func TestATrialThatOverloadsAProviderEndsAtItsFirstDrop(t *testing.T) {
 		}
 		return passing(p)
 	}
-	r.alarm(1, 0, bulletin.Flaky)
-	if r.run(3 * time.Minute); reads > 3 { // one more may begin before the drop is known
+	r.confirm(bulletin.Flaky)
+	if r.run(3 * time.Minute); reads < 2 || reads > 3 { // one more may begin before the drop is known
 		t.Errorf("the trial went on for %d reads", reads)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Encode([]Alarm{{7, bulletin.Flaky, true}, {1 << 31, bulletin.Down, false}}))
+	f.Add(Encode([]Alarm{{7, bulletin.Flaky, Echo}, {1 << 31, bulletin.Down, Denial}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		alarms, err := Decode(message)
 		if err != nil {

@@ -2,9 +2,6 @@ package trial
 
 import (
 	"container/heap"
-	"slices"
-	"sort"
-	"time"
 )
 
 // timers is a heap of watches by the time at which each is to be reviewed.
@@ -53,48 +50,34 @@ func (t *timers) Pop() any {
 	return w
 }
 
-// turns is a queue for each seat, served round robin. Within a queue the provider with the fewest
-// recent trials goes first, so those that provoke an auditor's false alarms do not delay its true ones.
-type turns struct {
-	queues map[int][]queued
-	rests  map[int]instant // until when a seat is passed over
-	order  []int           // the seats whose queues are not empty
+// fairQueue is a queue for each payer, served round robin. So one seat's false alarms do not delay another's true one.
+type fairQueue struct {
+	queues map[payer][]*watch
+	order  []payer // those whose queues are not empty
 }
 
-type queued struct {
-	watch  *watch
-	trials uint8
-}
-
-func newTurns() turns { return turns{queues: map[int][]queued{}, rests: map[int]instant{}} }
-
-func (t *turns) push(seat int, w *watch, trials uint8) {
-	if len(t.queues[seat]) == 0 {
-		t.order = append(t.order, seat)
+func (q *fairQueue) push(who payer, w *watch) {
+	if q.queues == nil {
+		q.queues = map[payer][]*watch{}
 	}
-	queue := t.queues[seat]
-	at := sort.Search(len(queue), func(i int) bool { return queue[i].trials > trials })
-	t.queues[seat] = slices.Insert(queue, at, queued{w, trials})
-}
-
-// rest adds to the time for which a seat is passed over.
-func (t *turns) rest(seat int, now instant, d time.Duration) {
-	t.rests[seat] = max(t.rests[seat], now) + d
-}
-
-// pop returns the next watch and whose turn it is, or nil.
-func (t *turns) pop(now instant) (*watch, int) {
-	next := slices.IndexFunc(t.order, func(seat int) bool { return t.rests[seat] <= now })
-	if next < 0 {
-		return nil, 0
+	if len(q.queues[who]) == 0 {
+		q.order = append(q.order, who)
 	}
-	seat := t.order[next]
-	queue := t.queues[seat]
-	t.order = slices.Delete(t.order, next, next+1)
+	q.queues[who] = append(q.queues[who], w)
+}
+
+// pop returns the next watch, or nil.
+func (q *fairQueue) pop() *watch {
+	if len(q.order) == 0 {
+		return nil
+	}
+	who := q.order[0]
+	queue := q.queues[who]
+	q.order = q.order[1:]
 	if len(queue) == 1 {
-		delete(t.queues, seat)
+		delete(q.queues, who)
 	} else {
-		t.queues[seat], t.order = queue[1:], append(t.order, seat)
+		q.queues[who], q.order = queue[1:], append(q.order, who)
 	}
-	return queue[0].watch, seat
+	return queue[0]
 }

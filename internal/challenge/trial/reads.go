@@ -1,39 +1,53 @@
 package trial
 
 import (
-	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 )
 
-// open sets a trial's one read for a random moment, so that all auditors' reads are spread
-// over the home's gap. Asker is the seat in whose turn it is made.
-func (m *Machine) open(w *watch, asker int) {
-	if slices.Contains(w.askers, asker) {
-		return
-	}
-	moment := m.now + m.within(m.gap(m.providers[w.id].Provider))
-	if w.trialAt == 0 {
-		w.trialAt = moment
-	} else if w.queued == alarmed && w.joined == len(w.askers) { // it waits for other seats' turns, and keeps its places there
-		w.joinAt = moment
-	}
-	w.askers = append(w.askers, asker)
+// trialRead is the one read that an auditor plans for an alarm. The zero value is none.
+type trialRead struct {
+	at    instant
+	payer payer
+	echo  bool // whether to tell the peers if it is late
 }
 
-// openSeries begins a trial for dropping.
-func (m *Machine) openSeries(w *watch) {
-	w.series, w.check.left = m.window, 0
-	w.last = m.now - m.within(m.pace(&m.providers[w.id]))
+func (r trialRead) planned() bool { return r.at != 0 }
+
+// verify plans a read that no alarm has asked for, unless one is planned already.
+// It is soon if the provider is said to be down, or if the auditor has just started and has no findings yet.
+func (m *Machine) verify(w *watch) {
+	p := &m.providers[w.id]
+	round := m.calmRound(p)
+	if !p.seemsUp() || m.now < m.began+m.answer {
+		round = m.gap(p.Provider)
+	}
+	if !w.trial.planned() {
+		w.trial = trialRead{at: m.nextTurn(p, m.now, round), payer: nobody}
+	}
 }
 
-// pace returns the time between the reads of a series.
-func (m *Machine) pace(p *provider) time.Duration {
-	if m.auditors < smallRoster {
-		return max(smallRosterGaps*m.gap(p.Provider), m.leastPace)
+// openSeries begins so many reads in search of drops, or prolongs those that are under way.
+func (m *Machine) openSeries(w *watch, reads int) {
+	underWay := w.series > 0
+	w.series, w.sampling, w.check.left = reads, reads < m.window, 0
+	if !underWay {
+		w.last = m.now - m.within(m.pace(w))
 	}
-	return max(m.gap(p.Provider), m.leastPace)
+}
+
+// pace returns the time between the reads of a series, or of the auditor's own check.
+func (m *Machine) pace(w *watch) time.Duration {
+	p := &m.providers[w.id]
+	pace := max(m.gap(p.Provider), m.leastPace)
+	switch {
+	case w.series > 0 && w.sampling:
+		return max(pace, time.Duration(min(m.auditors, panelSeats))*p.tempo().turn)
+	case w.series > 0 && p.stock(), m.auditors < smallRoster:
+		return max(pace, m.calmRound(p))
+	}
+	return pace
 }
 
 func (m *Machine) within(d time.Duration) time.Duration {
@@ -47,14 +61,16 @@ func (m *Machine) next(w *watch) (purpose, instant) {
 	case !p.audited():
 	case w.second:
 		why, due = second, m.now
-	case w.trialAt != 0:
-		why, due = alarmed, w.trialAt
+	case w.trial.payer == everybody:
+		why, due = confirmed, w.trial.at
+	case w.trial.planned():
+		why, due = sample, w.trial.at
 	case w.series > 0 || w.check.left > 0:
-		due = w.last + m.pace(p)
+		due = w.last + m.pace(w)
 	case p.listed == bulletin.Flaky && !p.failed:
-		due = w.last + max(m.pace(p), m.minute/time.Duration(m.drops))
+		due = w.last + max(m.pace(w), m.calmRound(p), m.minute/time.Duration(m.drops))
 	case w.retries > 0 && w.down == p.seemsUp() && m.now >= w.heldUntil:
-		due = w.last + (retryAnswers*m.answer+m.gap(p.Provider))<<(retries-w.retries)
+		due = m.nextTurn(p, w.last+retryAnswers*m.answer<<(retries-w.retries), m.calmRound(p))
 	}
 	if p.audited() && p.listed.Listed() && why == routine {
 		due = min(due, w.last+renewAfter)
@@ -70,21 +86,19 @@ func (m *Machine) wake() {
 			switch w.queued = why; why {
 			case second:
 				m.seconds = append(m.seconds, w)
-			case alarmed:
-				w.joined, w.joinAt = 0, m.now
+			case sample:
+				m.samples.push(w.trial.payer, w)
+			case confirmed:
+				m.confirmed = append(m.confirmed, w)
 			default:
 				m.routines = append(m.routines, w)
 			}
-		}
-		for ; w.queued == alarmed && w.joinAt <= m.now && w.joined < len(w.askers); w.joined++ {
-			m.turns.push(w.askers[w.joined], w, m.providers[w.id].trials)
 		}
 		m.review(w)
 	}
 }
 
-// startReads begins queued reads: second reads, then those for alarms, then routine ones. The peers
-// take turns, so that one with many false alarms does not delay another's true one.
+// startReads begins queued reads, in the order of their purposes.
 func (m *Machine) startReads(room int, admit func() bool) {
 	for len(m.out.Reads) < room && m.start.left(&m.starts, m.now) >= 1 {
 		w, why := m.dequeue()
@@ -103,9 +117,12 @@ func (m *Machine) dequeue() (w *watch, why purpose) {
 		w, m.seconds = m.seconds[0], m.seconds[1:]
 		return w, second
 	}
-	if asked, seat := m.turns.pop(m.now); asked != nil {
-		asked.asker = seat
-		return asked, alarmed
+	if w = m.samples.pop(); w != nil {
+		return w, sample
+	}
+	if len(m.confirmed) > 0 {
+		w, m.confirmed = m.confirmed[0], m.confirmed[1:]
+		return w, confirmed
 	}
 	if len(m.routines) > 0 {
 		w, m.routines = m.routines[0], m.routines[1:]
@@ -118,11 +135,9 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 	p := &m.providers[w.id]
 	h, gap := m.homes[p.Home], m.gap(p.Provider)
 	switch {
-	case why == alarmed && w.asker != m.self && p.Bytes > DaemonBytes && m.now > w.trialAt+m.answer/lateParts && (m.now-w.joinAt).Abs() > m.answer/lateParts:
-		// It has waited in a queue that every auditor may be emptying now, and only a plain daemon's line can take them all at once.
-		m.turns.rest(w.asker, m.now, m.minute/refutedPerMinute)
-		w.trialAt, w.askers = 0, nil
-		m.open(w, m.self)
+	case why == confirmed && h.silent: // so the machines of a dead home do not wait for each other
+	case why == confirmed && m.now < h.free:
+		w.waits = min(h.free, m.now+m.answer/MessagesPerAnswer)
 		return
 	case why == routine && m.now < max(h.free, h.reserved):
 		w.waits = max(h.free, h.reserved)
@@ -135,14 +150,16 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 		w.waits = m.now + max(gap, m.answer/lateParts) // which keeps the auditors' reads spread
 		return
 	}
-	m.homes[p.Home] = home{free: m.now + gap}
+	m.homes[p.Home] = home{free: m.now + gap, read: m.now}
 	m.starts.spent++
 	if why == routine {
 		w.retries = max(0, w.retries-1)
-	} else if why == alarmed && w.asker != m.self {
-		// A third of the seats can still use all of ReadsPerSecond, but one cannot empty its queue before any outcome is known.
-		m.turns.rest(w.asker, m.now, time.Duration(m.faulty)*time.Second/ReadsPerSecond)
 	}
-	w.second, w.trialAt, w.askers, w.last = false, 0, nil, m.now
-	m.out.Reads = append(m.out.Reads, m.launch(flight{provider: w.id, purpose: why, asker: w.asker, wasUp: w.up(p)}))
+	f := flight{provider: w.id, purpose: why, wasUp: w.up(p)}
+	if why.forAlarm() {
+		f.trial, w.trial, w.tried = w.trial, trialRead{}, m.now
+	}
+	m.cancelTrial(w) // a second read does as well
+	w.second, w.last = false, m.now
+	m.out.Reads = append(m.out.Reads, m.launch(f))
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// After a single drop the auditor checks the provider by itself, with up to checkReads reads. It raises
-	// an alarm at checkDrops more drops, and gives up halfway if there is none.
+	// an alarm at as many more drops as a finding needs, or at checkDrops, and gives up halfway if there is none.
 	checkReads = 20
 	checkDrops = 3
 
@@ -18,9 +18,9 @@ const (
 	retries      = 3
 	retryAnswers = 6
 
-	// A provider that returns from its second suspension stays accused for a minute. The time doubles with
+	// A provider that returns from its second suspension stays accused for two minutes. The time doubles with
 	// each further one, up to mostReturns. They are forgotten after calmMinutes without one.
-	mostReturns = 5
+	mostReturns = 4
 	calmMinutes = 120
 )
 
@@ -42,21 +42,17 @@ type watch struct {
 	heldUntil instant // it stays accused until then, although it answers
 
 	// The reads to come.
-	second  bool
-	tried   instant // when an alarm last said that it had gone or come back
-	trialAt instant // when to read for that alarm; 0 if there is none
-	askers  []int   // the seats in whose turns that read may be made
-	asker   int     // the one whose turn came
-	series  int     // reads left in a trial for dropping
-	retries int
-	last    instant // what the next routine read is timed from
-	waits   instant // no read begins before then
+	second   bool
+	tried    instant // when the latest read for an alarm began
+	trial    trialRead
+	series   int  // reads left in a trial for dropping
+	sampling bool // whether those are for an alarm that is not yet confirmed
+	retries  int
+	last     instant // what the next routine read is timed from
+	waits    instant // no read begins before then
 
 	index  int     // in the timers, or -1
 	queued purpose // of the read that is due and waits in a queue
-	// A trial's read is in the queues of so many of its askers, and enters the others' at joinAt.
-	joined int
-	joinAt instant
 }
 
 // watch returns p's watch, and makes one if need be. The caller must review it.
@@ -80,7 +76,8 @@ func (w *watch) up(p *provider) bool { return !w.down && (!p.failed || w.found =
 
 func (p *provider) suspended() bool { return p.listed == bulletin.Down || p.listed == bulletin.Flaky }
 
-// missed takes a read that is late, or has failed sooner. Two in a row raise an alarm.
+// missed takes a read that is late, or has failed sooner. That raises an alarm.
+// After a recent false alarm about the provider it takes two in a row.
 func (m *Machine) missed(w *watch, f *flight) {
 	if f.began < w.passed {
 		return
@@ -88,11 +85,20 @@ func (m *Machine) missed(w *watch, f *flight) {
 	p, twice := &m.providers[w.id], w.down || w.missed > w.passed
 	w.missed = max(w.missed, f.began)
 	switch news := p.seemsUp() && p.listed != bulletin.Flaky || m.now < w.heldUntil; {
-	case !news || f.purpose == alarmed:
+	case f.purpose.forAlarm() && !f.wasUp:
+		m.deny(w, bulletin.Answering)
+	case !news:
+	case f.purpose.forAlarm():
+		if f.trial.echo {
+			m.raise(w, bulletin.Down, Echo)
+		}
 	case twice:
-		m.raise(w, bulletin.Down, w.tried > w.passed)
+		m.raise(w, bulletin.Down, Notice)
 	case f.purpose == patrol:
 		w.second = true
+		if t := p.tally(bulletin.Down); t == nil || m.now < t.streak.ends {
+			m.raise(w, bulletin.Down, Notice)
+		}
 	}
 }
 
@@ -103,7 +109,7 @@ func (m *Machine) failed(w *watch, f *flight, outcome mesh.Outcome) {
 		m.missed(w, f)
 	}
 	p := &m.providers[w.id]
-	if f.began >= w.passed && !w.down && (w.failed > w.passed || f.purpose == alarmed || !p.seemsUp()) {
+	if f.began >= w.passed && !w.down && (w.failed > w.passed || f.purpose.forAlarm() || !p.seemsUp()) {
 		m.turn(w, true)
 	}
 	w.failed, w.last = max(w.failed, f.began), max(w.last, f.began)
@@ -138,24 +144,32 @@ func (m *Machine) passed(w *watch, f *flight) {
 		m.hold(w)
 	}
 	if !w.down && !p.seemsUp() && f.purpose == patrol && (back || m.now >= w.heldUntil+m.answer) {
-		m.raise(w, bulletin.Answering, !back || m.now < w.tried+m.gap(p.Provider))
+		m.raise(w, bulletin.Answering, Notice)
+	}
+	if t := p.tally(bulletin.Down); f.purpose == confirmed || f.late && t != nil && t.raised.Test(m.place(p, m.self)) {
+		m.deny(w, bulletin.Down)
 	}
 	m.counted(w, false)
 }
 
 // voided takes a read that does not count. A trial's is made again.
 func (m *Machine) voided(w *watch, f *flight) {
+	p := &m.providers[w.id]
 	if w.missed == f.began {
 		w.missed = 0
 	}
-	if f.purpose == alarmed && w.trialAt == 0 && m.now < w.tried+FindingLife {
-		m.open(w, m.self)
-		w.waits = max(w.waits, f.began+m.answer)
+	if f.purpose.forAlarm() && !w.trial.planned() && m.now < f.trial.at+FindingLife {
+		w.trial = trialRead{at: f.trial.at, payer: nobody, echo: f.trial.echo}
+		w.waits = max(w.waits, m.nextTurn(p, max(m.now, f.began+m.answer), m.gap(p.Provider)))
 	}
 }
 
 // counted advances a trial for dropping, or the auditor's own check, by one read.
 func (m *Machine) counted(w *watch, dropped bool) {
+	if dropped && w.series > 0 && w.sampling {
+		w.series = 0
+		m.raise(w, bulletin.Flaky, Echo)
+	}
 	w.series = max(0, w.series-1)
 	if dropped && m.dropsTooMany(w) {
 		w.series = 0 // further reads would show nothing more, and the trial's own load may be the cause
@@ -171,9 +185,9 @@ func (m *Machine) counted(w *watch, dropped bool) {
 		}
 	}
 	// Drops with no pass between them are an outage.
-	if c.drops >= checkDrops && !w.down {
+	if c.drops >= min(m.drops, checkDrops) && !w.down {
 		c.left = 0
-		m.raise(w, bulletin.Flaky, false)
+		m.raise(w, bulletin.Flaky, Notice)
 	}
 }
 
@@ -184,7 +198,7 @@ func (m *Machine) dropsTooMany(w *watch) bool {
 // turn notes that a provider has gone down, or come back. That answers any alarm about it.
 func (m *Machine) turn(w *watch, down bool) {
 	w.down, w.heldUntil, w.retries = down, 0, retries
-	w.trialAt, w.askers = 0, nil
+	m.cancelTrial(w)
 }
 
 // hold keeps a provider accused that has come back from one suspension soon after another.
@@ -194,7 +208,7 @@ func (m *Machine) hold(w *watch) {
 	}
 	w.returns, w.returned = min(w.returns+1, mostReturns), m.now
 	if w.returns > 1 {
-		w.heldUntil = m.now + m.minute<<(w.returns-2)
+		w.heldUntil = m.now + m.minute<<(w.returns-1)
 	}
 }
 
@@ -207,10 +221,10 @@ func (m *Machine) reconsider(id mesh.ProviderID) {
 	case !p.audited():
 	case p.listed == bulletin.Flaky && !p.failed:
 		if w.passed == 0 && w.failed == 0 {
-			m.openSeries(w)
+			m.openSeries(w, m.window)
 		}
 	case w.down == p.seemsUp() && w.missed <= max(w.passed, w.failed), p.listed == bulletin.Answering && w.passed == 0:
-		m.open(w, m.self)
+		m.verify(w)
 	}
 	m.review(w)
 }
@@ -255,8 +269,6 @@ func (m *Machine) review(w *watch) {
 	if why != w.queued || due > m.now {
 		w.queued = none
 		wake = min(wake, due)
-	} else if why == alarmed && w.joined < len(w.askers) {
-		wake = min(wake, w.joinAt)
 	}
 	keep := max(w.returned+calmMinutes*m.minute, max(w.missed, w.tried)+retryAnswers*m.answer+m.gap(p.Provider)) // reads may be under way
 	if w.missed > w.passed || w.down {

@@ -114,7 +114,7 @@ func (t *traitor) keepAlarming(ctx context.Context, h auditor.Handle) {
 		now := time.Now()
 		for try := 0; try < 100*falseAlarms && len(alarms) < falseAlarms; try++ {
 			if p := mesh.ProviderID(rand.IntN(t.Founders)); t.aims(scenario.FalseAlarms, p, now) {
-				alarms = append(alarms, trial.Alarm{Provider: p, Reason: reasons[rand.IntN(len(reasons))], Paid: true})
+				alarms = append(alarms, trial.Alarm{Provider: p, Reason: reasons[rand.IntN(len(reasons))]})
 			}
 		}
 		msg := trial.Encode(alarms)

@@ -32,11 +32,19 @@ type auditor struct {
 	made     int               // challenges since the start
 	outcomes [horizon][]outcome
 	effects  trial.Effects
+	queuing  []queuedRead
 }
 
 type outcome struct {
 	trial.Read
 	mesh.Outcome
+}
+
+// queuedRead is a read of a provider with a Room. Its outcome depends on the other auditors' reads.
+type queuedRead struct {
+	trial.Read
+	challenge bool
+	took      time.Duration // with no queue
 }
 
 func newAuditor(w *World, terms trial.Terms) *auditor {
@@ -59,7 +67,7 @@ func (a *auditor) step(messages []message) {
 		rest := a.round[a.made%len(a.round):]
 		next := a.rand.IntN(len(rest))
 		rest[0], rest[next] = rest[next], rest[0]
-		a.read(a.Patrol(now, rest[0]))
+		a.read(a.Patrol(now, rest[0]), true)
 	}
 	for _, m := range messages {
 		if int(a.id)-a.world.Liars < m.reach {
@@ -68,13 +76,38 @@ func (a *auditor) step(messages []message) {
 	}
 	a.effects = *a.Step(now, readsPerStep, func() bool { return true })
 	for _, r := range a.effects.Reads {
-		a.read(r)
+		a.read(r, false)
 	}
 }
 
-func (a *auditor) read(r trial.Read) {
-	now, met := a.world.Now, mesh.Pass
+func (a *auditor) read(r trial.Read, challenge bool) {
 	answered, took := a.reply(r.Provider)
+	if answered && a.world.Providers[r.Provider].Room > 0 {
+		a.queuing = append(a.queuing, queuedRead{r, challenge, took})
+		return
+	}
+	a.finish(r, answered, took)
+}
+
+// joinQueues decides the step's reads of providers with a Room. Only one auditor may call it at a time.
+func (a *auditor) joinQueues() {
+	w := a.world
+	for _, r := range a.queuing {
+		p, load := &w.Providers[r.Provider], &w.Loads[r.Provider]
+		wait := max(0, load.busy-w.Now)
+		answered := wait+r.took < answer && (!p.Refuses || wait < time.Second)
+		if answered {
+			load.busy = w.Now + wait + time.Duration(float64(time.Second)/p.Room)
+		} else if r.challenge {
+			load.FailedChallenges++
+		}
+		a.finish(r.Read, answered, wait+r.took)
+	}
+	a.queuing = a.queuing[:0]
+}
+
+func (a *auditor) finish(r trial.Read, answered bool, took time.Duration) {
+	now, met := a.world.Now, mesh.Pass
 	if !answered {
 		met, took = mesh.NoAnswer, max(answer, pingAfter+pingBeat-(now+pingAfter+a.phase)%pingBeat+pingJudged)+tick
 	}

@@ -19,6 +19,8 @@ type Attack struct {
 	// Partial has them report each death at once, to one auditor too few for a suspension.
 	// Those are the true alarms that they mix in. A third of them keep their rations for it.
 	Partial bool
+	// Hound has each of them raise both alarms once in this time about every provider with a Room, one liar after another.
+	Hound time.Duration
 }
 
 // lies returns the liars' messages of one tick.
@@ -27,7 +29,7 @@ func (w *World) lies() (messages []message) {
 	if w.Attack.Partial {
 		keepers = (w.Liars + 2) / 3
 		for _, p := range w.deaths[w.Now/tick-1] {
-			alarm := trial.Alarm{Provider: p, Reason: bulletin.Down, Paid: true}
+			alarm := trial.Alarm{Provider: p, Reason: bulletin.Down}
 			messages = append(messages, message{mesh.AuditorID(int(p) % keepers), []trial.Alarm{alarm}, suspendAt(w.Auditors) - 1})
 		}
 	}
@@ -37,7 +39,10 @@ func (w *World) lies() (messages []message) {
 			m.alarms = w.falseAlarms(liar%2 == 0)
 		}
 		if w.Attack.Pile && (w.Now-tick)%slot < time.Second {
-			m.alarms = append(m.alarms, w.pile()...)
+			m.alarms = append(m.alarms, w.pile(func(p *Provider) bool { return p.Lying })...)
+		}
+		if every := w.Attack.Hound; every > 0 && (w.Now+every*time.Duration(liar)/time.Duration(w.Liars))%every < time.Second {
+			m.alarms = append(m.alarms, w.pile(func(p *Provider) bool { return p.Room > 0 })...)
 		}
 		if len(m.alarms) > 0 {
 			messages = append(messages, m)
@@ -57,17 +62,17 @@ func (w *World) falseAlarms(flaky bool) (alarms []trial.Alarm) {
 		switch target := &w.Providers[p]; {
 		case target.bad() && target.faulty(w.Now):
 		case !flaky:
-			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Down, Paid: true})
+			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Down})
 		case target.Drop > 0 && !target.bad():
-			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Flaky, Paid: true})
+			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Flaky})
 		}
 	}
 	return alarms
 }
 
-func (w *World) pile() (alarms []trial.Alarm) {
+func (w *World) pile(target func(*Provider) bool) (alarms []trial.Alarm) {
 	for p := range mesh.ProviderID(len(w.Providers)) {
-		if w.Providers[p].Lying {
+		if target(&w.Providers[p]) {
 			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Down}, trial.Alarm{Provider: p, Reason: bulletin.Flaky})
 		}
 	}

@@ -14,6 +14,10 @@ type Provider struct {
 	// It drops this share of reads from From on. If For is set it stops after that time, and begins again each Every.
 	Drop             float64
 	From, For, Every time.Duration
+	// Room is how many reads a second it can answer, if that is limited. Further ones queue.
+	Room float64
+	// Refuses has it drop a read that would queue for a second, as a limit on requests does.
+	Refuses bool
 	// Lying has it provoke false alarms. In each slot it fails 2% of the auditors, drops half of the
 	// reads of another 2%, and answers a fifth of them only just in time.
 	Lying bool

@@ -12,6 +12,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "of the benchmarks")
 	providers = flag.Int("providers", fullScale, "in BenchmarkBadDay")
 	auditors  = flag.Int("auditors", 300, "in the benchmarks")
+	partial   = flag.Bool("partial", true, "in BenchmarkBadDay, liars report each death to a few auditors")
 )
 
 var everything = Attack{False: true, Pile: true, Partial: true}
@@ -142,6 +143,7 @@ func BenchmarkFalseAlarms(b *testing.B) {
 func BenchmarkBadDay(b *testing.B) {
 	const from, spread = time.Hour, 30 * time.Minute
 	s := newScene(*seed, *auditors, everything)
+	s.Attack.Partial = *partial
 	groups, few := map[string][]int{}, *providers/400
 	groups["dead"] = s.add(*providers/80, Provider{Drop: 1, From: from, For: 10 * time.Minute}, spread)
 	groups["stock"] = s.add(few, Provider{Drop: 1, From: from, Stock: true}, spread)
@@ -158,6 +160,7 @@ func BenchmarkBadDay(b *testing.B) {
 		report(b, name, w.times(ids, true))
 	}
 	report(b, "back", w.times(groups["dead"], false))
+	reportCauses(b, w)
 
 	var down, listed, suspended time.Duration
 	for _, id := range flapping {
@@ -176,4 +179,30 @@ func BenchmarkBadDay(b *testing.B) {
 	b.ReportMetric(100-100*suspended.Seconds()/w.Now.Seconds()/float64(len(sloppy)), "slandered-%-listed")
 	b.ReportMetric(float64(w.everSuspended(perfect)), "perfect-suspended")
 	b.ReportMetric(w.LongestQueue.Seconds(), "longest-queue-s")
+}
+
+// reportCauses splits the trial reads by the kind of provider.
+func reportCauses(b *testing.B, w *World) {
+	reads := map[string]int{}
+	for id, p := range w.Providers {
+		kind := "faulty"
+		switch {
+		case p.Failed:
+			kind = "failed"
+		case p.Lying:
+			kind = "lying"
+		case p.Unreached > 0:
+			kind = "unreached"
+		case p.Drop == 0:
+			kind = "perfect"
+		case !p.bad():
+			kind = "sloppy"
+		case p.Drop < 1:
+			kind = "dropping"
+		}
+		reads[kind] += w.Loads[id].TrialReads
+	}
+	for kind, count := range reads {
+		b.ReportMetric(100*float64(count)/w.planned(w.Now), "reads-"+kind+"-%-of-plan")
+	}
 }

@@ -43,6 +43,8 @@ type World struct {
 	Changes [][]time.Duration
 	// Reads counts those that the honest machines asked for.
 	Reads int
+	// Loads is by provider.
+	Loads []Load
 	// LongestQueue is the most that one of them waited behind others on its home's uplink.
 	LongestQueue time.Duration
 
@@ -53,10 +55,20 @@ type World struct {
 	busy   map[uint64]time.Duration            // until when, by home
 }
 
+// Load is what honest auditors have asked of one provider.
+type Load struct {
+	TrialReads int
+	// FailedChallenges is counted only for a provider with a Room.
+	FailedChallenges int
+
+	busy time.Duration // until when
+}
+
 // New returns a mesh at time zero.
 func New(c Config) *World {
 	w := &World{Config: c, Changes: make([][]time.Duration, len(c.Providers)), rand: rand.New(rand.NewPCG(c.Seed, 0)), busy: map[uint64]time.Duration{}}
-	terms := trial.Terms{Answer: answer, Epoch: time.Hour, Planned: slots * len(c.Providers) * w.runs()}
+	w.Loads = make([]Load, len(c.Providers))
+	terms := trial.Terms{Answer: answer, Epoch: time.Hour, Orders: trial.NewOrders(c.Seed, c.Auditors), Planned: slots * len(c.Providers) * w.runs()}
 	for id := range mesh.AuditorID(c.Auditors) {
 		terms.Roster = append(terms.Roster, id)
 	}
@@ -89,7 +101,12 @@ func (w *World) Run(d time.Duration) float64 {
 	for range d / tick {
 		w.step()
 	}
-	return float64(w.Reads-before) / (float64(len(w.honest)*len(w.Providers)*w.runs()) * d.Seconds() / slot.Seconds())
+	return float64(w.Reads-before) / w.planned(d)
+}
+
+// planned returns how many challenges the honest auditors make in some time.
+func (w *World) planned(d time.Duration) float64 {
+	return float64(len(w.honest)*len(w.Providers)*w.runs()) * d.Seconds() / slot.Seconds()
 }
 
 // message is alarms for the first so many honest auditors.
@@ -130,12 +147,17 @@ func (w *World) step() {
 		for _, r := range a.effects.Reads {
 			w.charge(r.Provider)
 		}
+		a.joinQueues()
 	}
 }
 
-// charge counts a read, and queues it on its home's uplink as if it were answered.
+// charge counts a read, and queues it on its home's uplink unless the provider is dead.
 func (w *World) charge(id mesh.ProviderID) {
 	w.Reads++
+	w.Loads[id].TrialReads++
+	if p := &w.Providers[id]; p.Drop == 1 && p.faulty(w.Now) {
+		return
+	}
 	p := w.listing(id)
 	w.busy[p.Home] = max(w.busy[p.Home], w.Now) + time.Duration(p.Bytes)*time.Second/lineBytesPerSecond
 	w.LongestQueue = max(w.LongestQueue, w.busy[p.Home]-w.Now)

@@ -1,0 +1,83 @@
+package trial
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// siblingShifts is how many machines of one home can be tried at once without meeting the home's cap.
+	siblingShifts = 5
+	// orderCount is how many different orders an epoch has.
+	orderCount = 256
+)
+
+// Orders are an epoch's random orders of the seats. Every auditor computes the same ones, and each home uses one of them.
+// Liars cannot choose their places, so they hold about a third of any stretch of an order.
+type Orders struct {
+	seed   uint64
+	places [orderCount][]uint16 // by seat
+}
+
+// NewOrders returns the orders for a roster's size. All auditors must use the same seed, and a new one in each epoch.
+func NewOrders(seed uint64, seats int) *Orders {
+	o, r := &Orders{seed: seed}, rand.New(rand.NewPCG(seed, uint64(seats)))
+	for i := range o.places {
+		o.places[i] = make([]uint16, seats)
+		for seat, place := range r.Perm(seats) {
+			o.places[i][seat] = uint16(place)
+		}
+	}
+	return o
+}
+
+// Place returns a seat's place in the order for a home.
+func (o *Orders) Place(home uint64, seat int) uint {
+	hash := rand.NewPCG(home, o.seed).Uint64()
+	places := o.places[hash%orderCount]
+	return uint((uint64(places[seat]) + hash/orderCount) % uint64(len(places)))
+}
+
+func (m *Machine) place(p *provider, seat int) uint { return m.orders.Place(p.Home, seat) }
+
+// tempo is how fast the auditors take turns at reading a provider that may be answering.
+type tempo struct {
+	// turn is the length of a turn after a Down alarm.
+	turn time.Duration
+	// While few have raised that alarm, only one turn in each stride is used.
+	stride uint
+	// calmTurn is the length of a turn at a provider that is thought to answer.
+	calmTurn time.Duration
+	// fastTurn is its length once a sample has found the provider down. A line of 2 Mbit/s could still answer in time.
+	fastTurn time.Duration
+}
+
+func (p Provider) tempo() tempo {
+	if p.stock() {
+		return tempo{turn: 880 * time.Millisecond, stride: 2, calmTurn: 880 * time.Millisecond, fastTurn: 88 * time.Millisecond}
+	}
+	return tempo{turn: 100 * time.Millisecond, stride: 5, calmTurn: 200 * time.Millisecond, fastTurn: 12 * time.Millisecond}
+}
+
+// slowRound returns the time in which every auditor has one turn at p, after a Down alarm.
+func (m *Machine) slowRound(p *provider) time.Duration {
+	return time.Duration(m.auditors) * p.tempo().turn
+}
+
+// calmRound replaces slowRound if p is thought to answer.
+func (m *Machine) calmRound(p *provider) time.Duration {
+	return time.Duration(m.auditors) * p.tempo().calmTurn
+}
+
+// fastRound replaces slowRound once p is known not to answer.
+func (m *Machine) fastRound(p *provider) time.Duration {
+	return time.Duration(m.auditors) * p.tempo().fastTurn
+}
+
+// nextTurn returns this auditor's first turn at p from a time on. Turns go by the wall clock,
+// so liars cannot make the auditors read together by timing their alarms.
+func (m *Machine) nextTurn(p *provider, from instant, round time.Duration) instant {
+	phase := round*time.Duration(m.place(p, m.self))/time.Duration(m.auditors) + round*time.Duration(p.sibling)/siblingShifts
+	wall := time.Duration(m.wall.UnixNano()) + from - m.now
+	return from + ((phase-wall)%round+round)%round
+}

@@ -1,0 +1,145 @@
+package trial
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+)
+
+const (
+	// A provider is taken to be down once, in some stretch of its order, the auditors that say so outnumber the
+	// others by decisiveLead. A third of 300 seats can do that alone in about 1 order in 200.
+	decisiveLead = 12
+	// It is taken to drop reads once most of the first panelSeats in its order say so. The odds are about the same.
+	panelSeats = 47
+	// A tally is kept for tallyMinutes, and after that until a minute passes with no new alarm.
+	tallyMinutes = 6
+)
+
+// tally is who has raised one alarm lately. Each seat is heard once while it is kept.
+// It is dropped early if the bulletin changes for that provider.
+type tally struct {
+	next   *tally
+	reason bulletin.Reason
+	ends   instant
+	// raised has the places of those seats in the provider's order.
+	raised bitset.BitSet
+	// denied has the places of those that have denied it.
+	denied bitset.BitSet
+	streak streak
+	// stopped is set once the denials lead.
+	stopped bool
+	// confirmed is set once a sample has borne the alarm out.
+	confirmed bool
+	// unpaid is set once this auditor has read without payment, because more than f seats had raised the alarm.
+	unpaid bool
+}
+
+// streak is the Down alarms that have come with no long pause between them.
+type streak struct {
+	length int
+	first  [fullStreak]uint16 // the senders' places
+	ends   instant
+}
+
+func (s *streak) add(place uint, now instant) {
+	if now > s.ends {
+		s.length = 0
+	}
+	if s.length < fullStreak {
+		s.first[s.length] = uint16(place)
+	}
+	s.length++
+}
+
+// remove takes back a seat's alarm, unless the streak is already full. A busy line
+// makes reads late too, but they are then answered, and must not speed the trial up.
+func (s *streak) remove(place uint) {
+	if s.length < fullStreak {
+		s.length = len(slices.DeleteFunc(s.first[:s.length], func(other uint16) bool { return uint(other) == place }))
+	}
+}
+
+// tally returns p's tally for a reason, or nil.
+func (p *provider) tally(reason bulletin.Reason) *tally {
+	t := p.tallies
+	for t != nil && t.reason != reason {
+		t = t.next
+	}
+	return t
+}
+
+// dropTallies removes those that have ended.
+func (p *provider) dropTallies(now instant) {
+	for link := &p.tallies; *link != nil; {
+		if t := *link; t.ends <= now {
+			*link = t.next
+		} else {
+			link = &t.next
+		}
+	}
+}
+
+// note adds a seat to an alarm's tally, and returns that. It returns nil if the seat was there already.
+// Either way the seat no longer denies the alarm.
+func (m *Machine) note(p *provider, reason bulletin.Reason, seat int) *tally {
+	t := p.tally(reason)
+	if t == nil {
+		t = &tally{next: p.tallies, reason: reason, ends: m.now + tallyMinutes*m.minute, raised: *bitset.New(uint(m.auditors))}
+		p.tallies = t
+	}
+	place := m.place(p, seat)
+	t.denied.Clear(place)
+	if t.raised.Test(place) {
+		return nil
+	}
+	t.raised.Set(place)
+	if !t.confirmed {
+		t.ends = max(t.ends, m.now+m.minute)
+	}
+	return t
+}
+
+// standing returns the places of the seats that have raised the alarm, and not denied it since.
+func (t *tally) standing() *bitset.BitSet {
+	if t.denied.None() {
+		return &t.raised
+	}
+	return t.raised.Difference(&t.denied)
+}
+
+// leads reports whether the given places outnumber the others by decisiveLead in some stretch of a circular order.
+func leads(places *bitset.BitSet, seats int) bool {
+	if places.Count() < decisiveLead {
+		return false
+	}
+	lead, previous := 0, -1
+	for lap := range 2 {
+		for place := range places.EachSet() {
+			at := lap*seats + int(place)
+			lead = max(0, lead-(at-previous-1)) + 1
+			previous = at
+			if lead >= decisiveLead {
+				return true
+			} else if lap == 1 && lead == 1 {
+				return false // the first lap has seen every stretch that begins here or later
+			}
+		}
+	}
+	return false
+}
+
+// before returns how many of the places are lower than the given one.
+func before(places *bitset.BitSet, place uint) int {
+	if place == 0 {
+		return 0
+	}
+	return int(places.Rank(place - 1))
+}
+
+// panelAgrees reports whether so many of an order's first seats have met drops that they can hardly all be lying.
+func (m *Machine) panelAgrees(t *tally) bool {
+	return before(&t.raised, panelSeats) > min(panelSeats/2, m.faulty)
+}
