@@ -53,12 +53,11 @@ const LoadFactor = exam.LoadFactor
 // Charge takes a read's extra tries from what is left of its provider's load in this slot. Call it before Answer.
 //
 // It displaces no challenge, or a slow relay could keep a slandered provider from
-// its contest. Reads for bulletins are paced for all of a provider's ways beforehand.
+// its contest. A trial read's extra tries count towards the trials' own cap.
 func (m *Machine) Charge(id ReadID, extraTries int) {
 	if f := &m.flights[id]; f.Kind == Trial {
 		m.patrol.Charge(f.Provider, extraTries)
-	}
-	if f := &m.flights[id]; !f.Kind.forBulletins() {
+	} else if !f.Kind.forBulletins() {
 		for range extraTries {
 			m.exams.Spend(f.Provider)
 		}
