@@ -7,10 +7,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -72,14 +74,14 @@ func challenge(internet *machine, url string) error {
 	return err
 }
 
-// awaitPass waits for a verdict in which the provider passes, of an epoch that begins after the call.
-func awaitPass(internet *machine, name string) {
+// awaitPass waits for a verdict in which the provider passes, of an epoch that begins after the call. It returns the URL there.
+func awaitPass(internet *machine, name string) (url string) {
 	var first uint64
 	internet.eventually(name+" passes", func() error {
 		out, err := internet.try("show provider %s --json", name)
 		var shown struct {
 			Epoch    uint64
-			Provider struct{ Standing string }
+			Provider struct{ Standing, URL string }
 		}
 		if err != nil || json.Unmarshal([]byte(out[strings.Index(out, "{"):]), &shown) != nil {
 			return fmt.Errorf("%s: %w", out, err)
@@ -90,8 +92,10 @@ func awaitPass(internet *machine, name string) {
 		if shown.Epoch < first+3 || shown.Provider.Standing != "passing" {
 			return fmt.Errorf("the verdict has %s", out)
 		}
+		url = shown.Provider.URL
 		return nil
 	})
+	return url
 }
 
 func TestAProviderBehindAClosedNATTakesPartThroughRelays(t *testing.T) {
@@ -117,6 +121,36 @@ func TestAProviderBehindAClosedNATTakesPartThroughRelays(t *testing.T) {
 	if internet.read("copy") != string(film) {
 		t.Error("the download differs")
 	}
+}
+
+func TestAVolunteerJoinsFromBehindAClosedNATAndReplacesARelay(t *testing.T) {
+	internet, router := newInternet(t)
+	firstRelay := found(internet)
+	const relay3 = servers + ":7700"
+	internet.start("relay3", "relay --address "+relay3+" --listen "+relay3)
+	internet.start("reception", "reception")
+	internet.run("archive import files")
+	internet.run("archive policy --reception http://%s:7800 --relays %s,%s", servers, relay1, relay2)
+	internet.start("service", "repair --follow")
+	invitation := regexp.MustCompile(`am1_\S+`).FindString(internet.run("archive invite"))
+	newHome(router, 2).start("attic", "provider join %s --name attic --dir attic --capacity 100MB --min-free 1MB", invitation)
+	internet.succeeds("archive place --copies 1")
+	if url := awaitPass(internet, "attic"); relayed.OwnHost(url) != "" || len(relayed.Relays(url)) != 2 {
+		t.Fatalf("the URL is %s", url)
+	}
+
+	internet.run("archive policy --relays %s,%s,%s", relay1, relay2, relay3)
+	internet.check(firstRelay.Kill())
+	internet.eventually("a verdict has the new relay in place of the dead one", func() error {
+		out := internet.run("show provider attic")
+		if !strings.Contains(out, "passing") {
+			t.Fatal(out)
+		}
+		if strings.Contains(out, relay1) || !strings.Contains(out, relay3) {
+			return errors.New(out)
+		}
+		return nil
+	})
 }
 
 func TestARouterForwardsAPortForEachMachineThatAsks(t *testing.T) {

@@ -108,8 +108,8 @@ func TestADaemonReplacesARelayThatStopsForwarding(t *testing.T) {
 		t.Errorf("the former relay, which the catalog still lists, gives status %d", status)
 	}
 	relays[0].stop()
-	if url := next(t, l, replaced); url != listing(good[1], good[2], bad) {
-		t.Errorf("after a relay went down, the URL is %s", url)
+	for url := replaced; url != listing(good[1], good[2], bad); {
+		url = next(t, l, url) // which fails if the URL stops changing
 	}
 }
 

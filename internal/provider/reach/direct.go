@@ -59,8 +59,9 @@ func (d *directWay) tend(hasRelays bool) {
 	}
 	if due || !slices.Equal(candidates, d.candidates) {
 		d.candidates, d.tested = candidates, time.Now()
+		logged := d.lacking != nil
 		d.host, d.lacking = d.firstWorking(unmapped)
-		if d.lacking != nil && d.ctx.Err() == nil {
+		if d.lacking != nil && !logged && d.ctx.Err() == nil {
 			d.config.Log.Info("the daemon's own port cannot be reached", "reason", d.lacking)
 		}
 	}

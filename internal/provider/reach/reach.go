@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -65,6 +67,7 @@ type Listener struct {
 	arrivals chan arrival
 	// redialled says that a tunnel broke and was opened again, as when the home's address changes.
 	redialled atomic.Bool
+	warnings  rate.Sometimes
 
 	mu      sync.Mutex
 	url     string
@@ -83,6 +86,7 @@ func Start(config Config) *Listener {
 	l := &Listener{
 		config: config, fetcher: fetch.New(fetch.Config{Allow: config.Allow, OnlyIPv4: true, Dial: config.Dial}),
 		arrivals: make(chan arrival), changed: make(chan struct{}), lacking: errors.New("the search has not ended"),
+		warnings: rate.Sometimes{Interval: config.calmPause()},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.tasks.Go(func() {
@@ -166,10 +170,8 @@ func (l *Listener) publish(address relayed.Address, lacking error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := address.Check(); err != nil {
-		if lacking = cmp.Or(lacking, err); lacking.Error() != l.lacking.Error() {
-			l.config.Log.Warn("the daemon has found no way to be reached", "error", lacking)
-		}
-		l.lacking = lacking
+		l.lacking = cmp.Or(lacking, err)
+		l.warnings.Do(func() { l.config.Log.Warn("the daemon has found no way to be reached", "error", l.lacking) })
 		return
 	}
 	if address.String() == l.url {

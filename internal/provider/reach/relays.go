@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// bridgeRelays is how many relays a daemon keeps behind a direct way, for when its address changes.
-	bridgeRelays = 2
+	// leastRelays is how many relays stay listed even if one is spent, and how many a daemon wants behind a direct way.
+	leastRelays = 2
 	// A replaced relay keeps its link for formerTime, because a new URL takes some epochs to come into force.
 	formerTime = 24 * time.Hour
 	// maxHost is the longest host:port of which three fit in a URL beside a direct way.
@@ -64,20 +64,15 @@ func (s *relaySet) tend(hasDirect bool) {
 	}
 	want := relayed.MaxRelays
 	if s.hasDirect = hasDirect; hasDirect {
-		want = max(bridgeRelays, len(s.listed))
+		want = max(leastRelays, len(s.listed))
 	}
 	for len(s.listed)-len(s.spent()) < want && s.recruit() { //nolint:revive // recruit does the work
 	}
-	if len(s.listed) > 0 && s.listed[0].spent() || len(s.listed) > want {
-		s.demoteSpent()
+	if len(s.spent()) > 0 && (len(s.listed) > leastRelays || s.listed[0].spent()) {
+		s.dropSpent()
 	}
-	for len(s.listed) > want {
-		last := s.listed[len(s.listed)-1]
-		if s.listed = s.listed[:len(s.listed)-1]; last.spent() {
-			s.former = append(s.former, formerLink{last, time.Now().Add(formerTime)})
-		} else {
-			last.close() // it was not needed after all
-		}
+	for ; len(s.listed) > want; s.listed = s.listed[:len(s.listed)-1] {
+		s.listed[len(s.listed)-1].close() // the one that it was to replace has recovered
 	}
 	for len(s.former) > relayed.MaxRelays || len(s.former) > 0 && time.Now().After(s.former[0].until) {
 		s.former[0].close()
@@ -89,15 +84,20 @@ func (s *relaySet) spent() []*link {
 	return slices.DeleteFunc(slices.Clone(s.listed), func(k *link) bool { return !k.spent() })
 }
 
-// demoteSpent moves spent relays to the end of the list, if another works. The daemon's
-// own line may have been down until just now, so they first get a last chance.
-func (s *relaySet) demoteSpent() {
+// dropSpent takes spent relays off the list, or moves them to its end if too few are left. It does so only
+// if another works. The daemon's own line may have been down until just now, so they first get a last chance.
+func (s *relaySet) dropSpent() {
 	if !slices.ContainsFunc(s.listed, (*link).works) {
 		return
 	}
 	wait.For(s.ctx, s.config.checkPause())
 	spent := s.spent()
 	s.listed = append(slices.DeleteFunc(s.listed, func(k *link) bool { return slices.Contains(spent, k) }), spent...)
+	keep := min(len(s.listed), max(leastRelays, len(s.listed)-len(spent)))
+	for _, k := range s.listed[keep:] {
+		s.former = append(s.former, formerLink{k, time.Now().Add(formerTime)})
+	}
+	s.listed = s.listed[:keep]
 }
 
 // recruit lists one more relay that works, and reports whether it found one.
