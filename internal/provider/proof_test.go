@@ -302,7 +302,7 @@ type badBlock struct {
 
 func (b badBlock) ReadAt(p []byte, offset int64) (int, error) {
 	if offset <= b.at && b.at < offset+int64(len(p)) {
-		return file{fd: -1}.ReadAt(p, offset) // a real error from the system
+		return noFile.ReadAt(p, offset) // a real error from the system
 	}
 	return b.ReaderAt.ReadAt(p, offset)
 }
