@@ -3,7 +3,6 @@ package provider
 import (
 	"context"
 	"maps"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // maxLinks is how many links a path may lead through, as on Linux.
@@ -104,7 +104,7 @@ func (d *disks) follow(ctx context.Context, path string, r content.Range, links 
 	}
 	var target string
 	err = above.disk.laneToOpen(r).do(ctx, func() error {
-		target, _ = os.Readlink(path) // using the path will show any trouble
+		target, _ = symlink.Read(path) // using the path will show any trouble
 		return nil
 	})
 	if target == "" || *links == 0 {

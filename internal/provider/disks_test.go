@@ -28,6 +28,7 @@ func mountPoints(t *testing.T, names ...string) (root string, list func() (mount
 }
 
 func TestPathsAreFollowedToTheirDisks(t *testing.T) {
+	ostest.NeedUnix(t, "pipes in folders, and no table of mounts")
 	root, list := mountPoints(t, "a", "a/inner", "b")
 	for link, target := range map[string]string{
 		"a/file": root + "/b/x/file", "a/folder": "../b", "a/chain": "file", "b/back": root + "/a/inner", "a/loop": "loop",
@@ -51,6 +52,7 @@ func TestPathsAreFollowedToTheirDisks(t *testing.T) {
 
 // Opening a pipe that nobody writes to hangs as a dead disk does.
 func TestOneHungDiskHoldsUpNoOther(t *testing.T) {
+	ostest.NeedUnix(t, "pipes in folders, and no table of mounts")
 	root, list := mountPoints(t, "hung", "sound")
 	d := start(t, func(c *Config) { c.Store.(*Folder).disks = newDisks(list) })
 	stuck, linked, uploaded, deleted := randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000), randomBytes(4, 50_000)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // A file is an item's data or tree file, open for reading.
@@ -28,7 +29,7 @@ func openFile(path string, cached bool) (_ file, size uint64, err error) {
 	if cached {
 		return noFile, 0, errors.ErrUnsupported
 	}
-	handle, info, err := durable.OpenRegular(osfile.OpenFile, path)
+	handle, info, err := durable.OpenRegular(openLinked, path)
 	switch {
 	case err == nil:
 		return file{handle: handle}, uint64(info.Size()), nil
@@ -38,6 +39,14 @@ func openFile(path string, cached bool) (_ file, size uint64, err error) {
 		err = unreadable{err}
 	}
 	return noFile, 0, err
+}
+
+func openLinked(path string, flag int, perm fs.FileMode) (*os.File, error) {
+	path, err := symlink.Follow(path)
+	if err != nil {
+		return nil, err
+	}
+	return osfile.OpenFile(path, flag, perm)
 }
 
 func (f file) ReadAt(p []byte, offset int64) (int, error) {

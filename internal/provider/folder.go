@@ -24,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/oserr"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // Folder is a Store on a local disk. Data hashed in place is a symbolic link.
@@ -136,8 +137,11 @@ func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, r content.Ra
 func (f *Folder) describe(ctx context.Context, id mesh.ItemID) (data original, err error) {
 	_, err = f.openOnItsDisk(ctx, id, content.Range{}, content.ItemPath(id), func(path string) error {
 		opened, _, err := openFile(path, false)
-		if err == nil {
-			opened.close()
+		if err != nil {
+			return err
+		}
+		opened.close()
+		if path, err = symlink.Follow(path); err == nil {
 			data, err = describe(path, func() (fs.FileInfo, error) { return os.Stat(path) })
 		}
 		return err
@@ -216,7 +220,7 @@ func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
-	err := osfile.Symlink(o.name, path)
+	err := symlink.Make(o.name, path)
 	if errors.Is(err, fs.ErrExist) {
 		switch linkTarget(path) {
 		case "":
@@ -226,7 +230,7 @@ func (f *Folder) link(ctx context.Context, id mesh.ItemID, o original) error {
 		case o.name:
 			return f.noteSource(id, o.name)
 		}
-		err = osfile.ReplaceWithLink(o.name, path)
+		err = symlink.Replace(o.name, path)
 	}
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // A folder keeps its identity in both v1/items and v1/trees, since either may be a
@@ -219,7 +220,7 @@ func (f *Folder) needsNoTrees() error {
 		var ids []mesh.ItemID
 		ids, err = itemsIn(fans[i], -1)
 		for _, id := range ids {
-			if info, err := os.Stat(f.path(content.ItemPath(id))); err != nil || info.Size() > content.GroupSize {
+			if info, err := symlink.Stat(f.path(content.ItemPath(id))); err != nil || info.Size() > content.GroupSize {
 				return cmp.Or(err, errors.New("an item needs a tree file"))
 			}
 		}

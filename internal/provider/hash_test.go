@@ -13,6 +13,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 func writeFiles(t *testing.T, dir string, files map[string][]byte) {
@@ -42,7 +44,11 @@ func (d *daemon) hash(under string, want HashTotals) {
 
 func TestExistingFilesAreServedWhereTheyLie(t *testing.T) {
 	d, dir, big := start(t, nil), t.TempDir(), randomBytes(1, 100_000)
-	files := map[string][]byte{"empty": {}, "a/b/big": big, "copy": big, "-odd \n\"näme\",": []byte("12345")}
+	odd := "-odd \n\"näme\","
+	if osfile.CheckName(odd) != nil {
+		odd = "-odd 'näme',"
+	}
+	files := map[string][]byte{"empty": {}, "a/b/big": big, "copy": big, odd: []byte("12345")}
 	writeFiles(t, dir, files)
 	check(t, errors.Join(os.Symlink(dir, filepath.Join(dir, "loop")), os.Symlink("absent", filepath.Join(dir, "dangling"))))
 	d.hash(dir, HashTotals{Files: 4, Items: 3, Bytes: 100_005, BytesHashed: 200_005})
@@ -54,7 +60,7 @@ func TestExistingFilesAreServedWhereTheyLie(t *testing.T) {
 	d.hash(dir, HashTotals{Files: 4, Items: 3, Bytes: 100_005})
 
 	// Change whichever duplicate the link leads to, and lose a tree.
-	linked, err := os.Readlink(d.folder.path(content.ItemPath(content.ID(big))))
+	linked, err := symlink.Read(d.folder.path(content.ItemPath(content.ID(big))))
 	check(t, errors.Join(err, os.WriteFile(linked, []byte("new"), 0o644), os.Remove(d.folder.path(content.TreePath(content.ID(big))))))
 	d.hash(dir, HashTotals{Files: 4, Items: 4, Bytes: 100_008, BytesHashed: 100_003})
 	if d.serves(big) != mesh.Pass || d.serves([]byte("new")) != mesh.Pass {

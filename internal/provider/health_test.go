@@ -22,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 // lost puts what Lost says of data into a word.
@@ -52,6 +53,7 @@ func (d *daemon) expect(when string, data []byte, read mesh.Outcome, lost string
 }
 
 func TestAStoreOnAnUnmountedDiskIsNotReadyAndHasLostNothing(t *testing.T) {
+	ostest.NeedLinks(t)
 	data, notes := randomBytes(1, 50_000), t.TempDir()
 	mounted := start(t, func(c *Config) { c.Notes = notes })
 	mounted.expect("a new store", data, mesh.NoAnswer, "unknown", true)

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 func TestHashingMendsADamagedUploadOfTheSameBytes(t *testing.T) {
@@ -42,6 +43,7 @@ func TestHashingEndsOnlyOnceItsLinksAreSynced(t *testing.T) {
 }
 
 func TestDotDotAfterALinkLeadsWhereTheSystemSays(t *testing.T) {
+	ostest.NeedUnix(t, "such meaning for two dots")
 	top := t.TempDir()
 	check(t, errors.Join(os.MkdirAll(top+"/releases/5", 0o700), os.Mkdir(top+"/releases/films", 0o700),
 		os.Mkdir(top+"/films", 0o700), os.Symlink("releases/5", top+"/current")))

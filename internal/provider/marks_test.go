@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // prune removes a copy, whatever its age, and calls meanwhile while it is set aside.
@@ -37,7 +38,7 @@ func TestHashedDataIsStillServedOnceAnOldUploadOfItIsPruned(t *testing.T) {
 			hash()
 		}
 		d.prune(data, func() bool { return true })
-		if _, err := os.Readlink(d.folder.path(content.ItemPath(content.ID(data)))); err != nil || d.serves(data) != mesh.Pass {
+		if _, err := symlink.Read(d.folder.path(content.ItemPath(content.ID(data)))); err != nil || d.serves(data) != mesh.Pass {
 			t.Errorf("a read gives %v: %v", d.serves(data), err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // Pruning never deletes an item's last copy. Each deletion has three steps:
@@ -54,8 +55,8 @@ func (f *Folder) Copies(before time.Time) (ids []mesh.ItemID, err error) {
 }
 
 func (f *Folder) oldCopy(id mesh.ItemID, before time.Time) (size uint64, old bool) {
-	item, err := os.Lstat(f.path(content.ItemPath(id)))
-	if err != nil || !item.Mode().IsRegular() || !item.ModTime().Before(before) {
+	item, plain := symlink.Plain(f.path(content.ItemPath(id)))
+	if !plain || !item.ModTime().Before(before) {
 		return 0, false
 	}
 	return uint64(item.Size()), f.oldTree(id, before)
@@ -180,7 +181,7 @@ func (f *Folder) linkOriginal(id mesh.ItemID) error {
 		return err
 	}
 	path := f.path(content.ItemPath(id))
-	if err := osfile.Symlink(name, path); errors.Is(err, fs.ErrExist) {
+	if err := symlink.Make(name, path); errors.Is(err, fs.ErrExist) {
 		return nil // it has been uploaded or linked again
 	} else if err != nil {
 		return err
@@ -193,13 +194,13 @@ func (p *Pruner) putBack(id mesh.ItemID, aside string) error {
 	f := p.folder
 	return f.alone(func() error {
 		path := f.path(content.ItemPath(id))
-		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+		if _, plain := symlink.Plain(path); plain {
 			if err := durable.SyncDir(filepath.Dir(path)); err != nil { // the upload may not have yet
 				return err
 			}
 			return osfile.Remove(aside)
 		}
-		if name, err := os.Readlink(path); err == nil { // it was hashed meanwhile
+		if name, err := symlink.Read(path); err == nil { // it was hashed meanwhile
 			if err := f.setMark(originalMark, id, name); err != nil {
 				return err
 			}

@@ -61,6 +61,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return s.noteTrouble(r.Context(), id, want, err)
 	}
+	release = sync.OnceFunc(release)
 	defer release()
 	if !want.Within(item.Size) {
 		return cmp.Or(s.confirmSize(r.Context(), id, item.Size), refuse(http.StatusRequestedRangeNotSatisfiable, "the item has %d bytes", item.Size))
@@ -72,8 +73,11 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 
 	buffer := answers.Get().(*bufio.Writer)
 	buffer.Reset(out)
+	if err = item.WriteCheckedSlice(buffer, id, want); err != nil {
+		release() // its tree file may be built again, and exFAT on Windows cannot replace an open file
+	}
 	// Filler for a wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
-	if err = s.noteTrouble(r.Context(), id, want, item.WriteCheckedSlice(buffer, id, want)); err == nil || errors.As(err, new(content.Damage)) {
+	if err = s.noteTrouble(r.Context(), id, want, err); err == nil || errors.As(err, new(content.Damage)) {
 		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)

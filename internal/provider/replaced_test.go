@@ -33,6 +33,7 @@ func sharesBytes(sent, private []byte) bool {
 }
 
 func TestBytesThatWereNeverHashedAreNeverSent(t *testing.T) {
+	ostest.NeedLinks(t)
 	for _, size := range []int{100, 5000, 200_000} {
 		data, private := randomBytes(1, size), randomBytes(2, size)
 		for name, replace := range map[string]func(path string) error{
@@ -62,6 +63,7 @@ func TestBytesThatWereNeverHashedAreNeverSent(t *testing.T) {
 }
 
 func TestWhatIsNoFileIsALostCopyAndHangsNothing(t *testing.T) {
+	ostest.NeedUnix(t, "pipes in folders, and no table of mounts")
 	data := randomBytes(1, 50_000)
 	for name, put := range map[string]func(path string) error{
 		"a named pipe":     ostest.MakePipe,

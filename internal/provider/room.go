@@ -3,7 +3,6 @@ package provider
 import (
 	"context"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // The catalog does not show what released copies and unlisted uploads still take. So the daemon
@@ -171,7 +171,7 @@ func (f *Folder) ownSize(ctx context.Context, id mesh.ItemID) uint64 {
 // regularSize returns the size of a file in dir, or 0 if it is no regular file.
 func (f *Folder) regularSize(ctx context.Context, dir, path string) (size uint64) {
 	_ = f.disks.do(ctx, dir, func() error { // it fails only if the disk hangs, which then takes no upload either
-		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+		if info, plain := symlink.Plain(path); plain {
 			size = uint64(info.Size())
 		}
 		return nil

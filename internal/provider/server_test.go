@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -165,7 +166,9 @@ func TestABadUploadLosesNothingAndAGoodOneRepairs(t *testing.T) {
 	wantError(t, d.send(client, item.ID, len(data), bytes.NewReader(randomBytes(2, len(data)))), "do not match")
 	broken := io.MultiReader(bytes.NewReader(data[:100_000]), iotest.ErrReader(errors.New("unplugged")))
 	wantError(t, Put(t.Context(), d.folder, item.ID, item.Size, broken), "unplugged")
-	if left, _ := os.ReadDir(d.folder.scratch()); len(left) > 0 || d.serves(data) != mesh.Pass {
+	left, _ := os.ReadDir(d.folder.scratch())
+	left = slices.DeleteFunc(left, func(e os.DirEntry) bool { return e.Name() == ".lock" }) // see osfile.FolderLock
+	if len(left) > 0 || d.serves(data) != mesh.Pass {
 		t.Fatalf("the item was harmed, or %v was left", left)
 	}
 	for name, damage := range map[string]func(){

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // A hashed file that is absent or wrong may be lost, or its disk may be unmounted or swapped.
@@ -83,7 +84,7 @@ func isGone(err error) bool { return isMissing(err) || errors.Is(err, syscall.EN
 
 // linkTarget returns where a link leads, or "" if path is no link.
 func linkTarget(path string) string {
-	target, err := os.Readlink(path)
+	target, err := symlink.Read(path)
 	if err != nil || filepath.IsAbs(target) {
 		return target
 	}
@@ -91,7 +92,7 @@ func linkTarget(path string) string {
 }
 
 func leadsNowhere(link string) bool {
-	_, err := os.Stat(link)
+	_, err := symlink.Stat(link)
 	return isGone(err) && linkTarget(link) != ""
 }
 

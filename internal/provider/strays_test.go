@@ -11,7 +11,7 @@ import (
 func TestUploadsGoOnAfterACleanerHasRemovedTheEmptyScratchFolder(t *testing.T) {
 	d, data := start(t, nil), randomBytes(1, 50_000)
 	d.add(randomBytes(2, 100))
-	check(t, os.Remove(d.folder.scratch()))
+	check(t, os.RemoveAll(d.folder.scratch()))
 	check(t, d.send(client, content.ID(data), len(data), bytes.NewReader(data)))
 }
 

@@ -64,21 +64,6 @@ func Rename(from, to string) error { return rename(from, to) }
 // Remove is os.Remove, for a file that may be open or mapped.
 func Remove(path string) error { return remove(path) }
 
-// Symlink is os.Symlink. On Windows its error says how to get the right to make links.
-func Symlink(target, path string) error { return symlink(target, path) }
-
-// ReplaceWithLink makes path a symbolic link in one step, whatever file was there.
-func ReplaceWithLink(target, path string) error {
-	draft := unique(Hidden(path))
-	if err := symlink(target, draft); err != nil {
-		return err
-	}
-	if err := rename(draft, path); err != nil {
-		return errors.Join(err, os.Remove(draft))
-	}
-	return nil
-}
-
 // Resolve is filepath.EvalSymlinks. On Windows it also follows junctions and mapped drives,
 // and its result is absolute and spelled as on the disk.
 func Resolve(path string) (string, error) { return resolve(path) }

@@ -34,8 +34,6 @@ func rename(from, to string) error { return os.Rename(from, to) }
 
 func remove(path string) error { return os.Remove(path) }
 
-func symlink(target, path string) error { return os.Symlink(target, path) }
-
 func resolve(path string) (string, error) { return filepath.EvalSymlinks(path) }
 
 func fold(path string) string { return path }

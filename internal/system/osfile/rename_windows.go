@@ -3,7 +3,6 @@ package osfile
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -104,18 +103,4 @@ func sweepRemoved(dir string) {
 			swept.Delete(dir)
 		}
 	}
-}
-
-// symlink reads the link back, since Wine 8 reports success and makes none.
-func symlink(target, path string) error {
-	err := os.Symlink(target, path)
-	if err == nil {
-		if _, unread := os.Readlink(path); unread != nil {
-			err = &os.LinkError{Op: "symlink", Old: target, New: path, Err: errors.ErrUnsupported}
-		}
-	}
-	if errors.Is(err, errors.ErrUnsupported) || oserr.Is(err, windows.ERROR_PRIVILEGE_NOT_HELD, windows.ERROR_INVALID_FUNCTION) {
-		return fmt.Errorf("%w; Windows makes symbolic links only on NTFS or ReFS, and only for an administrator or in Developer Mode", err)
-	}
-	return err
 }

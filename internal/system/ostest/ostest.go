@@ -2,11 +2,10 @@
 package ostest
 
 import (
+	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
-
-	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // NeedLinks skips a test if this user cannot make symbolic links on Windows.
@@ -15,8 +14,10 @@ func NeedLinks(t testing.TB) {
 	if runtime.GOOS != "windows" {
 		return
 	}
-	if err := osfile.Symlink("target", filepath.Join(t.TempDir(), "link")); err != nil {
-		t.Skip(err)
+	link := filepath.Join(t.TempDir(), "link")
+	_ = os.Symlink("target", link) // Wine 8 reports success, and makes none
+	if _, err := os.Readlink(link); err != nil {
+		t.Skip("this user cannot make symbolic links")
 	}
 }
 
