@@ -9,10 +9,10 @@ GO_TEST := go test -count 1 -timeout 40m
 LANES ?= $(shell echo $$((($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8)))
 
 VERSION ?= $(shell git describe --tags --always --dirty)
-PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 DIST ?= dist
 # What must compile for Windows, with its tests.
-ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/...
+ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider
 
 .PHONY: build release page quick test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
@@ -241,5 +240,5 @@ func (s *state) write(path string, m, stored *mark) error {
 	if err := durable.WriteFile(path, m.encoded); err != nil || stored == nil || stored.head.Terms.Charter == m.head.Terms.Charter {
 		return err
 	}
-	return os.RemoveAll(s.charterPath(stored.head.Terms.Charter))
+	return osfile.RemoveAll(s.charterPath(stored.head.Terms.Charter))
 }

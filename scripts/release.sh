@@ -14,9 +14,16 @@ for platform; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -o "$stage/$name/" \
 		-ldflags "-s -w -X github.com/auditmesh/auditmesh/internal/cli.release=$version" ./cmd/auditmesh
 	cp -R README.md CHANGELOG.md LICENSE docs deploy "$stage/$name/"
-	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
-	archives+=("$name.tar.gz")
-	echo "$dist/$name.tar.gz"
+	if [[ $platform == windows/* ]]; then
+		archive=$name.zip
+		(cd "$stage" && zip -qr "$archive" "$name")
+		mv "$stage/$archive" "$dist/"
+	else
+		archive=$name.tar.gz
+		tar -C "$stage" -czf "$dist/$archive" "$name"
+	fi
+	archives+=("$archive")
+	echo "$dist/$archive"
 done
 cd "$dist"
 shasum -a 256 "${archives[@]}" >SHA256SUMS

@@ -4,10 +4,12 @@
 package install
 
 import (
+	"archive/zip"
 	"debug/elf"
 	"debug/macho"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -83,6 +85,14 @@ func TestAReleaseRunsTheDemoAndItsARMBuildRecomputesTheRoot(t *testing.T) {
 		if f.Close(); f.Cpu != cpu {
 			t.Errorf("the build for %s is for %v", platform, f.Cpu)
 		}
+	}
+	windows := "auditmesh-" + version + "-windows-amd64"
+	zipped, err := zip.OpenReader(filepath.Join(dist, windows+".zip"))
+	check(t, err)
+	defer zipped.Close()
+	for _, name := range []string{"auditmesh.exe", "docs/windows.md"} {
+		_, err := fs.Stat(zipped, windows+"/"+name)
+		check(t, err)
 	}
 	arm := unpack("linux-arm64")
 	f, err := elf.Open(arm)

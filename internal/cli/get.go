@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -88,9 +87,6 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 	id, notID := client.ParseItemID(name)
 	published := notID != nil && f.isPublished(cmd, name)
 	if notID != nil && !published {
-		if slices.Contains(unixOnly, "restore") {
-			return nil, id, usageError(fmt.Errorf("%w; on Windows, read by ID or by published name", notID))
-		}
 		if a, err = f.folder.open(cmd); err != nil {
 			return nil, id, usageError(fmt.Errorf("%w; to read by path, give --archive: %w", notID, err))
 		}

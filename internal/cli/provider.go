@@ -34,7 +34,7 @@ func newProviderCommand() *cobra.Command {
 	}
 	cmd.AddCommand(newProviderJoinCommand(), newProviderStatusCommand(), newProviderSetCommand(), newProviderAwayCommand(), newProviderLeaveCommand())
 	cmd.AddCommand(newProviderServeCommand(), newProviderHashCommand(), newProviderCheckCommand(), newProviderPruneCommand(),
-		newProviderAcceptLossCommand())
+		newProviderAcceptLossCommand(), newProviderServiceCommand())
 	return cmd
 }
 

@@ -6,11 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/system/winservice"
 )
 
 // Exit codes, besides 0 for success.
@@ -61,6 +64,9 @@ func commands() []*cobra.Command {
 
 // Main runs the command line and returns the exit code.
 func Main() int {
+	if len(os.Args) > 1 && os.Args[1] == winservice.Marker {
+		return runAsService(os.Args[2:])
+	}
 	ctx, stop := interruptible()
 	defer stop()
 	return execute(ctx, newRoot())

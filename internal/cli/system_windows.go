@@ -6,7 +6,7 @@ import (
 )
 
 // unixOnly lists the top-level commands that refuse to run on Windows.
-var unixOnly = []string{"archive", "auditor", "demo", "mirror", "repair", "restore"}
+var unixOnly = []string{"archive", "auditor", "demo", "repair"}
 
 // duplicate fails, since Windows has no /dev/fd.
 func duplicate(int) (*os.File, error) { return nil, errors.ErrUnsupported }

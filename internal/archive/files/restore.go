@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
+	slashed "path"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Restoring says how a folder is restored.
@@ -110,7 +111,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 		if f.AttributesLeft != "" {
 			r.report.AttributesLeft.Add(archive.Problem{What: f.Path, Why: f.AttributesLeft})
 		}
-		name := cmp.Or(f.Path[len(folder):], filepath.Base(folder))
+		name := cmp.Or(f.Path[len(folder):], slashed.Base(folder))
 		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
 	})
 	if r.tree != nil {
@@ -164,8 +165,10 @@ func (r *Restorer) take(ctx context.Context, w wanted) error {
 			return err
 		}
 	}
-	switch {
+	switch unfit := checkNames(w.name); {
 	case w.name == ".":
+	case unfit != nil:
+		r.note(ctx, w, unfit)
 	case w.IsFolder():
 		r.note(ctx, w, r.makeFolder(w))
 	case !w.IsRegular():
@@ -176,6 +179,14 @@ func (r *Restorer) take(ctx context.Context, w wanted) error {
 		r.takeFile(ctx, w)
 	}
 	return ctx.Err()
+}
+
+// checkNames returns an error if this system would take a name in a path for something else, as Windows would CON or a\b.
+func checkNames(path string) (err error) {
+	for name := range strings.SplitSeq(path, "/") {
+		err = cmp.Or(err, osfile.CheckName(name))
+	}
+	return err
 }
 
 func (r *Restorer) takeFile(ctx context.Context, w wanted) {
@@ -218,7 +229,7 @@ func (r *Restorer) start(ctx context.Context, w wanted, first string) {
 	if r.room.Acquire(ctx, weight) != nil {
 		return
 	}
-	dir, err := r.tree.borrow(filepath.Dir(w.name))
+	dir, err := r.tree.borrow(slashed.Dir(w.name))
 	r.workers.Go(func() {
 		defer r.room.Release(weight)
 		if err == nil {
@@ -286,11 +297,11 @@ func (r *Restorer) finish(ctx context.Context, a *archive.Archive, v names.View)
 }
 
 func (r *Restorer) link(w wanted) error {
-	dir, err := r.tree.enter(filepath.Dir(w.name), 0o777)
+	dir, err := r.tree.enter(slashed.Dir(w.name), 0o777)
 	if err != nil {
 		return err
 	}
-	name := filepath.Base(w.name)
+	name := slashed.Base(w.name)
 	if to, _ := dir.Readlink(name); to != w.Link {
 		if old, err := dir.Lstat(name); err == nil {
 			if err := r.MayReplace(dir, old); err != nil {

@@ -50,7 +50,7 @@ func standsFor(target string, info fs.FileInfo, f names.File) bool {
 
 // hasAttributes reports whether setAttributes would change nothing about a file in dir.
 func hasAttributes(dir *os.Root, info fs.FileInfo, f names.File) bool {
-	if !info.ModTime().Equal(f.ModTime()) || f.Mode != 0 && info.Mode() != permOf(f) {
+	if !info.ModTime().Equal(f.ModTime()) || osfile.HasModes && f.Mode != 0 && info.Mode() != permOf(f) {
 		return false
 	}
 	file, err := dir.Open(info.Name())
@@ -96,6 +96,9 @@ func setAttributes(dir *os.Root, name string, f names.File) error {
 }
 
 func setPermissions(file *os.File, f names.File) (errACL error) {
+	if !osfile.HasModes {
+		return nil // it keeps those of the target
+	}
 	if recordsACLs(f) { // one that it has inherited goes, before the mode could widen it
 		if errACL = setACL(file, AccessACL, f.ACL); f.IsFolder() {
 			errACL = cmp.Or(errACL, setACL(file, DefaultACL, f.DefaultACL))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	slashed "path"
 	"path/filepath"
 	"slices"
 
@@ -27,7 +28,7 @@ var (
 // file restores a file in its folder, as another name of first unless that is
 // empty. Where no hard link can be made, the bytes are fetched again.
 func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first string) error {
-	name := filepath.Base(w.name)
+	name := slashed.Base(w.name)
 	old, err := dir.Lstat(name)
 	intact := false
 	if errors.Is(err, fs.ErrNotExist) {
@@ -109,11 +110,11 @@ func (r *Restorer) hardLink(dir *os.Root, w wanted, first string, old fs.FileInf
 	}
 	hidden := ".auditmesh-" + rand.Text() + ".link"
 	defer dir.Remove(hidden) //nolint:errcheck // it is gone unless the renaming failed
-	return root.Link(first, filepath.Join(filepath.Dir(w.name), hidden)) == nil && dir.Rename(hidden, old.Name()) == nil
+	return root.Link(first, filepath.Join(slashed.Dir(w.name), hidden)) == nil && dir.Rename(hidden, old.Name()) == nil
 }
 
 func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, replace bool) error {
-	file := durable.Resumable{Dir: dir, Name: filepath.Base(w.name), Version: w.ID[:], Perm: 0o600, Replace: replace}
+	file := durable.Resumable{Dir: dir, Name: slashed.Base(w.name), Version: w.ID[:], Perm: 0o600, Replace: replace}
 	if w.Mode == 0 {
 		file.Perm = 0o666 // none was recorded, so the umask decides
 	}

@@ -129,7 +129,7 @@ func (t *targetTree) sync() (failures error) {
 	for _, path := range slices.Sorted(maps.Keys(t.entered)) {
 		dir, err := t.root.Open(path)
 		if err == nil {
-			err = errors.Join(dir.Sync(), dir.Close())
+			err = errors.Join(syncFolder(dir), dir.Close())
 		}
 		failures = errors.Join(failures, err)
 	}

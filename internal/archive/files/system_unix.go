@@ -35,3 +35,5 @@ func setTime(dir *os.Root, name string, f names.File) error {
 	}
 	return nil
 }
+
+func syncFolder(dir *os.File) error { return dir.Sync() }

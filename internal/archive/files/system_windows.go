@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // statOf records no device or mode, since Windows has neither.
@@ -23,3 +24,6 @@ func setTime(dir *os.Root, name string, f names.File) error {
 	}
 	return nil
 }
+
+// syncFolder opens the folder again, since Windows syncs nothing that is open only for reading.
+func syncFolder(dir *os.File) error { return durable.SyncDir(dir.Name()) }

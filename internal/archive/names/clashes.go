@@ -1,7 +1,7 @@
 package names
 
 import (
-	"path/filepath"
+	slashed "path"
 	"slices"
 	"strings"
 )
@@ -44,7 +44,7 @@ func (l *leaves) clashes(f File) []File {
 // an absolute path. It calls displaced for each. That takes a second pass, but only if some clash.
 func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
 	var above []string
-	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+	for dir := slashed.Dir(path); dir != slashed.Dir(dir); dir = slashed.Dir(dir) {
 		above = slices.Insert(above, 0, dir)
 	}
 	v := e.View()

@@ -10,7 +10,7 @@ import (
 	"io"
 	"math"
 	"os"
-	"path/filepath"
+	slashed "path"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -79,7 +79,7 @@ func allLines(a *archive.Archive) func(visit func(File) error) error {
 func inOrder(name string, visit func(File) error) func(File) error {
 	var last string
 	return func(f File) error {
-		if !filepath.IsAbs(f.Path) {
+		if !slashed.IsAbs(f.Path) {
 			return fmt.Errorf("%s: a line has no path: %w", name, errDamagedLine)
 		} else if f.Path < last {
 			return fmt.Errorf("%s: the line of %q is out of order: %w", name, f.Path, errDamagedLine)

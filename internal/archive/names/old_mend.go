@@ -8,7 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
+	slashed "path"
 	"slices"
 	"strings"
 
@@ -67,7 +67,7 @@ func ordered(read func(visit func(File) error) error) (func(visit func(File) err
 	if err := read(func(f File) error { lines = append(lines, f); return nil }); err != nil {
 		return nil, err
 	}
-	lines = slices.DeleteFunc(lines, func(f File) bool { return !filepath.IsAbs(f.Path) })
+	lines = slices.DeleteFunc(lines, func(f File) bool { return !slashed.IsAbs(f.Path) })
 	slices.SortStableFunc(lines, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return func(visit func(File) error) error {
 		for start, end := 0, 0; start < len(lines); start = end {
@@ -103,7 +103,7 @@ func copySoundLines(out io.Writer, in *os.File) error {
 	w := bufio.NewWriter(out)
 	_, _ = w.Write(head.line()) // Flush reports the error
 	err = eachLine(in, func(text []byte) {
-		if f, err := decodeLine(text); err == nil && filepath.IsAbs(f.Path) {
+		if f, err := decodeLine(text); err == nil && slashed.IsAbs(f.Path) {
 			_, _ = w.Write(append(text, '\n'))
 		}
 	})

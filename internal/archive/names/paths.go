@@ -2,7 +2,9 @@ package names
 
 import (
 	"os"
+	slashed "path"
 	"path/filepath"
+	"runtime"
 	"strings"
 )
 
@@ -10,6 +12,9 @@ import (
 // the user spelled them, except before "..", which the system takes to be the parent
 // of where the link leads. What the name stands for need not exist.
 func Absolute(name string) (string, error) {
+	if runtime.GOOS == "windows" { // which imports nothing, so the path is another machine's
+		return slashed.Clean("/" + name), nil
+	}
 	if !filepath.IsAbs(name) {
 		dir, err := os.Getwd()
 		if err != nil {

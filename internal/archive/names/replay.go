@@ -3,7 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
-	"path/filepath"
+	slashed "path"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -142,8 +142,8 @@ func (e *Edit) replay(ctx context.Context, listed bool, changes changeSource) er
 				e.next.revision = max(e.next.revision, f.Revision)
 				bytes += f.Size
 			}
-			for folder = cmp.Or(folder, filepath.Clean(path)); !Within(path, folder) && folder != filepath.Dir(folder); {
-				folder = filepath.Dir(folder)
+			for folder = cmp.Or(folder, slashed.Clean(path)); !Within(path, folder) && folder != slashed.Dir(folder); {
+				folder = slashed.Dir(folder)
 			}
 			count++
 			e.archive.Progress(count, bytes)

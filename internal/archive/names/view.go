@@ -1,7 +1,7 @@
 package names
 
 import (
-	"path/filepath"
+	slashed "path"
 	"slices"
 	"strings"
 
@@ -148,7 +148,7 @@ func DeletedFrom(folder string) func(File) bool {
 	var folderDeleted int64
 	var existing string // the outermost folder around the entry that is not deleted, though one above it may be
 	return func(f File) bool {
-		if filepath.Clean(f.Path) == folder {
+		if slashed.Clean(f.Path) == folder {
 			folderDeleted = f.Deleted
 		}
 		inExisting := existing != "" && strings.HasPrefix(f.Path, existing)
@@ -161,7 +161,7 @@ func DeletedFrom(folder string) func(File) bool {
 
 // Under is View.Under for the newest snapshot.
 func Under(a *archive.Archive, path string, visit func(File) error) error {
-	return Read(a, 0, func(v View) error { return v.Under(filepath.Clean(path), visit) })
+	return Read(a, 0, func(v View) error { return v.Under(slashed.Clean(path), visit) })
 }
 
 // Tree is View.Tree for the newest snapshot.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -165,7 +164,7 @@ func (s *Store) setAside(seq uint64) error {
 		return err
 	}
 	for _, sub := range []string{indexDir, treesDir} {
-		if err := errors.Join(os.RemoveAll(s.path(sub, seq)), durable.SyncDir(filepath.Join(s.dir, sub))); err != nil {
+		if err := errors.Join(osfile.RemoveAll(s.path(sub, seq)), durable.SyncDir(filepath.Join(s.dir, sub))); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -84,7 +83,7 @@ func (s *Store) MendChange(ctx context.Context, seq uint64, open Source) error {
 // stored changes from the first, in a second store, so readers and imports go on meanwhile.
 // Only one goroutine may call it.
 func (s *Store) Rebuild(ctx context.Context, oldest uint64) error {
-	if err := os.RemoveAll(filepath.Join(s.dir, rebuildDir)); err != nil {
+	if err := osfile.RemoveAll(filepath.Join(s.dir, rebuildDir)); err != nil {
 		return err
 	}
 	last := s.Head().Seq
@@ -104,10 +103,10 @@ func (s *Store) withRebuilt(ctx context.Context, oldest, last uint64, use func(b
 		return err
 	}
 	dir := filepath.Join(s.dir, rebuildDir)
-	if err := os.RemoveAll(dir); err != nil {
+	if err := osfile.RemoveAll(dir); err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir) // or else the next call does
+	defer osfile.RemoveAll(dir) // or else the next call does
 	built, err := Open(dir)
 	if err != nil {
 		return err

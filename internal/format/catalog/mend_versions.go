@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -33,7 +32,7 @@ func OpenCopy(dir string) (*Store, error) {
 // Empty deletes all that a cache at dir holds, indexes first, so that a crash leaves no version without its files.
 func Empty(dir string) error {
 	for _, sub := range []string{indexDir, treesDir, changesDir} {
-		if err := os.RemoveAll(filepath.Join(dir, sub)); err != nil {
+		if err := osfile.RemoveAll(filepath.Join(dir, sub)); err != nil {
 			return err
 		}
 	}

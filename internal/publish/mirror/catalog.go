@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // mendCatalog replaces damaged changes, and then the damaged files that were built from them.
@@ -71,7 +72,7 @@ func (m *Mirror) linkCatalog() error {
 func relink(target, link string) error {
 	want, err := os.Stat(target)
 	if errors.Is(err, fs.ErrNotExist) {
-		return os.RemoveAll(link)
+		return osfile.RemoveAll(link)
 	} else if err != nil {
 		return err
 	}
@@ -79,11 +80,11 @@ func relink(target, link string) error {
 		return nil
 	}
 	draft := filepath.Join(filepath.Dir(link), ".linking")
-	if err := os.RemoveAll(draft); err != nil {
+	if err := osfile.RemoveAll(draft); err != nil {
 		return err
 	}
 	if err := os.Link(target, draft); err != nil {
 		return err
 	}
-	return os.Rename(draft, link)
+	return osfile.Rename(draft, link)
 }

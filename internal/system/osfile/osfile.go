@@ -64,6 +64,9 @@ func Rename(from, to string) error { return rename(from, to) }
 // Remove is os.Remove, for a file that may be open or mapped.
 func Remove(path string) error { return remove(path) }
 
+// RemoveAll is os.RemoveAll. On Windows a folder stays, with no file that it had, while one of them is in use.
+func RemoveAll(path string) error { return removeAll(path) }
+
 // Resolve is filepath.EvalSymlinks. On Windows it also follows junctions and mapped drives,
 // and its result is absolute and spelled as on the disk.
 func Resolve(path string) (string, error) { return resolve(path) }

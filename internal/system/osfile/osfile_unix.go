@@ -34,6 +34,8 @@ func rename(from, to string) error { return os.Rename(from, to) }
 
 func remove(path string) error { return os.Remove(path) }
 
+func removeAll(path string) error { return os.RemoveAll(path) }
+
 func resolve(path string) (string, error) { return filepath.EvalSymlinks(path) }
 
 func fold(path string) string { return path }

@@ -3,6 +3,7 @@ package osfile
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -87,6 +88,26 @@ func remove(path string) error {
 		swept.Delete(dir)
 	}
 	return nil
+}
+
+func removeAll(path string) error {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || !info.IsDir() {
+		return remove(path)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), removedPrefix) {
+			err = errors.Join(err, removeAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	sweepRemoved(path)
+	if stays := os.Remove(path); !errors.Is(stays, windows.ERROR_DIR_NOT_EMPTY) {
+		return errors.Join(err, stays)
+	}
+	return err
 }
 
 // swept has the folders in which this process knows of no hidden file.
