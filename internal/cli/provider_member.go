@@ -22,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // addressPatience is how long join looks for an address, before it ends and says why it has none.
@@ -68,7 +69,7 @@ func (f *providerServeFlags) joinedNote() string {
 	if base == "" || err != nil {
 		return ""
 	}
-	return filepath.Join(base, "joined-"+mesh.Sum("joined store", []byte(store)).Short())
+	return filepath.Join(base, "joined-"+mesh.Sum("joined store", []byte(osfile.Fold(store))).Short())
 }
 
 func applyMemberSettings(cmd *cobra.Command, folder *member.Folder) error {

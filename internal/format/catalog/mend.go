@@ -106,7 +106,7 @@ func (s *Store) withRebuilt(ctx context.Context, oldest, last uint64, use func(b
 	if err := osfile.RemoveAll(dir); err != nil {
 		return err
 	}
-	defer osfile.RemoveAll(dir) // or else the next call does
+	defer osfile.RemoveAll(dir) //nolint:errcheck // or else the next call does
 	built, err := Open(dir)
 	if err != nil {
 		return err
