@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/auditmesh/auditmesh/internal/archive/reward"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
 // Earnings is one provider's part in the reward of a range of epochs. Each epoch has Whole.

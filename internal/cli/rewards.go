@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/archive/reward"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/export"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
 type rewardsFlags struct {

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/archive/reward"
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
@@ -21,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 

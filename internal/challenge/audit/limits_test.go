@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/archive/reward"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
 // These tests state limits that no rule can remove. docs/scoring.md gives the reasons.
