@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -175,10 +176,15 @@ func (f *memberFlags) testURL(ctx context.Context, url string) error {
 	if err := mesh.CheckURL(url); err != nil {
 		return usageError(err)
 	}
-	if err := f.sender.Test(ctx, url); err != nil {
-		return fmt.Errorf("nothing was changed: %w", err)
+	err := f.sender.Test(ctx, url)
+	if err == nil {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("nothing was changed: %w", err)
+	if rejection, rejected := errors.AsType[*reception.Rejection](err); rejected && !rejection.Temporary() {
+		return negative(err)
+	}
+	return err
 }
 
 func newProviderAwayCommand() *cobra.Command {

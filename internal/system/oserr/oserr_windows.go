@@ -26,6 +26,7 @@ var native = map[syscall.Errno][]syscall.Errno{
 	syscall.ENOBUFS:       {windows.WSAENOBUFS, windows.ERROR_NO_SYSTEM_RESOURCES},
 	syscall.ENOMEM:        {windows.ERROR_NOT_ENOUGH_MEMORY, windows.ERROR_OUTOFMEMORY, windows.ERROR_COMMITMENT_LIMIT},
 	syscall.ENOSPC:        {windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL},
+	syscall.ENOTCONN:      {windows.WSAENOTCONN},
 	syscall.EPIPE:         {windows.WSAECONNABORTED, windows.WSAESHUTDOWN, windows.ERROR_BROKEN_PIPE, windows.ERROR_NO_DATA},
 	syscall.EROFS:         {windows.ERROR_WRITE_PROTECT},
 	syscall.ETIMEDOUT:     {windows.WSAETIMEDOUT, windows.ERROR_SEM_TIMEOUT},
