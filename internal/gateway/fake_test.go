@@ -181,8 +181,8 @@ func ask(method, url string, headers ...string) reply {
 	}
 	request.Host = request.Header.Get("Host")
 	response, err := http.DefaultTransport.RoundTrip(request)
-	if err != nil {
-		panic(err)
+	if err != nil { // it broke off with its start still in the server's buffer
+		return reply{broken: true}
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
