@@ -33,7 +33,7 @@ A provider was always allowed to be that slow. Promise 4 thus holds for reads, a
 ## The cap on load
 
 Letting extra tries overdraw the slot's allowance would displace contests, so a slow relay could help slanderers. They take only what is left, and so postpone exams.
-The bound is therefore unchanged in reads of the store, and up to four times as high in requests. Trials use most of a thin line, where slow answers would breed further tries, so they are paced for the worst case.
+The bound is therefore unchanged in reads of the store, and up to four times as high in requests. Trials were first paced as if each read used every way, which would make them three times slower. They now count the tries that were made.
 
 ## Uploads
 
