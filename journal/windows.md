@@ -34,6 +34,9 @@ and NTFS gives a new folder a new index anyway.
 **The service uses `x/sys/windows/svc`.** kardianos/service was not tried: it sets no permissions and no firewall rule, which is most of the work, and `deploy/` has stricter units for systemd.
 The service runs as Local Service, since it takes requests from strangers. It runs a copy in Program Files, since that account cannot read a user's downloads.
 
+**A test of pruning said that no copy was left,** in 2 of 9 runs under Wine. A second later the copy was served, so nothing had been deleted. The likely cause is the daemon's own health check, which
+comes every 5 s and can hold the lock while the test looks. On Linux the test is over too soon to meet it often. The test now waits for the lock.
+
 ## Gaps in Wine 8
 
 - It lacks `bcryptprimitives.dll`, so the tests build one.

@@ -5,8 +5,10 @@ package windows
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"os"
@@ -27,36 +29,45 @@ var (
 	unfitNames = []string{"CON", "aux.txt", "dot.", "stream:name", `..\outside`, `back\slash`}
 )
 
-// A volunteer is a mesh of four Linux auditors, whose only provider runs on Windows and has its store on drive Q.
+// A volunteer is a mesh of four Linux auditors, whose only provider runs on Windows and has its store on a drive of its own.
 type volunteer struct {
 	*site
-	address, metrics string
-	end              func(os.Signal) int
-	client           *client.Client
-	film             client.ItemID
+	drive, listen, metrics string
+	end                    func(os.Signal) int
+	client                 *client.Client
+	film                   client.ItemID
 }
 
 func TestAWindowsProviderAndClientTakePartInALinuxMesh(t *testing.T) {
 	t.Parallel()
-	v := found(t)
-	v.takesUploadsAndPasses()
+	v := found(t, "q:")
+	v.takesUploads()
+	v.passes("attic")
 	v.isKilledAndPassesAgain()
 	v.servesTheWindowsClient()
+	v.servesTheWindowsGateway()
 	v.restoresOnlyTheNamesThatWindowsCanHold()
 	v.losesNothingWithItsDriveLetter()
 	v.hashesChecksAndPrunes()
-	v.runsAsAService()
 }
 
-func found(t *testing.T) *volunteer {
+func TestAWindowsProviderJoinsAndRunsAsAService(t *testing.T) {
+	t.Parallel()
+	v := found(t, "r:")
+	v.takesUploads()
+	v.runsAsAService()
+	v.joinsByInvitationAndServesFromItsFolderAlone()
+}
+
+func found(t *testing.T, drive string) *volunteer {
 	s := &site{t: t, dir: t.TempDir()}
-	v := &volunteer{site: s, address: s.address(), metrics: s.address()}
+	v := &volunteer{site: s, drive: drive, listen: s.address(), metrics: s.address()}
 	var listen, peer [4]string
 	for i := range listen {
 		listen[i], peer[i] = s.address(), s.address()
 		s.run(s.linux("keys auditor --name a%d --out a%[1]d --url http://%s --peer %s", i, listen[i], peer[i]))
 	}
-	s.run(s.windows("keys provider --name attic --out attic --url http://%s", v.address))
+	s.run(s.windows("keys provider --name attic --out attic --url http://%s", v.listen))
 	s.run(s.linux("archive init a0.json a1.json a2.json a3.json attic.json"))
 	s.run(s.linux("archive found --name mixed --test --epoch 3s --slots 3 --param min_runs=8"))
 	for i := range listen {
@@ -68,7 +79,7 @@ func found(t *testing.T) *volunteer {
 	check(t, err)
 
 	// This is how Windows PowerShell writes a file.
-	config := fmt.Appendf(nil, "dir: Q:\\items\r\nkey: attic.key\r\nlisten: %s\r\nmetrics: %s\r\nmin-free: 1MB\r\n", v.address, v.metrics)
+	config := fmt.Appendf(nil, "dir: %s\\items\r\nkey: attic.key\r\nlisten: %s\r\nmetrics: %s\r\nmin-free: 1MB\r\n", drive, v.listen, v.metrics)
 	config, err = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(config)
 	check(t, errors.Join(err, os.Mkdir(s.path("drive"), 0o755)))
 	s.write("provider.yaml", config)
@@ -78,17 +89,17 @@ func found(t *testing.T) *volunteer {
 
 func (v *volunteer) plugIn(folder string) {
 	v.unplug()
-	check(v.t, os.Symlink(v.path(folder), home+"/dosdevices/q:"))
+	check(v.t, os.Symlink(v.path(folder), home+"/dosdevices/"+v.drive))
 }
 
-func (v *volunteer) unplug() { check(v.t, os.RemoveAll(home+"/dosdevices/q:")) }
+func (v *volunteer) unplug() { check(v.t, os.RemoveAll(home+"/dosdevices/"+v.drive)) }
 
 func (v *volunteer) serve() {
 	v.end = v.start(v.metrics, v.windows("provider serve --config provider.yaml"))
 }
 
-// passes waits for the provider to pass an epoch that begins after now.
-func (v *volunteer) passes() {
+// passes waits for a provider to pass an epoch that begins after now.
+func (v *volunteer) passes(name string) {
 	v.t.Helper()
 	now, _, _ := v.client.Genesis().Schedule.At(time.Now())
 	v.eventually("the provider passes", func() bool {
@@ -96,17 +107,17 @@ func (v *volunteer) passes() {
 		if err != nil || verdict.Epoch <= now {
 			return false
 		}
-		row, err := verdict.Provider(v.t.Context(), 0)
+		row, err := verdict.ProviderNamed(v.t.Context(), name)
 		return err == nil && row.Standing == client.Passing
 	})
 }
 
 // read returns the status with which the provider answers a read of an item.
 func (v *volunteer) read(id client.ItemID) int {
-	return status(v.address, string(content.AppendRead(nil, id, content.Range{Length: 1})[1:]))
+	return status(v.listen, string(content.AppendRead(nil, id, content.Range{Length: 1})[1:]))
 }
 
-func (v *volunteer) takesUploadsAndPasses() {
+func (v *volunteer) takesUploads() {
 	for i, name := range slices.Concat(fitNames, unfitNames, []string{"twin", "TWIN"}) {
 		data := bytes.Repeat([]byte(rand.Text()), 200_000>>i)
 		if v.write("files/"+name, data); i == 0 {
@@ -117,13 +128,12 @@ func (v *volunteer) takesUploadsAndPasses() {
 	v.run(v.linux("archive import files"))
 	v.run(v.linux("archive place --copies 1"))
 	v.run(v.linux("archive publish files"))
-	v.passes()
 }
 
 func (v *volunteer) isKilledAndPassesAgain() {
 	v.end(os.Kill)
 	v.serve()
-	v.passes()
+	v.passes("attic")
 }
 
 func (v *volunteer) servesTheWindowsClient() {
@@ -137,6 +147,19 @@ func (v *volunteer) servesTheWindowsClient() {
 	v.run(v.windows("mirror mirror"))
 	v.expect(1, "does not run on Windows", v.windows("auditor"))
 	v.expect(1, "does not run on Windows", v.windows("archive import files"))
+}
+
+func (v *volunteer) servesTheWindowsGateway() {
+	gateway := v.address()
+	end := v.start(gateway, v.windows("gateway --listen %s --s3-listen=", gateway))
+	defer end(os.Interrupt)
+	answer, err := http.Get("http://" + gateway + "/files/files/film.bin")
+	check(v.t, err)
+	defer answer.Body.Close()
+	film, err := io.ReadAll(answer.Body)
+	check(v.t, err)
+	v.write("got.bin", film)
+	v.expectSame("got.bin", "files/film.bin")
 }
 
 func (v *volunteer) restoresOnlyTheNamesThatWindowsCanHold() {
@@ -178,7 +201,7 @@ func (v *volunteer) hashesChecksAndPrunes() {
 	if got := v.read(content.ID(own)); got != http.StatusNotFound {
 		v.t.Errorf("a read of a deleted file gives status %d", got)
 	}
-	v.passes()
+	v.passes("attic")
 	v.expect(0, "No problems", v.windows("provider check attic"))
 	v.run(v.linux("archive unpublish files"))
 	v.run(v.linux("archive drop %v", v.film))
@@ -194,10 +217,26 @@ func (v *volunteer) runsAsAService() {
 		v.t.Errorf("Ctrl-C ended the daemon with code %d", code)
 	}
 	v.expect(0, "is running", v.windows("provider service install --config provider.yaml"))
-	v.metrics = v.site.address()
-	v.expect(0, "is running", v.windows("provider service install --config provider.yaml --metrics %s", v.metrics))
-	v.eventually("the service takes a new flag", func() bool { return status(v.metrics, "readyz") == http.StatusOK })
-	v.passes()
+	v.eventually("the service is ready", func() bool { return status(v.metrics, "readyz") == http.StatusOK })
+}
+
+func (v *volunteer) joinsByInvitationAndServesFromItsFolderAlone() {
+	reception, repair := v.address(), v.address()
+	v.start(reception, v.linux("reception --listen %s", reception))
+	v.run(v.linux("archive policy --reception http://%s", reception))
+	v.start(repair, v.linux("repair --follow --copies 2 --metrics %s", repair))
+	var issued struct{ Details struct{ Invitation string } }
+	out, err := v.linux("archive invite --json").Output()
+	check(v.t, errors.Join(err, json.Unmarshal(out, &issued)))
+
+	v.listen = v.address()
+	end := v.start(v.listen, v.windows(`provider join %s --dir R:\joined --name cellar --capacity 1GB --min-free 1MB --listen %s`, issued.Details.Invitation, v.listen))
+	v.passes("cellar")
+	end(os.Interrupt)
+	install := v.windows(`provider service install --dir R:\joined`) // in place of the one that is running
+	install.Env = append(install.Env, "AUDITMESH_GENESIS=", "AUDITMESH_ALLOW=")
+	v.expect(0, "is running", install)
+	v.passes("cellar")
 	v.run(v.windows("provider service uninstall"))
 	log, err := os.ReadFile(home + "/drive_c/Program Files/auditmesh-provider/log/service.log")
 	if v.read(v.film) != 0 || bytes.Count(log, []byte(`"msg":"stopped"`)) != 2 {

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -128,7 +129,11 @@ func TestNoOrderOfPrunesUploadsAndCrashesDeletesTheLastCopy(t *testing.T) {
 			if p.pruner != nil {
 				p.step("crash")
 			}
-			if check(t, p.health(t.Context())); p.serves(data) == mesh.Pass {
+			check(t, p.health(t.Context()))
+			// The daemon's own health check may have taken the lock first, and still be putting the copy back.
+			after := p.folder.newPruner()
+			check(t, errors.Join(after.lock.Lock(), after.Close()))
+			if p.serves(data) == mesh.Pass {
 				left++
 			}
 		}
