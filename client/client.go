@@ -99,6 +99,7 @@ type Client struct {
 	refreshing chan struct{}
 	// fullThrough is the last epoch for which auditors had no room for job records.
 	fullThrough atomic.Uint64
+	modules     jobModules
 	// rosterRead reads the recorded verdict before the first request for a bulletin.
 	rosterRead sync.Once
 
@@ -120,7 +121,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
 	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
-	c.guarded = c.fetcher.HTTPClient()
+	c.guarded = c.fetcher.HTTPClientFor(callsAtOnce)
 	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: c.fetcher.ChosenClient(http.DefaultTransport), RosterHTTP: c.guarded, Now: o.Now}
 	if o.HTTPClient != nil {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient

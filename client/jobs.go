@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -29,6 +30,8 @@ const (
 	firstJobPause = 250 * time.Millisecond
 	// verdictPause is the time between two looks for a verdict that jobs wait for.
 	verdictPause = 2 * time.Second
+	// callsAtOnce is for how many calls connections are kept: those of 16 jobs that reach their witnesses together.
+	callsAtOnce = 16 * witnesses
 	// uploadRate, in bytes a second, is the least at which a module goes to no further auditor.
 	uploadRate = 100 << 10
 )
@@ -47,6 +50,9 @@ var ErrFull = errors.New("auditors have no room for job records until the next v
 // ErrUnrunnable means that the module is invalid, or needs too much time, stack or memory.
 var ErrUnrunnable = job.ErrUnrunnable
 
+// ErrBusy means that a holder's places were all taken by other jobs.
+var ErrBusy = job.ErrBusy
+
 // ErrJobRefused means that the key may not submit jobs, or that the job is over a limit.
 var ErrJobRefused = errors.New("job refused")
 
@@ -58,6 +64,14 @@ type Job struct {
 	Module []byte
 	Input  ItemID
 	Args   []string
+	// InputFile gives the module the item as the read-only file /input too. It needs rules 5.
+	InputFile bool
+	// MemoryBytes and OutputBytes are the job's limits, at most the mesh's. Zero means 64 MiB of
+	// memory and 1 MiB of output, or 256 MiB with an Output; or the mesh's limit if that is lower.
+	MemoryBytes, OutputBytes uint64
+	// Output, if not nil, gets the job's output in place of JobResult.Output. It is written
+	// once, after the provider's signature is verified. Until then a large output is in a temporary file.
+	Output io.Writer
 }
 
 // JobRun says how a job was run.
@@ -78,13 +92,21 @@ type JobRun struct {
 // The result is signed, not verified: if its provider is later caught cheating,
 // Results lists what to redo. With ErrUnaudited the JobRun is still complete.
 func (c *Client) Run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
+	var output jobOutput
+	defer output.discard()
 	for {
 		// A refused record is not signed again for a later epoch: a lying auditor
 		// could carry the first too, and have one job paid twice.
-		run, err := c.run(ctx, key, j)
-		if !errors.Is(err, ErrFull) || c.JobsResume().After(c.options.Now()) {
-			return run, err
+		run, err := c.run(ctx, key, j, &output)
+		if errors.Is(err, ErrFull) && !c.JobsResume().After(c.options.Now()) {
+			continue
 		}
+		if run != nil {
+			if err := output.deliver(j.Output, &run.Result); err != nil {
+				return nil, fmt.Errorf("writing the job's output: %w", err)
+			}
+		}
+		return run, err
 	}
 }
 
@@ -108,7 +130,7 @@ func (c *Client) hasRoom(charters *Charters) bool {
 	return max(c.epochIn(1), Epoch(c.fullThrough.Load())+1) <= charters.LastFixed()
 }
 
-func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
+func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*JobRun, error) {
 	v, item, routing, err := c.route(ctx, j.Input)
 	if err != nil {
 		return nil, err
@@ -124,8 +146,8 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 		}
 	}
 	params := charters.For(c.epochIn(0)).Params
-	order := job.NewProgram(key.Public().Sign, j.Module, params).On(c.epochIn(0), 0, item.ID, item.Size, j.Args...)
-	if err := errors.Join(order.Check(params), order.CheckModule(j.Module, params)); err != nil {
+	order := c.programOf(key, j, params).On(c.epochIn(0), 0, item.ID, item.Size, j.Args...)
+	if err := checkOrder(order, j.Module, params); err != nil {
 		if item.Size > params.JobInputBytes {
 			err = fmt.Errorf("%w: %w", ErrInputTooLarge, err)
 		}
@@ -147,8 +169,13 @@ func (c *Client) run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 			}
 			p := &holders[i].Provider
 			order = order.Program.On(c.epochIn(0), p.ID, item.ID, item.Size, j.Args...) // A provider takes an order once.
-			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params)
-			if run.Attempts = append(run.Attempts, attempt(p, uint64(len(run.Result.Output)), err)); err == nil {
+			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params, output.renew())
+			received, unkept := output.buffer.Contents()
+			if unkept != nil {
+				return nil, fmt.Errorf("keeping the job's output: %w", unkept)
+			}
+			run.Attempts = append(run.Attempts, attempt(p, uint64(received.Size()), err))
+			if err == nil {
 				run.Witnesses, err = c.handOver(ctx, key, &run.Record, j.Module, c.renewed(ctx, charters))
 				return run, err
 			}
@@ -182,10 +209,12 @@ func (c *Client) epochIn(slots time.Duration) Epoch {
 	return max(e, s.First)
 }
 
-func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Job, module []byte, params mesh.Params) (JobResult, JobRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, order.Patience(params))
-	defer cancel()
-	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module)
+func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Job, module []byte, params mesh.Params, output io.Writer) (JobResult, JobRecord, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timed := newTimedOutput(output, order.Patience(params), func() { cancel(context.DeadlineExceeded) })
+	defer timed.timer.Stop()
+	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module, timed)
 }
 
 // dueEpoch returns the epoch that is to count a record that is handed over now. Its charter is
@@ -218,19 +247,19 @@ func (c *Client) handOver(ctx context.Context, key *Key, rec *JobRecord, module 
 		ids[baseURL(a)] = a.ID
 	}
 	signed := *rec // attempts may outlast this call
-	record, moduleName := rec.Encode(), "v1/modules/"+rec.Module.String()
+	record := rec.Encode()
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var full atomic.Int32
 	taken, err := remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
 		signature := job.Witness{Auditor: ids[to.URL], Rank: to.Rank}.Sign(key, c.pool.Origin().Mesh, &signed)
-		status, err := to.Send(ctx, http.MethodPost, fmt.Sprintf("v1/jobs?rank=%d&signature=%x", to.Rank, signature[:]), record)
+		status, err := to.SendOften(ctx, http.MethodPost, fmt.Sprintf("v1/jobs?rank=%d&signature=%x", to.Rank, signature[:]), record)
 		if refusal, ok := errors.AsType[*remote.StatusError](err); ok && refusal.Code == http.StatusTooManyRequests && full.Add(1) == fullAuditors {
 			enough()
 		}
 		if status == http.StatusAccepted { // it lacks the module
 			to.Extend(remote.Large.Hedge + time.Duration(len(module))*time.Second/uploadRate)
-			_, err = to.Send(ctx, http.MethodPut, moduleName, module)
+			err = c.modules.send(ctx, to, signed.Module, module)
 		}
 		return err
 	})

@@ -37,6 +37,7 @@ type user struct {
 	program, dir, state string
 	mesh                demo.Summary
 	stopMesh            func()
+	changed             client.Epoch // the latest verdict at the end of changeArchive
 }
 
 func newUser(t *testing.T) *user {
@@ -110,10 +111,13 @@ func TestAClientsCommandsAgainstARunningMesh(t *testing.T) {
 			run(&sub)
 		})
 	}
+	u.changeArchive()
 	step("entries and their evidence", (*user).showEntries)
 	step("explain", (*user).explain)
 	step("get and jobs", (*user).getAndRun)
 	step("jobs in bulk", (*user).runBatch)
+	step("the worked example", (*user).followWorkedExample)
+	step("larger jobs", (*user).runLargerJobs)
 	step("jobs that fail", (*user).runFaultyJobs)
 	step("export", (*user).export)
 	step("mistakes", (*user).makeMistakes)

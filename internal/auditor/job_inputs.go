@@ -17,6 +17,8 @@ const (
 	cachedInputs = 4
 	// leastCacheBytes leaves room for jobs that were ordered before job_input_bytes was lowered.
 	leastCacheBytes = 4 << 30
+	// freeBesideOutput is the disk space that a re-run's output must leave for the auditor's other work.
+	freeBesideOutput = 1 << 30
 	// inputEpochs is how long an unused input is kept: until a claim about its job is made and decided.
 	inputEpochs = 2 * docket.Lifetime
 )

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -30,11 +31,16 @@ func newJobCommand() *cobra.Command {
 // jobFlags are shared by the commands that run jobs.
 type jobFlags struct {
 	clientFlags
-	keyPath string
+	keyPath           string
+	inputFile         bool
+	memory, maxOutput byteCount
 }
 
 func (f *jobFlags) add(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&f.keyPath, "key", "client.key", "secret key `file` of a client that the archive has authorized")
+	cmd.Flags().BoolVar(&f.inputFile, "input-file", false, "give the module the item as the read-only file /input too")
+	cmd.Flags().Var(&f.memory, "memory", "the module's memory, up to the mesh's job_memory_bytes (default 64MiB)")
+	cmd.Flags().Var(&f.maxOutput, "max-output", "the most that the module may write, up to the mesh's job_output_bytes (default 256MiB)")
 	return f.clientFlags.add(cmd)
 }
 
@@ -54,7 +60,8 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client,
 	if j.Module, err = userfile.Read(args[0], maxModuleFile); err != nil {
 		return nil, nil, j, err
 	}
-	j.Args = args[2:]
+	j.Args, j.InputFile = args[2:], f.inputFile
+	j.MemoryBytes, j.OutputBytes = uint64(f.memory), uint64(f.maxOutput)
 	c, err = f.open(cmd)
 	return c, key, j, err
 }
@@ -80,11 +87,16 @@ The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
 			if _, err := f.choose(cmd, c); err != nil { // the job goes by that verdict, so it must warn of a late one
 				return err
 			}
-			j.Input = input
+			kept := bytes.NewBuffer([]byte{})
+			j.Input, j.Output = input, cmd.OutOrStdout()
+			if wantsJSON(cmd) {
+				j.Output = kept
+			}
 			run, err := c.Run(cmd.Context(), key, j)
 			if run == nil {
 				return asAnswer(err)
 			}
+			run.Result.Output = kept.Bytes()
 			return errors.Join(err, showJobRun(cmd, run))
 		},
 	}
@@ -97,7 +109,6 @@ func showJobRun(cmd *cobra.Command, run *client.JobRun) (err error) {
 	if wantsJSON(cmd) {
 		err = show(cmd, run, nil)
 	} else {
-		_, err = cmd.OutOrStdout().Write(run.Result.Output) // as it is, tabs and all
 		for line := range strings.Lines(string(run.Result.Stderr)) {
 			cmd.PrintErrln("module:", printable(strings.TrimRight(line, "\r\n")))
 		}
@@ -110,7 +121,7 @@ func showJobRun(cmd *cobra.Command, run *client.JobRun) (err error) {
 	case r.Status == client.JobTrapped:
 		return negative(errors.New("the module trapped"))
 	case r.Status == client.JobOutputLimit:
-		return negative(fmt.Errorf("the module wrote more than the limit of %d bytes", run.Record.OutputBytes))
+		return negative(fmt.Errorf("the module wrote more than the limit of %d bytes; --max-output raises it", run.Record.OutputBytes))
 	case r.ExitCode != 0:
 		return negative(fmt.Errorf("the module exited with %d", r.ExitCode))
 	}

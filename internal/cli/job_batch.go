@@ -29,47 +29,48 @@ const (
 func newJobBatchCommand() *cobra.Command {
 	var f jobFlags
 	var b jobBatch
-	var out string
 	cmd := &cobra.Command{
 		Use:   "batch MODULE LIST --out FILE [-- ARG...]",
 		Short: "Run a job on each item of a list, and write the results as JSON Lines",
 		Long: `Run a WASI module on each item of LIST, several at once. LIST has an item's ID at
 the start of each line, as "archive export" writes; an item runs once, however often
-it is listed.
+it is listed. A line may also be {"input": "ID", "args": ["A", "B"]}. Its arguments
+follow those after "--", and an item runs once with each list of arguments.
 
-Each job adds a line to --out as it ends. Run the same command again to go on: it
-skips the items that have a result there, and tries those that gave none.
+Each job adds a line to --out as it ends. An output of over 1 MiB goes to a file in
+the folder FILE.outputs. Run the same command again to go on: it skips the jobs that
+have a result there, and tries those that gave none.
 
 The exit code is 3 if any job gave no result, or did not exit with 0.`,
 		Example: "  auditmesh job batch count.wasm items.txt --out counts.jsonl --key client.key",
 		Args:    jobArgs,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if toStdout(out) || b.parallel < 1 || b.parallel > maxParallelJobs {
+			if toStdout(b.out) || b.parallel < 1 || b.parallel > maxParallelJobs {
 				return usageError(fmt.Errorf("--out must name a file, and --parallel be from 1 to %d", maxParallelJobs))
 			}
-			inputs, err := readItemList(cmd.Context(), args[1])
+			list, err := readJobList(cmd.Context(), args[1])
 			if err != nil {
 				return err
 			}
 			if b.client, b.key, b.job, err = f.prepare(cmd, args); err != nil {
 				return err
 			}
-			if b.results, err = openJobResults(out, b.job); err != nil {
+			if b.results, err = openJobResults(b.out, b.job); err != nil {
 				return err
 			}
 			if v, err := b.client.Latest(cmd.Context()); err == nil { // otherwise each job tries again, and says why not
 				warnIfStale(cmd, v)
 			}
 			b.progress = slowProgress(cmd)
-			err = errors.Join(b.runAll(cmd.Context(), inputs), b.results.close())
-			cmd.PrintErrf("%s. Results are in %s.\n", b.summary(), out)
+			err = errors.Join(b.runAll(cmd.Context(), list), b.results.close())
+			cmd.PrintErrf("%s. Results are in %s.\n", b.summary(), b.out)
 			if err == nil && b.failed+b.unrun > 0 {
 				return negative(errors.New("not every job succeeded"))
 			}
 			return err
 		},
 	}
-	cmd.Flags().StringVarP(&out, "out", "o", "", "`file` to add results to")
+	cmd.Flags().StringVarP(&b.out, "out", "o", "", "`file` to add results to")
 	cmd.Flags().IntVar(&b.parallel, "parallel", 16, "how many jobs run at once")
 	cmd.Flags().Uint8Var(&b.retries, "retries", 3, "further tries of a job that no holder ran, or whose record no auditor took")
 	return f.add(cmd)
@@ -80,6 +81,7 @@ type jobBatch struct {
 	client   *client.Client
 	key      *client.Key
 	job      client.Job
+	out      string // the path of the results
 	parallel int
 	retries  uint8
 	progress func(string)
@@ -98,18 +100,18 @@ func (b *jobBatch) summary() string {
 	return fmt.Sprintf("%d of %d jobs succeeded, %d failed, %d gave no result", b.succeeded, b.total, b.failed, b.unrun)
 }
 
-func (b *jobBatch) runAll(ctx context.Context, inputs []client.ItemID) error {
-	var todo []client.ItemID
-	for _, id := range inputs {
-		if failed, done := b.results.earlier[id]; done {
+func (b *jobBatch) runAll(ctx context.Context, list []listedJob) error {
+	var todo []listedJob
+	for _, j := range list {
+		if failed, done := b.results.earlier[j.name()]; done {
 			b.count(failed)
 		} else {
-			todo = append(todo, id)
+			todo = append(todo, j)
 		}
 	}
 	// Items that gave no result go last, so that they never keep the others from their turn.
-	slices.SortStableFunc(todo, func(x, y client.ItemID) int { return cmp.Compare(b.results.misses[x], b.results.misses[y]) })
-	b.total = len(inputs)
+	slices.SortStableFunc(todo, func(x, y listedJob) int { return cmp.Compare(b.results.misses[x.name()], b.results.misses[y.name()]) })
+	b.total = len(list)
 	reminding, stop := context.WithCancel(ctx)
 	var reminder sync.WaitGroup
 	defer reminder.Wait()
@@ -117,16 +119,16 @@ func (b *jobBatch) runAll(ctx context.Context, inputs []client.ItemID) error {
 	reminder.Go(func() { b.remind(reminding) })
 	jobs, running := errgroup.WithContext(ctx)
 	jobs.SetLimit(b.parallel)
-	for _, id := range todo {
+	for _, j := range todo {
 		if running.Err() != nil {
 			break
 		}
 		jobs.Go(func() error {
-			run, err := b.run(running, id)
+			run, err := b.run(running, j)
 			if err != nil && running.Err() != nil {
 				return nil // interrupted, and left for the next time
 			}
-			return errors.Join(b.record(id, run, err), b.results.sync())
+			return errors.Join(b.record(j, run, err), b.results.sync())
 		})
 	}
 	return errors.Join(jobs.Wait(), ctx.Err())
@@ -152,19 +154,20 @@ func (b *jobBatch) remind(ctx context.Context) {
 }
 
 // run tries one job until it has a result that auditors will hear of.
-func (b *jobBatch) run(ctx context.Context, input client.ItemID) (*client.JobRun, error) {
-	j := b.job
-	j.Input = input
+func (b *jobBatch) run(ctx context.Context, j listedJob) (*batchRun, error) {
+	ended := b.ended()
 	for tries, pause := uint8(0), firstRetryPause; ; {
 		if delay := time.Until(b.client.JobsResume()); delay > 0 {
 			b.progress(client.ErrFull.Error())
 			wait.For(ctx, delay)
 		}
-		run, err := b.client.Run(ctx, b.key, j)
+		run, err := b.try(ctx, j)
 		switch {
 		case err == nil || ctx.Err() != nil || lasting(err):
 			return run, err
 		case errors.Is(err, client.ErrFull):
+		case errors.Is(err, client.ErrBusy) && b.ended() > ended: // it waits behind the batch's own jobs
+			tries, pause, ended = 0, firstRetryPause, b.ended()
 		case tries == b.retries:
 			return run, err
 		default:
@@ -174,15 +177,26 @@ func (b *jobBatch) run(ctx context.Context, input client.ItemID) (*client.JobRun
 	}
 }
 
-// lasting reports whether another try would meet the same error.
-func lasting(err error) bool {
-	return errors.Is(err, client.ErrUnrunnable) || errors.Is(err, client.ErrJobRefused) || errors.Is(err, client.ErrNotFound)
-}
-
-func (b *jobBatch) record(input client.ItemID, run *client.JobRun, cause error) error {
+// ended returns how many jobs have a result.
+func (b *jobBatch) ended() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err := b.results.add(input, run, cause); err != nil {
+	return b.succeeded + b.failed
+}
+
+// lasting reports whether another try would meet the same error.
+func lasting(err error) bool {
+	return errors.Is(err, client.ErrUnrunnable) || errors.Is(err, client.ErrJobRefused) || errors.Is(err, client.ErrNotFound) ||
+		errors.Is(err, errUnsavedOutput)
+}
+
+func (b *jobBatch) record(j listedJob, run *batchRun, cause error) error {
+	if errors.Is(cause, errUnsavedOutput) {
+		return cause
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.results.add(j, run, cause); err != nil {
 		return err
 	}
 	if cause == nil {

@@ -44,14 +44,14 @@ func TestABatchResumesWhateverAPowerCutLeftUnwritten(t *testing.T) {
 			if err != nil {
 				t.Fatalf("zeros from %d to %d: %v", from, to, err)
 			}
-			if err := errors.Join(r.add(client.ItemID{9}, nil, errors.New("busy")), r.close()); err != nil {
+			if err := errors.Join(r.add(listedJob{Input: client.ItemID{9}}, nil, errors.New("busy")), r.close()); err != nil {
 				t.Fatal(err)
 			}
-			if r, err = openJobResults(path, client.Job{}); err != nil || r.close() != nil || r.misses[client.ItemID{9}] != 1 {
+			if r, err = openJobResults(path, client.Job{}); err != nil || r.close() != nil || r.misses[client.ItemID{9}.String()] != 1 {
 				t.Fatalf("zeros from %d to %d, opened again: %v", from, to, err)
 			}
 			for n := range count {
-				if _, kept := r.earlier[client.ItemID{byte(n)}]; kept != (to <= n*each || from >= (n+1)*each) {
+				if _, kept := r.earlier[client.ItemID{byte(n)}.String()]; kept != (to <= n*each || from >= (n+1)*each) {
 					t.Errorf("zeros from %d to %d: result %d is kept: %v", from, to, n, kept)
 				}
 			}
@@ -94,7 +94,7 @@ func TestOnlyFailuresThatAreNotTheItemsOwnStopABatch(t *testing.T) {
 		_, r, err := resultsWith(t, nil)
 		b := jobBatch{results: r, progress: func(string) {}}
 		for i := 0; err == nil && i < 2*hopelessJobs; i++ {
-			err = b.record(client.ItemID{byte(i)}, nil, cause)
+			err = b.record(listedJob{Input: client.ItemID{byte(i)}}, nil, cause)
 		}
 		if (err != nil) != stops || r.close() != nil {
 			t.Errorf("%v: %v", cause, err)
@@ -112,9 +112,9 @@ func TestNoResultIsWrittenBehindOneThatFailed(t *testing.T) {
 	if r.file, err = os.Open(path); err != nil { // so the write fails, as on a full disk
 		t.Fatal(err)
 	}
-	first := errors.Join(r.add(client.ItemID{1}, nil, errors.New("busy")), r.file.Close())
+	first := errors.Join(r.add(listedJob{Input: client.ItemID{1}}, nil, errors.New("busy")), r.file.Close())
 	r.file = writable
-	second := r.add(client.ItemID{2}, nil, errors.New("busy"))
+	second := r.add(listedJob{Input: client.ItemID{2}}, nil, errors.New("busy"))
 	if written, _ := os.ReadFile(path); first == nil || second == nil || len(written) > 0 {
 		t.Errorf("the writes gave %v and %v, and the file has %q", first, second, written)
 	}

@@ -23,15 +23,17 @@ import (
 
 // jobLine is one line of a batch's results. It has Status or Error.
 type jobLine struct {
-	Input  client.ItemID `json:"input"`
-	Module mesh.Hash     `json:"module"`
-	Args   []string      `json:"args,omitempty"`
-	Error  string        `json:"error,omitempty"`
+	Input    client.ItemID `json:"input"`
+	Module   mesh.Hash     `json:"module"`
+	Args     []string      `json:"args,omitempty"`
+	LineArgs []string      `json:"line_args,omitempty"`
+	Error    string        `json:"error,omitempty"`
 
 	Status       string       `json:"status,omitempty"`
 	ExitCode     *uint32      `json:"exit_code,omitempty"`
 	Output       *string      `json:"output,omitempty"` // if it is UTF-8
 	OutputBase64 []byte       `json:"output_base64,omitempty"`
+	OutputFile   string       `json:"output_file,omitempty"` // if it is large; from the folder of the results
 	Stderr       string       `json:"stderr,omitempty"`
 	Provider     string       `json:"provider,omitempty"`
 	Job          string       `json:"job,omitempty"`
@@ -42,17 +44,17 @@ type jobLine struct {
 type jobResults struct {
 	file    *os.File
 	program jobLine // what all lines share
-	// earlier has the items that had a result at the start, and whether each job failed.
-	earlier map[client.ItemID]bool
-	// misses counts the lines that said, at the start, that an item gave no result.
-	misses map[client.ItemID]int
+	// earlier has the names of the jobs that had a result at the start, and whether each failed.
+	earlier map[string]bool
+	// misses counts the lines that said, at the start, that a job gave no result.
+	misses map[string]int
 	// failed is why a write did, which may have left half a line. The next run mends that only at the file's end.
 	failed error
 }
 
 // openJobResults makes or continues the results of j's module and arguments.
 func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
-	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[client.ItemID]bool{}, misses: map[client.ItemID]int{}}
+	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[string]bool{}, misses: map[string]int{}}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s: %w, and a batch reads its results back to go on", path, durable.ErrNotRegular)
 	}
@@ -134,10 +136,11 @@ func (r *jobResults) remember(line jobLine) error {
 	if line.Module != r.program.Module || !slices.Equal(line.Args, r.program.Args) {
 		return errors.New("is of another module or other arguments")
 	}
+	name := listedJob{line.Input, line.LineArgs}.name()
 	if line.ExitCode == nil {
-		r.misses[line.Input]++
+		r.misses[name]++
 	} else {
-		r.earlier[line.Input] = line.Status != client.JobExited.String() || *line.ExitCode != 0
+		r.earlier[name] = line.Status != client.JobExited.String() || *line.ExitCode != 0
 	}
 	return nil
 }
@@ -161,18 +164,22 @@ func (r *jobResults) repair(holes []span, whole int64) error {
 }
 
 // add writes a job's result, or the cause of its having none.
-func (r *jobResults) add(input client.ItemID, run *client.JobRun, cause error) error {
+func (r *jobResults) add(j listedJob, run *batchRun, cause error) error {
 	line := r.program
-	if line.Input = input; cause != nil {
+	line.Input, line.LineArgs = j.Input, j.Args
+	if cause != nil {
 		line.Error = cause.Error()
 		return r.write(line)
 	}
 	result := run.Result
 	line.Status, line.ExitCode, line.Stderr = result.Status.String(), &result.ExitCode, string(result.Stderr)
 	line.Provider, line.Job, line.Due = run.Attempts[len(run.Attempts)-1].Name, run.Record.ID().String(), run.Record.Due
-	if utf8.Valid(result.Output) {
+	switch {
+	case run.outputFile != "":
+		line.OutputFile = run.outputFile
+	case utf8.Valid(result.Output):
 		line.Output = new(string(result.Output))
-	} else {
+	default:
 		line.OutputBase64 = result.Output
 	}
 	return r.write(line)

@@ -4,45 +4,89 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
-// readItemList returns the IDs that begin a file's lines, each once. It passes over empty lines,
+// A listedJob is one line of a batch's list.
+type listedJob struct {
+	Input client.ItemID `json:"input"`
+	Args  []string      `json:"args"` // these follow the batch's own
+}
+
+// name tells a batch's jobs apart, and names the file of a large output.
+func (j listedJob) name() string {
+	if len(j.Args) == 0 {
+		return j.Input.String()
+	}
+	var w wire.Writer
+	for _, arg := range j.Args {
+		w.Text(arg)
+	}
+	sum := mesh.Sum("job arguments", w.Buf)
+	return fmt.Sprintf("%s-%x", j.Input, sum[:16])
+}
+
+// readJobList returns the jobs of a file's lines, each once. It passes over empty lines,
 // comments, the header that "archive export" writes, and the sep= line that spreadsheets put above it.
-func readItemList(ctx context.Context, path string) (ids []client.ItemID, err error) {
+func readJobList(ctx context.Context, path string) (jobs []listedJob, err error) {
 	file, err := openInput(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	lines, listed, number := bufio.NewScanner(userfile.Text(file)), map[client.ItemID]bool{}, 1
+	lines, listed, number := bufio.NewScanner(userfile.Text(file)), map[string]bool{}, 1
 	lines.Split(scanAnyLines)
 	for ; lines.Scan(); number++ {
 		fields := strings.FieldsFunc(lines.Text(), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
-		if len(fields) == 0 || fields[0][0] == '#' || len(ids) == 0 && (isIDHeading(fields[0]) || strings.HasPrefix(fields[0], "sep=")) {
+		if len(fields) == 0 || fields[0][0] == '#' || len(jobs) == 0 && (isIDHeading(fields[0]) || strings.HasPrefix(fields[0], "sep=")) {
 			continue
 		}
-		id, err := client.ParseItemID(fields[0])
+		j, err := parseListedJob(lines.Text(), fields, len(jobs) == 0)
 		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, number, whyNoID(fields, len(ids) == 0, err))
+			return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
 		}
-		if !listed[id] {
-			ids, listed[id] = append(ids, id), true
+		if name := j.name(); !listed[name] {
+			listed[name] = true
+			jobs = append(jobs, j)
 		}
 	}
 	if err := lines.Err(); err != nil {
 		return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
 	}
-	if len(ids) == 0 {
+	if len(jobs) == 0 {
 		return nil, fmt.Errorf("%s lists no item", path)
 	}
-	return ids, nil
+	return jobs, nil
+}
+
+// parseListedJob reads a line that begins with an ID, or is a JSON object.
+func parseListedJob(line string, fields []string, atTop bool) (j listedJob, err error) {
+	if fields[0][0] != '{' {
+		if j.Input, err = client.ParseItemID(fields[0]); err != nil {
+			return j, whyNoID(fields, atTop, err)
+		}
+		return j, nil
+	}
+	const form = `write one {"input": "ID", "args": ["A", "B"]} on a line`
+	object := json.NewDecoder(strings.NewReader(line))
+	object.DisallowUnknownFields()
+	if err := object.Decode(&j); err != nil {
+		return j, fmt.Errorf("%w; %s", err, form)
+	}
+	if j.Input == (client.ItemID{}) || strings.TrimSpace(line[object.InputOffset():]) != "" {
+		return j, errors.New(form)
+	}
+	return j, nil
 }
 
 // scanAnyLines is bufio.ScanLines for which a carriage return alone ends a line too.

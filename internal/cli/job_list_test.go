@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -26,9 +26,29 @@ func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
 		if err := os.WriteFile(path, fmt.Appendf(nil, form, want[0], want[1]), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		got, err := readItemList(t.Context(), path)
-		if cause == "" && !slices.Equal(got, want) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
+		got, err := readJobList(t.Context(), path)
+		if cause == "" && !reflect.DeepEqual(got, []listedJob{{Input: want[0]}, {Input: want[1]}}) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
 			t.Errorf("%q gave %v, %v", form, got, err)
+		}
+	}
+}
+
+func TestALineOfAJobListMayHaveItsOwnArguments(t *testing.T) {
+	id := client.ItemID{1}
+	read := func(lines ...string) ([]listedJob, error) {
+		path := filepath.Join(t.TempDir(), "list")
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(strings.Join(lines, "\n"), "ID", id.String())), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return readJobList(t.Context(), path)
+	}
+	got, err := read("ID", `{"input":"ID"}`, `{"input":"ID","args":["a b"]}`, ` {"args":["a","b"],"input":"ID"}`, `{"input":"ID","args":["a b"]}`, `{"input":"ID","args":[""]}`)
+	if want := []listedJob{{id, nil}, {id, []string{"a b"}}, {id, []string{"a", "b"}}, {id, []string{""}}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+	for _, bad := range []string{`{"input":"ID","arg":["a"]}`, `{"args":["a"]}`, `{"input":"ID","args":[1]}`, `{"input":"ID"} x`, `{"input":"ID"`} {
+		if _, err := read("ID", bad); !strings.Contains(fmt.Sprint(err), "line 2") {
+			t.Errorf("%s gave %v", bad, err)
 		}
 	}
 }

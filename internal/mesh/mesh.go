@@ -5,6 +5,7 @@ package mesh
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -55,6 +56,13 @@ func Sum(domain string, parts ...[]byte) Hash {
 		buf = append(buf, p...)
 	}
 	return sha256.Sum256(buf)
+}
+
+// NewSum is Sum for parts that are written one after another.
+func NewSum(domain string) hash.Hash {
+	h := sha256.New()
+	h.Write([]byte("auditmesh/" + domain + "\x00"))
+	return h
 }
 
 // String returns lower-case hex.

@@ -44,6 +44,9 @@ func (p *Params) NeedsWholeReads() bool { return p.Rules >= 5 }
 // Under rules 4 it is forfeited after a time.
 func (p *Params) HoldsAwaitReruns() bool { return p.Rules >= 5 }
 
+// RerunsInputFiles reports whether every auditor can re-run a job that has its input as a file, as from rules 5 on.
+func (p *Params) RerunsInputFiles() bool { return p.Rules >= 5 }
+
 // MayFollow reports whether a mesh that has adopted some rules may go on to p's.
 // From version 4 on they never fall. Programs that know only older ones allow it.
 func (p *Params) MayFollow(adopted uint64) bool {
@@ -70,10 +73,10 @@ func (p *Params) table() []param {
 		{"rerun_percent", &p.RerunPercent, 10, 1, 100},
 		{"job_reward_percent", &p.JobRewardPercent, 20, 0, 100},
 		{"cheat_epochs", &p.CheatEpochs, 24, 1, 1 << 20},
-		{"job_ms", &p.JobMillis, 10_000, 100, 3_600_000},
-		{"job_memory_bytes", &p.JobMemoryBytes, 64 << 20, 1 << 20, 4 << 30},
+		{"job_ms", &p.JobMillis, 120_000, 100, 3_600_000},
+		{"job_memory_bytes", &p.JobMemoryBytes, 512 << 20, 1 << 20, 4 << 30},
 		{"job_input_bytes", &p.JobInputBytes, 1 << 30, 1 << 10, 4 << 30},
-		{"job_output_bytes", &p.JobOutputBytes, 1 << 20, 1 << 10, 1 << 30},
+		{"job_output_bytes", &p.JobOutputBytes, 1 << 30, 1 << 10, 1 << 30},
 		{"job_module_bytes", &p.JobModuleBytes, 8 << 20, 1 << 10, 64 << 20},
 	}
 }

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 func (d *daemon) countWords(item Listed) error {
 	j := job.NewProgram(client.Public().Sign, job.WordCount, d.Genesis.Charter.Params).On(1, 0, item.ID, item.Size)
 	caller := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: client}
-	_, _, err := caller.Submit(d.t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount)
+	_, _, err := caller.Submit(d.t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount, io.Discard)
 	return err
 }
 

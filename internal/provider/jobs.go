@@ -1,6 +1,9 @@
 package provider
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -8,16 +11,20 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
 // clockSlack is how far a job's epoch may lie from the provider's clock.
 const clockSlack = 5 * time.Minute
+
+// replyPiece is how much of a reply is written at once.
+const replyPiece = 256 << 10
 
 // runJob runs a job for an authorized client, and signs the result.
 func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
@@ -28,53 +35,102 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err := s.oweInput(w.Header(), asked, params); err != nil {
 		return err
 	}
+	var module []byte
+	if key := (moduleKey{asked.Client, asked.Module}); r.ContentLength != 0 || asked.Module == job.ModuleHash(nil) {
+		defer s.modules.arriving(key)()
+	} else if module = s.modules.find(r.Context(), key); module == nil {
+		return errNoModule
+	}
 	stale := s.config.Authority.genesis.Schedule.Start(asked.Epoch + 1).Add(clockSlack)
 	turn, err := s.turns.take(r.Context(), asked, time.Duration(params.JobMillis)*time.Millisecond, stale)
 	if err != nil {
 		return err
 	}
 	defer s.turns.end(turn)
-	if err = s.serveJob(turn.ctx, w, r, params, asked); err != nil && turn.ctx.Err() != nil && !errors.Is(err, errCutOff) {
+	if err = s.serveJob(turn, w, r, params, asked, module); err != nil && turn.ctx.Err() != nil && !errors.Is(err, errCutOff) {
 		return context.Cause(turn.ctx)
 	}
 	return err
 }
 
-// serveJob reads the module, runs it and answers. All three stop when ctx ends,
-// so a client cannot keep its place by sending or reading slowly.
-func (s *Server) serveJob(ctx context.Context, w http.ResponseWriter, r *http.Request, params mesh.Params, asked job.Job) error {
-	control, stopped := http.NewResponseController(w), make(chan struct{})
-	allow := func(d time.Duration) {
-		_, _ = control.SetReadDeadline(time.Now().Add(d)), control.SetWriteDeadline(time.Now().Add(d))
+// serveJob reads the module if that is nil, runs it and answers. All three stop when the
+// turn is taken away, so a client cannot keep its place by sending or reading slowly.
+func (s *Server) serveJob(turn *turn, w http.ResponseWriter, r *http.Request, params mesh.Params, asked job.Job, module []byte) (err error) {
+	ctx, control := turn.ctx, http.NewResponseController(w)
+	if module == nil {
+		_ = setDeadlines(control, stallLimit) // the wait for a turn was not the client's doing
 	}
-	allow(stallLimit) // the wait for a turn was not the client's doing
-	stop := context.AfterFunc(ctx, func() {
-		defer close(stopped)
-		allow(0)
-	})
-	defer func() {
-		if !stop() {
-			<-stopped
+	detach := interruptWith(ctx, control)
+	defer detach()
+	if module == nil {
+		if module, err = s.receiveModule(ctx, r.Body, params, asked); err != nil {
+			return refusal{http.StatusBadRequest, err}
 		}
-	}()
-	module, err := io.ReadAll(io.LimitReader(s.downlink.Receive(ctx, r.Body), int64(params.JobModuleBytes)+1))
-	if err == nil {
-		err = asked.CheckModule(module, params)
 	}
-	if err != nil {
-		return refusal{http.StatusBadRequest, err}
-	}
-	result, err := s.run(ctx, params, asked, module)
+	buffer := &spool.Buffer{Dir: s.config.Store.scratch(), MinFree: s.config.MinFree}
+	defer buffer.Close()
+	outcome, err := s.run(ctx, params, asked, module, buffer)
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	if len(result.Stderr) > 0 {
-		w.Header().Set(job.StderrHeader, base64.StdEncoding.EncodeToString(result.Stderr))
+	// A home's line may need longer than a turn for a large output. So a few are sent without one.
+	if outcome.Output.Size() > spool.InMemory && s.sending.TryAcquire(1) {
+		defer s.sending.Release(1)
+		detach()
+		s.turns.end(turn)
+		ctx = r.Context()
 	}
-	reply := job.Reply(s.config.Secret, s.config.Authority.meshID, asked, result)
-	w.Header().Set("Content-Length", strconv.Itoa(len(reply))) // so that one cut short does not pass for whole
-	if _, err := s.uplink.Yielding(ctx, flushing{&patientWriter{w: w}}).Write(reply); err != nil {
+	return s.sendResult(ctx, w, asked, outcome)
+}
+
+func setDeadlines(control *http.ResponseController, after time.Duration) error {
+	return errors.Join(control.SetReadDeadline(time.Now().Add(after)), control.SetWriteDeadline(time.Now().Add(after)))
+}
+
+// interruptWith fails a request's reads and writes once ctx ends, unless detach was called first.
+func interruptWith(ctx context.Context, control *http.ResponseController) (detach func()) {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		_ = setDeadlines(control, 0) // fails only if the connection has ended
+	})
+	return sync.OnceFunc(func() {
+		if !stop() {
+			<-interrupted
+		}
+	})
+}
+
+func (s *Server) receiveModule(ctx context.Context, body io.Reader, params mesh.Params, asked job.Job) ([]byte, error) {
+	module, err := io.ReadAll(io.LimitReader(s.downlink.Receive(ctx, body), int64(params.JobModuleBytes)+1))
+	if err != nil {
+		return nil, err
+	}
+	if err := asked.CheckModule(module, params); err != nil {
+		return nil, err
+	}
+	s.modules.add(moduleKey{asked.Client, asked.Module}, module)
+	return module, nil
+}
+
+// sendResult signs a result and sends it. The operator's limits on downloads apply to a large output.
+func (s *Server) sendResult(ctx context.Context, w http.ResponseWriter, asked job.Job, outcome sandbox.Outcome) error {
+	size := outcome.Output.Size()
+	head := job.ReplyHead(job.Sign(s.config.Secret, s.config.Authority.meshID, asked, outcome.Digest), outcome.Result, uint64(size))
+	length := int64(len(head)) + size
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
+	if stderr := outcome.Result.Stderr; len(stderr) > 0 {
+		w.Header().Set(job.StderrHeader, base64.StdEncoding.EncodeToString(stderr))
+	}
+	answer := flushing{&patientWriter{w: w}}
+	paced := s.uplink.Yielding(ctx, answer)
+	if size > spool.InMemory {
+		paced = s.uplink.Download(ctx, answer, s.traffic.add)
+	}
+	out := bufio.NewWriterSize(paced, int(min(length, replyPiece)))
+	_, err := out.ReadFrom(io.MultiReader(bytes.NewReader(head), outcome.Output))
+	if err = cmp.Or(err, out.Flush()); err != nil {
 		return fmt.Errorf("%w: %w", errCutOff, err)
 	}
 	return nil
@@ -116,27 +172,20 @@ func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {
 
 // run verifies the input as the module reads it. A provider that signed a
 // result from a damaged copy would be convicted of cheating.
-func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, module []byte) (job.Result, error) {
-	whole := content.Range{Length: asked.InputSize}
-	item, release, err := s.config.Store.open(ctx, asked.Input, whole)
+func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, module []byte, output *spool.Buffer) (sandbox.Outcome, error) {
+	input, err := s.openJobInput(ctx, asked)
 	if err != nil {
-		return job.Result{}, s.noteTrouble(ctx, asked.Input, whole, err)
+		return sandbox.Outcome{}, err
 	}
-	if item.Size != asked.InputSize {
-		release()
-		return job.Result{}, refuse(http.StatusConflict, "the input has %d bytes here, not %d", item.Size, asked.InputSize)
-	}
-	input, feed := io.Pipe()
-	defer input.Close()
-	go func() {
-		defer release()
-		feed.CloseWithError(s.noteTrouble(ctx, asked.Input, whole, item.Copy(feed, asked.Input, whole)))
-	}()
-	result, err := s.sandbox.Run(ctx, params, asked, module, input)
+	defer input.close()
+	result, err := s.sandbox.Run(ctx, params, asked, module, input, output)
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
 	switch {
 	case errors.Is(err, sandbox.ErrUnconfined):
 		err = refusal{http.StatusForbidden, err}
+	case errors.Is(err, sandbox.ErrOutput):
+		s.config.Log.Warn("a job gave no result", "error", err)
+		err = refusal{http.StatusInsufficientStorage, sandbox.ErrOutput}
 	case tooLong && s.sandbox.Engine.Interprets():
 		err = refuse(http.StatusServiceUnavailable, "%w in this provider's interpreter", err)
 	case tooLong || errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrMemory):

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,7 +20,7 @@ func TestARestartLetsNoJobRequestBeReplayed(t *testing.T) {
 	}
 	submit := func(j job.Job) error {
 		caller := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: client}
-		_, _, err := caller.Submit(t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount)
+		_, _, err := caller.Submit(t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount, io.Discard)
 		return err
 	}
 	first, second := fresh(), fresh()

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -87,6 +88,8 @@ type Server struct {
 	sweeps    rate.Sometimes  // of scratch files, which are too new to go at a prompt restart
 	turns     *turns
 	sandbox   sandbox.Pool
+	modules   jobModules
+	sending   *semaphore.Weighted // large outputs of jobs whose turns have ended
 
 	uplink    *pace.Uplink
 	downlink  *pace.Downlink
@@ -111,6 +114,8 @@ func NewServer(config Config) *Server {
 		logRate: rate.NewLimiter(1, 20),
 		sweeps:  rate.Sometimes{Interval: time.Minute},
 		turns:   newTurns(config.Jobs),
+		sandbox: sandbox.Pool{AtOnce: config.Jobs},
+		sending: semaphore.NewWeighted(int64(config.Jobs)),
 
 		uplink:   pace.NewUplink(config.DownloadRate),
 		downlink: pace.NewDownlink(config.ReceiveRate),
@@ -246,7 +251,7 @@ func (s *Server) failed(ctx context.Context, kind string, err error, details ...
 	status, result, message := explain(err)
 	if ctx.Err() != nil {
 		result = "abandoned"
-	} else if s.logRate.Allow() {
+	} else if status != job.StatusNoModule && s.logRate.Allow() {
 		s.config.Log.Warn(kind+" failed", append([]any{"result", result, "error", err}, details...)...)
 	}
 	s.metrics.requests.WithLabelValues(kind, result).Inc()

@@ -221,9 +221,10 @@ func TestJobsAreRunOnceForAuthorizedClientsOnIntactInput(t *testing.T) {
 	}
 	submit := func(as *keys.Secret, j job.Job, module []byte) error {
 		caller := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: meshID, Secret: as}
-		result, rec, err := caller.Submit(t.Context(), d.source.URL, own.Public().Sign, j, module)
-		if err == nil && (string(result.Output) != "10000 20000 100000\n" || !rec.VerifyProvider(meshID, own.Public().Sign)) {
-			t.Errorf("got %q", result.Output)
+		var output strings.Builder
+		_, rec, err := caller.Submit(t.Context(), d.source.URL, own.Public().Sign, j, module, &output)
+		if err == nil && (output.String() != "10000 20000 100000\n" || !rec.VerifyProvider(meshID, own.Public().Sign)) {
+			t.Errorf("got %q", output.String())
 		}
 		return err
 	}
@@ -234,7 +235,7 @@ func TestJobsAreRunOnceForAuthorizedClientsOnIntactInput(t *testing.T) {
 	wantError(t, submit(client, newJob(client), []byte("other")), "not the one")
 	for cause, change := range map[string]func(*job.Job){
 		"epoch 7":        func(j *job.Job) { j.Epoch = 7 },
-		"over the limit": func(j *job.Job) { j.MemoryBytes *= 2 },
+		"over the limit": func(j *job.Job) { j.MemoryBytes = d.Genesis.Charter.Params.JobMemoryBytes + 1 },
 		"no such item":   func(j *job.Job) { j.Input[0]++ },
 		"bytes here":     func(j *job.Job) { j.InputSize-- },
 	} {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -26,7 +27,7 @@ func TestAModuleThatIsHardToCompileHarmsNeitherReadsNorLaterJobs(t *testing.T) {
 	item := d.add(data)
 	submit := func(module []byte) error {
 		j := job.NewProgram(client.Public().Sign, module, d.Genesis.Charter.Params).On(1, 0, item.ID, item.Size)
-		_, _, err := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: client}.Submit(t.Context(), d.source.URL, own.Public().Sign, j, module)
+		_, _, err := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: client}.Submit(t.Context(), d.source.URL, own.Public().Sign, j, module, io.Discard)
 		return err
 	}
 	var before, after runtime.MemStats
@@ -168,7 +169,7 @@ func TestAnOustedJobStopsReadingItsModule(t *testing.T) {
 		d.turns.mu.Unlock()
 	}
 	j := job.NewProgram(d.Archive.Public().Sign, job.WordCount, params).On(1, 0, item.ID, item.Size)
-	_, _, err := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: d.Archive}.Submit(t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount)
+	_, _, err := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: d.Archive}.Submit(t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount, io.Discard)
 	check(t, err)
 	if status := <-answers; status != http.StatusServiceUnavailable {
 		t.Errorf("the ousted job got status %d", status)

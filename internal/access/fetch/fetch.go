@@ -219,7 +219,7 @@ func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 			ExpectContinueTimeout:  f.config.Timeout,
 			IdleConnTimeout:        30 * time.Second,
 			MaxIdleConns:           idlePerCall * calls,
-			MaxIdleConnsPerHost:    8,
+			MaxIdleConnsPerHost:    16,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			DisableCompression:     true,
 		}}},

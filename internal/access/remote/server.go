@@ -58,7 +58,17 @@ const uploadBytes = 16 * minBytes
 // Send uploads data on a connection that is not kept, since uploads go to a
 // different server each time. It returns the status, which is one of success.
 func (s Server) Send(ctx context.Context, method, name string, data []byte) (status int, err error) {
-	body, err := s.do(ctx, method, name, http.Header{"Connection": {"close"}}, data, patience*time.Duration(1+len(data)/uploadBytes))
+	return s.send(ctx, method, name, http.Header{"Connection": {"close"}}, data)
+}
+
+// SendOften is Send on a connection that is kept. It must be harmless for the upload to arrive twice.
+func (s Server) SendOften(ctx context.Context, method, name string, data []byte) (status int, err error) {
+	// This empty header is not sent. It lets net/http try again if the server has just closed the connection.
+	return s.send(ctx, method, name, http.Header{"Idempotency-Key": nil}, data)
+}
+
+func (s Server) send(ctx context.Context, method, name string, header http.Header, data []byte) (status int, err error) {
+	body, err := s.do(ctx, method, name, header, data, patience*time.Duration(1+len(data)/uploadBytes))
 	if err != nil {
 		return 0, err
 	}

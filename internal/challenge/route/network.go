@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
+	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -22,8 +24,11 @@ type Network struct {
 	// Inputs keeps the inputs of jobs, and Auditors reads those that other auditors keep.
 	Inputs   *cache.Cache
 	Auditors *fetch.Fetcher
+	// Jobs re-runs jobs. The caller closes it.
+	Jobs sandbox.Rerunner
 
-	fetchers sync.Map // by time to answer, which the archive may change
+	fetchers   sync.Map // by time to answer, which the archive may change
+	lastModule atomic.Pointer[checkedModule]
 }
 
 // Fetcher returns the one for a time to answer.

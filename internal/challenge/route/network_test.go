@@ -86,6 +86,12 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	rec := job.Record{Job: job.NewProgram(m.Genesis.Charter.Archive, module, params).On(1, 0, item.ID, item.Size)}
 	want := must(sandbox.New(sandbox.Native).Run(t.Context(), params, rec.Job, module, bytes.NewReader(data))).Digest()
 	fromHolders := &rerun.Fetch{Holders: true, Turn: time.Minute}
+	module = slices.Concat(module, []byte{0, 1, 0})
+	if err := n.FetchInput(t.Context(), view, &rec, fromHolders).Err; err == nil || errors.Is(err, rerun.ErrRefused) {
+		t.Fatalf("another module gave %v", err)
+	}
+	module = job.WordCount
+	defer n.Jobs.Close()
 	if _, err := n.Rerun(t.Context(), view, &rec); !errors.Is(err, rerun.ErrOwnTrouble) {
 		t.Fatalf("a job whose input is not on disk gave %v", err)
 	}
@@ -95,13 +101,9 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	if got, err := n.Rerun(t.Context(), view, &rec); err != nil || got != want {
 		t.Fatalf("the re-run gave %x, %v; want %x", got, err, want)
 	}
-	module = slices.Concat(module, []byte{0, 1, 0})
-	if err := n.FetchInput(t.Context(), view, &rec, fromHolders).Err; err == nil || errors.Is(err, rerun.ErrRefused) {
-		t.Fatalf("another module gave %v", err)
-	}
 
 	// An input that breaks off must give no result, or it would accuse the provider.
-	module, item.Holders, rec.Provider = job.WordCount, item.Holders[1:], 1
+	item.Holders, rec.Provider = item.Holders[1:], 1
 	view.Catalog = m.Change(t, catalog.Draft{Items: slices.Values([]catalog.Item{item})})
 	peer := httptest.NewServer(n.Inputs)
 	defer peer.Close()

@@ -157,10 +157,10 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 		return job.Digest{}, err
 	}
 	gone := n.Inputs.Use(rec.Input, rec.InputSize, func(input io.ReaderAt) {
-		digest, err = sandbox.Rerun(ctx, params, rec, module, input)
+		digest, err = n.Jobs.Rerun(ctx, params, rec, module, input)
 	})
 	switch {
-	case gone != nil || errors.Is(err, sandbox.ErrUnconfined):
+	case gone != nil || errors.Is(err, sandbox.ErrUnconfined) || errors.Is(err, sandbox.ErrOutput):
 		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrOwnTrouble, cmp.Or(gone, err))
 	case sandbox.OverLimit(err) || errors.Is(err, sandbox.ErrModule):
 		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrEndless, err)
@@ -173,9 +173,22 @@ func (n *Network) module(ctx context.Context, params mesh.Params, rec *job.Recor
 	if err := rec.Check(params); err != nil {
 		return nil, err
 	}
+	if last := n.lastModule.Load(); last != nil && last.hash == rec.Module {
+		return last.bytes, job.CheckModuleSize(last.bytes, params)
+	}
 	module, err := n.Module(ctx, rec.Module, params.JobModuleBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w, %s: %w", rerun.ErrNoModule, rec.Module.Short(), err)
 	}
-	return module, rec.CheckModule(module, params)
+	if err := rec.CheckModule(module, params); err != nil {
+		return nil, err
+	}
+	n.lastModule.Store(&checkedModule{rec.Module, module})
+	return module, nil
+}
+
+// A checkedModule spares a run of jobs from reading and hashing their module again.
+type checkedModule struct {
+	hash  mesh.Hash
+	bytes []byte
 }

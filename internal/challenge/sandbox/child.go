@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tetratelabs/wazero/experimental"
+
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -24,7 +27,7 @@ const (
 	childMark = "AUDITMESH_SANDBOX_CHILD"
 	// What that process may take beyond a job's own memory, for compiling and
 	// for the call stack. Past softMemory the collector works harder.
-	softMemory  = 32 << 20
+	softMemory  = 96 << 20
 	spareMemory = 256 << 20
 )
 
@@ -36,15 +39,20 @@ type order struct {
 	Module []byte
 }
 
-// A report ends a job, or else asks for input, which comes as a count and that
-// many plain bytes. A job with no result ends its process, with one of exitCodes.
+// A report is a message from the child. A job with no result ends its process instead, with one of exitCodes.
 type report struct {
+	// Done ends the job with Result, which lacks the output.
 	Done   bool
 	Result job.Result
+	// Output is how many plain bytes of output follow the report.
+	Output int
+	// Length asks for so much input from Offset. That comes as a count, and that many plain bytes.
+	Length int
+	Offset int64
 }
 
 // exitCodes carry to the parent the errors that callers act on.
-var exitCodes = map[int]error{10: ErrModule, 11: ErrTimeout, 12: ErrStack, 13: ErrMemory, 14: ErrUnconfined}
+var exitCodes = map[int]error{10: ErrModule, 11: ErrTimeout, 12: ErrStack, 13: ErrMemory, 14: ErrUnconfined, 15: errInput}
 
 func init() {
 	if os.Getenv(childMark) != "" {
@@ -70,8 +78,9 @@ func serveParent() error {
 	if err := confine(); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnconfined, err)
 	}
-	stdin := bufio.NewReaderSize(os.Stdin, 64<<10)
-	parent := &parent{pid: os.Getppid(), send: gob.NewEncoder(os.Stdout), receive: gob.NewDecoder(stdin), piece: io.LimitedReader{R: stdin}}
+	stdin, stdout := bufio.NewReader(os.Stdin), bufio.NewWriter(os.Stdout)
+	parent := &parent{pid: os.Getppid(), in: stdin, out: stdout, send: gob.NewEncoder(stdout), receive: gob.NewDecoder(stdin)}
+	var rested uint64 // the memory held after it was last given back
 	var sandbox *Sandbox
 	var module []byte
 	for {
@@ -85,42 +94,54 @@ func serveParent() error {
 		if err := parent.run(sandbox, o, module); err != nil {
 			return err
 		}
-		if heldMemory() > softMemory {
+		if heldMemory() > 2*rested {
 			debug.FreeOSMemory()
+			rested = heldMemory()
 		}
 	}
 }
 
-// parent is the child's end of a process. It reads a job's input.
+// parent is the child's end of a process. It reads a job's input, and writes its output.
 type parent struct {
 	pid     int
 	send    *gob.Encoder
 	receive *gob.Decoder
-	piece   io.LimitedReader // what is unread of the input that was last sent
+	in      *bufio.Reader
+	out     *bufio.Writer
+	memory  linearMemory
 }
 
 func (p *parent) run(sandbox *Sandbox, o order, module []byte) error {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(experimental.WithMemoryAllocator(context.Background(), &p.memory))
 	defer stop()
-	debug.SetMemoryLimit(int64(o.Params.JobMemoryBytes) + softMemory)
-	go p.watch(ctx, 2*o.Params.JobMemoryBytes+spareMemory) // growing a memory copies it
-	result, err := sandbox.Run(ctx, o.Params, o.Job, module, p)
+	// A job that asks for little memory needs no less room to be compiled.
+	memory := max(o.Job.MemoryBytes, min(job.DefaultMemoryBytes, o.Params.JobMemoryBytes))
+	debug.SetMemoryLimit(int64(memory) + softMemory)
+	go p.watch(ctx, 2*memory+spareMemory)
+	result, err := sandbox.run(ctx, o.Params, o.Job, module, p, p)
 	if err != nil {
 		return err
 	}
-	if _, err := io.Copy(io.Discard, &p.piece); err != nil {
-		return err
-	}
-	return p.send.Encode(report{true, result})
+	return p.tell(report{Done: true, Result: result})
 }
 
-func (p *parent) Read(b []byte) (int, error) {
-	if p.piece.N == 0 {
-		if err := errors.Join(p.send.Encode(report{}), p.receive.Decode(&p.piece.N)); err != nil {
-			return 0, err
-		}
+func (p *parent) tell(r report) error { return cmp.Or(p.send.Encode(r), p.out.Flush()) }
+
+func (p *parent) ReadAt(b []byte, offset int64) (n int, err error) {
+	if err := p.tell(report{Offset: offset, Length: len(b)}); err != nil {
+		return 0, err
 	}
-	return p.piece.Read(b)
+	if err := p.receive.Decode(&n); err != nil {
+		return 0, err
+	}
+	return io.ReadFull(io.LimitReader(p.in, int64(n)), b)
+}
+
+func (p *parent) Write(b []byte) (int, error) {
+	if err := p.send.Encode(report{Output: len(b)}); err != nil {
+		return 0, err
+	}
+	return p.out.Write(b)
 }
 
 // watchEvery is how often the process looks at its memory and its parent.

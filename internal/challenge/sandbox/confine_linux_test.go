@@ -92,7 +92,7 @@ func TestAConfinedProcessCanReadNoKeyOpenNoSocketAndStartNoProcess(t *testing.T)
 func TestEveryThreadOfAJobIsConfined(t *testing.T) {
 	var pool Pool
 	defer pool.Close()
-	if _, err := pool.Run(t.Context(), patient(), jobOf(patient(), job.WordCount, 1), job.WordCount, strings.NewReader("a")); err != nil {
+	if _, err := pool.runWhole(t.Context(), patient(), jobOf(patient(), job.WordCount, 1), job.WordCount, strings.NewReader("a")); err != nil {
 		t.Fatal(err)
 	}
 	field := func(status, name string) (n int) {

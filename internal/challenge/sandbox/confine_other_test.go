@@ -13,7 +13,7 @@ import (
 func TestAJobIsRefusedWhereItsProcessCannotBeConfined(t *testing.T) {
 	var pool Pool
 	defer pool.Close()
-	_, err := pool.Run(t.Context(), patient(), jobOf(patient(), job.WordCount, 1), job.WordCount, strings.NewReader("a"))
+	_, err := pool.runWhole(t.Context(), patient(), jobOf(patient(), job.WordCount, 1), job.WordCount, strings.NewReader("a"))
 	if !errors.Is(err, ErrUnconfined) || !errors.Is(Available(), ErrUnconfined) {
 		t.Errorf("the job gave %v", err)
 	}

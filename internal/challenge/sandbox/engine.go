@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
 // An Engine runs modules. A result is wrong only if no engine that a provider
@@ -34,23 +35,38 @@ func (e Engine) config() wazero.RuntimeConfig {
 	return wazero.NewRuntimeConfig()
 }
 
-// Rerun runs a record's job in child processes, and returns the digest of the
-// record's own result if either engine gives it.
-func Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []byte, input io.ReaderAt) (job.Digest, error) {
-	return judge(rec.Result, params, func(engine Engine, params mesh.Params) (job.Result, error) {
-		return (&Pool{Engine: engine, closed: true}).Run(ctx, params, rec.Job, module, io.NewSectionReader(input, 0, int64(rec.InputSize)))
+// Rerunner runs recorded jobs again, in child processes. The zero value is ready, and must be closed.
+type Rerunner struct {
+	// Dir holds a large output until it is hashed, if that leaves MinFree bytes on its disk.
+	Dir     string
+	MinFree uint64
+
+	native Pool
+}
+
+// Rerun returns the digest of the record's own result if either engine gives it, and otherwise another.
+func (r *Rerunner) Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []byte, input io.ReaderAt) (job.Digest, error) {
+	pools := map[Engine]*Pool{Native: &r.native, Interpreter: {Engine: Interpreter, closed: true}}
+	return judge(rec.Result, params, func(engine Engine, params mesh.Params) (job.Digest, error) {
+		output := &spool.Buffer{Dir: r.Dir, MinFree: r.MinFree}
+		defer output.Close()
+		outcome, err := pools[engine].Run(ctx, params, rec.Job, module, input, output)
+		return outcome.Digest, err
 	})
 }
 
-func judge(signed job.Digest, params mesh.Params, run func(Engine, mesh.Params) (job.Result, error)) (job.Digest, error) {
+// Close ends the processes that were kept for further jobs.
+func (r *Rerunner) Close() { r.native.Close() }
+
+func judge(signed job.Digest, params mesh.Params, run func(Engine, mesh.Params) (job.Digest, error)) (job.Digest, error) {
 	params.JobMillis *= job.RerunFactor
 	first, err := run(Native, params)
-	if err != nil || first.Digest() == signed || Native.Interprets() {
-		return first.Digest(), err
+	if err != nil || first == signed || Native.Interprets() {
+		return first, err
 	}
 	second, err := run(Interpreter, params)
 	if OverLimit(err) {
-		return first.Digest(), nil // so the provider cannot have interpreted it either
+		return first, nil // so the provider cannot have interpreted it either
 	}
-	return second.Digest(), err
+	return second, err
 }

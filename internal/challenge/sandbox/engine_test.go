@@ -136,11 +136,11 @@ func TestAResultThatEitherEngineGivesIsRight(t *testing.T) {
 		"too large to interpret":     {signed: forged, interpreter: ErrMemory, wrong: true},
 		"the second run lacks input": {signed: interpreted, interpreter: broken, err: broken},
 	} {
-		got, err := judge(c.signed.Digest(), patient(), func(engine Engine, _ mesh.Params) (job.Result, error) {
+		got, err := judge(c.signed.Digest(), patient(), func(engine Engine, _ mesh.Params) (job.Digest, error) {
 			if engine == Interpreter {
-				return interpreted, c.interpreter
+				return interpreted.Digest(), c.interpreter
 			}
-			return compiled, nil
+			return compiled.Digest(), nil
 		})
 		if !errors.Is(err, c.err) || err == nil && (got != c.signed.Digest()) != c.wrong {
 			t.Errorf("%s: got %x, %v", name, got, err)
@@ -150,11 +150,11 @@ func TestAResultThatEitherEngineGivesIsRight(t *testing.T) {
 
 func TestAWrongResultIsFoundByAnAuditorThatIsSlowerThanItsProvider(t *testing.T) {
 	params, right, forged := mesh.DefaultParams(), job.Result{ExitCode: 1}, job.Result{ExitCode: 2}
-	got, err := judge(forged.Digest(), params, func(_ Engine, given mesh.Params) (job.Result, error) {
+	got, err := judge(forged.Digest(), params, func(_ Engine, given mesh.Params) (job.Digest, error) {
 		if given.JobMillis < 2*params.JobMillis {
-			return job.Result{}, ErrTimeout
+			return job.Digest{}, ErrTimeout
 		}
-		return right, nil
+		return right.Digest(), nil
 	})
 	if err != nil || got != right.Digest() {
 		t.Errorf("got %x, %v", got, err)
@@ -173,13 +173,13 @@ func TestTheInterpreterCanBeStopped(t *testing.T) {
 }
 
 type lateReader struct {
-	io.Reader
+	io.ReaderAt
 	delay time.Duration
 }
 
-func (r lateReader) Read(p []byte) (int, error) {
+func (r lateReader) ReadAt(p []byte, offset int64) (int, error) {
 	time.Sleep(r.delay)
-	return r.Reader.Read(p)
+	return r.ReaderAt.ReadAt(p, offset)
 }
 
 func TestWaitingForInputIsNotTheJobsTime(t *testing.T) {

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
 const (
@@ -28,16 +28,44 @@ const (
 // concurrent use; callers limit how many jobs run at once.
 type Pool struct {
 	Engine Engine
+	// AtOnce is how many jobs the caller runs at once. The pool keeps that many processes, if it is over maxIdle.
+	AtOnce int
 
 	mu     sync.Mutex
 	idle   []*process // the most recently used last
 	closed bool
 }
 
-// Run is Sandbox.Run with limits on compiling too. If it fails, a read of input
-// may still be waiting.
-func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.Reader) (_ job.Result, err error) {
-	if err := errors.Join(j.Check(params), j.CheckModule(module, params)); err != nil {
+// Outcome is a job's result, with its output apart from it.
+type Outcome struct {
+	Result job.Result
+	Output *io.SectionReader
+	Digest job.Digest
+}
+
+// Run is Sandbox.Run with limits on compiling too. It keeps the output in an empty buffer
+// of the caller's. If it fails, a read of input may still be waiting.
+func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt, buffer *spool.Buffer) (Outcome, error) {
+	result, err := p.run(ctx, params, j, module, input, buffer)
+	if err != nil {
+		return Outcome{}, err
+	}
+	output, err := buffer.Contents()
+	if err != nil {
+		return Outcome{}, fmt.Errorf("%w: %w", ErrOutput, err)
+	}
+	if result.Status == job.OutputLimit {
+		output = io.NewSectionReader(output, 0, 0)
+	}
+	digest, err := result.DigestWith(output)
+	if err != nil {
+		return Outcome{}, fmt.Errorf("%w: %w", ErrOutput, err)
+	}
+	return Outcome{result, output, digest}, nil
+}
+
+func (p *Pool) run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt, output io.Writer) (_ job.Result, err error) {
+	if err := j.Check(params); err != nil {
 		return job.Result{}, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, j.Patience(params), ErrTimeout)
@@ -45,12 +73,15 @@ func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, module []
 	o := order{Engine: p.Engine, Params: params, Job: j}
 	child := p.take(func(c *process) bool { return c.program == j.Program && c.params == params })
 	if child == nil {
+		if err := j.CheckModule(module, params); err != nil {
+			return job.Result{}, err
+		}
 		if child, err = startProcess(params, j.Program); err != nil {
 			return job.Result{}, fmt.Errorf("starting the job's process: %w", err)
 		}
 		o.Module = module
 	}
-	result, err := child.run(ctx, o, input)
+	result, err := child.run(ctx, o, input, output)
 	if err != nil {
 		child.end()
 		return job.Result{}, err
@@ -83,7 +114,7 @@ func (p *Pool) keep(child *process) (spare *process) {
 		return child
 	}
 	child.expiry = time.AfterFunc(idleTime, func() { p.take(func(c *process) bool { return c == child }).end() })
-	if p.idle = append(p.idle, child); len(p.idle) > maxIdle {
+	if p.idle = append(p.idle, child); len(p.idle) > max(maxIdle, p.AtOnce) {
 		spare = p.idle[0]
 		spare.expiry.Stop()
 		p.idle = slices.Delete(p.idle, 0, 1)

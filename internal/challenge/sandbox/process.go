@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/gob"
@@ -15,9 +16,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// inputPiece is the most input that a process gets for one request.
-const inputPiece = 256 << 10
-
 // A process is the parent's end of a child.
 type process struct {
 	params  mesh.Params
@@ -25,7 +23,9 @@ type process struct {
 	expiry  *time.Timer
 
 	kill      func() error
-	stdin     io.Writer
+	stdin     *bufio.Writer
+	stdout    *bufio.Reader
+	piece     []byte // of input or output, on its way
 	send      *gob.Encoder
 	receive   *gob.Decoder
 	complaint bytes.Buffer
@@ -53,7 +53,8 @@ func startProcess(params mesh.Params, program job.Program) (*process, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	c.kill, c.stdin, c.send, c.receive = cmd.Process.Kill, orders, gob.NewEncoder(orders), gob.NewDecoder(reports)
+	c.kill, c.stdin, c.stdout = cmd.Process.Kill, bufio.NewWriter(orders), bufio.NewReader(reports)
+	c.send, c.receive, c.piece = gob.NewEncoder(c.stdin), gob.NewDecoder(c.stdout), make([]byte, inputPiece)
 	// A child never exits with a report unread, so Wait may close the pipes.
 	go func() {
 		c.exit = cmd.Wait()
@@ -79,10 +80,10 @@ func (c *process) end() {
 	}
 }
 
-func (c *process) run(ctx context.Context, o order, input io.Reader) (job.Result, error) {
+func (c *process) run(ctx context.Context, o order, input io.ReaderAt, output io.Writer) (job.Result, error) {
 	var result job.Result
 	done := make(chan error, 1)
-	go func() { done <- c.converse(o, input, &result) }()
+	go func() { done <- c.converse(o, input, output, &result) }()
 	select {
 	case err := <-done:
 		return result, err
@@ -91,31 +92,51 @@ func (c *process) run(ctx context.Context, o order, input io.Reader) (job.Result
 	}
 }
 
-// converse sends an order, and then input for as long as the child asks for it.
-// So trouble in a part of the input that the module never reads fails nothing.
-func (c *process) converse(o order, input io.Reader, result *job.Result) error {
+// converse sends an order, and then takes output and sends input for as long as the child asks.
+// Trouble in a part of the input that the module never reads fails nothing.
+func (c *process) converse(o order, input io.ReaderAt, output io.Writer, result *job.Result) error {
 	var inputErr error
-	piece, left := make([]byte, min(inputPiece, o.Job.InputSize)), o.Job.InputSize
-	for err := c.send.Encode(o); ; {
+	outputLeft := int64(o.Job.OutputBytes)
+	for err := c.tell(o, nil); err == nil; {
 		var r report
-		if err != nil || c.receive.Decode(&r) != nil {
-			return c.causeOfDeath()
-		}
-		if r.Done {
+		switch err = c.receive.Decode(&r); {
+		case err != nil:
+		case !r.within(int64(o.Job.InputSize), outputLeft):
+			return errors.New("the job's process passed the limits on its input or output")
+		case r.Done:
 			*result = r.Result
 			return nil
-		}
-		n := 0
-		if inputErr == nil {
-			n, inputErr = io.ReadFull(input, piece[:min(inputPiece, left)])
-		}
-		if left -= uint64(n); n == 0 {
-			return fmt.Errorf("reading the job's input: %w", inputErr)
-		}
-		if err = c.send.Encode(n); err == nil {
-			_, err = c.stdin.Write(piece[:n])
+		case r.Output > 0:
+			outputLeft -= int64(r.Output)
+			if _, err := io.CopyBuffer(output, io.LimitReader(c.stdout, int64(r.Output)), c.piece); err != nil {
+				return fmt.Errorf("%w: %w", ErrOutput, err)
+			}
+		default:
+			var n int
+			n, inputErr = input.ReadAt(c.piece[:r.Length], r.Offset)
+			err = c.tell(n, c.piece[:n])
 		}
 	}
+	cause := c.causeOfDeath()
+	if errors.Is(cause, errInput) && inputErr != nil {
+		return unreadInput(inputErr)
+	}
+	return cause
+}
+
+// within reports whether r keeps to a job's limits. A module that has escaped the engine could send any report.
+func (r *report) within(inputSize, outputLeft int64) bool {
+	return r.Output >= 0 && int64(r.Output) <= outputLeft &&
+		r.Length >= 0 && r.Length <= inputPiece && r.Offset >= 0 && r.Offset <= inputSize-int64(r.Length)
+}
+
+// tell sends the child a message, and then plain bytes.
+func (c *process) tell(message any, plain []byte) error {
+	if err := c.send.Encode(message); err != nil {
+		return err
+	}
+	_, _ = c.stdin.Write(plain) // Flush reports its failure
+	return c.stdin.Flush()
 }
 
 // causeOfDeath turns the child's exit code and last words into an error.

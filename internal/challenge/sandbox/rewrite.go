@@ -69,6 +69,9 @@ func rewrite(module []byte, pages uint64) (out []byte, err error) {
 		}
 		count, entries := w.section(id, p)
 		p.end("a section")
+		if id == sectionData && sections[sectionDataCount] == nil { // only that section lets code name a segment
+			count, entries = joinSegments(count, entries)
+		}
 		added, n := w.addition(id)
 		out = appendSized(append(out, id), slices.Concat(binary.AppendUvarint(nil, count+n), entries, added))
 	}

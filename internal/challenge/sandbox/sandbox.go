@@ -1,9 +1,10 @@
 // Package sandbox runs jobs, so that every machine gets the same result and no
-// job can harm the machine. A module sees its arguments, its input on standard
-// input, and standard output: no files, network, real clock or randomness.
+// job can harm the machine. A module sees its arguments, its input and
+// standard output: no other file, and no network, real clock or randomness.
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ var (
 	ErrStack = errors.New("job overflowed its call stack")
 	// ErrMemory means that a job's process outgrew its limit, most likely in compiling.
 	ErrMemory = errors.New("job is too large")
+	// ErrOutput means that this machine could not keep a job's output.
+	ErrOutput = errors.New("cannot keep the job's output")
 	// ErrUnconfined means that a job was not run, since an escape from the engine could have read this machine's keys.
 	ErrUnconfined = errors.New("a job's process cannot be confined here")
 )
@@ -70,13 +73,23 @@ func (s *Sandbox) Close() error { return s.runtime.Close(context.Background()) }
 //
 // A Result is the same on every machine. An error means that this machine
 // found none, and never shows that someone else's result is wrong.
-func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.Reader) (job.Result, error) {
+func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt) (job.Result, error) {
 	if err := errors.Join(j.Check(params), j.CheckModule(module, params)); err != nil {
 		return job.Result{}, err
 	}
-	timed := &timedInput{input: input}
-	world := newWorld(timed, j)
-	instance, err := s.modules.instantiate(ctx, j.Program, module, world.config(j.Args))
+	var output bytes.Buffer
+	result, err := s.run(ctx, params, j, module, input, &output)
+	if err == nil && result.Status != job.OutputLimit {
+		result.Output = output.Bytes()
+	}
+	return result, err
+}
+
+// run is Run for a job that has been checked. It writes the job's output to output.
+func (s *Sandbox) run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt, output io.Writer) (job.Result, error) {
+	timed := &timedStreams{input: input, output: output}
+	world := newWorld(timed, timed, j)
+	instance, err := s.modules.instantiate(ctx, j.Program, module, world.config(j))
 	if err != nil {
 		return job.Result{}, err
 	}
@@ -96,7 +109,10 @@ func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module
 	if ctx.Err() != nil {
 		return job.Result{}, context.Cause(ctx)
 	}
-	result, err := resultOf(err, world.output)
+	result, err := resultOf(err)
+	if err == nil {
+		err = world.output.Flush()
+	}
 	if result.Failed() {
 		result.Stderr = world.stderr
 	}
@@ -104,23 +120,23 @@ func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module
 }
 
 // resultOf turns the way that _start ended into a result, if it is one.
-func resultOf(err error, output []byte) (job.Result, error) {
+func resultOf(err error) (job.Result, error) {
 	exit, exited := errors.AsType[*sys.ExitError](err)
-	failed, inputFailed := errors.AsType[inputError](err)
+	failed, hostFailed := errors.AsType[hostError](err)
 	switch {
 	case err == nil:
-		return job.Result{Output: output}, nil
+		return job.Result{}, nil
 	case exited:
-		return job.Result{ExitCode: exit.ExitCode(), Output: output}, nil
-	case inputFailed:
-		return job.Result{}, fmt.Errorf("reading the job's input: %w", failed.error)
+		return job.Result{ExitCode: exit.ExitCode()}, nil
+	case hostFailed:
+		return job.Result{}, failed.error
 	case errors.Is(err, errOutputLimit):
 		return job.Result{Status: job.OutputLimit}, nil
 	// wazero does not export its traps, only their text.
 	case strings.Contains(firstLine(err), "stack overflow"):
 		return job.Result{}, ErrStack
 	case strings.HasPrefix(err.Error(), "wasm error: "):
-		return job.Result{Status: job.Trapped, Output: output}, nil
+		return job.Result{Status: job.Trapped}, nil
 	}
 	return job.Result{}, fmt.Errorf("running the job: %s", firstLine(err))
 }

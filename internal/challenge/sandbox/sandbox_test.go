@@ -8,17 +8,15 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"testing/iotest"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -74,7 +72,7 @@ func TestTrapsAndLimitsAreResults(t *testing.T) {
 		"e": {ExitCode: 7},
 		"t": {Status: job.Trapped, Output: words(1)},
 		"o": {Status: job.OutputLimit},
-		"m": {Output: words(patient().JobMemoryBytes / pageSize)},
+		"m": {Output: words(job.DefaultMemoryBytes / pageSize)},
 	} {
 		if got, err := run(t, patient(), tricks, input); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, %v; want %+v", input, got, err, want)
@@ -102,7 +100,7 @@ func TestEndsThatDependOnTheMachineAreNotResults(t *testing.T) {
 		t.Errorf("endless recursion gave %v", err)
 	}
 	broken := errors.New("disk on fire")
-	for want, input := range map[error]io.Reader{broken: iotest.ErrReader(broken), io.ErrUnexpectedEOF: strings.NewReader("short")} {
+	for want, input := range map[error]io.ReaderAt{broken: failsAfter("", broken), io.ErrUnexpectedEOF: strings.NewReader("short")} {
 		if _, err := shared.Run(t.Context(), patient(), jobOf(patient(), job.WordCount, 9), job.WordCount, input); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
@@ -110,19 +108,13 @@ func TestEndsThatDependOnTheMachineAreNotResults(t *testing.T) {
 }
 
 func TestAJobSeesNothingOfItsHost(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "job.wasm")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./testdata/gojob")
-	build.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	module, _ := os.ReadFile(path)
+	module := jobtest.Build(t, "./testdata/gojob")
 	j := jobOf(patient(), module, 10, "-x")
 	first, err := shared.Run(t.Context(), patient(), j, module, strings.NewReader("0123456789"))
 	if want := "[job -x] [] 4 6 true 1970-01-01T01 AAAA\n7ff8000000000000\ncpu clock 28, sleep until 58, poll output 58, years moved 292\n"; err != nil || !strings.HasPrefix(string(first.Output), want) {
 		t.Fatalf("got %q, %v", first.Output, err)
 	}
-	again, err := shared.Run(t.Context(), patient(), j, module, iotest.OneByteReader(strings.NewReader("0123456789")))
+	again, err := shared.Run(t.Context(), patient(), j, module, lateReader{strings.NewReader("0123456789"), time.Millisecond})
 	if err != nil || again.Digest() != first.Digest() {
 		t.Errorf("a second run, on slow input, gave %q, %v", again.Output, err)
 	}

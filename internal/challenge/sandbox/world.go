@@ -1,10 +1,12 @@
 package sandbox
 
 import (
+	"bufio"
 	"errors"
 	"io"
 
 	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/experimental/sysfs"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 )
@@ -17,32 +19,40 @@ const tick = 1000
 // the job by panicking, which wazero turns into the call's error. An error
 // code would let the module carry on and print something else.
 type world struct {
-	input       io.Reader
-	inputLeft   uint64
-	output      []byte
-	outputLimit uint64
-	stderr      stderrEnds
-	clock       int64
+	input      *input
+	position   int64 // of standard input
+	output     *bufio.Writer
+	outputLeft uint64
+	stderr     stderrEnds
+	clock      int64
 }
+
+// outputPiece is how much output is gathered before it is passed on.
+const outputPiece = 64 << 10
 
 var errOutputLimit = errors.New("output limit")
 
-type inputError struct{ error }
+// hostError is a failure of this machine's, which must not become a result.
+type hostError struct{ error }
 
-func newWorld(input io.Reader, j job.Job) *world {
-	return &world{input: input, inputLeft: j.InputSize, outputLimit: j.OutputBytes}
+func newWorld(source io.ReaderAt, output io.Writer, j job.Job) *world {
+	return &world{input: &input{source: source, size: int64(j.InputSize)}, output: bufio.NewWriterSize(output, outputPiece), outputLeft: j.OutputBytes}
 }
 
 // config spells out even what wazero fakes by default, so that results do not
 // depend on its version.
-func (w *world) config(args []string) wazero.ModuleConfig {
-	return wazero.NewModuleConfig().WithName("").WithStartFunctions().
-		WithArgs(append([]string{"job"}, args...)...).
+func (w *world) config(j job.Job) wazero.ModuleConfig {
+	config := wazero.NewModuleConfig().WithName("").WithStartFunctions().
+		WithArgs(append([]string{"job"}, j.Args...)...).
 		WithStdin(w).WithStdout(w).WithStderr(&w.stderr).
 		WithRandSource(zeros{}).
 		WithNanotime(w.now, tick).
 		WithWalltime(func() (int64, int32) { t := w.now(); return t / 1e9, int32(t % 1e9) }, tick).
 		WithNanosleep(func(ns int64) { w.clock += ns })
+	if j.Features&job.InputFile != 0 {
+		config = config.WithFSConfig(wazero.NewFSConfig().(sysfs.FSConfig).WithSysFSMount(&files{input: w.input}, "/"))
+	}
+	return config
 }
 
 func (w *world) now() int64 {
@@ -50,25 +60,25 @@ func (w *world) now() int64 {
 	return w.clock
 }
 
-// Read always fills p until the input ends. A module can see short reads, and
-// they would differ between a disk and a network.
+// Read is standard input.
 func (w *world) Read(p []byte) (int, error) {
-	if w.inputLeft == 0 {
+	if w.position == w.input.size {
 		return 0, io.EOF
 	}
-	n, err := io.ReadFull(w.input, p[:min(uint64(len(p)), w.inputLeft)])
-	if err != nil {
-		panic(inputError{err})
-	}
-	w.inputLeft -= uint64(n)
+	n := w.input.readAt(p, w.position)
+	w.position += int64(n)
 	return n, nil
 }
 
+// Write is standard output.
 func (w *world) Write(p []byte) (int, error) {
-	if uint64(len(w.output)+len(p)) > w.outputLimit {
+	if uint64(len(p)) > w.outputLeft {
 		panic(errOutputLimit)
 	}
-	w.output = append(w.output, p...)
+	w.outputLeft -= uint64(len(p))
+	if _, err := w.output.Write(p); err != nil {
+		panic(hostError{err})
+	}
 	return len(p), nil
 }
 

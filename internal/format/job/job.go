@@ -39,9 +39,33 @@ type Program struct {
 	Module mesh.Hash `json:"module"`
 	// A module can observe these two limits, so they are part of the job. A
 	// change of parameters must not turn a right result into a wrong one.
-	MemoryBytes uint64 `json:"memory_bytes"`
-	OutputBytes uint64 `json:"output_bytes"`
+	MemoryBytes uint64   `json:"memory_bytes"`
+	OutputBytes uint64   `json:"output_bytes"`
+	Features    Features `json:"features,omitzero"`
 }
+
+// Features are what a job asks to see beyond its arguments and standard streams.
+type Features uint32
+
+const (
+	// InputFile gives the module its input as the read-only file /input too.
+	InputFile Features = 1
+
+	knownFeatures = InputFile
+)
+
+// featureShift places a program's features above its memory limit, in one encoded number.
+// A release that lacks a feature can thus read, verify and pay the record. It cannot run
+// the job and get another result, since to it the job is over any limit on memory.
+const featureShift = 40
+
+// The limits of a job that asks for no others, if the mesh allows as much.
+const (
+	DefaultMemoryBytes = 64 << 20
+	DefaultOutputBytes = 1 << 20
+	// DefaultStreamBytes is for an output that its client does not keep in memory.
+	DefaultStreamBytes = 256 << 20
+)
 
 // Job says what to run, on what and where. With the module and the input, it
 // fixes the result.
@@ -58,9 +82,12 @@ type Job struct {
 // ModuleHash returns the hash by which jobs name a module.
 func ModuleHash(module []byte) mesh.Hash { return mesh.Sum("job module", module) }
 
-// NewProgram returns a program with all the memory and output that params allow.
+// NewProgram returns a program with the default limits, or those of params if they are lower.
 func NewProgram(client keys.SignKey, module []byte, params mesh.Params) Program {
-	return Program{Tag(client), ModuleHash(module), params.JobMemoryBytes, params.JobOutputBytes}
+	return Program{
+		Client: Tag(client), Module: ModuleHash(module),
+		MemoryBytes: min(DefaultMemoryBytes, params.JobMemoryBytes), OutputBytes: min(DefaultOutputBytes, params.JobOutputBytes),
+	}
 }
 
 // On returns a job that runs p on an item, with a fresh nonce.
@@ -102,6 +129,9 @@ func (j Job) Patience(params mesh.Params) time.Duration {
 
 // Check returns the reason, if any, why j may not run under params.
 func (j Job) Check(params mesh.Params) error {
+	if unknown := j.Features &^ knownFeatures; unknown != 0 {
+		return fmt.Errorf("the job needs features %#x, which this release lacks", uint32(unknown))
+	}
 	return errors.Join(checkArgs(j.Args),
 		within("input", j.InputSize, params.JobInputBytes),
 		within("memory", j.MemoryBytes, params.JobMemoryBytes),
@@ -121,13 +151,18 @@ func Widest(params, other mesh.Params) mesh.Params {
 
 // CheckModule returns the reason, if any, why module is not j's or is too large.
 func (j Job) CheckModule(module []byte, params mesh.Params) error {
-	if err := within("module", uint64(len(module)), params.JobModuleBytes); err != nil {
+	if err := CheckModuleSize(module, params); err != nil {
 		return err
 	}
 	if ModuleHash(module) != j.Module {
 		return errors.New("the module is not the one that the job names")
 	}
 	return nil
+}
+
+// CheckModuleSize returns an error if a module is too large.
+func CheckModuleSize(module []byte, params mesh.Params) error {
+	return within("module", uint64(len(module)), params.JobModuleBytes)
 }
 
 func within(what string, size, limit uint64) error {
@@ -151,14 +186,16 @@ func checkArgs(args []string) error {
 func (p Program) write(w *wire.Writer) {
 	w.Fixed(p.Client[:])
 	w.Fixed(p.Module[:])
-	w.Uint(p.MemoryBytes)
+	w.Uint(uint64(p.Features)<<featureShift | p.MemoryBytes)
 	w.Uint(p.OutputBytes)
 }
 
 func readProgram(r *wire.Reader) (p Program) {
 	r.Fixed(p.Client[:])
 	r.Fixed(p.Module[:])
-	p.MemoryBytes, p.OutputBytes = r.Uint(), r.Uint()
+	packed := r.Uint()
+	p.Features, p.MemoryBytes = Features(packed>>featureShift), packed%(1<<featureShift)
+	p.OutputBytes = r.Uint()
 	return p
 }
 

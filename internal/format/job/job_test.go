@@ -2,11 +2,13 @@ package job
 
 import (
 	"bytes"
+	"io"
 	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -97,7 +99,7 @@ func TestRequestsAndRepliesNameOneProvider(t *testing.T) {
 	if req.Verify(meshID, client.Public().Sign) || req.Verify(mesh.Hash{2}, key) || NewRequest(provider, meshID, key, j).Verify(meshID, key) {
 		t.Error("a request passed for another provider, mesh or client")
 	}
-	if _, _, err := OpenReply(Reply(client, meshID, j, result), meshID, key, j); err == nil {
+	if _, _, err := ReadReply(bytes.NewReader(Reply(client, meshID, j, result)), io.Discard, meshID, key, j); err == nil {
 		t.Error("a reply passed with another's signature")
 	}
 }
@@ -105,8 +107,9 @@ func TestRequestsAndRepliesNameOneProvider(t *testing.T) {
 func TestCheckNamesTheLimit(t *testing.T) {
 	for cause, change := range map[string]func(*Job){
 		"input":         func(j *Job) { j.InputSize = 1 << 40 },
-		"memory":        func(j *Job) { j.MemoryBytes++ },
-		"output":        func(j *Job) { j.OutputBytes++ },
+		"memory":        func(j *Job) { j.MemoryBytes = mesh.DefaultParams().JobMemoryBytes + 1 },
+		"output":        func(j *Job) { j.OutputBytes = mesh.DefaultParams().JobOutputBytes + 1 },
+		"features":      func(j *Job) { j.Features = knownFeatures + 1 },
 		"argument list": func(j *Job) { j.Args = []string{strings.Repeat("x", MaxArgBytes)} },
 		"zero byte":     func(j *Job) { j.Args = []string{"\x00"} },
 	} {
@@ -142,8 +145,54 @@ func FuzzRequestAndReply(f *testing.F) {
 		if req, err := DecodeRequest(header); err == nil && checkArgs(req.Args) != nil {
 			t.Fatal("decoded bad arguments")
 		}
-		if got, _, err := OpenReply(reply, meshID, key, j); err == nil && !reflect.DeepEqual(got, result) {
+		if got, _, err := openReply(reply, meshID, key, j); err == nil && !reflect.DeepEqual(got, result) {
 			t.Fatal("a forged result passed")
 		}
 	})
+}
+
+func openReply(reply []byte, meshID mesh.Hash, key keys.SignKey, j Job) (Result, Record, error) {
+	var output bytes.Buffer
+	result, rec, err := ReadReply(bytes.NewReader(reply), &output, meshID, key, j)
+	result.Output = output.Bytes()
+	return result, rec, err
+}
+
+func TestAReplyThatIsCutChangedOrLengthenedIsRefused(t *testing.T) {
+	j, key := sample(t, nil).Job, provider.Public().Sign
+	want := Result{ExitCode: 3, Output: bytes.Repeat([]byte("out"), maxReplyHead)}
+	reply := Reply(provider, meshID, j, want)
+	if got, rec, err := openReply(reply, meshID, key, j); err != nil || !reflect.DeepEqual(got, want) || rec.Result != want.Digest() {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	for i := range reply {
+		changed := bytes.Clone(reply)
+		changed[i]++
+		for _, bad := range [][]byte{reply[:i], changed, append(bytes.Clone(reply), reply[i])} {
+			if _, _, err := openReply(bad, meshID, key, j); err == nil {
+				t.Fatalf("a reply of %d bytes passed, spoiled at %d", len(bad), i)
+			}
+		}
+	}
+}
+
+// Earlier releases hashed a result in one piece, and read a program's third field as its memory limit.
+func TestEarlierReleasesAgreeOnDigestsAndRunNoJobWithAFeature(t *testing.T) {
+	output := bytes.Repeat([]byte("x"), 200)
+	sum := mesh.Sum("job result", append([]byte{1, 7, 200, 1}, output...))
+	got, err := Result{Status: Trapped, ExitCode: 7}.DigestWith(io.NewSectionReader(bytes.NewReader(output), 0, 200))
+	if err != nil || got != Digest(sum[:]) {
+		t.Errorf("the digest is %x: %v", got, err)
+	}
+	rec := sample(t, WordCount)
+	asRead := rec
+	rec.Features, asRead.MemoryBytes = InputFile, 1<<40+rec.MemoryBytes
+	if again, err := DecodeRecord(asRead.Encode()); err != nil || !reflect.DeepEqual(again, rec) || asRead.ID() != rec.ID() {
+		t.Errorf("got %+v, %v", again, err)
+	}
+	widest := mesh.DefaultParams()
+	widest.JobMemoryBytes = 4 << 30
+	if asRead.Check(widest) == nil || rec.Check(widest) != nil {
+		t.Error("the wrong release runs the job")
+	}
 }

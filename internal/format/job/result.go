@@ -1,6 +1,9 @@
 package job
 
 import (
+	"hash"
+	"io"
+
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -48,18 +51,30 @@ func (d Digest) MarshalText() ([]byte, error) { return wire.Hex(d[:]) }
 
 // Digest returns the result's digest.
 func (r Result) Digest() Digest {
-	var w wire.Writer
-	r.write(&w)
-	sum := mesh.Sum("job result", w.Buf)
-	return Digest(sum[:])
+	sum := r.beginDigest(uint64(len(r.Output)))
+	sum.Write(r.Output)
+	return Digest(sum.Sum(nil))
 }
 
-func (r Result) write(w *wire.Writer) {
+// DigestWith is Digest for a result whose output is not in r.Output.
+func (r Result) DigestWith(output *io.SectionReader) (Digest, error) {
+	sum := r.beginDigest(uint64(output.Size()))
+	_, err := io.CopyN(sum, io.NewSectionReader(output, 0, output.Size()), output.Size())
+	return Digest(sum.Sum(nil)), err
+}
+
+// beginDigest returns a hash that lacks only the output, which has size bytes.
+func (r Result) beginDigest(size uint64) hash.Hash {
+	var w wire.Writer
+	r.writeHead(&w, size)
+	sum := mesh.NewSum("job result")
+	sum.Write(w.Buf)
+	return sum
+}
+
+// writeHead appends all that comes before an output of size bytes.
+func (r Result) writeHead(w *wire.Writer, size uint64) {
 	w.Uint(uint64(r.Status))
 	w.Uint(uint64(r.ExitCode))
-	w.Bytes(r.Output)
-}
-
-func readResult(r *wire.Reader, outputLimit int) Result {
-	return Result{Status: Status(r.UintUpTo(uint64(OutputLimit))), ExitCode: r.Uint32(), Output: r.Bytes(outputLimit)}
+	w.Uint(size)
 }

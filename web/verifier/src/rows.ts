@@ -133,11 +133,17 @@ export function decodeWrongJob(row: Row) {
   }));
 }
 
+/** A program's features lie above its memory limit, in one number. */
+function splitMemory(packed: number): { memoryBytes: number; features?: number } {
+  const features = Math.floor(packed / 2 ** 40);
+  return features > 0 ? { memoryBytes: packed % 2 ** 40, features } : { memoryBytes: packed };
+}
+
 function readOnlyRecord(r: Reader) {
   r.version();
   check(r.uint() === 1 && r.uint() === 0, "a wrong job must have exactly one record");
   r.fixed(8); // the start of the client's key
-  const program = { module: r.hex(), memoryBytes: r.uint(), outputBytes: r.uint() };
+  const program = { module: r.hex(), ...splitMemory(r.uint()), outputBytes: r.uint() };
   const job = {
     epoch: r.uint(2 ** 62),
     provider: r.uint32(),
