@@ -209,7 +209,7 @@ func (m *Machine) hearFlaky(seat int, id mesh.ProviderID, t *tally) {
 		return
 	}
 	if _, ok := m.charge(seat, p, t, more, halfKept); ok {
-		m.beginSeries(id, sampleReads)
+		m.beginSeries(id, t, sampleReads)
 	}
 }
 
@@ -220,13 +220,14 @@ func (m *Machine) confirmFlaky(id mesh.ProviderID, t *tally) {
 	}
 	t.confirmed = true
 	if m.pay(everybody, &m.providers[id], m.window, halfKept) {
-		m.beginSeries(id, m.window)
+		m.beginSeries(id, t, m.window)
 	}
 }
 
-func (m *Machine) beginSeries(id mesh.ProviderID, reads int) {
+func (m *Machine) beginSeries(id mesh.ProviderID, t *tally, reads int) {
 	w := m.watch(id)
-	if w.series == 0 {
+	if !t.counted {
+		t.counted = true
 		m.stats.Trials++
 		m.providers[id].countTrial()
 	}

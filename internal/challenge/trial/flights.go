@@ -151,7 +151,7 @@ func (m *Machine) findLate() {
 		} else if p.audited() {
 			f.late = true
 			if h := m.homes[p.Home]; h.read == f.began {
-				h.silent = true
+				h.late = true
 				m.homes[p.Home] = h
 			}
 			w := m.watch(f.provider)

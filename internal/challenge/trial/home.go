@@ -54,11 +54,19 @@ func At(listed *catalog.Provider) Provider {
 // home is when this auditor may next read from a home.
 type home struct {
 	free instant
-	// read is when the latest read began. Silent is set once that is late, and so has drawn nothing from the line.
-	read   instant
-	silent bool
+	// read is when the latest read began, and purpose what it was for.
+	read    instant
+	purpose purpose
+	// late is set once that read is late. It has then drawn nothing from the line.
+	late bool
 	// reserved keeps routine reads waiting for longer, so that an urgent one goes first.
 	reserved instant
+}
+
+// seemsDead reports whether a read for an alarm may begin before the home is free.
+// It may if the latest read is late, and either of the two is for a confirmed alarm.
+func (h home) seemsDead(why purpose) bool {
+	return h.late && (why == confirmed || h.purpose == confirmed)
 }
 
 // gap returns how long an auditor leaves a home alone after reading p. Every auditor does

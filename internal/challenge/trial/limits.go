@@ -25,13 +25,13 @@ const (
 	FindingLife = 15 * time.Minute
 	// renewAfter is when a listed provider that the patrol has not reached is read, to keep its finding alive.
 	renewAfter = 11 * time.Minute
-	// ReadsPerSecond caps the reads that a machine starts.
-	ReadsPerSecond = 500
+	// A machine starts at most readsPerSecond reads, or one for each providersPerRead in the catalog if that is more.
+	readsPerSecond   = 500
+	providersPerRead = 400
 
 	// rationPercent of the plan is what the samples for all seats' false alarms together can cost each auditor.
-	// A seat can save half of an epoch's share, or leastRation reads if that is more.
-	rationPercent = 9
-	leastRation   = 16
+	// A seat can save half of an epoch's share. Share and savings are at least one trial for dropping.
+	rationPercent = 6
 	// commonPercent of the plan is what confirmed alarms can cost, apart from reads that find a provider down. It can be saved
 	// for commonEpochs, which is enough to read every provider at once. It holds at least leastSeries trials for dropping.
 	commonPercent = 6
@@ -71,13 +71,14 @@ func newLimits(t *Terms) limits {
 	l.window = l.drops * readsPerDrop
 	l.leastPace = t.Answer / time.Duration(min(1+n/smallRoster, l.drops))
 
-	ration := max(float64(t.Planned)*rationPercent/100/float64(n), 2*leastRation)
-	l.ration = allowance{ration / 2, ration / t.Epoch.Seconds()}
+	ration := max(float64(t.Planned)*rationPercent/100/float64(n), float64(l.window))
+	l.ration = allowance{max(ration/2, float64(l.window)), ration / t.Epoch.Seconds()}
 	common := max(float64(t.Planned)*commonPercent/100, leastSeries*float64(l.window)/commonEpochs)
 	l.common = allowance{commonEpochs * common, common / t.Epoch.Seconds()}
 	check := max(float64(t.Planned)*checkPercent/100, checkReads)
 	l.check = allowance{check, check / t.Epoch.Seconds()}
-	l.start = allowance{ReadsPerSecond / 4, ReadsPerSecond}
+	start := float64(max(readsPerSecond, len(t.Providers)/providersPerRead))
+	l.start = allowance{start / 4, start}
 	return l
 }
 

@@ -168,6 +168,7 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 			return mesh.Pass, answer >> dice.IntN(8)
 		}
 		failed, free, late := make([]bool, providers), map[uint64]time.Duration{}, map[uint64]bool{}
+		latest := map[uint64]purpose{}
 		for r.elapsed < 2*time.Hour {
 			switch p, event := mesh.ProviderID(dice.IntN(providers)), dice.IntN(3000); {
 			case event < 60:
@@ -189,12 +190,12 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 				r.skew -= time.Hour
 			}
 			for _, read := range r.step().Reads {
-				p := r.terms.Providers[read.Provider]
-				if r.elapsed < free[p.Home] && (r.flights.all[read.index].purpose != confirmed || !late[p.Home]) || !r.linked {
+				p, why := r.terms.Providers[read.Provider], r.flights.all[read.index].purpose
+				if r.elapsed < free[p.Home] && (why != confirmed && latest[p.Home] != confirmed || !why.forAlarm() || !late[p.Home]) || !r.linked {
 					t.Fatalf("seed %d: read home %d at %v, which is free at %v; linked: %v", seed, p.Home, r.elapsed, free[p.Home], r.linked)
 				}
 				ends := r.pending[slices.IndexFunc(r.pending, func(p reply) bool { return p.Read == read })].at
-				late[p.Home] = ends-r.elapsed > answer/lateParts
+				late[p.Home], latest[p.Home] = ends-r.elapsed > answer/lateParts, why
 				free[p.Home] = r.elapsed + time.Duration(n)*time.Duration(p.Bytes)*time.Second/HomeBytesPerSecond
 			}
 			for p := range mesh.ProviderID(providers) {

@@ -135,9 +135,10 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 	p := &m.providers[w.id]
 	h, gap := m.homes[p.Home], m.gap(p.Provider)
 	switch {
-	case why == confirmed && h.silent: // so the machines of a dead home do not wait for each other
-	case why == confirmed && m.now < h.free:
-		w.waits = min(h.free, m.now+m.answer/MessagesPerAnswer)
+	case why.forAlarm() && h.seemsDead(why): // so the machines of a dead home do not wait for each other
+	case why.forAlarm() && m.now < min(h.free, h.read+m.answer) && !h.late: // the latest read may yet be late
+		w.waits, h.reserved = min(h.free, m.now+m.answer/MessagesPerAnswer), h.free+m.answer/lateParts
+		m.homes[p.Home] = h
 		return
 	case why == routine && m.now < max(h.free, h.reserved):
 		w.waits = max(h.free, h.reserved)
@@ -150,7 +151,7 @@ func (m *Machine) try(w *watch, why purpose, admit func() bool) {
 		w.waits = m.now + max(gap, m.answer/lateParts) // which keeps the auditors' reads spread
 		return
 	}
-	m.homes[p.Home] = home{free: m.now + gap, read: m.now}
+	m.homes[p.Home] = home{free: m.now + gap, read: m.now, purpose: why}
 	m.starts.spent++
 	if why == routine {
 		w.retries = max(0, w.retries-1)

@@ -26,6 +26,7 @@ type tally struct {
 	ends   instant
 	// raised has the places of those seats in the provider's order.
 	raised bitset.BitSet
+	words  [5]uint64 // raised's storage, for up to 320 seats
 	// denied has the places of those that have denied it.
 	denied bitset.BitSet
 	streak streak
@@ -33,6 +34,8 @@ type tally struct {
 	stopped bool
 	// confirmed is set once a sample has borne the alarm out.
 	confirmed bool
+	// counted is set once this auditor has counted a Flaky alarm's reads as a trial.
+	counted bool
 	// unpaid is set once this auditor has read without payment, because more than f seats had raised the alarm.
 	unpaid bool
 }
@@ -87,7 +90,8 @@ func (p *provider) dropTallies(now instant) {
 func (m *Machine) note(p *provider, reason bulletin.Reason, seat int) *tally {
 	t := p.tally(reason)
 	if t == nil {
-		t = &tally{next: p.tallies, reason: reason, ends: m.now + tallyMinutes*m.minute, raised: *bitset.New(uint(m.auditors))}
+		t = &tally{next: p.tallies, reason: reason, ends: m.now + tallyMinutes*m.minute}
+		t.raised.SetBitsetFrom(t.words[:])
 		p.tallies = t
 	}
 	place := m.place(p, seat)

@@ -17,7 +17,7 @@ const (
 )
 
 const (
-	readsPerStep = 64  // as in package audit
+	readsPerStep = 256 // package audit starts 64, and then steps again at once
 	horizon      = 128 // in ticks; no outcome is later
 )
 

@@ -10,9 +10,9 @@ import (
 
 var (
 	seed      = flag.Uint64("seed", 1, "of the benchmarks")
-	providers = flag.Int("providers", fullScale, "in BenchmarkBadDay")
+	providers = flag.Int("providers", fullScale, "in the benchmarks")
 	auditors  = flag.Int("auditors", 300, "in the benchmarks")
-	partial   = flag.Bool("partial", true, "in BenchmarkBadDay, liars report each death to a few auditors")
+	partial   = flag.Bool("partial", true, "in BenchmarkBadDay and BenchmarkRegion, liars report each death to a few auditors")
 )
 
 var everything = Attack{False: true, Pile: true, Partial: true}
@@ -104,7 +104,7 @@ func BenchmarkDead(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			s := newScene(*seed, *auditors, c.attack)
 			s.Agree = c.agree
-			size, count, unit := fullScale, 1000, time.Minute
+			size, count, unit := *providers, *providers/40, time.Minute
 			if c.agree { // full scale would take too long
 				size, count, unit = fullScale/10, 200, 20*time.Second
 			}
@@ -117,12 +117,30 @@ func BenchmarkDead(b *testing.B) {
 	}
 }
 
-// BenchmarkRegion has 12,000 providers die and return together, just as the liars spend their saved rations.
+// BenchmarkKinds measures how long each kind of dead provider stays listed while liars only cover for it. It takes seconds.
+func BenchmarkKinds(b *testing.B) {
+	s := newScene(*seed, *auditors, Attack{})
+	groups := map[string][]int{}
+	groups["dead"] = s.add(2000, Provider{Drop: 1, From: time.Minute}, time.Minute)
+	groups["stock"] = s.add(100, Provider{Drop: 1, From: time.Minute, Stock: true}, time.Minute)
+	for i := range 400 {
+		p := Provider{Drop: 1, From: time.Minute + time.Duration(i/4)*7*tick, Sibling: uint8(i % 4)}
+		groups["homeOf4"] = append(groups["homeOf4"], s.add(1, p, 0)...)
+	}
+	s.add(3000, Provider{}, 0)
+	w := New(s.Config)
+	w.Run(4 * time.Minute)
+	for name, ids := range groups {
+		report(b, name, w.times(ids, true))
+	}
+}
+
+// BenchmarkRegion has 30% of the providers die and return together, just as the liars spend their saved rations.
 func BenchmarkRegion(b *testing.B) {
-	s := newScene(*seed, *auditors, Attack{False: true, FalseFrom: 5 * time.Minute, Pile: true, Partial: true})
-	dead := s.add(12_000, Provider{Drop: 1, From: 5 * time.Minute, For: 5 * time.Minute}, 0)
-	w, _, _ := s.badDay(fullScale)
-	w.Run(15 * time.Minute)
+	s := newScene(*seed, *auditors, Attack{False: true, FalseFrom: time.Minute, Pile: true, Partial: *partial})
+	dead := s.add(*providers*3/10, Provider{Drop: 1, From: time.Minute, For: 4 * time.Minute}, 0)
+	w, _, _ := s.badDay(*providers)
+	w.Run(9 * time.Minute)
 	report(b, "listed", w.times(dead, true))
 	report(b, "back", w.times(dead, false))
 }
@@ -161,6 +179,7 @@ func BenchmarkBadDay(b *testing.B) {
 	}
 	report(b, "back", w.times(groups["dead"], false))
 	reportCauses(b, w)
+	b.ReportMetric(float64(w.Messages)/w.Now.Seconds(), "messages-heard/s")
 
 	var down, listed, suspended time.Duration
 	for _, id := range flapping {

@@ -43,6 +43,8 @@ type World struct {
 	Changes [][]time.Duration
 	// Reads counts those that the honest machines asked for.
 	Reads int
+	// Messages counts the honest auditors' messages of alarms, each of which goes to every peer.
+	Messages int
 	// Loads is by provider.
 	Loads []Load
 	// LongestQueue is the most that one of them waited behind others on its home's uplink.
@@ -121,6 +123,7 @@ func (w *World) step() {
 	messages := w.lies()
 	for _, a := range w.honest {
 		if len(a.effects.Alarms) > 0 {
+			w.Messages++
 			messages = append(messages, message{a.id, a.effects.Alarms, len(w.honest)})
 		}
 	}
