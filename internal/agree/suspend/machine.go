@@ -170,7 +170,7 @@ func (m *Machine) Receive(now Now, from mesh.AuditorID, data []byte) (Effects, e
 	if !ok {
 		return m.step(), nil // it may know of a roster that this auditor does not
 	}
-	msg, err := Decode(data)
+	msg, size, err := decode(data)
 	switch msg := msg.(type) {
 	case *Report:
 		err = m.hearReport(seat, msg)
@@ -183,7 +183,7 @@ func (m *Machine) Receive(now Now, from mesh.AuditorID, data []byte) (Effects, e
 	case *Whole:
 		err = m.hearWhole(seat, msg)
 	}
-	m.out.Rest = m.charge(seat, len(data), err != nil)
+	m.out.Rest = m.charge(seat, size, err != nil)
 	if err != nil {
 		err = fmt.Errorf("auditor %d, about bulletins: %w", from, err)
 	}

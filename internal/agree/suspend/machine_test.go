@@ -153,12 +153,12 @@ func FuzzReceive(f *testing.F) {
 	for _, msg := range []Message{
 		&Report{Seq: 2, Remarks: []Remark{{1, 0xff}, {1 << 30, 1}}, Proposal: &bulletin.Header{}},
 		&Report{Full: true, Warming: true, Clock: maxClock, Newest: bulletin.Serial{Millis: 1 << 63}},
-		&Share{}, &Certificate{}, &Request{Bulletin: true}, &Whole{new(bulletin.Bulletin).Encode()},
+		&Share{}, &Certificate{}, &Request{Bulletin: true}, &Whole{new(bulletin.Bulletin).Encode()}, &Whole{make([]byte, packFrom)},
 	} {
 		f.Add(Encode(msg))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if msg, err := Decode(data); err == nil && !bytes.Equal(Encode(msg), data) {
+		if msg, err := Decode(data); err == nil && data[0] != kindPacked && !bytes.Equal(Encode(msg), pack(data)) {
 			t.Error("a message has two encodings")
 		}
 		r := newRig(t, 4, 10)

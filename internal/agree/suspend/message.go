@@ -17,6 +17,7 @@ const (
 	kindCertificate
 	kindRequest
 	kindWhole
+	kindPacked // any of the others, compressed
 )
 
 // maxClock keeps a peer's clock within the range of time.UnixMilli.
@@ -62,7 +63,7 @@ type Whole struct{ Encoded []byte }
 func Encode(msg Message) []byte {
 	var w wire.Writer
 	msg.write(&w)
-	return w.Buf
+	return pack(w.Buf)
 }
 
 func (m *Report) write(w *wire.Writer) {
@@ -122,8 +123,18 @@ func (m *Whole) write(w *wire.Writer) {
 
 // Decode is the inverse of Encode.
 func Decode(data []byte) (Message, error) {
-	var msg Message
-	r := wire.NewReader("message", data)
+	msg, _, err := decode(data)
+	return msg, err
+}
+
+// decode also returns the larger of the message's sizes with and without compression.
+func decode(data []byte) (msg Message, size int, err error) {
+	plain, err := unpack(data)
+	size = max(len(data), len(plain))
+	if err != nil {
+		return nil, size, err
+	}
+	r := wire.NewReader("message", plain)
 	switch kind := r.Uint(); kind {
 	case kindReport:
 		msg = readReport(r)
@@ -142,7 +153,7 @@ func Decode(data []byte) (Message, error) {
 		r.Failf("its kind %d is unknown", kind)
 	}
 	if err := r.Close(); err != nil {
-		return nil, err
+		return nil, size, err
 	}
-	return msg, nil
+	return msg, size, nil
 }

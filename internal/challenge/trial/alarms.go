@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// sampleTurns is how many used turns a Down alarm asks for, at most. The chance that they all belong to liars is 1 in 240.
-	sampleTurns = 5
+	// sampleTurns is how many used turns a Down alarm asks for, at most. The chance that they all belong to liars is 1 in 700.
+	sampleTurns = 6
 	// fullStreak is how many seats must have raised it in a row before every turn is used.
 	fullStreak = 4
 	// echoTurns is how many further turns' auditors echo an alarm that is already confirmed.

@@ -106,7 +106,7 @@ func (in *inbox) deliver(ctx context.Context, peer mesh.AuditorID, lane Lane, ms
 func (in *inbox) offer(peer mesh.AuditorID, msg []byte) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if box := in.boxes[peer]; box.size < channelQuota {
+	if box := in.boxes[peer]; box.size+len(msg) < channelQuota+MaxChannelMessage {
 		box.queues[Urgent] = append(box.queues[Urgent], msg)
 		box.size += len(msg) + messageOverhead
 		in.schedule(box)

@@ -22,7 +22,7 @@ const (
 	// message being read. Past it we stop reading, and TCP pushes back.
 	inboxQuota = 32 << 10
 	// A channel's message is dropped if channelBacklog bytes of that channel wait
-	// to be sent to the peer, or channelQuota bytes from it wait to be handled.
+	// to be sent to the peer, or if more would wait to be handled than channelQuota and one largest message.
 	channelBacklog = 2 * MaxChannelMessage
 	channelQuota   = 128 << 10
 	// messageOverhead is added to a message's size in both queues, so that
