@@ -12,7 +12,7 @@ import (
 const (
 	// sampleTurns is how many used turns a Down alarm asks for, at most. The chance that they all belong to liars is 1 in 700.
 	sampleTurns = 6
-	// fullStreak is how many seats must have raised it in a row before every turn is used.
+	// fullStreak is how many seats must have raised it in a row before every turn at a thin provider is used.
 	fullStreak = 4
 	// echoTurns is how many further turns' auditors echo an alarm that is already confirmed.
 	// Liars may have helped to confirm it only at some auditors, and the others still need echoes.
@@ -122,7 +122,7 @@ func (m *Machine) hearDown(seat int, a Alarm, t *tally) {
 	}
 	t.streak.add(m.place(p, seat), m.now)
 	stride := tempo.stride
-	if t.streak.length >= min(fullStreak, m.faulty+1) {
+	if p.thin == 0 || t.streak.length >= min(fullStreak, m.faulty+1) {
 		stride = 1
 	}
 	span := time.Duration(min(t.streak.length+1, sampleTurns)) * tempo.turn * time.Duration(stride)
@@ -186,6 +186,7 @@ func (m *Machine) hearDenial(seat int, a Alarm) {
 	}
 	t.denied.Set(m.place(p, seat))
 	t.streak.remove(m.place(p, seat))
+	p.noteStrain(t, &t.denied)
 	t.stopped = (t.confirmed || a.Reason == bulletin.Answering) && leads(&t.denied, m.auditors)
 	if t.stopped && w != nil && a.Reason != bulletin.Flaky {
 		m.cancelTrial(w)

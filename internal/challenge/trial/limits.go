@@ -37,8 +37,6 @@ const (
 	commonPercent = 6
 	commonEpochs  = 3
 	leastSeries   = 64
-	// checkPercent of the plan is the most that an auditor spends on its own single drops.
-	checkPercent = 4
 
 	// A provider is flaky if it dropped one of its last readsPerDrop reads. With fullRoster auditors or more,
 	// that tells one that drops 10% while a third cover for it from one that drops 1% while they slander
@@ -60,8 +58,8 @@ type limits struct {
 	// leastPace is the least time between the reads of a series.
 	leastPace time.Duration
 	// A provider is flaky if it dropped so many of its last window reads.
-	drops, window                int
-	ration, common, check, start allowance
+	drops, window         int
+	ration, common, start allowance
 }
 
 func newLimits(t *Terms) limits {
@@ -75,8 +73,6 @@ func newLimits(t *Terms) limits {
 	l.ration = allowance{max(ration/2, float64(l.window)), ration / t.Epoch.Seconds()}
 	common := max(float64(t.Planned)*commonPercent/100, leastSeries*float64(l.window)/commonEpochs)
 	l.common = allowance{commonEpochs * common, common / t.Epoch.Seconds()}
-	check := max(float64(t.Planned)*checkPercent/100, checkReads)
-	l.check = allowance{check, check / t.Epoch.Seconds()}
 	start := float64(max(readsPerSecond, len(t.Providers)/providersPerRead))
 	l.start = allowance{start / 4, start}
 	return l

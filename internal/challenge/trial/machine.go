@@ -81,7 +81,6 @@ type Machine struct {
 	routines  []*watch  // whose routine read is due
 	homes     map[uint64]home
 	starts    bucket   // for all of the machine's reads
-	checks    bucket   // for the reads that follow a single drop
 	rations   []bucket // by seat
 	commons   bucket   // for confirmed alarms
 	unsent    []Alarm
@@ -97,6 +96,8 @@ type provider struct {
 	listed bulletin.Reason // in the newest bulletin
 	slow   uint8           // its slowest recent pass, in slowUnits of the time to answer
 	trials uint8           // that proved needless; halved in each epoch
+	// thin is for how many more epochs its trials begin slowly, because one seems to have overloaded it.
+	thin uint8
 	// summoned is set once Down alarms from more than f seats have made the auditor read it in this epoch.
 	summoned bool
 	sibling  uint8  // its number among the machines of its home, modulo siblingShifts
@@ -235,8 +236,10 @@ func (m *Machine) sweep() {
 	if m.now-m.aged >= m.epoch {
 		m.aged = m.now
 		for id := range m.providers {
-			m.providers[id].trials /= 2
-			m.providers[id].summoned = false
+			p := &m.providers[id]
+			p.trials /= 2
+			p.summoned = false
+			p.thin = max(p.thin, 1) - 1
 		}
 	}
 }

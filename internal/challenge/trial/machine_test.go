@@ -252,11 +252,11 @@ func TestAnAuditorWhoseLineIsDownRaisesNoAlarm(t *testing.T) {
 }
 
 func TestOneFailedChallengeAccusesNobody(t *testing.T) {
-	r := newRig(1, 1, 2)
+	r := newRig(1, 4, 2)
 	r.reply = silent
 	r.patrol(0, 1)
 	r.reply = passing
-	if r.run(time.Hour); len(r.said) > 0 || len(r.reads) > 1+checkReads/2 {
+	if r.run(time.Hour); len(r.said) > 0 || len(r.reads) > 1 {
 		t.Errorf("findings %v, alarms %v, %d reads", r.said, r.alarms, len(r.reads))
 	}
 }
@@ -370,11 +370,12 @@ func TestAShortRestartIsNotFlakyInASmallMesh(t *testing.T) {
 	r.reply = silent
 	r.patrol(0, 1)
 	r.reply = passing
-	r.run(6 * time.Second) // the auditor is now checking the provider
+	r.confirm(bulletin.Flaky)
+	r.run(6 * time.Second)
 	r.reply = silent
 	r.run(8 * time.Second)
 	r.reply = passing
-	if r.run(20 * time.Second); r.said[0].Listed() || slices.ContainsFunc(r.alarms, func(a Alarm) bool { return a.Reason == bulletin.Flaky }) {
+	if r.run(20 * time.Second); r.said[0].Listed() {
 		t.Errorf("the finding is %v, and the alarms are %v", r.said[0], r.alarms)
 	}
 }

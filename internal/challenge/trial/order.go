@@ -44,7 +44,7 @@ func (m *Machine) place(p *provider, seat int) uint { return m.orders.Place(p.Ho
 type tempo struct {
 	// turn is the length of a turn after a Down alarm.
 	turn time.Duration
-	// While few have raised that alarm, only one turn in each stride is used.
+	// While few have raised that alarm about a provider that may have little room, only one turn in each stride is used.
 	stride uint
 	// calmTurn is the length of a turn at a provider that is thought to answer.
 	calmTurn time.Duration
@@ -56,7 +56,7 @@ func (p Provider) tempo() tempo {
 	if p.stock() {
 		return tempo{turn: 880 * time.Millisecond, stride: 2, calmTurn: 880 * time.Millisecond, fastTurn: 88 * time.Millisecond}
 	}
-	return tempo{turn: 100 * time.Millisecond, stride: 5, calmTurn: 200 * time.Millisecond, fastTurn: 12 * time.Millisecond}
+	return tempo{turn: 100 * time.Millisecond, stride: 5, calmTurn: 200 * time.Millisecond, fastTurn: 10 * time.Millisecond}
 }
 
 // slowRound returns the time in which every auditor has one turn at p, after a Down alarm.

@@ -31,20 +31,20 @@ func (m *Machine) verify(w *watch) {
 // openSeries begins so many reads in search of drops, or prolongs those that are under way.
 func (m *Machine) openSeries(w *watch, reads int) {
 	underWay := w.series > 0
-	w.series, w.sampling, w.check.left = reads, reads < m.window, 0
+	w.series, w.sampling = reads, reads < m.window
 	if !underWay {
 		w.last = m.now - m.within(m.pace(w))
 	}
 }
 
-// pace returns the time between the reads of a series, or of the auditor's own check.
+// pace returns the time between the reads of a series.
 func (m *Machine) pace(w *watch) time.Duration {
 	p := &m.providers[w.id]
 	pace := max(m.gap(p.Provider), m.leastPace)
 	switch {
 	case w.series > 0 && w.sampling:
 		return max(pace, time.Duration(min(m.auditors, panelSeats))*p.tempo().turn)
-	case w.series > 0 && p.stock(), m.auditors < smallRoster:
+	case p.stock(), m.auditors < smallRoster:
 		return max(pace, m.calmRound(p))
 	}
 	return pace
@@ -65,7 +65,7 @@ func (m *Machine) next(w *watch) (purpose, instant) {
 		why, due = confirmed, w.trial.at
 	case w.trial.planned():
 		why, due = sample, w.trial.at
-	case w.series > 0 || w.check.left > 0:
+	case w.series > 0:
 		due = w.last + m.pace(w)
 	case p.listed == bulletin.Flaky && !p.failed:
 		due = w.last + max(m.pace(w), m.calmRound(p), m.minute/time.Duration(m.drops))

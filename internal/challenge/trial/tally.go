@@ -16,6 +16,8 @@ const (
 	panelSeats = 47
 	// A tally is kept for tallyMinutes, and after that until a minute passes with no new alarm.
 	tallyMinutes = 6
+	// thinEpochs is for how long a provider stays marked as thin.
+	thinEpochs = 6
 )
 
 // tally is who has raised one alarm lately. Each seat is heard once while it is kept.
@@ -79,9 +81,17 @@ func (p *provider) dropTallies(now instant) {
 	for link := &p.tallies; *link != nil; {
 		if t := *link; t.ends <= now {
 			*link = t.next
+			p.noteStrain(t, &t.raised)
 		} else {
 			link = &t.next
 		}
+	}
+}
+
+// noteStrain marks p as thin if several seats' Down alarms have come to nothing. The trial's own reads may have caused them.
+func (p *provider) noteStrain(t *tally, mistaken *bitset.BitSet) {
+	if t.reason == bulletin.Down && mistaken.Count() >= fullStreak {
+		p.thin = thinEpochs
 	}
 }
 

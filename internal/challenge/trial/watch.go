@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// After a single drop the auditor checks the provider by itself, with up to checkReads reads. It raises
-	// an alarm at as many more drops as a finding needs, or at checkDrops, and gives up halfway if there is none.
-	checkReads = 20
-	checkDrops = 3
-
 	// An auditor whose reads disagree with the bulletin reads again, up to retries times. It
 	// first waits retryAnswers times to answer, in which the bulletin usually catches up.
 	retries      = 3
@@ -35,7 +30,6 @@ type watch struct {
 	down           bool    // by this auditor's own reads
 
 	drops uint64 // a bit for each of the latest reads, set if it was dropped under suspicion
-	check struct{ left, drops int }
 
 	returns   int // from suspensions, lately
 	returned  instant
@@ -119,10 +113,10 @@ func (m *Machine) failed(w *watch, f *flight, outcome mesh.Outcome) {
 		return
 	}
 	w.drops <<= 1
-	if w.series > 0 || w.check.left > 0 || p.listed == bulletin.Flaky {
+	if w.series > 0 || p.listed == bulletin.Flaky {
 		w.drops |= 1
-	} else if f.purpose == patrol && !w.down && m.check.take(&m.checks, m.now, checkReads/2, 0) {
-		w.check.left, w.check.drops = checkReads/2, 0
+	} else if f.purpose == patrol && w.passed > f.began { // so it was no outage
+		m.raise(w, bulletin.Flaky, Notice)
 		return
 	}
 	m.counted(w, true)
@@ -164,7 +158,7 @@ func (m *Machine) voided(w *watch, f *flight) {
 	}
 }
 
-// counted advances a trial for dropping, or the auditor's own check, by one read.
+// counted advances a trial for dropping by one read.
 func (m *Machine) counted(w *watch, dropped bool) {
 	if dropped && w.series > 0 && w.sampling {
 		w.series = 0
@@ -173,21 +167,6 @@ func (m *Machine) counted(w *watch, dropped bool) {
 	w.series = max(0, w.series-1)
 	if dropped && m.dropsTooMany(w) {
 		w.series = 0 // further reads would show nothing more, and the trial's own load may be the cause
-	}
-	c := &w.check
-	if c.left == 0 {
-		return
-	}
-	c.left--
-	if dropped {
-		if c.drops++; c.drops == 1 && m.check.take(&m.checks, m.now, checkReads/2, 0) {
-			c.left += checkReads / 2
-		}
-	}
-	// Drops with no pass between them are an outage.
-	if c.drops >= min(m.drops, checkDrops) && !w.down {
-		c.left = 0
-		m.raise(w, bulletin.Flaky, Notice)
 	}
 }
 
@@ -256,7 +235,7 @@ func (m *Machine) review(w *watch) {
 		w.down, w.drops = false, 0
 	}
 	if p.failed || p.listed == bulletin.Down && w.down { // the failures of an outage are no drops
-		w.series, w.check.left, w.drops = 0, 0, 0
+		w.series, w.drops = 0, 0
 	}
 	found, wake := m.finding(w)
 	if found != w.found {

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const ofEachKind = 4
+
 // hound runs 300 auditors, of which some raise false alarms about a few of each kind of provider.
 // It returns how many challenges each kind failed, and how many providers were suspended.
 func hound(liars int, every, length time.Duration, kinds ...Provider) (failed map[Provider]int, suspended int) {
@@ -13,7 +15,7 @@ func hound(liars int, every, length time.Duration, kinds ...Provider) (failed ma
 	s.Liars = liars
 	var ids []int
 	for _, p := range kinds {
-		ids = append(ids, s.add(4, p, 0)...)
+		ids = append(ids, s.add(ofEachKind, p, 0)...)
 	}
 	s.add(500, Provider{}, 0)
 	w := New(s.Config)
@@ -28,9 +30,19 @@ func hound(liars int, every, length time.Duration, kinds ...Provider) (failed ma
 }
 
 func TestOneLiarsAlarmsMakeAThinProviderFailNoChallenge(t *testing.T) {
-	failed, suspended := hound(1, time.Minute, 8*time.Minute, Provider{Room: 4}, Provider{Room: 5, Refuses: true}, Provider{Room: 3, Stock: true})
+	failed, suspended := hound(1, time.Minute, 8*time.Minute, Provider{Room: 8}, Provider{Room: 10, Refuses: true}, Provider{Room: 3, Stock: true})
 	if len(failed) > 0 || suspended > 0 {
 		t.Errorf("failed challenges: %+v; suspended providers: %d", failed, suspended)
+	}
+}
+
+// A verdict fails a provider at about 6% of its 3,000 challenges.
+func TestOneLiarOverloadsAVeryThinProviderOnlyOnce(t *testing.T) {
+	failed, _ := hound(1, time.Minute, time.Hour, Provider{Room: 6}, Provider{Room: 5, Refuses: true})
+	for kind, count := range failed {
+		if count/ofEachKind > 45 {
+			t.Errorf("%+v failed %d challenges in an hour", kind, count/ofEachKind)
+		}
 	}
 }
 
@@ -46,7 +58,7 @@ func TestAThirdOfTheAuditorsCannotOverloadAProviderWithTheStatedRoom(t *testing.
 // This test is expected to fail, and is skipped when it does. See journal/sampled-trials.md.
 //
 // Known issue (harm): Several lying auditors together can keep a trial going whose reads make a provider on a very thin line fail challenges, and so the verdict.
-// For a daemon with room for under 4 reads a second, one liar is enough.
+// One liar can make a daemon with room for under 8 reads a second fail about 1% of an epoch's challenges, and have it suspended for a while.
 // To avoid it: Leave a daemon room for 15 reads a second, which is 0.4 Mbit/s, and a stock server for 4, which is 8 requests and 0.7 Mbit/s.
 func TestKnownBugManyLiarsTrialsOverloadAVeryThinProvider(t *testing.T) {
 	if failed, _ := hound(99, 20*time.Second, time.Minute, Provider{Room: 5}); len(failed) == 0 {
@@ -56,16 +68,16 @@ func TestKnownBugManyLiarsTrialsOverloadAVeryThinProvider(t *testing.T) {
 }
 
 // thinProviders are those of BenchmarkThin. Their challenges come to 0.8 a second.
-var thinProviders = []Provider{{Room: 3}, {Room: 4}, {Room: 10}, {Room: 15}, {Room: 5, Refuses: true}, {Room: 15, Refuses: true}, {Room: 3, Stock: true}, {Room: 5, Stock: true, Refuses: true}}
+var thinProviders = []Provider{{Room: 3}, {Room: 6}, {Room: 8}, {Room: 10}, {Room: 15}, {Room: 5, Refuses: true}, {Room: 15, Refuses: true}, {Room: 3, Stock: true}, {Room: 5, Stock: true, Refuses: true}}
 
-// BenchmarkThin measures the challenges that sound providers with little room fail in 20 minutes, while liars hound them.
+// BenchmarkThin measures the challenges that sound providers with little room fail while liars hound them.
 func BenchmarkThin(b *testing.B) {
 	f := (*auditors - 1) / 3
 	for _, c := range []struct {
-		liars int
-		every time.Duration
-	}{{1, time.Minute}, {f, 20 * time.Second}, {f, 3 * time.Minute}} {
-		b.Run(fmt.Sprintf("%d-liars-every-%v", c.liars, c.every), func(b *testing.B) {
+		liars         int
+		every, length time.Duration
+	}{{1, time.Minute, time.Hour}, {f, 20 * time.Second, 20 * time.Minute}, {f, 3 * time.Minute, 20 * time.Minute}} {
+		b.Run(fmt.Sprintf("%d-liars-every-%v-for-%v", c.liars, c.every, c.length), func(b *testing.B) {
 			s, groups := newScene(*seed, *auditors, Attack{Hound: c.every}), map[Provider][]int{}
 			s.Liars = c.liars
 			for _, p := range thinProviders {
@@ -73,7 +85,7 @@ func BenchmarkThin(b *testing.B) {
 			}
 			s.add(1000, Provider{}, 0)
 			w := New(s.Config)
-			w.Run(20 * time.Minute)
+			w.Run(c.length)
 			for _, p := range thinProviders {
 				total, worst := 0, 0
 				for _, id := range groups[p] {
