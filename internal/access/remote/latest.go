@@ -72,9 +72,12 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	o.faulty, o.chosen = faulty, p.Named()
 	o.newest, o.due, o.walks, o.cut = trusted.Epoch, max(o.due, p.Due()), map[Server]*walk{}, map[Server]mesh.Epoch{}
 
+	pace := Pace{Hedge: Small.Hedge / 2, Width: Small.Width + faulty} // faulty auditors cannot take all the places
+	if !o.believesClock {
+		pace.Needed = o.wanted
+	}
 	hear := func(servers []Server) error {
-		// Faulty auditors cannot take all the places.
-		_, err := race(ctx, p, servers, Pace{Hedge: Small.Hedge / 2, Width: Small.Width + faulty}, func(ctx context.Context, s Server) (struct{}, error) {
+		_, err := race(ctx, p, servers, pace, func(ctx context.Context, s Server) (struct{}, error) {
 			found, err := p.opinion(ctx, s, trusted, o)
 			valid := err == nil || errors.Is(err, ErrNothingNewer)
 			if o.add(s, found, valid); valid {

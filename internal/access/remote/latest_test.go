@@ -59,3 +59,35 @@ func TestNoNumberOfOtherAnswersMakesUpForALead(t *testing.T) {
 		})
 	}
 }
+
+// distant answers for a whole roster, each server after the same delay.
+type distant struct {
+	head  *verdict.Head
+	delay time.Duration
+}
+
+func (d *distant) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !wait.For(r.Context(), d.delay) {
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	_, _ = w.Write(d.head.Encode())
+	return w.Result(), nil
+}
+
+func TestLatestAsksAllThatItMustHearTogether(t *testing.T) {
+	m := publishtest.New(t, catalogtest.New(t, 31, catalogtest.Providers(3), catalogtest.Items(9, 3, 2)))
+	head := m.Close(publishtest.Epoch{})
+	now := func() time.Time { return m.Genesis.Schedule.Cutoff(head.Epoch).Add(time.Second) }
+	bubble.Test(t, func(t *testing.T) {
+		roster := &distant{head: head, delay: 450 * time.Millisecond}
+		p := remote.New(m.Genesis, remote.Options{RosterHTTP: &http.Client{Transport: roster}, Now: now})
+		began := time.Now()
+		_, err := p.Latest(t.Context(), &head.Header)
+		took := time.Since(began)
+		time.Sleep(time.Minute) // for the search's timers
+		if !errors.Is(err, remote.ErrNothingNewer) || took > roster.delay+remote.Small.Hedge/2 {
+			t.Errorf("%v after %v", err, took)
+		}
+	})
+}

@@ -74,7 +74,7 @@ func (p *Pool) Next(ctx context.Context, trusted *verdict.Header, question *proo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := &vigil{
-		Pool: p, trusted: trusted, name: name, width: newWidth(maxWatched), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
+		Pool: p, trusted: trusted, name: name, width: newWidth(Pace{Width: maxWatched}), tries: rate.NewLimiter(rate.Every(beat), spareTries), answers: make(chan answer),
 		held: map[string]time.Time{}, asked: map[string]bool{}, causes: map[string]error{},
 	}
 	if v.untilCutoff() > 0 {

@@ -12,6 +12,8 @@ import (
 type Pace struct {
 	Hedge time.Duration
 	Width int
+	// Needed is how many answers the caller must have. So many servers are asked after the first Hedge.
+	Needed int
 	// Turn, unless 0, is how long a server may keep others waiting. It then goes
 	// to the back of the queue, and turns double each time that Width servers
 	// have run out. So servers that drip cannot block a download, and a slow
@@ -67,7 +69,7 @@ func race[T any](ctx context.Context, p *Pool, waiting []Server, pace Pace, atte
 	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
 	failures := new(Unserved)
-	width := newWidth(pace.Width)
+	width := newWidth(pace)
 	for flying, cutOff := 0, 0; ; {
 		for ; flying < width.now() && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
 			s := waiting[0]

@@ -169,7 +169,7 @@ func pause(ctx context.Context, d time.Duration) error {
 
 func TestAProcessThatIsShortOfProcessorTimeDoesNotAskMoreServers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		f := newWidth(4)
+		f := newWidth(Pace{Width: 4})
 		for i, c := range []struct {
 			lag  time.Duration
 			want int

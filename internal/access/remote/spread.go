@@ -35,7 +35,7 @@ func Spread(ctx context.Context, servers []Server, count int, pace Pace, attempt
 	results := make(chan result, count*pace.Width)
 	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
-	failures, width := new(Unserved), newWidth(pace.Width)
+	failures, width := new(Unserved), newWidth(pace)
 	for taken < count {
 		for ; len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
 			rank := neediest(ranks, width.now())

@@ -10,12 +10,13 @@ import (
 // A width is how many servers are asked at once. It starts at one.
 type width struct {
 	rule       fan.Rule
+	second     int // the least width after the first
 	unanswered int // the widths before this one
 	since      time.Time
 }
 
-func newWidth(most int) *width {
-	return &width{rule: fan.Rule{First: 1, Growth: 1, Most: most}, since: time.Now()}
+func newWidth(pace Pace) *width {
+	return &width{rule: fan.Rule{First: 1, Growth: 1, Most: pace.Width}, second: pace.Needed, since: time.Now()}
 }
 
 func (w *width) now() int { return w.rule.Width(w.unanswered) }
@@ -29,6 +30,6 @@ const hops = 20
 func (w *width) double(due time.Time) {
 	runtime.Gosched() // timers jump the queue, and answers do not
 	if time.Since(w.since) > hops*time.Since(due) {
-		w.unanswered, w.since = w.unanswered+w.now(), time.Now()
+		w.unanswered, w.since = max(w.unanswered+w.now(), w.second-1), time.Now()
 	}
 }
