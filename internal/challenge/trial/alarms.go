@@ -52,7 +52,7 @@ func (m *Machine) raise(w *watch, reason bulletin.Reason, kind Kind) {
 
 // deny tells the peers that a read showed the opposite of an alarm.
 func (m *Machine) deny(w *watch, reason bulletin.Reason) {
-	if t := m.providers[w.id].tally(reason); t != nil && !t.stopped {
+	if t := m.providers[w.id].tally(reason); t != nil && m.now >= t.pausedUntil {
 		m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Kind: Denial})
 	}
 }
@@ -142,7 +142,7 @@ func (m *Machine) hearDown(seat int, a Alarm, t *tally) {
 // hearAnswering reads a provider that is said to be back, if this auditor's turn is in the next half of a round.
 // Each challenge of such a provider raises the alarm anew, so it needs no echoes.
 func (m *Machine) hearAnswering(seat int, id mesh.ProviderID, t *tally) {
-	if round := m.calmRound(&m.providers[id]); !t.stopped {
+	if round := m.calmRound(&m.providers[id]); m.now >= t.pausedUntil {
 		m.takeTurn(seat, id, t, round, max(round/2, 4*m.answer))
 	}
 }
@@ -181,14 +181,18 @@ func (m *Machine) cancelTrial(w *watch) {
 func (m *Machine) hearDenial(seat int, a Alarm) {
 	p := &m.providers[a.Provider]
 	t, w := p.tally(a.Reason), p.watch
-	if t == nil || t.stopped {
+	if t == nil || m.now < t.pausedUntil || a.Reason == bulletin.Flaky {
 		return
 	}
 	t.denied.Set(m.place(p, seat))
 	t.streak.remove(m.place(p, seat))
 	p.noteStrain(t, &t.denied)
-	t.stopped = (t.confirmed || a.Reason == bulletin.Answering) && leads(&t.denied, m.auditors)
-	if t.stopped && w != nil && a.Reason != bulletin.Flaky {
+	if a.Reason == bulletin.Down && !t.confirmed || !leads(&t.denied, m.auditors) {
+		return
+	}
+	t.pausedUntil = m.now + 2*m.answer
+	t.denied.ClearAll()
+	if w != nil {
 		m.cancelTrial(w)
 		m.review(w)
 	}

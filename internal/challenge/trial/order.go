@@ -64,9 +64,13 @@ func (m *Machine) slowRound(p *provider) time.Duration {
 	return time.Duration(m.auditors) * p.tempo().turn
 }
 
-// calmRound replaces slowRound if p is thought to answer.
+// calmRound replaces slowRound if p is thought to answer. A thin provider's is longer.
 func (m *Machine) calmRound(p *provider) time.Duration {
-	return time.Duration(m.auditors) * p.tempo().calmTurn
+	round := time.Duration(m.auditors) * p.tempo().calmTurn
+	if p.thin > 0 {
+		round += round / 2
+	}
+	return round
 }
 
 // fastRound replaces slowRound once p is known not to answer.

@@ -32,8 +32,8 @@ type tally struct {
 	// denied has the places of those that have denied it.
 	denied bitset.BitSet
 	streak streak
-	// stopped is set once the denials lead.
-	stopped bool
+	// pausedUntil is when the alarm can ask for reads again, after the denials have led.
+	pausedUntil instant
 	// confirmed is set once a sample has borne the alarm out.
 	confirmed bool
 	// counted is set once this auditor has counted a Flaky alarm's reads as a trial.
@@ -125,20 +125,25 @@ func (t *tally) standing() *bitset.BitSet {
 }
 
 // leads reports whether the given places outnumber the others by decisiveLead in some stretch of a circular order.
+// If they are a majority of the whole order, the stretch may overlap itself.
 func leads(places *bitset.BitSet, seats int) bool {
 	if places.Count() < decisiveLead {
 		return false
 	}
-	lead, previous := 0, -1
+	lead, first, previous := 0, 0, -1
 	for lap := range 2 {
 		for place := range places.EachSet() {
 			at := lap*seats + int(place)
 			lead = max(0, lead-(at-previous-1)) + 1
 			previous = at
+			if lead == 1 {
+				first = at
+			}
+			if first >= seats {
+				return false // the first lap has seen every stretch that begins here or later
+			}
 			if lead >= decisiveLead {
 				return true
-			} else if lap == 1 && lead == 1 {
-				return false // the first lap has seen every stretch that begins here or later
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func TestOneLiarsAlarmsMakeAThinProviderFailNoChallenge(t *testing.T) {
 // A verdict fails a provider at about 6% of its 3,000 challenges.
 func TestOneLiarOverloadsAVeryThinProviderOnlyOnce(t *testing.T) {
 	kinds := []Provider{{Room: 6}, {Room: 5, Refuses: true}}
-	first, _ := hound(1, time.Minute, 5*time.Minute, kinds...)
+	first, _ := hound(1, time.Minute, 6*time.Minute, kinds...) // the liar is heard again after that
 	all, _ := hound(1, time.Minute, 30*time.Minute, kinds...)
 	for _, kind := range kinds {
 		if all[kind] > first[kind] || first[kind]/ofEachKind > 3000*2/100 {
@@ -60,7 +60,7 @@ func TestAThirdOfTheAuditorsCannotOverloadAProviderWithTheStatedRoom(t *testing.
 // This test is expected to fail, and is skipped when it does. See journal/sampled-trials.md.
 //
 // Known issue (harm): Several lying auditors together can keep a trial going whose reads make a provider on a very thin line fail challenges, and so the verdict.
-// One liar can make a daemon with room for under 8 reads a second fail 1 to 2% of an epoch's challenges, and have it suspended for a while.
+// One liar, or one lost read, can make a daemon with room for under 8 reads a second fail 1 to 2% of an epoch's challenges and be suspended for a while, once in six epochs.
 // To avoid it: Leave a daemon room for 15 reads a second, which is 0.4 Mbit/s, and a stock server for 4, which is 8 requests and 0.7 Mbit/s.
 func TestKnownBugManyLiarsTrialsOverloadAVeryThinProvider(t *testing.T) {
 	if failed, _ := hound(99, 20*time.Second, time.Minute, Provider{Room: 5}); len(failed) == 0 {
