@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 func (d *daemon) submit(url string, module []byte, item Listed, output io.Writer) error {
@@ -120,6 +121,7 @@ func TestALargeOutputOnASlowLineKeepsNoOtherJobWaiting(t *testing.T) {
 }
 
 func TestADaemonWithNoRoomForAnOutputSignsNothing(t *testing.T) {
+	ostest.NeedUnix(t, "confinement for jobs")
 	d := start(t, nil)
 	item := d.add([]byte("a"))
 	full := start(t, func(c *Config) { c.Store, c.MinFree = d.folder, 1<<62 })
