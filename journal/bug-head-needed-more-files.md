@@ -1,5 +1,7 @@
 # A certified head counted as proof only under the founding charter
 
+[bug-verified-head-forgotten](bug-verified-head-forgotten.md) supersedes both fixes here.
+
 **Found by** an independent test on real processes, by a model, of [the last fix for restored auditors](bug-search-and-word-ended-early.md).
 
 Four auditors were restored from verdict 1, each with `--bootstrap` at a mirror that sent them the certified head of verdict 3. They signed epochs 2 and 3 again, with other roots.

@@ -24,4 +24,12 @@ Simulated with 300 auditors over 24 epochs, as means of 20 runs:
 **What is left.** If a quorum of retired auditors still serves a forged history, all eight are theirs about once in 26 times, by calculation. That matters only to a daemon whose clock stood still for over two epochs.
 `Latest` is no cure for that, since it then stops at the quickest third. `TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum` shows it.
 
+No sample within the budget removes that. One request a second at each of 300 auditors is 27 an epoch for each of 40,000 daemons. These options are calculated, and none was built:
+
+| option | why not |
+|---|---|
+| Ask `f+1` once an epoch | It is 3.7 requests a second, and the forgers are `2f+1`, so it is still a sample. |
+| Ask one other auditor at each look | That is done already. It finds the true history only after the forged verdict was taken. |
+| Ask 15 in place of eight | It uses the whole budget, and still fails once in 480 times. |
+
 **Tests.** `TestRetiredAuditorsDoNotMisleadAPollerWhoseClockStoodStill`, and `TestATrackerLearnsEachVerdictInTimeWithFewRequests`, which now allows a slow clock no extra delay.

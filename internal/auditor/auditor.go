@@ -119,6 +119,7 @@ type node struct {
 
 	network *peer.Network
 	pool    *remote.Pool
+	heads   *headInbox
 	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
 	pastPool   *remote.Pool
 	rosterHTTP *http.Client
@@ -166,6 +167,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 		modules:     modules{dir: filepath.Join(cfg.DataDir, ModulesDir)},
 		records:     carry.New(cfg.Genesis.Schedule),
 		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir)},
+		heads:       newHeadInbox(),
 		words:       make(chan offeredWord),
 		bulletins:   bulletins{due: make(chan struct{}, 1)},
 		download:    semaphore.NewWeighted(1),

@@ -106,6 +106,8 @@ func (s *session) hearFetched(h *held) {
 	s.final, s.computed = h.resting(), nil
 	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
 	s.announce(s.final)
+	s.heads.offerAgain(h.table.Epoch)
+	s.hearHeads()
 	if namesOthers {
 		s.searchAgain()
 	}

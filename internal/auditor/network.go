@@ -24,7 +24,9 @@ func (n *node) openNetwork(ctx context.Context) error {
 	n.auditors[1] = fetch.New(fetch.Config{Allow: anywhere, Dial: n.seams.DialAuditor})
 	n.rosterHTTP = remote.CatchingUp(n.auditors[0].HTTPClient())
 	options := remote.Options{Servers: n.cfg.Bootstrap, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: remote.CatchingUp(n.auditors[1].HTTPClient())}
-	n.pool, n.pastPool = remote.New(n.cfg.Genesis, options), remote.New(n.cfg.Genesis, options)
+	n.pastPool = remote.New(n.cfg.Genesis, options)
+	options.Observer = n.heads
+	n.pool = remote.New(n.cfg.Genesis, options)
 	listener, err := n.listen(ctx, n.cfg.PeerListen, peer.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -29,13 +28,13 @@ const troubleHistories trouble = "the servers show two histories of the mesh"
 
 // A finding is the outcome of one search.
 type finding struct {
-	later    *verdict.Certificate // of the latest head after ours, or nil
-	conflict error                // the answers prove two histories, so none can be followed
+	later    bool  // a server has a verdict after ours
+	conflict error // the answers prove two histories, so none can be followed
 }
 
 // empty reports whether no server had anything later. Only then has each been waited for,
 // since a search that finds a later head does not wait for slow servers.
-func (f finding) empty() bool { return f.later == nil && f.conflict == nil }
+func (f finding) empty() bool { return !f.later && f.conflict == nil }
 
 func (s *session) startSearching() {
 	ctx, stop := context.WithCancel(s.ctx)
@@ -96,32 +95,11 @@ func (n *node) search(ctx context.Context, askAll bool) (f finding) {
 		sample := slices.DeleteFunc(servers, func(s remote.Server) bool { return slices.Contains(n.pool.Named(), s) })
 		found, err = n.pool.Survey(ctx, base, 1, slices.Concat(n.pool.Named(), sample[:min(len(sample), sampledServers)])...)
 	}
-	switch {
-	case found != nil:
-		f.later = &found.Head.Certificate
-	case errors.Is(err, remote.ErrTwoHistories):
+	f.later = found != nil
+	if errors.Is(err, remote.ErrTwoHistories) {
 		f.conflict = err
-	default: // also heads that an earlier search was sent, since their server may be down by now
-		f.later = latest.latestCertified(n.pool.Offered())
 	}
 	return f
-}
-
-// latestCertified returns the latest certificate after h that a roster named by h has signed, or nil.
-// Unlike the pool, it needs nothing more from the server that offered the head.
-func (h *held) latestCertified(heads []*verdict.Head) (latest *verdict.Certificate) {
-	next, after := verdict.NewPanel(h.table.Mesh, h.next.Roster), verdict.NewPanel(h.table.Mesh, h.after.Roster)
-	newest := h.table.Epoch
-	for _, head := range heads {
-		c, panel := &head.Certificate, after
-		if c.Epoch == h.table.Epoch+1 {
-			panel = next
-		}
-		if c.Epoch > newest && panel.Verify(c) == nil {
-			latest, newest = c, c.Epoch
-		}
-	}
-	return latest
 }
 
 // serversFor returns the pool's servers, and any that a verdict names and the pool has yet to learn.
@@ -138,9 +116,7 @@ func (n *node) serversFor(h *held) []remote.Server {
 
 func (s *session) hearFinding(f finding) {
 	s.report(troubleHistories, f.conflict)
-	if f.later != nil {
-		s.apply(s.machine.Prove(s.now(), f.later))
-	}
+	s.hearHeads()
 	if f.empty() {
 		s.apply(s.machine.Searched(s.now()))
 	}

@@ -128,6 +128,8 @@ func (n *node) runSession(ctx context.Context) error {
 	s.tasks.Go(func() { n.keepDrafting(ctx, s.drafter) })
 	s.startSearching()
 	s.startRegaining()
+	s.heads.offerAgain(s.final.table.Epoch) // the last session may have failed to store them
+	s.hearHeads()
 	s.apply(s.machine.Tick(s.now()))
 	s.resubmit(salvaged)
 	return s.loop()
@@ -206,6 +208,7 @@ func (s *session) loop() error {
 	s.watch()
 	hear := s.hear
 	for {
+		s.hearHeads() // before any event that could make the machine sign
 		// A disk that falls behind slows peers down, instead of filling memory.
 		peers := s.network.Ready()
 		if s.outbox.full() {
@@ -236,6 +239,7 @@ func (s *session) loop() error {
 			if s.hearFetched(h); h == nil {
 				s.startRegaining()
 			}
+		case <-s.heads.arrived:
 		case f := <-s.findings:
 			s.hearFinding(f)
 		case offered := <-s.words:

@@ -23,7 +23,7 @@ func (p *Pool) Glance(ctx context.Context, base mesh.Epoch, servers []Server) []
 		go func() {
 			if data, err := s.Get(ctx, layout.Latest, verdict.MaxHeadBytes); err == nil {
 				if head, err := verdict.DecodeHead(data); err == nil {
-					p.offered.note(s, head)
+					p.options.Observer.Offered(s, head)
 					p.claims.Store(s, head.Epoch)
 				}
 			}

@@ -103,6 +103,7 @@ func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src verdict.So
 		return nil, err
 	}
 	c.from, c.found = from, &Found{Head: head, Path: path}
+	p.options.Observer.Verified(c.found)
 	return c.found, nil
 }
 

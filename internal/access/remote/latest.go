@@ -126,7 +126,7 @@ func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o
 	if err != nil {
 		return nil, err
 	}
-	p.offered.note(s, offered.Head)
+	p.options.Observer.Offered(s, offered.Head)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	w := &walk{server: s, head: &offered.Head.Header, claim: offered.Head.Epoch, cancel: cancel}

@@ -29,7 +29,22 @@ type Options struct {
 	// Now defaults to time.Now. It decides how long to look for a newer
 	// verdict, never what is valid.
 	Now func() time.Time
+	// Observer may be nil.
+	Observer Observer
 }
+
+// An Observer hears of heads as they arrive, however the search for them ends. Its methods must not block.
+type Observer interface {
+	// Offered gives a server's latest head, which is not verified.
+	Offered(Server, *verdict.Head)
+	// Verified gives a head that has been followed from a trusted one.
+	Verified(*Found)
+}
+
+type noObserver struct{}
+
+func (noObserver) Offered(Server, *verdict.Head) {}
+func (noObserver) Verified(*Found)               {}
 
 // Pool is the servers of one mesh, ranked by how they have behaved. It is safe
 // for concurrent use.
@@ -43,7 +58,6 @@ type Pool struct {
 	searched atomic.Pointer[searched]
 	hung     sync.Map // by URL, the time.Time at which a server timed out
 	roots    sync.Map // by epoch, the mesh.Hash that a later verdict fixes
-	offered  offeredHeads
 	claims   sync.Map // by Server, the epoch that it gave a glance
 
 	mu        sync.Mutex
@@ -57,6 +71,9 @@ type Pool struct {
 func New(g *mesh.Genesis, o Options) *Pool {
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if o.Observer == nil {
+		o.Observer = noObserver{}
 	}
 	p := &Pool{Follower: verdict.NewFollower(g), schedule: g.Schedule, options: o}
 	p.SetRoster(g.Charter.Roster)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -17,21 +18,48 @@ import (
 
 // proving tracks the verdicts that this start has been shown and does not have.
 type proving struct {
-	proof *verdict.Certificate // the latest, or nil
+	// certified has every verified certificate after the last verdict, by rising epoch. All are in the log.
+	certified []*verdict.Certificate
+	// proof is the latest of them whose signers the last verdict names, or nil. Nothing up to its
+	// epoch is signed. The others do not count, since retired auditors can certify whatever they like.
+	proof *verdict.Certificate
 	// examined has the peers whose certificates have been checked since the last verdict.
 	examined map[mesh.AuditorID]bool
-	// current says that a verdict has become final since recovery. The log then has all
-	// that this auditor has signed in the open epochs, and it needs no proof to be safe.
+	// current says that a verdict has become final since recovery. Peers' certificates then
+	// only mean that they were a little quicker, and are not checked until we have computed the root.
 	current bool
 }
 
-// Prove delivers the certificate of a head that the host has verified.
-func (m *Machine) Prove(now Now, c *verdict.Certificate) Effects {
+// Prove delivers the certificates of a head that the host has verified, and of the handovers that lead to it.
+func (m *Machine) Prove(now Now, certificates ...*verdict.Certificate) Effects {
 	m.now = now
-	if m.isNews(c) {
-		m.keepProof(c)
+	news := false
+	for _, c := range certificates {
+		if m.isNews(c) {
+			m.keepCertificate(c)
+			news = true
+		}
+	}
+	if news {
+		m.raiseProof()
 	}
 	return m.proceed()
+}
+
+// Examine delivers the certificates of heads that servers have sent, which may be forged.
+func (m *Machine) Examine(now Now, certificates ...*verdict.Certificate) Effects {
+	m.now = now
+	for _, c := range certificates {
+		m.examine(c)
+	}
+	return m.proceed()
+}
+
+func (m *Machine) examine(c *verdict.Certificate) {
+	if m.isNews(c) && (m.proof == nil || c.Epoch != m.proof.Epoch) && m.knowsSigners(c) {
+		m.keepCertificate(c)
+		m.raiseProof()
+	}
 }
 
 // Current reports whether the host may stop searching for later verdicts.
@@ -46,7 +74,8 @@ func (m *Machine) firstUnsigned() mesh.Epoch {
 }
 
 func (m *Machine) isNews(c *verdict.Certificate) bool {
-	return c != nil && !m.current && c.Epoch > m.final.Epoch && c.Epoch < maxEpoch && (m.proof == nil || c.Epoch > m.proof.Epoch)
+	return c.Epoch > m.final.Epoch && c.Epoch < maxEpoch &&
+		!slices.ContainsFunc(m.certified, func(kept *verdict.Certificate) bool { return kept.Epoch == c.Epoch && kept.Signature == c.Signature })
 }
 
 // hearCertificate checks a certificate in a peer's report. Each peer gets one try for each verdict
@@ -55,10 +84,9 @@ func (m *Machine) hearCertificate(from mesh.AuditorID, c *verdict.Certificate) {
 	if c != nil && c.Epoch == m.open[0].Epoch {
 		m.recount = true // it may be for the root that we have computed
 	}
-	if m.isNews(c) && !m.examined[from] {
-		if m.examined[from] = true; m.knowsSigners(c) {
-			m.keepProof(c)
-		}
+	if c != nil && !m.current && !m.examined[from] && c.Epoch > m.final.Epoch && (m.proof == nil || c.Epoch > m.proof.Epoch) {
+		m.examined[from] = true
+		m.examine(c)
 	}
 }
 
@@ -74,10 +102,27 @@ func (m *Machine) knowsSigners(c *verdict.Certificate) bool {
 	return verdict.NewPanel(m.mesh, roster).Verify(c) == nil
 }
 
-// keepProof saves a certificate, so that a restart does not undo it.
-func (m *Machine) keepProof(c *verdict.Certificate) {
+// keepCertificate saves a verified certificate, so that a restart does not undo it.
+func (m *Machine) keepCertificate(c *verdict.Certificate) {
 	m.save(c.Epoch, &proved{*c})
-	m.standDown(c)
+	m.addCertificate(c)
+}
+
+func (m *Machine) addCertificate(c *verdict.Certificate) {
+	i, _ := slices.BinarySearchFunc(m.certified, c, func(a, b *verdict.Certificate) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	m.certified = slices.Insert(m.certified, i, c)
+}
+
+// raiseProof brings m.proof up to date with m.certified. Nothing else raises it.
+func (m *Machine) raiseProof() {
+	for _, c := range slices.Backward(m.certified) {
+		if m.proof != nil && c.Epoch <= m.proof.Epoch {
+			return
+		}
+		if m.knowsSigners(c) {
+			m.standDown(c)
+		}
+	}
 }
 
 // standDown gives up the open epochs that a certificate shows to be final.
@@ -96,12 +141,11 @@ func (m *Machine) standDown(c *verdict.Certificate) {
 	}
 }
 
-// reviewProof runs when the last verdict has changed. It drops a proof that the verdict has
-// reached, or whose signers it does not name: retired auditors can certify whatever they like.
+// reviewProof runs when the last verdict has changed, and with it the rosters whose certificates count.
 func (m *Machine) reviewProof() {
 	clear(m.examined)
-	if m.proof != nil && (m.proof.Epoch <= m.final.Epoch || !m.knowsSigners(m.proof)) {
-		m.proof = nil
-	}
+	m.certified = slices.DeleteFunc(m.certified, func(c *verdict.Certificate) bool { return c.Epoch <= m.final.Epoch })
+	m.proof = nil
+	m.raiseProof()
 	m.current = m.current || m.recovered && m.proof == nil && m.verdictIsRecent()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
@@ -120,10 +122,11 @@ func TestALiarThatKeepsTheOnlyTableBackStopsNobody(t *testing.T) {
 
 func TestAHeadOfRetiredAuditorsCountsOnlyUntilTheirHandoverIsFetched(t *testing.T) {
 	w := stoppedAfterOne(t)
-	n, far := w.nodes[0], *w.nodes[0].base.Certificate
-	far.Epoch = 1000
+	n := w.nodes[0]
 	w.start(n)
-	w.show(n, &far)
+	if w.show(n, w.certificate(1000, w.genesis.Charter.Roster)); !n.m.lacksVerdict() {
+		t.Fatal("the head did not count before the handover was fetched")
+	}
 	successors := *w.genesis.Charter
 	successors.Roster = slices.Clone(successors.Roster[:1])
 	for id := range mesh.AuditorID(3) {
@@ -153,6 +156,75 @@ func TestAFetchedVerdictThatNamesOtherAuditorsCallsForAnotherSearch(t *testing.T
 		}
 		if w.call(n, (*Machine).Searched); n.m.doubts() {
 			t.Error("it still waits after the search")
+		}
+	}
+}
+
+func (w *world) certificate(e mesh.Epoch, signers mesh.Roster) *verdict.Certificate {
+	root, shares := mesh.Hash{byte(e)}, map[int]keys.BLSSignature{}
+	for seat, a := range signers {
+		_, secret := meshtest.Auditor(a.ID)
+		shares[seat] = verdict.Sign(secret, w.id, e, root)
+	}
+	c, err := verdict.NewPanel(w.id, signers).Combine(e, root, shares)
+	if err != nil {
+		panic(err)
+	}
+	return &c
+}
+
+// The founders sign up to epoch 4, and others from then on. The founders also forge later epochs.
+func TestAVerifiedHeadIsNeverForgotten(t *testing.T) {
+	const handover, last = 4, 8
+	w := newWorld(t, 4, 2)
+	successors := *w.genesis.Charter
+	successors.Roster = slices.Clone(successors.Roster)
+	successors.Roster[3], _ = meshtest.Auditor(4)
+	charterOf := func(e mesh.Epoch) *mesh.Charter {
+		if e <= handover {
+			return w.genesis.Charter
+		}
+		return &successors
+	}
+	var verdicts []Verdict
+	for e := range mesh.Epoch(last + 1) {
+		verdicts = append(verdicts, Verdict{Epoch: e, Next: charterOf(e + 1), After: charterOf(e + 2), Certificate: w.certificate(e, charterOf(e).Roster)})
+	}
+	forged := []*verdict.Certificate{w.certificate(handover+2, w.genesis.Charter.Roster), w.certificate(1000, w.genesis.Charter.Roster)}
+	cfg, now := Config{Genesis: w.genesis, Secrets: w.nodes[0].secrets}, w.clock(w.nodes[0])
+
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var log []Record
+		final, shown := mesh.Epoch(1), mesh.Epoch(1)
+		m := New(cfg, verdicts[final], Log{})
+		for step := 0; step < 12 && final < last; step++ {
+			e := final + 1 + mesh.Epoch(rng.IntN(int(last-final)))
+			var out Effects
+			switch rng.IntN(5) {
+			case 0:
+				if out = m.Examine(now, verdicts[e].Certificate); e == final+1 || charterOf(e) == charterOf(final+2) {
+					shown = max(shown, e)
+				}
+			case 1:
+				out, shown = m.Prove(now, verdicts[min(e, handover)].Certificate, verdicts[e].Certificate), max(shown, e)
+			case 2:
+				out = m.Examine(now, forged[rng.IntN(len(forged))])
+			case 3:
+				final++
+				out = m.CaughtUp(now, verdicts[final])
+			case 4:
+				m = New(cfg, verdicts[final], Log{Records: log})
+			}
+			log = append(log, out.Save...)
+			for _, open := range m.open {
+				if open.Epoch <= shown && open.seated() {
+					t.Fatalf("seed %d: it may sign epoch %d, although it has verified the head of %d", seed, open.Epoch, shown)
+				}
+			}
+			if final >= max(shown, handover) && m.lacksVerdict() {
+				t.Fatalf("seed %d: retired auditors stop it at verdict %d", seed, final)
+			}
 		}
 	}
 }

@@ -148,7 +148,7 @@ var bugs = []bug{
 	},
 	{
 		name:    "later-head-ignored",
-		edits:   []edit{{"internal/agree/replica/proof.go", "return c != nil && !m.current", "return false && !m.current"}},
+		edits:   []edit{{"internal/agree/replica/proof.go", "return c.Epoch > m.final.Epoch && c.Epoch < maxEpoch", "return false && c.Epoch < maxEpoch"}},
 		symptom: "promise [12]",
 	},
 	{
