@@ -59,6 +59,15 @@ For the same reason a retired row can still be audited, and those audits settle 
 - Two relayed providers are one place if one has all of the other's relays. Counting any common relay was rejected: with three of 20 relays each, 40% of pairs overlap (calculated), so each replaced relay would start mending. Up to four copies that pass the subset test need at least as many relays to fail. Any overlap is still the weakest preference.
 - The service used to give a newcomer its first copies after 12 to 24 epochs, in case it was added for a move. One that joins by invitation gets them after the next verdict.
 
+Owners and relays first made the usual choice of three holders among 40,000 slower, by 10 to 65%. Keeping each provider's data in one cache line won that back. These are processor seconds for `BenchmarkPlaceThreeCopiesAmong40000`, run alternately on a busy machine:
+
+| | before | after |
+|---|---|---|
+| providers apart, 2,000,000 items | 1.6, 1.9, 1.7 | 1.8, 1.8, 1.6 |
+| all in one network, 1,500 items | 7.7, 2.2, 2.2 | 5.2, 3.7, 4.5 |
+
+The second row looks at every provider for each copy. It is noisy, and probably up to twice as slow as it was.
+
 ## Left open
 
 - A provider that vanishes is never retired by itself, so it keeps its address and counts towards the limits.

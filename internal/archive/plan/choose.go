@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -20,7 +21,7 @@ type Provider struct {
 	Payee, Network string
 	// Owner, unless it is 0, is the number of its personal invitation. No two copies ever share one.
 	Owner uint32
-	// Relays are the only ways to it, if it has no direct one.
+	// Relays are the only ways to it, if it has no direct one. There are at most relayed.MaxRelays.
 	Relays []string
 	// Passed is for how many epochs it has passed.
 	Passed uint32
@@ -81,10 +82,15 @@ type Chooser struct {
 	held, room float64
 }
 
+// A seat is a Provider with its names numbered. It fits a cache line, since a choice may look at every seat.
 type seat struct {
-	Provider
-	payee, network int32 // numbered, to be quick to compare
-	relays         []int32
+	Room, Held                         uint64
+	Owner, Passed                      uint32
+	Sleeps                             Hours
+	Open, Draining, Leaving, NoMending bool
+	payee, network                     int32
+	relays                             [relayed.MaxRelays]int32
+	relayCount                         int32
 	// tier is 0 for those that have passed longest. It rises by one each time that span halves.
 	tier int
 }
@@ -96,9 +102,13 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 	var rooms []uint64
 	var longest uint32
 	for id, p := range providers {
-		c.seats[id] = seat{Provider: p, payee: number(payees, p.Payee), network: number(networks, p.Network)}
-		for _, relay := range p.Relays {
-			c.seats[id].relays = append(c.seats[id].relays, number(relays, relay))
+		c.seats[id] = seat{
+			Room: p.Room, Held: p.Held, Owner: p.Owner, Passed: p.Passed, Sleeps: p.Sleeps,
+			Open: p.Open, Draining: p.Draining, Leaving: p.Leaving, NoMending: p.NoMending,
+			payee: number(payees, p.Payee), network: number(networks, p.Network), relayCount: int32(len(p.Relays)),
+		}
+		for i, relay := range p.Relays {
+			c.seats[id].relays[i] = number(relays, relay)
 		}
 		if !p.Open {
 			continue
@@ -170,22 +180,22 @@ func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
 	overlaps := func(p mesh.ProviderID) bool {
 		return c.seats[p].Sleeps&s.Sleeps != 0 || s.commonRelays(&c.seats[p]) > 0
 	}
-	if (s.Sleeps != 0 || len(s.relays) > 0) && slices.ContainsFunc(r.Staying, overlaps) {
+	if (s.Sleeps != 0 || s.relayCount > 0) && slices.ContainsFunc(r.Staying, overlaps) {
 		f += flawOverlaps
 	}
 	return f
 }
 
 func (s *seat) commonRelays(other *seat) (n int) {
-	for _, relay := range s.relays {
-		n += count(slices.Contains(other.relays, relay))
+	for _, relay := range s.relays[:s.relayCount] {
+		n += count(slices.Contains(other.relays[:other.relayCount], relay))
 	}
 	return n
 }
 
 // cutOffWith reports whether the failure of one provider's relays would cut off the other provider too.
 func (s *seat) cutOffWith(other *seat) bool {
-	fewer := min(len(s.relays), len(other.relays))
+	fewer := int(min(s.relayCount, other.relayCount))
 	return fewer > 0 && s.commonRelays(other) == fewer
 }
 
