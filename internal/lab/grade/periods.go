@@ -32,6 +32,8 @@ type Period struct {
 	Planned      uint64  `json:"planned_reads"`
 	TrialPercent float64 `json:"trial_reads_percent"`
 	ExtraPercent float64 `json:"make_up_and_contest_reads_percent"`
+	// VoidedPercent is for their challenges that did not count, because the auditor's link was not proven.
+	VoidedPercent float64 `json:"voided_challenges_percent"`
 	// An honest auditor's share of one core, clients included, and its traffic with peers and
 	// providers in the busier direction, without TCP's headers.
 	CorePercent Spread `json:"auditor_core_percent"`
@@ -89,7 +91,7 @@ func (h *history) spending(period *Period, from, until time.Time) {
 		last[e.Who] = e
 	}
 	var cores, mbits []float64
-	reads := map[string]uint64{}
+	reads, voided := map[string]uint64{}, uint64(0)
 	for who, e := range last {
 		a, b, seconds := first[who].Cost, e.Cost, e.Time.Sub(first[who].Time).Seconds()
 		if seconds < 1 || !h.Honest(mesh.AuditorID(who)) {
@@ -97,6 +99,7 @@ func (h *history) spending(period *Period, from, until time.Time) {
 		}
 		bytes := max(b.SentBytes-a.SentBytes, b.PeerBytes+b.ProviderBytes-a.PeerBytes-a.ProviderBytes)
 		cores, mbits = append(cores, 100*(b.CPU-a.CPU).Seconds()/seconds), append(mbits, 8e-6*float64(bytes)/seconds)
+		voided += b.Voided - a.Voided
 		for kind, count := range b.Reads {
 			reads[kind] += count - a.Reads[kind]
 		}
@@ -104,5 +107,6 @@ func (h *history) spending(period *Period, from, until time.Time) {
 	period.CorePercent, period.Mbit = spreadOf(cores), spreadOf(mbits)
 	period.Planned = reads["planned"] + reads["patrol"] // a patrol read takes the place of a challenge whose run has ended
 	period.TrialPercent = 100 * float64(reads["trial"]) / float64(max(period.Planned, 1))
+	period.VoidedPercent = 100 * float64(voided) / float64(max(period.Planned, 1))
 	period.ExtraPercent = 100 * float64(reads["make_up"]+reads["contest"]) / float64(max(period.Planned, 1))
 }

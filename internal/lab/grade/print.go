@@ -42,10 +42,10 @@ func (r *Report) printProcesses(w io.Writer) {
 }
 
 func (r *Report) printPeriods(w io.Writer) {
-	fmt.Fprintln(w, "\nfrom\tdown\tsuspended\tbulletins\treads\twithout one\tfirst byte, 99%\tnew client\ttrial reads\textra reads\tauditor's core\tmost\tMbit/s\tmost")
+	fmt.Fprintln(w, "\nfrom\tdown\tsuspended\tbulletins\treads\twithout one\tfirst byte, 99%\tnew client\ttrial reads\textra reads\tvoided\tauditor's core\tmost\tMbit/s\tmost")
 	line := func(name string, p Period) {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%.0f ms\t%.0f ms\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.2f\t%.2f\n", name, p.Down, p.Suspended, p.Bulletins, p.Reads, p.NoBulletin,
-			p.FirstByte, p.FirstByteNew, p.TrialPercent, p.ExtraPercent, p.CorePercent.Median, p.CorePercent.Max, p.Mbit.Median, p.Mbit.Max)
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%.0f ms\t%.0f ms\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.2f\t%.2f\n", name, p.Down, p.Suspended, p.Bulletins, p.Reads, p.NoBulletin,
+			p.FirstByte, p.FirstByteNew, p.TrialPercent, p.ExtraPercent, p.VoidedPercent, p.CorePercent.Median, p.CorePercent.Max, p.Mbit.Median, p.Mbit.Max)
 	}
 	for _, p := range r.Periods {
 		line(fmt.Sprintf("%.0f s", p.From), p)

@@ -28,6 +28,7 @@ type node struct {
 	secret  *keys.Secret
 	genesis *mesh.Genesis
 	acts    []*scenario.Act
+	doors   doors
 	log     *record.Log
 	meter   *meter
 	handle  atomic.Pointer[auditor.Handle]
@@ -35,7 +36,11 @@ type node struct {
 
 // Run runs auditor id until ctx ends.
 func Run(ctx context.Context, w *world.World, g *mesh.Genesis, id mesh.AuditorID, dataDir string, log *record.Log) error {
-	n := &node{World: w, id: id, genesis: g, acts: w.ActsBy(id), log: log, meter: startMeter(ctx)}
+	doors, err := findDoors(ctx, w, id)
+	if err != nil {
+		return err
+	}
+	n := &node{World: w, id: id, genesis: g, acts: w.ActsBy(id), doors: doors, log: log, meter: startMeter(ctx)}
 	_, n.secret = meshtest.Auditor(id)
 	seams := auditor.Seams{Observe: n.observe, Posted: n.logBulletins(), Started: func(h auditor.Handle) { n.handle.Store(&h) }}
 	var reports audit.Seams

@@ -56,11 +56,11 @@ func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, e
 		unheard, _ := net.Pipe() // the read is lost, not just a packet that would be sent again
 		return unheard, nil
 	}
-	farm, err := netip.ParseAddrPort(address)
+	listed, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := fetch.Connect(ctx, n.ownDoor(farm))
+	conn, err := fetch.Connect(ctx, n.doors.to(listed))
 	if err != nil {
 		return nil, err
 	}
@@ -68,10 +68,6 @@ func (n *node) dialProvider(ctx context.Context, _, address string) (net.Conn, e
 		return flipping{conn}, nil
 	}
 	return conn, nil
-}
-
-func (n *node) ownDoor(farm netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(farm.Addr(), farm.Port()+uint16(n.DoorOf(n.id)))
 }
 
 // flipping flips the last bit of whatever it reads.
