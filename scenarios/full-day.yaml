@@ -2,16 +2,18 @@
 # Epoch 2 is calm. Epoch 3 has three times the jobs, and room to cut the power of 99 auditors
 # at its cutoff. The bad day begins in epoch 4. In epoch 5 a region's providers go dark,
 # and there is room to split and heal the network.
+# A twelfth of the challenges are real, so that auditors have the load of hourly epochs.
 auditors: 300
 providers: 40000
 items: 12000000
-large_percent: 0.05
 epoch: 5m
 epochs: 5
 skip_first_epoch: true
 warmup: 60s
 patience: 30s
-farms: 1
+outcomes_generated: true
+real_percent: 7 # and the providers that lose copies
+farms: 2
 clients: {count: 2000, processes: 1, lookups_per_second: 500, reads_per_second: 50, new_per_second: 20, jobs_per_epoch: 21000, job_surge: {from: start 3, times: 3}}
 auditor_groups: {liars/forkers: 20, liars/hoarders: 20, liars/stallers: 20, liars/slanderers: 20, liars/claimants: 19, teased: 15}
 provider_groups: {bad/shy: 2000, bad/dead: 1200, bad/giant: 1, bad/region: 2000, holed: 800, flaky: 8000, teasers: 2000}

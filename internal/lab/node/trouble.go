@@ -30,7 +30,12 @@ func (n *node) addTroubles(seams *auditor.Seams, reports *audit.Seams) {
 		seams.DialProvider = n.dialProvider
 	}
 	if n.Generated {
-		reports.Generate = n.generate
+		reports.Generate = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
+			if int(p)%100 < n.RealPercent {
+				return mesh.NotAsked, false
+			}
+			return n.generate(p, at)
+		}
 	}
 }
 

@@ -52,6 +52,8 @@ type Scenario struct {
 
 	// Generated replaces challenges with the outcomes that they would have had.
 	Generated bool `yaml:"outcomes_generated"`
+	// RealPercent of the providers are challenged even so. A short epoch can then have an hourly one's load.
+	RealPercent int `yaml:"real_percent"`
 	// Farms is the number of processes that host providers, on each of their machines.
 	Farms   int     `yaml:"farms"`
 	Clients Clients `yaml:"clients"`
