@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -44,8 +45,8 @@ func (f *Folder) health(ctx context.Context) error {
 		if _, err := os.Stat(f.scratch()); err != nil {
 			return unavailable("the store has vanished: %v", err)
 		}
-		if err := f.recoverPrune(); err != nil {
-			return unavailable("cannot put back the copies that prune left in %s: %v", f.path(asideDir), err)
+		if err := aside.Recover(prunedFolder{f}); err != nil {
+			return unavailable("cannot put back the copies that prune left in %s: %v", f.path(aside.Dir), err)
 		}
 		return nil
 	})

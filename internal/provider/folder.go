@@ -19,6 +19,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/volume"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/oserr"
@@ -49,10 +50,6 @@ const (
 	treesDir   = "v1/trees"
 	scratchDir = "v1/scratch"
 	sourcesDir = "v1/sources" // for each link, what its folder was when it was hashed
-	// asideDir has the copies that prune has taken out of service. It is on their file system, even if v1/items is a mount.
-	asideDir = "v1/items/aside"
-	// pruneLockDir is locked by prune. Earlier releases set copies aside in it.
-	pruneLockDir = "v1/aside"
 )
 
 // OpenFolder opens the store in dir, creating it if need be.
@@ -69,7 +66,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	}
 	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), wholeVolume: volume.Whole}
 	sweepScratch(f)
-	_ = makeFolder(f.path(pruneLockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
+	_ = makeFolder(f.path(aside.LockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
 	return f, nil
 }
 
@@ -101,7 +98,7 @@ func (f *Folder) scratch() string { return f.path(scratchDir) }
 // lock is shared while a file is installed, and held alone while one is pruned.
 func (f *Folder) lock() *flock.Flock { return osfile.FolderLock(f.scratch()) }
 
-func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(asideDir + "/" + id.String()) }
+func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(aside.Name(id)) }
 
 func (f *Folder) open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
 	files := closedItem
@@ -283,7 +280,7 @@ func (f *Folder) existing(_ context.Context, under string) iter.Seq2[original, e
 			yield(original{name: under}, err)
 			return
 		}
-		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(sourcesDir): true, f.path(pruneLockDir): true, f.scratch(): true, f.StateDir(): true}
+		own := map[string]bool{f.path(itemsDir): true, f.path(treesDir): true, f.path(sourcesDir): true, f.path(aside.LockDir): true, f.scratch(): true, f.StateDir(): true}
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			o := original{name: path}
 			switch {

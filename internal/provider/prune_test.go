@@ -12,6 +12,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 func TestPruningSparesLinksAndNewUploads(t *testing.T) {
@@ -51,7 +53,7 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 // A prunerOf is one provider's prune, stopped between any two of its steps.
 type prunerOf struct {
 	*daemon
-	pruner *Pruner
+	pruner *aside.Pruner
 	next   chan string   // what step 2 is to do: "read", "decide" or "crash"
 	paused chan struct{} // closed when the deletion has ended
 }
@@ -131,8 +133,8 @@ func TestNoOrderOfPrunesUploadsAndCrashesDeletesTheLastCopy(t *testing.T) {
 			}
 			check(t, p.health(t.Context()))
 			// The daemon's own health check may have taken the lock first, and still be putting the copy back.
-			after := p.folder.newPruner()
-			check(t, errors.Join(after.lock.Lock(), after.Close()))
+			after := osfile.FolderLock(p.folder.path(aside.LockDir))
+			check(t, errors.Join(after.Lock(), after.Unlock()))
 			if p.serves(data) == mesh.Pass {
 				left++
 			}

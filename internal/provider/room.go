@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
@@ -151,7 +152,7 @@ func (f *Folder) usage(ctx context.Context) (total uint64, err error) {
 		return 0, err
 	}
 	trees, err := f.fans(treesDir)
-	for _, fan := range append(append(items, f.path(asideDir)), trees...) {
+	for _, fan := range append(append(items, f.path(aside.Dir)), trees...) {
 		var ids []mesh.ItemID
 		if err == nil {
 			err = f.disks.do(ctx, fan, func() (err error) { ids, err = itemsIn(fan, -1); return err })

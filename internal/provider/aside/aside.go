@@ -1,0 +1,231 @@
+// Package aside deletes copies from a store's folder, and never an item's last one. Each deletion has three steps:
+//
+//  1. Set the copy aside, where no server finds it.
+//  2. Read the whole item, verified, from another provider.
+//  3. Delete the copy, or put it back if that read failed.
+//
+// Of all the copies of an item that were deleted, take the one that was set
+// aside last. Its step 2 read a copy that was still in service after that. Had
+// that one been deleted too, it would have been set aside later, so it was not.
+//
+// The argument uses no catalog, verdict or clock, so it holds under any order of
+// changes and prunes. A crash leaves a copy set aside, and whoever next holds
+// the lock puts it back. No copy is put back between another's steps 1 and 3.
+package aside
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
+)
+
+// Folders of a store.
+const (
+	// Dir has the copies that are out of service. It is on their file system, even if v1/items is a mount.
+	Dir = itemsDir + "/aside"
+	// LockDir is locked by a Pruner. Earlier releases set copies aside in it.
+	LockDir = "v1/aside"
+
+	itemsDir = "v1/items"
+)
+
+// Folder is the store that copies are deleted from.
+type Folder interface {
+	// Path returns where a name in the store is on the disk.
+	Path(name string) string
+	// MakeFolder makes a folder durably, and never its parent.
+	MakeFolder(name string) error
+	// ItemsIn lists the items in one folder, and none if that is missing.
+	ItemsIn(name string) ([]mesh.ItemID, error)
+	// Alone runs change while no upload is being installed.
+	Alone(change func() error) error
+	// BasisText returns the text of a copy's basis, which an upload writes before anything else.
+	BasisText(id mesh.ItemID) (string, error)
+	// ForgetBasis deletes it.
+	ForgetBasis(id mesh.ItemID) error
+	// NoteOriginal records that one of the operator's own files has an item's bytes.
+	NoteOriginal(id mesh.ItemID, name string) error
+	// LinkOriginal serves the item from that file, if there is one and it is intact.
+	LinkOriginal(id mesh.ItemID) error
+}
+
+// Name returns where in the store an item's copy is while it is set aside.
+func Name(id mesh.ItemID) string { return Dir + "/" + id.String() }
+
+// Copies returns the items that the store has files of its own for, last
+// written before the given time. Links to the operator's data are left out.
+func Copies(f Folder, before time.Time) (ids []mesh.ItemID, err error) {
+	err = filepath.WalkDir(f.Path(itemsDir)+osfile.Separator, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return ignoreMissing(err)
+		} else if path == f.Path(Dir) {
+			return fs.SkipDir
+		}
+		if id, err := mesh.ParseItemID(entry.Name()); err == nil {
+			if _, old := oldCopy(f, id, before); old {
+				ids = append(ids, id)
+			}
+		}
+		return nil
+	})
+	return ids, err
+}
+
+func oldCopy(f Folder, id mesh.ItemID, before time.Time) (size uint64, old bool) {
+	item, plain := symlink.Plain(f.Path(content.ItemPath(id)))
+	if !plain || !item.ModTime().Before(before) {
+		return 0, false
+	}
+	return uint64(item.Size()), oldTree(f, id, before)
+}
+
+// oldTree reports whether an item has no tree file from after the given time.
+// An upload installs that first, so a new one means that the item is on its way.
+func oldTree(f Folder, id mesh.ItemID, before time.Time) bool {
+	tree, err := os.Lstat(f.Path(content.TreePath(id)))
+	return isMissing(err) || err == nil && tree.ModTime().Before(before)
+}
+
+// A Pruner deletes copies from a folder. Only one exists for a folder at a
+// time, in any process. It is safe for concurrent use, and beside a daemon.
+type Pruner struct {
+	folder Folder
+	lock   *flock.Flock
+}
+
+func newPruner(f Folder) *Pruner {
+	return &Pruner{f, osfile.FolderLock(f.Path(LockDir))}
+}
+
+// Lock waits for any other Pruner to end, and puts back what a crash left aside.
+// The result must be closed.
+func Lock(ctx context.Context, f Folder) (*Pruner, error) {
+	const retry = 100 * time.Millisecond
+	if err := durable.MkdirAll(f.Path(LockDir)); err != nil {
+		return nil, err
+	}
+	p := newPruner(f)
+	if _, err := p.lock.TryLockContext(ctx, retry); err != nil {
+		return nil, err
+	}
+	if err := p.putAllBack(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Close lets another Pruner begin.
+func (p *Pruner) Close() error { return p.lock.Unlock() }
+
+// Recover puts back what a crash left aside, unless a Pruner is at work.
+func Recover(f Folder) error {
+	if paths, err := setAside(f); len(paths) == 0 {
+		return err
+	}
+	p := newPruner(f)
+	if locked, err := p.lock.TryLock(); !locked {
+		return err
+	}
+	return errors.Join(p.putAllBack(), p.Close())
+}
+
+// setAside returns the paths of the copies that are out of service.
+func setAside(f Folder) (paths map[string]mesh.ItemID, err error) {
+	paths = map[string]mesh.ItemID{}
+	for _, dir := range []string{Dir, LockDir} {
+		ids, unread := f.ItemsIn(dir)
+		for _, id := range ids {
+			paths[f.Path(dir+"/"+id.String())] = id
+		}
+		err = errors.Join(err, unread)
+	}
+	return paths, err
+}
+
+func (p *Pruner) putAllBack() error {
+	paths, err := setAside(p.folder)
+	for aside, id := range paths {
+		err = errors.Join(err, p.putBack(id, aside))
+	}
+	return err
+}
+
+// Remove deletes one of Copies, unless it has been uploaded again since.
+// elsewhere is step 2, and is called with the copy set aside: it reports whether
+// another provider has just served the whole item, or the archive has dropped it.
+func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool) (size uint64, removed bool, err error) {
+	f, old, basis := p.folder, false, ""
+	err = f.Alone(func() (err error) {
+		if size, old = oldCopy(f, id, before); !old {
+			return nil
+		}
+		if basis, err = f.BasisText(id); err != nil {
+			return err
+		}
+		if err := f.MakeFolder(Dir); err != nil {
+			return err
+		}
+		return osfile.Rename(f.Path(content.ItemPath(id)), f.Path(Name(id)))
+	})
+	if err != nil || !old {
+		return 0, false, err
+	}
+	if !elsewhere() {
+		return 0, false, p.putBack(id, f.Path(Name(id)))
+	}
+	if err := f.LinkOriginal(id); err != nil {
+		return 0, false, errors.Join(err, p.putBack(id, f.Path(Name(id))))
+	}
+	if err := osfile.Remove(f.Path(Name(id))); err != nil {
+		return 0, false, err
+	}
+	return size, true, f.Alone(func() error {
+		if now, _ := f.BasisText(id); now != basis {
+			return nil // an upload is on its way
+		}
+		if _, err := os.Lstat(f.Path(content.ItemPath(id))); !isMissing(err) || !oldTree(f, id, before) {
+			return nil // it has been uploaded or linked again
+		}
+		return errors.Join(ignoreMissing(osfile.Remove(f.Path(content.TreePath(id)))), f.ForgetBasis(id))
+	})
+}
+
+// putBack returns a copy to service, unless an upload has taken its place.
+func (p *Pruner) putBack(id mesh.ItemID, aside string) error {
+	f := p.folder
+	return f.Alone(func() error {
+		path := f.Path(content.ItemPath(id))
+		if _, plain := symlink.Plain(path); plain {
+			if err := durable.SyncDir(filepath.Dir(path)); err != nil { // the upload may not have yet
+				return err
+			}
+			return osfile.Remove(aside)
+		}
+		if name, err := symlink.Read(path); err == nil { // it was hashed meanwhile
+			if err := f.NoteOriginal(id, name); err != nil {
+				return err
+			}
+		}
+		return osfile.Rename(aside, path)
+	})
+}
+
+func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+
+func ignoreMissing(err error) error {
+	if isMissing(err) {
+		return nil
+	}
+	return err
+}

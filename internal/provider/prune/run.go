@@ -1,0 +1,176 @@
+// Package prune deletes the copies that the mesh no longer needs from a provider.
+package prune
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+)
+
+// DefaultKeep is how long a copy is safe from pruning after it was written. An
+// upload comes before the change that lists it, which an offline key may delay.
+const DefaultKeep = 7 * 24 * time.Hour
+
+// atOnce is how many items are read from other holders at once.
+const atOnce = 4
+
+// Result says what was deleted, or in a dry run what would be.
+type Result struct {
+	Items []client.ItemID `json:"items"`
+	Bytes uint64          `json:"bytes"` // freed
+	Kept  []KeptCopy      `json:"kept"`
+}
+
+// KeptCopy is a released copy that could not be shown to be spare.
+type KeptCopy struct {
+	Item client.ItemID `json:"item"`
+	Why  string        `json:"why"`
+}
+
+// A Run deletes those of some copies that the mesh no longer needs.
+type Run struct {
+	client  *client.Client
+	store   *provider.Folder
+	release *client.Release
+	before  time.Time
+
+	mu      sync.Mutex
+	verdict *client.Verdict
+	Done    Result
+}
+
+// Begin finds which of a provider's copies are released. Any that is written at or after before stays.
+func Begin(ctx context.Context, c *client.Client, v *client.Verdict, store *provider.Folder, row *client.Provider, ids []client.ItemID, before time.Time) (*Run, error) {
+	release, err := v.Release(ctx, row.ID, ids)
+	if err != nil {
+		return nil, err
+	}
+	users := []provider.User{provider.KeyUser(row.Key), provider.MeshUser(c.Genesis().Name)}
+	for _, key := range release.ArchiveKeys {
+		users = append(users, provider.ArchiveUser(key))
+	}
+	if err := store.OnlyFor(users...); err != nil {
+		return nil, err
+	}
+	return &Run{client: c, store: store, verdict: v, before: before, release: release, Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}}}, nil
+}
+
+// Rehearse lists what Remove would try to delete.
+func (p *Run) Rehearse(ctx context.Context) {
+	for _, id := range p.release.Items {
+		if doubt := p.stillReleased(ctx, id); doubt != nil {
+			p.Done.Kept = append(p.Done.Kept, KeptCopy{id, doubt.Error()})
+		} else {
+			p.Done.Items = append(p.Done.Items, id)
+		}
+	}
+}
+
+// Remove deletes the copies, and tells progress after each.
+func (p *Run) Remove(ctx context.Context, progress func(string)) (err error) {
+	ids := p.release.Items
+	pruner, err := p.store.Pruner(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pruner.Close()) }()
+	fetcher := fetch.New(fetch.Config{Allow: p.client.Allowed()}).Fresh()
+	workers, running := errgroup.WithContext(ctx)
+	workers.SetLimit(atOnce)
+	for i := 0; i < len(ids) && running.Err() == nil; i++ {
+		workers.Go(func() error {
+			size, doubt, err := p.removeOne(running, pruner, fetcher, ids[i])
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if doubt != nil {
+				p.Done.Kept = append(p.Done.Kept, KeptCopy{ids[i], doubt.Error()})
+			} else {
+				p.Done.Items, p.Done.Bytes = append(p.Done.Items, ids[i]), p.Done.Bytes+size
+			}
+			progress(fmt.Sprintf("%d of %d copies deleted", len(p.Done.Items), len(ids)))
+			return err
+		})
+	}
+	return cmp.Or(workers.Wait(), ctx.Err())
+}
+
+// removeOne returns the bytes that it freed, or else a doubt. The release is checked
+// before the copy leaves service, and again after the read, which can take hours.
+func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, fetcher *fetch.Fetcher, id client.ItemID) (size uint64, doubt, err error) {
+	if doubt = p.stillReleased(ctx, id); doubt != nil {
+		return 0, doubt, nil
+	}
+	size, removed, err := pruner.Remove(id, p.before, func() bool {
+		if doubt = p.readElsewhere(ctx, fetcher, id); doubt == nil {
+			doubt = p.stillReleased(ctx, id)
+		}
+		return doubt == nil
+	})
+	if !removed {
+		doubt = cmp.Or(doubt, err, errors.New("it has been uploaded again"))
+	}
+	return size, doubt, err
+}
+
+func (p *Run) stillReleased(ctx context.Context, id client.ItemID) error {
+	v, err := p.latest(ctx)
+	if err != nil {
+		return err
+	}
+	basis, err := p.store.Basis(id)
+	if err != nil {
+		return err
+	}
+	return p.release.Check(ctx, v, id, basis)
+}
+
+// readElsewhere returns nil if a released item has been dropped, or if one other
+// holder has just served all of it.
+func (p *Run) readElsewhere(ctx context.Context, fetcher *fetch.Fetcher, id client.ItemID) error {
+	v, err := p.latest(ctx)
+	if err != nil {
+		return err
+	}
+	item, err := v.Item(ctx, id)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil // it was listed once, or it would not be released
+	} else if err != nil {
+		return err
+	}
+	err = errors.New("no other holder passes")
+	for _, holder := range item.Passing() {
+		from := fetch.Source{URL: holder.Provider.URL, Stock: holder.Provider.Stock}
+		if _, err = fetcher.Read(ctx, io.Discard, from, id, item.Size, 0, item.Size); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
+	}
+	return err
+}
+
+// latest keeps the verdict current through a run, which can take days.
+func (p *Run) latest(ctx context.Context) (*client.Verdict, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.verdict.Overdue() {
+		v, err := p.client.Latest(ctx)
+		if err != nil {
+			return nil, err
+		} else if v.Overdue() {
+			return nil, fmt.Errorf("the verdict after %d is late", v.Epoch)
+		}
+		p.verdict = v
+	}
+	return p.verdict, nil
+}
