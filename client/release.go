@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -27,7 +29,7 @@ type Basis = upload.Basis
 type Release struct {
 	// Items are released, if their Basis allows: see Check.
 	Items []ItemID
-	// ArchiveKeys are all that the mesh's archive has had.
+	// ArchiveKeys are the archive's present key, and all that it had up to the founding.
 	ArchiveKeys []keys.SignKey
 
 	client *Client
@@ -60,61 +62,100 @@ func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) 
 // the auditors hold beyond the verdict's concerns it. No held job has it
 // as its input, since only a re-run on that input frees the job's pay.
 //
-// It refuses a verdict that may not be the latest, downloads the catalog, and
-// needs a quorum of the auditors to answer.
+// It refuses a verdict that may not be the latest, and needs a quorum of the auditors to answer.
+// It downloads proofs for the stored items, and keeps nothing. If the catalog does not list one,
+// it also reads back through the archive's changes until it finds the drop. ReleaseCopies can avoid that.
 func (v *Verdict) Release(ctx context.Context, id ProviderID, stored []ItemID) (*Release, error) {
+	copies := make([]StoredCopy, len(stored))
+	for i, item := range stored {
+		copies[i].Item = item
+	}
+	return v.ReleaseCopies(ctx, id, copies, math.MaxUint64)
+}
+
+// StoredCopy is what a provider knows of one of its copies. Only Item is required.
+type StoredCopy struct {
+	Item ItemID
+	// Basis ends the search for a drop, since an earlier one does not release the copy.
+	Basis Basis
+	// ListedIn is an earlier verdict that may list the item. If it does, no search is needed.
+	ListedIn Epoch
+}
+
+func itemsOf(copies []StoredCopy) []ItemID {
+	ids := make([]ItemID, len(copies))
+	for i, stored := range copies {
+		ids[i] = stored.Item
+	}
+	return ids
+}
+
+// ReleaseCopies is Release that reads at most searchBytes of the archive's earlier changes.
+// A copy whose drop it does not find is not released.
+func (v *Verdict) ReleaseCopies(ctx context.Context, id ProviderID, copies []StoredCopy, searchBytes uint64) (*Release, error) {
 	if v.Unconfirmed != nil || v.Late() {
 		return nil, fmt.Errorf("verdict %d may not be the latest, so it cannot say what is released", v.Epoch)
 	}
-	table, err := v.Table(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if int(id) >= len(table.Providers) {
+	if int(id) >= v.ProviderCount {
 		return nil, v.notFound(fmt.Sprint("provider ", id))
 	}
-	stored = slices.DeleteFunc(slices.Clone(stored), func(id ItemID) bool { return table.heldInputs[id] })
-	r, newest := &Release{client: v.client, edited: map[ItemID]bool{}}, v.head.After.Catalog
-	err = v.client.withCatalog(ctx, newest, func(store *catalog.Store) error {
-		spare, unlisted, err := v.spare(store, table, id, stored)
-		if err != nil {
-			return err
-		}
-		if r.since, err = store.Dropped(newest.Seq, unlisted); err != nil {
-			return err
-		}
-		for _, id := range spare {
-			r.since[id] = newest.Seq
-		}
-		r.Items = slices.Concat(spare, unlisted) // a drop gets the longest time to be undone
-		return r.readChain(store, newest.Seq)
-	})
-	if err == nil {
-		err = r.survey(ctx, v)
-	}
+	held, err := v.heldInputs(ctx)
 	if err != nil {
 		return nil, err
 	}
+	placed, err := v.Placed(ctx, id, itemsOf(copies))
+	if err != nil {
+		return nil, err
+	}
+	copies = slices.DeleteFunc(slices.Clone(copies), func(c StoredCopy) bool { return held[c.Item] || placed[c.Item] })
+	spare, unlisted, err := v.spare(ctx, id, copies)
+	if err != nil {
+		return nil, err
+	}
+	r := &Release{client: v.client, since: map[ItemID]uint64{}, edited: map[ItemID]bool{}}
+	for _, stored := range spare {
+		r.since[stored.Item] = v.CatalogVersion()
+	}
+	if err := r.readChain(ctx, v); err != nil {
+		return nil, err
+	}
+	if err := r.findDrops(ctx, v, unlisted, searchBytes); err != nil {
+		return nil, err
+	}
+	if err := r.survey(ctx, v); err != nil {
+		return nil, err
+	}
+	r.Items = itemsOf(slices.Concat(spare, unlisted)) // a drop gets the longest time to be undone
 	r.Items = slices.DeleteFunc(r.Items, func(id ItemID) bool { return r.since[id] == 0 || r.edited[id] })
 	return r, nil
 }
 
-func (r *Release) readChain(store *catalog.Store, seq uint64) error {
-	newest, err := store.At(seq)
+// readChain reads the headers of the changes up to the founding. The first one names the chain.
+func (r *Release) readChain(ctx context.Context, v *Verdict) error {
+	newest, err := v.announcedCharter(ctx, v.head.After.Charter)
 	if err != nil {
 		return err
 	}
-	r.pending, r.ArchiveKeys = remote.PendingAfter(newest), []keys.SignKey{newest.Charter().Archive}
-	for ; seq > 0; seq-- {
-		h, err := store.Header(seq)
+	r.pending = remote.PendingAfterRef(v.head.After.Catalog, newest.Archive)
+	signers := map[keys.SignKey]bool{newest.Archive: true, r.client.genesis.Charter.Archive: true}
+	for ref := r.client.genesis.Catalog; ref.Seq > 0; {
+		h, err := r.client.pool.ChangeHeader(ctx, ref)
 		if err != nil {
 			return err
 		}
-		if r.chain = h.Ref().Root; !slices.Contains(r.ArchiveKeys, h.Signer) {
-			r.ArchiveKeys = append(r.ArchiveKeys, h.Signer)
-		}
+		r.chain, signers[h.Signer] = ref.Root, true
+		ref = mesh.CatalogRef{Seq: ref.Seq - 1, Root: h.Prev}
 	}
+	r.ArchiveKeys = slices.Collect(maps.Keys(signers))
 	return nil
+}
+
+// uploadedAfter returns the change that a basis names, or 0 if that is of another catalog.
+func (r *Release) uploadedAfter(basis Basis) uint64 {
+	if basis.Chain == r.chain || basis.Chain == r.client.pool.Origin().Mesh {
+		return basis.Seq
+	}
+	return 0
 }
 
 // survey reads the changes that the auditors of the epoch after v's have taken.
@@ -124,7 +165,7 @@ func (r *Release) survey(ctx context.Context, v *Verdict) error {
 	if age := began.Sub(r.surveyed); age >= 0 && age < surveyLife {
 		return nil
 	}
-	charter, err := r.client.pool.Charter(ctx, v.head.Next.Charter)
+	charter, err := v.announcedCharter(ctx, v.head.Next.Charter)
 	if err != nil {
 		return err
 	}
@@ -147,7 +188,7 @@ func (r *Release) survey(ctx context.Context, v *Verdict) error {
 // the archive has sent a change that concerns it since, or uploaded it after
 // releasing it and has yet to send the change that lists it. latest is a recent verdict.
 func (r *Release) Check(ctx context.Context, latest *Verdict, id ItemID, basis Basis) error {
-	if ours := basis.Chain == r.chain || basis.Chain == r.client.pool.Origin().Mesh; ours && basis.Seq >= r.since[id] {
+	if r.uploadedAfter(basis) >= max(r.since[id], 1) {
 		return errors.New("the archive has uploaded it, and may not have sent its change yet")
 	}
 	r.mu.Lock()
@@ -159,61 +200,4 @@ func (r *Release) Check(ctx context.Context, latest *Verdict, id ItemID, basis B
 		return errors.New("the archive has changed its listing meanwhile")
 	}
 	return nil
-}
-
-// spare sorts the items that p need not hold into those with a passing copy
-// elsewhere and those that the catalog does not list. It leaves out the rest.
-func (v *Verdict) spare(store *catalog.Store, table *Table, p ProviderID, items []ItemID) (spare, unlisted []ItemID, err error) {
-	h := v.head
-	for _, seq := range []uint64{h.Plan, h.Terms.Catalog.Seq, h.Next.Catalog.Seq, h.After.Catalog.Seq} {
-		version, err := store.At(seq)
-		if err == nil {
-			items, err = notHeld(version, p, items)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
-	}
-	newest, err := store.At(h.After.Catalog.Seq)
-	if err != nil {
-		return nil, nil, err
-	}
-	audited, err := store.At(h.Plan) // older than the epoch's own after a late verdict
-	if err != nil {
-		return nil, nil, err
-	}
-	doubted := map[ItemID][]ProviderID{}
-	for _, f := range table.Findings {
-		doubted[f.Item] = append(doubted[f.Item], f.Provider)
-	}
-	for _, id := range items {
-		item, listed, err := newest.Item(id)
-		if err != nil {
-			return nil, nil, err
-		}
-		sound := func(other catalog.Holder) bool {
-			checked, _ := audited.Holds(other.Provider, id, v.Epoch) // false on an error
-			row := &table.Providers[other.Provider]
-			suspect := table.LargeLosses[other.Provider] != 0 || slices.Contains(doubted[id], other.Provider)
-			return checked && table.Postponed.Due(other.Due) <= v.Epoch && row.Standing.Passes() && !row.Unverified && !suspect
-		}
-		if !listed {
-			unlisted = append(unlisted, id)
-		} else if slices.ContainsFunc(item.Holders, sound) {
-			spare = append(spare, id)
-		}
-	}
-	return spare, unlisted, nil
-}
-
-// notHeld returns the items that a version does not place on p, due or not.
-func notHeld(version *catalog.Version, p ProviderID, items []ItemID) (others []ItemID, err error) {
-	for _, id := range items {
-		if holds, err := version.Holds(p, id, catalog.Eventually); err != nil {
-			return nil, err
-		} else if !holds {
-			others = append(others, id)
-		}
-	}
-	return others, nil
 }

@@ -170,8 +170,6 @@ type Table struct {
 	Postponed Postponed `json:"postponed,omitempty"`
 	// LargeLosses has the providers all of whose copies are suspect, with the epoch since when.
 	LargeLosses map[ProviderID]Epoch `json:"large_losses,omitempty"`
-
-	heldInputs map[ItemID]bool // of the jobs that are held
 }
 
 // Table downloads and checks all rows of the verdict, about 200 bytes a provider.
@@ -198,10 +196,6 @@ func (v *Verdict) ReadTable(ctx context.Context, t *Table) error {
 	*t = Table{
 		Summary: v.Summary, Providers: t.Providers, Unallocated: whole.Unallocated, Postponed: state.Postponed,
 		Findings: append([]Finding{}, state.Placements...), WrongJobs: append([]WrongJob{}, state.WrongJobs...),
-	}
-	t.heldInputs = map[ItemID]bool{}
-	for _, hold := range state.Holds {
-		t.heldInputs[hold.Record.Input] = true
 	}
 	if t.Providers, err = whole.ProviderRowsOver(t.Providers); err != nil {
 		return err

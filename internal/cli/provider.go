@@ -88,6 +88,7 @@ type providerServeFlags struct {
 	key, archiveKey string
 	mesh            clientFlags
 	reach           reachFlags
+	care            careFlags
 	config          provider.Config
 }
 
@@ -103,7 +104,8 @@ After 'provider join' it needs only --dir.
 With --key it also takes uploads and jobs, from the archive and the clients that
 it has authorized, which it learns from the mesh's verdicts. Before there is a
 genesis, --archive-key lets the archive upload. Without --key it is read-only.
-The archive can also assign it copies, which it fetches from other providers.`,
+The archive can also assign it copies, which it fetches from other providers.
+It deletes the copies that the archive has released, after --keep.`,
 		Example: `  auditmesh provider serve --dir /srv/items --key provider.key --genesis genesis.json --jobs 2
   auditmesh provider serve --bucket https://s3.example.org/items`,
 		Args: cobra.NoArgs,
@@ -112,6 +114,7 @@ The archive can also assign it copies, which it fetches from other providers.`,
 	f.store.add(cmd)
 	f.mesh.add(cmd)
 	f.reach.add(cmd)
+	f.care.add(cmd)
 	cmd.Flag("state").Usage = "`folder` for the latest verdict and the daemon's notes (default: inside --dir, and under ~/.local/state/auditmesh)"
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", ":7500", "`address` for reads, uploads and jobs")
@@ -185,6 +188,11 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	defer server.Close()
 	if f.verdicts != nil {
 		go server.OwnUp(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
+		stop, err := f.startCare(cmd, server)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	if err := sandbox.Available(); err != nil && f.config.Jobs > 0 {
 		log.Warn("this provider serves its items, and refuses every job", "error", err)

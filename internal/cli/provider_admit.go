@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/prune"
 )
 
 // ownVerdicts is the provider.Verdicts of a daemon that follows a mesh.
@@ -16,6 +17,8 @@ type ownVerdicts struct {
 	client *client.Client
 	key    *client.Key
 	newest atomic.Pointer[ownVerdict]
+	// listing is the last result of Placements, which pruning uses too.
+	listing atomic.Pointer[prune.Listing]
 
 	current *ownVerdict // nil before the first verdict
 	id      client.ProviderID
@@ -64,8 +67,8 @@ func (o *ownVerdicts) Placements(ctx context.Context) (placements []client.Place
 	}
 	if o.current == nil {
 		o.id, err = o.client.FoundingPlacements(ctx, o.key, add)
-	} else {
-		err = o.current.Placements(ctx, o.id, add)
+	} else if err = o.current.Placements(ctx, o.id, add); err == nil {
+		o.listing.Store(&prune.Listing{Provider: o.id, Epoch: o.current.Epoch, Placements: placements})
 	}
 	return placements, err
 }

@@ -82,6 +82,10 @@ func applyMemberSettings(cmd *cobra.Command, folder *member.Folder) error {
 // prepareMember makes the agent. Unless the user has fixed the address, it also has the daemon search for ways to be reached.
 func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
 	f.agent = &member.Agent{Sender: member.Sender{Folder: f.member, HTTP: receptionHTTP(), ArchiveKey: f.newestArchiveKey}, Log: f.config.Log}
+	f.config.Offered = func() uint64 {
+		state, _ := f.member.State() // the agent reports a folder that fails
+		return state.Capacity
+	}
 	state, err := f.member.State()
 	if err != nil {
 		f.config.Log.Warn("cannot read the record of requests to the archive", "error", err)

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -11,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/prune"
@@ -23,6 +28,9 @@ type providerPruneFlags struct {
 	dryRun           bool
 }
 
+// pruneAtOnce is how many items are read from other holders at once.
+const pruneAtOnce = 4
+
 func newProviderPruneCommand() *cobra.Command {
 	var f providerPruneFlags
 	cmd := &cobra.Command{
@@ -34,7 +42,8 @@ been dropped, each is first taken out of service and downloaded whole from a
 passing holder, so the last copy is never deleted. A copy stays while a change
 that concerns it is on its way, so a quorum of the auditors must answer.
 
-Data that was hashed in place is never touched. The daemon can keep running.
+The daemon does this by itself, a week after each release. It can keep running.
+Data that was hashed in place is never touched.
 It works on a folder, and not on a bucket.`,
 		Example: "  auditmesh provider prune north --dir /srv/items --key provider.key --genesis genesis.json --dry-run",
 		Args:    cobra.ExactArgs(1),
@@ -84,18 +93,18 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	before := time.Now().Add(-f.keep)
-	ids, err := store.Copies(before)
+	copies, err := oldCopies(store, time.Now().Add(-f.keep))
 	if err != nil {
 		return err
 	}
-	run, err := prune.Begin(cmd.Context(), c, v, store, row, ids, before)
+	config := prune.Config{Client: c, Store: store, Fetcher: fetch.New(fetch.Config{Allow: c.Allowed()})}
+	run, err := prune.Begin(cmd.Context(), config, v, row, copies, math.MaxUint64)
 	if err != nil {
 		return err
 	}
 	if f.dryRun {
 		run.Rehearse(cmd.Context())
-	} else if err := run.Remove(cmd.Context(), slowProgress(cmd)); err != nil {
+	} else if err := run.Remove(cmd.Context(), pruneAtOnce, slowProgress(cmd)); err != nil {
 		return fmt.Errorf("after deleting %d copies: %w", len(run.Done.Items), err)
 	}
 	return show(cmd, run.Done, func(w io.Writer) {
@@ -103,6 +112,17 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 			fmt.Fprintf(w, "Any written in the last %v stay (--keep).\n", model.Duration(f.keep))
 		}
 	})
+}
+
+// oldCopies returns the store's own copies that were last written before a time.
+func oldCopies(store *provider.Folder, before time.Time) (copies []prune.Copy, _ error) {
+	files, err := store.Files()
+	for _, id := range slices.SortedFunc(maps.Keys(files), catalog.CompareIDs) {
+		if written := files[id].Written; written.Before(before) {
+			copies = append(copies, prune.Copy{Item: id, Written: written})
+		}
+	}
+	return copies, err
 }
 
 // openStore opens the folder, if the key is this provider's.

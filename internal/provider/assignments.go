@@ -34,13 +34,18 @@ const (
 	draftAbandonedAfter = assign.MaxWithin + 24*time.Hour
 )
 
-// startAssignments resumes the saved assignments, and adds the route for orders.
-func (s *Server) startAssignments() {
+// NewFetcher returns a reader of other providers that keeps within the daemon's limits on its line. It needs Config.Fetch.
+func (s *Server) NewFetcher() *fetch.Fetcher {
 	network := *s.config.Fetch
 	network.Timeout = cmp.Or(network.Timeout, stallLimit)
 	network.Dial = s.downlink.Dialer(network.Dial)
+	return fetch.New(network)
+}
+
+// startAssignments resumes the saved assignments, and adds the route for orders.
+func (s *Server) startAssignments() {
 	config := pull.Config{
-		Store: assignedStore{s}, Reader: fetch.New(network), Authorized: s.config.Authority.authorizes, Log: s.config.Log,
+		Store: assignedStore{s}, Reader: s.NewFetcher(), Authorized: s.config.Authority.authorizes, Log: s.config.Log,
 		Ended: func(status assign.Status) {
 			s.metrics.assignments.WithLabelValues(cmp.Or(string(status.Cause), string(status.State))).Inc()
 		},

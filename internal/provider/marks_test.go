@@ -13,12 +13,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
+// written returns the time of an item's copy, as pruning sees it.
+func (d *daemon) written(data []byte) time.Time {
+	files, err := d.folder.Files()
+	check(d.t, err)
+	return files[content.ID(data)].Written
+}
+
 // prune removes a copy, whatever its age, and calls meanwhile while it is set aside.
 func (d *daemon) prune(data []byte, meanwhile func() (delete bool)) {
 	pruner, err := d.folder.Pruner(d.t.Context())
 	check(d.t, err)
 	defer pruner.Close()
-	_, _, err = pruner.Remove(content.ID(data), time.Now().Add(time.Hour), meanwhile)
+	_, _, err = pruner.Remove(content.ID(data), d.written(data), meanwhile)
 	check(d.t, err)
 }
 

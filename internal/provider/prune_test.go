@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -23,16 +22,16 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 	check(t, os.WriteFile(own, linked, 0o600))
 	d.add(recent)
 	check(t, d.folder.link(t.Context(), content.ID(linked), original{name: own}))
-	before := time.Now().Add(-time.Hour)
+	old := time.Now().Add(-time.Hour).Truncate(time.Minute)
 	for _, data := range [][]byte{gone, again} {
 		id := d.add(data).ID
 		for _, path := range []string{d.folder.path(content.ItemPath(id)), d.folder.path(content.TreePath(id)), own} {
-			check(t, os.Chtimes(path, time.Time{}, before.Add(-time.Hour)))
+			check(t, os.Chtimes(path, time.Time{}, old))
 		}
 	}
-	ids, err := d.folder.Copies(before)
-	if check(t, err); len(ids) != 2 || !slices.Contains(ids, content.ID(gone)) || !slices.Contains(ids, content.ID(again)) {
-		t.Fatalf("the old copies are %v", ids)
+	files, err := d.folder.Files()
+	if check(t, err); len(files) != 3 || !files[content.ID(gone)].Written.Equal(old) || !files[content.ID(again)].Written.Equal(old) {
+		t.Fatalf("the store's own files are %v", files)
 	}
 
 	d.add(again)
@@ -40,7 +39,7 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 	check(t, err)
 	defer pruner.Close()
 	for i, data := range [][]byte{gone, again, recent, linked} {
-		_, removed, err := pruner.Remove(content.ID(data), before, func() bool { return true })
+		_, removed, err := pruner.Remove(content.ID(data), old, func() bool { return true })
 		if check(t, err); removed != (i == 0) || removed == (d.serves(data) == mesh.Pass) {
 			t.Errorf("item %d: removed is %v, and a read gives %v", i, removed, d.serves(data))
 		}
@@ -64,10 +63,11 @@ func (p *prunerOf) begin(data []byte, witness *daemon) {
 	p.pruner, err = p.folder.Pruner(p.t.Context())
 	check(p.t, err)
 	p.next, p.paused = make(chan string), make(chan struct{})
+	written := p.written(data)
 	go func() {
 		defer close(p.paused)
 		defer p.pruner.Close() // as the system does for a process that dies
-		_, _, err := p.pruner.Remove(content.ID(data), time.Now().Add(time.Hour), func() (served bool) {
+		_, _, err := p.pruner.Remove(content.ID(data), written, func() (served bool) {
 			for {
 				p.paused <- struct{}{}
 				switch <-p.next {

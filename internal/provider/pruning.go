@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -17,14 +16,20 @@ import (
 
 // This file joins package aside to a Folder. Package prune decides what to delete.
 
-// Copies is aside.Copies.
-func (f *Folder) Copies(before time.Time) ([]mesh.ItemID, error) {
-	return aside.Copies(prunedFolder{f}, before)
-}
+// Files is aside.Files.
+func (f *Folder) Files() (map[mesh.ItemID]aside.File, error) { return aside.Files(prunedFolder{f}) }
 
 // Pruner is aside.Lock.
 func (f *Folder) Pruner(ctx context.Context) (*aside.Pruner, error) {
 	return aside.Lock(ctx, prunedFolder{f})
+}
+
+// Identify returns nil if the store has just proved to be the daemon's own, or is a new and empty one.
+func (s *Server) Identify(ctx context.Context) error {
+	if err := s.identify(ctx); !errors.Is(err, errNewStore) {
+		return err
+	}
+	return nil
 }
 
 // prunedFolder is an aside.Folder.

@@ -51,6 +51,9 @@ func footprint(size uint64) uint64 { return size + content.TreeSize(size) }
 
 // capacityFor returns the lesser of the daemon's own bound and the one that a sender names, or 0 for none.
 func (s *Server) capacityFor(listed uint64) uint64 {
+	if listed == 0 && s.config.Offered != nil {
+		listed = s.config.Offered()
+	}
 	if own := s.config.Capacity; listed == 0 || own > 0 && own < listed {
 		return own
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	MinFree uint64
 	// Capacity bounds the bytes of the store's own files, beside any bound that an upload names. Zero means none.
 	Capacity uint64
+	// Offered, if not nil, returns the capacity that the archive has granted, or 0. It bounds uploads that name none.
+	Offered func() uint64
 	// Connections caps open connections. Zero means DefaultConnections.
 	Connections int
 	// DownloadRate caps all downloads together, in bytes a second, and

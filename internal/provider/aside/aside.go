@@ -63,38 +63,52 @@ type Folder interface {
 // Name returns where in the store an item's copy is while it is set aside.
 func Name(id mesh.ItemID) string { return Dir + "/" + id.String() }
 
-// Copies returns the items that the store has files of its own for, last
-// written before the given time. Links to the operator's data are left out.
-func Copies(f Folder, before time.Time) (ids []mesh.ItemID, err error) {
-	err = filepath.WalkDir(f.Path(itemsDir)+osfile.Separator, func(path string, entry fs.DirEntry, err error) error {
+// File describes a store's own file for an item.
+type File struct {
+	Size uint64 `json:"size"`
+	// Written is the later of the times of the file and its tree file. An upload
+	// installs the tree file first, so this changes while the item is still on its way.
+	Written time.Time `json:"written"`
+}
+
+// Files returns the items that the store has files of its own for. Links to the operator's data are left out.
+func Files(f Folder) (map[mesh.ItemID]File, error) {
+	files := map[mesh.ItemID]File{}
+	return files, filepath.WalkDir(f.Path(itemsDir)+osfile.Separator, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return ignoreMissing(err)
 		} else if path == f.Path(Dir) {
 			return fs.SkipDir
 		}
 		if id, err := mesh.ParseItemID(entry.Name()); err == nil {
-			if _, old := oldCopy(f, id, before); old {
-				ids = append(ids, id)
+			if file, own := describe(f, id); own {
+				files[id] = file
 			}
 		}
 		return nil
 	})
-	return ids, err
 }
 
-func oldCopy(f Folder, id mesh.ItemID, before time.Time) (size uint64, old bool) {
+func describe(f Folder, id mesh.ItemID) (_ File, own bool) {
 	item, plain := symlink.Plain(f.Path(content.ItemPath(id)))
-	if !plain || !item.ModTime().Before(before) {
-		return 0, false
+	if !plain {
+		return File{}, false
 	}
-	return uint64(item.Size()), oldTree(f, id, before)
+	file := File{uint64(item.Size()), item.ModTime()}
+	tree, err := treeWritten(f, id)
+	if tree.After(file.Written) {
+		file.Written = tree
+	}
+	return file, err == nil
 }
 
-// oldTree reports whether an item has no tree file from after the given time.
-// An upload installs that first, so a new one means that the item is on its way.
-func oldTree(f Folder, id mesh.ItemID, before time.Time) bool {
+// treeWritten returns the zero time if the item has no tree file.
+func treeWritten(f Folder, id mesh.ItemID) (time.Time, error) {
 	tree, err := os.Lstat(f.Path(content.TreePath(id)))
-	return isMissing(err) || err == nil && tree.ModTime().Before(before)
+	if err != nil {
+		return time.Time{}, ignoreMissing(err)
+	}
+	return tree.ModTime(), nil
 }
 
 // A Pruner deletes copies from a folder. Only one exists for a folder at a
@@ -161,14 +175,19 @@ func (p *Pruner) putAllBack() error {
 	return err
 }
 
-// Remove deletes one of Copies, unless it has been uploaded again since.
+// Remove deletes one of Files, unless its time is no longer written, as after another upload.
 // elsewhere is step 2, and is called with the copy set aside: it reports whether
 // another provider has just served the whole item, or the archive has dropped it.
-func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool) (size uint64, removed bool, err error) {
+func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool) (size uint64, removed bool, err error) {
 	f, old, basis := p.folder, false, ""
+	var tree time.Time
 	err = f.Alone(func() (err error) {
-		if size, old = oldCopy(f, id, before); !old {
+		file, own := describe(f, id)
+		if size, old = file.Size, own && file.Written.Equal(written); !old {
 			return nil
+		}
+		if tree, err = treeWritten(f, id); err != nil {
+			return err
 		}
 		if basis, err = f.BasisText(id); err != nil {
 			return err
@@ -194,7 +213,10 @@ func (p *Pruner) Remove(id mesh.ItemID, before time.Time, elsewhere func() bool)
 		if now, _ := f.BasisText(id); now != basis {
 			return nil // an upload is on its way
 		}
-		if _, err := os.Lstat(f.Path(content.ItemPath(id))); !isMissing(err) || !oldTree(f, id, before) {
+		if now, err := treeWritten(f, id); err != nil || !now.Equal(tree) {
+			return nil // an upload may have installed its tree file
+		}
+		if _, err := os.Lstat(f.Path(content.ItemPath(id))); !isMissing(err) {
 			return nil // it has been uploaded or linked again
 		}
 		return errors.Join(ignoreMissing(osfile.Remove(f.Path(content.TreePath(id)))), f.ForgetBasis(id))

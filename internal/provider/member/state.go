@@ -38,6 +38,8 @@ type State struct {
 	Fixed bool   `json:"fixed,omitempty"`
 	// URLIn is the change that shows the address.
 	URLIn uint64 `json:"url_in,omitempty"`
+	// Capacity is the last that the archive granted.
+	Capacity uint64 `json:"capacity,omitempty"`
 	// Network is where the reception last saw this machine.
 	Network netip.Prefix `json:"network,omitzero"`
 	// LastNumber is the highest that any request has had.
@@ -182,6 +184,9 @@ func (s *State) answered(number uint64, answer request.Answer) {
 	r.Outcome, r.Reason, r.Rejected = answer.Outcome, answer.Reason, false
 	if r.Outcome == request.Done && r.Change.URL != nil {
 		s.URL, s.Fixed, s.URLIn = *r.Change.URL, r.Fixed, answer.Catalog
+	}
+	if r.Outcome == request.Done && r.Change.Capacity != nil {
+		s.Capacity = *r.Change.Capacity
 	}
 	if r.Outcome == request.Done && r.Topic == Join {
 		s.Name, s.JoinedIn = answer.Name, answer.Catalog

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
 )
@@ -22,8 +23,22 @@ import (
 // upload comes before the change that lists it, which an offline key may delay.
 const DefaultKeep = 7 * 24 * time.Hour
 
-// atOnce is how many items are read from other holders at once.
-const atOnce = 4
+// Config is what pruning works with.
+type Config struct {
+	Client *client.Client
+	Store  *provider.Folder
+	// Fetcher reads from the other holders.
+	Fetcher *fetch.Fetcher
+}
+
+// A Copy is one that may be deleted.
+type Copy struct {
+	Item client.ItemID
+	// Written is that of its aside.File. If it changes, the copy stays.
+	Written time.Time
+	// ListedIn is an earlier verdict that may list the item, or 0.
+	ListedIn client.Epoch
+}
 
 // Result says what was deleted, or in a dry run what would be.
 type Result struct {
@@ -43,16 +58,24 @@ type Run struct {
 	client  *client.Client
 	store   *provider.Folder
 	release *client.Release
-	before  time.Time
+	key     keys.SignKey
+	fetcher *fetch.Fetcher
+	written map[client.ItemID]time.Time
 
 	mu      sync.Mutex
 	verdict *client.Verdict
 	Done    Result
 }
 
-// Begin finds which of a provider's copies are released. Any that is written at or after before stays.
-func Begin(ctx context.Context, c *client.Client, v *client.Verdict, store *provider.Folder, row *client.Provider, ids []client.ItemID, before time.Time) (*Run, error) {
-	release, err := v.Release(ctx, row.ID, ids)
+// Begin finds which of a provider's copies are released. searchBytes is that of Verdict.ReleaseCopies.
+func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Provider, copies []Copy, searchBytes uint64) (*Run, error) {
+	c, store := config.Client, config.Store
+	stored, written := make([]client.StoredCopy, len(copies)), map[client.ItemID]time.Time{}
+	for i, own := range copies {
+		basis, _ := store.Basis(own.Item) // stillReleased keeps a copy whose basis cannot be read
+		stored[i], written[own.Item] = client.StoredCopy{Item: own.Item, Basis: basis, ListedIn: own.ListedIn}, own.Written
+	}
+	release, err := v.ReleaseCopies(ctx, row.ID, stored, searchBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +86,10 @@ func Begin(ctx context.Context, c *client.Client, v *client.Verdict, store *prov
 	if err := store.OnlyFor(users...); err != nil {
 		return nil, err
 	}
-	return &Run{client: c, store: store, verdict: v, before: before, release: release, Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}}}, nil
+	return &Run{
+		client: c, store: store, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, written: written, release: release,
+		Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}},
+	}, nil
 }
 
 // Rehearse lists what Remove would try to delete.
@@ -77,20 +103,19 @@ func (p *Run) Rehearse(ctx context.Context) {
 	}
 }
 
-// Remove deletes the copies, and tells progress after each.
-func (p *Run) Remove(ctx context.Context, progress func(string)) (err error) {
+// Remove deletes the copies, so many at once, and tells progress after each.
+func (p *Run) Remove(ctx context.Context, atOnce int, progress func(string)) (err error) {
 	ids := p.release.Items
 	pruner, err := p.store.Pruner(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, pruner.Close()) }()
-	fetcher := fetch.New(fetch.Config{Allow: p.client.Allowed()}).Fresh()
 	workers, running := errgroup.WithContext(ctx)
 	workers.SetLimit(atOnce)
 	for i := 0; i < len(ids) && running.Err() == nil; i++ {
 		workers.Go(func() error {
-			size, doubt, err := p.removeOne(running, pruner, fetcher, ids[i])
+			size, doubt, err := p.removeOne(running, pruner, ids[i])
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			if doubt != nil {
@@ -107,12 +132,12 @@ func (p *Run) Remove(ctx context.Context, progress func(string)) (err error) {
 
 // removeOne returns the bytes that it freed, or else a doubt. The release is checked
 // before the copy leaves service, and again after the read, which can take hours.
-func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, fetcher *fetch.Fetcher, id client.ItemID) (size uint64, doubt, err error) {
+func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, id client.ItemID) (size uint64, doubt, err error) {
 	if doubt = p.stillReleased(ctx, id); doubt != nil {
 		return 0, doubt, nil
 	}
-	size, removed, err := pruner.Remove(id, p.before, func() bool {
-		if doubt = p.readElsewhere(ctx, fetcher, id); doubt == nil {
+	size, removed, err := pruner.Remove(id, p.written[id], func() bool {
+		if doubt = p.readElsewhere(ctx, id); doubt == nil {
 			doubt = p.stillReleased(ctx, id)
 		}
 		return doubt == nil
@@ -137,7 +162,7 @@ func (p *Run) stillReleased(ctx context.Context, id client.ItemID) error {
 
 // readElsewhere returns nil if a released item has been dropped, or if one other
 // holder has just served all of it.
-func (p *Run) readElsewhere(ctx context.Context, fetcher *fetch.Fetcher, id client.ItemID) error {
+func (p *Run) readElsewhere(ctx context.Context, id client.ItemID) error {
 	v, err := p.latest(ctx)
 	if err != nil {
 		return err
@@ -148,15 +173,36 @@ func (p *Run) readElsewhere(ctx context.Context, fetcher *fetch.Fetcher, id clie
 	} else if err != nil {
 		return err
 	}
+	if err := p.noneServesFromHere(ctx, item); err != nil {
+		return err
+	}
 	err = errors.New("no other holder passes")
 	for _, holder := range item.Passing() {
 		from := fetch.Source{URL: holder.Provider.URL, Stock: holder.Provider.Stock}
-		if _, err = fetcher.Read(ctx, io.Discard, from, id, item.Size, 0, item.Size); err == nil {
+		if _, err = p.fetcher.Read(ctx, io.Discard, from, id, item.Size, 0, item.Size); err == nil {
 			return nil
 		}
 		err = fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
 	}
 	return err
+}
+
+// noneServesFromHere returns an error if another holder may be serving this folder. One with no key
+// leaves no record of that, but it lacks the item while this copy is set aside.
+func (p *Run) noneServesFromHere(ctx context.Context, item *client.Item) error {
+	for _, holder := range item.Holders {
+		if holder.Provider.Key == p.key {
+			return fmt.Errorf("holder %q has this provider's key", holder.Provider.Name)
+		}
+		keyless := holder.Provider.Key == keys.SignKey{}
+		if holder.Status.Passes() || holder.Status == client.CopyUnproven || keyless && holder.Status != client.CopyLost {
+			from := fetch.Source{URL: holder.Provider.URL, Stock: holder.Provider.Stock}
+			if _, err := p.fetcher.Read(ctx, io.Discard, from, item.ID, item.Size, 0, min(item.Size, 1)); err != nil {
+				return fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // latest keeps the verdict current through a run, which can take days.
