@@ -100,7 +100,7 @@ func newWorld(t testing.TB, others ...catalog.Item) *world {
 		w.listed[p].URL = w.daemonFor(w.stores[p])
 		w.upload(0, p)
 	}
-	w.Mesh = publishtest.New(t, catalogtest.Found(t, founders, w.listed, slices.Collect(catalog.Sorted(append(others, item(0, 0, 1, 2))...))))
+	w.Mesh = publishtest.New(t, catalogtest.Found(t, founders, w.listed, slices.Collect(catalog.Sorted(append(slices.Clip(others), item(0, 0, 1, 2))...))))
 	auditor = w.Handler()
 	w.restart()
 	return w
