@@ -216,7 +216,7 @@ func (f *providerServeFlags) check(cmd *cobra.Command) error {
 	case f.config.Jobs < 0 || f.config.Connections < 1:
 		return errors.New("--jobs must not be negative, and --max-connections must be positive")
 	}
-	return f.reach.check(f.key != "")
+	return errors.Join(f.reach.check(f.key != ""), f.care.check(f.key != "" && f.archiveKey == ""))
 }
 
 func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {

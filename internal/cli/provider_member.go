@@ -186,6 +186,9 @@ func (n *memberNews) watchJoin(state member.State) {
 		case join.Outcome == request.Done:
 			tell(n.cmd, "Joined as %s, at %s. Leave this running; copies will come by themselves.", state.Name, state.URL)
 			tell(n.cmd, "To start again later: auditmesh provider serve --dir %s", n.store.dir)
+			if n.care.pageURL != "" {
+				tell(n.cmd, "To see how it is doing, open %s", n.care.pageURL)
+			}
 			n.logLevel.Set(slog.LevelInfo)
 		default:
 			tell(n.cmd, "Not joined yet: %s. This daemon keeps asking.", join.Reason)

@@ -11,6 +11,8 @@ const (
 	// trafficNote, in Config.Notes, holds a monthCount.
 	trafficNote = "downloads.json"
 	monthLayout = "2006-01"
+	// saveUnlimitedEvery is how often a count is saved that is only shown.
+	saveUnlimitedEvery = time.Minute
 )
 
 // monthCount is the bytes that downloads took in one calendar month, in UTC.
@@ -25,6 +27,7 @@ type traffic struct {
 
 	mu           sync.Mutex
 	count, saved monthCount
+	savedAt      time.Time
 }
 
 // used returns the bytes that count against the limit at a time.
@@ -63,14 +66,16 @@ func (s *Server) recallTraffic() {
 	s.traffic.saved = s.traffic.count
 }
 
-// saveTraffic saves the count if there is a limit. A crash loses what came since.
+// saveTraffic saves the count, but less often if there is no limit. A restart loses what came since.
 func (s *Server) saveTraffic() {
 	t := s.traffic
 	t.mu.Lock()
-	count, changed := t.count, t.count != t.saved
-	t.saved = count
+	count, due := t.count, t.count != t.saved && (t.limit > 0 || t.count.Bytes > 0 && time.Since(t.savedAt) > saveUnlimitedEvery)
+	if due {
+		t.saved, t.savedAt = count, time.Now()
+	}
 	t.mu.Unlock()
-	if !changed || t.limit == 0 {
+	if !due {
 		return
 	}
 	if err := s.writeNote(trafficNote, count); err != nil && s.logRate.Allow() {

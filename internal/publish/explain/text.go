@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/proof"
@@ -48,6 +49,13 @@ func outcome(p *verdict.ProviderRow) string {
 }
 
 func (x *Explanation) faulty() int { return mesh.Faulty(len(x.Auditors)) }
+
+// Reasons returns the sentences of an explanation that need only the provider's row, and the size of the roster.
+func Reasons(row *verdict.ProviderRow, auditors int) []string {
+	var text strings.Builder
+	(&Explanation{Provider: *row, Auditors: make([]Witness, auditors)}).writeReason(&text)
+	return slices.Collect(strings.Lines(text.String()))
+}
 
 func (x *Explanation) writeReason(w io.Writer) {
 	p, f := &x.Provider, x.faulty()

@@ -1,0 +1,67 @@
+package provider
+
+import (
+	"context"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/provider/scrub"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// Overview is what the daemon knows of itself without asking the mesh. A limit of 0 means none.
+type Overview struct {
+	// NotReady is what /readyz would say is wrong, or nil.
+	NotReady error
+	// Downloads counts the bytes sent in this calendar month.
+	Downloads, MonthlyDownloads uint64
+	DownloadRate, ReceiveRate   uint64
+	// Received counts the bytes of new copies since the daemon started.
+	Received uint64
+	// Scrub is nil if the daemon does not scrub.
+	Scrub *scrub.Progress
+}
+
+// Overview returns in time even if the store hangs.
+func (s *Server) Overview(ctx context.Context) Overview {
+	o := Overview{
+		NotReady: s.health(ctx), Downloads: s.traffic.used(time.Now()), MonthlyDownloads: s.config.MonthlyDownloads,
+		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate,
+	}
+	if s.scrubber != nil {
+		o.Scrub = new(s.scrubber.Progress())
+	}
+	s.uploads.mu.Lock()
+	defer s.uploads.mu.Unlock()
+	o.Received = s.uploads.added
+	return o
+}
+
+// Space is in bytes.
+type Space struct {
+	// Used counts the store's own copies and tree files, released ones included.
+	Used uint64
+	// Capacity is 0 if only the archive knows it.
+	Capacity uint64
+	// Free is what the local disk has left.
+	Free uint64
+}
+
+// Space measures the store, unless it has been measured lately.
+func (s *Server) Space(ctx context.Context) (Space, error) {
+	u := &s.uploads
+	_, remote := s.config.Store.(*Bucket) // listing one costs money
+	u.mu.Lock()
+	stale := time.Since(u.countedAt) > countFor || !remote && time.Now().After(u.recountAt)
+	u.mu.Unlock()
+	if stale {
+		if err := u.count(ctx, s.config.Store); err != nil {
+			return Space{}, err
+		}
+	}
+	free, err := durable.FreeBytes(s.config.Store.scratch())
+	space := Space{Capacity: s.capacityFor(0), Free: free}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	space.Used = u.used
+	return space, err
+}

@@ -1,0 +1,78 @@
+package page
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/auditmesh/auditmesh/client"
+)
+
+// The explorer divides earnings in the same way.
+const (
+	mostPeriods = 30
+	// periodEpochs is a day, with hourly epochs. A mesh that has had mostPeriods epochs or fewer shows each.
+	periodEpochs = 24
+)
+
+// A period is the earnings of consecutive epochs. Each epoch has client.Whole to share out.
+type period struct {
+	From, To   client.Epoch
+	Paid, Held uint64
+	// countedAt is the verdict that was the latest then.
+	countedAt client.Epoch
+}
+
+// Whole returns the sum of all providers' shares, and of what nobody earned.
+func (p period) Whole() uint64 { return uint64(p.To-p.From+1) * client.Whole }
+
+// periods divides the epochs up to latest, newest first.
+func periods(first, latest client.Epoch) (all []period) {
+	length := client.Epoch(periodEpochs)
+	if latest-first < mostPeriods {
+		length = 1
+	}
+	for end := latest + 1; end > first && len(all) < mostPeriods; {
+		from := first + (end-1-first)/length*length
+		all, end = append(all, period{From: from, To: end - 1}), from
+	}
+	return all
+}
+
+// history remembers periods, so that each is downloaded again only while some of its pay is held.
+type history struct {
+	daemon   Daemon
+	first    client.Epoch
+	provider client.ProviderID
+	known    map[client.Epoch]period // by From
+}
+
+// update returns the latest periods, newest first. It ends at the first that the servers no longer keep.
+func (h *history) update(ctx context.Context) ([]period, error) {
+	standing, err := h.daemon.Standing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if h.known == nil || h.provider != standing.Row.ID {
+		h.provider, h.known = standing.Row.ID, map[client.Epoch]period{}
+	}
+	all := periods(h.first, standing.Epoch)
+	for i, p := range all {
+		if old := h.known[p.From]; old.To == p.To && (old.Held == 0 || old.countedAt == standing.Epoch) {
+			all[i] = old
+			continue
+		}
+		earned, err := h.daemon.Earnings(ctx, h.provider, p.From, p.To)
+		if i > 0 && errors.Is(err, fs.ErrNotExist) {
+			return all[:i], nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, share := range earned.Paid {
+			p.Paid += share
+		}
+		p.Held, p.countedAt = earned.Held, standing.Epoch
+		all[i], h.known[p.From] = p, p
+	}
+	return all, nil
+}

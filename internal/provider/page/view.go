@@ -1,0 +1,82 @@
+package page
+
+import (
+	"errors"
+	"html/template"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
+)
+
+// view is what page.html reads.
+type view struct {
+	Config
+	// Budget is as the visitor typed it.
+	Budget string
+	// Unfinished means that some figure is still being fetched.
+	Unfinished bool
+
+	Overview   result[provider.Overview]
+	Space      result[provider.Space]
+	Standing   result[Standing]
+	Suspension result[client.Reason]
+	Reach      result[struct{}]
+	Earnings   result[[]period]
+}
+
+var formats = template.FuncMap{
+	"bytes":    func(n uint64) string { return humanize.BytesN(n, 3) },
+	"percent":  percent,
+	"duration": func(d time.Duration) model.Duration { return model.Duration(d) },
+	"hundred":  func(share float64) int { return int(100 * share) },
+	"daysAgo":  func(t time.Time) int { return int(max(time.Since(t), 0) / (24 * time.Hour)) },
+	"untested": func(err error) bool { return errors.Is(err, ErrUntested) },
+}
+
+// percent gives three significant digits, since one of 40,000 providers earns about 0.0025%.
+func percent(part, whole uint64) string {
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(100*float64(part)/float64(whole), 'g', 3, 64), 64)
+	return strconv.FormatFloat(rounded, 'f', -1, 64) + "%"
+}
+
+// Start returns when a period began, in this machine's time zone.
+func (v view) Start(p period) string {
+	return v.Genesis.Schedule.Start(p.From).Local().Format("Jan 2, 15:04")
+}
+
+// Total adds up the periods.
+func (v view) Total() period {
+	all := v.Earnings.Value
+	total := period{From: all[len(all)-1].From, To: all[0].To}
+	for _, p := range all {
+		total.Paid, total.Held = total.Paid+p.Paid, total.Held+p.Held
+	}
+	return total
+}
+
+// Bar returns a period's pay for each epoch, as a part of the best period's.
+func (v view) Bar(p period) float64 {
+	rate := func(p period) float64 { return float64(p.Paid) / float64(p.Whole()) }
+	best := 0.0
+	for _, other := range v.Earnings.Value {
+		best = max(best, rate(other))
+	}
+	if best == 0 {
+		return 0
+	}
+	return rate(p) / best
+}
+
+// Money returns the provider's part of the budget, as `auditmesh rewards --provider` counts it for one payee.
+func (v view) Money() result[*reward.Slip] {
+	budget, err := reward.ParseAmount(v.Budget)
+	total := v.Total()
+	earned := &client.Earnings{From: total.From, To: total.To, Paid: map[string]uint64{"": total.Paid}, Held: total.Held}
+	return result[*reward.Slip]{err == nil, reward.SlipOf(earned, budget), err}
+}

@@ -1,0 +1,140 @@
+// Package webhook tells a provider's operator when the provider is suspended or failed, and when that ends.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+)
+
+const (
+	// noteFile holds the last state that was delivered.
+	noteFile  = "webhook-state"
+	callLimit = 15 * time.Second
+)
+
+// State is what the operator is told.
+type State string
+
+// The states. A provider that is both failed and suspended is failed.
+const (
+	OK        State = "ok"
+	Suspended State = "suspended"
+	Failed    State = "failed"
+)
+
+// News is what the mesh says of the provider now.
+type News struct {
+	Epoch mesh.Epoch
+	Row   *verdict.ProviderRow
+	// Bulletin is nil if the daemon has no fresh one.
+	Bulletin *bulletin.Reason
+}
+
+// Event is the body of a call.
+type Event struct {
+	State    State      `json:"state"`
+	Was      State      `json:"was"`
+	Provider string     `json:"provider"`
+	Epoch    mesh.Epoch `json:"epoch"`
+	// Text is for people. Slack and Mattermost show this field.
+	Text string `json:"text"`
+}
+
+// event returns what follows the last state that was delivered. Only a bulletin ends a suspension.
+func (n News) event(was State) Event {
+	state, text := OK, "is no longer "+string(was)
+	switch {
+	case n.Row.Standing.Failed():
+		state = Failed
+		text = fmt.Sprintf("failed epoch %d: of %d challenges, %d got no answer and %d got bad data", n.Epoch, n.Row.Challenges, n.Row.Silences, n.Row.BadData)
+	case n.Bulletin == nil && was == Suspended:
+		state = Suspended
+	case n.Bulletin != nil && n.Bulletin.Suspends():
+		state, text = Suspended, fmt.Sprintf("is suspended: the auditors find it %v", *n.Bulletin)
+	}
+	return Event{state, was, n.Row.Name, n.Epoch, fmt.Sprintf("The auditmesh provider %q %s.", n.Row.Name, text)}
+}
+
+// A Hook calls one URL. It is for one goroutine.
+type Hook struct {
+	url, notes string
+	delivered  State
+	client     http.Client
+}
+
+// CheckURL returns an error unless a Hook can call the address. Errors never show it, since it may hold a secret.
+func CheckURL(address string) error {
+	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return errors.New("it must be an http or https URL")
+	}
+	return nil
+}
+
+// New returns a Hook that remembers what it has delivered in the folder notes, unless that is empty.
+func New(address, notes string) *Hook {
+	h := &Hook{url: address, notes: notes, delivered: OK}
+	h.client.Timeout = callLimit
+	// A redirect would turn the POST into a GET, which succeeds and delivers nothing.
+	h.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	if notes != "" {
+		saved, _ := osfile.ReadFile(filepath.Join(notes, noteFile)) // without it, present trouble is told again
+		if state := State(saved); state == Suspended || state == Failed {
+			h.delivered = state
+		}
+	}
+	return h
+}
+
+// Tell calls the URL if the state differs from the last one that was delivered.
+func (h *Hook) Tell(ctx context.Context, news News) error {
+	event := news.event(h.delivered)
+	if event.State == event.Was {
+		return nil
+	}
+	if err := h.post(ctx, event); err != nil {
+		return err
+	}
+	h.delivered = event.State
+	if h.notes == "" {
+		return nil
+	}
+	return durable.WriteFile(filepath.Join(h.notes, noteFile), []byte(event.State))
+}
+
+func (h *Hook) post(ctx context.Context, event Event) error {
+	body, _ := json.Marshal(event) // it has only plain fields
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, bytes.NewReader(body))
+	if err != nil {
+		return withoutURL(err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	answer, err := h.client.Do(request)
+	if err != nil {
+		return withoutURL(err)
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered with status %d", answer.StatusCode)
+	}
+	return nil
+}
+
+func withoutURL(err error) error {
+	if named, ok := errors.AsType[*url.Error](err); ok {
+		return named.Err
+	}
+	return err
+}
