@@ -130,3 +130,16 @@ test("the grid comes unasked when batches leave out ended runs", async (t) => {
   await sees(page, "answering only colluders");
   assert.equal(await page.locator(".cells button.good").count(), 600);
 });
+
+test("a large catalog's copies are counted in a sample, which says so", async (t) => {
+  const page = await visitor(t);
+  let bytes = 0;
+  page.context().on("response", (response) => (bytes += Number(response.headers()["content-length"] ?? 0)));
+  await page.goto(`${PAGE}#/items`);
+  await timed(t, "sample downloaded and verified", async () => {
+    await page.getByRole("button", { name: "Count copies" }).click();
+    await sees(page, "A sample of 10,000 items");
+  });
+  t.diagnostic(`sample: ${bytes} bytes`);
+  await shoot(page, "full-copies");
+});

@@ -53,3 +53,30 @@ export function settle(history: Point[]): (Pay & { epoch: number })[] {
 }
 
 export const total = (pays: Pay[], fate: Fate): number => pays.reduce((sum, pay) => sum + pay[fate], 0);
+
+// A provider's daemon divides its earnings in the same way.
+const MOST_PERIODS = 30;
+/** A day, with hourly epochs. A mesh that has had MOST_PERIODS epochs or fewer shows each. */
+const PERIOD_EPOCHS = 24;
+
+interface Range {
+  from: number;
+  to: number;
+}
+
+export type Period = Range & Pay;
+
+/** Divides the epochs up to `latest`, oldest first. */
+export function periodsOf(first: number, latest: number): Range[] {
+  const length = latest - first < MOST_PERIODS ? 1 : PERIOD_EPOCHS;
+  const ranges = [];
+  for (let from = latest - ((latest - first) % length); from >= first && ranges.length < MOST_PERIODS; from -= length)
+    ranges.unshift({ from, to: Math.min(from + length - 1, latest) });
+  return ranges;
+}
+
+export function sumOver({ from, to }: Range, pays: (Pay & { epoch: number })[]): Period {
+  const within = pays.filter(({ epoch }) => epoch >= from && epoch <= to);
+  const sum = (fate: Fate) => total(within, fate);
+  return { from, to, paid: sum("paid"), held: sum("held"), refused: sum("refused"), unknown: sum("unknown") };
+}

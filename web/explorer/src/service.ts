@@ -12,11 +12,15 @@ import {
   Verifier,
 } from "../../verifier/src/index.js";
 import { toColumns } from "./columns.js";
+import { countCopies } from "./copies.js";
 import { type FindingState, stateOf } from "./finding.js";
+import { periodsOf, settle, sumOver } from "./pay.js";
 import { Recent } from "./recent.js";
 
 /** How many epochs a history shows. */
 const HISTORY = 24;
+/** How many items are read to count good copies. */
+const SAMPLE = 10_000;
 
 /** Remembers one result for each verdict, and forgets failures so that they can be tried again. */
 function perVerdict<T>(load: (verdict: Verdict) => Promise<T>) {
@@ -42,6 +46,7 @@ const totalsOf = perVerdict((verdict) => verdict.totals());
 const auditorsOf = perVerdict((verdict) => verdict.auditors());
 const columnsOf = lastVerdict(async (verdict) => toColumns(await verdict.providers()));
 const findingsOf = lastVerdict((verdict) => verdict.findings());
+const sampleOf = lastVerdict((verdict) => verdict.sample(SAMPLE));
 const reportsOf = lastVerdict((verdict) => verdict.reports());
 
 /** A provider's row, with the pay that the verdict holds for it. */
@@ -150,6 +155,27 @@ export async function openService(server: string, onBytes: (count: number) => vo
     },
     wrongJobs: async (root: string, id: number) => (await under(root).ask({ kind: "wrong-jobs", id })).wrongJobs ?? [],
     earning: (root: string, id: number) => earningOf(under(root), id),
+    /** A provider's pay by period, oldest first, for as far back as the server has statements. */
+    async earnings(root: string, id: number) {
+      const verdict = under(root);
+      const ranges = periodsOf(genesis.schedule.firstEpoch, verdict.epoch);
+      const entries = await verdict.pay(id, ranges[0]?.from ?? verdict.epoch);
+      const history = entries.flatMap(({ header: { epoch }, provider, held, jobPay }) =>
+        provider ? [{ epoch, value: { ...provider, held, jobPay } }] : [],
+      );
+      const pays = settle(history.reverse());
+      return ranges.filter(({ from }) => from > verdict.epoch - entries.length).map((range) => sumOver(range, pays));
+    },
+    async copies(root: string, suspended: { epoch: number; providers: number[] } | undefined) {
+      const verdict = under(root);
+      const { items, whole } = await sampleOf(verdict);
+      const byBulletin = suspended !== undefined && suspended.epoch <= verdict.epoch;
+      return {
+        whole,
+        byBulletin,
+        ...countCopies(items, verdict.epoch, new Set(byBulletin ? suspended.providers : [])),
+      };
+    },
     item: (root: string, id: string) => under(root).item(id),
 
     reportsSize: (root: string) => under(root).reportsSize(),

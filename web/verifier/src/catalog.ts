@@ -59,19 +59,56 @@ export function verifyItem(proof: Uint8Array, root: Hex, id: Hex): Listing | und
   return leaf && equal(leaf.key, key) ? decode(leaf.value, readListing) : undefined;
 }
 
-/** Builds an item's proof from a mirror's tree files. Nothing is checked until `verifyItem`. */
-export async function proveItem(tree: (seq: number) => ReadAt, { seq }: CatalogRef, id: Hex): Promise<Uint8Array> {
-  const key = fromHex(id);
+/** Reads the head of a version's tree files. `top` is the `ref` of the items' first node, or 0. */
+async function openTree(tree: (seq: number) => ReadAt, seq: number) {
   check(equal(await tree(seq)(0, MAGIC.length), MAGIC), "a catalog tree file has an unknown format");
   const head = await readNode(tree(seq), MAGIC.length);
   const [base, digest] = [head.bigEndian(8), head.fixed(32)];
   const providers = head.fixed(8 + 32).subarray(8);
+  async function node(ref: number, depth: number): Promise<Entry[]> {
+    check(depth <= 64, "a catalog tree is too deep");
+    return readEntries(await readNode(tree(base + Math.floor(ref / 2 ** 36)), ref % 2 ** 36), depth);
+  }
+  return { digest, providers, top: head.bigEndian(8), node };
+}
+
+/**
+ * Returns `count` verified items from tree files, or all if the catalog has no more. They are neighbours by ID, from a
+ * place that `seed` chooses. IDs are hashes, so neighbours are a fair sample.
+ */
+export async function sampleItems(tree: (seq: number) => ReadAt, { seq, root }: CatalogRef, seed: Hex, count: number) {
+  const { digest, providers, top, node } = await openTree(tree, seq);
+  const mismatch = "the catalog's tree file does not match the certified catalog";
+  const items: ({ id: Hex } & Listing)[] = [];
+  async function open(entry: Entry, depth: number): Promise<Entry[]> {
+    if (!("ref" in entry)) return [];
+    const entries = await node(entry.ref, depth);
+    check(equal(hashOf(entries), entry.hash), mismatch);
+    return entries;
+  }
+  async function visit(entries: Entry[], depth: number) {
+    for (const entry of entries)
+      if ("value" in entry) items.push({ id: toHex(entry.key), ...decode(entry.value, readListing) });
+    const children = await Promise.all(entries.map((entry) => open(entry, depth + 1)));
+    const first = parseInt(seed[depth] ?? "0", 16) % children.length;
+    for (const child of [...children.slice(first), ...children.slice(0, first)])
+      if (items.length <= count) await visit(child, depth + 1);
+  }
+  const entries = top > 0 ? await node(top, 0) : [];
+  check(sum("catalog/root", digest, providers, top > 0 ? hashOf(entries) : new Uint8Array(32)) === root, mismatch);
+  await visit(entries, 0);
+  return { items: items.slice(0, count), whole: items.length <= count };
+}
+
+/** Builds an item's proof from a mirror's tree files. Nothing is checked until `verifyItem`. */
+export async function proveItem(tree: (seq: number) => ReadAt, { seq }: CatalogRef, id: Hex): Promise<Uint8Array> {
+  const key = fromHex(id);
+  const { digest, providers, top, node } = await openTree(tree, seq);
   const start = [encode.uint(VERSION), digest, providers];
 
   const steps = [];
-  for (let ref = head.bigEndian(8), depth = 0; ref > 0; depth++) {
-    check(depth <= 64, "a catalog tree is too deep");
-    let entries = readEntries(await readNode(tree(base + Math.floor(ref / 2 ** 36)), ref % 2 ** 36), depth);
+  for (let ref = top, depth = 0; ref > 0; depth++) {
+    let entries = await node(ref, depth);
     while (entries.length > 1) {
       const { b, sides } = split(entries);
       steps.push(Uint8Array.of(b), hashOf(bit(key, b) ? sides[0] : sides[1]));

@@ -24,6 +24,7 @@ export {
   type WrongJob,
 } from "./rows.js";
 export { Site, type SiteOptions } from "./site.js";
+export type { PayEntry } from "./statement.js";
 export type { Verdict } from "./verdict.js";
 export { type Certified, Verifier } from "./verifier.js";
 export type { Hex } from "./wire.js";

@@ -18,6 +18,15 @@ import { decode, VERSION } from "./wire.js";
 /** An excerpt leaves a section empty to say nothing about it. */
 const orNoRows = (proof: Uint8Array) => (proof.length > 0 ? proof : Uint8Array.of(0));
 
+/** Checks an excerpt of a table under its trusted header, and returns the function that reads its rows. */
+export function openExcerpt(excerpt: Uint8Array, header: Header): Facts["query"] {
+  const sections = decode(
+    excerpt,
+    (r) => new Map(header.sections.map((section) => [section.name, openMapProof(orNoRows(r.bytes()), section)])),
+  );
+  return async (section, query) => (await sections.get(section)?.query(query)) ?? [];
+}
+
 /** Checks a proof under a trusted header, and returns what it proves. */
 export async function verifyProof(proof: Uint8Array, scope: Scope, question: Question): Promise<Answer> {
   const { header } = scope;
@@ -29,12 +38,8 @@ export async function verifyProof(proof: Uint8Array, scope: Scope, question: Que
     attached.length === 0 || ["item", "observation", "run"].includes(question.kind),
     "the proof has an attachment that is not called for",
   );
-  const sections = decode(
-    excerpt,
-    (r) => new Map(header.sections.map((section) => [section.name, openMapProof(orNoRows(r.bytes()), section)])),
-  );
   const facts: Facts = {
-    query: async (section, query) => (await sections.get(section)?.query(query)) ?? [],
+    query: openExcerpt(excerpt, header),
     listing: (id) => Promise.resolve(verifyItem(attached, header.after.catalog.root, id)),
     reports(auditor, last) {
       const proofs = decode(attached, (r) => Array.from({ length: last + 1 }, () => openBatchProof(r.bytes(), header)));

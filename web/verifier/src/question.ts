@@ -192,7 +192,7 @@ async function dueEpoch(facts: Facts, listed: number): Promise<number> {
   return Math.max(listed, rows.decodeNumber(row));
 }
 
-function copyStatus(
+export function copyStatus(
   { provider: { standing, disputed }, due, finding, largeLoss }: Omit<Item["holders"][number], "status">,
   epoch: number,
 ): CopyStatus {

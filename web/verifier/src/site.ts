@@ -5,6 +5,7 @@ import { check, Refused, Unavailable } from "./errors.js";
 import type { PathSource } from "./follow.js";
 import { decodeHead, MAX_HEAD } from "./head.js";
 import { MAX_READ, type ReadAt } from "./pack.js";
+import { MAX_STATEMENT_BYTES } from "./statement.js";
 import { concat, type Hex } from "./wire.js";
 
 const MAX_SMALL_FILE = 32 << 20;
@@ -68,6 +69,10 @@ export class Site implements PathSource {
 
   charter(hash: Hex): Promise<Uint8Array> {
     return this.get(`v1/charters/${hash}`);
+  }
+
+  statement(provider: number, from: number, to: number): Promise<Uint8Array> {
+    return this.get(`v1/statements/${provider}?from=${from}&to=${to}`, MAX_STATEMENT_BYTES);
   }
 
   /** `question` is as `formatQuestion` writes it. */

@@ -1,9 +1,9 @@
 // A certified verdict, and the server that is asked for its contents.
 
 import type { Batch } from "./batch.js";
-import { proveItem, verifyItem } from "./catalog.js";
+import { proveItem, sampleItems, verifyItem } from "./catalog.js";
 import type { Charter } from "./charter.js";
-import { isMissing, Unavailable } from "./errors.js";
+import { at, isMissing, Unavailable } from "./errors.js";
 import { cutoff, isLate, type Schedule } from "./genesis.js";
 import { type Cell, grid } from "./grid.js";
 import type { Header } from "./head.js";
@@ -11,11 +11,20 @@ import { type Fork, InputFile, lookUp, type Scope } from "./inputs.js";
 import type { Row } from "./merkle.js";
 import type { ReadAt } from "./pack.js";
 import { verifyProof } from "./proof.js";
-import { type Answer, answerFrom, type Facts, formatQuestion, type Item, type Question } from "./question.js";
+import {
+  type Answer,
+  answerFrom,
+  copyStatus,
+  type Facts,
+  formatQuestion,
+  type Item,
+  type Question,
+} from "./question.js";
 import * as rows from "./rows.js";
 import type { Site } from "./site.js";
+import { MAX_STATEMENT_EPOCHS, type PayEntry, verifyStatement } from "./statement.js";
 import { type SectionName, Table } from "./table.js";
-import type { Hex } from "./wire.js";
+import { type Hex, Reader } from "./wire.js";
 
 /** Every method checks what it returns against the header. It throws Refused if the server lied, or else Unavailable. */
 export class Verdict implements Scope {
@@ -93,6 +102,50 @@ export class Verdict implements Scope {
     return rows.decodeFindings(await this.section("placements"), await this.section("unavailable"));
   }
 
+  /** A sample of `count` items with their holders. `whole` means that the catalog has no others. It downloads all providers. */
+  async sample(count: number): Promise<{ items: Item[]; whole: boolean }> {
+    const [{ items, whole }, providers, findings, largeLosses, postponed] = await Promise.all([
+      sampleItems(this.treeFiles(), this.header.after.catalog, this.header.root, count),
+      this.providers(),
+      this.findings(),
+      this.numbers("large losses"),
+      this.numbers("postponed"),
+    ]);
+    const byCopy = new Map(findings.map((finding) => [`${finding.item}/${finding.provider}`, finding]));
+    const judged = items.map(({ id, size, holders }) => ({
+      id,
+      size,
+      holders: holders.map(({ provider, due }) => {
+        const copy = {
+          provider: at(providers, provider, "provider"),
+          due: Math.max(due, postponed.get(due) ?? 0),
+          finding: byCopy.get(`${id}/${provider}`),
+          largeLoss: largeLosses.get(provider),
+        };
+        return { status: copyStatus(copy, this.epoch), ...copy };
+      }),
+    }));
+    return { items: judged, whole };
+  }
+
+  /** A provider's pay in this epoch and those back to `from`, newest first. It ends where the server has no statement. */
+  async pay(id: number, from: number): Promise<PayEntry[]> {
+    const entries: PayEntry[] = [];
+    for (let most = MAX_STATEMENT_EPOCHS, to; most > 0 && (to = this.epoch - entries.length) >= from;) {
+      const epochs = Math.min(most, to - from + 1);
+      try {
+        const statement = await this.site.statement(id, to - epochs + 1, to);
+        entries.push(
+          ...(await verifyStatement(statement, id, epochs, entries.at(-1)?.header.prev ?? this.header.root)),
+        );
+      } catch (error) {
+        if (!isMissing(error)) throw error;
+        most = epochs >> 1; // the server may keep only the later ones
+      }
+    }
+    return entries;
+  }
+
   /** How many bytes `reports` would download, by the server's account. */
   async reportsSize(): Promise<number> {
     return (await InputFile.open(this.inputs, this)).pack.size;
@@ -112,14 +165,23 @@ export class Verdict implements Scope {
     return (await Table.open(this.table, this.header)).section(name).all();
   }
 
-  private fileFacts(): Facts {
-    const { catalog } = this.header.after;
+  /** Reads a section whose keys and values are numbers. */
+  private async numbers(name: SectionName): Promise<Map<number, number>> {
+    const all = await this.section(name);
+    return new Map(all.map((row) => [new Reader(row.key).bigEndian(row.key.length), rows.decodeNumber(row)]));
+  }
+
+  private treeFiles(): (seq: number) => ReadAt {
     const trees = new Map<number, ReadAt>();
-    const tree = (seq: number) => {
+    return (seq) => {
       const file = trees.get(seq) ?? this.site.file(`v1/catalog/${seq}`);
       trees.set(seq, file);
       return file;
     };
+  }
+
+  private fileFacts(): Facts {
+    const [{ catalog }, tree] = [this.header.after, this.treeFiles()];
     return {
       query: async (section, query) => (await Table.open(this.table, this.header)).section(section).query(query),
       listing: async (id) => verifyItem(await proveItem(tree, catalog, id), catalog.root, id),

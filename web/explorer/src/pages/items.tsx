@@ -5,6 +5,7 @@ import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
 import { bytes, count, parseHash, percent, plural } from "../format.js";
 import { Suspension } from "../parts/bulletin.js";
+import { CopiesCard } from "../parts/copies.js";
 import { Findings } from "../parts/findings.js";
 import { HashForm } from "../parts/hashform.js";
 import { Badge, Card, Checked, Heading, Notice, Table } from "../parts/ui.js";
@@ -24,9 +25,12 @@ export function ItemsPage({ view, subject }: Shown & { subject?: string }) {
       {id && !malformed ? (
         <Lookup root={view.root} id={id} />
       ) : (
-        <Card title="Lost and suspect copies">
-          <Findings root={view.root} />
-        </Card>
+        <>
+          <CopiesCard root={view.root} />
+          <Card title="Lost and suspect copies">
+            <Findings root={view.root} />
+          </Card>
+        </>
       )}
     </>
   );

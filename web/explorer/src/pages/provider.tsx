@@ -4,6 +4,7 @@ import type { Shown } from "../follow.js";
 import { bytes, count, percent, plural, short } from "../format.js";
 import { Suspension } from "../parts/bulletin.js";
 import { Bars, epochAxis, Legend } from "../parts/charts.js";
+import { EarningsCard } from "../parts/earnings.js";
 import { Findings } from "../parts/findings.js";
 import { Grid } from "../parts/grid.js";
 import { PayHistory } from "../parts/pay.js";
@@ -34,6 +35,7 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
               </Card>
             )}
             {row.barredUntil > 0 && <WrongJobs root={view.root} id={id} />}
+            <EarningsCard root={view.root} id={id} />
           </>
         ) : (
           <Notice tone="plain" title="Proved absent">

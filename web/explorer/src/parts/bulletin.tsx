@@ -39,6 +39,15 @@ export function Suspension({ id }: { id: number }) {
   return reason ? <Badge status={reason} /> : null;
 }
 
+/** The providers that a fresh bulletin suspends, with the epoch that it builds on. */
+export function useSuspended(): { epoch: number; providers: number[] } | undefined {
+  const bulletin = useContext(News).done?.value;
+  const now = useNow();
+  if (!bulletin || isStale(bulletin, now)) return undefined;
+  const providers = [...bulletin.entries].filter(([, reason]) => reason !== "answering").map(([id]) => id);
+  return { epoch: bulletin.epoch, providers };
+}
+
 export function BulletinCard({ root }: { root: string }) {
   const { done, failure } = useContext(News);
   if (!done && !failure) return null;

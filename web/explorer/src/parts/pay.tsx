@@ -4,7 +4,7 @@ import { type Fate, type Point, settle, total } from "../pay.js";
 import { link } from "../route.js";
 import { Table } from "./ui.js";
 
-const FATES: Record<Fate, string> = {
+export const FATES: Record<Fate, string> = {
   paid: "Paid",
   held: "Still held",
   refused: "Not paid",

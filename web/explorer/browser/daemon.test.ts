@@ -1,0 +1,44 @@
+// The page of a provider's daemon. e2e/archive/care_test.go starts the daemon, which has just shrunk.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { card, DESKTOP, figure, PHONE, sees, setting, settled, shoot, visitor } from "./browser.js";
+
+for (const [device, viewport] of Object.entries({ desktop: DESKTOP, phone: PHONE })) {
+  test(`the daemon's page fits a ${device}, and shows names as text`, async (t) => {
+    const page = await visitor(t, { viewport, colorScheme: device === "phone" ? "dark" : "light" });
+    await page.goto(`${setting("PAGE")}?budget=2500.00`);
+    await settled(page);
+    await shoot(page, `${device}-daemon`);
+    assert.equal(await figure(page, "Address"), "Can be reached");
+    assert.match(await figure(page, "Space"), / of 125 kB$/);
+    await sees(page, '<img src=x onerror="alert(1)">');
+    assert.equal(await page.locator("img").count(), 0);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), viewport.width);
+  });
+}
+
+test("its earnings are those of rewards, and of the explorer", async (t) => {
+  const page = await visitor(t);
+  await page.goto(setting("PAGE"));
+  await page.getByRole("textbox").fill("1000.000000");
+  await page.getByRole("button").click();
+  await sees(page, "To check it");
+  const shown = await card(page, "Earnings").innerText();
+  const found = (pattern: RegExp) => pattern.exec(shown)?.[1] ?? assert.fail(shown);
+
+  const command = [...found(/auditmesh (rewards .*)/).split(" "), "--genesis", setting("GENESIS"), "--json"];
+  const slip = JSON.parse(execFileSync(setting("PROGRAM"), command, { encoding: "utf8" })) as {
+    payments: { amount: string }[];
+    held: string;
+  };
+  assert.deepEqual([found(/(\S+) paid,/), found(/paid, and (\S+) held/)], [slip.payments[0]?.amount, slip.held]);
+
+  await page.goto(
+    `${setting("AUDITOR")}/explorer/#/providers/${found(/--provider (\d+)/)}?epoch=${found(/--to (\d+)/)}`,
+  );
+  const explored = await figure(page, "Earnings");
+  // The explorer stays at that epoch, while a later verdict may have settled held pay for the daemon.
+  if (!/is held|also settles/.test(await card(page, "Earnings").innerText())) assert.equal(explored, found(/(\S+%)/));
+});

@@ -1,0 +1,64 @@
+// A provider's earnings over time, as its daemon's own page shows them.
+
+import { WHOLE } from "../../../verifier/src/rows.js";
+import { useCall } from "../client.js";
+import { percent } from "../format.js";
+import { type Fate, type Period, total } from "../pay.js";
+import { link } from "../route.js";
+import { Bars } from "./charts.js";
+import { FATES } from "./pay.js";
+import { Card, Checked, Table } from "./ui.js";
+
+const wholeOf = ({ from, to }: Period) => (to - from + 1) * WHOLE;
+const epochsOf = ({ from, to }: Period) => (from === to ? String(from) : `${from}–${to}`);
+
+export function EarningsCard({ root, id }: { root: string; id: number }) {
+  return (
+    <Card title="Earnings" note="its part of all rewards">
+      <Checked outcome={useCall("earnings", root, id)}>
+        {(periods) =>
+          periods.length > 0 ? (
+            <Earnings id={id} periods={periods} />
+          ) : (
+            <p>This server gives no statements of pay. Auditors do, and static mirrors do not.</p>
+          )
+        }
+      </Checked>
+    </Card>
+  );
+}
+
+function Earnings({ id, periods }: { id: number; periods: Period[] }) {
+  const [from, to] = [periods.at(0)?.from ?? 0, periods.at(-1)?.to ?? 0];
+  const share = (fate: Fate) => percent(total(periods, fate), (to - from + 1) * WHOLE);
+  const fates: Fate[] = total(periods, "unknown") > 0 ? ["paid", "held", "unknown"] : ["paid", "held"];
+  const best = Math.max(...periods.map((period) => period.paid / wholeOf(period))) || 1;
+  return (
+    <>
+      <p>
+        It is paid <b>{share("paid")}</b> for epochs {from} to {to}.
+        {total(periods, "held") > 0 && ` Another ${share("held")} is held until a later verdict settles it.`} For an
+        amount of money, run{" "}
+        <code>
+          auditmesh rewards --provider {id} --from {from} --to {to} --budget AMOUNT
+        </code>
+        .{fates.includes("unknown") && " That also settles what was held when the provider was emptied or retired."}
+      </p>
+      <Bars
+        axis={[`epoch ${from}`, `epoch ${to}`]}
+        bars={periods.map((period) => ({
+          height: Math.max(0.02, period.paid / wholeOf(period) / best),
+          tone: period.held > 0 ? "warn" : "good",
+          title: `${epochsOf(period)}: ${percent(period.paid, wholeOf(period))}`,
+          href: link({ epoch: period.to }),
+        }))}
+      />
+      <Table
+        columns={["Epochs", ...fates.map((fate) => FATES[fate])]}
+        rows={periods
+          .toReversed()
+          .map((period) => [epochsOf(period), ...fates.map((fate) => percent(period[fate], wholeOf(period)))])}
+      />
+    </>
+  );
+}
