@@ -137,6 +137,8 @@ func (v *volunteer) disturb() string {
 		write(v.file(i), v.data[i])
 		return fmt.Sprint("restore ", i)
 	case 4:
+		v.rebuilds.reading.Lock() // a health check can begin a rebuild at any moment
+		defer v.rebuilds.reading.Unlock()
 		check(v.t, os.RemoveAll(v.folder.path(treesDir)))
 		return "delete the trees"
 	case 5:
