@@ -1,5 +1,7 @@
 # Pruning a provider's store
 
+The daemon now prunes by itself, and from proofs: see [unattended-pruning.md](unattended-pruning.md). The argument about the last copy stands.
+
 "Delete what the catalog does not list" loses data: an upload comes before the change that lists it, data hashed in place
 comes before its inventory, and a mistyped name lists nothing. So `provider prune` wants evidence. Some version of the
 catalog placed the item here, the release is in force, another holder was audited for it and passes, and the key is this

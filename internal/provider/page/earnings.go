@@ -2,10 +2,9 @@ package page
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 )
 
 // The explorer divides earnings in the same way.
@@ -63,7 +62,7 @@ func (h *history) update(ctx context.Context) ([]period, error) {
 			continue
 		}
 		earned, err := h.daemon.Earnings(ctx, h.provider, p.From, p.To)
-		if i > 0 && errors.Is(err, fs.ErrNotExist) {
+		if i > 0 && remote.MostLack(err) {
 			return all[:i], nil
 		} else if err != nil {
 			return nil, err

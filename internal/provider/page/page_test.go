@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -45,7 +46,7 @@ func (f *fake) Standing(context.Context) (Standing, error) {
 
 func (f *fake) Earnings(_ context.Context, _ client.ProviderID, from, to client.Epoch) (*client.Earnings, error) {
 	if from < f.kept {
-		return nil, fs.ErrNotExist
+		return nil, &remote.Unserved{Causes: []error{fs.ErrNotExist}}
 	}
 	f.statements.Add(1)
 	e := &client.Earnings{Paid: map[string]uint64{}}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
@@ -174,7 +175,7 @@ func (k *Keeper) countUpTo(ctx context.Context, latest *client.Verdict) error {
 	for l.Epoch < latest.Epoch {
 		if len(l.Copies) == 0 {
 			l.skipTo(latest.Epoch)
-		} else if err := k.countNext(ctx); errors.Is(err, fs.ErrNotExist) { // no server keeps that verdict
+		} else if err := k.countNext(ctx); remote.MostLack(err) {
 			l.skipTo(l.Epoch + 1)
 		} else if err != nil {
 			return err

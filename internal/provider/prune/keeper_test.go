@@ -167,18 +167,21 @@ func TestACopyGoesInTheFirstVerdictAfterTheKeepTime(t *testing.T) {
 }
 
 func TestAPlacementWhileTheDaemonWasOffStartsTheKeepTimeAgain(t *testing.T) {
-	w := released(t)
-	w.epochs(keepEpochs)
-	w.keeper = nil
-	w.place(1, 0, 1)
-	w.epochs(1)
-	w.place(1, 1)
-	w.restart()
-	if w.epochs(keepEpochs); !w.holds(1) {
-		t.Error("it was deleted early")
-	}
-	if w.epochs(1); w.holds(1) {
-		t.Error("it was not deleted")
+	for _, gone := range []bool{false, true} {
+		w := released(t)
+		w.epochs(keepEpochs)
+		w.keeper = nil
+		w.place(1, 0, 1)
+		if w.epochs(1); gone {
+			w.gone.Store(uint64(w.Last.Epoch))
+		}
+		w.place(1, 1)
+		w.restart()
+		w.epochs(keepEpochs)
+		early := !w.holds(1)
+		if w.epochs(1); early || w.holds(1) {
+			t.Errorf("that verdict is gone: %v; the copy was deleted early: %v, or is still there", gone, early)
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -46,8 +47,9 @@ type world struct {
 	state    string
 	mirrors  []string
 	keeper   *Keeper
-	skew     atomic.Int64 // of provider 0's clock
-	received atomic.Int64 // bytes that the auditors have sent
+	skew     atomic.Int64  // of provider 0's clock
+	gone     atomic.Uint64 // an epoch whose verdict the auditors lack
+	received atomic.Int64  // bytes that the auditors have sent
 }
 
 type countingWriter struct {
@@ -92,6 +94,10 @@ func newWorld(t testing.TB, others ...catalog.Item) *world {
 	var auditor http.Handler
 	for i := range 4 {
 		founders.Genesis.Charter.Roster[i].URL = w.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/"+layout.Epoch(mesh.Epoch(w.gone.Load()))+"/") {
+				http.NotFound(out, r)
+				return
+			}
 			auditor.ServeHTTP(countingWriter{out, &w.received}, r)
 		}))
 	}
