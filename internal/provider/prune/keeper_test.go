@@ -54,6 +54,9 @@ func (it truth) spare() bool {
 }
 
 func TestTheDaemonDeletesAllAndOnlyWhatWasUnneededForTheKeepTime(t *testing.T) {
+	if testing.Short() {
+		*seeds = 1
+	}
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { t.Parallel(); runHistory(t, seed) })
 	}

@@ -55,7 +55,7 @@ test("a sample says that it is one, and has what each item's proof has", async (
   const verdict = await latest();
   const { items, whole } = await verdict.sample(100);
   assert.deepEqual([whole, new Set(items.map(({ id }) => id)).size], [false, 100]);
-  for (const item of items) assert.equal(JSON.stringify(item), JSON.stringify(await verdict.item(item.id)));
+  for (const item of items) assert.deepEqual(item, await verdict.item(item.id));
 });
 
 test("an altered tree file or statement is refused", async () => {

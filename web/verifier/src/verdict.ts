@@ -120,7 +120,7 @@ export class Verdict implements Scope {
           provider: at(providers, provider, "provider"),
           due: Math.max(due, postponed.get(due) ?? 0),
           finding: byCopy.get(`${id}/${provider}`),
-          largeLoss: largeLosses.get(provider),
+          ...(largeLosses.has(provider) && { largeLoss: largeLosses.get(provider) }),
         };
         return { status: copyStatus(copy, this.epoch), ...copy };
       }),
