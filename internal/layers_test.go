@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"system", "history"}, {"mesh"}, {"format"}, {"access"},
 	{"challenge"}, {"exchange"}, {"agree"}, {"score"}, {"publish"},
 	{"archive", "auditor", "provider", "relay", "client"},
-	{"gateway"},
+	{"gateway", "upkeep"},
 	{"cli", "lab"},
 }
 

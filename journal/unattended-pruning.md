@@ -19,7 +19,7 @@ An item that was dropped looks like one that was never listed, and only the firs
 | read changes back to the upload's basis | the fallback: up to 8 MB for the daemon, and no limit for the command |
 
 With 60,000 items, in changes of over 2 MB, a daemon received 33 kB over eight epochs while it pruned one released and one dropped copy. That includes following the verdicts.
-(`go test -v ./internal/provider/prune -run Fetches`.) It was not measured at 12 million.
+(`go test -v ./internal/upkeep/prune -run Fetches`.) It was not measured at 12 million.
 
 **What is still more than its own part.** Before deleting, it reads the changes that no verdict has adopted yet, whole. No proof exists for those.
 Of the archive's keys it now knows the present one and those up to the founding. A folder that was served with `--archive-key` for a key in between is refused, with the file to remove.

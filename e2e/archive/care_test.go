@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/provider/webhook"
+	"github.com/auditmesh/auditmesh/internal/upkeep/webhook"
 )
 
 func TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace(t *testing.T) {

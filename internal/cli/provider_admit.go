@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/provider/prune"
+	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
 // ownVerdicts is the provider.Verdicts of a daemon that follows a mesh.

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/provider/page"
-	"github.com/auditmesh/auditmesh/internal/provider/prune"
-	"github.com/auditmesh/auditmesh/internal/provider/webhook"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
+	"github.com/auditmesh/auditmesh/internal/upkeep/page"
+	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
+	"github.com/auditmesh/auditmesh/internal/upkeep/webhook"
 )
 
 // careStopLimit is how long a daemon that stops waits for pruning, which may be stuck on a hung disk.

@@ -12,9 +12,9 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/provider/page"
-	"github.com/auditmesh/auditmesh/internal/provider/prune"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
+	"github.com/auditmesh/auditmesh/internal/upkeep/page"
+	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
 // noPage is the value of --page that turns it off.

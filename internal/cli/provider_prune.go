@@ -18,7 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/provider/prune"
+	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
 type providerPruneFlags struct {

@@ -5,7 +5,7 @@ import { useCall } from "../client.js";
 import { percent } from "../format.js";
 import { type Fate, type Period, total } from "../pay.js";
 import { link } from "../route.js";
-import { Bars } from "./charts.js";
+import { Bars, Legend } from "./charts.js";
 import { FATES } from "./pay.js";
 import { Card, Checked, Table } from "./ui.js";
 
@@ -53,6 +53,7 @@ function Earnings({ id, periods }: { id: number; periods: Period[] }) {
           href: link({ epoch: period.to }),
         }))}
       />
+      <Legend keys={{ settled: "good", "partly held": "warn" }} />
       <Table
         columns={["Epochs", ...fates.map((fate) => FATES[fate])]}
         rows={periods

@@ -17,7 +17,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/provider/prune"
+	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
 // DefaultAddress is where a provider that has joined serves its page.
