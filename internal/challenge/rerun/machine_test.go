@@ -221,6 +221,25 @@ func TestAStarvedFetcherOfAHeldInputMostlyLeavesTheHoldersAlone(t *testing.T) {
 	}
 }
 
+func TestAStarvedFetcherThatWinsTheLineKeepsItForAWhile(t *testing.T) {
+	for seat := range 4 {
+		l := newLone()
+		l.slot.Seat, l.slot.Holds = seat, []docket.Hold{docket.NewHold(*numbered(1), 1)}
+		l.BeginSlot(l.slot)
+		for now, fed := time.Unix(0, 0), 0; fed < longestRest; now = now.Add(l.turn()) {
+			task := l.Next(now)
+			starved := now.Before(time.Unix(10*3600, 0))
+			if !task.Fetch.Holders && fed > 0 {
+				t.Fatalf("seat %d leaves the line after %d turns", seat, fed)
+			}
+			if task.Fetch.Holders && !starved {
+				fed++
+			}
+			l.Finish(task, Outcome{Err: ErrIncomplete, Starved: starved})
+		}
+	}
+}
+
 func TestAHeldJobThatNobodyCanRunIsFreed(t *testing.T) {
 	for name, c := range map[string]struct {
 		err           error

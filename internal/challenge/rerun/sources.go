@@ -60,6 +60,7 @@ type progress struct {
 
 	restTurns int       // bounds the next rest
 	restUntil time.Time // before which the holders are not asked
+	wonTurns  int       // left, in which a fetcher that was starved does not rest
 }
 
 type lineKind uint8
@@ -270,16 +271,20 @@ func (m *Machine) rested(e *entry) bool {
 // A line can be so narrow that all of its readers time out. One of them then soon has it alone.
 //
 // Fetchers do not share what they have, so the line is best spent on one. Once an input has taken an
-// epoch, the fetcher in place k rests for k turns after each of its own.
+// epoch, the fetcher in place k rests for k turns after each of its own. One that was starved
+// and now gets bytes first goes on for a while, since the others are resting.
 func (m *Machine) rest(e *entry, starved bool) {
 	in := &e.input
 	if !starved {
 		in.restTurns = 0
-		if in.waited > m.schedule.EpochLength() {
+		if in.wonTurns > 0 {
+			in.wonTurns--
+		} else if in.waited > m.schedule.EpochLength() {
 			in.restUntil = m.now.Add(time.Duration(min(m.place(e), longestRest)) * m.turn())
 		}
 		return
 	}
+	in.wonTurns = longestRest
 	in.restTurns = min(max(2*in.restTurns, 2), longestRest)
 	in.restUntil = m.now.Add(time.Duration(m.slot.Rand.Int64N(int64(in.restTurns) * int64(m.turn()))))
 }
