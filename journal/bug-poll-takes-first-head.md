@@ -32,4 +32,7 @@ No sample within the budget removes that. One request a second at each of 300 au
 | Ask one other auditor at each look | That is done already. It finds the true history only after the forged verdict was taken. |
 | Ask 15 in place of eight | It uses the whole budget, and still fails once in 480 times. |
 
+**A second cause.** A test failed once on a crowded machine. The sample had proved the true verdict, which was beyond the announced epochs and so led to `Latest`.
+That search began from nothing, and stopped at the quickest forgers. It now begins with the sample's answers. The test is `TestATrackerKeepsWhatItsSampleHasProved`.
+
 **Tests.** `TestRetiredAuditorsDoNotMisleadAPollerWhoseClockStoodStill`, and `TestATrackerLearnsEachVerdictInTimeWithFewRequests`, which now allows a slow clock no extra delay.

@@ -76,6 +76,10 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 	if !o.believesClock {
 		pace.Needed = o.wanted
 	}
+	for _, found := range o.earlier {
+		o.weigh(found)
+	}
+
 	hear := func(servers []Server) error {
 		_, err := race(ctx, p, servers, pace, func(ctx context.Context, s Server) (struct{}, error) {
 			found, err := p.opinion(ctx, s, trusted, o)

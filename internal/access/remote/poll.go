@@ -21,6 +21,8 @@ const secondOpinion = 2 * time.Second
 // But a walk proves nothing until it ends. So that liars cannot hold the search with one,
 // it is cut short once there are enough answers, unless too many servers are on one for all to be lying.
 type poll struct {
+	// earlier are answers that another search from the same header has verified.
+	earlier       []*Found
 	wanted        int      // valid answers
 	doubted       int      // servers that may all be lying
 	faulty        int      // auditors that may all be lying

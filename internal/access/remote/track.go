@@ -95,12 +95,13 @@ var errUnsettled = errors.New("more servers must be heard")
 func (p *Pool) Track(ctx context.Context) func(trusted *verdict.Header) (*Found, error) {
 	thorough := false
 	return func(trusted *verdict.Header) (found *Found, err error) {
+		proved := new([]*Found) // a wider search may not hear the same servers
 		if !thorough {
-			found, err = p.askFew(ctx, trusted)
+			found, err = p.askFew(ctx, trusted, proved)
 			thorough = errors.Is(err, errUnsettled)
 		}
 		if thorough {
-			found, err = p.Latest(ctx, trusted)
+			found, err = p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, earlier: *proved})
 		}
 		if found != nil {
 			p.tracked.saw(found.Head.Epoch, p.schedule.EpochLength())
@@ -112,7 +113,7 @@ func (p *Pool) Track(ctx context.Context) func(trusted *verdict.Header) (*Found,
 }
 
 // askFew returns the verdict that is due, ErrNothingNewer if that is trusted, or else errUnsettled.
-func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header) (*Found, error) {
+func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header, proved *[]*Found) (*Found, error) {
 	due, known := p.tracked.due(p.schedule.EpochLength())
 	due = max(due, p.Due())
 	announced := trusted.Epoch + notice // retired auditors could sign any later verdict
@@ -126,7 +127,7 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header) (*Found, err
 	if due <= trusted.Epoch && !p.tracked.mayMiss(p.schedule, p.options.Now()) {
 		claimants := p.Glance(ctx, trusted.Epoch, leads[:1])
 		began := time.Now()
-		if proved, _ := p.askOnly(ctx, trusted, claimants, due); proved == nil && time.Since(began) < patience { // else its proof may be long
+		if found, _ := p.askOnly(ctx, trusted, claimants, due, proved); found == nil && time.Since(began) < patience { // else its proof may be long
 			return nil, ErrNothingNewer
 		}
 		leads = slices.Concat(claimants, slices.DeleteFunc(leads, func(s Server) bool { return slices.Contains(claimants, s) }))
@@ -134,7 +135,7 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header) (*Found, err
 		wait.For(ctx, closing)
 	}
 	asked := time.Now()
-	found, err := p.askOnly(ctx, trusted, leads, due)
+	found, err := p.askOnly(ctx, trusted, leads, due, proved)
 	switch {
 	case found != nil && found.Head.Epoch >= due && found.Head.Epoch <= announced:
 		return found, nil
@@ -145,9 +146,15 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header) (*Found, err
 	return nil, errUnsettled
 }
 
-// askOnly is a search among some servers alone, all of which may be stalling.
-func (p *Pool) askOnly(ctx context.Context, trusted *verdict.Header, servers []Server, due mesh.Epoch) (*Found, error) {
+// askOnly is a search among some servers alone, all of which may be stalling. It weighs
+// their answers with those that are proved already, and adds them to those.
+func (p *Pool) askOnly(ctx context.Context, trusted *verdict.Header, servers []Server, due mesh.Epoch, proved *[]*Found) (*Found, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return p.search(ctx, trusted, &poll{leads: slices.Clone(servers), sampled: true, due: due})
+	o := &poll{leads: slices.Clone(servers), sampled: true, due: due, earlier: *proved}
+	found, err := p.search(ctx, trusted, o)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	*proved = slices.Clone(o.answers)
+	return found, err
 }

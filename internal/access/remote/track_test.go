@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -136,13 +138,10 @@ func servingHead(head *verdict.Head) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(head.Encode()) })
 }
 
-// The machine was paused, so neither its clock nor its timer shows that epochs have passed. With 31
-// auditors, all eight that it asks are forgers once in 39 times. So 1,000 tries miss that once in 10^11.
-//
-// Known issue (harm): A daemon whose clock and timers stood still for over two epochs, as in a paused virtual machine, asks only eight auditors for the next verdict. If the roster was replaced meanwhile, and a quorum of the retired one serves a forged verdict, it takes that about once in 26 times, and more often if more of them do.
-// To avoid it: Destroy keys that are replaced. After a long pause, set the clock before the daemon runs.
-func TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum(t *testing.T) {
-	founded := catalogtest.New(t, 31, catalogtest.Providers(3), catalogtest.Items(9, 3, 2))
+// pausedTracker replaces the founders while a tracker is paused. Its result reports whether
+// the tracker then takes the true verdict, when so many founders serve a forged one.
+func pausedTracker(t *testing.T, auditors int) func(forgers int, honestOnce bool) bool {
+	founded := catalogtest.New(t, auditors, catalogtest.Providers(3), catalogtest.Items(9, 3, 2))
 	m, founders := publishtest.New(t, founded), founded.Genesis.Charter.Roster
 	known := m.Close(publishtest.Epoch{})
 	header := known.Header
@@ -161,12 +160,11 @@ func TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum(t *testing.
 	}
 	honest := m.Handler()
 
-	// afterPause returns the root that a tracker takes when so many founders serve the forged verdict.
-	afterPause := func(forgers int) (root mesh.Hash) {
+	return func(forgers int, honestOnce bool) (isTrue bool) {
 		bubble.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Minute) // for the searches' timers
 			servers, now := handlers{}, m.Genesis.Schedule.Cutoff(known.Epoch).Add(time.Minute)
-			var resumed atomic.Bool
+			var resumed, answered atomic.Bool
 			for seat, a := range founders {
 				servers[a.URL] = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					switch {
@@ -174,6 +172,8 @@ func TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum(t *testing.
 						servingHead(known).ServeHTTP(w, r)
 					case seat < forgers:
 						servingHead(forged).ServeHTTP(w, r)
+					case honestOnce && strings.HasSuffix(r.URL.Path, layout.Latest) && answered.Swap(true):
+						w.WriteHeader(http.StatusServiceUnavailable)
 					default:
 						honest.ServeHTTP(w, r)
 					}
@@ -191,15 +191,31 @@ func TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum(t *testing.
 			if err != nil {
 				t.Fatal(err)
 			}
-			root = found.Head.Root()
+			isTrue = found.Head.Root() == m.Last.Root()
 		})
-		return root
+		return isTrue
 	}
-	if afterPause(7) != m.Last.Root() {
+}
+
+// The sample proves a later verdict, which calls for a wider search. Only the forgers answer that one.
+func TestATrackerKeepsWhatItsSampleHasProved(t *testing.T) {
+	if takesTruth := pausedTracker(t, 4); !takesTruth(3, true) {
+		t.Fatal("it takes the retired auditors' verdict")
+	}
+}
+
+// The machine was paused, so neither its clock nor its timer shows that epochs have passed. With 31
+// auditors, all eight that it asks are forgers once in 39 times. So 1,000 tries miss that once in 10^11.
+//
+// Known issue (harm): A daemon whose clock and timers stood still for over two epochs, as in a paused virtual machine, asks only eight auditors for the next verdict. If the roster was replaced meanwhile, and a quorum of the retired one serves a forged verdict, it takes that about once in 26 times, and more often if more of them do.
+// To avoid it: Destroy keys that are replaced. After a long pause, set the clock before the daemon runs.
+func TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum(t *testing.T) {
+	takesTruth := pausedTracker(t, 31)
+	if !takesTruth(7, false) {
 		t.Fatal("it misses the true verdict although it asks an honest auditor")
 	}
 	for range 1000 {
-		if afterPause(founders.Quorum()) == forged.Root() {
+		if !takesTruth(mesh.Quorum(31), false) {
 			t.Skip("it takes the retired auditors' verdict")
 		}
 	}
