@@ -6,6 +6,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -96,7 +97,7 @@ func (p *process) search() {
 		}
 		if latest.Epoch > life.final.Epoch {
 			w.note(p, "shown a later head", latest.Epoch)
-			p.handle(life.machine.Prove(p.clock(), latest.Certificate))
+			p.handle(life.machine.Prove(p.clock(), w.pathTo(life.final.Epoch, latest)...))
 		}
 		p.handle(life.machine.Searched(p.clock()))
 		p.later(searchPause, func() {
@@ -105,6 +106,20 @@ func (p *process) search() {
 			}
 		})
 	})
+}
+
+// pathTo returns the certificates that a host verifies to follow a head: those of the handovers, and its own.
+func (w *world) pathTo(trusted mesh.Epoch, head replica.Verdict) (path []*verdict.Certificate) {
+	for e := trusted + 1; e < head.Epoch; e++ {
+		signedBy := w.genesis.Charter
+		if e > 1 {
+			signedBy = w.monitor.final(e - 1).Next
+		}
+		if v := w.monitor.final(e); v.Next != signedBy {
+			path = append(path, v.Certificate)
+		}
+	}
+	return append(path, head.Certificate)
 }
 
 // newestRoster returns the servers that an auditor knows from its catalog, beside those that the machine suggests.
