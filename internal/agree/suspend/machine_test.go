@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -193,4 +194,49 @@ func BenchmarkFlood(b *testing.B) {
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB")
 	runtime.KeepAlive(r)
+}
+
+// BenchmarkBadDay times one second at 16 auditors, in turn so that their tables are not in the cache.
+// 5,000 providers are listed, every peer changes its opinion of 40, and one proposes.
+func BenchmarkBadDay(b *testing.B) {
+	const seats, providers, listed, changed = 300, 40_000, 5_000, 40
+	down := Opinion(bulletin.Down) * 0b01010101
+	rigs, rng := make([]*rig, 16), rand.New(rand.NewPCG(1, 1))
+	opinions := make([]Opinion, listed)
+	toggle := func(chosen []int) (remarks []Remark) {
+		for _, i := range slices.Sorted(slices.Values(chosen)) {
+			opinions[i] ^= down
+			remarks = append(remarks, Remark{mesh.ProviderID(i * providers / listed), opinions[i]})
+		}
+		return remarks
+	}
+	report := func(remarks []Remark) {
+		for _, other := range rng.Perm(seats - 1) {
+			seat := other + 1
+			first := rigs[0]
+			first.seqs[seat]++
+			msg := &Report{Seq: first.seqs[seat], Clock: millis(first.clock.Wall), Remarks: remarks}
+			if turn := TurnAt(first.clock.Wall); Proposer(first.terms.Panel.Mesh(), turn, seats) == seat {
+				msg.Proposal = &bulletin.Header{Serial: bulletin.Serial{Epoch: 1, Millis: turn}, Charter: first.terms.Charter}
+			}
+			data := Encode(msg)
+			for _, r := range rigs {
+				if _, err := r.Receive(r.clock, mesh.AuditorID(seat), data); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+		for _, r := range rigs {
+			r.pass(time.Second)
+		}
+	}
+	for i := range rigs {
+		rigs[i] = newRig(b, seats, providers)
+	}
+	for chosen := range slices.Chunk(rng.Perm(listed), 10*changed) {
+		report(toggle(chosen))
+	}
+	for b.Loop() {
+		report(toggle(rng.Perm(listed)[:changed]))
+	}
 }

@@ -1,6 +1,8 @@
 package suspend
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -88,15 +90,17 @@ func readReport(r *wire.Reader) *Report {
 	m.Newest = bulletin.Serial{Epoch: mesh.Epoch(r.Uint()), Millis: r.Uint()}
 	m.Proposal = wire.ReadOptional(r, bulletin.ReadHeader)
 	var next uint64
-	m.Remarks = wire.ReadList(r, bulletin.MaxEntries, func(r *wire.Reader) Remark {
+	count := r.Count(bulletin.MaxEntries)
+	m.Remarks = slices.Grow(m.Remarks, count)
+	for ; count > 0 && r.Err() == nil; count-- {
 		id := next + uint64(r.Uint32())
 		if next = id + 1; uint64(mesh.ProviderID(id)) != id {
 			r.Failf("provider %d is out of range", id)
 		}
 		var opinion [1]byte
 		r.Fixed(opinion[:])
-		return Remark{mesh.ProviderID(id), Opinion(opinion[0])}
-	})
+		m.Remarks = append(m.Remarks, Remark{mesh.ProviderID(id), Opinion(opinion[0])})
+	}
 	return m
 }
 

@@ -81,9 +81,7 @@ func (m *Machine) hearReport(seat int, msg *Report) error {
 		return nil
 	}
 	p.seq, p.heardAt, p.clock = msg.Seq, m.now.Mono, time.UnixMilli(int64(msg.Clock))
-	for _, remark := range msg.Remarks {
-		m.hearRemark(seat, remark)
-	}
+	m.hearRemarks(seat, msg.Remarks)
 	if !p.present || p.warming != msg.Warming {
 		p.present, p.warming = true, msg.Warming
 		m.countAttendance()
@@ -95,15 +93,32 @@ func (m *Machine) hearReport(seat int, msg *Report) error {
 	return m.hearProposal(seat, *msg.Proposal)
 }
 
-func (m *Machine) hearRemark(seat int, remark Remark) {
+// An update is a row with a seat's new opinion.
+type update struct {
+	row     *row
+	opinion Opinion
+}
+
+// hearRemarks finds all the rows before it works on any. Few are in the processor's
+// cache, and in a short loop it waits for many of them at once.
+func (m *Machine) hearRemarks(seat int, remarks []Remark) {
 	p := m.peers[seat]
-	if id := int(remark.Provider); id >= len(m.table.rows) {
-		p.unknown = min(cmp.Or(p.unknown, id+1), id+1)
-		return
+	var room [64]update
+	for chunk := range slices.Chunk(remarks, len(room)) {
+		updates := room[:0]
+		for _, remark := range chunk {
+			if id := int(remark.Provider); id >= len(m.table.rows) {
+				p.unknown = min(cmp.Or(p.unknown, id+1), id+1)
+			} else {
+				updates = append(updates, update{m.table.row(remark.Provider), remark.Opinion})
+			}
+		}
+		updates = slices.DeleteFunc(updates, func(u update) bool { return u.row.opinions[seat] == u.opinion })
+		for _, u := range updates {
+			m.record(u.row, seat, u.opinion)
+			m.conclude(u.row)
+		}
 	}
-	r := m.table.row(remark.Provider)
-	m.record(r, seat, remark.Opinion)
-	m.conclude(r)
 }
 
 // record stores a seat's opinion. What an absent or warming seat held before was no real opinion, so it leaves no trace.

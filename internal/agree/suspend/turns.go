@@ -105,6 +105,7 @@ func (m *Machine) hearProposal(seat int, h bulletin.Header) error {
 // newProposal copies a seat's present choices.
 func (m *Machine) newProposal(seat int) *proposal {
 	p := &proposal{proposer: seat}
+	p.entries = slices.Grow(p.entries, len(m.hashed.entries)*9/8) // lists change little
 	for r := range m.table.all() {
 		if reason := r.opinions[seat].At(Choice); reason.Listed() {
 			p.entries = append(p.entries, bulletin.Entry{Provider: r.provider, Reason: reason})

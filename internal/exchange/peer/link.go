@@ -139,8 +139,10 @@ func (l *link) readLoop() error {
 		if undelivered += frames.size; err != nil {
 			return err
 		}
-		if msg != nil {
-			rawtcp.WakeMonitor() // handling a message can take long, and pings must be answered meanwhile
+		// Handling a lane's message can take long, and pings must be answered meanwhile. A channel's
+		// messages are many and quick, so they leave the waking to the next timer.
+		if msg != nil && lane < lanes {
+			rawtcp.WakeMonitor()
 		}
 		l.stalled.Store(true)
 		err = l.remote.budget.WaitN(l.ctx, frames.size+messageCost)
