@@ -77,4 +77,4 @@ Either way its core was full, it peaked at over 300 MB, and the verdict took 0.8
 ## A fresh lottery
 
 With 300 auditors, `-uneven -lottery fresh`, once each on a busy machine: the bad day took 1.75 s, but `open-forks+abstain` took **5.5 s**. Its offers came at 1.4 s and its decision at 5.0 s,
-so the time is in agreement, after the offers. That is the next bottleneck.
+so the time is in agreement, after the offers. [waiting-for-clean-seals](waiting-for-clean-seals.md) found the cause.

@@ -19,6 +19,9 @@ const (
 	listingWeight = 8 << 20
 	// candidateLife is how long a candidate is pursued after it was last sought.
 	candidateLife = 5 * time.Second
+	// proposalGap is allowed for a proposer to serve each seat, since all ask at once. A
+	// repeated request would only put a second copy on its line, ahead of its votes.
+	proposalGap = 8 * time.Millisecond
 )
 
 // A candidate is another auditor's proposal on its way to being held. All that
@@ -27,7 +30,8 @@ type candidate struct {
 	value    mesh.Hash
 	source   int
 	soughtAt time.Duration
-	proposal *Proposal // nil until it arrives
+	wantAt   time.Duration // when the source may be asked for the proposal again
+	proposal *Proposal     // nil until it arrives
 	digests  []mesh.Hash
 	lacks    []Version // batches, known once all listings are
 	// pending is what the source was last asked for, at askedAt.
@@ -64,7 +68,8 @@ func (p *Pool) Seek(now time.Duration, value mesh.Hash, seat int) {
 	}
 	c.soughtAt = now
 	p.candidates = append(p.candidates, c)
-	if c.proposal == nil && !c.dead {
+	if c.proposal == nil && !c.dead && now >= c.wantAt {
+		c.wantAt = now + time.Duration(p.Seats())*proposalGap
 		p.send(seat, &Want{Proposals: []mesh.Hash{value}})
 	}
 	p.stir()

@@ -176,11 +176,15 @@ func (p *Pool) mayAdoptMore(seals []Seal) bool {
 // reachable counts the seats that are connected or have sealed, ours included.
 func (p *Pool) reachable() (count int) {
 	for seat := range p.peers {
-		if p.peers[seat].up || p.seals[seat] != nil || seat == p.cfg.Seat {
+		if p.reaches(seat) {
 			count++
 		}
 	}
 	return count
+}
+
+func (p *Pool) reaches(seat int) bool {
+	return p.peers[seat].up || p.seals[seat] != nil || seat == p.cfg.Seat
 }
 
 // adoption returns the change that seals adopt: the newest that a quorum

@@ -357,6 +357,34 @@ func TestOffersAgreeWhenNoTwoSealsDoAndAnAuditorIsSlow(t *testing.T) {
 	}
 }
 
+// Forkers' seals complete a quorum at once, and each auditor gets other ones.
+func TestOffersAgreeWhenTheLastHonestSealIsASecondLate(t *testing.T) {
+	w := newWorld(t, 31, 10).startAll()
+	honest := w.mount(abstaining(func(w *world, liars, _ []*node) {
+		w.equivocate(liars)
+		w.proveForksMidway(liars)
+	}))
+	w.edit(w.nodes[:10], func(from, to *node, p Packet) exchange.Message {
+		if p.Message.Kind() == exchange.KindSealed && (from.id+to.id)%10 == 0 {
+			return nil
+		}
+		return p.Message
+	})
+	w.at(w.cutoff(1)-oneWay, func() { honest[0].skew = -time.Second })
+	w.expectFinal(1, w.cutoff(1)+5*time.Second)
+	offers := map[mesh.Hash]bool{}
+	for _, n := range honest {
+		for _, e := range n.events {
+			if e.Kind == Offered && e.Epoch == 1 {
+				offers[e.Hash] = true
+			}
+		}
+	}
+	if len(offers) != 1 {
+		t.Fatalf("honest auditors made %d different offers", len(offers))
+	}
+}
+
 func TestEachProofIsFetchedFromAFewSigners(t *testing.T) {
 	w := newWorld(t, 31, 10).startAll()
 	honest := w.mount(forkAtCutoff)
@@ -462,7 +490,7 @@ func TestAnswersToRepeatedRequestsCostAnHonestPeerNothing(t *testing.T) {
 	pool.HearProgress(0, int(server.id), &progress)
 
 	answers := []exchange.Message{&exchange.Batch{Raw: large.Bytes()}} // its push
-	for now := time.Duration(0); now < 10*time.Second; now += exchange.Patience {
+	for now := time.Duration(0); now < 20*time.Second; now += exchange.Patience {
 		pool.Seek(now, proposal.Value, int(server.id))
 		pool.Tick(now)
 		for _, s := range pool.Drain().Send {
