@@ -198,12 +198,13 @@ func TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem(t *testing.T) {
 			}
 		})
 	}
-	// Whether a brief one fails anybody depends on the draws. It does in over half of all meshes.
+	// Whether a brief one fails anybody depends on the draws, so it is tried in several slots.
 	var shown bool
 	for try := 0; try < 30 && !shown; try++ {
 		withRig(t, 4, 5, 5, func(r *rig) {
 			r.answer = func(seat int, t batch.Target) mesh.Outcome {
-				blocked := seat >= 2 && !r.now().Before(r.at(2, 4.6)) && r.now().Before(r.at(2, 5.4))
+				from := 0.6 + float64(try%8)
+				blocked := seat >= 2 && !r.now().Before(r.at(2, from)) && r.now().Before(r.at(2, from+0.8))
 				return outcomeIf(blocked || t.Provider == 3, mesh.NoAnswer)
 			}
 			r.startAll()
