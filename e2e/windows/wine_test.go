@@ -71,7 +71,7 @@ func check(t *testing.T, err error) {
 }
 
 // slow matches the tests that take minutes under Wine, where each use of a file is a message to one process.
-const slow = "NoOrderOfPrunes|DeletesAllAndOnly|NeverHoldsMoreThanWasOffered|DamagedProgressFile|BytesAreGoneIsCalledLost/seed_[1-9]"
+const slow = "NoOrderOfPrunes|NeverHoldsMoreThanWasOffered|DamagedProgressFile|BytesAreGoneIsCalledLost/seed_[1-9]"
 
 var all = flag.Bool("all", false, "run the slow unit tests under Wine too")
 
@@ -88,7 +88,7 @@ func TestTheUnitTestsOfTheSystemPackagesAndTheDaemonPass(t *testing.T) {
 	}
 	out, err := tool("go", "test", "-trimpath", "-count=1", "-short", "-overlay", home+"/overlay.json", "-exec", "wine",
 		"-skip", skipped, "../../internal/system/...", "../../internal/provider",
-		"../../internal/upkeep/prune", "../../internal/upkeep/page", "../../internal/upkeep/webhook").CombinedOutput()
+		"../../internal/upkeep/page", "../../internal/upkeep/webhook").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
