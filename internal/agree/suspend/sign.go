@@ -26,7 +26,7 @@ func (m *Machine) answer(p *proposal) {
 		p.compared = true
 		m.refresh()
 		for r, reason := range m.table.beside(p.entries) {
-			if reason != r.opinions[m.terms.Self].At(Choice) {
+			if reason != r.choiceOf(m.terms.Self) {
 				p.doubts = append(p.doubts, bulletin.Entry{Provider: r.provider, Reason: reason})
 			}
 		}

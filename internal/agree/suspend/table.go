@@ -40,8 +40,8 @@ type table struct {
 // row is all that is known of one provider.
 type row struct {
 	provider mesh.ProviderID
-	counts   [Choice][4]uint16 // by stage and reason
-	opinions []Opinion         // by seat
+	counts   [Choice + 1][4]uint16 // by stage and reason
+	opinions []Opinion             // by seat
 	// left has the reasons that each seat has given up: since the last sweep,
 	// and between the two sweeps before. Either is nil if there are none.
 	left [2][]leftReasons
@@ -133,12 +133,25 @@ func (r *row) empty() bool {
 	if r.left[1] != nil || r.queued || r.differs || r.found.Listed() || r.listed.Listed() {
 		return false
 	}
-	for _, o := range r.opinions {
-		if o != 0 {
+	for s := range Choice + 1 {
+		if r.anyAt(s) {
 			return false
 		}
 	}
 	return true
+}
+
+// anyAt reports whether any seat lists the provider at a stage.
+func (r *row) anyAt(s Stage) bool { return int(r.counts[s][bulletin.Unlisted]) < len(r.opinions) }
+
+// choiceOf returns a seat's choice. It reads the seat's own entry, which is seldom in the cache, only if seats differ.
+func (r *row) choiceOf(seat int) bulletin.Reason {
+	for reason, count := range r.counts[Choice] {
+		if int(count) == len(r.opinions) {
+			return bulletin.Reason(reason)
+		}
+	}
+	return r.opinions[seat].At(Choice)
 }
 
 func (r *row) reset(seats int) {
@@ -150,7 +163,7 @@ func (r *row) reset(seats int) {
 
 // set replaces a seat's opinion, as if it had always been so.
 func (r *row) set(seat int, o Opinion) {
-	for s := range Choice {
+	for s := range Choice + 1 {
 		r.counts[s][r.opinions[seat].At(s)]--
 		r.counts[s][o.At(s)]++
 	}

@@ -107,7 +107,7 @@ func (m *Machine) newProposal(seat int) *proposal {
 	p := &proposal{proposer: seat}
 	p.entries = slices.Grow(p.entries, len(m.hashed.entries)*9/8) // lists change little
 	for r := range m.table.all() {
-		if reason := r.opinions[seat].At(Choice); reason.Listed() {
+		if reason := r.choiceOf(seat); reason.Listed() {
 			p.entries = append(p.entries, bulletin.Entry{Provider: r.provider, Reason: reason})
 		}
 	}
