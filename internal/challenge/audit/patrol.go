@@ -83,7 +83,7 @@ func (m *Machine) stepTrials(now time.Time) {
 	m.settleFailures(now)
 	var s *openSlot
 	room := 0
-	if len(m.open) > 0 && !hushed(m.Genesis.Schedule, now) {
+	if len(m.open) > 0 && !m.hushed(now) {
 		s = m.open[len(m.open)-1]
 		m.patrolEnded(s, now)
 		room = readsPerStep - len(m.out.Reads)

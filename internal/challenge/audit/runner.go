@@ -89,6 +89,7 @@ type Runner struct {
 	stats  Stats
 	since  time.Time // of the link
 	health link.Health
+	yield  yield
 
 	alarms    map[mesh.AuditorID][]trial.Alarm // that wait for the machine
 	list      bulletin.List                    // of the newest bulletin
@@ -261,7 +262,8 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 		for range len(checked) {
 			(<-checked)()
 		}
-		if m.now == nil || !hushed(c.Genesis.Schedule, c.Now()) { // nothing may be opened before the stored batches are heard
+		m.yielding = r.yielding(c.Now())
+		if m.now == nil || !m.hushed(c.Now()) { // nothing may be opened before the stored batches are heard
 			r.exchange(m)
 		}
 		now := c.Now()

@@ -1,0 +1,33 @@
+# Auditing makes way for a slow close
+
+## Problem
+
+300 auditors ran on real machines, four to four cores, with 5-minute epochs. Each used about half a core, and its threads waited for one about as long. One run gave these medians, in seconds after cutoff:
+
+| epoch | last batch signed | sealed | scoring began | scoring took | decided | final |
+|---|---|---|---|---|---|---|
+| 1, nearly empty | -1.2 | 0.13 | 1.1 | 0.43 | 1.95 | 2.7 |
+| 2, calm | -0.8 | 0.36 | 1.85 | 1.95 | 2.9 | 4.7 |
+| 3, with 99 auditors' power cut | -0.7 | 0.33 | 2.7 | 2.0; the slowest 7.0 | 6.05 | 10.4 |
+| 4, the bad day | -0.4 | 0.96 | 3.7 | 3.9 | 6.3 | 12.7 |
+
+In epochs 2 to 4 all auditors scored the same set, once. Profiles give scoring about 0.37 s of processor. The rest was waiting for the core.
+The hush ends 2 s after cutoff, just as scoring begins. Challenges then resume, with the batches and alarms that the hush held back. When liars do not sign, the verdict waits for the slowest honest auditor.
+
+The roofline at this load is the time of the offer, plus scoring and two trips: about 2.6 s when calm, and 4.5 s on the bad day.
+
+## Options
+
+| option | |
+|---|---|
+| A longer hush | Anyone recomputes a challenge's moment from it, so it is part of the batch format. Its limit of a tenth of a slot would allow only 3 s here. |
+| Delay challenges, and catch up | [Built before](close-beside-challenges.md#what-failed), and it lost. It gives back the time that it takes, and providers get a burst. |
+| Leave challenges out whenever a verdict is late | Liars could cause that, on a mesh with time to spare. |
+| **Leave them out once scoring has taken 0.4 s** | Chosen. Slow scoring is the auditor's own evidence that its core is short. |
+
+The pause ends soon after the verdict, and lasts at most 5 s or 0.9% of an epoch. Make-ups repeat the challenges. What is left out does not depend on any provider's answers.
+Trials and alarms wait too, so a suspension can be that much later, once an epoch.
+
+## Result
+
+Not yet measured on real machines.
