@@ -1,6 +1,7 @@
 package grade
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,8 +26,10 @@ const (
 type Group struct {
 	Providers int `json:"providers"`
 	Suspended int `json:"suspended"` // in any bulletin
-	// PerfectSuspended counts those of them that logged no missed read.
-	PerfectSuspended int `json:"perfect_suspended"`
+	// PerfectSuspended counts those of them that missed no read by their own conduct.
+	// Of those, OverloadedSuspended were at a farm whose listen queue overflowed.
+	PerfectSuspended    int `json:"perfect_suspended"`
+	OverloadedSuspended int `json:"perfect_suspended_at_overloaded_farms"`
 
 	// Listed runs from the start of each outage until 99% of reads avoided the provider.
 	Listed Times `json:"time_listed_s"`
@@ -104,14 +107,19 @@ func (h *history) groups(rs *routes) map[string]*Group {
 	for _, e := range h.entries[record.Visited] {
 		visits[e.Note] = visits[e.Note].Plus(*e.Visits)
 	}
-	groups := map[string]*Group{}
+	groups, overflows := map[string]*Group{}, h.overflows()
 	for p := range mesh.ProviderID(h.Providers) {
 		name := h.ProviderGroup(p)
 		if groups[name] == nil {
 			groups[name] = new(Group)
 		}
-		groups[name].count(suspended.Test(uint(p)), firstMiss[p], rs.outages[p])
-		groups[name].follow(rs, p, h.Ends())
+		g := groups[name]
+		g.count(firstMiss[p], rs.outages[p])
+		if suspended.Test(uint(p)) {
+			unlogged := h.Generated && len(h.Conduct(p)) > 0
+			g.countSuspended(firstMiss[p].IsZero() && !unlogged, overflows[fmt.Sprint("farm-", h.FarmOf(p))] > 0)
+		}
+		g.follow(rs, p, h.Ends())
 	}
 	for name, g := range groups {
 		g.sumUp(visits[name], h.Ends().Sub(h.Begins()))
@@ -119,15 +127,19 @@ func (h *history) groups(rs *routes) map[string]*Group {
 	return groups
 }
 
-// count adds what a provider logged.
-func (g *Group) count(suspended bool, firstMiss time.Time, outages []world.Outage) {
-	g.Providers++
-	if suspended {
-		g.Suspended++
-	}
-	if suspended && firstMiss.IsZero() {
+func (g *Group) countSuspended(perfect, overloaded bool) {
+	g.Suspended++
+	if perfect {
 		g.PerfectSuspended++
 	}
+	if perfect && overloaded {
+		g.OverloadedSuspended++
+	}
+}
+
+// count adds what a provider logged.
+func (g *Group) count(firstMiss time.Time, outages []world.Outage) {
+	g.Providers++
 	if len(outages) > 0 && outages[0].Covers(firstMiss) {
 		g.FirstMiss.add(firstMiss.Sub(outages[0].From), true)
 	}

@@ -18,7 +18,7 @@ const oneOutage = `{auditors: 4, providers: 3, items: 9, epoch: 1h, epochs: 1, s
 
 // measureReads makes ten reads a second. Those for which avoids is true have a bulletin that suspends provider 0, and the others try it first.
 func measureReads(avoids func(tenth int) bool) *Group {
-	w := world.New(must(scenario.Parse([]byte(oneOutage))), world.Hosts{}, time.Unix(1e9, 0))
+	w := world.New(must(scenario.Parse([]byte(oneOutage))), world.Hosts{Providers: []string{"farm"}}, time.Unix(1e9, 0))
 	list := bulletin.NewList([]bulletin.Entry{{Provider: 0, Reason: bulletin.Down}, {Provider: 1, Reason: bulletin.Answering}})
 	b := bulletin.Bulletin{Head: bulletin.Head{Header: bulletin.Header{List: list.Commitment()}}, List: list}
 	h := &history{w, map[string][]record.Entry{record.Posted: {{Bulletin: &record.Bulletin{File: b.Encode()}}}}}

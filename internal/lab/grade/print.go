@@ -55,10 +55,15 @@ func (r *Report) printPeriods(w io.Writer) {
 
 func (r *Report) printGroups(w io.Writer) {
 	fmt.Fprintln(w, "\ngroup\tsize\tsuspended\tlisted s: median/99%/most\tlast first try\tback s: median/99%/most\tthird of share\tdowntime listed\tsound and listed\tconnections/s\thome's peak")
+	overloaded := 0
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		g := r.Groups[name]
+		overloaded += g.OverloadedSuspended
 		fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%s\t%v\t%s\t%v\t%v\t%.2f\t%d\n", name, g.Providers, g.Suspended, &g.Listed, seconds(g.LastFirstTry),
 			&g.Back, seconds(g.ThirdOfShare), &g.DowntimeListed, &g.SoundListed, g.MeanConnections, g.PeakConnections)
+	}
+	if overloaded > 0 {
+		fmt.Fprintf(w, "WARNING: %d of the perfect providers that were suspended are at farms whose listen queues overflowed.\n", overloaded)
 	}
 	if r.GuessedBulletins > 0 {
 		fmt.Fprintf(w, "%d reads used a bulletin that was not logged. The one before it was taken instead.\n", r.GuessedBulletins)
