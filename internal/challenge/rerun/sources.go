@@ -153,8 +153,8 @@ func (m *Machine) lines() *lines {
 			ls.first[e.line()] = e
 		}
 	}
-	maps.DeleteFunc(ls.first, func(l line, _ *entry) bool {
-		return l.kind != heldLine && m.savesUplink(ls, l.provider) && !m.isOpen(l.provider)
+	maps.DeleteFunc(ls.first, func(l line, head *entry) bool {
+		return l.kind != heldLine && m.savesUplink(ls, l.provider) && (!m.isOpen(l.provider) || m.onlyCalledUnserved(head))
 	})
 	for _, e := range ls.first {
 		if _, taken := ls.reserved[e.record.Input]; e.contested() && !taken {
@@ -179,6 +179,12 @@ func (m *Machine) savesUplink(ls *lines, p mesh.ProviderID) bool {
 		return ls.first[line{p, heldLine}] != nil
 	}
 	return m.host.PayWaits(p) // so that holds end faster than they begin
+}
+
+// onlyCalledUnserved reports whether all claims about a job are of a kind that is not confirmed while pay is held.
+// Many auditors would fetch its input at once, and starve the held one.
+func (m *Machine) onlyCalledUnserved(e *entry) bool {
+	return m.holdsAwaitReruns() && e.claimed(batch.Unserved) && !e.claimed(batch.WrongJob) && !e.claimed(batch.RightJob)
 }
 
 func (m *Machine) holdsAwaitReruns() bool { return m.slot.Charter.Params.HoldsAwaitReruns() }
