@@ -41,8 +41,10 @@ func (e *scoring) auditedLosses(prev *verdict.Table, before, after *docket.State
 		}
 		cleared = append(cleared, row)
 	}
-	cleared = slices.DeleteFunc(cleared, func(row verdict.PlacementRow) bool { return !releases(row.Provider) })
-	_, released, err := splitByDue(e.Newest, cleared) // Those that are still due are restored, or in after.
+	cleared = slices.DeleteFunc(cleared, func(row verdict.PlacementRow) bool {
+		return !releases(row.Provider) || after.Loss(row.Provider, row.Item) != nil
+	})
+	_, released, err := splitByDue(e.Newest, cleared) // Those that are still due are restored, or on trial.
 	if err == nil {
 		released, _, err = splitByDue(e.usual, released)
 	}
