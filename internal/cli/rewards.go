@@ -75,7 +75,7 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 	if f.provider != "" {
 		return f.showEarnings(cmd, c, last, budget)
 	}
-	ledger, err := f.count(cmd.Context(), c)
+	ledger, err := f.count(cmd.Context(), c, last)
 	if err != nil {
 		return err
 	}
@@ -135,9 +135,9 @@ func printPaymentsCSV(w io.Writer, payments []reward.Payment) {
 }
 
 // count adds up the range, and reads on for as long as any of its pay is held.
-func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Ledger, error) {
+func (f *rewardsFlags) count(ctx context.Context, c *client.Client, last *client.Verdict) (*reward.Ledger, error) {
 	ledger := new(reward.Ledger)
-	err := eachTable(ctx, c, client.Epoch(f.from), client.Epoch(f.to), func(charter *mesh.Charter, table *client.Table) error {
+	err := eachTable(ctx, c, client.Epoch(f.from), last.Epoch, tablesAhead(last.ProviderCount), func(charter *mesh.Charter, table *client.Table) error {
 		f.options.Progress(fmt.Sprintf("epoch %d of %d to %d", table.Epoch, f.from, f.to))
 		return ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.JobPay, table.Unallocated)
 	})
@@ -163,15 +163,18 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client) (*reward.Led
 	return ledger, nil
 }
 
-// tablesAhead is how many tables are fetched and checked at once.
-const tablesAhead = 6
+// tablesAhead returns how many tables to fetch and check at once. Each takes about 500 bytes of memory a provider.
+func tablesAhead(providers int) int {
+	const least, most, rows = 2, 8, 500_000
+	return min(max(rows/(providers+1), least), most)
+}
 
 // eachTable calls use for each epoch of a range, in order, until the first error.
-func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, use func(*mesh.Charter, *client.Table) error) error {
+func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, ahead int, use func(*mesh.Charter, *client.Table) error) error {
 	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(tablesAhead)
-	spare := make(chan *client.Table, tablesAhead)
-	for range tablesAhead {
+	fetches.SetLimit(ahead)
+	spare := make(chan *client.Table, ahead)
+	for range ahead {
 		spare <- new(client.Table)
 	}
 	next := make(chan struct{}) // closed when all epochs before the next have been used
