@@ -1,5 +1,7 @@
 # Batches are mapped from files over the heap
 
+*The figures are superseded by [tenfold](tenfold.md).*
+
 ## Problem
 
 [By their limits](limits.md), 99 liars could make an auditor hold 43 MB of batches, 42 MB for proposals that might be invalid, and 43 MB more for *each* valid value that names other versions of their batches.

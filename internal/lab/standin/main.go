@@ -6,6 +6,8 @@
 //
 //	go run ./internal/lab/standin -day bad -dir /tmp/standin -core 0
 //
+// For ten times the scale, add -hourly -epoch 2m -providers 400000 -items 6700000.
+//
 // It leaves out rounds of agreement after the first, clients, re-runs of jobs, and
 // what a network costs the kernel beyond loopback.
 package main
