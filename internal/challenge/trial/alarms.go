@@ -44,7 +44,7 @@ func (m *Machine) raise(w *watch, reason bulletin.Reason, kind Kind) {
 		return
 	}
 	m.stats.Raised++
-	m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Kind: kind})
+	m.send(Alarm{Provider: w.id, Reason: reason, Kind: kind})
 	if reason == bulletin.Flaky {
 		m.confirmFlaky(w.id, t)
 	}
@@ -53,8 +53,20 @@ func (m *Machine) raise(w *watch, reason bulletin.Reason, kind Kind) {
 // deny tells the peers that a read showed the opposite of an alarm.
 func (m *Machine) deny(w *watch, reason bulletin.Reason) {
 	if t := m.providers[w.id].tally(reason); t != nil && m.now >= t.pausedUntil {
-		m.unsent = append(m.unsent, Alarm{Provider: w.id, Reason: reason, Kind: Denial})
+		m.send(Alarm{Provider: w.id, Reason: reason, Kind: Denial})
 	}
+}
+
+// send queues an alarm. A message goes to every peer, so a Flaky alarm waits a little for others to share one with.
+func (m *Machine) send(a Alarm) {
+	due := m.now
+	if a.Reason == bulletin.Flaky {
+		due += m.answer / 2
+	}
+	if len(m.unsent) == 0 || due < m.sendAt {
+		m.sendAt = due
+	}
+	m.unsent = append(m.unsent, a)
 }
 
 // Hear takes a peer's alarms.
@@ -108,7 +120,7 @@ func (m *Machine) isNews(a Alarm) bool {
 func (m *Machine) hearDown(seat int, a Alarm, t *tally) {
 	p := &m.providers[a.Provider]
 	tempo := p.tempo()
-	if !t.confirmed && leads(t.standing(), m.auditors) {
+	if !t.confirmed && leads(&t.raised, &t.denied, m.auditors) {
 		t.confirmed = true
 		if m.pay(everybody, p, 1, 0) {
 			w := m.watch(a.Provider)
@@ -187,7 +199,7 @@ func (m *Machine) hearDenial(seat int, a Alarm) {
 	t.denied.Set(m.place(p, seat))
 	t.streak.remove(m.place(p, seat))
 	p.noteStrain(t, &t.denied)
-	if a.Reason == bulletin.Down && !t.confirmed || !leads(&t.denied, m.auditors) {
+	if a.Reason == bulletin.Down && !t.confirmed || !leads(&t.denied, nil, m.auditors) {
 		return
 	}
 	t.pausedUntil = m.now + 2*m.answer
@@ -203,7 +215,7 @@ func (m *Machine) hearFlaky(seat int, id mesh.ProviderID, t *tally) {
 	m.confirmFlaky(id, t)
 	p := &m.providers[id]
 	place, readers := m.place(p, m.self), min(firstReaders+readersPerAlarm*int(t.raised.Count()-1), mostReaders)
-	if t.confirmed || t.raised.Test(place) || place >= panelSeats || int(place)-before(&t.raised, place) >= readers {
+	if t.confirmed || t.raised.Test(place) || place >= widerPanel || int(place)-before(&t.raised, place) >= readers {
 		return
 	}
 	more := sampleReads

@@ -84,6 +84,7 @@ type Machine struct {
 	rations   []bucket // by seat
 	commons   bucket   // for confirmed alarms
 	unsent    []Alarm
+	sendAt    instant
 	sent      instant
 	findings  []bulletin.Entry
 	out       Effects
@@ -207,7 +208,7 @@ func (m *Machine) Step(now time.Time, room int, admit func() bool) *Effects {
 	m.wake()
 	m.startReads(room, admit)
 	m.sweep()
-	if len(m.unsent) > 0 && m.now-m.sent >= m.answer/MessagesPerAnswer {
+	if len(m.unsent) > 0 && m.now >= m.sendAt && m.now-m.sent >= m.answer/MessagesPerAnswer {
 		n := min(len(m.unsent), maxAlarms)
 		m.out.Alarms, m.unsent, m.sent = m.unsent[:n:n], m.unsent[n:], m.now
 	}

@@ -14,6 +14,8 @@ const (
 	decisiveLead = 12
 	// It is taken to drop reads once most of the first panelSeats in its order say so. The odds are about the same.
 	panelSeats = 47
+	// Liars that hold most of those can also stay silent, so most of the first widerPanel are enough too.
+	widerPanel = 63
 	// A tally is kept for tallyMinutes, and after that until a minute passes with no new alarm.
 	tallyMinutes = 6
 	// thinEpochs is for how long a provider stays marked as thin.
@@ -116,23 +118,19 @@ func (m *Machine) note(p *provider, reason bulletin.Reason, seat int) *tally {
 	return t
 }
 
-// standing returns the places of the seats that have raised the alarm, and not denied it since.
-func (t *tally) standing() *bitset.BitSet {
-	if t.denied.None() {
-		return &t.raised
-	}
-	return t.raised.Difference(&t.denied)
-}
-
-// leads reports whether the given places outnumber the others by decisiveLead in some stretch of a circular order.
+// leads reports whether the given places, less any in except, outnumber the others
+// by decisiveLead in some stretch of a circular order.
 // If they are a majority of the whole order, the stretch may overlap itself.
-func leads(places *bitset.BitSet, seats int) bool {
+func leads(places, except *bitset.BitSet, seats int) bool {
 	if places.Count() < decisiveLead {
 		return false
 	}
 	lead, first, previous := 0, 0, -1
 	for lap := range 2 {
 		for place := range places.EachSet() {
+			if except != nil && except.Test(place) {
+				continue
+			}
 			at := lap*seats + int(place)
 			lead = max(0, lead-(at-previous-1)) + 1
 			previous = at
@@ -160,5 +158,5 @@ func before(places *bitset.BitSet, place uint) int {
 
 // panelAgrees reports whether so many of an order's first seats have met drops that they can hardly all be lying.
 func (m *Machine) panelAgrees(t *tally) bool {
-	return before(&t.raised, panelSeats) > min(panelSeats/2, m.faulty)
+	return before(&t.raised, panelSeats) > min(panelSeats/2, m.faulty) || before(&t.raised, widerPanel) > widerPanel/2
 }

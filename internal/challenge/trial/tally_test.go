@@ -28,7 +28,7 @@ func TestLeadsAgreesWithTryingEveryStretch(t *testing.T) {
 				want = want || lead >= decisiveLead
 			}
 		}
-		if seen[want]++; leads(places, seats) != want && (want || 2*int(places.Count()) <= seats) {
+		if seen[want]++; leads(places, nil, seats) != want && (want || 2*int(places.Count()) <= seats) {
 			t.Fatalf("%v of %d: want %v", places, seats, want)
 		}
 	}
@@ -62,5 +62,17 @@ func TestAFalseAlarmOfAReturnDoesNotDelayTheTrueOne(t *testing.T) {
 	r.run(time.Second)
 	if took := r.comeBack(t); took > 75*time.Second {
 		t.Errorf("it stayed accused for %v", took)
+	}
+}
+
+func TestLiarsThatHoldTheFirstPlacesCannotBlockATrialForDropping(t *testing.T) {
+	r := newRig(1, 300, 1)
+	for from := 1; from < 300; from++ {
+		if r.place(&r.providers[0], from) > panelSeats/2 {
+			r.alarm(from, 0, bulletin.Flaky)
+		}
+	}
+	if r.run(3 * time.Minute); len(r.reads) < readsPerDrop {
+		t.Errorf("the auditor made %d reads", len(r.reads))
 	}
 }

@@ -155,6 +155,7 @@ func BenchmarkFalseAlarms(b *testing.B) {
 		peak = max(peak, w.Run(10*time.Second))
 	}
 	b.ReportMetric(100*peak, "peak-%-of-plan")
+	b.ReportMetric(float64(w.Messages)/w.Now.Seconds(), "messages-heard/s")
 }
 
 // BenchmarkBadDay runs two hours. Its faults begin in the second, once the rations have been worn down.
