@@ -17,3 +17,5 @@ The simulations of 300 auditors charge guessed amounts for the processor, and ha
 | 2,000 clients and an outsider | 32 | |
 
 A rehearsal with 16 auditors and the whole catalog comes first.
+
+The first runs left the question open for the redesigned trials, and their providers' machines were too small. The last cluster gives providers 160 cores.
