@@ -25,6 +25,21 @@ Both are kept. The last offer came no later, so here the longer wait cost nothin
 It costs up to 1.2 s when forks are proved, and so many other connected auditors do not seal that the quorum needs a forker. That takes over `f` faults.
 The first change costs up to 2.4 s at 300 auditors if a request is lost with its connection, and nobody else holds the value.
 
+## Sealing without a wait
+
+The late seals were waiting for batches that a liar had claimed and did not deliver. That wait only serves to make seals alike, and once forks have made the drafts differ, nothing can.
+So an auditor then seals at once. The batch is still in the set, through the seals of those who hold it.
+
+| one run each | last seal, s | median offer | decision | wait |
+|---|---|---|---|---|
+| `open-forks+abstain`, with the longer wait alone | 0.71 | 1.30 | 1.64 | 2.28 |
+| with all three changes | 0.11 | 0.61 | 1.72 | **1.97** |
+| `bad-day`, from the last entry | | | | 1.75 |
+| with all three changes | 0.11 | 0.38 | 0.66 | **1.44** |
+
+With abstaining liars the decision came no sooner, since it needs the slowest offer, at 1.42 s. So that row's gain may be noise.
+
 ## What remains
 
 The roofline is still about 0.9 s. Liars that split the offers in another way still cost about 3 s in round 1.
+In a trace of two auditors, 1.4 s of that went by before they held the best proposal. By then each was fetching five, and the two votes took 0.8 s beside those.

@@ -79,6 +79,17 @@ func (p *Pool) examineDrafts() {
 	}
 }
 
+// SealsMustDiffer reports whether forks have given the auditors many different listings, which no fetching can make alike.
+func (p *Pool) SealsMustDiffer() bool {
+	forked := 0
+	for _, l := range p.listings {
+		if len(l.others) > 0 {
+			forked++
+		}
+	}
+	return p.forkCount > 0 && forked > fewListings
+}
+
 // draftOf returns the listing of a seat's draft, or nil if it is not known.
 func (p *Pool) draftOf(seat int) *listing {
 	if d := p.drafts[seat]; d != nil {

@@ -102,7 +102,8 @@ func (m *Machine) trySeal(e *epoch) {
 	}
 	e.pool.Hurry(m.paced())
 	m.tickPool(e)
-	if e.pool.Syncing() && !m.due(e.ripeAt+m.stretched(e.syncTime())) {
+	// A batch that is on its way is in its holder's seal. Waiting for it makes the seals alike, unless forks prevent that.
+	if e.pool.Syncing() && (e.late || !e.pool.SealsMustDiffer()) && !m.due(e.ripeAt+m.stretched(e.syncTime())) {
 		return
 	}
 	e.pool.Seal(m.paced(), m.adoptable(e))

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -382,6 +384,31 @@ func TestOffersAgreeWhenTheLastHonestSealIsASecondLate(t *testing.T) {
 	}
 	if len(offers) != 1 {
 		t.Fatalf("honest auditors made %d different offers", len(offers))
+	}
+}
+
+func TestSealsThatForksHaveMadeDifferWaitForNoBatch(t *testing.T) {
+	w := newWorld(t, 31, 10)
+	w.makeUneven()
+	honest := w.startAll().mount(func(w *world, liars, honest []*node) {
+		hoarder, forkers := liars[0], liars[1:]
+		w.equivocate(forkers)
+		w.proveForksMidway(forkers)
+		w.at(epochLength, func() { hoarder.mute = true })
+		w.at(w.cutoff(1)-2*oneWay, func() {
+			report := hoarder.m.report(true)
+			all := bitset.New(uint(31 * 10)).SetAll()
+			report.Open[0].Held = exchange.NewInventory(all, 31, 10)
+			for _, n := range honest {
+				w.inject(hoarder, n, 0, report)
+			}
+		})
+	})
+	w.expectFinal(1, w.cutoff(1)+5*time.Second)
+	for _, n := range honest {
+		if late := n.stepAt[Sealed] - w.cutoff(1); late > 3*oneWay {
+			t.Fatalf("auditor %d sealed %v after cutoff", n.id, late)
+		}
 	}
 }
 
