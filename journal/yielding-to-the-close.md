@@ -28,6 +28,22 @@ The roofline at this load is the time of the offer, plus scoring and two trips: 
 The pause ends soon after the verdict, and lasts at most 5 s or 0.9% of an epoch. Make-ups repeat the challenges. What is left out does not depend on any provider's answers.
 Trials and alarms wait too, so a suspension can be that much later, once an epoch.
 
+## A second run
+
+The first run had a fault in the laboratory, and full machines. A second had 100 s epochs, about an hourly load of real reads, and cores 25 to 40% busy. Its medians, still without the pause:
+
+| epoch | sealed | scoring began | scoring took | decided | final |
+|---|---|---|---|---|---|
+| 2, calm | 0.13 | -0.43 | 0.40 | 0.56 | 0.73 |
+| 3, bad | 0.13 | 0.95 | 1.64 | 2.96 | 5.07 |
+| 4, bad | 0.72 | 1.89 | 2.24 | 2.82 | 5.70 |
+
+Scoring again had a small part of the core: its mean was 0.24 s of processor. Finding the bad signatures took 0.14 s of processor, and 0.6 s by one auditor's log. The profiles cover whole runs, and showed two rivals:
+
+- **Checking job records** in peers' batches was 5% of all processor time. The last slot's batches come just before cutoff, and what the hush holds back is released as it ends, here after 1 s.
+  Batches and inquiries now wait for the verdict, for at most 5 s or half a slot. That leaves out no challenge.
+- **Looking up the DNS zones** of silent reads was another 5%. Every step did it for each one whose link was not judged yet. It is now done once the link is judged.
+
 ## Result
 
-Not yet measured on real machines.
+These three changes have not been measured on real machines.

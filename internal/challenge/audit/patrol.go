@@ -166,7 +166,7 @@ func (m *Machine) tellTrials(now time.Time, f *flight, outcome mesh.Outcome) {
 // settleFailures lets a failure count if the link was proven around it, and the provider still owes that copy.
 func (m *Machine) settleFailures(now time.Time) {
 	m.patrol.failures = slices.DeleteFunc(m.patrol.failures, func(f flight) bool {
-		finding := m.link.Count(f.began, f.Patience, m.zones.recall(f.View, f.Provider))
+		finding := m.finding(&f)
 		if finding == link.Pending && !now.Before(f.began) {
 			return false
 		}

@@ -181,7 +181,7 @@ func (r *Runner) exchange(m *Machine) {
 	}
 	r.exchangeTrials(m, table)
 	// A backlog must not break the link, but all stored batches come before the first.
-	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || r.config.Now().Sub(began) < m.link.Tolerance()/2); inbox = inbox[1:] {
+	for began := r.config.Now(); len(inbox) > 0 && (d.now == nil || !m.closing && r.config.Now().Sub(began) < m.link.Tolerance()/2); inbox = inbox[1:] {
 		inbox[0](d)
 	}
 	if len(inbox) > 0 {
@@ -262,7 +262,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 		for range len(checked) {
 			(<-checked)()
 		}
-		m.yielding = r.yielding(c.Now())
+		m.closing, m.yielding = r.closing(c.Now()), r.yielding(c.Now())
 		if m.now == nil || !m.hushed(c.Now()) { // nothing may be opened before the stored batches are heard
 			r.exchange(m)
 		}

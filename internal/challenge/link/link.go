@@ -275,6 +275,12 @@ func (l *Link) Count(began time.Time, patience time.Duration, zones []string) Fi
 	return Unlinked
 }
 
+// Unjudged reports whether Count is Pending for a read, whatever its zones.
+func (l *Link) Unjudged(began time.Time, patience time.Duration) bool {
+	until := l.until(began, patience)
+	return l.judged.Before(until) && !l.covers(began, until)
+}
+
 // CountsAll reports whether all reads count that began from first to last, whatever their zones.
 func (l *Link) CountsAll(first, last time.Time, patience time.Duration) bool {
 	return l.covers(first, l.until(last, patience)) && l.resolver.workedSince(first)
