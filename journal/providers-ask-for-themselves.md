@@ -70,6 +70,6 @@ The second row looks at every provider for each copy. It is noisy, and probably 
 
 ## Left open
 
-- A provider that vanishes is never retired by itself, so it keeps its address and counts towards the limits.
-- Providers do not learn of a new URL for the reception.
+- A provider that vanished was never retired, and providers did not learn of a new URL for the reception. [vanished-providers.md](vanished-providers.md) has since closed both.
+- What this entry says of a lying reception was too hopeful: see [bug-requests-of-providers.md](bug-requests-of-providers.md).
 - A thief with a provider's key can make it leave, and can take later pay until someone notices.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/enroll"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
@@ -167,7 +168,7 @@ func (f *archiveFlags) retireCommand() *cobra.Command {
 		Example: "  auditmesh archive move attic --all && auditmesh archive retire attic",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.simply(func(a *archive.Archive, args []string) error {
-			return a.EditProvider(args[0], func(p *catalog.Provider) { p.Retired = true })
+			return enroll.Retire(a, args[0])
 		}),
 	}
 }

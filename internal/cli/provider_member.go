@@ -14,7 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -96,10 +98,7 @@ func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
 	search := &f.reach.config
 	search.Listed, search.PublicIP, search.Test = state.URL, f.agent.PublicIP, f.agent.Test
 	search.Patience = max(f.member.Genesis.Schedule.EpochLength()/12, 10*time.Second)
-	search.Relays = func(ctx context.Context) []string {
-		info, _ := f.agent.Info(ctx) // PublicIP reports a reception that fails
-		return info.Relays
-	}
+	search.Relays = f.agent.Relays
 	if !cmd.Flag("map-port").Changed {
 		search.MapPort = !archive.IsPrivateURL(state.Reception) // a mesh on this network needs no port on the router
 	}
@@ -154,7 +153,7 @@ type memberNews struct {
 	stop context.CancelCauseFunc
 
 	told     member.Request // what was last said of the join
-	checked  *ownVerdict    // the last that was searched for the retirement
+	checked  *ownVerdict    // the last that was searched for the reception and a retirement
 	retired  bool
 	compared sync.Once
 }
@@ -169,12 +168,40 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 		// A folder from a backup may be wrong about the listed address. Two daemons with one key must not keep taking turns, so this is done once.
 		n.compared.Do(func() { _, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL }) })
 	}
-	if state.Leaving() && !n.retired && v != n.checked && v.row == nil {
-		row, err := listedRow(ctx, v.Verdict, n.member, state)
-		if n.checked, n.retired = v, err == nil && isRetired(row); n.retired {
-			n.config.Log.Info(maySwitchOff)
-			tell(n.cmd, maySwitchOff)
+	if v == n.checked || state.Name == "" {
+		return
+	}
+	n.checked = v
+	n.followReception(ctx, v.Verdict)
+	if v.row == nil && !n.retired {
+		n.watchRetirement(ctx, v.Verdict, state)
+	}
+}
+
+// followReception takes the reception's URL from a verdict's catalog. If that fails, the next verdict is tried.
+func (n *memberNews) followReception(ctx context.Context, v *client.Verdict) {
+	url, err := settings.FindReception(func(id mesh.ItemID) (mesh.ItemID, error) {
+		answer, err := v.Ask(ctx, client.Question{Kind: client.AskItem, Item: id})
+		if err != nil {
+			return id, err
 		}
+		return answer.Nearest, nil
+	})
+	if err == nil && url != "" {
+		_, _ = n.member.Update(func(s *member.State) { s.ReceptionIn(v.CatalogVersion(), url) }) // the agent reports a folder that fails
+	}
+}
+
+// watchRetirement tells a retired provider that it may switch off, or asks to return if it did not want to leave.
+func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, state member.State) {
+	switch row, _ := listedRow(ctx, v, n.member, state); {
+	case row == nil || row.Standing != client.Retired:
+	case !state.Leaving():
+		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
+	case isRetired(row):
+		n.retired = true
+		n.config.Log.Info(maySwitchOff)
+		tell(n.cmd, maySwitchOff)
 	}
 }
 

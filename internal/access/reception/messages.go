@@ -29,12 +29,11 @@ const (
 	hold = 20 * time.Second
 )
 
-// Info is what the server tells anyone. It is not signed.
+// Info is what the server tells anyone.
 type Info struct {
-	// Seen is the caller's address.
-	Seen netip.Addr `json:"seen"`
-	// Relays has the host:port of each relay that the archive suggests.
-	Relays []string `json:"relays"`
+	// Seen is the caller's address. It is not signed.
+	Seen   netip.Addr                     `json:"seen"`
+	Relays request.Signed[request.Relays] `json:"relays"`
 }
 
 // Directory is what the server needs from the catalog, to turn strangers away by itself.
@@ -42,8 +41,8 @@ type Directory struct {
 	Providers   []keys.SignKey `json:"providers"`
 	Invitations []keys.SignKey `json:"invitations"`
 	// Closed says why each of the other invitations admits nobody.
-	Closed map[keys.SignKey]string `json:"closed"`
-	Relays []string                `json:"relays"`
+	Closed map[keys.SignKey]string        `json:"closed"`
+	Relays request.Signed[request.Relays] `json:"relays"`
 }
 
 // A Poll is the service's call. It is signed, since only the archive may learn where requests come from.

@@ -24,25 +24,16 @@ const maxRelays = 256
 
 // Apply decides some requests, retires the leavers that hold nothing, and signs all that as one change.
 func Apply(a *archive.Archive, batch []Asked, judged time.Time) (answers []request.Answer, retired []string, err error) {
-	if err := a.Begin(); err != nil {
-		return nil, nil, err
-	}
-	r, err := Open(a.Version, a.Secret)
-	if err != nil {
-		return nil, nil, err
-	}
-	approvals := ReadApprovals(a)
-	listed := maps.Clone(approvals)
-	for _, q := range batch {
-		answers = append(answers, r.Decide(q, Moment{a.Now(), judged}, approvals))
-	}
-	if retired, err = r.RetireLeavers(); err != nil {
-		return nil, nil, err
-	}
-	d, err := r.Draft()
-	if err == nil {
-		err = a.Commit(d)
-	}
+	var approvals, listed Approvals
+	err = editRegister(a, func(r *Register) (err error) {
+		approvals = ReadApprovals(a)
+		listed = maps.Clone(approvals)
+		for _, q := range batch {
+			answers = append(answers, r.Decide(q, Moment{a.Now(), judged}, approvals))
+		}
+		retired, err = r.RetireLeavers()
+		return err
+	})
 	if errors.Is(err, archive.ErrNoChange) {
 		err = nil
 	}
@@ -50,6 +41,24 @@ func Apply(a *archive.Archive, batch []Asked, judged time.Time) (answers []reque
 		err = a.WriteNote(approvalsFile, approvals)
 	}
 	return answers, retired, err
+}
+
+func editRegister(a *archive.Archive, change func(*Register) error) error {
+	if err := a.Begin(); err != nil {
+		return err
+	}
+	r, err := Open(a.Version, a.Secret)
+	if err == nil {
+		err = change(r)
+	}
+	if err != nil {
+		return err
+	}
+	d, err := r.Draft()
+	if err != nil {
+		return err
+	}
+	return a.Commit(d)
 }
 
 func edit(a *archive.Archive, change func(settings.Edits) error) error {

@@ -33,6 +33,8 @@ type Asked struct {
 	From netip.Addr
 	// Unreached says why no daemon with the key answered at the URL that it asks for.
 	Unreached error
+	// Vacated means that no other provider that is listed at that URL's address answers there.
+	Vacated bool
 }
 
 // A Moment is the time of a decision.
@@ -59,7 +61,7 @@ func (r *Register) Decide(q Asked, at Moment, approvals Approvals) request.Answe
 	switch {
 	case q.Number > uint64(at.Now.Add(request.MaxSkew).UnixMilli()) || q.Number < uint64(at.Now.Add(-request.MaxSkew).UnixMilli()):
 		return answer(was, request.Waiting, "the request's time is over a day from the archive's; set this machine's clock")
-	case q.Number == was.LastRequest && !was.LastRefused:
+	case q.Number == was.LastRequest && !was.LastRefused && r.shows(was, q, at.Now):
 		return answer(was, request.Done, "")
 	case q.Number <= was.LastRequest:
 		return answer(was, request.Stale, "the archive has already answered this request, or a later one")
@@ -84,6 +86,14 @@ func (r *Register) Decide(q Asked, at Moment, approvals Approvals) request.Answe
 	return answer(is, request.Done, "")
 }
 
+// shows reports whether an entry is as a request asks. Two folders with one key can give different requests the same number.
+func (r *Register) shows(e entry, q Asked, now time.Time) bool {
+	is, err := r.apply(e, q, now)
+	// An absence counts from when it is granted, so a repeat would end a little later.
+	sameAbsence := time.Unix(is.AwayUntil, 0).Sub(time.Unix(e.AwayUntil, 0)).Abs() < time.Hour
+	return err == nil && is.Provider == e.Provider && is.Leaving == e.Leaving && sameAbsence
+}
+
 func (e entry) withRequest(number uint64) entry {
 	if perDay := uint64(day.Milliseconds()); number/perDay != e.LastRequest/perDay {
 		e.RequestsThatDay = 0
@@ -106,7 +116,12 @@ func (r *Register) apply(was entry, q Asked, now time.Time) (is entry, err error
 	case was.Name == "":
 		return is, errors.New("no provider has this key, and joining needs an invitation")
 	case was.Retired && q.Leave != nil && *q.Leave:
+		is.Vanished = false
 		return is, nil
+	case was.Retired && was.Vanished && q.URL != nil:
+		is.Retired, is.Vanished = false, false
+	case was.Retired && was.Vanished:
+		return is, delay{errors.New("this provider was retired while it was off; start its daemon, and it is listed again")}
 	case was.Retired:
 		return is, errors.New("this provider is retired; it can join again with an invitation")
 	}
@@ -127,7 +142,7 @@ func (r *Register) apply(was entry, q Asked, now time.Time) (is entry, err error
 	}
 	if q.URL != nil { // the daemon sends these itself, so they come from where it is
 		is.network = networkOf(is.URL, q.From)
-		if err := r.checkAddress(was, is, q.Unreached); err != nil {
+		if err := r.checkAddress(was, is, q); err != nil {
 			return is, err
 		}
 	}
@@ -149,7 +164,7 @@ func (r *Register) join(e entry, q Asked, now time.Time) (entry, error) {
 		return e, err
 	}
 	// A provider in service keeps its invitation, so it cannot get a second copy beside its owner's other machines.
-	if e.Retired || e.Invitation == 0 {
+	if e.Retired && !e.Vanished || e.Invitation == 0 {
 		if e.Invitation, err = r.admit(pass.Invitation, e.Invitation, now); err != nil {
 			return e, err
 		}
@@ -164,7 +179,7 @@ func (r *Register) join(e entry, q Asked, now time.Time) (entry, error) {
 	case !plainName.MatchString(name):
 		return e, fmt.Errorf("the name %.80q must begin with a letter, and have at most 63 lower-case letters, digits, dots, hyphens and underscores", name)
 	}
-	e.Name, e.Retired, e.Leaving, e.AwayUntil = name, false, false, 0
+	e.Name, e.Retired, e.Leaving, e.Vanished, e.AwayUntil = name, false, false, false, 0
 	return e, nil
 }
 
@@ -215,18 +230,19 @@ func networkOf(url string, from netip.Addr) netip.Prefix {
 	return mesh.Network(from)
 }
 
-func (r *Register) checkAddress(was, is entry, unreached error) error {
+// checkAddress lets a provider take over an address that another has vacated, since homes get each other's IP addresses.
+func (r *Register) checkAddress(was, is entry, q Asked) error {
 	if err := archive.CheckProviderURL(is.Provider); err != nil {
 		return err
 	}
 	address := archive.AddressOf(is.URL)
 	switch arrives := was.Retired || address != archive.AddressOf(was.URL); {
-	case arrives && r.addresses[address] > 0:
+	case arrives && r.addresses[address] > 0 && !q.Vacated:
 		return fmt.Errorf("another provider is listed at %s", is.URL)
-	case unreached == nil || errors.Is(unreached, fetch.ErrForbidden):
-		return unreached
+	case q.Unreached == nil || errors.Is(q.Unreached, fetch.ErrForbidden):
+		return q.Unreached
 	}
-	return delay{unreached}
+	return delay{q.Unreached}
 }
 
 // checkLimits applies only to what changes, so a provider beyond a limit that was lowered can still make other requests.
@@ -244,7 +260,7 @@ func (r *Register) checkApproved(was, is entry, at Moment, approvals Approvals) 
 	switch {
 	case was.Retired && !is.Retired && r.policy.ApproveJoins:
 		return approvals.ask(is, true, true, at)
-	case !was.Retired && is.payee() != was.payee():
+	case was.Name != "" && is.payee() != was.payee(): // a retired row can still earn
 		return approvals.ask(is, false, r.policy.ApprovePayees, at)
 	}
 	return nil

@@ -300,3 +300,66 @@ func BenchmarkOneRequestAmong40000(b *testing.B) {
 	}
 	b.ReportMetric(float64(o.Version.Totals().Items), "entries")
 }
+
+func TestLeavingAndJoiningAgainGetsNoPayeePastAnApproval(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, func(p *settings.Policy) { p.ApprovePayees = true })
+	inv := o.invite(1)
+	o.want(request.Done, "", o.joining("ann", inv))
+	o.want(request.Done, "", o.request("ann", request.Change{Leave: new(true)}))
+	again := o.joining("ann", inv)
+	again.Payee = new("thief")
+	o.want(request.Waiting, "under the code", again)
+	o.want(request.Done, "", o.joining("ann", inv))
+}
+
+func TestAnotherRequestWithTheLastNumberIsNotCalledDone(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, nil)
+	q := o.joining("ann", o.invite(1))
+	o.want(request.Done, "", q)
+	o.want(request.Done, "", q)
+	for _, change := range []request.Change{{Payee: new("new")}, {Leave: new(true)}, {AwayUntil: new(o.now.Add(day))}, {Capacity: new(uint64)}} {
+		q.Change = change
+		o.want(request.Stale, "", q)
+	}
+}
+
+func TestOneThatVanishesFreesItsPlaceAndReturnsWithNoInvitationUnlessAPersonRetiredIt(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, func(p *settings.Policy) { p.PerNetwork = 4 })
+	inv := o.invite(9)
+	for _, name := range []string{"holder", "ann", "banned", "active"} {
+		o.want(request.Done, "", o.joining(name, inv))
+	}
+	must(0, o.Commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: mesh.ItemID{9}, Size: 5, Holders: []catalog.Holder{{}}})}))
+	o.now = o.now.Add(40 * day)
+	o.want(request.Done, "", o.request("active", request.Change{AwayUntil: new(o.now.Add(day))}))
+	if retired := must(RetireVanished(o.Archive, o.Version.Providers())); !slices.Equal(retired, []string{"ann", "banned"}) {
+		t.Fatalf("it retired %v", retired)
+	}
+	must(0, Retire(o.Archive, "banned"))
+	o.want(request.Done, "", o.joining("bob", o.invite(1)))
+	back := request.Change{URL: new("http://back.example.org")}
+	o.want(request.Refused, "is retired", o.request("banned", back))
+	if o.want(request.Done, "", o.request("ann", back)); o.entries()[1].Retired {
+		t.Error("it is still retired")
+	}
+	must(0, Retire(o.Archive, "ann"))
+	o.want(request.Refused, "is retired", o.request("ann", back))
+}
+
+func TestProofsAloneGiveTheReceptionsURL(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, func(p *settings.Policy) { p.Relays = []string{"relay.example.org:7700"} })
+	o.want(request.Done, "", o.joining("ann", o.invite(1)))
+	for _, url := range []string{"http://example.org/" + strings.Repeat("x", 400), "http://a.org", ""} {
+		must(0, SetPolicy(o.Archive, func(p *settings.Policy) { p.Reception = url }))
+		got, err := settings.FindReception(func(id mesh.ItemID) (mesh.ItemID, error) {
+			return catalog.NearestItem(must(o.Version.ProveItem(id))), nil
+		})
+		if got != url || err != nil {
+			t.Errorf("got %q (%v), want %q", got, err, url)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (r *Register) RetireLeavers() (names []string, err error) {
 			return nil, err
 		}
 		if held.Placements == 0 {
-			e.Retired, e.Leaving, e.AwayUntil = true, false, 0
+			e.Retired, e.Leaving, e.Vanished, e.AwayUntil = true, false, false, 0
 			r.put(e)
 			names = append(names, e.Name)
 		}

@@ -109,3 +109,14 @@ func TestAnAnnouncedAbsenceOnlyLengthensThePatienceOfItemsWithTwoGoodCopies(t *t
 		}
 	}
 }
+
+func TestACopyThatMayStayAfterAllGoesToNoOtherMachineOfItsOwner(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	putRecords(f, func(e settings.Edits) {
+		for p := range mesh.ProviderID(3) {
+			e.PutMember(p, settings.Member{Invitation: 1, Leaving: p == 0})
+		}
+	})
+	wantAfter(f, repair(f, calm()), 1, 1, 0, id, 3)
+}

@@ -25,20 +25,25 @@ func ReadAllowance() func(bytes uint64) bool {
 	return func(bytes uint64) bool { return bytes <= readsPerHour && limiter.AllowN(time.Now(), int(bytes)) }
 }
 
-// findSettled notes the holders of those of some tasks' items that have been listed as they are
-// for the whole probation. It looks only at items that have a copy to give up.
+// findSettled notes the holders that have been listed for the whole probation.
+// It looks only at those of some tasks' items that have a copy to give up.
 func (c *copier) findSettled(tasks []task) error {
 	c.settled = map[mesh.ItemID][]mesh.ProviderID{}
 	since := c.health.Load().Settled
+	var items []catalog.Item
 	for _, t := range tasks {
 		if since > 0 && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
-			c.settled[t.item.ID] = archive.HolderIDs(t.item)
+			items = append(items, t.item)
 		}
 	}
-	if len(c.settled) == 0 {
+	if len(items) == 0 {
 		return nil
 	}
-	return c.archive.Store.EditedSince(since, func(id mesh.ItemID) { delete(c.settled, id) })
+	steady, err := c.archive.Store.HeldSince(since, items)
+	for id, holders := range steady {
+		c.settled[id] = archive.HolderIDs(catalog.Item{Holders: holders})
+	}
+	return err
 }
 
 // prove returns the holders whose copies a release may rely on. A copy at an established

@@ -3,12 +3,15 @@ package place
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -178,4 +182,33 @@ func TestAfterStartingAgainNoCopyIsGivenUpForOneThatWasOnlyAssigned(t *testing.T
 	must(again.ImportInventory(t.Context(), strings.NewReader(out.String()), archive.Inventory{}))
 	wantError(t, tryRelease(again, "p0", nil, nil), `the copy at "p1" cannot be read whole`)
 	check(t, tryRelease(again, "p1", nil, nil))
+}
+
+func TestACopyIsLongAuditedWhateverBecameOfItsItemsOtherCopies(t *testing.T) {
+	t.Parallel()
+	f, random := archivetest.NewFixture(t, 4), rand.New(rand.NewPCG(1, 0))
+	item, listedIn := catalog.Item{ID: mesh.ItemID{9}, Size: 5}, map[mesh.ProviderID]uint64{}
+	first := f.Store.Head().Seq
+	for range 20 {
+		if p := mesh.ProviderID(random.IntN(4)); listedIn[p] == 0 {
+			listedIn[p] = f.Store.Head().Seq + 1
+		} else {
+			delete(listedIn, p)
+		}
+		item.Holders = nil
+		for _, p := range slices.Sorted(maps.Keys(listedIn)) {
+			item.Holders = append(item.Holders, catalog.Holder{Provider: p})
+		}
+		check(t, f.Begin())
+		check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(item)}))
+		for since := first; since <= f.Store.Head().Seq; since++ {
+			c := newCopier(f.Archive, f.How)
+			c.health.Store(&health.Health{Settled: since})
+			check(t, c.findSettled([]task{{item: item, copies: []plan.Copy{{Leaving: true}}}}))
+			want := slices.DeleteFunc(archive.HolderIDs(item), func(p mesh.ProviderID) bool { return listedIn[p] > since })
+			if got := c.settled[item.ID]; !slices.Equal(got, want) {
+				t.Fatalf("of %v, those listed since change %d are %v, want %v", listedIn, since, got, want)
+			}
+		}
+	}
 }

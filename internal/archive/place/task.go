@@ -154,7 +154,7 @@ func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 	staying := plan.Holders(t.copies, func(c plan.Copy) bool { return c.Stays() || t.aim.mending && c.Leaving })
 	return plan.Request{
 		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: slices.Concat(archive.HolderIDs(t.item), have, barred),
-		Absent:        plan.Holders(t.copies, func(c plan.Copy) bool { return c.State == plan.Absent && !c.Leaving }),
+		Absent:        plan.Holders(t.copies, func(c plan.Copy) bool { return c.State == plan.Absent && !c.Leaving || c.Leaving && t.aim.recorded }),
 		AllowNewcomer: plan.MayGoToNewcomer(t.copies, len(have) == t.step.Add-1), Mending: t.aim.mending, NoLeaving: t.aim.optional,
 	}
 }

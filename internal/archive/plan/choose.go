@@ -45,7 +45,7 @@ type Request struct {
 	Size uint64
 	// Staying are the holders of the copies that the item keeps. The new one goes apart from those.
 	Staying []mesh.ProviderID
-	// Absent are the holders of further copies, which count again if they return. Their owners get no second one.
+	// Absent are the holders of further copies, which count again if they return or their move is cancelled. Their owners get no second one.
 	Absent []mesh.ProviderID
 	// Barred must not get the copy. It includes every holder.
 	Barred []mesh.ProviderID

@@ -178,7 +178,7 @@ func (s *Service) work(ctx context.Context, a *archive.Archive, r place.Round) e
 	}
 	if r.Upkeep {
 		_, unretired := s.apply(a, nil)
-		err = errors.Join(err, unretired)
+		err = errors.Join(err, unretired, s.retireVanished(ctx, a))
 	}
 	if r.Upkeep && s.AfterVerdict != nil {
 		s.AfterVerdict(a)

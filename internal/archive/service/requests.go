@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -147,7 +148,14 @@ func (l *requestLoop) readCatalog(a *archive.Archive) error {
 	if err != nil {
 		return err
 	}
-	d := &reception.Directory{Relays: policy.Relays, Closed: map[keys.SignKey]string{}}
+	if err := a.LoadKey(); err != nil {
+		return err
+	}
+	relays, err := request.Sign(a.Secret, a.Genesis.ID(), request.Relays{Hosts: policy.Relays})
+	if err != nil {
+		return err
+	}
+	d := &reception.Directory{Relays: relays, Closed: map[keys.SignKey]string{}}
 	for _, inv := range invitations {
 		if inv.Closed == "" {
 			d.Invitations = append(d.Invitations, inv.Key)
@@ -177,9 +185,12 @@ func (l *requestLoop) verify(ctx context.Context, listed []catalog.Provider, wai
 	}
 	var dials errgroup.Group
 	dials.SetLimit(dialsAtOnce)
+	listedAt := sync.OnceValue(func() map[string][]catalog.Provider { return byAddress(listed) })
 	for i, q := range batch {
 		if q.URL != nil {
 			dials.Go(func() error {
+				stillThere := func(p catalog.Provider) bool { return p.Key != q.Key && l.answers(ctx, p.Key, relayed.Ways(p.URL)[:1]) }
+				batch[i].Vacated = !slices.ContainsFunc(listedAt()[archive.AddressOf(*q.URL)], stillThere)
 				batch[i].Unreached = errors.Join(reception.DialBack(ctx, l.DialBack, newWays(*q.URL, q.Key, listed), q.Key)...)
 				return nil
 			})
@@ -187,6 +198,22 @@ func (l *requestLoop) verify(ctx context.Context, listed []catalog.Provider, wai
 	}
 	_ = dials.Wait()
 	return batch, ids
+}
+
+func byAddress(listed []catalog.Provider) map[string][]catalog.Provider {
+	at := map[string][]catalog.Provider{}
+	for _, p := range listed {
+		if !p.Retired {
+			address := archive.AddressOf(p.URL)
+			at[address] = append(at[address], p)
+		}
+	}
+	return at
+}
+
+// answers reports whether one of some ways leads to a daemon with the key.
+func (s *Service) answers(ctx context.Context, key keys.SignKey, ways []string) bool {
+	return len(reception.DialBack(ctx, s.DialBack, ways, key)) < len(ways)
 }
 
 // newWays returns the ways in a URL that the catalog does not list for a key yet. A listed relay that is down must not hold up a change.
@@ -217,4 +244,43 @@ func (s *Service) apply(a *archive.Archive, batch []enroll.Asked) ([]request.Ans
 		s.Log.Info("retired, as they asked", "providers", retired)
 	}
 	return answers, errors.Join(err, a.Close())
+}
+
+// retireVanished retires the idle providers that do not answer, which frees their places in the limits.
+func (s *Service) retireVanished(ctx context.Context, a *archive.Archive) error {
+	if err := a.Ready(); err != nil {
+		return err
+	}
+	register, err := enroll.Open(a.Version, a.Secret)
+	if err != nil {
+		return err
+	}
+	idle, err := register.Idle(a.Now())
+	silent := s.silentOf(ctx, idle)
+	if len(silent) == 0 || ctx.Err() != nil {
+		return err
+	}
+	retired, err := enroll.RetireVanished(a, silent)
+	if err == nil && len(retired) > 0 {
+		s.Log.Info("retired, since they hold nothing and do not answer", "providers", retired)
+	}
+	return errors.Join(err, a.Close())
+}
+
+func (s *Service) silentOf(ctx context.Context, providers []catalog.Provider) (silent []catalog.Provider) {
+	var dials errgroup.Group
+	var mu sync.Mutex
+	dials.SetLimit(dialsAtOnce)
+	for _, p := range providers {
+		dials.Go(func() error {
+			if !s.answers(ctx, p.Key, relayed.Ways(p.URL)) {
+				mu.Lock()
+				defer mu.Unlock()
+				silent = append(silent, p)
+			}
+			return nil
+		})
+	}
+	_ = dials.Wait()
+	return silent
 }

@@ -1,15 +1,20 @@
 package service
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/reception"
+	"github.com/auditmesh/auditmesh/internal/archive/enroll"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider/reach"
 )
 
 func TestOnlyTheWaysThatAreNewForAKeyMustAnswer(t *testing.T) {
@@ -50,5 +55,73 @@ func TestTheServiceChecksRequestsItselfAndAnswersOnlyWhatAQuorumHolds(t *testing
 	}
 	if listed := must(r.keepers[0].Latest()).Providers(); listed[0].Capacity != 1e9 || listed[1] != r.Version.Providers()[1] || listed[3].Retired {
 		t.Errorf("the auditors have %+v", listed)
+	}
+}
+
+// newHome returns the address of a server that proves the keys of the providers in present.
+func newHome(t *testing.T, present *sync.Map) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		target, _ := relayed.SplitPath(r.URL.Path)
+		if secret, found := present.Load(target.Key); found {
+			reach.Handler(secret.(*keys.Secret), reception.ProveKey(secret.(*keys.Secret))).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func (r *rig) askToMove(secret *keys.Secret, address string, at time.Time) request.Outcome {
+	l := r.service.newRequestLoop()
+	l.meshID, l.DialBack = r.Genesis.ID(), r.How.Fetcher.HTTPClient()
+	change := request.Change{URL: new(relayed.Address{Key: secret.Public().Sign, Direct: address}.String())}
+	signed := must(request.Sign(secret, l.meshID, request.Request{Number: uint64(at.UnixMilli()), Change: change}))
+	batch, _ := l.verify(r.T.Context(), must(l.Open()).Version.Providers(), []reception.Received{{Request: signed}})
+	return must(l.enroll(r.T.Context(), must(l.Open()), batch))[0].Outcome
+}
+
+func TestAProviderGetsAnothersAddressOnlyOnceItAnswersThereAlone(t *testing.T) {
+	t.Parallel()
+	var present sync.Map
+	r, home, now := newRig(t), newHome(t, &present), time.Now()
+	ann, bob := meshtest.Key("p0"), meshtest.Key("p1")
+	for i, step := range []struct {
+		present []*keys.Secret
+		asks    *keys.Secret
+		want    request.Outcome
+	}{
+		{[]*keys.Secret{ann}, ann, request.Done},
+		{[]*keys.Secret{ann}, bob, request.Refused},
+		{[]*keys.Secret{ann, bob}, bob, request.Refused},
+		{nil, bob, request.Waiting},
+		{[]*keys.Secret{bob}, bob, request.Done},
+	} {
+		present.Clear()
+		for _, secret := range step.present {
+			present.Store(secret.Public().Sign, secret)
+		}
+		if got := r.askToMove(step.asks, home, now.Add(time.Duration(i)*time.Second)); got != step.want {
+			t.Errorf("step %d: got %s, want %s", i, got, step.want)
+		}
+	}
+}
+
+func TestAnIdleProviderIsRetiredOnlyIfItDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	var present sync.Map
+	r, home := newRig(t), newHome(t, &present)
+	for _, p := range r.Version.Providers() {
+		present.Store(p.Key, meshtest.Key(p.Name))
+		if _, holds := r.Item(r.item).Holder(p.ID); !holds {
+			r.askToMove(meshtest.Key(p.Name), home, time.Now())
+		}
+	}
+	for _, want := range []int{1, 0} {
+		a := must(r.service.Open())
+		a.Now = func() time.Time { return time.Now().AddDate(0, 1, 0) }
+		must(0, r.service.retireVanished(t.Context(), a))
+		if idle := must(must(enroll.Open(a.Version, a.Secret)).Idle(a.Now())); len(idle) != want {
+			t.Errorf("%d idle providers are in service, want %d", len(idle), want)
+		}
+		present.Clear()
 	}
 }

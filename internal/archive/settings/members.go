@@ -24,12 +24,14 @@ type Member struct {
 	Leaving bool
 	// SetCapacity means that it chose its capacity itself, so that copies beyond that are to move.
 	SetCapacity bool
+	// Vanished means that it was retired only because it had stopped answering. It may return with no invitation.
+	Vanished bool
 }
 
 // Members returns a version's members.
 func Members(v *catalog.Version) (map[mesh.ProviderID]Member, error) {
 	return readRecords[mesh.ProviderID](v, kindMember, func(r *wire.Reader) Member {
-		return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool()}
+		return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool()}
 	})
 }
 
@@ -43,6 +45,7 @@ func (e Edits) PutMember(id mesh.ProviderID, m Member) {
 		w.Uint(uint64(m.AwayUntil))
 		w.Bool(m.Leaving)
 		w.Bool(m.SetCapacity)
+		w.Bool(m.Vanished)
 	})
 }
 
@@ -112,6 +115,17 @@ func ReadPolicy(v *catalog.Version) (Policy, error) {
 		p.Relays = append(p.Relays, relays[i])
 	}
 	return p, err
+}
+
+// FindReception returns the policy's Reception to a reader that has only proofs of the catalog.
+func FindReception(nearest Nearest) (string, error) {
+	record, err := findRecord(nearest, kindPolicy, 0)
+	if err != nil || record == nil {
+		return "", err
+	}
+	r := wire.NewReader("policy in the catalog", record)
+	url := r.Text(mesh.MaxAddress)
+	return url, r.Err()
 }
 
 // ReplacePolicy writes p in place of old.

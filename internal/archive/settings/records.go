@@ -1,8 +1,10 @@
 package settings
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -39,6 +41,23 @@ func readRecords[N ~uint32, T any](v *catalog.Version, kind byte, decode func(*w
 		}
 	}
 	return records, nil
+}
+
+// Nearest returns the listed ID that shares the longest prefix with an ID.
+type Nearest func(mesh.ItemID) (mesh.ItemID, error)
+
+// findRecord joins the pieces of one record, or returns nil if there is none.
+func findRecord(nearest Nearest, kind byte, number uint32) (record []byte, err error) {
+	for index := range byte(math.MaxUint8) {
+		var id mesh.ItemID
+		prefix := append(recordPrefix(kind, number), index)
+		copy(id[:], prefix)
+		if id, err = nearest(id); err != nil || !bytes.HasPrefix(id[:], prefix) {
+			break
+		}
+		record = append(record, id[len(prefix):]...)
+	}
+	return record, err
 }
 
 // Edits has records that are to be written, by their prefixes. An empty one is to be deleted.

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -48,6 +50,56 @@ func (s *Store) EditedBy(seq uint64, visit func(mesh.ItemID)) error {
 		return fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
 	}
 	return nil
+}
+
+// leastLookBack is the fewest changes that HeldSince searches for an item's earlier record.
+const leastLookBack = 64
+
+// HeldSince returns those of some items' holders that version seq and all later ones list alike.
+//
+// An item that has been edited since needs its record from before. The search for that goes back
+// only as many changes as follow seq, and an item whose record is older gets no holders.
+func (s *Store) HeldSince(seq uint64, items []Item) (map[mesh.ItemID][]Holder, error) {
+	held, sought := make(map[mesh.ItemID][]Holder, len(items)), map[mesh.ItemID]bool{}
+	for _, it := range items {
+		held[it.ID] = slices.Clone(it.Holders)
+	}
+	// narrow keeps only the holders that a change lists too.
+	narrow := func(change uint64) error {
+		var malformed error
+		err := s.edits(change, func(id mesh.ItemID, value []byte) {
+			if len(held[id]) == 0 || change <= seq && !sought[id] {
+				return
+			}
+			var it Item
+			if len(value) > 0 {
+				malformed = cmp.Or(malformed, it.decode(id, value))
+			}
+			held[id] = slices.DeleteFunc(held[id], func(h Holder) bool { return !slices.Contains(it.Holders, h) })
+			if change > seq && len(held[id]) > 0 {
+				sought[id] = true
+			} else {
+				delete(sought, id)
+			}
+		})
+		if err := cmp.Or(err, malformed); err != nil {
+			return fmt.Errorf("change %d in %s: %w", change, s.dir, err)
+		}
+		return nil
+	}
+	head := max(s.Head().Seq, seq)
+	for change := seq + 1; change <= head; change++ {
+		if err := narrow(change); err != nil {
+			return nil, err
+		}
+	}
+	for change := seq; change > 0 && len(sought) > 0 && seq-change < max(head-seq, leastLookBack); change-- {
+		if err := narrow(change); err != nil {
+			return nil, err
+		}
+	}
+	maps.DeleteFunc(held, func(id mesh.ItemID, _ []Holder) bool { return sought[id] })
+	return held, nil
 }
 
 // An Arrival is an item as it was when it entered the catalog, and the change that listed it.

@@ -118,6 +118,15 @@ func ClaimedItem(id mesh.ItemID, proof []byte) (it Item, found bool, err error) 
 	return it, err == nil, err
 }
 
+// NearestItem returns the ID in the leaf of a proof that VerifyItem has accepted, or zeros for an empty catalog.
+// No listed ID shares a longer prefix with the one that was asked for.
+func NearestItem(proof []byte) (id mesh.ItemID) {
+	if leaf, _, ok := trie.CutRecord(proof[min(proofPrefix, len(proof)):]); ok {
+		id = mesh.ItemID(*leaf.Key)
+	}
+	return id
+}
+
 func verify(root mesh.Hash, key *trie.Key, proof []byte, join func(digest, proved, other mesh.Hash) mesh.Hash) ([]byte, error) {
 	if len(proof) < proofPrefix || len(proof) > MaxProof {
 		return nil, fmt.Errorf("%w: it has %d bytes", ErrBadProof, len(proof))

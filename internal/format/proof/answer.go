@@ -20,6 +20,7 @@ type Answer struct {
 	Coverage  *verdict.Coverage     `json:"coverage,omitempty"`
 	Account   *verdict.Account      `json:"account,omitempty"`
 	Postponed verdict.Postponed     `json:"-"` // comes with an account
+	Nearest   mesh.ItemID           `json:"-"` // comes with an item, listed or not: see catalog.NearestItem
 	Report    *Report               `json:"report,omitempty"`
 }
 

@@ -43,6 +43,7 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 		a.Auditor, err = verdict.FindAuditor(table, q.Auditor)
 	case Item:
 		a.Item, err = v.item(table, q.Item, attached)
+		a.Nearest = catalog.NearestItem(attached)
 	case WrongJobs:
 		a.WrongJobs, err = findWrongJobs(table, q.Provider)
 	case Totals:

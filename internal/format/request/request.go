@@ -114,6 +114,12 @@ type Answer struct {
 	Catalog uint64 `json:"catalog"`
 }
 
+// Relays are those that the archive suggests. They are signed, since a provider's relays together can fail it.
+type Relays struct {
+	// Hosts has the host:port of each.
+	Hosts []string `json:"hosts"`
+}
+
 // A Message is something that can be signed. Its domain keeps it from passing for another kind.
 type Message interface{ Domain() string }
 
@@ -125,6 +131,9 @@ func (Test) Domain() string { return "request/test" }
 
 // Domain implements Message.
 func (Answer) Domain() string { return "request/answer" }
+
+// Domain implements Message.
+func (Relays) Domain() string { return "request/relays" }
 
 // Signed is a message in JSON, with a signature on those very bytes.
 type Signed[M Message] struct {

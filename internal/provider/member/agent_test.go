@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -150,5 +151,37 @@ func TestJoiningAgainReplacesNoKeyAndNoMesh(t *testing.T) {
 	_, otherMesh := Create(store, meshtest.New(5).Genesis, nil)
 	if again := must(Create(store, genesis, nil)); otherKey == nil || otherMesh == nil || again.Secret.Public() != first.Secret.Public() {
 		t.Errorf("another key gave %v, and another mesh %v", otherKey, otherMesh)
+	}
+}
+
+func TestOnlyTheArchiveCanSuggestRelays(t *testing.T) {
+	for signer, want := range map[*keys.Secret]int{archiveKey: 1, liar: 0} {
+		info := reception.Info{Relays: must(request.Sign(signer, genesis.ID(), request.Relays{Hosts: []string{"relay.example.org:7700"}}))}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { must(0, json.NewEncoder(w).Encode(info)) }))
+		t.Cleanup(server.Close)
+		ctx, giveUp := context.WithCancel(t.Context())
+		sender := Sender{must(Create(t.TempDir(), genesis, nil)), server.Client(), func(context.Context) keys.SignKey {
+			giveUp()
+			return archiveKey.Public().Sign
+		}}
+		must(sender.Update(func(s *State) { s.Reception = server.URL }))
+		if got := sender.Relays(ctx); len(got) != want {
+			t.Errorf("got %v, want %d relays", got, want)
+		}
+	}
+}
+
+func TestOneThatIsRetiredUnaskedAsksToReturnButOnlyDailyIfRefused(t *testing.T) {
+	s, now := State{Name: "ann", URL: "http://attic.example.org", URLIn: 5}, time.Now()
+	if s.RetiredIn(4, now); s.Last(Address) != nil {
+		t.Fatal("it asks because of a change from before its last request")
+	}
+	s.RetiredIn(6, now)
+	s.number(s.Last(Address), now)
+	s.answered(s.LastNumber, request.Answer{Outcome: request.Refused})
+	for _, hours := range []time.Duration{23, 25} {
+		if s.RetiredIn(7, now.Add(hours*time.Hour)); s.ready(*s.Last(Address)) != (hours > 24) {
+			t.Errorf("after %d hours it has %+v", hours, s.Requests)
+		}
 	}
 }

@@ -140,6 +140,25 @@ func (s *State) seenIn(network netip.Prefix) {
 	}
 }
 
+// ReceptionIn takes the reception's URL from a change of the catalog, unless an invitation may have given a newer one.
+func (s *State) ReceptionIn(change uint64, url string) {
+	if change >= s.JoinedIn {
+		s.Reception = url
+	}
+}
+
+// RetiredIn asks for the address again, when a change of the catalog shows the provider retired unasked. The
+// archive then lists it again, if it was retired for being off. After a refusal it asks only once a day.
+func (s *State) RetiredIn(change uint64, now time.Time) {
+	switch last := s.Last(Address); {
+	case change < s.URLIn:
+	case last != nil && !last.Outcome.Final():
+	case last != nil && last.Outcome == request.Refused && now.Sub(time.UnixMilli(int64(last.Number))) < 24*time.Hour:
+	default:
+		s.Ask(Request{Topic: Address, Change: request.Change{URL: new(s.URL)}, Fixed: s.Fixed})
+	}
+}
+
 func (r *Request) isOld(now time.Time) bool {
 	return now.Sub(time.UnixMilli(int64(r.Number))) > resignAfter
 }
