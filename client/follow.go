@@ -158,6 +158,23 @@ func (c *Client) unheard() bool {
 // many times a second. They share one search, and make none if the recorded verdict is fresh.
 func (c *Client) Recent(ctx context.Context) (*Verdict, error) { return c.recent(ctx) }
 
+// Confirmed is Recent for a caller that must not act on an old verdict. If the next is Overdue, it
+// asks all auditors, and fails unless it finds that verdict or a quorum says that there is none.
+func (c *Client) Confirmed(ctx context.Context) (*Verdict, error) {
+	v, err := c.recent(ctx)
+	for err == nil && v.Overdue() {
+		doubt := c.pool.ConfirmLatest(ctx, &v.head.Header, v.charter.Roster)
+		if doubt == nil {
+			break
+		}
+		doubted := v.Epoch
+		if v, err = c.Latest(ctx); err == nil && v.Epoch == doubted {
+			return nil, fmt.Errorf("a verdict after epoch %d is due: %w", doubted, doubt)
+		}
+	}
+	return v, err
+}
+
 func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 	v, err := c.recorded(ctx)
 	if err != nil || c.fresh(v) {

@@ -261,3 +261,27 @@ func TestAnAnswerComesWithTheVerdictAndIsCheckedLikeAnyOther(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAQuorumConfirmsAnOverdueVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(2)
+	c := w.open(client.Options{}, w.offering(must(w.Published.Head(2))))
+	must(c.Confirmed(t.Context()))
+	w.pass(1)
+	w.skew.Store(int64(2 * time.Hour))
+	if v := must(c.Confirmed(t.Context())); v.Epoch != 3 {
+		t.Fatalf("verdict %d was confirmed, though there is a later one", v.Epoch)
+	}
+
+	c = w.open(client.Options{}, newHost(t, w.Handler()), newHost(t, w.Handler()))
+	for stopped, auditor := range w.auditors {
+		if _, err := c.Confirmed(t.Context()); (err == nil) != (stopped <= 1) {
+			t.Errorf("with two mirrors, and %d of 4 auditors out of reach, the error is %v", stopped, err)
+		}
+		auditor.stop()
+	}
+	w.skew.Store(0)
+	if _, err := c.Confirmed(t.Context()); err != nil {
+		t.Errorf("a verdict that is not overdue needed servers: %v", err)
+	}
+}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -17,7 +16,7 @@ import (
 const (
 	// lookupTimeout bounds finding an item, a path or a page of names.
 	lookupTimeout = 45 * time.Second
-	// confirmedFor is how long a server's word holds that an overdue verdict is still the latest.
+	// confirmedFor is how long a quorum's word holds that an overdue verdict is still the latest.
 	confirmedFor = time.Minute
 	// retryPause is the least time between two searches for a verdict that fail.
 	retryPause = time.Second
@@ -117,10 +116,7 @@ func (m *Mesh) search() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	v, err := m.client.Latest(ctx)
-	if err == nil && v.Unconfirmed != nil {
-		err = fmt.Errorf("a verdict after epoch %d is due, and no server says whether there is one: %w", v.Epoch, v.Unconfirmed)
-	}
+	_, err := m.client.Confirmed(ctx)
 	pause := confirmedFor
 	if err != nil {
 		pause = retryPause
