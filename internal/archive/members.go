@@ -133,7 +133,8 @@ func (m *members) nameTaken(r Record) error {
 	return fmt.Errorf("there already is one %s named %q, and this record does not have its key; ask the sender for a record with another name", r.Role, r.Name)
 }
 
-// checkAddresses refuses to put a provider at another's address, where it would be paid for that one's copies.
+// checkAddresses refuses to put a provider at another's address, where it would be paid for that one's copies,
+// or at one that the auditors may misread.
 func (m *members) checkAddresses() error {
 	if len(m.edited) == 0 {
 		return nil
@@ -143,6 +144,9 @@ func (m *members) checkAddresses() error {
 		p := m.provider(id)
 		if p.Retired {
 			continue
+		}
+		if err := CheckAuditable(p.URL, m.charter); err != nil && m.arrives(p) {
+			return fmt.Errorf("provider %q: %w", p.Name, err)
 		}
 		address := AddressOf(p.URL)
 		if other, taken := users[address]; taken && (m.arrives(p) || m.arrives(other)) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -17,6 +18,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// ErrWayFailed marks a call to a relayed provider that failed on one way, and could not try another because
+// its body or its time was used up. The next call by the same client begins with the next way.
+var ErrWayFailed = errors.New("one way to the provider failed")
 
 // caller is the transport of HTTPClient. It sends a request for a relayed
 // provider along a way that works, and takes only an answer that the daemon signed.
@@ -59,7 +64,7 @@ func (c *caller) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 		p.err = err
 		if used := body.stop(); req.Context().Err() != nil || used && req.GetBody == nil {
-			return nil, pathsError{paths.failure().Error(), err}
+			return nil, pathsError{paths.failure().Error(), errors.Join(err, ErrWayFailed)}
 		} else if used {
 			if source, err = req.GetBody(); err != nil {
 				return nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -257,10 +258,20 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
-	if err = c.sendInTurn(ctx, source, to); err != nil && ctx.Err() == nil && source.spoiled(ctx) {
+	if err = c.sendByAnyWay(ctx, source, to); err != nil && ctx.Err() == nil && source.spoiled(ctx) {
 		err = errSpoiled
 	}
 	end(err)
+	return err
+}
+
+// sendByAnyWay repeats an upload that a relay may have spoiled, until each way has had a try.
+func (c *copier) sendByAnyWay(ctx context.Context, source *source, to *catalog.Provider) (err error) {
+	for range relayed.Ways(to.URL) {
+		if err = c.sendInTurn(ctx, source, to); !errors.Is(err, fetch.ErrWayFailed) || ctx.Err() != nil {
+			break
+		}
+	}
 	return err
 }
 
