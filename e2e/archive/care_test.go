@@ -19,9 +19,22 @@ import (
 	"github.com/auditmesh/auditmesh/internal/upkeep/webhook"
 )
 
+// storedBytes adds up a provider's copies and tree files, with those that are set aside.
+func (s *site) storedBytes(name string) (total int) {
+	for _, folder := range []string{"items", "trees"} {
+		for _, path := range must(filepath.Glob(s.path(name, "v1", folder, "*", "*"))) {
+			if info, err := os.Stat(path); err == nil { // it may have just been pruned
+				total += int(info.Size())
+			}
+		}
+	}
+	return total
+}
+
 func TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace(t *testing.T) {
 	t.Parallel()
 	const size, payee = 50_000, `<img src=x onerror="alert(1)">`
+	const smaller = 5 * size / 2
 	s := newSiteOf(t, shape{providers: 3, copies: 2, files: 8, size: size}, "--epoch", "2s")
 	var told atomic.Value
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -39,18 +52,18 @@ func TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace(t *testing.T) {
 		t.Helper()
 		s.until(what, func(_ *client.Verdict, table *client.Table) bool {
 			i := slices.IndexFunc(table.Providers, func(row client.Provider) bool { return row.Name == "attic" })
-			return i >= 0 && satisfied(table.Providers[i], len(must(filepath.Glob(s.path("home/v1/items/??/*")))))
+			return i >= 0 && satisfied(table.Providers[i], s.storedBytes("home"))
 		})
 	}
-	until("it has data, and is paid", func(row client.Provider, stored int) bool { return row.Share > 0 && stored > 2 })
+	until("it has data, and is paid", func(row client.Provider, stored int) bool { return row.Share > 0 && stored > smaller })
 
 	s.check(os.Rename(s.path("home/v1/items"), s.path("unmounted")))
 	until("the webhook says that it has failed", func(client.Provider, int) bool { return told.Load() == webhook.Failed })
 	s.check(os.Rename(s.path("unmounted"), s.path("home/v1/items")))
 	until("the webhook says that this is over", func(client.Provider, int) bool { return told.Load() == webhook.OK })
 
-	s.run("provider", "set", "--dir", "home", "--capacity", fmt.Sprint(5*size/2))
-	until("its disk is within the smaller offer", func(_ client.Provider, stored int) bool { return stored <= 2 })
+	s.run("provider", "set", "--dir", "home", "--capacity", fmt.Sprint(smaller))
+	until("its disk is within the smaller offer", func(_ client.Provider, stored int) bool { return stored <= smaller })
 	browser := exec.CommandContext(t.Context(), "node", "--import", "tsx", "--test-reporter", "spec", "explorer/browser/daemon.test.ts")
 	browser.Dir = "../../web"
 	browser.Env = append(s.command().Env, "PAGE=http://"+page, "AUDITOR=http://"+s.host("a0")+":7401", "PROGRAM="+s.program, "GENESIS="+s.path("archive/genesis.json"))
