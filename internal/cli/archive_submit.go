@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +20,6 @@ const (
 	// defaultStartWait is how long submit and vouch wait for auditors that are still starting.
 	defaultStartWait = 10 * time.Second
 	startRetry       = 250 * time.Millisecond
-	// maxVouchPause bounds the time between the looks of repair --follow for auditors that wait.
-	maxVouchPause = time.Minute
 )
 
 func (f *archiveFlags) submitCommand() *cobra.Command {
@@ -135,28 +132,4 @@ func (f *archiveFlags) signWords(cmd *cobra.Command, final mesh.Epoch) error {
 	return show(cmd, map[string]int{"signed": signed}, func(w io.Writer) {
 		fmt.Fprintf(w, "Signed the word for %d auditors; 'archive submit' sends it.\n", signed)
 	})
-}
-
-// keepVouching gives the word whenever the mesh waits for it and that is safe, until the command ends.
-// It asks the auditors only while last, the epoch of the latest verdict seen, is late.
-func (f *archiveFlags) keepVouching(cmd *cobra.Command, log *slog.Logger, schedule mesh.Schedule, last func() uint64) {
-	for wait.For(cmd.Context(), min(schedule.EpochLength()/2, maxVouchPause)) {
-		if time.Now().Before(schedule.Cutoff(mesh.Epoch(last()) + 1).Add(schedule.EpochLength() / 2)) {
-			continue
-		}
-		a, err := f.open(cmd)
-		if err != nil {
-			continue // the repairs report that
-		}
-		var word *deliver.Vouching
-		if _, err = submitChanges(cmd, a); err == nil {
-			word, err = deliver.Vouch(cmd.Context(), a, mesh.Epoch(last()))
-		}
-		if word != nil && word.Given > 0 {
-			log.Info("gave the archive's word", "epoch", word.Epoch, "auditors", word.Given)
-		}
-		if err = errors.Join(err, a.Close()); errors.Is(err, deliver.ErrMeshWaits) {
-			log.Error("verdicts have stopped", "error", err)
-		}
-	}
 }

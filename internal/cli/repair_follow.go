@@ -56,11 +56,6 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 		go server.Serve(listener) //nolint:errcheck // it ends when it is closed
 	}
 	log.Info("following", "mesh", a.Genesis.Name)
-	var vouching sync.WaitGroup
-	defer vouching.Wait()
-	if !f.copies.DryRun && !f.archive.noSubmit {
-		vouching.Go(func() { f.archive.keepVouching(cmd, log, a.Genesis.Schedule, s.Epoch) })
-	}
 	s.Run(cmd.Context())
 	return nil
 }

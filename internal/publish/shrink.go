@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/delta"
@@ -67,6 +68,7 @@ func (d *Dir) shrink(e mesh.Epoch) error {
 		return err
 	}
 	defer base.Close()
+	durable.RemoveStale(d.Path(layout.Epoch(e)), "."+path.Base(deltaName(e))+"*", 0)
 	if err := durable.Replace(d.Path(deltaName(e)), 0o644, func(out *os.File) error {
 		restored, err := d.writeDelta(out, e, base.SectionReader)
 		if err != nil {

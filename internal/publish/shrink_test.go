@@ -92,6 +92,14 @@ func TestATableIsNotShrunkAgainstADamagedBaseOrBlamedForOne(t *testing.T) {
 	must(0, errors.Join(d.Mend(head, table, nil), d.CheckTable(1)))
 }
 
+func TestShrinkingRemovesTheDraftThatACrashLeft(t *testing.T) {
+	d, draft := newMesh(t, 4).Published, layout.Epoch(1)+"/.table-delta123"
+	must(0, os.WriteFile(d.Path(draft), []byte("half"), 0o644))
+	if must(0, d.Shrink(0, always)); d.Has(draft) || d.CheckTable(1) != nil {
+		t.Fatal("the draft stays, or the table is lost")
+	}
+}
+
 func TestAStatementProvesEveryEntry(t *testing.T) {
 	m := newMesh(t, 1)
 	m.Close(publishtest.Epoch{Silent: []mesh.AuditorID{2, 3}})

@@ -1,9 +1,9 @@
 // Package service keeps an archive's copies as it wants them, with no command typed.
 //
-// Four loops run side by side. The watcher follows verdicts, bulletins and the catalog, and keeps
+// Five loops run side by side. The watcher follows verdicts, bulletins and the catalog, and keeps
 // a census of the copies (watch.go). One lane copies the items that are down to their last copy, as
 // soon as the census has any. The other does all the rest, after each verdict (lanes.go).
-// The fourth answers the requests of providers (requests.go).
+// The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go).
 //
 // The service keeps no state that matters. What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
@@ -103,6 +103,7 @@ func (s *Service) Run(ctx context.Context) {
 		lanes = nil
 	} else if !s.Offline {
 		loops.Go(func() { s.newRequestLoop().run(ctx) })
+		loops.Go(func() { s.keepVouching(ctx) })
 	}
 	for _, l := range lanes {
 		l.wake = make(chan struct{}, 1)

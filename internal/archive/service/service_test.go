@@ -105,3 +105,17 @@ func TestAServiceOnARivalChainSignsNothingMoreAndComesOver(t *testing.T) {
 		t.Errorf("it has not taken over: %v", err)
 	}
 }
+
+// Auditors that wait for the word serve no verdict, so no other loop notices the missing change.
+func TestAFolderThatLacksAnUnadoptedChangeCatchesUpToGiveTheWord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	other := archivetest.BackUp(t, r.Archive)
+	must(0, archivetest.Touch(other, 8))
+	must(deliver.Submit(t.Context(), other))
+
+	first, second := r.service.vouch(t.Context()), r.service.vouch(t.Context())
+	if second != nil || must(r.service.Open()).Store.Head() != other.Store.Head() {
+		t.Errorf("it has not caught up: first %v, then %v", first, second)
+	}
+}
