@@ -60,3 +60,9 @@ So 60 µs would leave nothing for `net/http` and the scheduler. Only a hand-writ
 
 Nothing changed. System calls are 61% of 112 µs, or 68 µs, which on loopback includes the provider's side of TCP. No other part is over about 5%:
 allocating, the scheduler, verifying, parsing the answer. [The lean client](challenge-path.md#the-race), with no goroutine, timer or parser, took 62 to 65 µs on an idle machine.
+
+## On real machines
+
+Profiles of ten auditors in a run of 300, with real network devices, give the same picture. System calls are 54% of a read. Of the whole, closing is 13%, connecting 12%, making the socket 6% and polling it 7%.
+Outside the kernel, allocating is 15% and verifying 5%. Parsing the answer, with its second read and its allocations, is 10%.
+With none of that parsing or allocating a read would still cost about three-quarters as much, by calculation, so we changed nothing.
