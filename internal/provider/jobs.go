@@ -183,6 +183,9 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 	switch {
 	case errors.Is(err, sandbox.ErrUnconfined):
 		err = refusal{http.StatusForbidden, err}
+	case errors.Is(err, sandbox.ErrReplaced):
+		s.config.Log.Warn("a job gave no result", "error", err)
+		err = refusal{http.StatusServiceUnavailable, err}
 	case errors.Is(err, sandbox.ErrOutput):
 		s.config.Log.Warn("a job gave no result", "error", err)
 		err = refusal{http.StatusInsufficientStorage, sandbox.ErrOutput}

@@ -160,7 +160,7 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 		digest, err = n.Jobs.Rerun(ctx, params, rec, module, input)
 	})
 	switch {
-	case gone != nil || errors.Is(err, sandbox.ErrUnconfined) || errors.Is(err, sandbox.ErrOutput):
+	case gone != nil || errors.Is(err, sandbox.ErrUnconfined) || errors.Is(err, sandbox.ErrReplaced) || errors.Is(err, sandbox.ErrOutput):
 		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrOwnTrouble, cmp.Or(gone, err))
 	case sandbox.OverLimit(err) || errors.Is(err, sandbox.ErrModule):
 		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrEndless, err)

@@ -31,16 +31,22 @@ const (
 	spareMemory = 256 << 20
 )
 
+// protocol is the version of orders and reports. A child is started from the program's file, which
+// may by then be of another release. Raise it whenever the meaning of a message changes.
+const protocol = 1
+
 // An order starts a job. Only a process's first order has the module.
 type order struct {
-	Engine Engine
-	Params mesh.Params
-	Job    job.Job
-	Module []byte
+	Protocol int
+	Engine   Engine
+	Params   mesh.Params
+	Job      job.Job
+	Module   []byte
 }
 
 // A report is a message from the child. A job with no result ends its process instead, with one of exitCodes.
 type report struct {
+	Protocol int
 	// Done ends the job with Result, which lacks the output.
 	Done   bool
 	Result job.Result
@@ -52,7 +58,7 @@ type report struct {
 }
 
 // exitCodes carry to the parent the errors that callers act on.
-var exitCodes = map[int]error{10: ErrModule, 11: ErrTimeout, 12: ErrStack, 13: ErrMemory, 14: ErrUnconfined, 15: errInput}
+var exitCodes = map[int]error{10: ErrModule, 11: ErrTimeout, 12: ErrStack, 13: ErrMemory, 14: ErrUnconfined, 15: errInput, 16: ErrReplaced}
 
 func init() {
 	if os.Getenv(childMark) != "" {
@@ -112,6 +118,9 @@ type parent struct {
 }
 
 func (p *parent) run(sandbox *Sandbox, o order, module []byte) error {
+	if o.Protocol != protocol {
+		return ErrReplaced
+	}
 	ctx, stop := context.WithCancel(experimental.WithMemoryAllocator(context.Background(), &p.memory))
 	defer stop()
 	// A job that asks for little memory needs no less room to be compiled.
@@ -122,13 +131,13 @@ func (p *parent) run(sandbox *Sandbox, o order, module []byte) error {
 	if err != nil {
 		return err
 	}
-	return p.tell(report{Done: true, Result: result})
+	return p.tell(report{Protocol: protocol, Done: true, Result: result})
 }
 
 func (p *parent) tell(r report) error { return cmp.Or(p.send.Encode(r), p.out.Flush()) }
 
 func (p *parent) ReadAt(b []byte, offset int64) (n int, err error) {
-	if err := p.tell(report{Offset: offset, Length: len(b)}); err != nil {
+	if err := p.tell(report{Protocol: protocol, Offset: offset, Length: len(b)}); err != nil {
 		return 0, err
 	}
 	if err := p.receive.Decode(&n); err != nil {
@@ -138,7 +147,7 @@ func (p *parent) ReadAt(b []byte, offset int64) (n int, err error) {
 }
 
 func (p *parent) Write(b []byte) (int, error) {
-	if err := p.send.Encode(report{Output: len(b)}); err != nil {
+	if err := p.send.Encode(report{Protocol: protocol, Output: len(b)}); err != nil {
 		return 0, err
 	}
 	return p.out.Write(b)

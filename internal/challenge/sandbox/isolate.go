@@ -70,7 +70,7 @@ func (p *Pool) run(ctx context.Context, params mesh.Params, j job.Job, module []
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, j.Patience(params), ErrTimeout)
 	defer cancel()
-	o := order{Engine: p.Engine, Params: params, Job: j}
+	o := order{Protocol: protocol, Engine: p.Engine, Params: params, Job: j}
 	child := p.take(func(c *process) bool { return c.program == j.Program && c.params == params })
 	if child == nil {
 		if err := j.CheckModule(module, params); err != nil {

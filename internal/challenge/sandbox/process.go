@@ -101,6 +101,8 @@ func (c *process) converse(o order, input io.ReaderAt, output io.Writer, result 
 		var r report
 		switch err = c.receive.Decode(&r); {
 		case err != nil:
+		case r.Protocol != protocol:
+			return ErrReplaced
 		case !r.within(int64(o.Job.InputSize), outputLeft):
 			return errors.New("the job's process passed the limits on its input or output")
 		case r.Done:

@@ -33,6 +33,8 @@ var (
 	ErrMemory = errors.New("job is too large")
 	// ErrOutput means that this machine could not keep a job's output.
 	ErrOutput = errors.New("cannot keep the job's output")
+	// ErrReplaced means that a job was not run, since its process was of another release than its host.
+	ErrReplaced = errors.New("the program's file is now of another release; restart the service")
 	// ErrUnconfined means that a job was not run, since an escape from the engine could have read this machine's keys.
 	ErrUnconfined = errors.New("a job's process cannot be confined here")
 )
